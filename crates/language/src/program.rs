@@ -1,0 +1,207 @@
+//! A checked program: names resolved, types agreed, rules ordered, and columns told apart as structural or measured.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Diagnostics, Number, Source, Span};
+
+/// Static recursion that computes is refused once one stratum has derived this many rows.
+pub const MAX_STATIC_ROWS: usize = 2_000_000;
+
+#[derive(Debug)]
+pub struct Program {
+    pub source: Arc<Source>,
+    /// Always includes the table `controller`.
+    pub relations: Vec<Relation>,
+    /// In source order, `failsafe` rules included.
+    pub rules: Vec<Rule>,
+    /// Every view and output, each after all that its rules read. `failsafe` rules are in no stratum.
+    pub strata: Vec<Stratum>,
+    pub warnings: Diagnostics,
+}
+
+/// An index into [`Program::relations`].
+pub type RelationId = usize;
+/// An index into [`Program::rules`].
+pub type RuleId = usize;
+/// An index into [`Rule::variables`].
+pub type VariableId = usize;
+
+impl Program {
+    pub fn relation_named(&self, name: &str) -> Option<RelationId> {
+        self.relations.iter().position(|relation| relation.name == name)
+    }
+}
+
+/// Relations that depend on each other, with their rules.
+#[derive(Debug)]
+pub struct Stratum {
+    pub relations: Vec<RelationId>,
+    pub rules: Vec<RuleId>,
+    pub recursive: bool,
+}
+
+#[derive(Debug)]
+pub struct Relation {
+    pub name: String,
+    pub kind: Kind,
+    pub columns: Vec<Column>,
+    /// This many leading columns are the key.
+    pub key_len: usize,
+    pub home: Home,
+    /// An input, or one of its rules reads a live relation.
+    pub live: bool,
+    /// The declaration, or the head of the first rule.
+    pub span: Span,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Table,
+    Fact,
+    Input { optional: bool },
+    Output { take: Option<Take> },
+    View,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Take {
+    Min,
+    Max,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Home {
+    /// With the row that this column names.
+    At(usize),
+    Everywhere,
+    /// An undeclared view: the compiler chooses.
+    Free,
+}
+
+#[derive(Debug)]
+pub struct Column {
+    pub name: String,
+    pub ty: Type,
+    pub measured: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Type {
+    Number,
+    Text,
+    /// The id of a row of this table.
+    Id(RelationId),
+}
+
+/// Ids are text.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Value {
+    Number(Number),
+    Text(Arc<str>),
+}
+
+#[derive(Debug)]
+pub struct Rule {
+    pub head: RelationId,
+    pub failsafe: bool,
+    /// One for each column of the head.
+    pub terms: Vec<HeadTerm>,
+    pub atoms: Vec<Atom>,
+    pub negated: Vec<Atom>,
+    /// Each after those whose variables it uses.
+    pub assignments: Vec<Assignment>,
+    pub comparisons: Vec<Comparison>,
+    pub variables: Vec<Variable>,
+    pub span: Span,
+}
+
+#[derive(Debug)]
+pub struct Variable {
+    /// `_` for each underscore of a positive atom.
+    pub name: String,
+    pub ty: Type,
+    pub measured: bool,
+}
+
+#[derive(Debug)]
+pub enum HeadTerm {
+    Expr(Expr),
+    Aggregate(Aggregate),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Aggregate {
+    Sum(VariableId),
+    Avg(VariableId),
+    Min(VariableId),
+    Max(VariableId),
+    Count,
+}
+
+#[derive(Debug)]
+pub struct Atom {
+    pub relation: RelationId,
+    pub terms: Vec<Term>,
+    pub span: Span,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Term {
+    Variable(VariableId),
+    Literal(Value),
+    /// `_` in a negated atom. In a positive atom it is a variable of its own.
+    Any,
+}
+
+#[derive(Debug)]
+pub struct Assignment {
+    pub variable: VariableId,
+    pub value: Expr,
+    pub span: Span,
+}
+
+#[derive(Debug)]
+pub struct Comparison {
+    pub left: Expr,
+    pub op: Compare,
+    pub right: Expr,
+    pub span: Span,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Compare {
+    Eq,
+    Ne,
+    Lt,
+    Le,
+    Gt,
+    Ge,
+}
+
+/// Nested no deeper than the parser allows, so plain recursion over it is safe. `clamp` has become `min` and `max`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Expr {
+    Variable(VariableId),
+    Literal(Value),
+    Unary(Unary, Box<Expr>),
+    Binary(Binary, Box<Expr>, Box<Expr>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Unary {
+    Negate,
+    Abs,
+    Sqrt,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Binary {
+    Add,
+    Subtract,
+    Multiply,
+    Divide,
+    Min,
+    Max,
+}

@@ -1,0 +1,59 @@
+//! What one site is given, and the envelope in which it travels and is stored.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Contact, ControllerId, Part, Revision, SiteId};
+
+/// Enough to pass a slice on without opening it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    pub site: SiteId,
+    /// The revision at which anything in the slice last changed.
+    pub revision: Revision,
+    /// Who may host the site, best first: its home, then its standbys.
+    pub hosts: Vec<ControllerId>,
+    /// The substation controllers that stock the slice and pass it to its hosts. With none, the keepers do.
+    pub depots: Vec<ControllerId>,
+}
+
+/// Every controller's site has one, even if it has no parts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Slice {
+    pub label: Label,
+    pub parts: Vec<Arc<Part>>,
+    /// The hosts of each parent and child. Not in the parts, so that a new standby makes no new plan.
+    pub neighbours: BTreeMap<SiteId, Vec<ControllerId>>,
+    /// Every site whose slice this site's home keeps, as a host or a depot.
+    pub keeps: Vec<SiteId>,
+    pub keepers: Vec<ControllerId>,
+    pub revoked: Vec<ControllerId>,
+    /// For the hosts, depots, neighbours' hosts and keepers.
+    pub contacts: Vec<Contact>,
+}
+
+/// An encoded slice with a keeper's seal, so that it can be taken from anyone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedSlice {
+    /// A copy of the one inside. The seal does not cover it; `open` compares them.
+    pub label: Label,
+    pub body: Arc<[u8]>,
+    /// A signature over `body`, with what is needed to check it.
+    pub seal: Arc<[u8]>,
+}
+
+impl Slice {
+    pub fn seal(&self, sign: impl FnOnce(&[u8]) -> Vec<u8>) -> SealedSlice {
+        let body = postcard::to_stdvec(self).expect("a slice always encodes");
+        SealedSlice { label: self.label.clone(), seal: sign(&body).into(), body: body.into() }
+    }
+}
+
+impl SealedSlice {
+    /// Decodes the slice. The caller has checked the seal.
+    pub fn open(&self) -> Option<Slice> {
+        postcard::from_bytes(&self.body).ok().filter(|slice: &Slice| slice.label == self.label)
+    }
+}

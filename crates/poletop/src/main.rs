@@ -1,0 +1,25 @@
+//! The command line. Each command is a small file in `commands/` that calls into one of the other crates.
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+mod commands;
+
+/// One control program for a whole grid, run on the controllers beside the equipment.
+#[derive(Parser)]
+#[command(name = "poletop", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Option<commands::Command>,
+}
+
+fn main() -> ExitCode {
+    match Cli::parse().command.map_or(Ok(ExitCode::SUCCESS), commands::Command::run) {
+        Ok(code) => code,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}
