@@ -1,0 +1,110 @@
+//! The grid model: CSV files as they were given, and their rows as one program sees them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::sync::Arc;
+
+use crate::{Diagnostic, Diagnostics, Number, Program, Source, Value};
+
+mod sheet;
+
+pub use sheet::Sheet;
+
+pub type Row = Box<[Value]>;
+/// A row as an operator gives it: text for each column, by name.
+pub type NamedRow = BTreeMap<String, String>;
+
+/// A folder of CSV files, by name without `.csv`. Cheap to clone.
+#[derive(Clone, Debug, Default)]
+pub struct Grid {
+    pub sheets: BTreeMap<String, Arc<Sheet>>,
+}
+
+impl Grid {
+    /// Reads every `.csv` file in a folder.
+    pub fn load(folder: &Path) -> Result<Grid, Diagnostics> {
+        let paths = std::fs::read_dir(folder)
+            .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect::<std::io::Result<BTreeSet<_>>>())
+            .map_err(|error| Diagnostic::error(format!("cannot read the folder {}: {error}", folder.display())))?;
+        Grid::collect(paths.iter().filter_map(|path| {
+            // Hidden files are the leavings of editors and archivers, such as `._bus.csv`.
+            let name = path.file_name()?.to_str()?.strip_suffix(".csv").filter(|name| !name.starts_with('.'))?;
+            let sheet = Source::read(path, Sheet::MAX_BYTES).and_then(|file| Sheet::parse(file.name, file.text));
+            Some((name.to_owned(), sheet))
+        }))
+    }
+
+    /// From each file's name (without `.csv`) and text.
+    pub fn parse(files: impl IntoIterator<Item = (String, String)>) -> Result<Grid, Diagnostics> {
+        Grid::collect(files.into_iter().map(|(name, text)| {
+            let sheet = check_name(&name).and_then(|()| Sheet::parse(format!("{name}.csv"), text));
+            (name, sheet)
+        }))
+    }
+
+    fn collect(sheets: impl Iterator<Item = (String, Result<Sheet, Diagnostics>)>) -> Result<Grid, Diagnostics> {
+        let (mut grid, mut errors) = (Grid::default(), Diagnostics::default());
+        for (name, sheet) in sheets {
+            match sheet {
+                Ok(sheet) => drop(grid.sheets.insert(name, Arc::new(sheet))),
+                Err(more) => more.0.into_iter().for_each(|error| errors.add(|| error)),
+            }
+        }
+        errors.or_accept(grid)
+    }
+
+    /// Writes each sheet as `NAME.csv`, making the folder if need be.
+    pub fn save(&self, folder: &Path) -> std::io::Result<()> {
+        std::fs::create_dir_all(folder)?;
+        self.sheets
+            .iter()
+            .try_for_each(|(name, sheet)| std::fs::write(folder.join(format!("{name}.csv")), sheet.text()))
+    }
+
+    /// This grid with a row of a fact added, or replaced if its key is there.
+    pub fn put(&self, _program: &Program, _fact: &str, _row: &NamedRow) -> Result<Grid, Diagnostics> {
+        todo!()
+    }
+    /// This grid without the row of a fact that has this key.
+    pub fn delete(&self, _program: &Program, _fact: &str, _row: &NamedRow) -> Result<Grid, Diagnostics> {
+        todo!()
+    }
+}
+
+/// Names arrive over the network and become paths in [`Grid::save`].
+fn check_name(name: &str) -> Result<(), Diagnostics> {
+    if name.is_empty() || name.starts_with('.') || name.contains(['/', '\\', '\0']) {
+        let error = Diagnostic::error(format!("{name:?} cannot be the name of a grid file"));
+        return Err(error.help("give the table's name alone, with no folder and no `.csv`").into());
+    }
+    Ok(())
+}
+
+/// The rows of a program's tables and facts: typed, with unique keys, every id naming a row, and every row at a
+/// controller.
+#[derive(Debug)]
+pub struct Model {
+    /// By relation; empty for all but tables and facts.
+    pub rows: Vec<Vec<Row>>,
+    pub warnings: Diagnostics,
+}
+
+impl Model {
+    pub fn bind(_program: &Program, _grid: &Grid) -> Result<Model, Diagnostics> {
+        todo!()
+    }
+}
+
+/// One reading, or none, from each device.
+#[derive(Clone, Debug, Default)]
+pub struct Readings {
+    /// By input name and then device id: the value columns, in the program's order.
+    pub inputs: BTreeMap<String, BTreeMap<Arc<str>, Vec<Number>>>,
+}
+
+impl Readings {
+    /// From `NAME.csv` for each input.
+    pub fn bind(_program: &Program, _model: &Model, _files: &Grid) -> Result<Readings, Diagnostics> {
+        todo!()
+    }
+}
