@@ -1,5 +1,12 @@
 //! The device link: a stream between a controller and a gateway, which stands in front of one device or many.
 
+mod codec;
+mod gateway;
+mod lease;
 mod message;
+mod sensor;
 
+pub use codec::{CodecError, Decoder, MAX_MESSAGE, encode};
+pub use gateway::{Actuation, ConnectionId, DeviceId, Effect, Event, Gateway, MAX_PORTS, Violation};
 pub use message::*;
+pub use sensor::Offered;
