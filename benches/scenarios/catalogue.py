@@ -1,0 +1,203 @@
+"""The scenarios, by name. Each fills in a Scenario that starts as curtail.rules on standard links."""
+
+import storms
+from episodes import add_episodes, hold, oscillate_about_the_limit
+from scenario import HARSH, MESH
+
+CATALOGUE = {}
+
+
+def listed(fill):
+    CATALOGUE[fill.__name__.replace("_", "-")] = fill
+    return fill
+
+
+def every(gap, scenario, first=5.0):
+    return [first + gap * turn for turn in range(int((scenario.seconds - first) / gap) + 1)]
+
+
+def put_a_ceiling(scenario, at):
+    feeder = scenario.random.choice(scenario.grid.feeders)
+    row = dict(feeder=feeder.id, pu=scenario.random.uniform(1.0490, 1.0499))
+    scenario.add(at, "put", relation="ceiling", row=row)
+
+
+@listed
+def healthy(scenario):
+    """Reaction time with no failure: every feeder has as many episodes as any other."""
+    add_episodes(scenario)
+
+
+@listed
+def faults_scattered(scenario):
+    """Reaction time while 3% of the controllers fail at once, half of them silently."""
+    storms.add_storms(scenario, storms.scattered, storms.half_silent)
+
+
+@listed
+def faults_neighbours(scenario):
+    """The same, but they are neighbours."""
+    storms.add_storms(scenario, storms.neighbours, storms.half_silent)
+
+
+@listed
+def harsh(scenario):
+    """Reaction time on poor LTE."""
+    scenario.links = dict(HARSH)
+    add_episodes(scenario, period=12.0, step_s=1.0)
+
+
+@listed
+def mesh(scenario):
+    """Mesh radio is too slow for the deadline: it must fail safe."""
+    scenario.links = dict(MESH)
+    add_episodes(scenario, period=20.0, step_s=2.0)
+
+
+@listed
+def churn(scenario):
+    """Every feeder oscillates about its limit. Compare its bytes with those of `held`."""
+    oscillate_about_the_limit(scenario)
+
+
+@listed
+def held(scenario):
+    """Every feeder is held over its limit."""
+    hold(scenario, 0.0, [feeder.far_bus for feeder in scenario.grid.feeders], scenario.seconds)
+
+
+@listed
+def clouds(scenario):
+    """Control quality: clouds pass over each substation's area."""
+    for area in scenario.grid.areas:
+        feeders = [feeder.id for feeder in scenario.grid.feeders if scenario.grid.area_of[feeder.head] == area]
+        at, clear = scenario.random.uniform(0, 5), True
+        while feeders and at < scenario.seconds - 4:
+            sun = 1.0 if clear else scenario.random.uniform(0.2, 0.6)
+            scenario.add(at, "sun", feeders=feeders, to=sun, over=scenario.random.uniform(1, 4))
+            at, clear = at + scenario.random.uniform(5, 14), not clear
+
+
+@listed
+def deploy(scenario):
+    """A new program every 10 s, in full sun. None may cause a fail-safe."""
+    scenario.sun = 1.0
+    for number, at in enumerate(every(10, scenario), 1):
+        scenario.add(at, "deploy", program=scenario.edition(number))
+
+
+@listed
+def fact(scenario):
+    """A new fact every 3 s, in full sun. None may cause a fail-safe."""
+    scenario.sun = 1.0
+    for at in every(3, scenario):
+        put_a_ceiling(scenario, at)
+
+
+def step_the_sun(scenario):
+    """Steps that show in the very next reading, with nothing moving between them."""
+    scenario.devices = dict(response_s=0.001)
+    for turn, at in enumerate(every(4, scenario)):
+        scenario.add(at + scenario.random.uniform(0, 0.2), "sun", to=0.3 if turn % 2 else 0.9)
+
+
+@listed
+def thermal(scenario):
+    """thermal.rules, with steps in the sun. Each feeder's first line is rated for 60% of its solar."""
+    scenario.program = "thermal.rules"
+    if not (scenario.grid.folder / "rating.csv").exists():
+        rows = [(min(f.ohms, key=f.ohms.get), round(0.6 * f.fleet_kw, 1)) for f in scenario.grid.feeders]
+        scenario.add_sheet("rating", "bus,kw", rows)
+    step_the_sun(scenario)
+
+
+@listed
+def backstop(scenario):
+    """backstop.rules, with steps in the sun, under a cap of 60% of all solar."""
+    scenario.program = "backstop.rules"
+    scenario.add_sheet("cap", "kw", [[round(0.6 * sum(feeder.fleet_kw for feeder in scenario.grid.feeders))]])
+    step_the_sun(scenario)
+
+
+@listed
+def kills_scattered(scenario):
+    """3% of the controllers are killed at once."""
+    storms.add_storms(scenario, storms.scattered, storms.killed("keep"))
+
+
+@listed
+def kills_neighbours(scenario):
+    """The same, but they are neighbours."""
+    storms.add_storms(scenario, storms.neighbours, storms.killed("keep"))
+
+
+@listed
+def pauses(scenario):
+    """3% of the controllers pause for 0.3 to 5 s."""
+    storms.add_storms(scenario, storms.scattered, storms.paused)
+
+
+@listed
+def substation_cut(scenario):
+    """One substation after another is cut off: with its whole area, or from its own poles too."""
+    add_episodes(scenario)
+    for turn, at in enumerate(every(10, scenario)):
+        area = scenario.random.choice(list(scenario.grid.areas.values()))
+        cut = [c for c in area if c not in scenario.grid.poles] if turn % 2 else area
+        scenario.add(at, "cut", 5.0, controllers=cut or area)
+        put_a_ceiling(scenario, at + 1)
+
+
+@listed
+def disks(scenario):
+    """Controllers come back with old and empty disks, after the program has changed."""
+    scenario.add(1.0, "deploy", program=scenario.edition(1))
+    for at in storms.add_storms(scenario, storms.scattered, storms.killed("old", "empty")):
+        put_a_ceiling(scenario, at - 1)
+
+
+@listed
+def leader_killed(scenario):
+    """The keepers' leader is killed, again and again, amid a stream of saves."""
+    add_episodes(scenario)
+    for at in every(0.5, scenario, first=1.0):
+        put_a_ceiling(scenario, at)
+    for turn, at in enumerate(every(10, scenario)):
+        disk = ["keep", "old", "empty"][turn % 3]
+        scenario.add(at + scenario.random.uniform(0, 0.5), "kill", 3.0, controllers="leader", disk=disk)
+
+
+@listed
+def keepers_down(scenario):
+    """Every keeper is down while other controllers reboot. They come back unattended."""
+    put_a_ceiling(scenario, 1.0)
+    storms.add_storms(scenario, storms.scattered, storms.killed("keep", "empty"))
+    scenario.add(scenario.seconds / 6, "kill", scenario.seconds / 2, controllers="keepers")
+    put_a_ceiling(scenario, scenario.seconds / 3)
+    put_a_ceiling(scenario, scenario.seconds * 0.9)
+
+
+@listed
+def deploy_amid_reboots(scenario):
+    """A new program rolls out in the middle of each mass reboot."""
+    times = storms.add_storms(scenario, storms.scattered, storms.killed("keep", "old", "empty"))
+    for number, at in enumerate(times, 1):
+        scenario.add(at + scenario.random.uniform(-1, 2), "deploy", program=scenario.edition(number))
+
+
+@listed
+def reordered_churn(scenario):
+    """Every feeder oscillates about its limit while packets are reordered and duplicated."""
+    scenario.links.update(reorder=0.2, duplicate=0.05)
+    oscillate_about_the_limit(scenario)
+
+
+@listed
+def soak(scenario):
+    """Half an hour of episodes, storms, facts and deploys."""
+    scenario.seconds = 1800.0
+    storms.add_storms(scenario, storms.scattered, storms.half_silent)
+    for at in every(20, scenario):
+        put_a_ceiling(scenario, at)
+    for number, at in enumerate(every(300, scenario, first=100.0), 1):
+        scenario.add(at, "deploy", program=scenario.edition(number))

@@ -1,0 +1,79 @@
+"""One scenario file, built event by event."""
+
+import json
+import os
+import random
+import shutil
+from pathlib import Path
+
+PROGRAMS = Path(__file__).resolve().parents[2] / "examples" / "programs"
+
+STANDARD = dict(delay_ms=20, jitter_ms=10, loss=0.01)
+HARSH = dict(delay_ms=100, jitter_ms=100, loss=0.05, burst=3, pole_kbit_s=256)
+MESH = dict(delay_ms=300, jitter_ms=300, loss=0.05, pole_kbit_s=50)
+
+# The first promise: inputs still for 2 s, then 3 s to converge. The rest is the time in which it is checked.
+FREEZE_S = 7.0
+# For what was restarted last to be reachable again.
+HEAL_S = 1.0
+
+
+class Scenario:
+    def __init__(self, name, grid, seed, seconds, folder):
+        self.name, self.grid, self.seed, self.seconds, self.folder = name, grid, seed, seconds, folder
+        # Not by name, so that scenarios that are compared draw the same times.
+        self.random = random.Random(seed)
+        self.grid_folder = grid.folder
+        self.program = "curtail.rules"
+        self.sun = 0.3
+        self.links = dict(STANDARD)
+        self.devices = dict(noise_pu=0.0002, noise_kw=0.01)
+        self.events = []
+
+    def add(self, at, do, lasting=None, **fields):
+        if lasting is not None:
+            fields["for"] = lasting
+        self.events.append(dict(at=at, do=do, **fields))
+
+    def add_sheet(self, table, header, rows):
+        """Runs on a copy of the grid that has these first rows of a fact."""
+        self.grid_folder = self.folder / f"{self.name}-grid"
+        shutil.copytree(self.grid.folder, self.grid_folder, dirs_exist_ok=True)
+        lines = [header] + [",".join(map(str, row)) for row in rows]
+        (self.grid_folder / f"{table}.csv").write_text("\n".join(lines) + "\n")
+
+    def edition(self, number):
+        """A version of curtail.rules that changes the plan of every feeder."""
+        text, margin = (PROGRAMS / "curtail.rules").read_text(), "Top + 0.003"
+        assert margin in text, "curtail.rules has changed; find another constant to vary"
+        name = f"curtail-{number}.rules"
+        (self.folder / name).write_text(text.replace(margin, f"{margin}{number:03}"))
+        return name
+
+    def save(self):
+        """Closes with a freeze after all else has ended, and writes the file."""
+        still = max([self.seconds] + [e["at"] + e.get("for", e.get("over", 0)) for e in self.events]) + HEAL_S
+        self.add(still, "freeze", FREEZE_S + 1)
+        shutil.copy(PROGRAMS / self.program, self.folder)
+        top = dict(
+            grid=os.path.relpath(self.grid_folder, self.folder),
+            program=self.program,
+            seconds=still + FREEZE_S,
+            seed=self.seed,
+            sun=self.sun,
+        )
+        tables = [("", top), ("[links]\n", self.links), ("[devices]\n", self.devices)]
+        tables += [("[[event]]\n", event) for event in sorted(self.events, key=lambda event: event["at"])]
+        path = self.folder / f"{self.name}.toml"
+        path.write_text("\n".join(header + _pairs(table, "\n") + "\n" for header, table in tables))
+        return path
+
+
+def _pairs(table, separator):
+    return separator.join(f"{key} = {_toml(value)}" for key, value in table.items())
+
+
+def _toml(value):
+    if isinstance(value, dict):
+        return "{ " + _pairs(value, ", ") + " }"
+    return json.dumps(round(value, 4) if isinstance(value, float) else value)
