@@ -1,0 +1,35 @@
+//! Who is who. One [`Authority`] issues each holder its [`Credentials`], which give it mutual TLS and signatures.
+//!
+//! Nothing here reads the wall clock: boards boot in 1970, and clocks get stepped. So certificates do not expire, and
+//! a lost one is revoked by name. `docs/threat-model.md` says what follows from that.
+
+mod authority;
+mod credentials;
+mod files;
+mod identity;
+mod profile;
+mod signature;
+mod tls;
+
+use std::path::PathBuf;
+
+pub use authority::Authority;
+pub use credentials::{Credentials, Trust};
+pub use identity::{Access, Identity, Role};
+pub use profile::{KeeperApi, Profile};
+pub use signature::Purpose;
+pub use tls::server_name;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{}: {problem}", path.display())]
+    File { path: PathBuf, problem: String },
+    #[error("expected {0}, as `poletop init` writes it")]
+    Malformed(&'static str),
+    #[error("the certificate is not from this grid's authority ({0})")]
+    Untrusted(webpki::Error),
+    #[error("the signature does not match what was signed")]
+    BadSignature,
+    #[error("cannot issue a certificate: {0}")]
+    Issue(#[from] rcgen::Error),
+}

@@ -1,0 +1,45 @@
+//! All that an operator's commands need, in one file that can be copied: where the keepers are, and who is asking.
+
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Credentials, Error, files};
+
+#[derive(Clone, Debug)]
+pub struct Profile {
+    pub keepers: Vec<KeeperApi>,
+    pub credentials: Credentials,
+}
+
+/// Where a controller serves the operator's API while it is a keeper.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct KeeperApi {
+    pub name: String,
+    /// `host:port`.
+    pub address: String,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct ProfileFile {
+    credentials: String,
+    #[serde(rename = "keeper")]
+    keepers: Vec<KeeperApi>,
+}
+
+impl Profile {
+    pub fn load(path: &Path) -> Result<Profile, Error> {
+        files::read(path, |text| -> Result<Profile, Box<dyn std::error::Error>> {
+            // Only the message: toml's own display would quote the file, and the key with it.
+            let file: ProfileFile = toml::from_str(text).map_err(|error| error.message().to_owned())?;
+            Ok(Profile { keepers: file.keepers, credentials: Credentials::parse(&file.credentials)? })
+        })
+    }
+
+    pub fn save(&self, path: &Path) -> Result<(), Error> {
+        let file = ProfileFile { credentials: self.credentials.pem().to_owned(), keepers: self.keepers.clone() };
+        files::write_secret(path, &toml::to_string(&file).expect("a profile always encodes"))
+    }
+}

@@ -1,0 +1,55 @@
+//! Signatures that anyone in the grid can check: 64 bytes of Ed25519, then the signer's certificate.
+
+use rustls::SignatureScheme;
+use rustls::pki_types::CertificateDer;
+use webpki::EndEntityCert;
+
+use crate::{Credentials, Error, Identity, Role, Trust};
+
+const ED25519_BYTES: usize = 64;
+
+/// A signature made for one purpose is worthless for another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Purpose {
+    /// A keeper's, on a slice.
+    Seal,
+    /// An operator's, on a change to the program, the grid or the facts.
+    Change,
+}
+
+impl Purpose {
+    fn digest(self, message: &[u8]) -> [u8; 32] {
+        let context = match self {
+            Purpose::Seal => "poletop 1 seal",
+            Purpose::Change => "poletop 1 change",
+        };
+        blake3::derive_key(context, message)
+    }
+}
+
+impl Credentials {
+    pub fn sign(&self, purpose: Purpose, message: &[u8]) -> Vec<u8> {
+        let signer = self.key.key.choose_scheme(&[SignatureScheme::ED25519]).expect("the key is Ed25519");
+        let mut signature = signer.sign(&purpose.digest(message)).expect("Ed25519 signs anything");
+        signature.extend_from_slice(&self.key.cert[0]);
+        signature
+    }
+}
+
+impl Trust {
+    /// Who signed. Whether they had the right to is the caller's question.
+    pub fn signer(&self, purpose: Purpose, message: &[u8], signature: &[u8]) -> Result<Identity, Error> {
+        let (signature, certificate) = signature.split_at_checked(ED25519_BYTES).ok_or(Error::BadSignature)?;
+        let certificate = CertificateDer::from(certificate);
+        let identity = self.identify(&certificate)?;
+        EndEntityCert::try_from(&certificate)
+            .and_then(|parsed| parsed.verify_signature(webpki::ring::ED25519, &purpose.digest(message), signature))
+            .map_err(|_| Error::BadSignature)?;
+        Ok(identity)
+    }
+
+    /// The substation controller that sealed a slice, if one did.
+    pub fn sealer(&self, body: &[u8], seal: &[u8]) -> Option<Identity> {
+        self.signer(Purpose::Seal, body, seal).ok().filter(|signer| signer.role == Role::Substation)
+    }
+}
