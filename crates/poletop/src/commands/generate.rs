@@ -1,0 +1,47 @@
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use poletop_lakeshore::Size;
+
+#[derive(clap::Subcommand)]
+pub enum Generate {
+    /// The benchmark's grid: 38,000 inverters on 520 uneven feeders, or a smaller or larger one like it
+    Lakeshore(Lakeshore),
+}
+
+#[derive(clap::Args)]
+pub struct Lakeshore {
+    /// Pole-top and substation controllers
+    #[arg(long, default_value_t = 1_000)]
+    controllers: usize,
+    /// [default: 38,000 for 1,000 to 2,400 controllers, and in proportion below and above]
+    #[arg(long)]
+    inverters: Option<usize>,
+    /// [default: one for each 73 inverters]
+    #[arg(long)]
+    feeders: Option<usize>,
+    /// Inverters on the largest feeder, which is f1 [default: 800, or fewer on a small grid]
+    #[arg(long)]
+    largest: Option<usize>,
+    /// One seed gives one grid
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// The folder for the CSV files
+    #[arg(long, value_name = "DIR")]
+    out: PathBuf,
+}
+
+impl Generate {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let Generate::Lakeshore(Lakeshore { controllers, inverters, feeders, largest, seed, out }) = self;
+        let grid = poletop_lakeshore::generate(Size { controllers, inverters, feeders, largest }, seed)?;
+        grid.save(&out).with_context(|| format!("cannot write {}", out.display()))?;
+        let [feeders, buses, inverters] = ["feeder", "bus", "inverter"].map(|name| grid.sheets[name].row_count());
+        println!(
+            "{}: {controllers} controllers, {feeders} feeders, {buses} buses, {inverters} inverters",
+            out.display()
+        );
+        Ok(ExitCode::SUCCESS)
+    }
+}
