@@ -1,0 +1,16 @@
+//! What happened in a run, as the plant and the operator's client saw it, and the report made from that.
+//!
+//! A [`Record`] holds all that a checker needs. Each plant shard fills a [`PlantRecord`], and the driver adds the rest.
+//! Only the traces come from controllers, and a checker takes them as claims to confirm.
+
+mod plant;
+mod record;
+mod series;
+mod time;
+mod traces;
+
+pub use plant::{ByDevice, Episode, InputRecord, Lag, Outcome, PlantRecord, Source, Totals, Write};
+pub use record::{Answer, Fault, FaultKind, HistoryEntry, Operation, Record, Run, Saved, Usage};
+pub use series::{Sample, Series};
+pub use time::Time;
+pub use traces::Traces;

@@ -1,0 +1,169 @@
+//! What a plant, or one shard of it, saw.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_language::Number;
+use poletop_plan::{ControllerId, Revision};
+use serde::{Deserialize, Serialize};
+
+use crate::{Series, Time};
+
+/// By device id.
+pub type ByDevice<T> = BTreeMap<Arc<str>, T>;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PlantRecord {
+    /// By input name: each reading that a device offered to its holder. Lost and muted ones are not here.
+    pub readings: BTreeMap<String, InputRecord>,
+    /// By output name, in order of time. A device's last write is what it holds at the end, as in `final.csv`.
+    pub writes: BTreeMap<String, ByDevice<Vec<Write>>>,
+    /// By area: its gateway's `DeviceTime` is the plant's time plus this many microseconds.
+    pub clock_offsets: BTreeMap<String, u64>,
+    pub episodes: Vec<Episode>,
+    pub totals: Totals,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct InputRecord {
+    /// The name of the key column, such as `bus`.
+    pub key: String,
+    /// The names of each reading's values. A program may use fewer, in any order.
+    pub columns: Vec<String>,
+    pub devices: ByDevice<Series>,
+}
+
+/// A setpoint that reached a device, or a lapse. Renewals are left out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Write {
+    pub at: Time,
+    /// A lapse repeats the controller, revision, version and expiry of the write before it.
+    pub controller: ControllerId,
+    pub revision: Revision,
+    pub version: u64,
+    pub value: Number,
+    pub source: Source,
+    pub outcome: Outcome,
+    /// As far as its renewals moved it.
+    pub expires: Time,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Source {
+    Rule,
+    Failsafe,
+    /// The device's own timer.
+    Lapse,
+}
+
+impl From<poletop_device::Source> for Source {
+    fn from(source: poletop_device::Source) -> Source {
+        match source {
+            poletop_device::Source::Rule => Source::Rule,
+            poletop_device::Source::Failsafe => Source::Failsafe,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Outcome {
+    Applied,
+    /// It arrived after its expiry, and had no effect.
+    Expired,
+}
+
+/// From an over-limit reading on a calm feeder until the last of its sharing inverters has accepted a cut.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Episode {
+    pub feeder: String,
+    pub start: Time,
+    /// `None` if it was still open after 3 s, or at the end of the run.
+    pub end: Option<Time>,
+    /// When all the feeder's readings were first back within the limit, if that was while it was open.
+    pub back_within_limit: Option<Time>,
+    /// How many inverters it waited for.
+    pub inverters: u32,
+    /// How many it did not, since they were silent, producing nothing or out of every running controller's reach.
+    pub left_out: u32,
+}
+
+impl Episode {
+    /// An episode still open after this long is unanswered.
+    pub const LIMIT: Duration = Duration::from_secs(3);
+}
+
+/// From second 0 to the end.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Totals {
+    pub failsafe_inverter_s: f64,
+    pub over_limit_bus_s: f64,
+    pub energy_kwh: f64,
+    pub lag: Lag,
+}
+
+/// How late the plant was with its readings: a count for each tenth of a millisecond.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lag(BTreeMap<u64, u64>);
+
+impl Lag {
+    pub fn add(&mut self, late: Duration, readings: u64) {
+        *self.0.entry(Time::from(late).0.div_ceil(100)).or_default() += readings;
+    }
+
+    pub fn p99_ms(&self) -> f64 {
+        let mut left = self.0.values().sum::<u64>() / 100;
+        for (&tenths, &count) in self.0.iter().rev() {
+            if count > left {
+                return tenths as f64 / 10.0;
+            }
+            left -= count;
+        }
+        0.0
+    }
+}
+
+impl PlantRecord {
+    /// Takes in another shard, which has other devices, or a later start of this one.
+    pub fn merge(&mut self, other: PlantRecord) {
+        for (name, InputRecord { key, columns, devices }) in other.readings {
+            let ours = self.readings.entry(name).or_insert(InputRecord { key, columns, devices: ByDevice::new() });
+            for (device, series) in devices {
+                let append = |ours: &mut Series| series.iter().for_each(|sample| ours.push(sample.at, &sample.values));
+                ours.devices.entry(device).and_modify(append).or_insert(series);
+            }
+        }
+        for (name, devices) in other.writes {
+            let ours = self.writes.entry(name).or_default();
+            for (device, writes) in devices {
+                ours.entry(device).and_modify(|ours| ours.extend(&writes)).or_insert(writes);
+            }
+        }
+        self.clock_offsets.extend(other.clock_offsets);
+        self.episodes.extend(other.episodes);
+        self.episodes.sort_by(|a, b| (a.start, &a.feeder).cmp(&(b.start, &b.feeder)));
+        self.totals.merge(other.totals);
+    }
+
+    /// The last applied write or lapse of each output and device that has had one, in the reference run's order.
+    pub fn held_at_end(&self) -> impl Iterator<Item = (&str, &str, &Write)> {
+        self.writes.iter().flat_map(|(output, devices)| {
+            devices.iter().filter_map(|(device, writes)| {
+                Some((output.as_str(), &**device, writes.iter().rfind(|write| write.outcome == Outcome::Applied)?))
+            })
+        })
+    }
+}
+
+impl Totals {
+    fn merge(&mut self, other: Totals) {
+        self.failsafe_inverter_s += other.failsafe_inverter_s;
+        self.over_limit_bus_s += other.over_limit_bus_s;
+        self.energy_kwh += other.energy_kwh;
+        for (tenths, count) in other.lag.0 {
+            *self.lag.0.entry(tenths).or_default() += count;
+        }
+    }
+}

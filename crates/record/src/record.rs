@@ -1,0 +1,196 @@
+//! The whole record of a run.
+
+use std::collections::BTreeMap;
+
+use poletop_language::Grid;
+use poletop_plan::Revision;
+use poletop_scenario::{Action, Conditions, Network, NetworkChange, ProgramText, Request, Roster, Traffic};
+use serde::{Deserialize, Serialize};
+
+use crate::{PlantRecord, Time, Traces};
+
+#[derive(Clone, Debug, Default)]
+pub struct Record {
+    pub run: Run,
+    pub plant: PlantRecord,
+    /// In the order they were sent. The first deploys the scenario's own program.
+    pub operator: Vec<Operation>,
+    /// In order of time.
+    pub faults: Vec<Fault>,
+    /// Each revision that the keepers saved, whether or not its answer came back.
+    pub revisions: BTreeMap<Revision, Saved>,
+    pub traces: Vec<Traces>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    pub seed: u64,
+    pub simulated: bool,
+    /// Second 0 of the scenario.
+    pub zero: Time,
+    pub end: Time,
+    /// Whether second 0 came because every device had had a computed setpoint, and not because time ran out.
+    pub all_controlled: bool,
+    pub roster: Roster,
+    /// The worst conditions on any link, from each of these times on.
+    pub links: Vec<(Time, Conditions)>,
+    /// The keepers' history after the end, when all faults had been lifted; `None` if they did not answer.
+    pub history: Option<Vec<HistoryEntry>>,
+    /// By controller.
+    pub usage: BTreeMap<String, Usage>,
+    /// What went wrong with the run itself, such as a controller that died unasked. Any of these makes it void.
+    pub errors: Vec<String>,
+}
+
+/// A program with the facts in force.
+#[derive(Clone, Debug)]
+pub struct Saved {
+    pub program: ProgramText,
+    pub grid: Grid,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct HistoryEntry {
+    pub revision: Revision,
+    /// As [`Operation::request`].
+    pub request: String,
+}
+
+/// One request of an operator, retries included.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Operation {
+    pub sent: Time,
+    /// Or when the client gave up.
+    pub answered: Time,
+    /// `deploy`, `put` or `delete`.
+    pub verb: String,
+    pub what: String,
+    /// The id under which the keepers' history lists it.
+    pub request: String,
+    pub answer: Answer,
+}
+
+impl Operation {
+    /// Not yet answered.
+    pub fn sent(at: Time, request: &Request, id: String) -> Operation {
+        let (verb, what) = (request.verb().to_owned(), request.to_string());
+        Operation { sent: at, answered: at, verb, what, request: id, answer: Answer::Unknown }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Answer {
+    Saved(Revision),
+    Refused,
+    Unknown,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Fault {
+    pub at: Time,
+    pub kind: FaultKind,
+    pub controller: String,
+}
+
+/// Each `Kill`, `Pause`, `Cut` and `CutDevices` of a controller lasts until its own opposite. A kill also ends a pause.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FaultKind {
+    Kill,
+    Restart,
+    Pause,
+    Resume,
+    Cut,
+    Heal,
+    CutDevices,
+    HealDevices,
+    Links,
+    Clock,
+}
+
+/// What one controller cost from second 0 to the end, over all its starts.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub traffic: Traffic,
+    pub frames_in: u64,
+    /// `None` in simulation.
+    pub cpu_s: Option<f64>,
+    /// Resident bytes, sampled at the same times for all controllers. Empty in simulation.
+    pub resident: Vec<(Time, u64)>,
+}
+
+impl Record {
+    /// Notes a step of the timeline, once it has been carried out on `network`. Operators' requests are not noted here.
+    pub fn note(&mut self, at: Time, action: &Action, network: &Network) {
+        let (kind, controllers) = match action {
+            Action::Kill(controller) => (FaultKind::Kill, vec![*controller]),
+            Action::Restart(controller, _) => (FaultKind::Restart, vec![*controller]),
+            Action::Pause(controller) => (FaultKind::Pause, vec![*controller]),
+            Action::Resume(controller) => (FaultKind::Resume, vec![*controller]),
+            Action::CutOff(controller, true) => (FaultKind::Cut, vec![*controller]),
+            Action::CutOff(controller, false) => (FaultKind::Heal, vec![*controller]),
+            Action::DevicesCut(controller, true) => (FaultKind::CutDevices, vec![*controller]),
+            Action::DevicesCut(controller, false) => (FaultKind::HealDevices, vec![*controller]),
+            Action::StepClock { controller, .. } => (FaultKind::Clock, vec![*controller]),
+            Action::Network(NetworkChange::Conditions { controllers, .. }) => (FaultKind::Links, controllers.clone()),
+            Action::Network(_) | Action::Operator(_) => (FaultKind::Links, Vec::new()),
+        };
+        for controller in controllers {
+            self.faults.push(Fault { at, kind, controller: self.run.roster.0[controller].name.clone() });
+        }
+        if let Action::Network(_) = action {
+            let worst = network.worst_conditions();
+            if self.run.links.last().is_none_or(|(_, before)| *before != worst) {
+                self.run.links.push((at, worst));
+            }
+        }
+    }
+
+    /// When each controller was down, paused or cut off: each stretch from its start to its end, or to the run's.
+    pub fn outages(&self) -> BTreeMap<&str, Vec<(Time, Time)>> {
+        let mut outages: BTreeMap<&str, Vec<(Time, Time)>> = BTreeMap::new();
+        let mut open: BTreeMap<(&str, FaultKind), Time> = BTreeMap::new();
+        for Fault { at, kind, controller } in &self.faults {
+            let ends = match kind {
+                FaultKind::Restart => Some(FaultKind::Kill),
+                FaultKind::Resume | FaultKind::Kill => Some(FaultKind::Pause),
+                FaultKind::Heal => Some(FaultKind::Cut),
+                FaultKind::HealDevices => Some(FaultKind::CutDevices),
+                _ => None,
+            };
+            if let Some(start) = ends.and_then(|ended| open.remove(&(controller.as_str(), ended))) {
+                outages.entry(controller).or_default().push((start, *at));
+            }
+            if matches!(kind, FaultKind::Kill | FaultKind::Pause | FaultKind::Cut | FaultKind::CutDevices) {
+                open.entry((controller, *kind)).or_insert(*at);
+            }
+        }
+        for ((controller, _), start) in open {
+            outages.entry(controller).or_default().push((start, self.run.end));
+        }
+        outages
+    }
+
+    /// Takes in the record of another machine's share of the same run.
+    pub fn merge(&mut self, other: Record) {
+        self.run.merge(other.run);
+        self.plant.merge(other.plant);
+        self.operator.extend(other.operator);
+        self.operator.sort_by_key(|operation| operation.sent);
+        self.faults.extend(other.faults);
+        self.faults.sort_by_key(|fault| fault.at);
+        self.revisions.extend(other.revisions);
+        self.traces.extend(other.traces);
+    }
+}
+
+impl Run {
+    fn merge(&mut self, other: Run) {
+        self.zero = self.zero.max(other.zero);
+        self.end = self.end.max(other.end);
+        self.all_controlled &= other.all_controlled;
+        self.history = self.history.take().or(other.history);
+        self.usage.extend(other.usage);
+        self.errors.extend(other.errors);
+    }
+}

@@ -1,0 +1,33 @@
+//! What one start of one controller said about the cuts behind its setpoints.
+
+use poletop_controller::Trace;
+use poletop_plan::ControllerId;
+
+/// Kept encoded, which takes a quarter of the room.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Traces {
+    pub controller: ControllerId,
+    pub boot: u64,
+    /// One postcard `Trace` after another. A kill may have cut the last one short.
+    pub bytes: Vec<u8>,
+}
+
+impl Traces {
+    pub fn new(controller: ControllerId, boot: u64) -> Traces {
+        Traces { controller, boot, bytes: Vec::new() }
+    }
+
+    pub fn push(&mut self, trace: &Trace) {
+        postcard::to_io(trace, &mut self.bytes).expect("a trace always encodes");
+    }
+
+    /// In the order they were emitted.
+    pub fn iter(&self) -> impl Iterator<Item = Trace> {
+        let mut bytes = self.bytes.as_slice();
+        std::iter::from_fn(move || {
+            let (trace, rest) = postcard::take_from_bytes(bytes).ok()?;
+            bytes = rest;
+            Some(trace)
+        })
+    }
+}

@@ -1,0 +1,132 @@
+//! The events of a scenario, as they were written.
+
+use std::fmt;
+use std::time::Duration;
+
+use poletop_language::{Grid, NamedRow};
+
+use crate::{ConditionsChange, ProgramText};
+
+#[derive(Clone, Debug)]
+pub struct Event {
+    /// From second 0.
+    pub at: Duration,
+    pub happening: Happening,
+}
+
+/// In all of these, a `lasting` of `None` means to the end of the run.
+#[derive(Clone, Debug)]
+pub enum Happening {
+    Plant(PlantEvent),
+    Fault { who: Who, fault: Fault, lasting: Option<Duration> },
+    Operator(Request),
+}
+
+#[derive(Clone, Debug)]
+pub enum PlantEvent {
+    /// `feeders` of `None` means all; `over` of zero, a step.
+    Ramp {
+        quantity: Quantity,
+        feeders: Option<Vec<String>>,
+        to: f64,
+        over: Duration,
+    },
+    /// These buses report a square wave in place of their true voltage.
+    Oscillate {
+        buses: Vec<String>,
+        centre_pu: f64,
+        amplitude_pu: f64,
+        period: Duration,
+        lasting: Option<Duration>,
+    },
+    /// Every device repeats its last values exactly.
+    Freeze {
+        lasting: Option<Duration>,
+    },
+    Mute {
+        buses: Vec<String>,
+        inverters: Vec<String>,
+        lasting: Option<Duration>,
+    },
+    /// In place of the readings played back until now.
+    Readings(Grid),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Quantity {
+    /// From 0 to 1.
+    Sun,
+    /// A multiplier.
+    Load,
+    /// The head voltage, per unit.
+    Source,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Who {
+    All,
+    Named(Vec<String>),
+    Keepers,
+    Leader,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    Kill {
+        disk: Disk,
+    },
+    Pause,
+    /// From all other controllers; those cut off together still hear each other. `one_way` loses only what they send.
+    Cut {
+        one_way: bool,
+        devices: bool,
+    },
+    Links(ConditionsChange),
+    /// A step of the wall clock.
+    Clock {
+        offset_s: f64,
+    },
+}
+
+/// What a killed controller finds when it starts again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Disk {
+    Keep,
+    Empty,
+    /// As it was at second 0.
+    Old,
+    /// With some bytes of each file overwritten.
+    Corrupt,
+}
+
+/// What an operator asks of the keepers. It may well be refused.
+#[derive(Clone, Debug)]
+pub enum Request {
+    Deploy { program: ProgramText, grid: Option<Grid> },
+    Put { relation: String, row: NamedRow },
+    Delete { relation: String, row: NamedRow },
+}
+
+impl Request {
+    /// As the `do` of a scenario.
+    pub fn verb(&self) -> &'static str {
+        match self {
+            Request::Deploy { .. } => "deploy",
+            Request::Put { .. } => "put",
+            Request::Delete { .. } => "delete",
+        }
+    }
+}
+
+/// What is deployed, put or deleted: `curtail.rules`, or `ceiling feeder=f1 pu=1.04`.
+impl fmt::Display for Request {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Request::Deploy { program, .. } => f.write_str(&program.name),
+            Request::Put { relation, row } | Request::Delete { relation, row } => {
+                f.write_str(relation)?;
+                row.iter().try_for_each(|(column, value)| write!(f, " {column}={value}"))
+            }
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! Reads the `[[event]]` sections.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use poletop_language::{Grid, NamedRow};
+
+use super::Files;
+use super::fields::Fields;
+use crate::{Disk, Event, Fault, Happening, PlantEvent, Quantity, Request, Who, cells};
+
+type Read = fn(&mut Reader, &mut Fields) -> Option<Happening>;
+
+const EVENTS: [(&str, Read); 15] = [
+    ("sun", |reader, fields| reader.ramp(fields, Quantity::Sun, 0.0..=1.0)),
+    ("load", |reader, fields| reader.ramp(fields, Quantity::Load, 0.0..=100.0)),
+    ("source", |reader, fields| reader.ramp(fields, Quantity::Source, 0.1..=2.0)),
+    ("oscillate", |reader, fields| reader.oscillate(fields)),
+    ("freeze", |_, fields| Some(Happening::Plant(PlantEvent::Freeze { lasting: fields.seconds("for") }))),
+    ("mute", |reader, fields| reader.mute(fields)),
+    ("readings", |reader, fields| reader.readings(fields)),
+    ("kill", |reader, fields| reader.fault(fields, kill)),
+    ("pause", |reader, fields| reader.fault(fields, |_| Some(Fault::Pause))),
+    ("cut", |reader, fields| reader.fault(fields, cut)),
+    ("links", |reader, fields| reader.fault(fields, |fields| Some(Fault::Links(super::links(fields))))),
+    ("clock", |reader, fields| reader.fault(fields, clock)),
+    ("deploy", |reader, fields| reader.deploy(fields)),
+    ("put", |_, fields| fact(fields).map(|(relation, row)| Happening::Operator(Request::Put { relation, row }))),
+    ("delete", |_, fields| fact(fields).map(|(relation, row)| Happening::Operator(Request::Delete { relation, row }))),
+];
+
+pub fn read(sections: Vec<Fields>, files: &Files, grid: Option<&Grid>) -> Vec<Event> {
+    let mut reader = Reader { files, ids: BTreeMap::new() };
+    if let Some(grid) = grid {
+        reader.learn(grid, &["controller", "feeder", "bus", "inverter"]);
+    }
+    let mut events: Vec<Event> = sections.into_iter().filter_map(|fields| reader.event(fields)).collect();
+    events.sort_by_key(|event| event.at);
+    events
+}
+
+struct Reader<'a> {
+    files: &'a Files<'a>,
+    /// By table, sorted: those of the first grid, and the devices of each grid deployed further up the file.
+    ids: BTreeMap<&'static str, Vec<String>>,
+}
+
+impl Reader<'_> {
+    fn learn(&mut self, grid: &Grid, tables: &[&'static str]) {
+        for table in tables {
+            let ids = self.ids.entry(table).or_default();
+            ids.extend(cells(grid, table, ["id"]).into_iter().map(|[id]| id.to_owned()));
+            ids.sort();
+            ids.dedup();
+        }
+    }
+
+    fn ids(&self, fields: &mut Fields, key: &'static str, table: &str) -> Option<Vec<String>> {
+        fields.ids(key, table, self.ids.get(table).map(Vec::as_slice))
+    }
+
+    fn event(&mut self, mut fields: Fields) -> Option<Event> {
+        fields.require(&["at", "do"]);
+        let at = fields.seconds("at");
+        let happening = fields.choice("do", &EVENTS)?(self, &mut fields);
+        fields.finish();
+        Some(Event { at: at?, happening: happening? })
+    }
+
+    fn ramp(&self, fields: &mut Fields, quantity: Quantity, range: RangeInclusive<f64>) -> Option<Happening> {
+        fields.require(&["to"]);
+        let feeders = self.ids(fields, "feeders", "feeder");
+        let over = fields.seconds("over").unwrap_or_default();
+        Some(Happening::Plant(PlantEvent::Ramp { quantity, feeders, to: fields.number("to", range)?, over }))
+    }
+
+    fn oscillate(&self, fields: &mut Fields) -> Option<Happening> {
+        fields.require(&["buses", "centre_pu"]);
+        let buses = self.ids(fields, "buses", "bus");
+        let centre_pu = fields.number("centre_pu", 0.0..=10.0);
+        let amplitude_pu = fields.number("amplitude_pu", 0.0..=10.0).unwrap_or(0.0);
+        let period = fields.seconds("period").filter(|period| period.as_micros() >= 2);
+        if period.is_none() && amplitude_pu > 0.0 {
+            fields.complain(
+                "period",
+                "a wave needs a period".into(),
+                "give it in seconds, such as `period = 0.4`".into(),
+            );
+        }
+        // With no amplitude, any period gives the same readings.
+        let period = period.unwrap_or(std::time::Duration::from_secs(1));
+        let lasting = fields.seconds("for");
+        Some(Happening::Plant(PlantEvent::Oscillate {
+            buses: buses?,
+            centre_pu: centre_pu?,
+            amplitude_pu,
+            period,
+            lasting,
+        }))
+    }
+
+    fn mute(&self, fields: &mut Fields) -> Option<Happening> {
+        if !fields.has("buses") && !fields.has("inverters") {
+            fields.complain("do", "this mutes nothing".into(), "add a list of `buses` or of `inverters`".into());
+        }
+        let buses = self.ids(fields, "buses", "bus").unwrap_or_default();
+        let inverters = self.ids(fields, "inverters", "inverter").unwrap_or_default();
+        Some(Happening::Plant(PlantEvent::Mute { buses, inverters, lasting: fields.seconds("for") }))
+    }
+
+    fn readings(&self, fields: &mut Fields) -> Option<Happening> {
+        fields.require(&["from"]);
+        Some(Happening::Plant(PlantEvent::Readings(self.files.sheets(fields, "from")?)))
+    }
+
+    fn fault(&self, fields: &mut Fields, read: fn(&mut Fields) -> Option<Fault>) -> Option<Happening> {
+        let fault = read(fields);
+        if !matches!(fault, Some(Fault::Links(_))) {
+            fields.require(&["controllers"]);
+        }
+        let who = match fields.is_text("controllers") {
+            true => {
+                fields.choice("controllers", &[("keepers", Who::Keepers), ("leader", Who::Leader), ("all", Who::All)])
+            }
+            false => self.ids(fields, "controllers", "controller").map(Who::Named),
+        };
+        let lasting = fields.seconds("for");
+        Some(Happening::Fault { who: who.unwrap_or(Who::All), fault: fault?, lasting })
+    }
+
+    fn deploy(&mut self, fields: &mut Fields) -> Option<Happening> {
+        fields.require(&["program"]);
+        let grid = self.files.sheets(fields, "grid");
+        if let Some(grid) = &grid {
+            self.learn(grid, &["feeder", "bus", "inverter"]);
+        }
+        Some(Happening::Operator(Request::Deploy { program: self.files.program(fields)?, grid }))
+    }
+}
+
+fn kill(fields: &mut Fields) -> Option<Fault> {
+    let disks = [("keep", Disk::Keep), ("empty", Disk::Empty), ("old", Disk::Old), ("corrupt", Disk::Corrupt)];
+    Some(Fault::Kill { disk: fields.choice("disk", &disks).unwrap_or(Disk::Keep) })
+}
+
+fn cut(fields: &mut Fields) -> Option<Fault> {
+    Some(Fault::Cut {
+        one_way: fields.flag("one_way").unwrap_or(false),
+        devices: fields.flag("devices").unwrap_or(false),
+    })
+}
+
+fn clock(fields: &mut Fields) -> Option<Fault> {
+    fields.require(&["offset"]);
+    Some(Fault::Clock { offset_s: fields.number("offset", -1e9..=1e9)? })
+}
+
+fn fact(fields: &mut Fields) -> Option<(String, NamedRow)> {
+    fields.require(&["relation", "row"]);
+    let (relation, row) = (fields.text("relation"), fields.row("row"));
+    Some((relation?.to_owned(), row?))
+}

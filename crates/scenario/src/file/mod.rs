@@ -1,0 +1,127 @@
+//! Reads a scenario's TOML file, and the files that it names.
+
+mod events;
+mod fields;
+
+use std::cell::RefCell;
+use std::path::Path;
+use std::sync::Arc;
+
+use fields::{Fields, Mistakes};
+use poletop_language::{Diagnostic, Diagnostics, Grid, Source};
+use toml::de::DeTable;
+
+use crate::{Conditions, ConditionsChange, DeviceLink, Devices, ProgramText, Roster, Scenario};
+
+impl Scenario {
+    pub fn load(path: &Path) -> Result<Scenario, Diagnostics> {
+        let name = path.display().to_string();
+        let text =
+            std::fs::read_to_string(path).map_err(|error| Diagnostic::error(format!("cannot read {name}: {error}")))?;
+        let mistakes = Mistakes { source: Arc::new(Source { name, text }), found: RefCell::default() };
+        let scenario = match DeTable::parse(&mistakes.source.text) {
+            Ok(table) => {
+                let files = Files { folder: path.parent().unwrap_or(path), mistakes: &mistakes };
+                scenario(Fields::new(&mistakes, table.get_ref(), 0..0), &files)
+            }
+            Err(error) => {
+                mistakes.add(error.span().unwrap_or(0..0), error.message().into(), "a scenario is a TOML file".into());
+                None
+            }
+        };
+        let found = mistakes.found.into_inner();
+        scenario.filter(|_| found.is_empty()).ok_or(Diagnostics(found))
+    }
+}
+
+/// Reads the files that a scenario names, from the scenario's own folder.
+struct Files<'a> {
+    folder: &'a Path,
+    mistakes: &'a Mistakes,
+}
+
+impl Files<'_> {
+    fn read<T>(&self, fields: &mut Fields, key: &'static str, read: impl Fn(&Path) -> std::io::Result<T>) -> Option<T> {
+        let path = self.folder.join(fields.text(key)?);
+        let help = || "a path is taken from the folder that the scenario is in".to_owned();
+        read(&path)
+            .map_err(|error| fields.complain(key, format!("cannot read {}: {error}", path.display()), help()))
+            .ok()
+    }
+
+    fn program(&self, fields: &mut Fields) -> Option<ProgramText> {
+        self.read(fields, "program", |path| {
+            let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+            Ok(ProgramText { name, text: std::fs::read_to_string(path)? })
+        })
+    }
+
+    fn sheets(&self, fields: &mut Fields, key: &'static str) -> Option<Grid> {
+        let loaded = self.read(fields, key, |path| path.read_dir().map(|_| Grid::load(path)))?;
+        loaded.map_err(|refusal| self.mistakes.found.borrow_mut().extend(refusal.0)).ok()
+    }
+}
+
+fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
+    fields.require(&["grid", "program", "seconds"]);
+    let grid = files.sheets(&mut fields, "grid");
+    if grid.as_ref().is_some_and(|grid| Roster::of(grid).0.is_empty()) {
+        let help = "it needs a controller.csv with the columns id, substation and kind".to_owned();
+        fields.complain("grid", "this grid has no controllers".to_owned(), help);
+    }
+    let program = files.program(&mut fields);
+    let length = fields.seconds("seconds");
+    let seed = fields.whole("seed").unwrap_or(0);
+    let sun = fields.share("sun").unwrap_or(0.0);
+    let readings = files.sheets(&mut fields, "readings");
+    let trace = fields.flag("trace").unwrap_or(true);
+    let links = Conditions::default().changed(&section(&mut fields, "links", links));
+    let devices = section(&mut fields, "devices", devices);
+    let drift_ppm = section(&mut fields, "clocks", |clocks| clocks.number("drift_ppm", 0.0..=1e5).unwrap_or(0.0));
+    let events = events::read(fields.sections("event"), files, grid.as_ref());
+    fields.finish();
+    Some(Scenario {
+        grid: grid?,
+        program: program?,
+        length: length?,
+        seed,
+        sun,
+        readings,
+        links,
+        devices,
+        drift_ppm,
+        trace,
+        events,
+    })
+}
+
+fn section<T: Default>(fields: &mut Fields, key: &'static str, read: impl FnOnce(&mut Fields) -> T) -> T {
+    let Some(mut section) = fields.section(key) else { return T::default() };
+    let value = read(&mut section);
+    section.finish();
+    value
+}
+
+fn links(fields: &mut Fields) -> ConditionsChange {
+    ConditionsChange {
+        delay_ms: fields.number("delay_ms", 0.0..=60_000.0),
+        jitter_ms: fields.number("jitter_ms", 0.0..=60_000.0),
+        loss: fields.share("loss"),
+        duplicate: fields.share("duplicate"),
+        reorder: fields.share("reorder"),
+        burst: fields.number("burst", 1.0..=10_000.0),
+        pole_kbit_s: fields.number("pole_kbit_s", 0.1..=f64::INFINITY),
+    }
+}
+
+fn devices(fields: &mut Fields) -> Devices {
+    let default = Devices::default();
+    let kinds_of_link = [("per-site", DeviceLink::PerSite), ("per-device", DeviceLink::PerDevice)];
+    Devices {
+        noise_pu: fields.number("noise_pu", 0.0..=1.0).unwrap_or(default.noise_pu),
+        noise_kw: fields.number("noise_kw", 0.0..=1000.0).unwrap_or(default.noise_kw),
+        loss: fields.share("loss").unwrap_or(default.loss),
+        response_s: fields.number("response_s", 0.0..=3600.0).unwrap_or(default.response_s),
+        link: fields.choice("link", &kinds_of_link).unwrap_or(default.link),
+    }
+}

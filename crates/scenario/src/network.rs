@@ -1,0 +1,239 @@
+//! The links between controllers: which packets are lost, repeated and delayed, and what each controller sends and
+//! receives. It has no I/O and no clock; times are durations from any one origin.
+//!
+//! Call [`Network::send`] when a packet leaves, [`Network::arrive`] at each time that it returns, and hand the packet
+//! over at the time which that returns. There are two steps because a receiver's cap serves packets as they arrive.
+
+use std::ops::{Add, Sub};
+use std::time::Duration;
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde::{Deserialize, Serialize};
+
+use crate::{Conditions, ConditionsChange, Roster};
+
+/// IPv4 and UDP, added to each packet's length.
+pub const HEADER_BYTES: usize = 28;
+/// A capped pole's modem drops a packet that would wait longer than this.
+const LONGEST_QUEUE: Duration = Duration::from_millis(500);
+const LONGEST_HOLD_MS: f64 = 400.0;
+
+pub struct Network {
+    base: Conditions,
+    /// In the order they came, since a later one overrides an earlier.
+    impairments: Vec<Impairment>,
+    ends: Vec<End>,
+    links: FxHashMap<(usize, usize), Link>,
+    random: fastrand::Rng,
+}
+
+/// `event` names the change, so that it can be undone.
+#[derive(Clone, Debug, PartialEq)]
+pub enum NetworkChange {
+    Cut { event: usize, controllers: Vec<usize>, one_way: bool },
+    Conditions { event: usize, controllers: Vec<usize>, change: ConditionsChange },
+    Undo { event: usize },
+}
+
+/// Lost packets count as sent, and duplicates as received.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Traffic {
+    pub packets_out: u64,
+    pub bytes_out: u64,
+    pub packets_in: u64,
+    pub bytes_in: u64,
+    /// Dropped because the controller's own cap had filled its queue.
+    pub overflowed: u64,
+}
+
+struct Impairment {
+    event: usize,
+    controllers: FxHashSet<usize>,
+    effect: Effect,
+}
+
+enum Effect {
+    Cut { one_way: bool },
+    Conditions(ConditionsChange),
+}
+
+#[derive(Default)]
+struct End {
+    is_pole: bool,
+    kbit_s: Option<f64>,
+    sending: Queue,
+    receiving: Queue,
+    traffic: Traffic,
+}
+
+/// One direction between two controllers.
+#[derive(Default)]
+struct Link {
+    /// The conditions, and whether it is cut. Forgotten at each change.
+    known: Option<(Conditions, bool)>,
+    lost_last: bool,
+}
+
+#[derive(Default)]
+struct Queue {
+    busy_until: Duration,
+}
+
+impl Queue {
+    /// When the packet's last bit has passed, unless the queue is full.
+    fn pass(&mut self, now: Duration, bytes: usize, kbit_s: Option<f64>) -> Option<Duration> {
+        let Some(kbit_s) = kbit_s else { return Some(now) };
+        if self.busy_until > now + LONGEST_QUEUE {
+            return None;
+        }
+        self.busy_until = self.busy_until.max(now) + Duration::from_secs_f64(bytes as f64 * 0.008 / kbit_s);
+        Some(self.busy_until)
+    }
+}
+
+impl Network {
+    pub fn new(roster: &Roster, base: Conditions, seed: u64) -> Network {
+        let mut network = Network {
+            base,
+            impairments: Vec::new(),
+            ends: roster.0.iter().map(|member| End { is_pole: member.is_pole, ..End::default() }).collect(),
+            links: FxHashMap::default(),
+            random: fastrand::Rng::with_seed(seed),
+        };
+        network.reckon_again();
+        network
+    }
+
+    pub fn change(&mut self, change: &NetworkChange) {
+        let mut impair = |event: usize, controllers: &[usize], effect| {
+            self.impairments.push(Impairment { event, controllers: controllers.iter().copied().collect(), effect });
+        };
+        match *change {
+            NetworkChange::Cut { event, ref controllers, one_way } => {
+                impair(event, controllers, Effect::Cut { one_way })
+            }
+            NetworkChange::Conditions { event, ref controllers, change } => {
+                impair(event, controllers, Effect::Conditions(change));
+            }
+            NetworkChange::Undo { event } => self.impairments.retain(|impairment| impairment.event != event),
+        }
+        self.reckon_again();
+    }
+
+    fn reckon_again(&mut self) {
+        self.links.values_mut().for_each(|link| link.known = None);
+        for index in 0..self.ends.len() {
+            self.ends[index].kbit_s = self.conditions(index, index).pole_kbit_s.filter(|_| self.ends[index].is_pole);
+        }
+    }
+
+    pub fn conditions(&self, from: usize, to: usize) -> Conditions {
+        self.impairments.iter().fold(self.base, |conditions, Impairment { controllers, effect, .. }| match effect {
+            Effect::Conditions(change) if controllers.contains(&from) || controllers.contains(&to) => {
+                conditions.changed(change)
+            }
+            _ => conditions,
+        })
+    }
+
+    /// No link is worse than this in any respect, cuts apart.
+    pub fn worst_conditions(&self) -> Conditions {
+        (0..self.ends.len()).map(|index| self.conditions(index, index)).reduce(Conditions::worst).unwrap_or(self.base)
+    }
+
+    pub fn is_cut(&self, from: usize, to: usize) -> bool {
+        self.impairments.iter().any(|Impairment { controllers, effect, .. }| {
+            let Effect::Cut { one_way } = effect else { return false };
+            let (leaves, enters) = (controllers.contains(&from), controllers.contains(&to));
+            leaves != enters && (leaves || !one_way)
+        })
+    }
+
+    /// When each copy of a packet with this UDP payload reaches the far end: none, one or two.
+    pub fn send(
+        &mut self,
+        now: Duration,
+        from: usize,
+        to: usize,
+        payload: usize,
+    ) -> impl Iterator<Item = Duration> + use<> {
+        let mut copies = [None; 2];
+        if let Some(left) = self.leave(now, from, payload + HEADER_BYTES)
+            && let Some(conditions) = self.survive(from, to)
+        {
+            copies[0] = Some(left + self.transit(&conditions));
+            copies[1] = (self.random.f64() < conditions.duplicate).then(|| left + self.transit(&conditions));
+        }
+        copies.into_iter().flatten()
+    }
+
+    /// When the controller gets a packet that has reached its end, unless its queue is full.
+    pub fn arrive(&mut self, now: Duration, to: usize, payload: usize) -> Option<Duration> {
+        let (end, bytes) = (&mut self.ends[to], payload + HEADER_BYTES);
+        let passed = end.receiving.pass(now, bytes, end.kbit_s);
+        end.traffic.packets_in += 1;
+        end.traffic.bytes_in += bytes as u64;
+        end.traffic.overflowed += u64::from(passed.is_none());
+        passed
+    }
+
+    /// Since the start.
+    pub fn traffic(&self, controller: usize) -> Traffic {
+        self.ends[controller].traffic
+    }
+
+    fn leave(&mut self, now: Duration, from: usize, bytes: usize) -> Option<Duration> {
+        let end = &mut self.ends[from];
+        let passed = end.sending.pass(now, bytes, end.kbit_s);
+        end.traffic.packets_out += 1;
+        end.traffic.bytes_out += bytes as u64;
+        end.traffic.overflowed += u64::from(passed.is_none());
+        passed
+    }
+
+    /// The link's conditions, if the packet is neither cut off nor lost.
+    fn survive(&mut self, from: usize, to: usize) -> Option<Conditions> {
+        let known = self.links.get(&(from, to)).and_then(|link| link.known);
+        let (conditions, cut) = known.unwrap_or_else(|| (self.conditions(from, to), self.is_cut(from, to)));
+        let link = self.links.entry((from, to)).or_default();
+        link.known = Some((conditions, cut));
+        link.lost_last = self.random.f64() < conditions.chance_of_loss(link.lost_last);
+        (!cut && !link.lost_last).then_some(conditions)
+    }
+
+    fn transit(&mut self, conditions: &Conditions) -> Duration {
+        let mut ms = conditions.delay_ms + conditions.jitter_ms * self.random.f64();
+        if self.random.f64() < conditions.reorder {
+            ms += LONGEST_HOLD_MS * self.random.f64();
+        }
+        Duration::from_secs_f64(ms / 1000.0)
+    }
+}
+
+impl Traffic {
+    fn combine(self, other: Traffic, operation: fn(u64, u64) -> u64) -> Traffic {
+        Traffic {
+            packets_out: operation(self.packets_out, other.packets_out),
+            bytes_out: operation(self.bytes_out, other.bytes_out),
+            packets_in: operation(self.packets_in, other.packets_in),
+            bytes_in: operation(self.bytes_in, other.bytes_in),
+            overflowed: operation(self.overflowed, other.overflowed),
+        }
+    }
+}
+
+impl Add for Traffic {
+    type Output = Traffic;
+
+    fn add(self, other: Traffic) -> Traffic {
+        self.combine(other, u64::saturating_add)
+    }
+}
+
+impl Sub for Traffic {
+    type Output = Traffic;
+
+    fn sub(self, earlier: Traffic) -> Traffic {
+        self.combine(earlier, u64::saturating_sub)
+    }
+}

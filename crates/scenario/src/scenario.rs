@@ -1,0 +1,102 @@
+//! A scenario, with every file that it names already read.
+
+use std::time::Duration;
+
+use poletop_language::Grid;
+use serde::{Deserialize, Serialize};
+
+use crate::{Conditions, Event, Happening, PlantEvent, Request};
+
+/// Second 0 comes this long after the start, if some device has still had no computed setpoint.
+pub const START_LIMIT: Duration = Duration::from_secs(20);
+
+/// Read one with [`Scenario::load`], or make one with [`Scenario::new`].
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub grid: Grid,
+    pub program: ProgramText,
+    /// From second 0.
+    pub length: Duration,
+    pub seed: u64,
+    pub sun: f64,
+    /// Played back in place of the physics, for the inputs that have a sheet here.
+    pub readings: Option<Grid>,
+    pub links: Conditions,
+    pub devices: Devices,
+    /// Each controller's monotonic clock runs fast or slow by up to this much. In simulation only.
+    pub drift_ppm: f64,
+    /// Whether controllers log the cut behind each setpoint, so that it can be checked.
+    pub trace: bool,
+    /// In order of time.
+    pub events: Vec<Event>,
+}
+
+/// Not checked: a scenario may deploy a bad program to see it refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ProgramText {
+    /// The file name that diagnostics show.
+    pub name: String,
+    pub text: String,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Devices {
+    pub noise_pu: f64,
+    pub noise_kw: f64,
+    /// The share of readings that never arrive.
+    pub loss: f64,
+    /// The time constant with which an inverter's output follows sun and limit.
+    pub response_s: f64,
+    pub link: DeviceLink,
+}
+
+impl Default for Devices {
+    fn default() -> Self {
+        Devices { noise_pu: 0.0, noise_kw: 0.0, loss: 0.0, response_s: 0.3, link: DeviceLink::PerSite }
+    }
+}
+
+/// How many devices share a connection.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum DeviceLink {
+    PerSite,
+    PerDevice,
+}
+
+impl Scenario {
+    /// With perfect links and devices, no sun and no events.
+    pub fn new(grid: Grid, program: ProgramText, length: Duration) -> Scenario {
+        Scenario {
+            grid,
+            program,
+            length,
+            seed: 0,
+            sun: 0.0,
+            readings: None,
+            links: Conditions::default(),
+            devices: Devices::default(),
+            drift_ppm: 0.0,
+            trace: true,
+            events: Vec::new(),
+        }
+    }
+
+    /// The events that the plant carries out by its own clock, each with its time from second 0.
+    pub fn plant_events(&self) -> impl Iterator<Item = (Duration, &PlantEvent)> {
+        self.events.iter().filter_map(|event| match &event.happening {
+            Happening::Plant(change) => Some((event.at, change)),
+            _ => None,
+        })
+    }
+
+    /// The first program and grid, then those of each `deploy`. A deploy that names no grid has the one before it.
+    pub fn deployments(&self) -> Vec<(&ProgramText, &Grid)> {
+        let mut all = vec![(&self.program, &self.grid)];
+        for event in &self.events {
+            if let Happening::Operator(Request::Deploy { program, grid }) = &event.happening {
+                all.push((program, grid.as_ref().unwrap_or(all[all.len() - 1].1)));
+            }
+        }
+        all
+    }
+}

@@ -1,0 +1,178 @@
+//! What a driver must do to its controllers, and when. The plant's events are not here: it keeps its own time.
+//!
+//! Each `for` becomes a second step, which undoes the first for the same controllers, whoever leads by then. Faults may
+//! overlap: a controller is killed or paused by the first of them, and comes back when the last has ended.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use crate::{Disk, Event, Fault, Happening, NetworkChange, Request, Roster, Scenario, Who};
+
+pub struct Timeline {
+    roster: Roster,
+    events: Vec<Event>,
+    steps: VecDeque<Step>,
+    /// By event: whom each fault that has not yet ended struck.
+    struck: BTreeMap<usize, Vec<usize>>,
+    /// By controller.
+    states: Vec<State>,
+}
+
+/// Controllers that only the running cluster can name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Group {
+    Keepers,
+    Leader,
+}
+
+/// Controllers are rows of `controller.csv`.
+#[derive(Clone, Debug)]
+pub enum Action {
+    /// It is running, or paused.
+    Kill(usize),
+    Restart(usize, Disk),
+    Pause(usize),
+    Resume(usize),
+    /// For [`crate::Network::change`].
+    Network(NetworkChange),
+    /// It has become part of a cut, or is no longer part of any. Only to be recorded: `Network` does the cutting.
+    CutOff(usize, bool),
+    /// Its device links fall silent both ways, without closing; or work again.
+    DevicesCut(usize, bool),
+    StepClock {
+        controller: usize,
+        offset_s: f64,
+    },
+    Operator(Request),
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+struct Step {
+    at: Duration,
+    event: usize,
+    is_end: bool,
+}
+
+/// The events that hold a controller in each condition.
+#[derive(Clone, Default)]
+struct State {
+    killed: Holds,
+    paused: Holds,
+    cut: Holds,
+    devices_cut: Holds,
+    /// The last damage asked for while it has been down.
+    damage: Option<Disk>,
+}
+
+#[derive(Clone, Default)]
+struct Holds(BTreeSet<usize>);
+
+impl Holds {
+    /// Whether the step is the first to take hold, or the last to let go.
+    fn turns(&mut self, step: &Step) -> bool {
+        if step.is_end {
+            self.0.remove(&step.event) && self.0.is_empty()
+        } else {
+            self.0.insert(step.event) && self.0.len() == 1
+        }
+    }
+}
+
+impl Timeline {
+    pub fn new(scenario: &Scenario) -> Timeline {
+        let mut steps = Vec::new();
+        for (event, Event { at, happening }) in scenario.events.iter().enumerate() {
+            if !matches!(happening, Happening::Plant(_)) {
+                steps.push(Step { at: *at, event, is_end: false });
+            }
+            if let Happening::Fault { lasting: Some(lasting), .. } = happening {
+                steps.push(Step { at: *at + *lasting, event, is_end: true });
+            }
+        }
+        steps.sort();
+        let roster = Roster::of(&scenario.grid);
+        let states = vec![State::default(); roster.0.len()];
+        Timeline { roster, events: scenario.events.clone(), steps: steps.into(), struck: BTreeMap::new(), states }
+    }
+
+    /// From second 0.
+    pub fn next_at(&self) -> Option<Duration> {
+        self.steps.front().map(|step| step.at)
+    }
+
+    /// All that is due by `now`, from second 0, in order. `members` says who is in a group at this moment.
+    pub fn due(&mut self, now: Duration, mut members: impl FnMut(Group) -> Vec<usize>) -> Vec<Action> {
+        let mut actions = Vec::new();
+        while let Some(step) = self.steps.pop_front_if(|step| step.at <= now) {
+            match self.events[step.event].happening.clone() {
+                Happening::Plant(_) => {}
+                Happening::Operator(request) => actions.push(Action::Operator(request)),
+                Happening::Fault { who, fault, .. } => {
+                    let controllers = self.victims(&step, &who, &mut members);
+                    actions.extend(network_change(&step, fault, &controllers).map(Action::Network));
+                    for controller in controllers {
+                        self.states[controller].undergo(controller, &step, fault, &mut actions);
+                    }
+                }
+            }
+        }
+        actions
+    }
+
+    fn victims(&mut self, step: &Step, who: &Who, members: &mut impl FnMut(Group) -> Vec<usize>) -> Vec<usize> {
+        if step.is_end {
+            return self.struck.remove(&step.event).unwrap_or_default();
+        }
+        let controllers: Vec<usize> = match who {
+            Who::All => (0..self.states.len()).collect(),
+            Who::Named(names) => names.iter().filter_map(|name| self.roster.index_of(name)).collect(),
+            Who::Keepers => members(Group::Keepers),
+            Who::Leader => members(Group::Leader),
+        };
+        self.struck.insert(step.event, controllers.clone());
+        controllers
+    }
+}
+
+fn network_change(step: &Step, fault: Fault, controllers: &[usize]) -> Option<NetworkChange> {
+    let (event, controllers) = (step.event, controllers.to_vec());
+    match fault {
+        Fault::Cut { .. } | Fault::Links(_) if step.is_end => Some(NetworkChange::Undo { event }),
+        Fault::Cut { one_way, .. } => Some(NetworkChange::Cut { event, controllers, one_way }),
+        Fault::Links(change) => Some(NetworkChange::Conditions { event, controllers, change }),
+        _ => None,
+    }
+}
+
+impl State {
+    fn undergo(&mut self, controller: usize, step: &Step, fault: Fault, actions: &mut Vec<Action>) {
+        match fault {
+            Fault::Kill { disk } => {
+                self.damage = Some(disk).filter(|disk| *disk != Disk::Keep).or(self.damage);
+                if self.killed.turns(step) {
+                    self.paused = Holds::default();
+                    actions.push(match step.is_end {
+                        true => Action::Restart(controller, self.damage.take().unwrap_or(Disk::Keep)),
+                        false => Action::Kill(controller),
+                    });
+                }
+            }
+            Fault::Pause if self.killed.0.is_empty() && self.paused.turns(step) => {
+                actions.push(if step.is_end { Action::Resume(controller) } else { Action::Pause(controller) });
+            }
+            Fault::Cut { devices, .. } => {
+                if self.cut.turns(step) {
+                    actions.push(Action::CutOff(controller, !step.is_end));
+                }
+                if devices && self.devices_cut.turns(step) {
+                    actions.push(Action::DevicesCut(controller, !step.is_end));
+                }
+            }
+            Fault::Clock { offset_s } => {
+                actions
+                    .push(Action::StepClock { controller, offset_s: if step.is_end { -offset_s } else { offset_s } });
+            }
+            Fault::Pause | Fault::Links(_) => {}
+        }
+    }
+}
