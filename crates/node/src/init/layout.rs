@@ -1,0 +1,65 @@
+//! Where `init` puts each file.
+
+use std::path::PathBuf;
+
+use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use poletop_trust::Access;
+
+pub(super) const CREDENTIALS: &str = "credentials.pem";
+pub(super) const DATA: &str = "data";
+pub(super) const COUNTERS: &str = "counters.json";
+const CONFIG: &str = "node.toml";
+
+/// The folder that `init` fills.
+#[derive(Clone, Debug)]
+pub struct Layout(pub PathBuf);
+
+impl Layout {
+    pub fn authority_key(&self) -> PathBuf {
+        self.0.join("authority.key")
+    }
+
+    pub fn authority_certificate(&self) -> PathBuf {
+        self.0.join("authority.pem")
+    }
+
+    /// The grid to deploy: the one given, with addresses.
+    pub fn grid(&self) -> PathBuf {
+        self.0.join("grid")
+    }
+
+    pub fn profile(&self, access: Access) -> PathBuf {
+        self.operator(access.word())
+    }
+
+    pub fn operator(&self, name: &str) -> PathBuf {
+        self.0.join("operators").join(file_name(name) + ".toml")
+    }
+
+    pub fn gateway_credentials(&self, gateway: &str) -> PathBuf {
+        self.0.join("gateways").join(file_name(gateway) + ".pem")
+    }
+
+    /// All that goes on one board.
+    pub fn controller(&self, name: &str) -> PathBuf {
+        self.0.join("controllers").join(file_name(name))
+    }
+
+    pub fn config(&self, controller: &str) -> PathBuf {
+        self.controller(controller).join(CONFIG)
+    }
+
+    pub fn data(&self, controller: &str) -> PathBuf {
+        self.controller(controller).join(DATA)
+    }
+
+    pub fn counters(&self, controller: &str) -> PathBuf {
+        self.controller(controller).join(COUNTERS)
+    }
+}
+
+/// An id is any text, `../x` included.
+pub(crate) fn file_name(name: &str) -> String {
+    const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
+    utf8_percent_encode(name, ESCAPED).to_string()
+}

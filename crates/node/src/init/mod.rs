@@ -1,0 +1,205 @@
+//! From a grid to all that its controllers, gateways and operators need in order to start.
+//!
+//! Run again on a changed grid, it keeps the authority, every key, the first keepers, and each configuration's own
+//! settings, and brings addresses and contacts up to date.
+
+mod addresses;
+mod layout;
+mod roster;
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+pub use addresses::{AddressBook, Addresses, Endpoint};
+use anyhow::{Context, Result, ensure};
+pub use layout::Layout;
+use poletop_language::{Grid, Sheet};
+use poletop_trust::{Access, Authority, Credentials, Identity, KeeperApi, Profile, Role};
+pub use roster::{Member, Roster};
+
+use crate::config::{Address, Config, Link, Peer};
+
+/// For new configurations.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    pub link: Link,
+    /// Whether each controller keeps its totals at [`Layout::counters`].
+    pub counters: bool,
+    /// One folder for all the controllers' traces.
+    pub traces: Option<PathBuf>,
+    /// People to make profiles for, besides the one named after each role.
+    pub operators: Vec<(String, Access)>,
+}
+
+#[derive(Debug)]
+pub struct Deployment {
+    /// With the addresses filled in.
+    pub grid: Grid,
+    pub roster: Roster,
+    /// How many controllers got a new key.
+    pub issued: usize,
+}
+
+/// `place` is asked once about each controller, in the grid's order.
+pub fn init(
+    grid: &Grid,
+    out: &Layout,
+    options: &Options,
+    place: impl FnMut(&Member) -> Result<Addresses>,
+) -> Result<Deployment> {
+    let earlier = earlier_keepers(out)?;
+    let names = earlier.as_ref().map(|keepers| keepers.iter().map(|keeper| keeper.name.clone()).collect());
+    let roster = Roster::with_keepers(grid, names)?;
+    let placed = roster.members.iter().map(place).collect::<Result<Vec<_>>>()?;
+    let addresses = roster.members.iter().map(|member| member.name.as_str()).zip(&placed).collect();
+
+    let mut writer = Writer { out, options, authority: authority(out)?, addresses, keepers: Vec::new() };
+    // A first keeper that has since left the grid stays in the list, as it was.
+    let retired = |name: &str| earlier.iter().flatten().find(|keeper| keeper.name == name).cloned();
+    writer.keepers = roster.keepers.iter().filter_map(|name| writer.peer(name).or_else(|| retired(name))).collect();
+
+    let mut issued = 0;
+    for member in &roster.members {
+        issued += usize::from(writer.controller_credentials(member)?);
+        writer.controller_config(member, &roster)?;
+    }
+    writer.gateways()?;
+    writer.operators(&roster)?;
+    let grid = with_addresses(grid, &placed)?;
+    replace_grid(&grid, &out.grid()).with_context(|| format!("cannot write {}", out.grid().display()))?;
+    Ok(Deployment { grid, roster, issued })
+}
+
+fn earlier_keepers(out: &Layout) -> Result<Option<Vec<Peer>>> {
+    if !out.grid().exists() {
+        return Ok(None);
+    }
+    ensure!(out.authority_key().exists(), "{} has a grid but no authority.key: use another folder", out.0.display());
+    let members = Roster::of(&Grid::load(&out.grid())?)?.members;
+    let config = members.iter().map(|member| out.config(&member.name)).find(|path| path.exists());
+    let config = config.context("every controller's node.toml is gone, and with them the list of the first keepers")?;
+    Ok(Some(Config::read(&config)?.keepers))
+}
+
+fn authority(out: &Layout) -> Result<Authority> {
+    if out.authority_key().exists() {
+        return Ok(Authority::load(&out.authority_key())?);
+    }
+    let authority = Authority::generate()?;
+    authority.save(&out.authority_key())?;
+    std::fs::write(out.authority_certificate(), authority.certificate_pem())?;
+    Ok(authority)
+}
+
+struct Writer<'a> {
+    out: &'a Layout,
+    options: &'a Options,
+    authority: Authority,
+    addresses: BTreeMap<&'a str, &'a Addresses>,
+    keepers: Vec<Peer>,
+}
+
+impl Writer<'_> {
+    fn peer(&self, name: &str) -> Option<Peer> {
+        Some(Peer { name: name.to_owned(), address: self.addresses.get(name)?.peers.known_as.clone() })
+    }
+
+    fn api(&self, member: &Member) -> Option<&Endpoint> {
+        self.addresses[member.name.as_str()].api.as_ref().filter(|_| member.role == Role::Substation)
+    }
+
+    /// Whether `held` will still do.
+    fn is_current(&self, held: &Credentials, identity: &Identity) -> bool {
+        held.identity() == identity && held.pem().ends_with(self.authority.certificate_pem())
+    }
+
+    /// Says whether they are new.
+    fn credentials(&self, path: &Path, identity: &Identity, served_at: Option<&Address>) -> Result<bool> {
+        if Credentials::load(path).is_ok_and(|held| self.is_current(&held, identity)) {
+            return Ok(false);
+        }
+        self.authority.issue_at(identity, served_at.map(Address::host))?.save(path)?;
+        Ok(true)
+    }
+
+    fn controller_credentials(&self, member: &Member) -> Result<bool> {
+        let identity = Identity::controller(&member.name, member.role, &member.area);
+        let path = self.out.controller(&member.name).join(layout::CREDENTIALS);
+        self.credentials(&path, &identity, self.api(member).map(|api| &api.known_as))
+    }
+
+    fn controller_config(&self, member: &Member, roster: &Roster) -> Result<()> {
+        let (path, addresses) = (self.out.config(&member.name), self.addresses[member.name.as_str()]);
+        let fresh = Config {
+            credentials: layout::CREDENTIALS.into(),
+            data: layout::DATA.into(),
+            listen: addresses.peers.listen,
+            api: self.api(member).map(|api| api.listen),
+            metrics: None,
+            counters: self.options.counters.then(|| layout::COUNTERS.into()),
+            traces: self.options.traces.as_deref().map(std::path::absolute).transpose()?,
+            link: self.options.link,
+            gateways: vec![addresses.gateway.clone()],
+            keepers: self.keepers.clone(),
+            contacts: roster.contacts(member).filter_map(|contact| self.peer(&contact.name)).collect(),
+        };
+        if !path.exists() {
+            return fresh.save(&path);
+        }
+        let Config { listen, api, keepers, contacts, .. } = fresh;
+        let mut config = Config { listen, api, keepers, contacts, ..Config::read(&path)? };
+        config.gateways[0] = addresses.gateway.clone();
+        config.save(&path)
+    }
+
+    fn gateways(&self) -> Result<()> {
+        let gateways: BTreeMap<_, _> = self.addresses.values().map(|at| (&at.gateway.name, &at.gateway)).collect();
+        for (name, gateway) in gateways {
+            self.credentials(&self.out.gateway_credentials(name), &Identity::gateway(name), Some(&gateway.address))?;
+        }
+        Ok(())
+    }
+
+    /// Each profile lists all who could ever be keepers, the first keepers first, so that it outlives a replacement.
+    fn operators(&self, roster: &Roster) -> Result<()> {
+        let api = |member: &Member| {
+            Some(KeeperApi { name: member.name.clone(), address: self.api(member)?.known_as.as_str().to_owned() })
+        };
+        let mut keepers: Vec<_> = roster.members.iter().filter_map(api).collect();
+        keepers.sort_by_key(|keeper| !roster.keepers.contains(&keeper.name));
+        let standard = Access::ALL.map(|access| (access.word().to_owned(), access));
+        for (name, access) in standard.iter().chain(&self.options.operators) {
+            let (path, identity) = (self.out.operator(name), Identity::operator(name, *access));
+            let credentials = match Profile::load(&path) {
+                Ok(held) if self.is_current(&held.credentials, &identity) => held.credentials,
+                _ => self.authority.issue(&identity)?,
+            };
+            Profile { keepers: keepers.clone(), credentials }.save(&path)?;
+        }
+        Ok(())
+    }
+}
+
+fn with_addresses(grid: &Grid, placed: &[Addresses]) -> Result<Grid> {
+    let sheet = roster::controller_sheet(grid)?;
+    let old = sheet.column("address");
+    let kept = move |(column, cell)| (Some(column) != old).then_some(cell);
+    let header: Vec<_> = sheet.header().enumerate().filter_map(kept).chain(["address"]).collect();
+    let rows = placed.iter().enumerate().map(|(row, addresses)| {
+        sheet.row(row).enumerate().filter_map(kept).chain([addresses.peers.known_as.as_str()]).collect()
+    });
+    let sheet = Sheet::from_records("controller.csv".to_owned(), [header].into_iter().chain(rows))?;
+    let mut grid = grid.clone();
+    grid.sheets.insert("controller".to_owned(), Arc::new(sheet));
+    Ok(grid)
+}
+
+/// A table that the grid no longer has must not linger in the copy.
+fn replace_grid(grid: &Grid, folder: &Path) -> Result<()> {
+    grid.save(folder)?;
+    for name in Grid::load(folder)?.sheets.keys().filter(|name| !grid.sheets.contains_key(*name)) {
+        std::fs::remove_file(folder.join(format!("{name}.csv")))?;
+    }
+    Ok(())
+}
