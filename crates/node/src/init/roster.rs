@@ -81,7 +81,9 @@ fn read_members(sheet: &Sheet) -> Result<Vec<Member>, Diagnostics> {
             Diagnostics::from(Diagnostic::error(title).at(sheet.source(), sheet.cell_span(row, column), ""))
         };
         let address = |name| match sheet.column(name).filter(|&column| !sheet.cell(row, column).is_empty()) {
-            Some(column) => sheet.cell(row, column).parse().map(Some).map_err(|error| wrong(column, format!("{error}"))),
+            Some(column) => {
+                sheet.cell(row, column).parse().map(Some).map_err(|error| wrong(column, format!("{error}")))
+            }
             None => Ok(None),
         };
         let name = sheet.cell(row, id);

@@ -1,17 +1,25 @@
 use std::process::ExitCode;
 
+mod completions;
 mod generate;
+mod init;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Make a grid to try programs on
     #[command(subcommand)]
     Generate(generate::Generate),
+    /// Make the certificates, operators' profiles and each controller's configuration for a grid
+    Init(init::Init),
+    /// Print a script that completes poletop's commands in a shell
+    Completions(completions::Completions),
 }
 
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            Command::Init(command) => command.run(),
+            Command::Completions(command) => command.run(),
             Command::Generate(command) => command.run(),
         }
     }
