@@ -3,14 +3,17 @@
 //! A [`Record`] holds all that a checker needs. Each plant shard fills a [`PlantRecord`], and the driver adds the rest.
 //! Only the traces come from controllers, and a checker takes them as claims to confirm.
 
+mod disk;
 mod plant;
 mod record;
+mod report;
 mod series;
 mod time;
 mod traces;
 
 pub use plant::{ByDevice, Episode, InputRecord, Lag, Outcome, PlantRecord, Source, Totals, Write};
 pub use record::{Answer, Fault, FaultKind, HistoryEntry, Operation, Record, Run, Saved, Usage};
+pub use report::{Apart, Change, Costs, Memory, Promises, Reaction, Reactions, Report, Spread};
 pub use series::{Sample, Series};
 pub use time::Time;
 pub use traces::Traces;

@@ -85,6 +85,16 @@ pub enum Answer {
     Unknown,
 }
 
+impl Answer {
+    pub fn word(self) -> &'static str {
+        match self {
+            Answer::Saved(_) => "saved",
+            Answer::Refused => "refused",
+            Answer::Unknown => "unknown",
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Fault {
     pub at: Time,

@@ -73,6 +73,10 @@ impl Series {
         self.count == 0
     }
 
+    pub fn last_at(&self) -> Option<Time> {
+        (self.count > 0).then_some(self.last.sample.at)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = Sample> {
         (0..self.blocks.len()).flat_map(|block| self.block(block))
     }

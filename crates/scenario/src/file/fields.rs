@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_language::{Diagnostic, NamedRow, Source, Span};
+use poletop_language::{Diagnostic, NamedRow, Source, Span, closest};
 use toml::Spanned;
 use toml::de::{DeTable, DeValue};
 
@@ -170,14 +170,9 @@ fn cell(value: Value<'_>) -> Option<String> {
 
 fn suggest<'a>(wrong: &str, known: impl Iterator<Item = &'a str> + Clone) -> String {
     const MOST_LISTED: usize = 16;
-    let nearest =
-        known.clone().max_by(|a, b| strsim::jaro_winkler(wrong, a).total_cmp(&strsim::jaro_winkler(wrong, b)));
-    match nearest {
-        Some(name) if strsim::jaro_winkler(wrong, name) > 0.8 => format!("did you mean `{name}`?"),
-        Some(_) => {
-            let listed: Vec<String> = known.clone().take(MOST_LISTED).map(|name| format!("`{name}`")).collect();
-            format!("choose from {}{}", listed.join(", "), if known.count() > MOST_LISTED { ", ..." } else { "" })
-        }
-        None => "remove it".to_owned(),
+    if let Some(name) = closest(wrong, known.clone()) {
+        return format!("did you mean `{name}`?");
     }
+    let listed: Vec<String> = known.clone().take(MOST_LISTED).map(|name| format!("`{name}`")).collect();
+    format!("choose from {}{}", listed.join(", "), if known.count() > MOST_LISTED { ", ..." } else { "" })
 }

@@ -1,0 +1,170 @@
+//! Reads a record's folder.
+
+use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::str::FromStr;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use csv::StringRecord;
+use poletop_language::{Grid, Number, Sheet};
+use poletop_plan::{ControllerId, Revision};
+use poletop_scenario::ProgramText;
+
+use super::{FaultRow, OperatorRow, RevisionFiles, RunFile, WriteRow};
+use crate::{Answer, ByDevice, Fault, InputRecord, Operation, PlantRecord, Record, Saved, Time, Traces, Write};
+
+impl Record {
+    pub fn load(folder: &Path) -> Result<Record> {
+        let path = folder.join("run.json");
+        let file: RunFile =
+            serde_json::from_str(&read(&path)?).with_context(|| format!("{} is damaged", path.display()))?;
+        let RunFile { run, clock_offsets, episodes, totals, revisions, .. } = file;
+        let inputs = files(&folder.join("readings"))?.into_iter();
+        let readings = inputs.map(|(name, path)| Ok((name, input(&path)?))).collect::<Result<_>>()?;
+        Ok(Record {
+            run,
+            plant: PlantRecord {
+                readings,
+                writes: writes(&folder.join("writes.csv"))?,
+                clock_offsets,
+                episodes,
+                totals,
+            },
+            operator: operator(&folder.join("operator.csv"))?,
+            faults: faults(&folder.join("faults.csv"))?,
+            revisions: saved(&folder.join("revisions"), revisions)?,
+            traces: files(&folder.join("traces"))?
+                .iter()
+                .map(|(name, path)| traces(name, path))
+                .collect::<Result<_>>()?,
+        })
+    }
+}
+
+fn read(path: &Path) -> Result<String> {
+    fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// By name, without the ending.
+fn files(folder: &Path) -> Result<BTreeMap<String, PathBuf>> {
+    let entries = fs::read_dir(folder).with_context(|| format!("cannot read {}", folder.display()))?;
+    let named = |path: PathBuf| (path.file_stem().unwrap_or_default().to_string_lossy().into_owned(), path);
+    entries.map(|entry| Ok(named(entry?.path()))).collect()
+}
+
+fn parse<T: FromStr<Err: Display>>(text: &str) -> Result<T> {
+    text.parse().map_err(|error| anyhow!("\"{text}\" is {error}"))
+}
+
+/// Hands over each row, and returns the header.
+fn each_row(path: &Path, mut take: impl FnMut(&StringRecord) -> Result<()>) -> Result<StringRecord> {
+    let cannot_read = || format!("cannot read {}", path.display());
+    let mut file = csv::Reader::from_path(path).with_context(cannot_read)?;
+    let mut row = StringRecord::new();
+    while file.read_record(&mut row).with_context(cannot_read)? {
+        take(&row)
+            .with_context(|| format!("{}, line {}", path.display(), row.position().map_or(0, csv::Position::line)))?;
+    }
+    file.headers().cloned().with_context(cannot_read)
+}
+
+/// As `entry().or_default()`, but with no allocation for the millions of rows whose key is there.
+fn entry<'a, K, V: Default>(map: &'a mut BTreeMap<K, V>, key: &str) -> &'a mut V
+where
+    K: Ord + std::borrow::Borrow<str> + for<'k> From<&'k str>,
+{
+    if !map.contains_key(key) {
+        map.insert(key.into(), V::default());
+    }
+    map.get_mut(key).expect("it was just put there")
+}
+
+fn input(path: &Path) -> Result<InputRecord> {
+    let mut devices: ByDevice<crate::Series> = ByDevice::new();
+    let header = each_row(path, |row| {
+        ensure!(row.len() >= 2, "a reading needs a time and a device");
+        let values = row.iter().skip(2).map(parse).collect::<Result<Vec<Number>>>()?;
+        let (series, at) = (entry(&mut devices, &row[1]), parse::<Time>(&row[0])?);
+        ensure!(series.last_at() <= Some(at), "a device's readings must be in order of time");
+        series.push(at, &values);
+        Ok(())
+    })?;
+    let key = header.get(1).unwrap_or_default().to_owned();
+    Ok(InputRecord { key, columns: header.iter().skip(2).map(str::to_owned).collect(), devices })
+}
+
+fn writes(path: &Path) -> Result<BTreeMap<String, ByDevice<Vec<Write>>>> {
+    let mut all: BTreeMap<String, ByDevice<Vec<Write>>> = BTreeMap::new();
+    each_row(path, |row| {
+        let (at, output, device, by, revision, version, value, source, outcome, expires): WriteRow =
+            row.deserialize(None)?;
+        let (at, value, expires, controller) = (parse(at)?, parse(value)?, parse(expires)?, ControllerId::of(by));
+        entry(entry(&mut all, output), device).push(Write {
+            at,
+            controller,
+            revision,
+            version,
+            value,
+            source,
+            outcome,
+            expires,
+        });
+        Ok(())
+    })?;
+    Ok(all)
+}
+
+fn operator(path: &Path) -> Result<Vec<Operation>> {
+    let mut all = Vec::new();
+    each_row(path, |row| {
+        let (sent, answered, verb, what, outcome, revision, request): OperatorRow = row.deserialize(None)?;
+        let answer = match (outcome, revision) {
+            ("saved", Some(revision)) => Answer::Saved(revision),
+            ("refused", _) => Answer::Refused,
+            ("unknown", _) => Answer::Unknown,
+            _ => bail!("an outcome is `refused`, `unknown`, or `saved` with a revision"),
+        };
+        let (verb, what, request) = (verb.to_owned(), what.to_owned(), request.to_owned());
+        all.push(Operation { sent: parse(sent)?, answered: parse(answered)?, verb, what, request, answer });
+        Ok(())
+    })?;
+    Ok(all)
+}
+
+fn faults(path: &Path) -> Result<Vec<Fault>> {
+    let mut all = Vec::new();
+    each_row(path, |row| {
+        let (at, kind, controller): FaultRow = row.deserialize(None)?;
+        all.push(Fault { at: parse(at)?, kind, controller: controller.to_owned() });
+        Ok(())
+    })?;
+    Ok(all)
+}
+
+fn saved(folder: &Path, revisions: Vec<RevisionFiles>) -> Result<BTreeMap<Revision, Saved>> {
+    let mut parsed: BTreeMap<PathBuf, Arc<Sheet>> = BTreeMap::new();
+    let mut all = BTreeMap::new();
+    for RevisionFiles { revision, program, sheets } in revisions {
+        let mut grid = Grid::default();
+        for (name, holder) in sheets {
+            let path = folder.join(format!("{holder}/{name}.csv"));
+            if !parsed.contains_key(&path) {
+                parsed.insert(path.clone(), Arc::new(Sheet::parse(path.display().to_string(), read(&path)?)?));
+            }
+            grid.sheets.insert(name, parsed[&path].clone());
+        }
+        let program = ProgramText { name: program, text: read(&folder.join(format!("{revision}/program.rules")))? };
+        all.insert(revision, Saved { program, grid });
+    }
+    Ok(all)
+}
+
+fn traces(name: &str, path: &Path) -> Result<Traces> {
+    let hex = |digits| u64::from_str_radix(digits, 16).ok();
+    let named = name.split_once('-').and_then(|(controller, boot)| Some((hex(controller)?, hex(boot)?)));
+    let (controller, boot) = named.with_context(|| format!("{} is not named as a trace is", path.display()))?;
+    Ok(Traces { controller: ControllerId(controller), boot, bytes: fs::read(path)? })
+}

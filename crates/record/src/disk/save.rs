@@ -1,0 +1,166 @@
+//! Writes a record's folder.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
+use poletop_plan::{ControllerId, Revision};
+
+use super::{FAULTS, FaultRow, OPERATOR, OperatorRow, RevisionFiles, RunFile, WRITES, WriteRow};
+use crate::{Answer, InputRecord, Record, Source};
+
+const FOLDERS: [&str; 3] = ["readings", "revisions", "traces"];
+
+impl Record {
+    /// Fails unless the folder is new, empty, or holds a record that may be replaced.
+    pub fn check_folder(folder: &Path) -> Result<()> {
+        let is_free =
+            folder.join("run.json").exists() || fs::read_dir(folder).map_or(true, |mut all| all.next().is_none());
+        ensure!(is_free, "{} holds other files; a record needs a folder of its own", folder.display());
+        fs::create_dir_all(folder).with_context(|| format!("cannot make the folder {}", folder.display()))
+    }
+
+    pub fn save(&self, folder: &Path) -> Result<()> {
+        Record::check_folder(folder)?;
+        self.save_files(folder).with_context(|| format!("cannot write the record to {}", folder.display()))
+    }
+
+    fn save_files(&self, folder: &Path) -> Result<()> {
+        for inner in FOLDERS.map(|name| folder.join(name)) {
+            if inner.exists() {
+                fs::remove_dir_all(&inner)?;
+            }
+            fs::create_dir(inner)?;
+        }
+        self.save_run(folder)?;
+        self.save_operator(folder)?;
+        self.save_faults(folder)?;
+        self.save_final(folder)?;
+        for traces in &self.traces {
+            let name = format!("{:016x}-{:016x}.trace", traces.controller.0, traces.boot);
+            fs::write(folder.join("traces").join(name), &traces.bytes)?;
+        }
+        std::thread::scope(|scope| {
+            let save =
+                |(name, input)| scope.spawn(move || save_input(&folder.join(format!("readings/{name}.csv")), input));
+            let inputs: Vec<_> = self.plant.readings.iter().map(save).collect();
+            self.save_writes(folder)?;
+            inputs.into_iter().try_for_each(|input| input.join().expect("saving does not panic"))
+        })
+    }
+
+    fn save_run(&self, folder: &Path) -> Result<()> {
+        let file = RunFile {
+            second_0_at_s: self.run.zero.seconds(),
+            run: self.run.clone(),
+            clock_offsets: self.plant.clock_offsets.clone(),
+            episodes: self.plant.episodes.clone(),
+            totals: self.plant.totals.clone(),
+            revisions: self.save_revisions(&folder.join("revisions"))?,
+        };
+        Ok(fs::write(folder.join("run.json"), serde_json::to_vec(&file)?)?)
+    }
+
+    fn save_revisions(&self, folder: &Path) -> Result<Vec<RevisionFiles>> {
+        let mut stored: BTreeMap<&str, (&str, Revision)> = BTreeMap::new();
+        let mut all = Vec::new();
+        for (&revision, saved) in &self.revisions {
+            let folder = folder.join(revision.to_string());
+            fs::create_dir(&folder)?;
+            fs::write(folder.join("program.rules"), &saved.program.text)?;
+            for (name, sheet) in &saved.grid.sheets {
+                if stored.get(name.as_str()).is_none_or(|(text, _)| *text != sheet.text()) {
+                    fs::write(folder.join(format!("{name}.csv")), sheet.text())?;
+                    stored.insert(name, (sheet.text(), revision));
+                }
+            }
+            let sheets = saved.grid.sheets.keys().map(|name| (name.clone(), stored[name.as_str()].1)).collect();
+            all.push(RevisionFiles { revision, program: saved.program.name.clone(), sheets });
+        }
+        Ok(all)
+    }
+
+    fn save_writes(&self, folder: &Path) -> Result<()> {
+        let members = self.run.roster.0.iter();
+        let names: BTreeMap<_, _> =
+            members.map(|member| (ControllerId::of(&member.name), member.name.as_str())).collect();
+        let by_device = self.plant.writes.iter().flat_map(|(output, devices)| {
+            devices.iter().map(move |(device, writes)| writes.iter().map(move |write| (output, device, write)))
+        });
+        let mut file = create(&folder.join("writes.csv"), WRITES)?;
+        for (output, device, write) in by_device.kmerge_by(|a, b| a.2.at < b.2.at) {
+            let (at, value, expires) = (write.at.to_string(), write.value.to_string(), write.expires.to_string());
+            let by = names.get(&write.controller).copied().unwrap_or_default();
+            let (source, outcome) = (write.source, write.outcome);
+            file.serialize::<WriteRow>((
+                &at,
+                output,
+                device,
+                by,
+                write.revision,
+                write.version,
+                &value,
+                source,
+                outcome,
+                &expires,
+            ))?;
+        }
+        Ok(file.flush()?)
+    }
+
+    fn save_operator(&self, folder: &Path) -> Result<()> {
+        let mut file = create(&folder.join("operator.csv"), OPERATOR)?;
+        for operation in &self.operator {
+            let (sent, answered) = (operation.sent.to_string(), operation.answered.to_string());
+            let revision = if let Answer::Saved(revision) = operation.answer { Some(revision) } else { None };
+            let outcome = operation.answer.word();
+            file.serialize::<OperatorRow>((
+                &sent,
+                &answered,
+                &operation.verb,
+                &operation.what,
+                outcome,
+                revision,
+                &operation.request,
+            ))?;
+        }
+        Ok(file.flush()?)
+    }
+
+    fn save_faults(&self, folder: &Path) -> Result<()> {
+        let mut file = create(&folder.join("faults.csv"), FAULTS)?;
+        for fault in &self.faults {
+            file.serialize::<FaultRow>((&fault.at.to_string(), fault.kind, &fault.controller))?;
+        }
+        Ok(file.flush()?)
+    }
+
+    fn save_final(&self, folder: &Path) -> Result<()> {
+        let mut file = create(&folder.join("final.csv"), ["output", "device", "value", "source"])?;
+        for (output, device, write) in self.plant.held_at_end() {
+            let source = if write.source == Source::Lapse { Source::Failsafe } else { write.source };
+            file.serialize((output, device, write.value.to_string(), source))?;
+        }
+        Ok(file.flush()?)
+    }
+}
+
+fn save_input(path: &Path, input: &InputRecord) -> Result<()> {
+    let mut file = create(path, ["at_s", &input.key].into_iter().chain(input.columns.iter().map(String::as_str)))?;
+    let by_device = input.devices.iter().map(|(device, series)| series.iter().map(move |sample| (device, sample)));
+    // Boxed, since the merge moves its iterators about for each row.
+    for (device, sample) in by_device.map(Box::new).kmerge_by(|a, b| a.1.at < b.1.at) {
+        file.write_field(sample.at.to_string())?;
+        file.write_field(&**device)?;
+        file.write_record(sample.values.iter().map(ToString::to_string))?;
+    }
+    Ok(file.flush()?)
+}
+
+fn create<'a>(path: &Path, header: impl IntoIterator<Item = &'a str>) -> Result<csv::Writer<File>> {
+    let mut file = csv::WriterBuilder::new().buffer_capacity(1 << 16).from_path(path)?;
+    file.write_record(header)?;
+    Ok(file)
+}

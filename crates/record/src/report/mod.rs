@@ -1,0 +1,183 @@
+//! The figures of a run. `docs/scenarios.md` says what each means.
+
+mod cost;
+mod reaction;
+mod summary;
+
+use std::collections::BTreeMap;
+
+pub use cost::{Costs, Memory, Spread};
+use poletop_plan::Revision;
+use poletop_scenario::{Traffic, cells};
+pub use reaction::{Apart, Reaction, Reactions};
+use serde::Serialize;
+
+use crate::{Answer, Outcome, Record, Source, Time, Write};
+
+/// A plant later than this with its readings was too busy to time anything.
+const MOST_LAG_MS: f64 = 20.0;
+
+/// Serializes as the report file, and displays as a summary for a person.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub simulated: bool,
+    pub seed: u64,
+    pub seconds: f64,
+    pub controllers: usize,
+    pub inverters: usize,
+    pub void: bool,
+    pub void_reasons: Vec<String>,
+    pub reaction_ms: Reactions,
+    pub episodes_apart: Apart,
+    pub violations: Promises,
+    pub checked: Promises,
+    pub controller: Costs,
+    pub total_bytes: u64,
+    pub total_packets: u64,
+    /// Dropped because a pole's link could not carry them.
+    pub overflowed_packets: u64,
+    pub failsafe_inverter_s: f64,
+    pub over_limit_bus_s: f64,
+    pub energy_kwh: f64,
+    pub writes_per_inverter_s: f64,
+    pub plant_lag_p99_ms: f64,
+    /// From the plant's start until every device had had a computed setpoint; `None` if that never came.
+    pub startup_s: Option<f64>,
+    pub changes: Vec<Change>,
+    pub memory: Vec<Memory>,
+}
+
+/// A count for each check.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Promises {
+    pub convergence: u64,
+    pub stale: u64,
+    pub mixed_revision: u64,
+    pub phantom: u64,
+    pub lost_save: u64,
+    pub order: u64,
+    pub duplicate: u64,
+}
+
+impl Promises {
+    pub fn named(&self) -> [(&'static str, u64); 7] {
+        [
+            ("convergence", self.convergence),
+            ("stale", self.stale),
+            ("mixed_revision", self.mixed_revision),
+            ("phantom", self.phantom),
+            ("lost_save", self.lost_save),
+            ("order", self.order),
+            ("duplicate", self.duplicate),
+        ]
+    }
+
+    pub fn total(&self) -> u64 {
+        self.named().iter().map(|(_, count)| count).sum()
+    }
+}
+
+/// One request of an operator. Its times count from when it was sent.
+#[derive(Clone, Debug, Serialize)]
+pub struct Change {
+    /// From second 0.
+    pub at_s: f64,
+    #[serde(rename = "do")]
+    pub verb: String,
+    pub what: String,
+    pub outcome: &'static str,
+    pub answered_ms: f64,
+    /// Until the last device that got a setpoint of its revision first did; `None` if none did.
+    pub in_force_ms: Option<f64>,
+}
+
+impl Report {
+    pub fn new(record: &Record, violations: Promises, checked: Promises) -> Report {
+        let (run, totals) = (&record.run, &record.plant.totals);
+        let seconds = (run.end - run.zero).as_secs_f64();
+        let grid = record.revisions.values().next().map(|saved| saved.grid.clone()).unwrap_or_default();
+        let inverters = cells(&grid, "inverter", ["id"]).len();
+        let writes = all_writes(record).flatten().filter(|write| write.at >= run.zero && write.source != Source::Lapse);
+        let traffic = run.usage.values().fold(Traffic::default(), |sum, usage| sum + usage.traffic);
+        let (reaction_ms, episodes_apart) = reaction::reactions(record, &grid);
+        let void_reasons = void_reasons(record, violations);
+        Report {
+            simulated: run.simulated,
+            seed: run.seed,
+            seconds,
+            controllers: run.roster.0.len(),
+            inverters,
+            void: !void_reasons.is_empty(),
+            void_reasons,
+            reaction_ms,
+            episodes_apart,
+            violations,
+            checked,
+            controller: Costs::of(run),
+            total_bytes: traffic.bytes_out,
+            total_packets: traffic.packets_out,
+            overflowed_packets: traffic.overflowed,
+            failsafe_inverter_s: totals.failsafe_inverter_s,
+            over_limit_bus_s: totals.over_limit_bus_s,
+            energy_kwh: totals.energy_kwh,
+            writes_per_inverter_s: rate(writes.count() as f64, inverters as f64 * seconds),
+            plant_lag_p99_ms: totals.lag.p99_ms(),
+            startup_s: run.all_controlled.then(|| run.zero.seconds()),
+            changes: changes(record),
+            memory: Memory::over_time(run),
+        }
+    }
+}
+
+fn rate(amount: f64, per: f64) -> f64 {
+    if per > 0.0 { amount / per } else { 0.0 }
+}
+
+fn milliseconds(from: Time, to: Time) -> f64 {
+    (to - from).as_micros() as f64 / 1000.0
+}
+
+fn all_writes(record: &Record) -> impl Iterator<Item = &Vec<Write>> {
+    record.plant.writes.values().flat_map(BTreeMap::values)
+}
+
+fn void_reasons(record: &Record, violations: Promises) -> Vec<String> {
+    let mut reasons = record.run.errors.clone();
+    if violations.total() > 0 {
+        reasons.push("a promise was broken".to_owned());
+    }
+    let lag = record.plant.totals.lag.p99_ms();
+    if lag > MOST_LAG_MS {
+        reasons.push(format!("the plant itself ran {lag} ms late at p99, so the machine was too busy for these times"));
+    }
+    reasons
+}
+
+fn changes(record: &Record) -> Vec<Change> {
+    let mut in_force: BTreeMap<Revision, Time> = BTreeMap::new();
+    for writes in all_writes(record) {
+        for same_revision in writes.chunk_by(|a, b| a.revision == b.revision) {
+            if let Some(first) = same_revision.iter().find(|write| write.outcome == Outcome::Applied) {
+                let last = in_force.entry(first.revision).or_default();
+                *last = first.at.max(*last);
+            }
+        }
+    }
+    let changes = record.operator.iter().map(|operation| Change {
+        at_s: operation.sent.seconds() - record.run.zero.seconds(),
+        verb: operation.verb.clone(),
+        what: operation.what.clone(),
+        outcome: operation.answer.word(),
+        answered_ms: milliseconds(operation.sent, operation.answered),
+        in_force_ms: match operation.answer {
+            Answer::Saved(revision) => in_force.get(&revision).map(|at| milliseconds(operation.sent, *at)),
+            _ => None,
+        },
+    });
+    changes.collect()
+}
+
+/// The least of the sorted values that this many in a hundred do not exceed.
+fn percentile(sorted: &[f64], percent: usize) -> Option<f64> {
+    sorted.get((sorted.len() * percent).div_ceil(100).checked_sub(1)?).copied()
+}

@@ -1,0 +1,109 @@
+//! Sorts the plant's episodes into healthy, fault-hit and those of the largest feeder.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use poletop_language::Grid;
+use poletop_scenario::cells;
+use serde::Serialize;
+
+use super::{milliseconds, percentile};
+use crate::{Episode, Record};
+
+/// A fault that ended this long before an episode still counts against it.
+const AFTERMATH: Duration = Duration::from_secs(2);
+const DEADLINE: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Reactions {
+    pub healthy: Reaction,
+    pub fault_hit: Reaction,
+    /// Its healthy episodes, which also count in `healthy`.
+    pub largest_feeder: Reaction,
+}
+
+/// In milliseconds. A percentile is `None` if it is infinite, or if there were no episodes.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Reaction {
+    pub count: usize,
+    pub p50: Option<f64>,
+    pub p99: Option<f64>,
+    pub max: Option<f64>,
+    /// The unanswered too.
+    pub over_1s: usize,
+    pub unanswered: usize,
+    /// Each answered episode, quickest first.
+    pub all: Vec<f64>,
+}
+
+/// What the reaction times leave out.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Apart {
+    /// Open episodes whose readings were back within the limit in under 1 s.
+    pub passed_within_1s: usize,
+    /// Open episodes that began less than 3 s before the end of the run.
+    pub cut_short: usize,
+    /// Over all episodes, the inverters that were silent, producing nothing or out of reach.
+    pub inverters_left_out: u64,
+}
+
+#[derive(Default)]
+struct Feeder<'a> {
+    inverters: usize,
+    hosts: BTreeSet<&'a str>,
+}
+
+pub fn reactions(record: &Record, grid: &Grid) -> (Reactions, Apart) {
+    let (feeders, outages) = (feeders(grid), record.outages());
+    let largest = feeders.iter().max_by_key(|(_, feeder)| (feeder.inverters, feeder.hosts.len())).map(|(id, _)| *id);
+    let (mut healthy, mut fault_hit, mut on_largest, mut apart) = (vec![], vec![], vec![], Apart::default());
+    for episode in record.plant.episodes.iter().filter(|episode| episode.start >= record.run.zero) {
+        apart.inverters_left_out += u64::from(episode.left_out);
+        let until = episode.end.unwrap_or(episode.start + Episode::LIMIT);
+        let ms = match episode.end {
+            Some(end) => milliseconds(episode.start, end),
+            None if episode.back_within_limit.is_some_and(|back| back - episode.start < DEADLINE) => {
+                apart.passed_within_1s += 1;
+                continue;
+            }
+            None if until > record.run.end => {
+                apart.cut_short += 1;
+                continue;
+            }
+            None => f64::INFINITY,
+        };
+        let hosts = feeders.get(episode.feeder.as_str()).into_iter().flat_map(|feeder| &feeder.hosts);
+        let mut outages = hosts.filter_map(|host| outages.get(host)).flatten();
+        if outages.any(|(from, to)| *from <= until && *to >= episode.start - AFTERMATH) {
+            fault_hit.push(ms);
+        } else {
+            healthy.push(ms);
+            on_largest.extend((largest == Some(&episode.feeder)).then_some(ms));
+        }
+    }
+    let [healthy, fault_hit, largest_feeder] = [healthy, fault_hit, on_largest].map(Reaction::of);
+    (Reactions { healthy, fault_hit, largest_feeder }, apart)
+}
+
+fn feeders(grid: &Grid) -> BTreeMap<&str, Feeder<'_>> {
+    let mut feeders: BTreeMap<&str, Feeder> = BTreeMap::new();
+    let holders = [cells(grid, "feeder", ["id", "controller"]), cells(grid, "bus", ["feeder", "controller"])];
+    for [feeder, controller] in holders.into_iter().flatten() {
+        feeders.entry(feeder).or_default().hosts.insert(controller);
+    }
+    let feeder_of: BTreeMap<&str, &str> = cells(grid, "bus", ["id", "feeder"]).into_iter().map(Into::into).collect();
+    for feeder in cells(grid, "inverter", ["bus"]).into_iter().filter_map(|[bus]| feeder_of.get(bus)) {
+        feeders.entry(feeder).or_default().inverters += 1;
+    }
+    feeders
+}
+
+impl Reaction {
+    fn of(mut times: Vec<f64>) -> Reaction {
+        times.sort_by(f64::total_cmp);
+        let [p50, p99, max] = [50, 99, 100].map(|percent| percentile(&times, percent).filter(|ms| ms.is_finite()));
+        let (count, over_1s) = (times.len(), times.iter().filter(|ms| **ms > DEADLINE.as_millis() as f64).count());
+        times.retain(|ms| ms.is_finite());
+        Reaction { count, p50, p99, max, over_1s, unanswered: count - times.len(), all: times }
+    }
+}

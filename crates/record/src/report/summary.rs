@@ -1,0 +1,116 @@
+//! The report, for a person.
+
+use std::fmt::{self, Formatter};
+
+use super::{Change, Reaction, Report, Spread};
+
+const MOST_CHANGES_SHOWN: usize = 8;
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Report { controllers, inverters, seconds, seed, .. } = self;
+        let world = if self.simulated { "simulated" } else { "on real processes" };
+        writeln!(f, "{controllers} controllers and {inverters} inverters, {seconds:.0} s {world}, seed {seed}")?;
+        match self.startup_s {
+            Some(seconds) => writeln!(f, "Every device was under control {seconds:.1} s after the start.")?,
+            None => writeln!(f, "Some devices had had no computed setpoint by second 0.")?,
+        }
+        self.reactions(f)?;
+        self.control(f)?;
+        self.costs(f)?;
+        self.operator(f)?;
+        self.promises(f)?;
+        self.void_reasons.iter().try_for_each(|reason| writeln!(f, "This run is void: {reason}."))
+    }
+}
+
+impl Report {
+    fn reactions(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let (all, apart) = (&self.reaction_ms, &self.episodes_apart);
+        if all.healthy.count + all.fault_hit.count > 0 {
+            row(f, "\nReaction, ms", ["episodes", "p50", "p99", "max", "over 1 s", "unanswered"])?;
+        }
+        reaction(f, "  healthy", &all.healthy)?;
+        reaction(f, "  fault-hit", &all.fault_hit)?;
+        reaction(f, "  largest feeder", &all.largest_feeder)?;
+        if *apart != super::Apart::default() {
+            writeln!(
+                f,
+                "  counted apart: {} episodes that passed within 1 s, {} cut short by the end, {} inverters left out",
+                apart.passed_within_1s, apart.cut_short, apart.inverters_left_out
+            )?;
+        }
+        Ok(())
+    }
+
+    fn control(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(
+            f,
+            "\n{:.2} kWh produced; {:.1} bus-seconds over the limit; {:.1} inverter-seconds in fail-safe",
+            self.energy_kwh, self.over_limit_bus_s, self.failsafe_inverter_s
+        )
+    }
+
+    fn costs(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let costs = &self.controller;
+        row(f, "\nEach controller", ["median", "max", "at"])?;
+        spread(f, "  frames in a second", &costs.frames_in_per_s, 1.0)?;
+        spread(f, "  kB/s, in and out", &costs.bytes_per_s, 0.001)?;
+        spread(f, "  kB/s, poles alone", &costs.pole_bytes_per_s, 0.001)?;
+        spread(f, "  % of a core", &costs.cpu_share, 100.0)?;
+        spread(f, "  MB resident", &costs.rss_mb, 1.0)?;
+        if self.overflowed_packets > 0 {
+            writeln!(
+                f,
+                "  {} packets were dropped because a pole's link was too slow for them",
+                self.overflowed_packets
+            )?;
+        }
+        Ok(())
+    }
+
+    fn operator(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(f, "\nOperator")?;
+        for Change { at_s, verb, what, outcome, answered_ms, in_force_ms } in
+            self.changes.iter().take(MOST_CHANGES_SHOWN)
+        {
+            let in_force = in_force_ms.map(|ms| format!(", in force after {ms:.0} ms")).unwrap_or_default();
+            writeln!(f, "  {at_s:6.1} s  {verb} {what}: {outcome} after {answered_ms:.0} ms{in_force}")?;
+        }
+        match self.changes.len().saturating_sub(MOST_CHANGES_SHOWN) {
+            0 => Ok(()),
+            more => writeln!(f, "  and {more} more"),
+        }
+    }
+
+    fn promises(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        row(f, "\nPromises", ["checked", "broken"])?;
+        for ((name, checked), (_, broken)) in self.checked.named().into_iter().zip(self.violations.named()) {
+            row(f, &format!("  {}", name.replace('_', " ")), [checked, broken])?;
+        }
+        writeln!(f)?;
+        if self.violations.total() == 0 { writeln!(f, "No promise was broken.") } else { Ok(()) }
+    }
+}
+
+/// A label that begins with a newline starts a table.
+fn row(f: &mut Formatter<'_>, label: &str, cells: impl IntoIterator<Item = impl fmt::Display>) -> fmt::Result {
+    write!(f, "{label:width$}", width = 22 + usize::from(label.starts_with('\n')))?;
+    cells.into_iter().try_for_each(|cell| write!(f, " {cell:>10}"))?;
+    writeln!(f)
+}
+
+fn reaction(f: &mut Formatter<'_>, label: &str, reaction: &Reaction) -> fmt::Result {
+    let Reaction { count, over_1s, unanswered, .. } = reaction;
+    if *count == 0 {
+        return Ok(());
+    }
+    let [p50, p99, max] =
+        [reaction.p50, reaction.p99, reaction.max].map(|ms| ms.map_or("never".into(), |ms| format!("{ms:.0}")));
+    row(f, label, [count.to_string(), p50, p99, max, over_1s.to_string(), unanswered.to_string()])
+}
+
+fn spread(f: &mut Formatter<'_>, label: &str, spread: &Spread, scale: f64) -> fmt::Result {
+    let Spread { median: Some(median), max: Some(max), busiest: Some(busiest) } = spread else { return Ok(()) };
+    row(f, label, [&format!("{:.2}", median * scale), &format!("{:.2}", max * scale), busiest])
+}

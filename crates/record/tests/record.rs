@@ -1,0 +1,141 @@
+//! The record on disk, its packed readings, and how the report sorts episodes.
+
+use std::time::Duration;
+
+use poletop_language::{Grid, Number};
+use poletop_plan::{ControllerId, Revision};
+use poletop_record::*;
+use poletop_scenario::{ProgramText, Roster};
+
+fn at(seconds: f64) -> Time {
+    Duration::from_secs_f64(seconds).into()
+}
+
+/// Feeder `big` has two inverters, on pole `p`; `small` has one, on pole `q`.
+fn record() -> Record {
+    let sheets = [
+        ("controller", "id,substation,kind\ns,a,substation\np,a,pole\nq,a,pole\n"),
+        ("feeder", "id,controller\nbig,s\nsmall,s\n"),
+        ("bus", "id,feeder,controller\nb,big,p\nc,small,q\n"),
+        ("inverter", "id,bus\ni,b\nj,b\nk,c\n"),
+    ];
+    let grid = Grid::parse(sheets.map(|(name, text)| (name.to_owned(), text.to_owned()))).unwrap();
+    let run = Run { zero: at(1.0), end: at(30.0), roster: Roster::of(&grid), ..Run::default() };
+    let saved = Saved { program: ProgramText { name: "p.rules".into(), text: "// nothing".into() }, grid };
+    Record { run, revisions: [(Revision(1), saved.clone()), (Revision(2), saved)].into(), ..Record::default() }
+}
+
+fn samples() -> Vec<Sample> {
+    let sample = |n: u64| Sample {
+        at: Time(n * 200_000 + n % 3),
+        values: [(n as f64).sin(), if n == 40 { -9e11 } else { 9e11 }].map(Number::from_f64).into(),
+    };
+    (1..100).map(sample).collect()
+}
+
+fn series() -> Series {
+    let mut series = Series::default();
+    samples().iter().for_each(|sample| series.push(sample.at, &sample.values));
+    series
+}
+
+#[test]
+fn packed_readings_come_back_exactly() {
+    let (samples, series) = (samples(), series());
+    assert_eq!(series.iter().collect::<Vec<_>>(), samples);
+    for (index, sample) in samples.iter().enumerate() {
+        assert_eq!(series.taken_at(sample.at).as_ref(), Some(sample));
+        assert_eq!(series.latest(Time(sample.at.0 - 1)).as_ref(), samples[..index].last());
+        assert_eq!(series.since(sample.at).collect::<Vec<_>>(), samples[index..]);
+    }
+}
+
+#[test]
+fn a_record_comes_back_from_disk() {
+    let mut record = record();
+    let devices = [("i,1".into(), series())].into();
+    record
+        .plant
+        .readings
+        .insert("power".into(), InputRecord { key: "inverter".into(), columns: vec!["a".into(), "b".into()], devices });
+    let (controller, value) = (ControllerId::of("p"), Number::from_f64(1.5));
+    let (source, outcome) = (Source::Lapse, Outcome::Applied);
+    let lapse =
+        Write { at: at(2.0), controller, revision: Revision(1), version: 7, value, source, outcome, expires: at(2.0) };
+    let late = Write {
+        at: at(3.0),
+        version: 8,
+        value: Number::ZERO,
+        source: Source::Rule,
+        outcome: Outcome::Expired,
+        ..lapse
+    };
+    record.plant.writes.insert("limit".into(), [("i".into(), vec![lapse, late])].into());
+    record.plant.totals.lag.add(Duration::from_millis(3), 5);
+    record.faults.push(Fault { at: at(4.0), kind: FaultKind::CutDevices, controller: "q".into() });
+    record.traces.push(Traces { controller, boot: u64::MAX, bytes: vec![1, 2] });
+    let (verb, what, request) = ("put".into(), "cap kw=\"1\"".into(), "r1".into());
+    record.operator.push(Operation {
+        sent: at(1.0),
+        answered: at(2.0),
+        verb,
+        what,
+        request,
+        answer: Answer::Saved(Revision(2)),
+    });
+
+    let folder = tempfile::tempdir().unwrap();
+    record.save(folder.path()).unwrap();
+    record.save(folder.path()).unwrap();
+    let back = Record::load(folder.path()).unwrap();
+    assert_eq!((&back.run, &back.plant, &back.traces), (&record.run, &record.plant, &record.traces));
+    assert_eq!((&back.faults, &back.operator), (&record.faults, &record.operator));
+    assert_eq!(back.revisions[&Revision(2)].grid.sheets["bus"].row_count(), 2);
+    let held = std::fs::read_to_string(folder.path().join("final.csv")).unwrap();
+    assert_eq!(held, "output,device,value,source\nlimit,i,1.500000,failsafe\n");
+    assert!(record.save(&folder.path().join("readings")).is_err(), "a folder of other files was written over");
+}
+
+#[test]
+fn episodes_are_classed_by_the_faults_on_their_own_feeder() {
+    let mut record = record();
+    let fault = |seconds, kind| Fault { at: at(seconds), kind, controller: "q".into() };
+    record.faults = vec![fault(10.0, FaultKind::Pause), fault(11.0, FaultKind::Resume)];
+    let episode = |feeder: &str, start: f64, took: Option<f64>, back: Option<f64>| Episode {
+        feeder: feeder.into(),
+        start: at(start),
+        end: took.map(|took| at(start + took)),
+        back_within_limit: back.map(|back| at(start + back)),
+        inverters: 1,
+        left_out: 1,
+    };
+    record.plant.episodes = vec![
+        episode("small", 5.0, Some(0.125), None),
+        episode("big", 10.5, Some(0.25), None),
+        episode("small", 12.5, Some(1.5), None),
+        episode("small", 20.0, None, Some(1.5)),
+        episode("small", 25.0, None, Some(0.5)),
+        episode("big", 29.0, None, None),
+    ];
+    let report = Report::new(&record, Promises::default(), Promises::default());
+    let Reactions { healthy, fault_hit, largest_feeder } = &report.reaction_ms;
+    assert_eq!(
+        (healthy.count, healthy.p50, healthy.p99, healthy.over_1s, healthy.unanswered),
+        (3, Some(250.0), None, 1, 1)
+    );
+    assert_eq!((fault_hit.all.as_slice(), fault_hit.over_1s), ([1500.0].as_slice(), 1));
+    assert_eq!(largest_feeder.all, [250.0]);
+    assert_eq!(report.episodes_apart, Apart { passed_within_1s: 1, cut_short: 1, inverters_left_out: 6 });
+    assert!(!report.void);
+}
+
+#[test]
+fn a_late_plant_or_a_broken_promise_voids_the_run() {
+    let mut record = record();
+    assert!(Report::new(&record, Promises { stale: 1, ..Promises::default() }, Promises::default()).void);
+    record.plant.totals.lag.add(Duration::from_millis(1), 99);
+    record.plant.totals.lag.add(Duration::from_millis(21), 1);
+    assert!(!Report::new(&record, Promises::default(), Promises::default()).void);
+    record.plant.totals.lag.add(Duration::from_millis(21), 1);
+    assert!(Report::new(&record, Promises::default(), Promises::default()).void);
+}

@@ -1,0 +1,68 @@
+//! Scenario files, good and bad.
+
+use std::fs;
+use std::time::Duration;
+
+use poletop_scenario::*;
+
+const START: &str = "grid = \"grid\"\nprogram = \"p.rules\"\nseconds = 10\n";
+
+fn load(text: &str) -> Result<Scenario, String> {
+    let folder = tempfile::tempdir().unwrap();
+    let path = |name| folder.path().join(name);
+    fs::create_dir(path("grid")).unwrap();
+    fs::write(path("grid/controller.csv"), "id,substation,kind\nsub1,a,substation\npole1,a,pole\n").unwrap();
+    fs::write(path("grid/feeder.csv"), "id\nf1\n").unwrap();
+    fs::write(path("grid/bus.csv"), "id\nb1\n").unwrap();
+    fs::write(path("p.rules"), "// nothing").unwrap();
+    fs::write(path("s.toml"), text).unwrap();
+    Scenario::load(&path("s.toml")).map_err(|refusal| refusal.to_string())
+}
+
+#[test]
+fn every_event_is_read_and_put_in_order() {
+    let events = r#"event = [
+        { at = 9, do = "put", relation = "ceiling", row = { feeder = "f1", pu = 1.04 } },
+        { at = 1, do = "sun", feeders = ["f1"], to = 1, over = 2.5 },
+        { at = 1, do = "load", to = 2 },
+        { at = 1, do = "source", to = 1.02 },
+        { at = 2, do = "oscillate", buses = ["b1"], centre_pu = 1.05, amplitude_pu = 0.01, period = 0.4, for = 3 },
+        { at = 2, do = "freeze", for = 5 },
+        { at = 2, do = "mute", buses = ["b1"], for = 1 },
+        { at = 2, do = "readings", from = "grid" },
+        { at = 3, do = "kill", controllers = "leader", for = 1, disk = "corrupt" },
+        { at = 3, do = "pause", controllers = "keepers", for = 1 },
+        { at = 3, do = "cut", controllers = ["pole1"], one_way = true, devices = true },
+        { at = 3, do = "links", loss = 0.5, pole_kbit_s = inf },
+        { at = 3, do = "clock", controllers = ["sub1"], offset = -300 },
+        { at = 4, do = "deploy", program = "p.rules", grid = "grid" },
+        { at = 4, do = "delete", relation = "ceiling", row = { feeder = "f1" } },
+    ]"#;
+    let scenario = load(&format!("{START}{events}\n[links]\ndelay_ms = 20\n[devices]\nlink = \"per-device\"")).unwrap();
+    assert_eq!((scenario.events.len(), scenario.plant_events().count(), scenario.deployments().len()), (15, 7, 2));
+    assert_eq!((scenario.length, scenario.links.delay_ms), (Duration::from_secs(10), 20.0));
+    assert_eq!((scenario.devices.link, scenario.devices.response_s), (DeviceLink::PerDevice, 0.3));
+    let Happening::Operator(last) = &scenario.events[14].happening else { panic!("not in order of time") };
+    assert_eq!(last.to_string(), "ceiling feeder=f1 pu=1.04");
+}
+
+#[test]
+fn a_mistake_is_refused_with_its_line_and_a_suggestion() {
+    let event = "[[event]]\nat = 1\n";
+    for (text, line, words) in [
+        ("sede = 1".to_owned(), 4, "did you mean `seed`?"),
+        ("sun = 2".to_owned(), 4, "a number from 0 to 1"),
+        ("sun = nan".to_owned(), 4, "a number from 0 to 1"),
+        ("sun = ".to_owned(), 4, "TOML"),
+        ("readings = \"nowhere\"".to_owned(), 4, "cannot read"),
+        ("[links]\ndelay = 20".to_owned(), 5, "`delay_ms`"),
+        (format!("{event}do = \"kil\""), 6, "did you mean `kill`?"),
+        (format!("{event}do = \"kill\""), 4, "`controllers` is missing"),
+        (format!("{event}do = \"pause\"\ncontrollers = [\"pole2\"]"), 7, "did you mean `pole1`?"),
+        (format!("{event}do = \"freeze\"\nfor = 1e300"), 7, "a number from 0 to"),
+        (format!("{event}do = \"freeze\"\nto = 1"), 7, "`to` means nothing here"),
+    ] {
+        let refusal = load(&format!("{START}{text}")).unwrap_err();
+        assert!(refusal.contains(&format!("s.toml:{line}:")) && refusal.contains(words), "{text}\n{refusal}");
+    }
+}
