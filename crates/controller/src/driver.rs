@@ -19,9 +19,11 @@ pub struct Config {
     pub routes: Routes,
     /// Whether to emit [`Action::Trace`].
     pub trace: bool,
-    /// Whether a slice's seal is a keeper's.
-    pub check_seal: Box<dyn Fn(&SealedSlice) -> bool + Send>,
+    pub check_seal: SealCheck,
 }
+
+/// Whether a slice's seal is a keeper's.
+pub type SealCheck = Box<dyn Fn(&SealedSlice) -> bool + Send>;
 
 /// Which gateway stands in front of each device.
 #[derive(Clone, Debug, Default)]
@@ -90,6 +92,8 @@ pub struct Counters {
     pub writes: u64,
     pub renewals: u64,
     pub takeovers: u64,
+    /// Answers that were too old to act on when they arrived: the links are too slow for the plan.
+    pub late_answers: u64,
     pub malformed: u64,
     /// Spoke for a site that the sender may not host, came from the revoked, or had a bad seal.
     pub forged: u64,

@@ -37,7 +37,7 @@ pub struct Slice {
 /// An encoded slice with a keeper's seal, so that it can be taken from anyone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SealedSlice {
-    /// A copy of the one inside. The seal does not cover it; `open` compares them.
+    /// A copy of the one inside. The seal does not cover it, so see `is_truly_labelled`.
     pub label: Label,
     pub body: Arc<[u8]>,
     /// A signature over `body`, with what is needed to check it.
@@ -52,8 +52,13 @@ impl Slice {
 }
 
 impl SealedSlice {
-    /// Decodes the slice. The caller has checked the seal.
+    /// Whether the label is the one that the body begins with.
+    pub fn is_truly_labelled(&self) -> bool {
+        postcard::take_from_bytes(&self.body).is_ok_and(|(label, _): (Label, _)| label == self.label)
+    }
+
+    /// Decodes the slice. The caller has checked the seal and the label.
     pub fn open(&self) -> Option<Slice> {
-        postcard::from_bytes(&self.body).ok().filter(|slice: &Slice| slice.label == self.label)
+        postcard::from_bytes(&self.body).ok()
     }
 }

@@ -1,0 +1,192 @@
+//! Claiming devices, losing them, and hearing what they say.
+
+use std::time::Duration;
+
+use poletop_device::{Channel, Claimant, Epoch, FromDevice, Holder, InForce, Reading, ToDevice};
+
+use super::{Claim, Devices, Latest, Wiring};
+use crate::timing::QUIET;
+use crate::{Instant, LinkId};
+
+const ASK_AGAIN: Duration = Duration::from_secs(2);
+
+/// What a message from a gateway means for the site.
+pub enum Event {
+    /// Nothing that cannot wait for the next tick.
+    None,
+    /// A part may have been waiting for this.
+    Progress,
+    /// Another host of this site has a device, and is alive.
+    Displaced(Epoch),
+    /// A device is fenced at this epoch by someone who should no longer have it.
+    Outbid(Epoch),
+    /// A standby's peek was answered: this is who holds the site, if anyone ever did.
+    Seen(Option<Holder>),
+}
+
+impl Devices {
+    /// All of them, again if need be, so that the whole site is fenced at one epoch.
+    pub fn claim_all(&mut self, now: Instant, epoch: Epoch) {
+        self.epoch = Some(epoch);
+        self.by_channel.clear();
+        self.devices.iter_mut().for_each(|device| device.claim = Claim::None);
+        for link in &mut self.links {
+            link.heard = link.heard.max(now - crate::timing::TICK);
+            link.ping(now);
+        }
+        self.has_unclaimed = true;
+    }
+
+    pub fn release_all(&mut self) {
+        self.epoch = None;
+        self.by_channel.clear();
+        for device in &mut self.devices {
+            if let Some(channel) = std::mem::replace(&mut device.claim, Claim::None).channel() {
+                self.links[device.link].send(ToDevice::Release { channel });
+            }
+            device.inputs.iter_mut().for_each(|input| input.latest = None);
+        }
+    }
+
+    pub(super) fn claim_the_unclaimed(&mut self, now: Instant) {
+        let Some(epoch) = self.epoch else { return };
+        for (at, device) in self.devices.iter_mut().enumerate() {
+            let is_due = device.claim == Claim::None || matches!(device.claim, Claim::Denied(again) if again <= now);
+            if is_due && self.links[device.link].is_open {
+                self.channels_used += 1;
+                let channel = self.channels_used;
+                device.claim = Claim::Asked(channel);
+                self.by_channel.insert(channel, at);
+                self.links[device.link].send(ToDevice::Claim {
+                    channel,
+                    device: device.name.clone(),
+                    claimant: Claimant { epoch, site: self.site, revision: device.revision },
+                    inputs: device.inputs.iter().map(|input| input.wanted.clone()).collect(),
+                    outputs: device.outputs.iter().map(|output| output.name.clone()).collect(),
+                });
+            }
+        }
+    }
+
+    /// Whether every claim that a part needs has been answered, one way or the other.
+    pub fn has_claimed(&self, wiring: &Wiring) -> bool {
+        let mut ports = wiring.inputs.iter().chain(&wiring.outputs);
+        ports.all(|port| matches!(self.devices[port.device].claim, Claim::Held(_) | Claim::Denied(_)))
+    }
+
+    /// Whether a device could say if the site's holder is alive.
+    pub fn has_witness(&self) -> bool {
+        self.devices.get(self.witness).is_some_and(|device| self.is_shared(device))
+    }
+
+    pub fn peek(&mut self) {
+        if self.has_witness() {
+            let device = &self.devices[self.witness];
+            self.channels_used += 1;
+            let channel = *self.peek.insert(self.channels_used);
+            self.links[device.link].send(ToDevice::Peek { channel, device: device.name.clone(), inputs: Vec::new() });
+        }
+    }
+
+    fn try_another_witness(&mut self) {
+        let mut others = (self.witness + 1..self.devices.len()).chain(0..self.witness);
+        self.witness = others.find(|&at| self.is_shared(&self.devices[at])).unwrap_or(self.witness);
+    }
+
+    /// `feed` is given each new reading, with the node and input that it is for.
+    pub fn hear(
+        &mut self,
+        now: Instant,
+        id: LinkId,
+        message: FromDevice,
+        mut feed: impl FnMut(usize, usize, &Latest),
+    ) -> Event {
+        let link = self.by_link_id[&id];
+        self.links[link].heard = now;
+        // A gateway speaks only for the devices that were claimed through it.
+        let device_on =
+            |channel: Channel| self.by_channel.get(&channel).copied().filter(|&at| self.devices[at].link == link);
+        match message {
+            FromDevice::Pong { token, now: on_device } => self.links[link].hear_pong(now, token, on_device),
+            FromDevice::Reading { channel, reading } => {
+                if let Some(device) = device_on(channel) {
+                    self.hear_reading(now, device, reading, &mut feed);
+                }
+            }
+            FromDevice::Claimed { channel, readings, outputs } => {
+                let Some(device) = device_on(channel) else { return Event::None };
+                self.hear_claimed(device, channel, outputs);
+                readings.into_iter().for_each(|reading| self.hear_reading(now, device, reading, &mut feed));
+                return Event::Progress;
+            }
+            FromDevice::Lapsed { channel, output, version } => {
+                if let Some(device) = device_on(channel) {
+                    self.devices[device].hear_lapsed(output, version);
+                }
+            }
+            FromDevice::Closed { channel, holder } => {
+                return device_on(channel).map_or(Event::None, |device| self.hear_closed(now, device, holder));
+            }
+            FromDevice::Unknown { channel } => match device_on(channel) {
+                Some(device) => return self.deny(now, device),
+                None if self.peek == Some(channel) => self.try_another_witness(),
+                None => {}
+            },
+            FromDevice::Seen { channel, holder, .. } if self.peek == Some(channel) => {
+                // A device that has moved from another site knows nothing of this one's holder.
+                if holder.is_none_or(|holder| holder.claimant.site == self.site) {
+                    return Event::Seen(holder);
+                }
+                self.try_another_witness();
+            }
+            FromDevice::Seen { .. } => {}
+        }
+        Event::None
+    }
+
+    fn hear_reading(
+        &mut self,
+        now: Instant,
+        at: usize,
+        reading: Reading,
+        feed: &mut impl FnMut(usize, usize, &Latest),
+    ) {
+        let device = &mut self.devices[at];
+        let Some(input) = device.inputs.get_mut(usize::from(reading.input)) else { return };
+        let Some(taken) = self.links[device.link].our_time(reading.taken) else { return };
+        if reading.values.len() == input.wanted.columns.len() {
+            let latest = Latest { taken: taken.min(now), on_device: reading.taken, values: reading.values };
+            let latest = input.latest.insert(latest);
+            input.feeds.iter().for_each(|&(node, input)| feed(node as usize, input as usize, latest));
+        }
+    }
+
+    fn hear_claimed(&mut self, at: usize, channel: Channel, in_force: Vec<Option<InForce>>) {
+        let device = &mut self.devices[at];
+        if device.claim == Claim::Asked(channel) && in_force.len() == device.outputs.len() {
+            device.claim = Claim::Held(channel);
+            device.outputs.iter_mut().zip(in_force).for_each(|(output, in_force)| output.in_force = in_force);
+        }
+    }
+
+    fn hear_closed(&mut self, now: Instant, device: usize, holder: Holder) -> Event {
+        let Claimant { epoch, site, revision } = holder.claimant;
+        if site != self.site && revision > self.devices[device].revision {
+            self.deny(now, device)
+        } else if site == self.site && Some(epoch) != self.epoch && is_alive(&holder) {
+            Event::Displaced(epoch)
+        } else {
+            Event::Outbid(epoch)
+        }
+    }
+
+    fn deny(&mut self, now: Instant, device: usize) -> Event {
+        let claim = std::mem::replace(&mut self.devices[device].claim, Claim::Denied(now + ASK_AGAIN));
+        claim.channel().and_then(|channel| self.by_channel.remove(&channel));
+        Event::Progress
+    }
+}
+
+pub fn is_alive(holder: &Holder) -> bool {
+    holder.quiet_ms.is_some_and(|quiet| Duration::from_millis(quiet.into()) < QUIET)
+}

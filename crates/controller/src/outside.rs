@@ -1,0 +1,58 @@
+//! All that the pieces of a controller share: the time, the peers, and what is to be done.
+
+use std::collections::VecDeque;
+
+use poletop_plan::ControllerId;
+
+use crate::peers::Peers;
+use crate::wire::Message;
+use crate::{Action, Counters, Instant, Trace};
+
+pub struct Outside {
+    pub me: ControllerId,
+    pub now: Instant,
+    /// Counts ticks; set only in the pass that a tick begins.
+    pub tick: Option<u64>,
+    /// The earliest deadline that this pass has met.
+    pub wake: Instant,
+    pub peers: Peers,
+    pub actions: VecDeque<Action>,
+    pub counters: Counters,
+    pub tracing: bool,
+    /// There are signs that a newer slice exists.
+    pub behind: bool,
+    pub numbered: u64,
+}
+
+impl Outside {
+    /// Whether the deadline has come; if not, there will be a pass when it does. This is the only kind of timer.
+    pub fn due(&mut self, deadline: Instant) -> bool {
+        if deadline > self.now {
+            self.wake = self.wake.min(deadline);
+        }
+        deadline <= self.now
+    }
+
+    /// One counter serves the whole boot, so a site that leaves and comes back never repeats a number.
+    pub fn next_number(&mut self) -> u64 {
+        self.numbered += 1;
+        self.numbered
+    }
+
+    pub fn send(&mut self, to: ControllerId, message: Message) {
+        self.send_copies(to, message, false);
+    }
+
+    pub fn send_copies(&mut self, to: ControllerId, message: Message, twice: bool) {
+        if message.is_frame() && to != self.me {
+            self.counters.frames_out += 1 + u64::from(twice);
+        }
+        self.peers.queue(self.now, to, message, twice);
+    }
+
+    pub fn trace(&mut self, event: impl FnOnce() -> Trace) {
+        if self.tracing {
+            self.actions.push_back(Action::Trace(event()));
+        }
+    }
+}

@@ -1,0 +1,251 @@
+//! A site that this controller may host: held, with its parts running, or watched as a standby.
+
+mod standby;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_device::{Epoch, FromDevice};
+use poletop_plan::{ControllerId, Slice};
+use standby::Standby;
+
+use crate::devices::{Devices, Event, User};
+use crate::outside::Outside;
+use crate::timing::{LONGEST_SETTLE, SETTLE, TICKS_PER_HEARTBEAT};
+use crate::tree::{Host, Node};
+use crate::wire::Message;
+use crate::{Instant, LinkId, Remote, Routes};
+
+/// The standings that a holder leaves with its devices, for standbys to see.
+const OUT_OF_TOUCH: u8 = 0;
+const IN_TOUCH: u8 = 1;
+
+pub struct Site {
+    pub slice: Slice,
+    pub devices: Devices,
+    role: Role,
+    /// The highest that any heartbeat or device has reported.
+    highest_epoch: Epoch,
+    /// How long to leave the next holder alone after losing the site.
+    settle: Duration,
+}
+
+enum Role {
+    Standby(Standby),
+    Holder(Holding),
+}
+
+struct Holding {
+    epoch: Epoch,
+    since: Instant,
+    /// Older plans first.
+    nodes: Vec<Node>,
+}
+
+impl Site {
+    pub fn new(slice: Slice, routes: Arc<Routes>, out: &mut Outside) -> Site {
+        let role = Role::Standby(Standby::new(out.now, out.now));
+        let devices = Devices::new(slice.label.site, routes);
+        let mut site = Site { slice, devices, role, highest_epoch: Epoch(0), settle: Duration::ZERO };
+        site.follow_slice(false, out);
+        site
+    }
+
+    pub fn is_held(&self) -> bool {
+        matches!(self.role, Role::Holder(_))
+    }
+
+    pub fn update(&mut self, slice: Slice, out: &mut Outside) {
+        let was_active = !self.slice.parts.is_empty();
+        self.slice = slice;
+        self.follow_slice(was_active, out);
+    }
+
+    fn follow_slice(&mut self, was_active: bool, out: &mut Outside) {
+        match &mut self.role {
+            Role::Holder(holding) => holding.run(&self.slice, out),
+            Role::Standby(standby) => {
+                if !was_active {
+                    *standby = Standby::new(out.now, out.now);
+                }
+                // Only the holder has the old plan, which is needed until the new one is whole.
+                if self.slice.label.hosts.first() == Some(&out.me) {
+                    standby.settled_at = standby.settled_at.max(out.now + SETTLE);
+                }
+            }
+        }
+        self.rewire(out);
+    }
+
+    fn rewire(&mut self, out: &mut Outside) {
+        let revision = self.slice.label.revision;
+        let Role::Holder(holding) = &mut self.role else {
+            self.devices.rewire(self.slice.parts.iter().map(|part| User { part, current_in: Some(revision) }), out);
+            return;
+        };
+        let users = holding.nodes.iter();
+        let users = users.map(|node| User { part: &node.part, current_in: node.is_current().then_some(revision) });
+        let wirings = self.devices.rewire(users, out);
+        holding.nodes.iter_mut().zip(wirings).for_each(|(node, wiring)| node.rewire(wiring, &self.devices));
+    }
+
+    /// Two hosts never choose the same epoch, and of two that choose at once the better one wins.
+    fn next_epoch(&mut self, me: ControllerId) -> Epoch {
+        let rank = self.slice.label.hosts.iter().take_while(|&&host| host != me).count().min(3) as u64;
+        self.highest_epoch = Epoch((self.highest_epoch.0 | 3).saturating_add(4 - rank));
+        self.highest_epoch
+    }
+
+    fn take_over(&mut self, out: &mut Outside) {
+        let mut holding = Holding { epoch: Epoch(0), since: out.now, nodes: Vec::new() };
+        holding.run(&self.slice, out);
+        self.role = Role::Holder(holding);
+        out.counters.takeovers += u64::from(self.slice.label.site.home() != out.me);
+        self.devices.set_standing(IN_TOUCH);
+        self.rewire(out);
+        self.raise_epoch(out);
+    }
+
+    fn raise_epoch(&mut self, out: &mut Outside) {
+        let epoch = self.next_epoch(out.me);
+        let Role::Holder(holding) = &mut self.role else { return };
+        holding.epoch = epoch;
+        self.devices.claim_all(out.now, epoch);
+        self.send_heartbeats(true, out);
+    }
+
+    fn give_way(&mut self, out: &mut Outside) {
+        let Role::Holder(holding) = &self.role else { return };
+        // A standby that hands the site back has not failed, and must be ready if the home fails again at once.
+        let has_failed = self.slice.label.hosts.first() == Some(&out.me) || !holding.is_in_touch(out);
+        self.settle = match out.now - holding.since < self.settle * 2 {
+            _ if !has_failed => Duration::ZERO,
+            true => (self.settle * 2).min(LONGEST_SETTLE),
+            false => SETTLE,
+        };
+        self.role = Role::Standby(Standby::behind_a_holder(out.now, out.now + self.settle));
+        self.devices.release_all();
+        self.rewire(out);
+    }
+
+    pub fn send_heartbeats(&self, twice: bool, out: &mut Outside) {
+        let Role::Holder(holding) = &self.role else { return };
+        let (label, me) = (&self.slice.label, out.me);
+        let site = Some(label.site).filter(|site| site.home() != me);
+        let blind = self.devices.is_blind(out.now);
+        for &host in label.hosts.iter().filter(|&&host| host != me) {
+            out.send_copies(host, Message::Heartbeat { site, epoch: holding.epoch, blind }, twice);
+        }
+    }
+
+    pub fn hear_heartbeat(&mut self, from: ControllerId, epoch: Epoch, blind: bool, out: &mut Outside) {
+        if !self.slice.label.hosts.contains(&from) {
+            out.counters.forged += 1;
+            return;
+        }
+        self.highest_epoch = self.highest_epoch.max(epoch);
+        if let Role::Holder(holding) = &self.role {
+            // Of two holders, the one that hears its devices stays, and otherwise the one with the higher epoch.
+            let (ours, theirs) = ((!self.devices.is_blind(out.now), holding.epoch), (!blind, epoch));
+            if theirs > ours {
+                self.give_way(out);
+            } else if epoch > holding.epoch {
+                self.raise_epoch(out);
+            }
+        }
+        if let Role::Standby(standby) = &mut self.role {
+            standby.hear_heartbeat(out.now, from, blind);
+        }
+    }
+
+    /// Whether one of its nodes took the message.
+    pub fn hear_neighbour(&mut self, from: Remote, message: &Message, out: &mut Outside) -> bool {
+        let Role::Holder(holding) = &mut self.role else { return false };
+        let mut host = Host { epoch: holding.epoch, devices: &mut self.devices, out };
+        holding.nodes.iter_mut().any(|node| node.receive(from, message, &mut host))
+    }
+
+    /// Whether it calls for a pass before the next tick.
+    pub fn hear_device(&mut self, link: LinkId, message: FromDevice, out: &mut Outside) -> bool {
+        let mut prompted = false;
+        let role = &mut self.role;
+        let event = self.devices.hear(out.now, link, message, |node, input, reading| {
+            if let Role::Holder(holding) = role {
+                prompted |= holding.nodes[node].hear_reading(input, reading);
+            }
+        });
+        match event {
+            Event::None => return prompted,
+            Event::Progress => {}
+            Event::Displaced(epoch) => {
+                self.highest_epoch = self.highest_epoch.max(epoch);
+                self.give_way(out);
+            }
+            Event::Outbid(epoch) => {
+                self.highest_epoch = self.highest_epoch.max(epoch);
+                self.raise_epoch(out);
+            }
+            Event::Seen(holder) => {
+                self.highest_epoch = self.highest_epoch.max(holder.map_or(Epoch(0), |holder| holder.claimant.epoch));
+                if let Role::Standby(standby) = &mut self.role {
+                    standby.hear_witness(out.now, holder);
+                }
+            }
+        }
+        true
+    }
+
+    /// `may_act` is false while a restarted controller has yet to hear whether its slices are the newest.
+    pub fn advance(&mut self, may_act: bool, out: &mut Outside) {
+        if let Role::Standby(standby) = &mut self.role
+            && may_act
+            && !self.slice.parts.is_empty()
+            && standby.should_take_over(&self.slice, &mut self.devices, out)
+        {
+            self.take_over(out);
+        }
+        if let Role::Holder(holding) = &mut self.role {
+            let mut host = Host { epoch: holding.epoch, devices: &mut self.devices, out };
+            holding.nodes.iter_mut().for_each(|node| node.advance(&mut host));
+            self.devices.set_standing(if holding.is_in_touch(out) { IN_TOUCH } else { OUT_OF_TOUCH });
+        }
+        if let Some(tick) = out.tick {
+            self.retire_finished_parts(out);
+            if tick % TICKS_PER_HEARTBEAT == 0 {
+                self.send_heartbeats(false, out);
+            }
+        }
+        self.devices.advance(out);
+    }
+
+    fn retire_finished_parts(&mut self, out: &mut Outside) {
+        let Role::Holder(holding) = &mut self.role else { return };
+        let host = Host { epoch: holding.epoch, devices: &mut self.devices, out };
+        if holding.nodes.extract_if(.., |node| node.is_finished(&host)).count() == 0 {
+            return;
+        }
+        if holding.nodes.is_empty() {
+            self.role = Role::Standby(Standby::new(out.now, out.now));
+            self.devices.release_all();
+        }
+        self.rewire(out);
+    }
+}
+
+impl Holding {
+    /// Starts the slice's new parts beside those that it supersedes.
+    fn run(&mut self, slice: &Slice, out: &mut Outside) {
+        let mut new: Vec<_> = slice.parts.iter().collect();
+        for node in &mut self.nodes {
+            let same = new.iter().position(|part| (part.plan, part.revision) == (node.part.plan, node.part.revision));
+            node.follow(out.now, slice, same.map(|at| new.remove(at)).is_some());
+        }
+        self.nodes.extend(new.into_iter().map(|part| Node::start(part.clone(), slice, out)));
+    }
+
+    fn is_in_touch(&self, out: &mut Outside) -> bool {
+        let touches = self.nodes.iter().map(|node| node.touch(out));
+        let (in_touch, neighbours) = touches.fold((0, 0), |sum, touch| (sum.0 + touch.0, sum.1 + touch.1));
+        in_touch * 2 >= neighbours
+    }
+}

@@ -1,0 +1,175 @@
+//! A running part: one node of one scope's tree.
+//!
+//! Going up, a node fixes its readings and the newest frame of each child, numbers that *choice*, and remembers it. What
+//! comes down names the choice that it *answers*, and is joined with that one. So every setpoint comes from one cut,
+//! although nobody waits for anybody. The root answers each child as its frame arrives.
+
+mod downlink;
+mod neighbour;
+mod overlap;
+mod pacing;
+mod passes;
+mod receive;
+mod uplink;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use downlink::Downlink;
+use neighbour::Neighbour;
+use overlap::Overlap;
+use passes::Chosen;
+use poletop_device::{DeviceTime, Epoch};
+use poletop_engine::{Change, Evaluator};
+use poletop_plan::{Part, Slice};
+use uplink::Uplink;
+
+use crate::devices::{Devices, Latest, Wiring};
+use crate::outside::Outside;
+use crate::timing::{ORPHANED, PROMPT_GAP, ROLLOUT_GRACE, START_GRACE};
+use crate::wire::Channel;
+use crate::{Instant, Trace};
+
+pub struct Node {
+    pub part: Arc<Part>,
+    /// Its number in the trace.
+    number: u64,
+    started: Instant,
+    evaluator: Evaluator,
+    wiring: Wiring,
+    /// When each reading that the evaluator holds was taken, on our clock and on the device's.
+    taken: Vec<Option<(Instant, DeviceTime)>>,
+    parent: Option<Uplink>,
+    children: Vec<Downlink>,
+    /// Every device and child has been heard, or is known to be silent. Until then absence proves nothing.
+    whole: bool,
+    /// Those that may still be answered, oldest first.
+    choices: VecDeque<Chosen>,
+    /// Rows may have come or gone since the last pass.
+    prompted: bool,
+    prompt_served: Instant,
+    overlap: Overlap,
+}
+
+/// What a node uses of the site that it runs in.
+pub struct Host<'a> {
+    pub epoch: Epoch,
+    pub devices: &'a mut Devices,
+    pub out: &'a mut Outside,
+}
+
+impl Node {
+    pub fn start(part: Arc<Part>, slice: &Slice, out: &mut Outside) -> Node {
+        let (now, number, plan) = (out.now, out.next_number(), part.plan);
+        out.trace(|| Trace::Started {
+            part: number,
+            site: slice.label.site,
+            plan,
+            revision: part.revision,
+            inputs: part.inputs.clone(),
+            outputs: part.outputs.clone(),
+        });
+        let neighbour = |site| Neighbour::new(now, site, slice);
+        let downlink = |child: &poletop_plan::Neighbour| {
+            Downlink::new(now, neighbour(child.site), Channel { plan, child: child.position })
+        };
+        Node {
+            number,
+            started: now,
+            evaluator: Evaluator::new(part.clone()),
+            wiring: Wiring::default(),
+            taken: vec![None; part.inputs.len()],
+            parent: part.parent.map(|up| Uplink::new(now, neighbour(up.site), Channel { plan, child: part.position })),
+            children: part.children.iter().map(downlink).collect(),
+            whole: false,
+            choices: VecDeque::new(),
+            prompted: true,
+            prompt_served: now - PROMPT_GAP,
+            overlap: Overlap::default(),
+            part,
+        }
+    }
+
+    /// The site has a new slice, which may or may not still hold this part.
+    pub fn follow(&mut self, now: Instant, slice: &Slice, is_current: bool) {
+        self.parent.iter_mut().for_each(|uplink| uplink.parent.follow(slice));
+        self.children.iter_mut().for_each(|downlink| downlink.child.follow(slice));
+        if !is_current {
+            self.overlap.superseded.get_or_insert(now);
+        }
+    }
+
+    pub fn is_current(&self) -> bool {
+        self.overlap.superseded.is_none()
+    }
+
+    pub fn rewire(&mut self, wiring: Wiring, devices: &Devices) {
+        for (input, &port) in wiring.inputs.iter().enumerate() {
+            if let Some(reading) = devices.latest(port).filter(|_| self.taken[input].is_none()) {
+                self.hear_reading(input, reading);
+            }
+        }
+        self.wiring = wiring;
+    }
+
+    /// Whether it calls for a pass before the next tick.
+    pub fn hear_reading(&mut self, input: usize, reading: &Latest) -> bool {
+        self.taken[input] = Some((reading.taken, reading.on_device));
+        self.prompted |= self.evaluator.set_reading(input, Some(&reading.values)) == Change::Rows;
+        self.prompted
+    }
+
+    /// How many of its neighbours are in touch, and how many it has.
+    pub fn touch(&self, out: &mut Outside) -> (usize, usize) {
+        let parent = self.parent.iter().filter(|uplink| uplink.parent.is_heard(out)).count();
+        let children = self.children.iter().filter(|downlink| downlink.is_in_touch(out)).count();
+        (parent + children, self.parent.iter().count() + self.children.len())
+    }
+
+    pub fn advance(&mut self, host: &mut Host) {
+        for (child, downlink) in self.children.iter_mut().enumerate() {
+            if downlink.drop_if_silent(host.out) {
+                self.evaluator.set_child(child, None).expect("silence is never malformed");
+                self.prompted = true;
+            }
+        }
+        self.whole = self.whole || self.has_heard_all(host);
+        let ticking = host.out.tick.is_some();
+        if self.whole {
+            let prompted = self.prompted && host.out.due(self.prompt_served + PROMPT_GAP);
+            if prompted {
+                (self.prompted, self.prompt_served) = (false, host.out.now);
+            }
+            match self.parent {
+                Some(_) => self.report(ticking, prompted, host),
+                None => self.decide(ticking, prompted, host),
+            }
+        }
+        if ticking {
+            self.keep_devices_safe(host);
+        }
+        self.parent.iter_mut().for_each(|uplink| uplink.resend_if_overdue(host.out));
+        self.children.iter_mut().for_each(|downlink| downlink.resend_if_overdue(host.out));
+    }
+
+    fn has_heard_all(&mut self, host: &mut Host) -> bool {
+        let mut all = host.devices.has_claimed(&self.wiring) || host.out.due(self.started + START_GRACE);
+        for downlink in &mut self.children {
+            all &= downlink.is_accounted_for(host.epoch, host.out);
+        }
+        all || host.out.due(self.started + ROLLOUT_GRACE)
+    }
+
+    /// With no answers coming, what needs none goes on, and the rest lapses to the right fail-safe.
+    fn keep_devices_safe(&mut self, host: &mut Host) {
+        let now = host.out.now;
+        if self.parent.as_ref().is_some_and(|uplink| now - uplink.answered >= ORPHANED) {
+            self.answer_alone(host);
+        }
+        if now - self.started > START_GRACE + ORPHANED {
+            for (output, &port) in self.part.outputs.iter().zip(&self.wiring.outputs) {
+                host.devices.ensure_failsafe(port, self.part.revision, output.failsafe, host.out);
+            }
+        }
+    }
+}

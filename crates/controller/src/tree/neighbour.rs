@@ -1,0 +1,72 @@
+//! The site at the other end of a channel, and which of its hosts to believe.
+
+use poletop_device::Epoch;
+use poletop_plan::{ControllerId, SiteId, Slice};
+
+use crate::outside::Outside;
+use crate::timing::patience;
+use crate::{Instant, Remote};
+
+/// Any host's frame is a true cut of the site's readings, so the choice between two claimants is never a matter of
+/// safety. The higher epoch is preferred because it is the one that has the devices.
+pub struct Neighbour {
+    pub site: SiteId,
+    pub hosts: Vec<ControllerId>,
+    /// The latest frame taken, and its sender's epoch.
+    pub holder: Option<(Remote, Epoch)>,
+    /// At first, when the part started.
+    pub heard: Instant,
+}
+
+#[derive(PartialEq, Eq)]
+pub enum Verdict {
+    New,
+    /// The latest frame, again.
+    Repeated,
+    Ignored,
+}
+
+impl Neighbour {
+    pub fn new(now: Instant, site: SiteId, slice: &Slice) -> Neighbour {
+        let mut neighbour = Neighbour { site, hosts: Vec::new(), holder: None, heard: now };
+        neighbour.follow(slice);
+        neighbour
+    }
+
+    /// A part of an old plan may have neighbours that the new slice does not list; their hosts stay as they were.
+    pub fn follow(&mut self, slice: &Slice) {
+        if let Some(hosts) = slice.neighbours.get(&self.site) {
+            self.hosts.clone_from(hosts);
+        }
+    }
+
+    pub fn may_speak(&self, from: ControllerId, out: &mut Outside) -> bool {
+        let is_host = self.hosts.contains(&from);
+        out.counters.forged += u64::from(!is_host);
+        is_host
+    }
+
+    pub fn judge(&self, sender: Remote, epoch: Epoch, out: &mut Outside) -> Verdict {
+        match self.holder {
+            _ if !self.may_speak(sender.controller, out) => Verdict::Ignored,
+            Some((last, _)) if last == sender => Verdict::Repeated,
+            Some((last, _)) if (last.controller, last.boot) == (sender.controller, sender.boot) => {
+                if sender.number > last.number { Verdict::New } else { Verdict::Ignored }
+            }
+            Some((last, held)) if epoch < held && last.controller != sender.controller && self.is_heard(out) => {
+                Verdict::Ignored
+            }
+            _ => Verdict::New,
+        }
+    }
+
+    pub fn take(&mut self, now: Instant, sender: Remote, epoch: Epoch) {
+        self.holder = Some((sender, epoch));
+        self.heard = now;
+    }
+
+    pub fn is_heard(&self, out: &mut Outside) -> bool {
+        let likely = self.holder.map_or(self.site.home(), |(holder, _)| holder.controller);
+        !out.due(self.heard + patience(out.peers.round_trip(likely)))
+    }
+}

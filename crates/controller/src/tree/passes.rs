@@ -1,0 +1,177 @@
+//! The pass up, which makes a choice, and the pass down, which answers one.
+
+use poletop_engine::{Answer, Choice, Malformed};
+use poletop_plan::Part;
+
+use super::downlink::Downlink;
+use super::uplink::Outgoing;
+use super::{Host, Node};
+use crate::devices::{Lease, Wiring};
+use crate::timing::{LEASE, READING_LIFE};
+use crate::wire::{Flags, Frame};
+use crate::{Instant, Remote, Trace};
+
+pub struct Chosen {
+    pub number: u64,
+    made: Instant,
+    /// When its oldest reading was taken. Absence is dated like a reading, so this is never after `made`.
+    oldest: Instant,
+    choice: Choice,
+    /// Which choice of each child it holds.
+    children: Vec<Option<Remote>>,
+}
+
+/// One pass down, before it is handed out.
+struct Answered<'a> {
+    answer: Answer<'a>,
+    chosen: &'a Chosen,
+    number: u64,
+    oldest: Instant,
+    flags: Flags,
+}
+
+impl Node {
+    fn choose(&mut self, host: &mut Host) -> Chosen {
+        let now = host.out.now;
+        for (input, taken) in self.taken.iter_mut().enumerate() {
+            if taken.take_if(|&mut (at, _)| now - at > READING_LIFE).is_some() {
+                self.evaluator.set_reading(input, None);
+            }
+        }
+        let readings = self.taken.iter().flatten().map(|&(at, _)| at);
+        let frames = self.children.iter().filter_map(|downlink| Some(downlink.frame?.oldest));
+        let chosen = Chosen {
+            number: host.out.next_number(),
+            made: now,
+            oldest: readings.chain(frames).fold(now, Instant::min),
+            choice: self.evaluator.choose(),
+            children: self.children.iter().map(|downlink| Some(downlink.frame?.choice)).collect(),
+        };
+        host.out.trace(|| Trace::Chose {
+            part: self.number,
+            choice: chosen.number,
+            readings: self.taken.iter().map(|taken| taken.map(|(_, on_device)| on_device)).collect(),
+            children: chosen.children.clone(),
+        });
+        chosen
+    }
+
+    /// Below the root: sends a choice up at each tick, and between ticks if rows came or went.
+    pub(super) fn report(&mut self, ticking: bool, prompted: bool, host: &mut Host) {
+        let now = host.out.now;
+        if !(ticking || prompted && self.parent.as_ref().is_some_and(|uplink| uplink.urgent_frames.holds(now, 1))) {
+            return;
+        }
+        let chosen = self.choose(host);
+        let mut flags = Flags::empty();
+        flags.set(Flags::NEEDED, self.is_needed_below(host));
+        let Some(uplink) = &mut self.parent else { return };
+        let rows = chosen.choice.rows_up().clone();
+        flags.set(Flags::URGENT, uplink.is_news(&rows) && uplink.urgent_frames.take(now, 1));
+        if ticking || flags.contains(Flags::URGENT) {
+            let (epoch, number, oldest) = (host.epoch, chosen.number, chosen.oldest);
+            uplink.send(Outgoing { epoch, number, oldest, flags, rows }, host.out);
+            self.choices.retain(|chosen| now - chosen.made < LEASE);
+            self.choices.push_back(chosen);
+        }
+    }
+
+    /// At the root: answers each child whose frame has come, and everyone if that shows news.
+    pub(super) fn decide(&mut self, ticking: bool, prompted: bool, host: &mut Host) {
+        let own_turn = ticking && !self.part.outputs.is_empty();
+        if !(own_turn || prompted || self.children.iter().any(|downlink| downlink.owed)) {
+            return;
+        }
+        let chosen = self.choose(host);
+        let flags = if self.is_needed_anywhere(host) { Flags::NEEDED } else { Flags::empty() };
+        let answer = self.evaluator.answer(&chosen.choice, None).expect("no frame, so none is malformed");
+        let mut answered = Answered::new(answer, &chosen, None, flags, host);
+
+        let mut news = prompted;
+        for (child, downlink) in self.children.iter_mut().enumerate().filter(|(_, downlink)| downlink.owed) {
+            news |= answered.offer(child, downlink, true, host);
+        }
+        if news {
+            for (child, downlink) in self.children.iter_mut().enumerate() {
+                answered.offer(child, downlink, false, host);
+            }
+        }
+        if news || own_turn {
+            answered.serve(&self.part, &self.wiring, host);
+        }
+    }
+
+    /// Joins the parent's frame with the choice that it answers.
+    pub(super) fn answer_with(&mut self, choice: u64, sender: Remote, frame: &Frame, host: &mut Host) {
+        // Answers to earlier choices would only take the devices back in time.
+        self.choices.retain(|chosen| chosen.number >= choice);
+        if self.choices.front().is_none_or(|chosen| chosen.number != choice) {
+            host.out.counters.late_answers += 1;
+        } else if self.pass_down(0, Some((sender, frame)), frame.flags, host).is_err() {
+            host.out.counters.malformed += 1;
+        }
+    }
+
+    pub(super) fn answer_alone(&mut self, host: &mut Host) {
+        if let Some(newest) = self.choices.len().checked_sub(1) {
+            self.pass_down(newest, None, Flags::NEEDED | Flags::PARTIAL, host).expect("no frame, so none is malformed");
+        }
+    }
+
+    fn pass_down(
+        &mut self,
+        choice: usize,
+        parent: Option<(Remote, &Frame)>,
+        flags: Flags,
+        host: &mut Host,
+    ) -> Result<(), Malformed> {
+        let chosen = &self.choices[choice];
+        let answer = self.evaluator.answer(&chosen.choice, parent.map(|(_, frame)| &*frame.rows))?;
+        let mut answered = Answered::new(answer, chosen, parent, flags, host);
+        for (child, downlink) in self.children.iter_mut().enumerate() {
+            answered.offer(child, downlink, true, host);
+        }
+        answered.serve(&self.part, &self.wiring, host);
+        Ok(())
+    }
+}
+
+impl<'a> Answered<'a> {
+    fn new(
+        answer: Answer<'a>,
+        chosen: &'a Chosen,
+        parent: Option<(Remote, &Frame)>,
+        flags: Flags,
+        host: &mut Host,
+    ) -> Self {
+        let number = host.out.next_number();
+        let oldest = parent.map_or(chosen.oldest, |(_, frame)| chosen.oldest.min(frame.oldest.before(host.out.now)));
+        let parent = parent.map(|(sender, _)| sender);
+        host.out.trace(|| Trace::Answered { answer: number, choice: chosen.number, parent });
+        Answered { answer, chosen, number, oldest, flags }
+    }
+
+    /// Whether it was news to this child.
+    fn offer(&mut self, child: usize, downlink: &mut Downlink, in_turn: bool, host: &mut Host) -> bool {
+        let Some(to) = self.chosen.children[child] else { return false };
+        let rows = self.answer.rows_down(child);
+        let is_news = downlink.is_news(rows.shape);
+        let frame = Outgoing { epoch: host.epoch, number: self.number, oldest: self.oldest, flags: self.flags, rows };
+        downlink.offer(frame, to, in_turn, host.out);
+        is_news
+    }
+
+    fn serve(mut self, part: &Part, wiring: &Wiring, host: &mut Host) {
+        // Switching a device to a plan that everyone is about to drop would strand it.
+        if part.outputs.is_empty() || !self.flags.contains(Flags::NEEDED) {
+            return;
+        }
+        let lease = Lease {
+            revision: part.revision,
+            answer: self.number,
+            expires: self.oldest + LEASE,
+            partial: self.flags.contains(Flags::PARTIAL),
+        };
+        host.devices.serve(&lease, &part.outputs, &wiring.outputs, &self.answer.setpoints(), host.out);
+    }
+}

@@ -1,0 +1,155 @@
+//! A node's channel to its parent.
+
+use std::collections::VecDeque;
+
+use poletop_device::Epoch;
+use poletop_engine::Rows;
+
+use super::neighbour::{Neighbour, Verdict};
+use super::pacing::{AnswerTime, Bucket};
+use crate::outside::Outside;
+use crate::timing::{FIRST_URGENT_RESEND, LEASE, RESEND, TWIN};
+use crate::wire::{Channel, Flags, Frame, Message};
+use crate::{Instant, Remote};
+
+pub struct Uplink {
+    pub parent: Neighbour,
+    pub channel: Channel,
+    pub urgent_frames: Bucket,
+    /// When the parent last answered; at first, when the part started.
+    pub answered: Instant,
+    latest: Option<Outgoing>,
+    /// Each choice's number and when it was first sent, oldest first.
+    unanswered: VecDeque<(u64, Instant)>,
+    /// The urgent choice that is not answered yet.
+    pressing: Option<u64>,
+    resend_at: Option<Instant>,
+    resends: Bucket,
+    answer_time: AnswerTime,
+    acknowledged: Instant,
+}
+
+/// A frame before it is addressed.
+pub struct Outgoing {
+    pub epoch: Epoch,
+    pub number: u64,
+    pub oldest: Instant,
+    pub flags: Flags,
+    pub rows: Rows,
+}
+
+impl Outgoing {
+    pub fn frame(&self, channel: Channel, to: poletop_plan::ControllerId, out: &Outside) -> Frame {
+        let (epoch, number, flags) = (self.epoch, self.number, self.flags);
+        Frame { channel, epoch, number, flags, oldest: out.peers.stamp(to, self.oldest), rows: self.rows.bytes.clone() }
+    }
+}
+
+impl Uplink {
+    pub fn new(now: Instant, parent: Neighbour, channel: Channel) -> Uplink {
+        Uplink {
+            parent,
+            channel,
+            urgent_frames: Bucket::for_urgent_frames(),
+            answered: now,
+            latest: None,
+            unanswered: VecDeque::new(),
+            pressing: None,
+            resend_at: None,
+            resends: Bucket::for_resends(),
+            answer_time: AnswerTime::new(),
+            acknowledged: now - TWIN,
+        }
+    }
+
+    pub fn is_news(&self, rows: &Rows) -> bool {
+        self.latest.as_ref().is_none_or(|latest| latest.rows.shape != rows.shape)
+    }
+
+    pub fn send(&mut self, mut frame: Outgoing, out: &mut Outside) {
+        let urgent = frame.flags.contains(Flags::URGENT);
+        let mut wait = self.answer_time.overdue_after();
+        if urgent {
+            self.pressing = Some(frame.number);
+            wait = wait.min(FIRST_URGENT_RESEND);
+        }
+        // If the urgent frame was lost, this one carries its news.
+        frame.flags.set(Flags::URGENT, self.pressing.is_some());
+        self.resend_at = Some(self.resend_at.map_or(out.now + wait, |at| at.min(out.now + wait)));
+        self.unanswered.retain(|&(_, sent)| out.now - sent < LEASE);
+        self.unanswered.push_back((frame.number, out.now));
+        self.latest = Some(frame);
+        self.transmit(urgent, out);
+    }
+
+    /// A parent that is not heard may have been rehomed, so then all its hosts are tried.
+    fn transmit(&self, twice: bool, out: &mut Outside) {
+        let Some(latest) = &self.latest else { return };
+        let is_heard = self.parent.is_heard(out);
+        let holder = self.parent.holder.filter(|_| is_heard).map(|(holder, _)| holder.controller);
+        for &host in self.parent.hosts.iter().filter(|&&host| holder.is_none_or(|holder| holder == host)) {
+            let mut frame = latest.frame(self.channel, host, out);
+            frame.flags.set(Flags::UNANSWERED, !is_heard);
+            out.send_copies(host, Message::Up(frame), twice);
+        }
+    }
+
+    pub fn resend_if_overdue(&mut self, out: &mut Outside) {
+        let (Some(at), Some(latest)) = (self.resend_at, &self.latest) else { return };
+        if !out.due(at) {
+            return;
+        }
+        self.resend_at = self.resends.take_for(out.now, &latest.rows.bytes).then_some(out.now + RESEND);
+        if let Some(next) = self.resend_at {
+            self.transmit(false, out);
+            out.due(next);
+        }
+    }
+
+    /// Whether the frame is to be acted on.
+    pub fn hear_answer(&mut self, sender: Remote, frame: &Frame, choice: u64, out: &mut Outside) -> bool {
+        let verdict = self.parent.judge(sender, frame.epoch, out);
+        if verdict != Verdict::Ignored && frame.flags.contains(Flags::URGENT) && out.now - self.acknowledged >= TWIN {
+            self.acknowledged = out.now;
+            out.send(sender.controller, Message::Ack(self.channel, frame.number));
+        }
+        if verdict != Verdict::New {
+            return false;
+        }
+        self.parent.take(out.now, sender, frame.epoch);
+        self.answered = out.now;
+        if let Some(&(_, sent)) = self.unanswered.iter().find(|&&(number, _)| number == choice) {
+            self.answer_time.observe(out.now - sent);
+        }
+        self.unanswered.retain(|&(number, _)| number > choice);
+        self.pressing = self.pressing.filter(|&number| number > choice);
+        if self.pressing.is_none() {
+            self.resend_at = self.unanswered.front().map(|&(_, sent)| sent + self.answer_time.overdue_after());
+        }
+        true
+    }
+
+    /// Whether there was a frame to give the caller.
+    pub fn hear_call(&mut self, caller: Remote, epoch: Epoch, out: &mut Outside) -> bool {
+        let is_holder = self
+            .parent
+            .holder
+            .is_some_and(|(last, _)| (last.controller, last.boot) == (caller.controller, caller.boot));
+        if is_holder || self.parent.judge(caller, epoch, out) == Verdict::New {
+            if !is_holder {
+                self.parent.take(out.now, caller, epoch);
+            }
+            self.transmit(false, out);
+        }
+        self.latest.is_some()
+    }
+
+    /// It has the frame, and will answer when it can.
+    pub fn hear_not_ready(&mut self, from: poletop_plan::ControllerId, out: &mut Outside) {
+        if self.parent.may_speak(from, out) {
+            self.parent.heard = out.now;
+            self.unanswered.clear();
+            (self.pressing, self.resend_at) = (None, None);
+        }
+    }
+}

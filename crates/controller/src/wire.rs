@@ -1,0 +1,116 @@
+//! What controllers say to each other. A packet is a greeting, or a session's tag and then any number of messages.
+
+use std::sync::Arc;
+
+use poletop_device::Epoch;
+use poletop_plan::{PlanName, Revision, SiteId};
+use serde::{Deserialize, Serialize};
+
+use crate::time::Stamp;
+
+/// Stands where a tag would. Tags are odd; a later version of this protocol takes another even number.
+pub const GREETING: u32 = 2;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Greeting {
+    pub boot: u64,
+    pub clock: i64,
+    /// The receiver's boot, as far as the sender knows.
+    pub knows: Option<u64>,
+}
+
+/// Binds a packet to one start of its sender and one of its receiver, so that numbers and stamps mean what they say.
+pub fn tag(sender_boot: u64, receiver_boot: u64) -> u32 {
+    let mixed = (sender_boot ^ receiver_boot.rotate_left(29)).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    (mixed >> 32) as u32 | 1
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    Up(Frame),
+    /// With the number of the child's choice that it answers.
+    Down(Frame, u64),
+    /// An urgent `Down` arrived. Nothing else needs this: a `Down` acknowledges an `Up`, and is resent when that is.
+    Ack(Channel, u64),
+    /// A parent that has just started asks a child for its frame.
+    Call {
+        channel: Channel,
+        site: SiteId,
+        epoch: Epoch,
+    },
+    /// Answers `Call`: the site is alive, so it must not be counted as silent.
+    ChildNotReady(Channel),
+    /// Answers `Up`, likewise.
+    ParentNotReady(Channel),
+
+    /// From the holder of a site to its other hosts. `None` is the sender's own site.
+    Heartbeat {
+        site: Option<SiteId>,
+        epoch: Epoch,
+        blind: bool,
+    },
+    /// Answered at once by `Pong` with the same stamp.
+    Ping(Stamp),
+    Pong(Stamp),
+    /// The sender's clock in milliseconds, and the least that the receiver's can read as it is sent.
+    Clock(i64, Stamp),
+
+    /// The slices that the sender has. Answered by `Current`, or with newer ones in bulk.
+    Have(Vec<(SiteId, Revision)>),
+    Current,
+    /// The sender has this slice, which should be reaching the receiver by another way.
+    Newer(SiteId, Revision),
+
+    /// A piece of a message too long for a packet. A resend has the same `id`, so it fills the gaps.
+    Fragment {
+        id: u32,
+        index: u16,
+        count: u16,
+        bytes: Vec<u8>,
+    },
+}
+
+impl Message {
+    pub fn is_frame(&self) -> bool {
+        matches!(self, Message::Up(_) | Message::Down(..) | Message::Heartbeat { .. })
+    }
+}
+
+/// An edge of a scope's tree, named by its lower end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Channel {
+    pub plan: PlanName,
+    pub child: u32,
+}
+
+/// The whole present content of a channel. It replaces the one before it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Frame {
+    pub channel: Channel,
+    /// Of the sender's hold on its site.
+    pub epoch: Epoch,
+    /// Of the choice or answer; rises throughout the sender's boot.
+    pub number: u64,
+    /// When the oldest reading behind these rows was taken.
+    pub oldest: Stamp,
+    pub flags: Flags,
+    pub rows: Arc<[u8]>,
+}
+
+bitflags::bitflags! {
+    #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+    pub struct Flags: u8 {
+        /// Sent out of turn; pass it on at once.
+        const URGENT = 1;
+        /// Going up, some site below still needs this plan. Going down, some site anywhere does.
+        const NEEDED = 2;
+        /// Going up: the child has not been hearing its parent.
+        const UNANSWERED = 4;
+        /// Going down: the root was not heard, so marks here mean "unknown", and running leases may stand.
+        const PARTIAL = 8;
+    }
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("messages always encode")
+}
