@@ -1,11 +1,14 @@
 use std::process::ExitCode;
 
+mod eval;
 mod completions;
 mod generate;
 mod init;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Evaluate a program centrally on one set of readings: the reference run
+    Eval(eval::Args),
     /// Make a grid to try programs on
     #[command(subcommand)]
     Generate(generate::Generate),
@@ -20,6 +23,7 @@ impl Command {
         match self {
             Command::Init(command) => command.run(),
             Command::Completions(command) => command.run(),
+            Command::Eval(command) => command.run(),
             Command::Generate(command) => command.run(),
         }
     }

@@ -1,0 +1,88 @@
+//! The central run of a program: the judge of every distributed one.
+//!
+//! It follows the language's definition step by step, and shares no evaluation code with the compiler or the engine.
+//! [`Reference::prepare`] does all that needs no reading, and [`Reference::evaluate`] the rest.
+
+mod binding;
+mod clause;
+mod derive;
+mod explain;
+mod prepare;
+mod run;
+mod skeleton;
+mod table;
+
+use std::collections::BTreeMap;
+use std::sync::OnceLock;
+
+use poletop_language::{Kind, Number, Program, RelationId, Take, Type};
+
+use clause::Clause;
+pub use explain::{Candidate, Explanation};
+pub use run::{Run, Setpoint, Source};
+use skeleton::Skeleton;
+use table::{Cell, Tables};
+
+/// A program on a grid, ready for any number of runs, on any number of threads.
+pub struct Reference<'p> {
+    program: &'p Program,
+    /// The tables, facts and static views. All else is empty.
+    statics: Tables<'p>,
+    /// The strata that each run evaluates: live views, and outputs.
+    strata: Vec<Vec<Clause<'p>>>,
+    skeleton: Skeleton<'p>,
+    scopes: OnceLock<Vec<usize>>,
+    /// By output name and then device.
+    failsafes: BTreeMap<&'p str, BTreeMap<&'p str, Number>>,
+}
+
+impl<'p> Reference<'p> {
+    pub fn program(&self) -> &'p Program {
+        self.program
+    }
+
+    /// The devices of an input or output.
+    pub fn devices(&self, relation: RelationId) -> impl Iterator<Item = &'p str> {
+        devices(self.program, &self.statics, relation)
+    }
+
+    pub fn failsafe(&self, output: &str, device: &str) -> Option<Number> {
+        self.failsafes.get(output)?.get(device).copied()
+    }
+
+    /// Names the connected piece of the skeleton that holds a device of an input or output. Readings in one scope
+    /// have no effect on setpoints in another. `None` for a device that does not exist, or that no rule can set.
+    pub fn scope(&self, relation: &str, device: &str) -> Option<usize> {
+        let relation = self.program.relation_named(relation)?;
+        let has_devices = matches!(self.program.relations[relation].kind, Kind::Input { .. } | Kind::Output { .. });
+        let node = has_devices.then(|| self.skeleton.node(relation, &[Cell::Text(device)]))??;
+        Some(self.scopes.get_or_init(|| self.skeleton.scopes())[node])
+    }
+}
+
+fn devices<'p>(program: &Program, tables: &Tables<'p>, relation: RelationId) -> impl Iterator<Item = &'p str> {
+    let table = match program.relations[relation].columns.first().map(|column| column.ty) {
+        Some(Type::Id(table)) => Some(&tables[table]),
+        _ => None,
+    };
+    table.into_iter().flat_map(|table| table.rows.iter().map(|row| row[0].text()))
+}
+
+/// Why a device's candidates give it no value.
+enum Undecided {
+    NoCandidate,
+    Conflict,
+}
+
+/// The one value that the rows of an output give a device, after `take`.
+fn choose(program: &Program, tables: &Tables, output: RelationId, device: &str) -> Result<Number, Undecided> {
+    let table = &tables[output];
+    let rows = table.matching(&[0], &[Cell::Text(device)]);
+    let values = rows.iter().map(|&number| table.rows[number][1].number());
+    match program.relations[output].kind {
+        Kind::Output { take: Some(Take::Max) } => values.max(),
+        Kind::Output { take: None } if rows.len() > 1 => return Err(Undecided::Conflict),
+        _ => values.min(),
+    }
+    .ok_or(Undecided::NoCandidate)
+}

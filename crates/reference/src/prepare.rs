@@ -1,0 +1,153 @@
+//! All that is known before any reading: static views, fail-safes and the skeleton. Each can refuse the program.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use poletop_language::{
+    Diagnostic, Diagnostics, Kind, MAX_STATIC_ROWS, Model, Number, Program, RelationId, RuleId, Stratum, Value,
+};
+
+use crate::clause::Clause;
+use crate::derive::{Derivation, Endless};
+use crate::skeleton::Skeleton;
+use crate::table::{Cell, Table, Tables};
+use crate::{Reference, Undecided, choose, devices};
+
+impl<'p> Reference<'p> {
+    pub fn prepare(program: &'p Program, model: &'p Model) -> Result<Self, Diagnostics> {
+        let varies = |stratum: &&Stratum| {
+            stratum.relations.iter().any(|&id| program.relations[id].live || is_output(program, id))
+        };
+        let (varying, fixed): (Vec<_>, Vec<_>) = program.strata.iter().partition(varies);
+        let mut statics = static_views(program, model, &fixed)?;
+
+        let mut clauses = |form: fn(&'p Program, RuleId) -> Clause<'p>, rules: &[RuleId]| {
+            let clauses: Vec<_> = rules.iter().map(|&rule| form(program, rule)).collect();
+            clauses.iter().for_each(|clause| clause.index(&mut statics));
+            clauses
+        };
+        let failsafe_rules: Vec<_> = (0..program.rules.len()).filter(|&rule| program.rules[rule].failsafe).collect();
+        let failsafe_clauses = clauses(Clause::whole, &failsafe_rules);
+        let strata: Vec<_> = varying.iter().map(|stratum| clauses(Clause::whole, &stratum.rules)).collect();
+        let bare_strata: Vec<_> = varying.iter().map(|stratum| clauses(Clause::skeleton, &stratum.rules)).collect();
+
+        refuse_faults_without_readings(program, &statics, &strata)?;
+        let failsafes = failsafes(program, &statics, &failsafe_clauses)?;
+        let skeleton = skeleton(program, &statics, &bare_strata)?;
+        Ok(Reference { program, statics, strata, skeleton, scopes: OnceLock::new(), failsafes })
+    }
+}
+
+fn is_output(program: &Program, relation: RelationId) -> bool {
+    matches!(program.relations[relation].kind, Kind::Output { .. })
+}
+
+fn static_views<'p>(program: &'p Program, model: &'p Model, strata: &[&Stratum]) -> Result<Tables<'p>, Diagnostic> {
+    let load = |relation: RelationId| {
+        let mut table = Table::default();
+        model.rows[relation].iter().for_each(|row| table.insert(row.iter().map(Cell::of).collect()));
+        if is_output(program, relation) {
+            table.index_by(&[0]);
+        }
+        Arc::new(table)
+    };
+    let mut derivation = Derivation::new((0..program.relations.len()).map(load).collect());
+    for stratum in strata {
+        let clauses: Vec<_> = stratum.rules.iter().map(|&rule| Clause::whole(program, rule)).collect();
+        clauses.iter().for_each(|clause| clause.index(&mut derivation.tables));
+        let ended = derivation.static_stratum(&clauses);
+        refuse_faults(program, &derivation)?;
+        ended.map_err(|Endless| endless(program, &clauses))?;
+    }
+    Ok(derivation.tables)
+}
+
+/// A live view or an output may have rules that read nothing live, and the skeleton computes only part of those.
+fn refuse_faults_without_readings<'p>(
+    program: &Program,
+    statics: &Tables<'p>,
+    strata: &[Vec<Clause<'p>>],
+) -> Result<(), Diagnostic> {
+    let mut derivation = Derivation::new(statics.clone());
+    for clause in strata.iter().flatten() {
+        if !clause.rule.atoms.iter().chain(&clause.rule.negated).any(|atom| program.relations[atom.relation].live) {
+            derivation.stratum(std::slice::from_ref(clause));
+        }
+    }
+    refuse_faults(program, &derivation)
+}
+
+fn failsafes<'p>(
+    program: &'p Program,
+    statics: &Tables<'p>,
+    clauses: &[Clause<'p>],
+) -> Result<BTreeMap<&'p str, BTreeMap<&'p str, Number>>, Diagnostic> {
+    let mut derivation = Derivation::new(statics.clone());
+    derivation.stratum(clauses);
+    refuse_faults(program, &derivation)?;
+    let of_output = |output: RelationId| {
+        let of_device = |device| match choose(program, &derivation.tables, output, device) {
+            Ok(value) => Ok((device, value)),
+            Err(why) => Err(no_failsafe(program, output, device, why)),
+        };
+        let values: Result<_, _> = devices(program, statics, output).map(of_device).collect();
+        Ok((program.relations[output].name.as_str(), values?))
+    };
+    (0..program.relations.len()).filter(|&relation| is_output(program, relation)).map(of_output).collect()
+}
+
+fn skeleton<'p>(
+    program: &'p Program,
+    statics: &Tables<'p>,
+    strata: &[Vec<Clause<'p>>],
+) -> Result<Skeleton<'p>, Diagnostic> {
+    let mut derivation = Derivation::new(statics.clone());
+    for (input, relation) in program.relations.iter().enumerate() {
+        if matches!(relation.kind, Kind::Input { .. }) {
+            let table = Arc::make_mut(&mut derivation.tables[input]);
+            for device in devices(program, statics, input) {
+                let values = relation.columns[1..].iter().map(|_| Cell::DROPPED);
+                table.insert([Cell::Text(device)].into_iter().chain(values).collect());
+            }
+        }
+    }
+    strata.iter().for_each(|clauses| derivation.stratum(clauses));
+    refuse_faults(program, &derivation)?;
+    Ok(Skeleton::link(program, derivation.tables, strata))
+}
+
+fn refuse_faults(program: &Program, derivation: &Derivation) -> Result<(), Diagnostic> {
+    let Some(faulted) = derivation.faults.first() else { return Ok(()) };
+    let rule = &program.rules[faulted.rule];
+    // The skeleton has no values for measured variables.
+    let structural = |name: &str| rule.variables.iter().any(|variable| variable.name == name && !variable.measured);
+    let shown = faulted.variables.iter().filter(|(name, _)| structural(name)).map(|(name, value)| match value {
+        Value::Number(number) => format!("{name} = {number}"),
+        Value::Text(text) => format!("{name} = {text:?}"),
+    });
+    let values = shown.collect::<Vec<_>>().join(", ");
+    let label = if values.is_empty() { "in this rule".into() } else { format!("when {values}") };
+    Err(Diagnostic::error(format!("this rule needs {}, whatever the readings are", faulted.fault))
+        .at(&program.source, rule.span, label)
+        .help("mend the grid's data, or leave such rows out with a comparison, as in `T > 0, X = P / T`"))
+}
+
+fn endless(program: &Program, clauses: &[Clause]) -> Diagnostic {
+    let recursive = clauses.iter().filter(|clause| !clause.recursive_joins.is_empty());
+    recursive
+        .fold(Diagnostic::error("this recursion does not seem to end"), |diagnostic, clause| {
+            diagnostic.at(&program.source, clause.rule.span, "keeps making new rows")
+        })
+        .help(format!("static recursion may derive {MAX_STATIC_ROWS} rows; stop it with a comparison, as in `N < 100`"))
+}
+
+fn no_failsafe(program: &Program, output: RelationId, device: &str, why: Undecided) -> Diagnostic {
+    let output = &program.relations[output];
+    let (problem, help) = match why {
+        Undecided::NoCandidate => ("no fail-safe value", "write a `failsafe` rule that covers every device"),
+        Undecided::Conflict => ("several fail-safe values", "give it one, or add `take min` or `take max` to the output"),
+    };
+    Diagnostic::error(format!("device `{device}` has {problem} for `{}`", output.name))
+        .at(&program.source, output.span, "each device of this output needs exactly one")
+        .help(help)
+}

@@ -1,0 +1,101 @@
+//! What depends on what, before any reading arrives.
+
+use poletop_language::{Program, RelationId};
+use rustc_hash::FxHashMap;
+
+use crate::binding;
+use crate::clause::Clause;
+use crate::table::{Cell, Key, Row, Tables};
+
+/// A skeleton row; or, after those, the set of rows that a dropped negated atom matches. Such a set is a node of its
+/// own because `not hot(_)` would otherwise link every inverter to every bus.
+pub type Node = usize;
+
+pub struct Skeleton<'p> {
+    program: &'p Program,
+    tables: Tables<'p>,
+    /// By relation: the node of its first row.
+    first_nodes: Vec<Node>,
+    /// By node: those that depend on it directly.
+    dependents: Vec<Vec<Node>>,
+}
+
+impl<'p> Skeleton<'p> {
+    /// `tables` hold all that the skeleton `clauses` derive.
+    pub fn link(program: &'p Program, tables: Tables<'p>, clauses: &[Vec<Clause<'p>>]) -> Self {
+        let (mut first_nodes, mut dependents) = (Vec::new(), Vec::<Vec<Node>>::new());
+        for table in &tables {
+            first_nodes.push(dependents.len());
+            dependents.resize(dependents.len() + table.rows.len(), Vec::new());
+        }
+        for clause in clauses.iter().flatten() {
+            let mut sets: FxHashMap<(usize, Key), Node> = FxHashMap::default();
+            binding::for_each(clause, &tables, |binding| {
+                const SOUND: &str = "a skeleton with a fault has been refused";
+                let number = tables[clause.rule.head].rows.get_index_of(&binding.head(clause).expect(SOUND));
+                let head = first_nodes[clause.rule.head] + number.expect("the skeleton is complete");
+                for (lookup, number) in clause.join.iter().zip(&binding.matched) {
+                    if program.relations[lookup.relation].live {
+                        dependents[first_nodes[lookup.relation] + number].push(head);
+                    }
+                }
+                for (atom, lookup) in clause.dropped.iter().enumerate() {
+                    let matching = binding.matching(lookup, &tables).expect(SOUND);
+                    if matching.is_empty() {
+                        continue;
+                    }
+                    let set = *sets.entry((atom, binding.key(lookup).expect(SOUND))).or_insert_with(|| {
+                        let set = dependents.len();
+                        dependents.push(Vec::new());
+                        matching.iter().for_each(|number| dependents[first_nodes[lookup.relation] + number].push(set));
+                        set
+                    });
+                    dependents[set].push(head);
+                }
+            });
+        }
+        Skeleton { program, tables, first_nodes, dependents }
+    }
+
+    /// The skeleton row of a row, or of a device: measured columns may be left off the end.
+    pub fn node(&self, relation: RelationId, row: &[Cell<'p>]) -> Option<Node> {
+        let columns = self.program.relations[relation].columns.iter().enumerate();
+        let structural: Row = columns.map(|(at, column)| if column.measured { Cell::DROPPED } else { row[at] }).collect();
+        Some(self.first_nodes[relation] + self.tables[relation].rows.get_index_of(&structural)?)
+    }
+
+    /// By node: which of the `marked` nodes it could depend on, if any. The earliest in the list is named.
+    pub fn spread(&self, marked: impl Iterator<Item = Option<Node>>) -> Vec<Option<u32>> {
+        let mut marks = vec![None; self.dependents.len()];
+        for (mark, node) in (0..).zip(marked) {
+            let mut reached = Vec::from_iter(node);
+            while let Some(node) = reached.pop() {
+                if marks[node].is_none() {
+                    marks[node] = Some(mark);
+                    reached.extend(&self.dependents[node]);
+                }
+            }
+        }
+        marks
+    }
+
+    /// By node: the least node of its connected piece.
+    pub fn scopes(&self) -> Vec<Node> {
+        let mut parents: Vec<Node> = (0..self.dependents.len()).collect();
+        for (node, dependents) in self.dependents.iter().enumerate() {
+            for &dependent in dependents {
+                let (a, b) = (root(&mut parents, node), root(&mut parents, dependent));
+                parents[a.max(b)] = a.min(b);
+            }
+        }
+        (0..parents.len()).map(|node| root(&mut parents, node)).collect()
+    }
+}
+
+fn root(parents: &mut [Node], mut node: Node) -> Node {
+    while parents[node] != node {
+        parents[node] = parents[parents[node]];
+        node = parents[node];
+    }
+    node
+}
