@@ -52,7 +52,8 @@ impl<'p> Clause<'p> {
 
     fn new(program: &'p Program, id: RuleId, skeleton: bool) -> Self {
         let rule = &program.rules[id];
-        let keeps_column = |relation: RelationId, at: usize| !(skeleton && program.relations[relation].columns[at].measured);
+        let keeps_column =
+            |relation: RelationId, at: usize| !(skeleton && program.relations[relation].columns[at].measured);
         let keeps_variable = |variable: VariableId| !(skeleton && rule.variables[variable].measured);
         let keeps_term = |term: &Term| !matches!(term, Term::Variable(variable) if !keeps_variable(*variable));
         let keeps_expr = |expr: &Expr| all_variables(expr, &keeps_variable);
@@ -113,11 +114,13 @@ fn join_order<'p>(program: &Program, atoms: &[Pattern<'p>], first: Option<usize>
     let mut bound = vec![false; variables];
     let mut left: Vec<usize> = (0..atoms.len()).collect();
     let mut order = Vec::new();
-    while let Some((atom, lookup)) = left.iter().map(|&atom| (atom, atoms[atom].lookup(&bound))).max_by_key(|(atom, it)| {
-        let key_known = (0..program.relations[it.relation].key_len).all(|column| it.columns.contains(&column));
-        let shares = it.key.iter().any(|term| matches!(term, Term::Variable(_)));
-        (Some(*atom) == first, key_known, shares, Reverse(*atom))
-    }) {
+    while let Some((atom, lookup)) =
+        left.iter().map(|&atom| (atom, atoms[atom].lookup(&bound))).max_by_key(|(atom, it)| {
+            let key_known = (0..program.relations[it.relation].key_len).all(|column| it.columns.contains(&column));
+            let shares = it.key.iter().any(|term| matches!(term, Term::Variable(_)));
+            (Some(*atom) == first, key_known, shares, Reverse(*atom))
+        })
+    {
         left.retain(|&other| other != atom);
         lookup.binds.iter().for_each(|&(_, variable)| bound[variable] = true);
         order.push(lookup);

@@ -10,11 +10,21 @@ use crate::{Run, Undecided, binding, choose};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Explanation {
     /// `others` are the candidates that lost to `take`, or that agree.
-    Rule { winner: Candidate, others: Vec<Candidate> },
+    Rule {
+        winner: Candidate,
+        others: Vec<Candidate>,
+    },
     /// One of the missing readings that the setpoint could depend on.
-    MissingReading { input: RelationId, device: String },
+    MissingReading {
+        input: RelationId,
+        device: String,
+    },
     /// One of the faults that it could depend on. An aggregate's total has no variables.
-    Fault { rule: RuleId, fault: Fault, variables: Vec<(String, Value)> },
+    Fault {
+        rule: RuleId,
+        fault: Fault,
+        variables: Vec<(String, Value)>,
+    },
     NoCandidate,
     /// Different candidates, and no `take`.
     Conflict(Vec<Candidate>),

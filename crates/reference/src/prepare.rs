@@ -145,7 +145,9 @@ fn no_failsafe(program: &Program, output: RelationId, device: &str, why: Undecid
     let output = &program.relations[output];
     let (problem, help) = match why {
         Undecided::NoCandidate => ("no fail-safe value", "write a `failsafe` rule that covers every device"),
-        Undecided::Conflict => ("several fail-safe values", "give it one, or add `take min` or `take max` to the output"),
+        Undecided::Conflict => {
+            ("several fail-safe values", "give it one, or add `take min` or `take max` to the output")
+        }
     };
     Diagnostic::error(format!("device `{device}` has {problem} for `{}`", output.name))
         .at(&program.source, output.span, "each device of this output needs exactly one")

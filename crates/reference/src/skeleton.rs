@@ -60,7 +60,8 @@ impl<'p> Skeleton<'p> {
     /// The skeleton row of a row, or of a device: measured columns may be left off the end.
     pub fn node(&self, relation: RelationId, row: &[Cell<'p>]) -> Option<Node> {
         let columns = self.program.relations[relation].columns.iter().enumerate();
-        let structural: Row = columns.map(|(at, column)| if column.measured { Cell::DROPPED } else { row[at] }).collect();
+        let structural: Row =
+            columns.map(|(at, column)| if column.measured { Cell::DROPPED } else { row[at] }).collect();
         Some(self.first_nodes[relation] + self.tables[relation].rows.get_index_of(&structural)?)
     }
 

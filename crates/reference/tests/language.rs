@@ -98,7 +98,12 @@ fn only_the_final_total_must_be_in_range() {
 #[test]
 fn aggregates_range_over_bindings_and_may_group_by_readings() {
     gives("n(X, count) if may(_, X). out(B, N) if may(B, X), n(X, N).", "1 1 1", "4 5 4", "2 1 2");
-    gives("last(max Z) if may(B, _), bus(B, _, Z, _). out(B, 1) if last(Z), bus(B, _, Z, _).", "1 1 1", "1 - 1", "- - 1");
+    gives(
+        "last(max Z) if may(B, _), bus(B, _, Z, _). out(B, 1) if last(Z), bus(B, _, Z, _).",
+        "1 1 1",
+        "1 - 1",
+        "- - 1",
+    );
 }
 
 #[test]

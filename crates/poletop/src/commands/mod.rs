@@ -1,7 +1,7 @@
 use std::process::ExitCode;
 
-mod eval;
 mod completions;
+mod eval;
 mod generate;
 mod init;
 

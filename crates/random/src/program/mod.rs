@@ -1,0 +1,127 @@
+//! Random programs, valid by construction.
+//!
+//! A program grows view by view, each reading those before it, and its outputs read the last. Rules with atoms drawn
+//! blindly almost never fire, so each new atom is tied to the body by a walk through the grid's tables.
+
+mod body;
+mod expression;
+mod outputs;
+mod recursion;
+mod views;
+mod walk;
+
+use std::rc::Rc;
+
+use crate::World;
+use crate::dice::Dice;
+use crate::schema::{Declared, FACTS, INPUTS, Sort, TABLES};
+
+/// Drafts to try before settling for the best of them.
+const DRAFTS: usize = 12;
+
+impl World {
+    /// The text of a program that is valid on this grid. Nine in ten are chosen for having mostly computed setpoints
+    /// that depend on other sites; the rest are taken as they come.
+    pub fn program(&self, seed: u64) -> String {
+        let dice = &mut Dice::new("program", seed);
+        if dice.percent(10) {
+            return Draft::write(self, dice);
+        }
+        let mut best = (0, String::new());
+        for _ in 0..DRAFTS {
+            let text = Draft::write(self, dice);
+            let survey = self.survey(&text, seed);
+            let percent = 100 * survey.remote / survey.setpoints;
+            if percent >= 60 {
+                return text;
+            }
+            best = best.max((percent, text));
+        }
+        best.1
+    }
+}
+
+/// What the generator must know of a relation to use it validly.
+struct Relation {
+    name: String,
+    columns: Vec<Column>,
+    live: bool,
+    /// About how many rows it has, to keep joins from exploding.
+    rows: f64,
+}
+
+#[derive(Clone, Copy)]
+struct Column {
+    sort: Sort,
+    measured: bool,
+}
+
+struct Draft<'a> {
+    world: &'a World,
+    dice: &'a mut Dice,
+    /// In the order they were made.
+    relations: Vec<Rc<Relation>>,
+    statements: Vec<String>,
+}
+
+impl Draft<'_> {
+    fn write(world: &World, dice: &mut Dice) -> String {
+        let mut draft = Draft { world, dice, relations: Vec::new(), statements: Vec::new() };
+        draft.declarations();
+        for _ in 0..draft.dice.within(0..=2) {
+            draft.static_view();
+        }
+        for _ in 0..draft.dice.within(1..=6) {
+            draft.live_view();
+        }
+        draft.outputs();
+        if draft.dice.percent(20) {
+            draft.dice.shuffle(&mut draft.statements);
+        }
+        draft.statements.iter().map(|statement| format!("{statement}.\n")).collect()
+    }
+
+    fn declarations(&mut self) {
+        TABLES.iter().for_each(|table| self.declare("table", table, ""));
+        FACTS.iter().for_each(|fact| self.declare("fact", fact, ""));
+        let sure = self.dice.within(0..=1);
+        for (index, input) in INPUTS.iter().enumerate() {
+            if index == sure || self.dice.percent(35) {
+                let optional = self.dice.pick(&["", " optional"]);
+                self.declare("input", input, optional);
+            }
+        }
+    }
+
+    fn declare(&mut self, kind: &str, declared: &Declared, ending: &str) {
+        self.statements.push(format!("{kind} {}{ending}", declared.signature()));
+        let live = kind == "input";
+        let columns = declared.columns.iter().map(|&(_, sort)| Column { sort, measured: live && sort == Sort::Number });
+        let rows = declared.columns[..declared.key_len].iter().map(|&(_, sort)| self.count(sort)).product();
+        self.relations.push(Rc::new(Relation { name: declared.name.into(), columns: columns.collect(), live, rows }));
+    }
+
+    fn count(&self, sort: Sort) -> f64 {
+        self.world.members(sort).len() as f64
+    }
+
+    /// The most bindings that a body should have.
+    fn budget(&self) -> f64 {
+        10.0 * (self.count(Sort::Inverter) + self.count(Sort::Bus))
+    }
+
+    fn named(&self, name: &str) -> Option<Rc<Relation>> {
+        self.relations.iter().find(|relation| relation.name == name).cloned()
+    }
+
+    fn table(&self, name: &str) -> Rc<Relation> {
+        self.named(name).expect("every table and fact is declared")
+    }
+
+    /// A live or static relation of modest size: as often as not the newest, so that views build on each other.
+    fn source(&mut self, live: bool) -> Rc<Relation> {
+        let budget = self.budget();
+        let fit: Vec<_> = self.relations.iter().filter(|it| it.live == live && it.rows <= budget).cloned().collect();
+        if self.dice.percent(50) { fit[fit.len() - 1].clone() } else { self.dice.pick(&fit) }
+    }
+}
