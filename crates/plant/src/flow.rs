@@ -1,0 +1,70 @@
+//! Balanced AC power flow on a radial feeder, by backward and forward sweeps, in per unit on a base of 1 kVA.
+
+use num_complex::Complex64;
+
+const TOLERANCE_PU: f64 = 1e-7;
+const MAX_SWEEPS: usize = 40;
+/// Below this voltage, loads and inverters act as fixed impedances: no real one draws its power from a dead line.
+const COLLAPSE_PU: f64 = 0.5;
+/// Only a feeder with no solution gets here.
+const MAX_PU: f64 = 3.0;
+
+/// The root is bus 0, and each other bus comes after its parent.
+pub struct Flow {
+    buses: Vec<Bus>,
+}
+
+struct Bus {
+    parent: usize,
+    impedance: Complex64,
+    voltage: Complex64,
+    current: Complex64,
+}
+
+impl Flow {
+    /// For each bus, its parent and the ohms of the line between them.
+    pub fn new(base_kv: f64, lines: impl Iterator<Item = (usize, Complex64)>) -> Flow {
+        let base_ohm = 1000.0 * base_kv * base_kv;
+        let (voltage, current) = (Complex64::ONE, Complex64::ZERO);
+        Flow { buses: lines.map(|(parent, ohms)| Bus { parent, impedance: ohms / base_ohm, voltage, current }).collect() }
+    }
+
+    /// `drawn` is the kW and kvar that each bus takes. It starts from the last solution, so a small change is cheap.
+    pub fn solve(&mut self, source_pu: f64, drawn: &[Complex64]) {
+        self.buses[0].voltage = source_pu.into();
+        for _ in 0..MAX_SWEEPS {
+            self.sum_currents(drawn);
+            if self.drop_voltages() < TOLERANCE_PU {
+                break;
+            }
+        }
+    }
+
+    pub fn voltage_pu(&self, bus: usize) -> f64 {
+        self.buses[bus].voltage.norm_sqr().sqrt()
+    }
+
+    fn sum_currents(&mut self, drawn: &[Complex64]) {
+        for (bus, power) in self.buses.iter_mut().zip(drawn) {
+            bus.current = power.conj() * bus.voltage / bus.voltage.norm_sqr().max(COLLAPSE_PU * COLLAPSE_PU);
+        }
+        for index in (1..self.buses.len()).rev() {
+            let Bus { parent, current, .. } = self.buses[index];
+            self.buses[parent].current += current;
+        }
+    }
+
+    /// Returns the largest change.
+    fn drop_voltages(&mut self) -> f64 {
+        let mut change: f64 = 0.0;
+        for index in 1..self.buses.len() {
+            let upstream = self.buses[self.buses[index].parent].voltage;
+            let bus = &mut self.buses[index];
+            let voltage = upstream - bus.impedance * bus.current;
+            let voltage = if voltage.norm_sqr() < MAX_PU * MAX_PU { voltage } else { MAX_PU.into() };
+            change = change.max((voltage - bus.voltage).l1_norm());
+            bus.voltage = voltage;
+        }
+        change
+    }
+}

@@ -1,0 +1,187 @@
+//! Everything that a scenario's plant must have, and which substation area each device stands in.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use petgraph::unionfind::UnionFind;
+use poletop_language::{Diagnostic, Diagnostics, Grid, Home, Kind, Model, Program, Relation, RelationId, Type, Value};
+use poletop_plan::DeviceName;
+use poletop_scenario::{PlantEvent, Roster, Scenario};
+use rustc_hash::FxHashMap;
+
+use crate::inputs::{Declared, Input, Meter};
+use crate::wiring::{Wiring, survey};
+
+pub struct Inventory {
+    pub areas: BTreeSet<Arc<str>>,
+    pub devices: BTreeMap<DeviceName, Placed>,
+    pub feeders: Vec<Wiring>,
+    pub inputs: Vec<Input>,
+    /// Whether a program reads voltages and sets limits. Reaction times mean nothing otherwise.
+    pub times_reactions: bool,
+}
+
+pub struct Placed {
+    pub area: Arc<str>,
+    /// Whether the first program gives it a setpoint, so that second 0 waits for it.
+    pub driven: bool,
+}
+
+/// Shares the areas among at most `count` plants, with about as many devices in each. Areas that a feeder runs
+/// through stay together.
+pub fn shards(scenario: &Scenario, count: usize) -> Result<Vec<Vec<String>>, Diagnostics> {
+    let inventory = Inventory::of(scenario)?;
+    let areas: Vec<_> = inventory.areas.iter().collect();
+    let index_of = |area: &Arc<str>| areas.partition_point(|other| *other < area);
+    let mut joined = UnionFind::new(areas.len());
+    for feeder in &inventory.feeders {
+        let crossed: Vec<_> = inventory.areas_of(feeder).map(index_of).collect();
+        for &area in &crossed {
+            joined.union(crossed[0], area);
+        }
+    }
+
+    let mut groups: BTreeMap<usize, (usize, Vec<String>)> = BTreeMap::new();
+    for (index, area) in areas.iter().enumerate() {
+        groups.entry(joined.find(index)).or_insert((1, Vec::new())).1.push(area.to_string());
+    }
+    for placed in inventory.devices.values() {
+        groups.entry(joined.find(index_of(&placed.area))).and_modify(|group| group.0 += 1);
+    }
+    let mut groups: Vec<_> = groups.into_values().collect();
+    groups.sort();
+
+    let mut shards = vec![(0, Vec::new()); count.min(groups.len()).max(1)];
+    for (devices, areas) in groups.into_iter().rev() {
+        let lightest = shards.iter_mut().min_by_key(|shard| shard.0).expect("there is a shard");
+        lightest.0 += devices;
+        lightest.1.extend(areas);
+    }
+    Ok(shards.into_iter().map(|shard| shard.1).collect())
+}
+
+impl Inventory {
+    pub fn of(scenario: &Scenario) -> Result<Inventory, Diagnostics> {
+        let mut deployments = scenario.deployments();
+        deployments.dedup_by(|a, b| a.0 == b.0 && std::ptr::eq(a.1, b.1));
+        let mut found = Found::default();
+        let mut grids: Vec<&Grid> = Vec::new();
+        for (index, (text, grid)) in deployments.into_iter().enumerate() {
+            let checked = poletop_language::check(&text.name, &text.text);
+            match checked.and_then(|program| Ok((Model::bind(&program, grid)?, program))) {
+                Ok((model, program)) => found.add_deployment(&program, &model, grid, index == 0),
+                Err(refusal) if index == 0 => return Err(refusal),
+                // The keepers will refuse it too.
+                Err(_) => continue,
+            }
+            grids.push(grid);
+        }
+        grids.dedup_by(|a, b| std::ptr::eq(*a, *b));
+        found.into_inventory(scenario, &grids).map_err(|error| Diagnostics(vec![error]))
+    }
+
+    /// The area of each of a feeder's buses and inverters.
+    pub fn areas_of(&self, feeder: &Wiring) -> impl Iterator<Item = &Arc<str>> {
+        equipment(feeder).map(|(name, _)| &self.devices[&name].area)
+    }
+}
+
+/// A feeder's buses and then its inverters, each with the controller that it belongs to.
+pub fn equipment(feeder: &Wiring) -> impl Iterator<Item = (DeviceName, &str)> {
+    let (bus, inverter) = (Arc::<str>::from("bus"), Arc::<str>::from("inverter"));
+    let buses = feeder.buses.iter().enumerate().map(move |(index, wired)| (bus.clone(), &wired.name, index));
+    let inverters = feeder.inverters.iter().map(move |wired| (inverter.clone(), &wired.name, wired.bus));
+    buses.chain(inverters).map(|(table, id, bus)| (DeviceName { table, id: id.clone() }, &*feeder.buses[bus].controller))
+}
+
+/// What the programs ask for.
+#[derive(Default)]
+struct Found {
+    /// By controller.
+    areas: FxHashMap<String, Arc<str>>,
+    devices: BTreeMap<DeviceName, Placed>,
+    declared: Vec<Declared>,
+    sets_limits: bool,
+}
+
+impl Found {
+    fn add_deployment(&mut self, program: &Program, model: &Model, grid: &Grid, is_first: bool) {
+        for member in Roster::of(grid).0 {
+            self.areas.entry(member.name).or_insert(member.area.into());
+        }
+        for relation in &program.relations {
+            let is_output = matches!(relation.kind, Kind::Output { .. });
+            let is_input = matches!(relation.kind, Kind::Input { .. });
+            let Some(&Type::Id(table)) = relation.columns.first().map(|key| &key.ty).filter(|_| is_input || is_output)
+            else {
+                continue;
+            };
+            let table_name: Arc<str> = program.relations[table].name.as_str().into();
+            for (id, controller) in controllers_of(program, model, table) {
+                let Some(area) = self.areas.get(&*controller).cloned() else { continue };
+                let name = DeviceName { table: table_name.clone(), id };
+                self.devices.entry(name).or_insert(Placed { area, driven: false }).driven |= is_first && is_output;
+            }
+            if is_input {
+                self.declare(relation, &table_name);
+            }
+            self.sets_limits |= is_output && relation.name == "limit";
+        }
+    }
+
+    fn declare(&mut self, input: &Relation, table: &str) {
+        let known = self.declared.iter().position(|known| known.name == input.name && known.table == table);
+        let index = known.unwrap_or_else(|| {
+            let (name, key) = (input.name.clone(), input.columns[0].name.clone());
+            self.declared.push(Declared { name, table: table.into(), key, columns: Vec::new() });
+            self.declared.len() - 1
+        });
+        for column in &input.columns[1..] {
+            if !self.declared[index].columns.contains(&column.name) {
+                self.declared[index].columns.push(column.name.clone());
+            }
+        }
+    }
+
+    fn into_inventory(mut self, scenario: &Scenario, grids: &[&Grid]) -> Result<Inventory, Diagnostic> {
+        let later = scenario.plant_events().filter_map(|(_, event)| match event {
+            PlantEvent::Readings(files) => Some(files),
+            _ => None,
+        });
+        let none = Grid::default();
+        // Each is tried now, so that none fails in mid-run. The first comes last, and stays.
+        let playbacks: Vec<&Grid> = later.chain([scenario.readings.as_ref().unwrap_or(&none)]).collect();
+        let mut inputs = Input::all(self.declared, &playbacks);
+        for files in playbacks {
+            inputs.iter_mut().try_for_each(|input| input.play(files))?;
+        }
+
+        // A program that plays back all its inputs may run on a grid that is not electrical at all.
+        let feeders = match survey(grids) {
+            Err(_) if !inputs.iter().any(Input::needs_physics) => Vec::new(),
+            surveyed => surveyed?,
+        };
+        for (name, controller) in feeders.iter().flat_map(equipment) {
+            let unknown = || Diagnostic::error(format!("{name} is at `{controller}`, which is not in controller.csv"));
+            let area = self.areas.get(controller).ok_or_else(unknown)?.clone();
+            self.devices.entry(name).or_insert(Placed { area, driven: false });
+        }
+        let times_reactions =
+            self.sets_limits && inputs.iter().any(|input| input.key.is_some() && input.measures(Meter::Voltage));
+        Ok(Inventory { areas: self.areas.into_values().collect(), devices: self.devices, feeders, inputs, times_reactions })
+    }
+}
+
+/// For each row of a table with ids, the controller at the end of its chain of `at` columns.
+fn controllers_of(program: &Program, model: &Model, table: RelationId) -> FxHashMap<Arc<str>, Arc<str>> {
+    let text = |value: &Value| if let Value::Text(text) = value { Some(text.clone()) } else { None };
+    let mut places: FxHashMap<_, _> = model.rows[table].iter().filter_map(|row| text(&row[0]).zip(text(&row[0]))).collect();
+    let mut relation = table;
+    while let (Home::At(column), false) = (program.relations[relation].home, program.relations[relation].name == "controller") {
+        let Type::Id(next) = program.relations[relation].columns[column].ty else { break };
+        let step: FxHashMap<_, _> = model.rows[relation].iter().filter_map(|row| text(&row[0]).zip(text(&row[column]))).collect();
+        places.values_mut().for_each(|place| *place = step[place].clone());
+        relation = next;
+    }
+    places
+}

@@ -1,0 +1,70 @@
+//! Second 0, and the scenario's events.
+
+use std::time::Duration;
+
+use poletop_plan::DeviceName;
+use poletop_record::Time;
+use poletop_scenario::PlantEvent;
+
+use super::Plant;
+use crate::devices::{Body, Wave};
+use crate::feeder::Feeder;
+
+impl Plant {
+    /// An event that is not in the scenario, such as the press of a button. Names from other shards are ignored.
+    pub fn handle_event(&mut self, now: Time, event: &PlantEvent) {
+        self.advance(now);
+        self.happen(now, event);
+    }
+
+    pub(super) fn play_events(&mut self, now: Time) {
+        let Some(zero) = self.zero.filter(|&zero| zero <= now) else { return };
+        if !std::mem::replace(&mut self.begun, true) {
+            self.feeders.iter_mut().for_each(Feeder::begin);
+            self.failsafe.start(now);
+        }
+        while let Some((at, event)) = self.events.pop_front_if(|(at, _)| zero + *at <= now) {
+            self.happen(zero + at, &event);
+        }
+    }
+
+    fn happen(&mut self, start: Time, event: &PlantEvent) {
+        let end = |lasting: &Option<Duration>| start + lasting.unwrap_or(Duration::MAX);
+        match event {
+            PlantEvent::Ramp { quantity, feeders, to, over } => {
+                for feeder in self.feeders_named(feeders.as_deref()) {
+                    self.feeders[feeder].ramp(start, *quantity, *to, *over);
+                }
+            }
+            &PlantEvent::Oscillate { ref buses, centre_pu, amplitude_pu, period, ref lasting } => {
+                let wave = Box::new(Wave { start, end: end(lasting), centre_pu, amplitude_pu, period });
+                for device in self.devices_named("bus", buses) {
+                    self.devices[device].wave = Some(wave.clone());
+                }
+            }
+            PlantEvent::Freeze { lasting } => self.frozen_until = self.frozen_until.max(end(lasting)),
+            PlantEvent::Mute { buses, inverters, lasting } => {
+                for index in [self.devices_named("bus", buses), self.devices_named("inverter", inverters)].concat() {
+                    let device = &mut self.devices[index];
+                    device.muted_until = device.muted_until.max(end(lasting));
+                    if let Body::Inverter(feeder, inverter) = device.body {
+                        self.watches[feeder].note_muted(start, inverter);
+                    }
+                }
+            }
+            // A scenario's files were tried when the plant was built. Any other that is bad plays nothing.
+            PlantEvent::Readings(files) => self.inputs.iter_mut().for_each(|input| drop(input.play(files))),
+        }
+    }
+
+    /// `None` means all.
+    fn feeders_named(&self, names: Option<&[String]>) -> Vec<usize> {
+        let find = |name: &String| self.feeders.binary_search_by(|feeder| (*feeder.name).cmp(name)).ok();
+        names.map_or_else(|| (0..self.feeders.len()).collect(), |names| names.iter().filter_map(find).collect())
+    }
+
+    fn devices_named(&self, table: &str, ids: &[String]) -> Vec<usize> {
+        let find = |id: &String| self.by_name.get(&DeviceName { table: table.into(), id: id.as_str().into() }).copied();
+        ids.iter().filter_map(find).collect()
+    }
+}
