@@ -41,6 +41,8 @@ pub struct Actuation {
     pub output: Arc<str>,
     pub setpoint: Setpoint,
     pub effect: Effect,
+    /// If it ends a lease that was running, how far that lease had been renewed.
+    pub ends: Option<DeviceTime>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -198,8 +200,8 @@ impl Gateway {
             let device = &mut self.devices[id.0 as usize];
             let output = &mut device.outputs[usize::from(index)];
             if let Some(setpoint) = output.lease.lapse(due) {
-                let output = output.name.clone();
-                let lapse = Actuation { at: setpoint.expires, device: id, output, setpoint, effect: Effect::Lapsed };
+                let (at, output) = (setpoint.expires, output.name.clone());
+                let lapse = Actuation { at, device: id, output, setpoint, effect: Effect::Lapsed, ends: Some(at) };
                 self.events.push_back(Event::Actuate(lapse));
                 self.events.extend(device.lapse_notice(index, setpoint.version));
             }
@@ -213,6 +215,18 @@ impl Gateway {
 
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
+    }
+
+    /// When the lease that is running on this output will lapse, unless it is renewed.
+    pub fn expiry(&self, device: DeviceId, output: &str) -> Option<DeviceTime> {
+        self.devices[device.0 as usize].outputs.iter().find(|known| &*known.name == output)?.lease.expiry()
+    }
+
+    /// Whether the last claim of this device listed this output.
+    pub fn is_claimed(&self, device: DeviceId, output: &str) -> bool {
+        let device = &self.devices[device.0 as usize];
+        let mut claimed = device.claim.iter().flat_map(|claim| &claim.outputs);
+        claimed.any(|&index| &*device.outputs[usize::from(index)].name == output)
     }
 
     fn send(&mut self, connection: ConnectionId, message: FromDevice) {
@@ -268,9 +282,11 @@ impl Gateway {
     /// Whether it came in time.
     fn write(&mut self, now: DeviceTime, by: ConnectionId, device: DeviceId, index: u8, setpoint: Setpoint) -> bool {
         let output = &mut self.devices[device.0 as usize].outputs[usize::from(index)];
+        let running = output.lease.expiry();
         let in_time = output.lease.write(now, setpoint);
+        let ends = running.filter(|_| in_time);
         let effect = if in_time { Effect::Applied { by } } else { Effect::Expired { by } };
-        let actuation = Actuation { at: now, device, output: output.name.clone(), setpoint, effect };
+        let actuation = Actuation { at: now, device, output: output.name.clone(), setpoint, effect, ends };
         self.events.push_back(Event::Actuate(actuation));
         if in_time && output.alarm.is_none_or(|alarm| setpoint.expires < alarm) {
             self.set_alarm(device, index);

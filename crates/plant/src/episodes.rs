@@ -112,7 +112,8 @@ impl Watch {
 
     fn close(&mut self, now: Time) {
         let in_time = |episode: &Episode| now - episode.start <= Episode::LIMIT;
-        for Open { episode, .. } in self.open.extract_if(.., |open| open.awaited.is_empty() || !in_time(&open.episode)) {
+        for Open { episode, .. } in self.open.extract_if(.., |open| open.awaited.is_empty() || !in_time(&open.episode))
+        {
             // With every inverter left out there was no reaction to time.
             if episode.inverters > 0 {
                 self.closed.push(Episode { end: in_time(&episode).then_some(now), ..episode });

@@ -59,7 +59,11 @@ impl Ramp {
 
     fn at(&self, now: Time) -> f64 {
         let elapsed = now - self.start;
-        if elapsed < self.over { self.from + (self.to - self.from) * elapsed.div_duration_f64(self.over) } else { self.to }
+        if elapsed < self.over {
+            self.from + (self.to - self.from) * elapsed.div_duration_f64(self.over)
+        } else {
+            self.to
+        }
     }
 }
 

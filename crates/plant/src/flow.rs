@@ -26,7 +26,9 @@ impl Flow {
     pub fn new(base_kv: f64, lines: impl Iterator<Item = (usize, Complex64)>) -> Flow {
         let base_ohm = 1000.0 * base_kv * base_kv;
         let (voltage, current) = (Complex64::ONE, Complex64::ZERO);
-        Flow { buses: lines.map(|(parent, ohms)| Bus { parent, impedance: ohms / base_ohm, voltage, current }).collect() }
+        Flow {
+            buses: lines.map(|(parent, ohms)| Bus { parent, impedance: ohms / base_ohm, voltage, current }).collect(),
+        }
     }
 
     /// `drawn` is the kW and kvar that each bus takes. It starts from the last solution, so a small change is cheap.

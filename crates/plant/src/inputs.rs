@@ -93,7 +93,8 @@ impl Input {
         let columns: Vec<&str> = [key].into_iter().chain(self.offered.columns.iter().map(|column| &**column)).collect();
         let mut played = FxHashMap::default();
         for (device, row) in rows(&[files], &self.offered.name, &columns)? {
-            played.insert(device.into(), (1..columns.len()).map(|column| row.number(column)).collect::<Result<_, _>>()?);
+            played
+                .insert(device.into(), (1..columns.len()).map(|column| row.number(column)).collect::<Result<_, _>>()?);
         }
         self.played = Some(played);
         Ok(())

@@ -91,7 +91,9 @@ pub fn equipment(feeder: &Wiring) -> impl Iterator<Item = (DeviceName, &str)> {
     let (bus, inverter) = (Arc::<str>::from("bus"), Arc::<str>::from("inverter"));
     let buses = feeder.buses.iter().enumerate().map(move |(index, wired)| (bus.clone(), &wired.name, index));
     let inverters = feeder.inverters.iter().map(move |wired| (inverter.clone(), &wired.name, wired.bus));
-    buses.chain(inverters).map(|(table, id, bus)| (DeviceName { table, id: id.clone() }, &*feeder.buses[bus].controller))
+    buses
+        .chain(inverters)
+        .map(|(table, id, bus)| (DeviceName { table, id: id.clone() }, &*feeder.buses[bus].controller))
 }
 
 /// What the programs ask for.
@@ -168,18 +170,28 @@ impl Found {
         }
         let times_reactions =
             self.sets_limits && inputs.iter().any(|input| input.key.is_some() && input.measures(Meter::Voltage));
-        Ok(Inventory { areas: self.areas.into_values().collect(), devices: self.devices, feeders, inputs, times_reactions })
+        Ok(Inventory {
+            areas: self.areas.into_values().collect(),
+            devices: self.devices,
+            feeders,
+            inputs,
+            times_reactions,
+        })
     }
 }
 
 /// For each row of a table with ids, the controller at the end of its chain of `at` columns.
 fn controllers_of(program: &Program, model: &Model, table: RelationId) -> FxHashMap<Arc<str>, Arc<str>> {
     let text = |value: &Value| if let Value::Text(text) = value { Some(text.clone()) } else { None };
-    let mut places: FxHashMap<_, _> = model.rows[table].iter().filter_map(|row| text(&row[0]).zip(text(&row[0]))).collect();
+    let mut places: FxHashMap<_, _> =
+        model.rows[table].iter().filter_map(|row| text(&row[0]).zip(text(&row[0]))).collect();
     let mut relation = table;
-    while let (Home::At(column), false) = (program.relations[relation].home, program.relations[relation].name == "controller") {
+    while let (Home::At(column), false) =
+        (program.relations[relation].home, program.relations[relation].name == "controller")
+    {
         let Type::Id(next) = program.relations[relation].columns[column].ty else { break };
-        let step: FxHashMap<_, _> = model.rows[relation].iter().filter_map(|row| text(&row[0]).zip(text(&row[column]))).collect();
+        let step: FxHashMap<_, _> =
+            model.rows[relation].iter().filter_map(|row| text(&row[0]).zip(text(&row[column]))).collect();
         places.values_mut().for_each(|place| *place = step[place].clone());
         relation = next;
     }

@@ -113,7 +113,8 @@ impl Links {
         let Some(controller) = self.controllers.get_mut(row) else { return Vec::new() };
         *if matches!(outage, Outage::Stopped(..)) { &mut controller.stopped } else { &mut controller.cut } = now;
         let Controller { id, area: Some(area), cut, .. } = *controller else { return Vec::new() };
-        self.reachable[area] = self.controllers.iter().any(|other| other.area == Some(area) && !other.stopped && !other.cut);
+        self.reachable[area] =
+            self.controllers.iter().any(|other| other.area == Some(area) && !other.stopped && !other.cut);
 
         if cut {
             for (&connection, _) in self.open.iter().filter(|(_, link)| link.controller == id) {
@@ -121,7 +122,8 @@ impl Links {
             }
             return Vec::new();
         }
-        let mut healed: Vec<_> = self.held.extract_if(.., |connection, _| self.open[connection].controller == id).collect();
+        let mut healed: Vec<_> =
+            self.held.extract_if(.., |connection, _| self.open[connection].controller == id).collect();
         for (connection, held) in &mut healed {
             self.outputs.extend(held.outward.drain(..).map(|message| Output::Send(*connection, message)));
         }

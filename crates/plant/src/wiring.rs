@@ -139,6 +139,10 @@ impl<'a> Row<'a> {
 
     fn refuse(&self, column: usize, why: impl Into<String>) -> Diagnostic {
         let span = self.sheet.cell_span(self.index, self.columns[column]);
-        Diagnostic::error(format!("the plant cannot use `{}` here", self.text(column))).at(self.sheet.source(), span, why)
+        Diagnostic::error(format!("the plant cannot use `{}` here", self.text(column))).at(
+            self.sheet.source(),
+            span,
+            why,
+        )
     }
 }

@@ -195,7 +195,8 @@ impl Plant {
             true => device.sensors[sensor].last.clone(),
             false => device.read(now, input, &self.feeders, &self.settings),
         };
-        let is_lost = values.is_some() && self.settings.loss > 0.0 && device.random.random::<f64>() < self.settings.loss;
+        let is_lost =
+            values.is_some() && self.settings.loss > 0.0 && device.random.random::<f64>() < self.settings.loss;
         if !is_lost {
             let sensor = &mut device.sensors[sensor];
             if let Some(values) = &values {
