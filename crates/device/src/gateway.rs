@@ -187,10 +187,10 @@ impl Gateway {
         let sensor = &mut device.sensors[index];
         sensor.taken = taken;
         sensor.values = SmallVec::from_slice(values);
-        if let (Some(selection), Some(Claim { connection, channel: Some(channel), .. })) = (&sensor.held, &device.claim)
-        {
-            let message = FromDevice::Reading { channel: *channel, reading: sensor.reading(selection) };
-            self.events.push_back(Event::Send { connection: *connection, message });
+        let Some(Claim { connection, channel: Some(channel), .. }) = device.claim else { return };
+        for selection in &sensor.held {
+            let message = FromDevice::Reading { channel, reading: sensor.reading(selection) };
+            self.events.push_back(Event::Send { connection, message });
         }
     }
 
@@ -329,8 +329,9 @@ impl Device {
     /// In place of any of the same name.
     fn add_sensor(&mut self, input: &Arc<Offered>) -> usize {
         self.sensors.retain(|sensor| sensor.offered.name != input.name);
-        let mut sensor = Sensor { offered: input.clone(), taken: DeviceTime(0), values: SmallVec::new(), held: None };
-        sensor.held = self.claim.as_ref().and_then(|claim| sensor.select(&claim.inputs));
+        let mut sensor =
+            Sensor { offered: input.clone(), taken: DeviceTime(0), values: SmallVec::new(), held: SmallVec::new() };
+        sensor.held = self.claim.as_ref().map(|claim| sensor.select(&claim.inputs)).unwrap_or_default();
         self.sensors.push(sensor);
         self.sensors.len() - 1
     }
@@ -339,8 +340,11 @@ impl Device {
         if inputs.len() > MAX_PORTS {
             return Err(Violation::TooManyPorts);
         }
-        let mut readings: Vec<_> =
-            self.sensors.iter().filter_map(|sensor| Some(sensor.reading(&sensor.select(inputs)?))).collect();
+        let mut readings: Vec<_> = self
+            .sensors
+            .iter()
+            .flat_map(|sensor| sensor.select(inputs).into_iter().map(|chosen| sensor.reading(&chosen)))
+            .collect();
         readings.sort_by_key(|reading| reading.input);
         Ok(readings)
     }

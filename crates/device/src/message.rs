@@ -102,7 +102,8 @@ pub struct Holder {
     pub standing: u8,
 }
 
-/// An input, and which of its columns to report, in order. One that the device lacks is never reported.
+/// An input, and which of its columns to report, in order. One that the device lacks is never reported. A claim may
+/// list an input twice, with different columns.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Wanted {
     pub name: Arc<str>,

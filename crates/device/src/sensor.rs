@@ -26,7 +26,7 @@ pub(crate) struct Sensor {
     pub taken: DeviceTime,
     pub values: SmallVec<[Number; 2]>,
     /// Worked out once for each claim, so that no names are compared for each reading.
-    pub held: Option<Selection>,
+    pub held: SmallVec<[Selection; 1]>,
 }
 
 /// Where an input stands in a claim's list, and where its wanted columns stand in the offer.
@@ -37,11 +37,15 @@ pub(crate) struct Selection {
 }
 
 impl Sensor {
-    /// `None` if this input is not wanted, or lacks a wanted column.
-    pub fn select(&self, wanted: &[Wanted]) -> Option<Selection> {
-        let (input, wanted) = (0..=u8::MAX).zip(wanted).find(|(_, wanted)| wanted.name == self.offered.name)?;
-        let position = |column| self.offered.columns.iter().position(|offered| offered == column);
-        Some(Selection { input, columns: wanted.columns.iter().map(position).collect::<Option<_>>()? })
+    /// One for each time that this input is wanted with columns that it has. While two programs overlap, each may
+    /// want its own columns.
+    pub fn select(&self, wanted: &[Wanted]) -> SmallVec<[Selection; 1]> {
+        let position = |column: &Arc<str>| self.offered.columns.iter().position(|offered| offered == column);
+        let select = |(input, wanted): (u8, &Wanted)| {
+            let columns = wanted.columns.iter().map(position).collect::<Option<_>>()?;
+            Some(Selection { input, columns })
+        };
+        (0..=u8::MAX).zip(wanted).filter(|(_, wanted)| wanted.name == self.offered.name).filter_map(select).collect()
     }
 
     pub fn reading(&self, selection: &Selection) -> Reading {

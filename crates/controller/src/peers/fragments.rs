@@ -1,9 +1,6 @@
 //! Messages longer than a packet.
 
 use std::collections::VecDeque;
-use std::hash::Hasher;
-
-use rustc_hash::FxHasher;
 
 use crate::MAX_PACKET;
 use crate::wire::Message;
@@ -14,9 +11,7 @@ const MOST_PIECES: usize = 4_096;
 const MOST_PARTIAL_MESSAGES: usize = 16;
 
 fn id_of(bytes: &[u8]) -> u32 {
-    let mut hasher = FxHasher::default();
-    hasher.write(bytes);
-    hasher.finish() as u32
+    u32::from_le_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
 pub fn split(bytes: &[u8]) -> impl Iterator<Item = Message> + '_ {
@@ -53,7 +48,9 @@ impl Reassembly {
         if self.partial[at].pieces.contains(&None) {
             return None;
         }
-        Some(self.partial.remove(at)?.pieces.into_iter().flatten().flatten().collect())
+        let whole: Vec<u8> = self.partial.remove(at)?.pieces.into_iter().flatten().flatten().collect();
+        // Two messages may share an id by chance, and a mixture of their pieces must not pass for either.
+        (id_of(&whole) == id).then_some(whole)
     }
 
     fn begin(&mut self, id: u32, count: usize) -> usize {
