@@ -1,0 +1,29 @@
+# How slices spread, and how a plan replaces another
+
+## Spreading
+
+A fact must be in force within 1 s and a program within 3 s. A controller with an empty disk must get its slices with every
+keeper down.
+
+- **The leader sends to every host.** A thousand connections at one board. Not built.
+- **Pull only.** To meet 1 s through two levels each would have to ask three times a second, which costs a pole about as
+  many bytes as its frames. Not built.
+- **Push, repaired by pull.** The leader sends each changed slice to the first depot of its area, which sends it to the hosts
+  and the other depots. Those only say "I have revision r", and a host that has not had it 300 ms later asks them. Apart from
+  that, every controller tells one of its sources what it has every 1.2 s. Built.
+
+A slice is sealed by a keeper and only replaced by a newer one, so it can be taken from anyone in any order, and the repair
+needs no state.
+
+## Switching
+
+Old and new parts run side by side on the same device links. There is no switch-over protocol at a device: a part may write an
+output unless the revision in force there is higher than its own, so the first whole answer of the new plan switches it for
+good, and the same rule stops a controller with an old disk.
+
+Two things were not obvious.
+
+- *A child that has not got the plan yet is not silent.* A new parent calls its children, and a host that holds the site but
+  lacks the plan says so. Only a site that says nothing for 1 s has no readings.
+- *A site cannot drop the old plan when it has switched.* It would look silent to the old tree, and the sites that had not
+  switched yet would fail safe. So "I still need this" is gathered up the old tree in one bit, and the root releases everyone.
