@@ -1,9 +1,41 @@
 //! Splits a central program into parts placed where their data lives.
+//!
+//! The passes, in order: `skeleton` evaluates all that no reading can change; `ground` turns the live rules into a
+//! graph of cells; `split` cuts it into scopes; `tree` gives each a tree of sites; `place` and `localize` give each
+//! node its work and its sends; `lower` writes them as parts; `slices` gathers those by site.
+
+mod ground;
+mod lists;
+mod localize;
+mod lower;
+mod place;
+mod residual;
+mod roster;
+mod scope;
+mod skeleton;
+mod slices;
+mod split;
+mod standbys;
+mod syntax;
+mod tree;
 
 use std::collections::BTreeMap;
 
-use poletop_language::{Diagnostics, Grid, Program};
+use poletop_language::{Diagnostics, Grid, Model, Program};
 use poletop_plan::{Revision, Slice};
+use rayon::prelude::*;
+
+use ground::Ground;
+use lower::Lowering;
+use roster::Roster;
+pub use skeleton::MAX_SKELETON_SIZE;
+use skeleton::Skeleton;
+use slices::{Custody, ScopePlan};
+use tree::{Forest, Tree};
+
+/// The most children that a node has, and that a controller should have over all its scopes. At 5 frames a second
+/// each, this leaves room for heartbeats and resends within a board's budget of 400.
+pub const FAN_IN: usize = 64;
 
 /// For the hash of each scope's plan and each slice, the revision since which it has been as it is.
 pub type Lineage = BTreeMap<u64, Revision>;
@@ -24,10 +56,32 @@ pub struct Plan {
     /// One for each controller, in the order of `controller.csv`.
     pub slices: Vec<Slice>,
     pub lineage: Lineage,
+    /// About the grid and the plan. Those about the program alone are in [`Program::warnings`].
     pub warnings: Diagnostics,
 }
 
 /// The same arguments give the same bytes, on any machine.
-pub fn compile(_program: &Program, _grid: &Grid, _options: &Options) -> Result<Plan, Diagnostics> {
-    todo!()
+pub fn compile(program: &Program, grid: &Grid, options: &Options) -> Result<Plan, Diagnostics> {
+    compile_with_fan_in(program, grid, options, FAN_IN)
+}
+
+/// For measuring and testing deeper trees.
+pub fn compile_with_fan_in(program: &Program, grid: &Grid, options: &Options, fan_in: usize) -> Result<Plan, Diagnostics> {
+    let model = Model::bind(program, grid)?;
+    let roster = Roster::read(grid);
+    let mut skeleton = Skeleton::evaluate(program, &model)?;
+    let failsafes = skeleton::failsafes(&mut skeleton)?;
+    let mut ground = Ground::new(skeleton)?;
+    let scopes = split::scopes(&mut ground, &roster);
+
+    let mut forest = Forest::new(&roster, fan_in);
+    let trees: Vec<Tree> = scopes.iter().map(|scope| forest.grow(&scope.sites)).collect();
+    let lowering = Lowering::new(&ground, &roster, &failsafes);
+    let plan = |(scope, tree)| {
+        let locals = localize::localize(&ground, &scope, tree);
+        ScopePlan::new(lowering.parts(&scope, tree, &locals), tree, &roster, options)
+    };
+    let plans: Vec<ScopePlan> = scopes.into_par_iter().zip(&trees).map(plan).collect();
+    let (slices, lineage) = Custody::new(&roster, options).slices(&trees, &plans);
+    Ok(Plan { slices, lineage, warnings: model.warnings.clone() })
 }

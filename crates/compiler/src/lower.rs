@@ -1,0 +1,213 @@
+//! Writes each node's share of a scope as the part that its engine will run.
+
+use std::sync::Arc;
+
+use poletop_engine::Evaluator;
+use poletop_language::{Kind, Number};
+use poletop_plan::{
+    CellId, Child, Circuit, DeviceName, Field, Input, Neighbour, Output, Part, PlanName, Revision, Step, View,
+};
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+
+use crate::ground::Ground;
+use crate::localize::{Local, Task};
+use crate::place::{Crossing, Way};
+use crate::roster::Roster;
+use crate::scope::{Scope, renamed};
+use crate::syntax::{device_table, is_output, measured, structural};
+use crate::tree::{Node, Tree};
+
+pub struct Lowering<'a> {
+    ground: &'a Ground<'a>,
+    roster: &'a Roster,
+    failsafes: &'a [Vec<Number>],
+    /// By relation, so that parts share them.
+    names: Vec<Arc<str>>,
+    columns: Vec<Arc<[Arc<str>]>>,
+}
+
+/// A part before its plan is named.
+pub fn unnamed_part(circuit: Circuit) -> Part {
+    let (children, inputs, outputs) = Default::default();
+    Part { plan: PlanName(0), revision: Revision(0), position: 0, parent: None, children, inputs, outputs, circuit }
+}
+
+impl<'a> Lowering<'a> {
+    pub fn new(ground: &'a Ground, roster: &'a Roster, failsafes: &'a [Vec<Number>]) -> Self {
+        let relations = &ground.skeleton.program.relations;
+        let names = relations.iter().map(|relation| relation.name.as_str().into()).collect();
+        let columns =
+            relations.iter().map(|it| measured(it, &it.columns).map(|it| it.name.as_str().into()).collect()).collect();
+        Lowering { ground, roster, failsafes, names, columns }
+    }
+
+    /// One for each node.
+    pub fn parts(&self, scope: &Scope, tree: &Tree, locals: &[Local]) -> Vec<Part> {
+        let children = tree.children();
+        let neighbour = |node: Node| Neighbour { site: self.roster.site_id(tree.sites[node]), position: node as u32 };
+        let part = |node: Node| Part {
+            position: node as u32,
+            parent: (node > 0).then(|| neighbour(tree.parents[node])),
+            children: children[node].iter().map(|&child| neighbour(child)).collect(),
+            ..self.part(scope, &locals[node], &Vec::from_iter(children[node].iter().map(|&child| &locals[child])))
+        };
+        let mut parts: Vec<Part> = (0..locals.len()).into_par_iter().map(part).collect();
+        for node in (1..parts.len()).rev() {
+            let silent = Evaluator::new(Arc::new(parts[node].clone())).choose().rows_up().bytes.clone();
+            let parent = tree.parents[node];
+            parts[parent].circuit.children[children[parent].partition_point(|&child| child < node)].silent = silent;
+        }
+        parts
+    }
+
+    fn part(&self, scope: &Scope, local: &Local, children: &[&Local]) -> Part {
+        let ground = self.ground;
+        let id = |cell: &usize| scope.cells[*cell].id;
+        let numbering = Numbering::new(scope, local, children);
+        let (setpoints, views): (Vec<usize>, Vec<usize>) =
+            local.wanted.iter().partition(|cell| is_output(ground.relation(id(cell))));
+        let child = |(at, child): (usize, &&Local)| Child {
+            up: fields(&child.to_parent, |field, _| numbering.children[at] + field as CellId),
+            down: fields(&child.from_parent, |_, crossing| numbering.whole[&crossing.cell]),
+            silent: Arc::default(),
+        };
+        let is_optional = |cell| ground.relation(id(cell)).kind == Kind::Input { optional: true };
+        let mut steps = Steps { ground, scope, numbering: &numbering, rules: Vec::new(), families: Vec::new() };
+        let circuit = Circuit {
+            optional: local.readings.iter().map(is_optional).collect(),
+            constants: numbering.constants.iter().map(|&cell| scope.constants[cell].clone()).collect(),
+            children: children.iter().enumerate().map(child).collect(),
+            up: local.up.iter().map(|task| steps.step(task)).collect(),
+            to_parent: fields(&local.to_parent, |_, crossing| numbering.outgoing(crossing)),
+            from_parent: fields(&local.from_parent, |_, crossing| numbering.whole[&crossing.cell]),
+            down: local.down.iter().map(|task| steps.step(task)).collect(),
+            setpoints: setpoints.iter().map(|cell| numbering.whole[cell]).collect(),
+            views: views.iter().map(|cell| self.view(id(cell), numbering.whole[cell])).collect(),
+            templates: steps.rules.iter().map(|&rule| ground.residuals[rule as usize].template.clone()).collect(),
+            merges: steps.families.iter().map(|&family| ground.families[family as usize].folds.clone()).collect(),
+        };
+        Part {
+            inputs: local.readings.iter().map(|cell| self.input(id(cell))).collect(),
+            outputs: setpoints.iter().map(|cell| self.output(id(cell))).collect(),
+            ..unnamed_part(circuit)
+        }
+    }
+
+    fn device(&self, cell: CellId) -> DeviceName {
+        let table = device_table(self.ground.relation(cell)).expect("inputs and outputs have devices");
+        DeviceName { table: self.names[table].clone(), id: self.ground.skeleton.texts.text(self.ground.key(cell)[0]).clone() }
+    }
+
+    fn input(&self, cell: CellId) -> Input {
+        let relation = self.ground.family(cell).relation;
+        Input { device: self.device(cell), name: self.names[relation].clone(), columns: self.columns[relation].clone() }
+    }
+
+    fn output(&self, cell: CellId) -> Output {
+        let relation = self.ground.family(cell).relation;
+        let failsafe = self.failsafes[relation][self.ground.row(cell) as usize];
+        Output { device: self.device(cell), name: self.names[relation].clone(), failsafe }
+    }
+
+    fn view(&self, id: CellId, cell: CellId) -> View {
+        let (relation, texts) = (self.ground.relation(id), &self.ground.skeleton.texts);
+        let key = structural(relation, &relation.columns).zip(self.ground.key(id));
+        let key = key.map(|(column, &word)| texts.show(word, column.ty)).collect();
+        View { name: self.names[self.ground.family(id).relation].clone(), key, cell }
+    }
+}
+
+fn fields(crossings: &[Crossing], cell: impl Fn(usize, &Crossing) -> CellId) -> Vec<Field> {
+    let field = |(at, it): (usize, &Crossing)| Field { cell: cell(at, it), width: it.width, unread: it.unread };
+    crossings.iter().enumerate().map(field).collect()
+}
+
+/// From a cell's place in the scope to its numbers in one circuit.
+#[derive(Default)]
+struct Numbering {
+    count: CellId,
+    whole: FxHashMap<usize, CellId>,
+    /// The children's shares, then the node's own if it makes one.
+    shares: FxHashMap<usize, Vec<CellId>>,
+    /// Those that the node needs.
+    constants: Vec<usize>,
+    /// The first cell of each.
+    children: Vec<CellId>,
+}
+
+impl Numbering {
+    fn new(scope: &Scope, local: &Local, children: &[&Local]) -> Numbering {
+        let derivations = local.up.iter().chain(&local.down).flat_map(|task| &task.derivations);
+        let reads = derivations.flat_map(|&at| scope.derivations.items[at as usize].reads()).map(|it| it as usize);
+        let mut constants: Vec<usize> =
+            reads.chain(local.wanted.iter().copied()).filter(|&cell| cell < scope.constants.len()).collect();
+        constants.sort_unstable();
+        constants.dedup();
+
+        let mut numbering = Numbering::default();
+        local.readings.iter().chain(&constants).for_each(|&cell| numbering.add(cell, true));
+        for child in children {
+            numbering.children.push(numbering.count);
+            child.to_parent.iter().for_each(|crossing| numbering.add(crossing.cell, crossing.way != Way::Share));
+        }
+        local.up.iter().for_each(|task| numbering.add(task.cell, task.whole));
+        local.from_parent.iter().for_each(|crossing| numbering.add(crossing.cell, true));
+        local.down.iter().for_each(|task| numbering.add(task.cell, true));
+        Numbering { constants, ..numbering }
+    }
+
+    fn add(&mut self, cell: usize, whole: bool) {
+        if whole {
+            self.whole.insert(cell, self.count);
+        } else {
+            self.shares.entry(cell).or_default().push(self.count);
+        }
+        self.count += 1;
+    }
+
+    fn shares(&self, cell: usize) -> &[CellId] {
+        self.shares.get(&cell).map_or(&[], Vec::as_slice)
+    }
+
+    fn outgoing(&self, crossing: &Crossing) -> CellId {
+        match (crossing.way, self.shares(crossing.cell)) {
+            (Way::Share, [.., own]) => *own,
+            _ => self.whole[&crossing.cell],
+        }
+    }
+}
+
+/// Makes steps, and notes which templates and merges they need.
+struct Steps<'a> {
+    ground: &'a Ground<'a>,
+    scope: &'a Scope,
+    numbering: &'a Numbering,
+    rules: Vec<u32>,
+    families: Vec<u32>,
+}
+
+impl Steps<'_> {
+    fn step(&mut self, task: &Task) -> Step {
+        let (cell, numbering) = (&self.scope.cells[task.cell], self.numbering);
+        let derivation = |&at: &u32| {
+            let derivation = &self.scope.derivations.items[at as usize];
+            let template = enlist(&mut self.rules, derivation.template);
+            poletop_plan::Derivation { template, ..renamed(derivation, |read| numbering.whole[&(read as usize)]) }
+        };
+        let shares = numbering.shares(task.cell);
+        Step {
+            derivations: task.derivations.iter().map(derivation).collect(),
+            merge: enlist(&mut self.families, self.ground.family_of[cell.id as usize]),
+            whole: task.whole,
+            cycle: cell.cycle,
+            shares: shares[..shares.len() - usize::from(!task.whole)].to_vec(),
+        }
+    }
+}
+
+fn enlist(list: &mut Vec<u32>, item: u32) -> u32 {
+    let place = list.iter().position(|&listed| listed == item).unwrap_or(list.len());
+    list.extend((place == list.len()).then_some(item));
+    place as u32
+}

@@ -1,0 +1,153 @@
+//! All that can be known before any reading: the static relations whole, and the structural columns of the live ones.
+
+mod failsafe;
+mod join;
+mod order;
+mod table;
+mod texts;
+
+use poletop_engine::Merger;
+use poletop_language::{Diagnostic, Expr, MAX_STATIC_ROWS, Model, Program, Rule, Stratum};
+use poletop_plan::{Fold, Word};
+
+pub use failsafe::failsafes;
+pub use join::Binding;
+pub use order::{Join, Probe, is_structural_negation};
+pub use table::Table;
+pub use texts::Texts;
+
+use crate::syntax::{contributions, device_table, is_output, structural};
+
+/// The most rows that a stratum may have, and the most derivations that a program may. Ten times Lakeshore needs a
+/// third of it.
+pub const MAX_SKELETON_SIZE: usize = 6_000_000;
+
+pub struct Skeleton<'a> {
+    pub program: &'a Program,
+    pub texts: Texts<'a>,
+    /// By relation. An input or output has a row for each device.
+    pub tables: Vec<Table>,
+}
+
+/// One way to find rows of a rule's head.
+struct Source<'a> {
+    join: Join<'a>,
+    head: Vec<Expr>,
+    folds: Vec<Fold>,
+}
+
+impl<'a> Skeleton<'a> {
+    pub fn evaluate(program: &'a Program, model: &'a Model) -> Result<Self, Diagnostic> {
+        let texts = Texts::new(program, model);
+        let load = |(id, relation): (usize, &poletop_language::Relation)| {
+            let width = structural(relation, &relation.columns).count();
+            let (mut table, mut words) = (Table::new(width), Vec::new());
+            for row in &model.rows[device_table(relation).unwrap_or(id)] {
+                words.clear();
+                words.extend(row[..width].iter().map(|value| texts.word(value)));
+                table.insert(&words);
+            }
+            table
+        };
+        let tables = program.relations.iter().enumerate().map(load).collect();
+        let mut skeleton = Skeleton { program, texts, tables };
+        for stratum in &program.strata {
+            if !stratum.relations.iter().any(|&relation| is_output(&program.relations[relation])) {
+                skeleton.saturate(stratum)?;
+            }
+        }
+        Ok(skeleton)
+    }
+
+    /// Semi-naive: after the first round, each recursive atom in turn reads only the rows that it has not yet seen.
+    fn saturate(&mut self, stratum: &Stratum) -> Result<(), Diagnostic> {
+        let mut recursive = Vec::new();
+        for rule in stratum.rules.iter().map(|&rule| &self.program.rules[rule]) {
+            let before = recursive.len();
+            for (at, atom) in rule.atoms.iter().enumerate().filter(|(_, it)| stratum.relations.contains(&it.relation)) {
+                recursive.push((self.source(rule, Some(at)), atom.relation, 0));
+            }
+            if recursive.len() == before {
+                let source = self.source(rule, None);
+                self.extend(stratum, &source, None)?;
+            }
+        }
+        while recursive.iter().any(|(_, relation, seen)| (*seen as usize) < self.tables[*relation].len()) {
+            for (source, relation, seen) in &mut recursive {
+                let newest = *seen..self.tables[*relation].len() as u32;
+                *seen = newest.end;
+                self.extend(stratum, source, Some(newest))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn source(&mut self, rule: &'a Rule, first: Option<usize>) -> Source<'a> {
+        let (head, folds) = contributions(self.program, rule, false);
+        Source { join: Join::plan(self, rule, first), head, folds }
+    }
+
+    fn extend(&mut self, stratum: &Stratum, source: &Source, newest: Option<std::ops::Range<u32>>) -> Result<(), Diagnostic> {
+        let rule = source.join.rule;
+        let found = if source.folds.iter().all(|&fold| fold == Fold::Group) {
+            self.distinct(source, newest)?
+        } else {
+            self.aggregated(source)?
+        };
+        found.rows().for_each(|row| _ = self.tables[rule.head].insert(row));
+        let size: usize = stratum.relations.iter().map(|&relation| self.tables[relation].len()).sum();
+        if stratum.recursive && !self.program.relations[rule.head].live && size > MAX_STATIC_ROWS {
+            return Err(Diagnostic::error(format!("this recursion has not ended after {MAX_STATIC_ROWS} rows"))
+                .at(&self.program.source, rule.span, "it keeps deriving new ones")
+                .help("add a comparison that stops it, or look for a loop in the data that it follows"));
+        }
+        self.bound_size(rule, size)
+    }
+
+    fn distinct(&self, source: &Source, newest: Option<std::ops::Range<u32>>) -> Result<Table, Diagnostic> {
+        let (mut found, mut row) = (Table::new(source.head.len()), Vec::new());
+        source.join.run(self, newest, |binding| {
+            binding.require(&source.head, &mut row)?;
+            found.insert(&row);
+            self.bound_size(source.join.rule, found.len())
+        })?;
+        Ok(found)
+    }
+
+    fn aggregated(&self, Source { join, head, folds }: &Source) -> Result<Table, Diagnostic> {
+        let mut groups = Table::new(folds.iter().filter(|&&fold| fold == Fold::Group).count());
+        let (mut mergers, mut row, mut key) = (Vec::new(), Vec::new(), Vec::<Word>::new());
+        join.run(self, None, |binding| {
+            binding.require(head, &mut row)?;
+            key.clear();
+            key.extend(row.iter().zip(folds).filter(|(_, fold)| **fold == Fold::Group).map(|(word, _)| word));
+            let group = groups.insert(&key) as usize;
+            mergers.resize_with(groups.len(), || Merger::new(folds));
+            mergers[group].add_row(&row);
+            self.bound_size(join.rule, groups.len())
+        })?;
+        let mut found = Table::new(head.len());
+        for merger in mergers {
+            let cell = merger.into_whole().map_err(|fault| {
+                Diagnostic::error(format!("this rule meets {fault} on this grid, whatever the readings"))
+                    .at(&self.program.source, join.rule.span, "in a total")
+                    .help("sum in a larger unit")
+            })?;
+            found.insert(&cell.words);
+        }
+        Ok(found)
+    }
+
+    pub fn bound_size(&self, rule: &Rule, size: usize) -> Result<(), Diagnostic> {
+        if size <= MAX_SKELETON_SIZE {
+            return Ok(());
+        }
+        Err(self.too_large(rule, format!("it takes the plan past {MAX_SKELETON_SIZE} rows")))
+    }
+
+    fn too_large(&self, rule: &Rule, why: String) -> Diagnostic {
+        Diagnostic::error("this rule is too large to plan on this grid")
+            .at(&self.program.source, rule.span, why)
+            .help("atoms that share no variable pair every row with every other: join them, or aggregate first")
+    }
+}

@@ -1,0 +1,119 @@
+//! Names each scope's plan by its content, and gathers each site's parts into its slice.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use poletop_plan::{ControllerId, Label, Part, PlanName, Revision, Slice};
+use rayon::prelude::*;
+use serde::Serialize;
+
+use crate::roster::{Roster, Site};
+use crate::tree::Tree;
+use crate::{Lineage, Options, standbys};
+
+const DEPOTS: usize = 3;
+
+/// The parts of one scope, by node.
+pub struct ScopePlan {
+    hash: u64,
+    parts: Vec<Arc<Part>>,
+}
+
+impl ScopePlan {
+    pub fn new(parts: Vec<Part>, tree: &Tree, roster: &Roster, options: &Options) -> ScopePlan {
+        let each = parts.par_iter().zip(&tree.sites).map(|(part, &site)| hash(&(roster.site_id(site), part)));
+        let hash_of_all = hash(&each.collect::<Vec<u64>>());
+        let revision = since(hash_of_all, options);
+        let plan = PlanName(hash(&(hash_of_all, revision)) as u32);
+        let parts = parts.into_iter().map(|part| Arc::new(Part { plan, revision, ..part })).collect();
+        ScopePlan { hash: hash_of_all, parts }
+    }
+
+    pub fn parts(&self) -> &[Arc<Part>] {
+        &self.parts
+    }
+}
+
+fn hash(content: &impl Serialize) -> u64 {
+    let bytes = postcard::to_stdvec(content).expect("plans always encode");
+    u64::from_le_bytes(*blake3::hash(&bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+fn since(hash: u64, options: &Options) -> Revision {
+    options.lineage.get(&hash).copied().unwrap_or(options.revision)
+}
+
+/// Who may hold each site's slice.
+pub struct Custody<'a> {
+    roster: &'a Roster,
+    options: &'a Options,
+    /// By site.
+    pub hosts: Vec<Vec<Site>>,
+    /// By area.
+    depots: Vec<Vec<Site>>,
+    /// By controller.
+    keeps: Vec<BTreeSet<Site>>,
+    keepers: Vec<Site>,
+}
+
+impl<'a> Custody<'a> {
+    pub fn new(roster: &'a Roster, options: &'a Options) -> Self {
+        let by_name = roster.sites_by_name();
+        let sites = |names: &[String]| names.iter().filter_map(|name| by_name.get(name.as_str()).copied()).collect();
+        let revoked: Vec<Site> = sites(&options.revoked);
+        let trusted = |site: &Site| !revoked.contains(site);
+        let mut hosts = standbys::hosts(roster);
+        hosts.iter_mut().for_each(|hosts| hosts.retain(trusted));
+        let depots = |area| roster.substations(area).filter(trusted).take(DEPOTS).collect();
+        let depots: Vec<Vec<Site>> = (0..roster.areas.len()).map(depots).collect();
+        let mut keeps = vec![BTreeSet::new(); hosts.len()];
+        for (hosts, site) in hosts.iter().zip(0..) {
+            hosts.iter().chain(&depots[roster.at(site).area]).for_each(|&holder| _ = keeps[holder as usize].insert(site));
+        }
+        Custody { roster, options, hosts, depots, keeps, keepers: sites(&options.keepers) }
+    }
+
+    pub fn slices(&self, trees: &[Tree], plans: &[ScopePlan]) -> (Vec<Slice>, Lineage) {
+        let mut parts = vec![Vec::new(); self.hosts.len()];
+        let mut neighbours = vec![BTreeSet::new(); self.hosts.len()];
+        for (tree, plan) in trees.iter().zip(plans) {
+            for (node, &site) in tree.sites.iter().enumerate() {
+                parts[site as usize].push((plan.hash, plan.parts[node].clone()));
+                if node > 0 {
+                    let parent = tree.sites[tree.parents[node]];
+                    neighbours[site as usize].insert(parent);
+                    neighbours[parent as usize].insert(site);
+                }
+            }
+        }
+        let each = parts.into_par_iter().zip(neighbours).enumerate();
+        let (hashes, slices): (Vec<u64>, Vec<Slice>) =
+            each.map(|(site, (parts, neighbours))| self.slice(site as Site, parts, &neighbours)).unzip();
+        let hashes = hashes.into_iter().chain(plans.iter().map(|plan| plan.hash));
+        (slices, hashes.map(|hash| (hash, since(hash, self.options))).collect())
+    }
+
+    fn slice(&self, site: Site, mut parts: Vec<(u64, Arc<Part>)>, neighbours: &BTreeSet<Site>) -> (u64, Slice) {
+        let roster = self.roster;
+        let ids = |sites: &[Site]| sites.iter().map(|&site| roster.at(site).id).collect();
+        let named = |names: &[String]| names.iter().map(|name| ControllerId::of(name)).collect();
+        let hosts = |site: Site| &self.hosts[site as usize];
+        let depots = &self.depots[roster.at(site).area];
+        let known: BTreeSet<&Site> =
+            neighbours.iter().chain([&site]).flat_map(|&it| hosts(it)).chain(depots).chain(&self.keepers).collect();
+        let mut slice = Slice {
+            label: Label { site: roster.site_id(site), revision: Revision(0), hosts: ids(hosts(site)), depots: ids(depots) },
+            parts: Vec::new(),
+            neighbours: BTreeMap::from_iter(neighbours.iter().map(|&it| (roster.site_id(it), ids(hosts(it))))),
+            keeps: self.keeps[site as usize].iter().map(|&kept| roster.site_id(kept)).collect(),
+            keepers: named(&self.options.keepers),
+            revoked: named(&self.options.revoked),
+            contacts: known.into_iter().map(|&known| roster.at(known).contact.clone()).collect(),
+        };
+        let plans: Vec<(u64, Revision)> = parts.iter().map(|(hash, part)| (*hash, part.revision)).collect();
+        let hash = hash(&(&slice, plans));
+        slice.label.revision = since(hash, self.options);
+        slice.parts = parts.drain(..).map(|(_, part)| part).collect();
+        (hash, slice)
+    }
+}

@@ -1,0 +1,127 @@
+//! Splits the ground graph into scopes: the connected pieces that matter to an output or a declared view.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use petgraph::unionfind::UnionFind;
+use poletop_engine::Evaluator;
+use poletop_language::{Home, Kind, Type};
+use poletop_plan::{CellId, Circuit, Derivation, Step};
+use rayon::prelude::*;
+
+use crate::ground::Ground;
+use crate::lists::Lists;
+use crate::lower::unnamed_part;
+use crate::roster::{Homes, Roster, Site};
+use crate::scope::Scope;
+use crate::syntax::structural;
+
+/// Pieces with fewer readings and setpoints than this share one scope, and so one frame, if they have the same sites.
+const TINY: usize = 32;
+
+pub fn scopes(ground: &mut Ground, roster: &Roster) -> Vec<Scope> {
+    let homes = homes(ground, roster);
+    let cells = 0..homes.len() as CellId;
+    let wanted = cells.clone().filter(|&cell| homes[cell as usize].is_some() && !is_input(ground, cell));
+    let matters = reach(homes.len(), wanted, |cell| ground.derivations[cell].iter().flat_map(Derivation::reads));
+    let live = live_cells(ground);
+    let (changing, fixed): (Vec<CellId>, Vec<CellId>) =
+        cells.filter(|&cell| matters[cell as usize]).partition(|&cell| live[cell as usize]);
+    fold(ground, &fixed);
+
+    let mut connected = UnionFind::new(homes.len());
+    for &cell in &changing {
+        let reads = ground.derivations[cell as usize].iter().flat_map(Derivation::reads);
+        reads.filter(|&read| live[read as usize]).for_each(|read| _ = connected.union(cell, read));
+    }
+    let members = changing.into_iter().chain(fixed.into_iter().filter(|&cell| homes[cell as usize].is_some()));
+    let pieces = Lists::grouped(homes.len(), members.map(|cell| (connected.find_mut(cell), cell)));
+    let packed = pack((0..homes.len()).map(|root| &pieces[root]).filter(|piece| !piece.is_empty()), &homes);
+
+    let ground = &*ground;
+    let mut scopes: Vec<Scope> = packed.par_iter().map(|cells| Scope::new(ground, cells, &homes)).collect();
+    scopes.par_iter_mut().for_each(|scope| scope.rank_texts(ground));
+    scopes.sort_by_cached_key(|scope| {
+        let last = scope.cells.iter().rfind(|cell| cell.home.is_some()).expect("something is wanted of a scope").id;
+        (Reverse(scope.sites.len()), ground.family(last).relation, ground.key(last))
+    });
+    scopes
+}
+
+fn is_input(ground: &Ground, cell: CellId) -> bool {
+    matches!(ground.relation(cell).kind, Kind::Input { .. })
+}
+
+/// For each cell of an input, an output or a declared view, the site at which it lives.
+fn homes(ground: &Ground, roster: &Roster) -> Vec<Option<Site>> {
+    let mut homes = Homes::new();
+    let home = |cell: CellId| {
+        let relation = ground.relation(cell);
+        let (Home::At(column), None) = (relation.home, &ground.constants[cell as usize]) else { return None };
+        let Type::Id(table) = relation.columns[column].ty else { return None };
+        let id = ground.key(cell)[structural(relation, &relation.columns[..column]).count()];
+        homes.of(table, &ground.skeleton, roster).get(&id).copied()
+    };
+    (0..ground.family_of.len() as CellId).map(home).collect()
+}
+
+/// For each cell, whether it depends on any reading.
+fn live_cells(ground: &Ground) -> Vec<bool> {
+    let count = ground.family_of.len();
+    let reads = |cell: CellId| ground.derivations[cell as usize].iter().flat_map(Derivation::reads);
+    let readers = Lists::grouped(count, (0..count as CellId).flat_map(|cell| reads(cell).map(move |it| (it, cell))));
+    reach(count, (0..count as CellId).filter(|&cell| is_input(ground, cell)), |cell| readers[cell].iter().copied())
+}
+
+fn reach<Next: Iterator<Item = CellId>>(
+    count: usize,
+    from: impl Iterator<Item = CellId>,
+    next: impl Fn(usize) -> Next,
+) -> Vec<bool> {
+    let (mut reached, mut pending) = (vec![false; count], Vec::from_iter(from));
+    while let Some(cell) = pending.pop() {
+        if !std::mem::replace(&mut reached[cell as usize], true) {
+            pending.extend(next(cell as usize));
+        }
+    }
+    reached
+}
+
+/// Runs the cells that depend on no reading through the engine, once, so that they tie no scopes together.
+fn fold(ground: &mut Ground, cells: &[CellId]) {
+    let scope = Scope::new(ground, cells, &[]);
+    let step = |at: usize| Step {
+        merge: ground.family_of[scope.cells[at].id as usize],
+        whole: true,
+        cycle: scope.cells[at].cycle,
+        shares: Vec::new(),
+        derivations: scope.derivations[at].to_vec(),
+    };
+    let circuit = Circuit {
+        constants: scope.constants.clone(),
+        up: (scope.constants.len()..scope.cells.len()).map(step).collect(),
+        templates: ground.residuals.iter().map(|residual| residual.template.clone()).collect(),
+        merges: ground.families.iter().map(|family| family.folds.clone()).collect(),
+        ..Circuit::default()
+    };
+    let choice = Evaluator::new(Arc::new(unnamed_part(circuit))).choose();
+    for (cell, contents) in scope.cells.iter().zip(choice.cells()) {
+        ground.constants[cell.id as usize] = Some(Box::new(contents.clone()));
+    }
+}
+
+fn pack<'a>(pieces: impl Iterator<Item = &'a [CellId]>, homes: &[Option<Site>]) -> Vec<Vec<CellId>> {
+    let (mut large, mut tiny) = (Vec::new(), BTreeMap::<Vec<Site>, Vec<CellId>>::new());
+    for piece in pieces {
+        let mut sites: Vec<Site> = piece.iter().filter_map(|&cell| homes[cell as usize]).take(TINY).collect();
+        if sites.len() == TINY {
+            large.push(piece.to_vec());
+        } else {
+            sites.sort_unstable();
+            sites.dedup();
+            tiny.entry(sites).or_default().extend(piece);
+        }
+    }
+    large.into_iter().chain(tiny.into_values()).collect()
+}

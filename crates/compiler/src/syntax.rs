@@ -1,0 +1,85 @@
+//! Small questions about a checked program.
+
+use poletop_language::{
+    Aggregate, Atom, Comparison, Expr, HeadTerm, Kind, Program, Relation, RelationId, Rule, Take, Term, Type, VariableId,
+};
+use poletop_plan::Fold;
+
+/// Its variables and literals, left to right.
+pub fn leaves(expr: &Expr) -> Vec<&Expr> {
+    match expr {
+        Expr::Variable(_) | Expr::Literal(_) => vec![expr],
+        Expr::Unary(_, operand) => leaves(operand),
+        Expr::Binary(_, left, right) => [leaves(left), leaves(right)].concat(),
+    }
+}
+
+pub fn variables(expr: &Expr) -> impl Iterator<Item = VariableId> {
+    leaves(expr).into_iter().filter_map(|leaf| if let Expr::Variable(variable) = leaf { Some(*variable) } else { None })
+}
+
+pub fn compared(comparison: &Comparison) -> impl Iterator<Item = VariableId> {
+    variables(&comparison.left).chain(variables(&comparison.right))
+}
+
+pub fn variable_of(term: &Term) -> Option<VariableId> {
+    if let Term::Variable(variable) = term { Some(*variable) } else { None }
+}
+
+pub fn measured_variable(rule: &Rule, term: &Term) -> Option<VariableId> {
+    variable_of(term).filter(|&variable| rule.variables[variable].measured)
+}
+
+/// Of one item for each column, those in the measured columns.
+pub fn measured<'a, T>(relation: &Relation, items: &'a [T]) -> impl Iterator<Item = &'a T> {
+    items.iter().zip(&relation.columns).filter(|(_, column)| column.measured).map(|(item, _)| item)
+}
+
+/// Of one item for each column, those that the skeleton keeps.
+pub fn structural<'a, T>(relation: &Relation, items: &'a [T]) -> impl Iterator<Item = &'a T> {
+    items.iter().zip(&relation.columns).filter(|(_, column)| !column.measured).map(|(item, _)| item)
+}
+
+pub fn is_output(relation: &Relation) -> bool {
+    matches!(relation.kind, Kind::Output { .. })
+}
+
+/// Whether its skeleton rows are cells at run time.
+pub fn has_cells(relation: &Relation) -> bool {
+    relation.live || is_output(relation)
+}
+
+/// For an input or output, the table of its devices.
+pub fn device_table(relation: &Relation) -> Option<RelationId> {
+    match (relation.kind, relation.columns.first()?.ty) {
+        (Kind::Input { .. } | Kind::Output { .. }, Type::Id(table)) => Some(table),
+        _ => None,
+    }
+}
+
+pub fn is_live(program: &Program, atom: &Atom) -> bool {
+    program.relations[atom.relation].live
+}
+
+/// The value that a binding gives to a column of the head, and how those of many bindings combine.
+pub fn contribution(program: &Program, rule: &Rule, column: usize) -> (Expr, Fold) {
+    let take = if let (Kind::Output { take }, 1) = (program.relations[rule.head].kind, column) { take } else { None };
+    match (&rule.terms[column], take) {
+        (HeadTerm::Expr(expr), None) => (expr.clone(), Fold::Group),
+        (HeadTerm::Expr(expr), Some(Take::Min)) => (expr.clone(), Fold::Min),
+        (HeadTerm::Expr(expr), Some(Take::Max)) => (expr.clone(), Fold::Max),
+        (HeadTerm::Aggregate(aggregate), _) => match *aggregate {
+            Aggregate::Sum(variable) => (Expr::Variable(variable), Fold::Sum),
+            Aggregate::Avg(variable) => (Expr::Variable(variable), Fold::Avg),
+            Aggregate::Min(variable) => (Expr::Variable(variable), Fold::Min),
+            Aggregate::Max(variable) => (Expr::Variable(variable), Fold::Max),
+            Aggregate::Count => (Expr::Literal(poletop_language::Value::Number(Default::default())), Fold::Count),
+        },
+    }
+}
+
+/// The contributions to the head's measured columns, or to its structural ones.
+pub fn contributions(program: &Program, rule: &Rule, measured: bool) -> (Vec<Expr>, Vec<Fold>) {
+    let columns = &program.relations[rule.head].columns;
+    (0..columns.len()).filter(|&at| columns[at].measured == measured).map(|at| contribution(program, rule, at)).unzip()
+}

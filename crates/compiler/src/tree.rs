@@ -1,0 +1,115 @@
+//! Gives each scope a tree over its sites: as flat as the bound on fan-in allows, and grouped by area beyond that.
+
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+
+use crate::roster::{Roster, Site};
+
+/// A scope with this many sites is worth a substation controller that has nothing else in it.
+const WORTH_A_RELAY: usize = 8;
+
+/// A position in a tree. The root is 0, and a parent comes before its children.
+pub type Node = usize;
+
+#[derive(Debug, Default)]
+pub struct Tree {
+    pub sites: Vec<Site>,
+    /// The root is its own parent.
+    pub parents: Vec<Node>,
+}
+
+impl Tree {
+    pub fn lowest_common(&self, mut a: Node, mut b: Node) -> Node {
+        while a != b {
+            (a, b) = (a.min(b), self.parents[a.max(b)]);
+        }
+        a
+    }
+
+    /// The nodes from `node` up to but without its ancestor `top`. Each stands for the edge to its parent.
+    pub fn edges(&self, node: Node, top: Node) -> impl Iterator<Item = Node> {
+        std::iter::successors(Some(node), |&node| Some(self.parents[node])).take_while(move |&node| node != top)
+    }
+
+    pub fn children(&self) -> Vec<Vec<Node>> {
+        let mut children = vec![Vec::new(); self.sites.len()];
+        (1..self.sites.len()).for_each(|node| children[self.parents[node]].push(node));
+        children
+    }
+}
+
+/// Plans one tree after another, keeping count of the channels into each controller.
+pub struct Forest<'a> {
+    roster: &'a Roster,
+    fan_in: usize,
+    children: Vec<usize>,
+}
+
+/// A site, and how much of the scope lives there.
+type Member = (Site, usize);
+
+impl<'a> Forest<'a> {
+    pub fn new(roster: &'a Roster, fan_in: usize) -> Self {
+        Forest { roster, fan_in: fan_in.max(2), children: vec![0; roster.controllers.len()] }
+    }
+
+    pub fn grow(&mut self, sites: &BTreeMap<Site, usize>) -> Tree {
+        let mut members: Vec<Member> = sites.iter().map(|(&site, &weight)| (site, weight)).collect();
+        members.sort_by_key(|&(site, _)| self.roster.at(site).area);
+        let relays: Vec<Site> = match members.iter().max_by_key(|(_, weight)| *weight) {
+            Some(&(site, _)) if members.len() >= WORTH_A_RELAY => {
+                self.roster.substations(self.roster.at(site).area).filter(|it| !sites.contains_key(it)).collect()
+            }
+            _ => Vec::new(),
+        };
+        let mut tree = Tree::default();
+        self.branch(&mut tree, 0, &members, &relays);
+        tree
+    }
+
+    fn branch(&mut self, tree: &mut Tree, parent: Node, members: &[Member], relays: &[Site]) {
+        let head = self.head(members, relays);
+        let node = tree.sites.len();
+        tree.sites.push(head);
+        tree.parents.push(parent);
+        let rest: Vec<Member> = members.iter().copied().filter(|&(site, _)| site != head).collect();
+        let groups = self.groups(&rest);
+        self.children[head as usize] += groups.len();
+        groups.into_iter().for_each(|group| self.branch(tree, node, group, &[]));
+    }
+
+    /// The best of those with room for the channels. Load only breaks a tie once none has room, so that a change to
+    /// one scope seldom moves another.
+    fn head(&self, members: &[Member], relays: &[Site]) -> Site {
+        let own = members.iter().map(|&(site, weight)| (site, weight, members.len() - 1));
+        // A relay is one more node, which must not make the tree deeper.
+        let relays = relays.iter().map(|&site| (site, 0, members.len())).filter(|_| members.len() <= self.fan_in);
+        let rank = |&(site, weight, channels): &(Site, usize, usize)| {
+            let excess = (self.children[site as usize] + channels.min(self.fan_in)).saturating_sub(self.fan_in);
+            (excess, !self.roster.at(site).is_substation, Reverse(weight), site)
+        };
+        own.chain(relays).min_by_key(rank).expect("a scope has a site").0
+    }
+
+    /// At most `fan_in` groups, each as shallow as can be, keeping areas together if that costs no depth.
+    fn groups<'m>(&self, members: &'m [Member]) -> Vec<&'m [Member]> {
+        let mut capacity = 1;
+        while capacity * self.fan_in < members.len() {
+            capacity = capacity * self.fan_in + 1;
+        }
+        let evenly = |run: &'m [Member]| run.chunks(run.len().div_ceil(run.len().div_ceil(capacity)));
+        let areas = members.chunk_by(|a, b| self.roster.at(a.0).area == self.roster.at(b.0).area);
+        let mut sizes: Vec<usize> = Vec::new();
+        for size in areas.flat_map(evenly).map(<[Member]>::len) {
+            match sizes.last_mut() {
+                Some(last) if *last + size <= capacity => *last += size,
+                _ => sizes.push(size),
+            }
+        }
+        if sizes.len() > self.fan_in {
+            return evenly(members).collect();
+        }
+        let mut rest = members;
+        sizes.into_iter().filter_map(|size| rest.split_off(..size)).collect()
+    }
+}
