@@ -48,8 +48,14 @@ struct Grounder<'a> {
 /// Finds the cells that a negated atom could match.
 enum Lookup {
     /// `unknown` are the skeleton's columns in which the atom has a measured variable.
-    Live { probe: Probe, unknown: Vec<usize> },
-    Static { family: usize, key: Vec<Expr> },
+    Live {
+        probe: Probe,
+        unknown: Vec<usize>,
+    },
+    Static {
+        family: usize,
+        key: Vec<Expr>,
+    },
 }
 
 impl<'a> Ground<'a> {

@@ -66,7 +66,12 @@ pub fn compile(program: &Program, grid: &Grid, options: &Options) -> Result<Plan
 }
 
 /// For measuring and testing deeper trees.
-pub fn compile_with_fan_in(program: &Program, grid: &Grid, options: &Options, fan_in: usize) -> Result<Plan, Diagnostics> {
+pub fn compile_with_fan_in(
+    program: &Program,
+    grid: &Grid,
+    options: &Options,
+    fan_in: usize,
+) -> Result<Plan, Diagnostics> {
     let model = Model::bind(program, grid)?;
     let roster = Roster::read(grid);
     let mut skeleton = Skeleton::evaluate(program, &model)?;

@@ -96,7 +96,10 @@ impl<'a> Lowering<'a> {
 
     fn device(&self, cell: CellId) -> DeviceName {
         let table = device_table(self.ground.relation(cell)).expect("inputs and outputs have devices");
-        DeviceName { table: self.names[table].clone(), id: self.ground.skeleton.texts.text(self.ground.key(cell)[0]).clone() }
+        DeviceName {
+            table: self.names[table].clone(),
+            id: self.ground.skeleton.texts.text(self.ground.key(cell)[0]).clone(),
+        }
     }
 
     fn input(&self, cell: CellId) -> Input {

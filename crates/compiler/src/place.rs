@@ -64,8 +64,15 @@ impl<'a> Placer<'a> {
         let nodes: FxHashMap<_, Node> = tree.sites.iter().zip(0..).collect();
         let reads = scope.derivations.items.iter().zip(0..).flat_map(|(derivation, at): (&Derivation, u32)| {
             let reads = &ground.residuals[derivation.template as usize].reads;
-            let negated = derivation.negated.iter().map(|it| (it.cell, &reads[derivation.cells.len() + it.negation as usize]));
-            derivation.cells.iter().copied().zip(reads).chain(negated).map(move |(cell, &columns)| (cell, (at, columns)))
+            let negated =
+                derivation.negated.iter().map(|it| (it.cell, &reads[derivation.cells.len() + it.negation as usize]));
+            derivation
+                .cells
+                .iter()
+                .copied()
+                .zip(reads)
+                .chain(negated)
+                .map(move |(cell, &columns)| (cell, (at, columns)))
         });
         let mut placer = Placer {
             ground,
@@ -127,7 +134,8 @@ impl<'a> Placer<'a> {
     /// Readers are placed before what they read.
     fn arrange(&self, raised_stages: &[usize]) -> Placement {
         let scope = self.scope;
-        let mut placement = Placement { cells: self.lowest.cells.clone(), derivations: self.lowest.derivations.clone() };
+        let mut placement =
+            Placement { cells: self.lowest.cells.clone(), derivations: self.lowest.derivations.clone() };
         let mut passes = vec![Pass::Down; placement.derivations.len()];
         for cells in self.components.iter().rev() {
             let own = scope.derivations.span(cells.clone());
@@ -179,7 +187,8 @@ impl<'a> Placer<'a> {
             }
             for (node, way) in crossed.drain(..) {
                 let folds = &self.ground.family(scope.cells[cell].id).folds;
-                let width = if way == Way::Share { folds.iter().map(|fold| fold.share_width()).sum() } else { folds.len() };
+                let width =
+                    if way == Way::Share { folds.iter().map(|fold| fold.share_width()).sum() } else { folds.len() };
                 let columns = 1u64.unbounded_shl(width as u32).wrapping_sub(1);
                 let unread = columns & !read_beyond[node][way as usize].take().unwrap_or(0);
                 visit(Crossing { cell, node, way, width: width as u32, unread });

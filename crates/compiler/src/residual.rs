@@ -6,7 +6,9 @@ use poletop_language::{Atom, Expr, Program, Rule, Term, Type, Value, VariableId}
 use poletop_plan::{Formula, Negation, Pattern, Register, Template};
 
 use crate::skeleton::is_structural_negation;
-use crate::syntax::{compared, contributions, is_live, measured, measured_variable, structural, variable_of, variables};
+use crate::syntax::{
+    compared, contributions, is_live, measured, measured_variable, structural, variable_of, variables,
+};
 
 #[derive(Default)]
 pub struct Residual {
@@ -63,7 +65,9 @@ impl Splitter<'_> {
         Template {
             variables: self.measured.len() as u32,
             atoms: atoms.iter().map(|&at| self.patterns(&rule.atoms[at])).collect(),
-            assignments: assignments.map(|it| (self.register(&Expr::Variable(it.variable)), self.formula(&it.value))).collect(),
+            assignments: assignments
+                .map(|it| (self.register(&Expr::Variable(it.variable)), self.formula(&it.value)))
+                .collect(),
             tests: tests.map(|test| (self.formula(&test.left), test.op, self.formula(&test.right))).collect(),
             negations: negated.iter().map(|&at| self.negation(&rule.negated[at])).collect(),
             head: contributions(self.program, rule, true).0.iter().map(|expr| self.formula(expr)).collect(),

@@ -38,7 +38,12 @@ impl Roster {
             roster.areas.resize(areas.len(), Vec::new());
             roster.areas[area].push(row as Site);
             let contact = Contact { name: name.into(), address: address.into() };
-            roster.controllers.push(Controller { id: contact.id(), contact, area, is_substation: kind == "substation" });
+            roster.controllers.push(Controller {
+                id: contact.id(),
+                contact,
+                area,
+                is_substation: kind == "substation",
+            });
         }
         roster
     }

@@ -38,7 +38,8 @@ impl Scope {
     /// Copies the constants that `members` read.
     pub fn new(ground: &Ground, members: &[CellId], homes: &[Option<Site>]) -> Scope {
         let constant = |cell: CellId| ground.constants[cell as usize].as_deref();
-        let derivations = |cell: CellId| if constant(cell).is_some() { &[] } else { &ground.derivations[cell as usize] };
+        let derivations =
+            |cell: CellId| if constant(cell).is_some() { &[] } else { &ground.derivations[cell as usize] };
         let own = members.iter().map(|&id| ScopeCell { id, home: homes.get(id as usize).copied().flatten(), cycle: 0 });
         let copies = members.iter().flat_map(|&cell| derivations(cell)).flat_map(Derivation::reads);
         let copies = copies.filter(|&id| constant(id).is_some()).map(|id| ScopeCell { id, home: None, cycle: 0 });

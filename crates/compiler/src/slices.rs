@@ -68,7 +68,10 @@ impl<'a> Custody<'a> {
         let depots: Vec<Vec<Site>> = (0..roster.areas.len()).map(depots).collect();
         let mut keeps = vec![BTreeSet::new(); hosts.len()];
         for (hosts, site) in hosts.iter().zip(0..) {
-            hosts.iter().chain(&depots[roster.at(site).area]).for_each(|&holder| _ = keeps[holder as usize].insert(site));
+            hosts
+                .iter()
+                .chain(&depots[roster.at(site).area])
+                .for_each(|&holder| _ = keeps[holder as usize].insert(site));
         }
         Custody { roster, options, hosts, depots, keeps, keepers: sites(&options.keepers) }
     }
@@ -102,7 +105,12 @@ impl<'a> Custody<'a> {
         let known: BTreeSet<&Site> =
             neighbours.iter().chain([&site]).flat_map(|&it| hosts(it)).chain(depots).chain(&self.keepers).collect();
         let mut slice = Slice {
-            label: Label { site: roster.site_id(site), revision: Revision(0), hosts: ids(hosts(site)), depots: ids(depots) },
+            label: Label {
+                site: roster.site_id(site),
+                revision: Revision(0),
+                hosts: ids(hosts(site)),
+                depots: ids(depots),
+            },
             parts: Vec::new(),
             neighbours: BTreeMap::from_iter(neighbours.iter().map(|&it| (roster.site_id(it), ids(hosts(it))))),
             keeps: self.keeps[site as usize].iter().map(|&kept| roster.site_id(kept)).collect(),

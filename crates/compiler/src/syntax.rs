@@ -1,7 +1,8 @@
 //! Small questions about a checked program.
 
 use poletop_language::{
-    Aggregate, Atom, Comparison, Expr, HeadTerm, Kind, Program, Relation, RelationId, Rule, Take, Term, Type, VariableId,
+    Aggregate, Atom, Comparison, Expr, HeadTerm, Kind, Program, Relation, RelationId, Rule, Take, Term, Type,
+    VariableId,
 };
 use poletop_plan::Fold;
 

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use poletop_language::Number;
 use poletop_plan::{Cell, CellId, Part};
 
-use derive::{Cells, Scratch};
 pub use derive::bind;
+use derive::{Cells, Scratch};
 pub use merge::Merger;
 use pass::Pass;
 use watch::Watches;
@@ -115,7 +115,8 @@ impl Evaluator {
 
     pub fn choose(&mut self) -> Choice {
         let circuit = &self.part.circuit;
-        let mut pass = Pass { circuit, steps: &circuit.up, earlier: &[], own: &mut self.up, scratch: &mut self.scratch };
+        let mut pass =
+            Pass { circuit, steps: &circuit.up, earlier: &[], own: &mut self.up, scratch: &mut self.scratch };
         let mut step = 0;
         while step < circuit.up.len() {
             step = pass.run_from(step);

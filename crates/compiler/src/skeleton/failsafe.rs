@@ -38,9 +38,11 @@ fn of_output(skeleton: &mut Skeleton, output: RelationId) -> Result<Vec<Number>,
             [] => Err(Diagnostic::error(format!("`{name}` has no fail-safe value for `{device}`"))
                 .at(&program.source, span, "this must cover every device")
                 .help(format!("widen this rule, or add another `failsafe {name}(...)` for the rest"))),
-            [first, second, ..] => Err(Diagnostic::error(format!("`{name}` has several fail-safe values for `{device}`"))
-                .at(&program.source, span, format!("both {} and {}", number(first), number(second)))
-                .help("make the rules exclude each other, or declare the output with `take min` or `take max`")),
+            [first, second, ..] => {
+                Err(Diagnostic::error(format!("`{name}` has several fail-safe values for `{device}`"))
+                    .at(&program.source, span, format!("both {} and {}", number(first), number(second)))
+                    .help("make the rules exclude each other, or declare the output with `take min` or `take max`"))
+            }
         }
     };
     skeleton.tables[output].rows().zip(candidates).map(only).collect()

@@ -24,7 +24,9 @@ pub struct Binding<'a> {
 impl Binding<'_> {
     pub fn compute(&self, expr: &Expr) -> Result<Word, Fault> {
         match expr {
-            Expr::Variable(variable) => Some(self.registers[*variable]).filter(|&it| it != FAULT).ok_or(Fault::OutOfRange),
+            Expr::Variable(variable) => {
+                Some(self.registers[*variable]).filter(|&it| it != FAULT).ok_or(Fault::OutOfRange)
+            }
             Expr::Literal(value) => Ok(self.skeleton.texts.word(value)),
             Expr::Unary(op, operand) => unary(*op, self.compute(operand)?),
             Expr::Binary(op, left, right) => binary(*op, self.compute(left)?, self.compute(right)?),
@@ -110,7 +112,13 @@ impl<Emit: FnMut(&Binding) -> Result<(), Diagnostic>> Search<'_, Emit> {
         }
     }
 
-    fn scan(&mut self, atom: usize, probe: &Probe, rest: &[Step], fault: Option<(Fault, Span)>) -> Result<(), Diagnostic> {
+    fn scan(
+        &mut self,
+        atom: usize,
+        probe: &Probe,
+        rest: &[Step],
+        fault: Option<(Fault, Span)>,
+    ) -> Result<(), Diagnostic> {
         let skeleton = self.binding.skeleton;
         let table = &skeleton.tables[probe.relation];
         let newest = self.newest.take();
@@ -122,7 +130,11 @@ impl<Emit: FnMut(&Binding) -> Result<(), Diagnostic>> Search<'_, Emit> {
                 return Err(skeleton.too_large(self.binding.rule, format!("it looks at over {MOST_VISITS} rows")));
             }
             self.binding.rows[atom] = row;
-            if bind(&probe.patterns, table.row(row), &mut self.binding.registers) { self.step(rest, fault) } else { Ok(()) }
+            if bind(&probe.patterns, table.row(row), &mut self.binding.registers) {
+                self.step(rest, fault)
+            } else {
+                Ok(())
+            }
         };
         match newest {
             Some(mut rows) => rows.try_for_each(&mut visit),

@@ -87,7 +87,12 @@ impl<'a> Skeleton<'a> {
         Source { join: Join::plan(self, rule, first), head, folds }
     }
 
-    fn extend(&mut self, stratum: &Stratum, source: &Source, newest: Option<std::ops::Range<u32>>) -> Result<(), Diagnostic> {
+    fn extend(
+        &mut self,
+        stratum: &Stratum,
+        source: &Source,
+        newest: Option<std::ops::Range<u32>>,
+    ) -> Result<(), Diagnostic> {
         let rule = source.join.rule;
         let found = if source.folds.iter().all(|&fold| fold == Fold::Group) {
             self.distinct(source, newest)?

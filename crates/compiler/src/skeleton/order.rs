@@ -15,7 +15,10 @@ pub struct Join<'a> {
 
 pub enum Step<'a> {
     /// The first of them reads only the newest rows, if the join was made for that.
-    Scan { atom: usize, probe: Probe },
+    Scan {
+        atom: usize,
+        probe: Probe,
+    },
     Absent(Probe),
     Assign(&'a Assignment),
     Test(&'a Comparison),
@@ -128,7 +131,8 @@ impl Planner<'_, '_> {
             }
             !ready
         });
-        join.steps.extend(comparisons.extract_if(.., |it| compared(it).all(|variable| bound[variable])).map(Step::Test));
+        join.steps
+            .extend(comparisons.extract_if(.., |it| compared(it).all(|variable| bound[variable])).map(Step::Test));
         for atom in negated.extract_if(.., |atom| atom.terms.iter().filter_map(variable_of).all(|it| bound[it])) {
             let probe = join.probe_after(skeleton, atom);
             join.steps.push(Step::Absent(probe));
