@@ -2,11 +2,16 @@
 //!
 //! Nothing here evaluates a rule. The reference and the compiler each do that in their own way.
 
+use std::path::Path;
+use std::sync::Arc;
+
+mod checks;
 mod diagnostic;
 mod grid;
 mod number;
 mod program;
 mod source;
+mod syntax;
 
 pub use diagnostic::words::closest;
 pub use diagnostic::{Diagnostic, Diagnostics, Fix, Location, Report};
@@ -15,7 +20,18 @@ pub use number::{Fault, Number};
 pub use program::*;
 pub use source::{Source, Span};
 
+/// The longest program, in bytes.
+pub const MAX_PROGRAM_BYTES: usize = 1 << 20;
+
 /// Parses and checks a program. `name` is the file name that diagnostics show.
-pub fn check(_name: &str, _text: &str) -> Result<Program, Diagnostics> {
-    todo!()
+pub fn check(name: &str, text: &str) -> Result<Program, Diagnostics> {
+    if text.len() > MAX_PROGRAM_BYTES {
+        return Err(Diagnostic::error(format!("{name} is larger than {MAX_PROGRAM_BYTES} bytes")).into());
+    }
+    checks::check(&Arc::new(Source { name: name.to_owned(), text: text.to_owned() }))
+}
+
+/// Reads, parses and checks a program.
+pub fn load(path: &Path) -> Result<Program, Diagnostics> {
+    checks::check(&Arc::new(Source::read(path, MAX_PROGRAM_BYTES)?))
 }

@@ -97,20 +97,27 @@ impl TryFrom<i64> for Number {
     }
 }
 
-/// Further digits than six are cut off.
+/// Further digits than six are cut off. An exponent, as in `1.5e-3`, only moves the point, so it loses nothing.
 impl FromStr for Number {
     type Err = &'static str;
 
     fn from_str(text: &str) -> Result<Number, Self::Err> {
-        let digits = text.strip_prefix(['-', '+']).unwrap_or(text);
+        const MALFORMED: &str = "not a number";
+        let unsigned = text.strip_prefix(['-', '+']).unwrap_or(text);
+        let (digits, exponent) = match unsigned.split_once(['e', 'E']) {
+            Some((digits, exponent)) => (digits, exponent.parse::<i16>().map_err(|_| MALFORMED)?),
+            None => (unsigned, 0),
+        };
         let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
-        if whole.len() + fraction.len() == 0 || !whole.bytes().chain(fraction.bytes()).all(|b| b.is_ascii_digit()) {
-            return Err("not a number");
+        let digits = whole.bytes().chain(fraction.bytes());
+        if whole.len() + fraction.len() == 0 || !digits.clone().all(|digit| digit.is_ascii_digit()) {
+            return Err(MALFORMED);
         }
-        let places = fraction.bytes().chain(std::iter::repeat(b'0')).take(6);
-        let size =
-            whole.bytes().chain(places).fold(0i64, |n, b| n.saturating_mul(10).saturating_add(i64::from(b - b'0')));
-        Number::try_from(if text.starts_with('-') { -size } else { size }).map_err(|_| "not below 10^12 in size")
+        let kept = (whole.len() + 6).saturating_add_signed(exponent.into());
+        let size = (digits.chain(std::iter::repeat(b'0')).take(kept))
+            .try_fold(0i64, |size, digit| size.checked_mul(10)?.checked_add(i64::from(digit - b'0')));
+        size.and_then(|size| Number::try_from(if text.starts_with('-') { -size } else { size }).ok())
+            .ok_or("not below 10^12 in size")
     }
 }
 

@@ -18,8 +18,20 @@ pub struct Program {
     pub rules: Vec<Rule>,
     /// Every view and output, each after all that its rules read. `failsafe` rules are in no stratum.
     pub strata: Vec<Stratum>,
+    /// The text literals that stand for ids. Only a grid can say whether they name anything.
+    pub named_ids: Vec<NamedId>,
     pub warnings: Diagnostics,
 }
+
+#[derive(Debug)]
+pub struct NamedId {
+    pub table: RelationId,
+    pub id: String,
+    pub span: Span,
+}
+
+/// The table `controller`, whether or not the program declares it.
+pub const CONTROLLER: RelationId = 0;
 
 /// An index into [`Program::relations`].
 pub type RelationId = usize;
@@ -29,6 +41,17 @@ pub type RuleId = usize;
 pub type VariableId = usize;
 
 impl Program {
+    pub(crate) fn empty(source: Arc<Source>) -> Program {
+        let (relations, rules, strata, named_ids, warnings) = Default::default();
+        Program { source, relations, rules, strata, named_ids, warnings }
+    }
+
+    /// Whether this is a table whose key is `id`, so that other rows can name its rows.
+    pub fn is_type(&self, relation: RelationId) -> bool {
+        let Relation { columns, key_len, .. } = &self.relations[relation];
+        *key_len == 1 && columns[0].name == "id" && columns[0].ty == Type::Id(relation)
+    }
+
     pub fn relation_named(&self, name: &str) -> Option<RelationId> {
         self.relations.iter().position(|relation| relation.name == name)
     }
@@ -56,6 +79,16 @@ pub struct Relation {
     pub span: Span,
 }
 
+impl Relation {
+    /// For an input or output, the table whose rows are its devices.
+    pub fn device_table(&self) -> Option<RelationId> {
+        match (self.kind, self.columns.first()?.ty) {
+            (Kind::Input { .. } | Kind::Output { .. }, Type::Id(table)) => Some(table),
+            _ => None,
+        }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Kind {
     Table,
@@ -63,6 +96,37 @@ pub enum Kind {
     Input { optional: bool },
     Output { take: Option<Take> },
     View,
+}
+
+impl Kind {
+    pub fn is_input(self) -> bool {
+        matches!(self, Kind::Input { .. })
+    }
+
+    pub fn is_output(self) -> bool {
+        matches!(self, Kind::Output { .. })
+    }
+
+    /// Its rows are in the grid.
+    pub fn is_stored(self) -> bool {
+        matches!(self, Kind::Table | Kind::Fact)
+    }
+
+    /// Its rows come from rules.
+    pub fn is_derived(self) -> bool {
+        matches!(self, Kind::View | Kind::Output { .. })
+    }
+
+    /// The keyword that declares it.
+    pub fn noun(self) -> &'static str {
+        match self {
+            Kind::Table => "table",
+            Kind::Fact => "fact",
+            Kind::Input { .. } => "input",
+            Kind::Output { .. } => "output",
+            Kind::View => "view",
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -102,6 +166,16 @@ pub enum Value {
     Text(Arc<str>),
 }
 
+impl Value {
+    pub fn as_number(&self) -> Option<Number> {
+        if let Value::Number(number) = self { Some(*number) } else { None }
+    }
+
+    pub fn as_text(&self) -> Option<&Arc<str>> {
+        if let Value::Text(text) = self { Some(text) } else { None }
+    }
+}
+
 #[derive(Debug)]
 pub struct Rule {
     pub head: RelationId,
@@ -115,6 +189,17 @@ pub struct Rule {
     pub comparisons: Vec<Comparison>,
     pub variables: Vec<Variable>,
     pub span: Span,
+}
+
+impl Rule {
+    /// The positive atoms, and then the negated ones.
+    pub fn reads(&self) -> impl Iterator<Item = &Atom> {
+        self.atoms.iter().chain(&self.negated)
+    }
+
+    pub fn aggregates(&self) -> bool {
+        self.terms.iter().any(|term| matches!(term, HeadTerm::Aggregate(_)))
+    }
 }
 
 #[derive(Debug)]
@@ -187,6 +272,25 @@ pub enum Expr {
     Literal(Value),
     Unary(Unary, Box<Expr>),
     Binary(Binary, Box<Expr>, Box<Expr>),
+}
+
+impl Expr {
+    /// Visits every use of a variable.
+    pub fn each_variable(&self, visit: &mut impl FnMut(VariableId)) {
+        match self {
+            Expr::Variable(variable) => visit(*variable),
+            Expr::Literal(_) => {}
+            Expr::Unary(_, operand) => operand.each_variable(visit),
+            Expr::Binary(_, left, right) => [left, right].iter().for_each(|operand| operand.each_variable(visit)),
+        }
+    }
+
+    /// Whether it has a measured variable, given those of its rule.
+    pub fn is_measured(&self, variables: &[Variable]) -> bool {
+        let mut measured = false;
+        self.each_variable(&mut |variable| measured |= variables[variable].measured);
+        measured
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -58,6 +58,11 @@ impl Span {
         Span { start: offset, end: offset }
     }
 
+    /// From the start of this to the end of `last`.
+    pub fn to(self, last: Span) -> Span {
+        Span { start: self.start, end: last.end }
+    }
+
     pub fn range(self) -> Range<usize> {
         self.start..self.end
     }

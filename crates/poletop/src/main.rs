@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 mod commands;
+mod terminal;
 
 /// One control program for a whole grid, run on the controllers beside the equipment.
 #[derive(Parser)]
@@ -18,7 +19,7 @@ fn main() -> ExitCode {
     match Cli::parse().command.map_or(Ok(ExitCode::SUCCESS), commands::Command::run) {
         Ok(code) => code,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            terminal::show_error(&error);
             ExitCode::FAILURE
         }
     }

@@ -74,9 +74,18 @@ impl Diagnostics {
         self.0.iter().any(|diagnostic| diagnostic.is_error)
     }
 
+    pub(crate) fn is_full(&self) -> bool {
+        self.0.len() >= Self::MAX
+    }
+
+    pub(crate) fn in_source_order(mut self) -> Diagnostics {
+        self.0.sort_by_key(|diagnostic| diagnostic.labels.first().map(|(_, span, _)| span.start));
+        self
+    }
+
     /// Builds the diagnostic only while there is room, since looking for a suggestion can be slow.
     pub(crate) fn add(&mut self, build: impl FnOnce() -> Diagnostic) {
-        if self.0.len() < Self::MAX {
+        if !self.is_full() {
             self.push(build());
         }
     }
@@ -84,6 +93,15 @@ impl Diagnostics {
     /// The value if nothing was found wrong.
     pub(crate) fn or_accept<T>(self, value: T) -> Result<T, Diagnostics> {
         if self.is_empty() { Ok(value) } else { Err(self) }
+    }
+
+    /// "2 errors and 1 warning".
+    pub fn tally(&self) -> String {
+        let errors = self.0.iter().filter(|diagnostic| diagnostic.is_error).count();
+        let counts =
+            [(errors, "error"), (self.0.len() - errors, "warning")].into_iter().filter(|(count, _)| *count > 0);
+        let parts: Vec<_> = counts.map(|(count, noun)| words::counted(count, noun)).collect();
+        if parts.is_empty() { "no warnings".to_owned() } else { parts.join(" and ") }
     }
 
     /// For a terminal.

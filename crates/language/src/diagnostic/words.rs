@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use super::{Diagnostic, Span};
+use crate::{Diagnostic, Span};
 
 /// Longer names get no suggestion: an edit distance costs the product of two lengths.
 const MAX_COMPARED: usize = 64;
@@ -18,6 +18,11 @@ pub fn closest<'a>(name: &str, candidates: impl IntoIterator<Item = &'a str>) ->
         .filter(|(distance, _)| *distance <= allowed && *distance < wanted.len())
         .min()
         .map(|(_, candidate)| candidate)
+}
+
+/// "a bus", "an inverter".
+pub(crate) fn with_article(noun: &str) -> String {
+    format!("{} {noun}", if noun.starts_with(['a', 'e', 'i', 'o']) { "an" } else { "a" })
 }
 
 /// "1 column", "2 columns".

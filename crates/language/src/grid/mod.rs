@@ -4,10 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 
-use crate::{Diagnostic, Diagnostics, Number, Program, Source, Value};
+use crate::{Diagnostic, Diagnostics, Source, Value};
 
+mod cells;
+mod facts;
+mod model;
+mod readings;
 mod sheet;
 
+pub use model::Model;
+pub use readings::Readings;
 pub use sheet::Sheet;
 
 pub type Row = Box<[Value]>;
@@ -60,15 +66,6 @@ impl Grid {
             .iter()
             .try_for_each(|(name, sheet)| std::fs::write(folder.join(format!("{name}.csv")), sheet.text()))
     }
-
-    /// This grid with a row of a fact added, or replaced if its key is there.
-    pub fn put(&self, _program: &Program, _fact: &str, _row: &NamedRow) -> Result<Grid, Diagnostics> {
-        todo!()
-    }
-    /// This grid without the row of a fact that has this key.
-    pub fn delete(&self, _program: &Program, _fact: &str, _row: &NamedRow) -> Result<Grid, Diagnostics> {
-        todo!()
-    }
 }
 
 /// Names arrive over the network and become paths in [`Grid::save`].
@@ -78,33 +75,4 @@ fn check_name(name: &str) -> Result<(), Diagnostics> {
         return Err(error.help("give the table's name alone, with no folder and no `.csv`").into());
     }
     Ok(())
-}
-
-/// The rows of a program's tables and facts: typed, with unique keys, every id naming a row, and every row at a
-/// controller.
-#[derive(Debug)]
-pub struct Model {
-    /// By relation; empty for all but tables and facts.
-    pub rows: Vec<Vec<Row>>,
-    pub warnings: Diagnostics,
-}
-
-impl Model {
-    pub fn bind(_program: &Program, _grid: &Grid) -> Result<Model, Diagnostics> {
-        todo!()
-    }
-}
-
-/// One reading, or none, from each device.
-#[derive(Clone, Debug, Default)]
-pub struct Readings {
-    /// By input name and then device id: the value columns, in the program's order.
-    pub inputs: BTreeMap<String, BTreeMap<Arc<str>, Vec<Number>>>,
-}
-
-impl Readings {
-    /// From `NAME.csv` for each input.
-    pub fn bind(_program: &Program, _model: &Model, _files: &Grid) -> Result<Readings, Diagnostics> {
-        todo!()
-    }
 }

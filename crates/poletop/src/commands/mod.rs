@@ -1,5 +1,6 @@
 use std::process::ExitCode;
 
+mod check;
 mod completions;
 mod eval;
 mod generate;
@@ -9,6 +10,8 @@ mod init;
 pub enum Command {
     /// Evaluate a program centrally on one set of readings: the reference run
     Eval(eval::Args),
+    /// Find a program's errors and likely mistakes, alone or on a grid
+    Check(check::Check),
     /// Make a grid to try programs on
     #[command(subcommand)]
     Generate(generate::Generate),
@@ -21,6 +24,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            Command::Check(command) => command.run(),
             Command::Init(command) => command.run(),
             Command::Completions(command) => command.run(),
             Command::Eval(command) => command.run(),

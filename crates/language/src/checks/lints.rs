@@ -1,0 +1,67 @@
+//! Warnings of what is legal but probably wrong.
+
+use rustc_hash::FxHashMap;
+
+use super::Checker;
+use crate::diagnostic::words::closest;
+use crate::syntax::tree;
+use crate::{CONTROLLER, Kind, Type};
+
+impl Checker<'_> {
+    pub(super) fn lint(&mut self) {
+        self.tree.rules.iter().for_each(|rule| self.lint_lone_variables(rule));
+        self.lint_idle_relations();
+    }
+
+    fn lint_lone_variables(&mut self, rule: &tree::Rule) {
+        let mut uses = FxHashMap::<_, usize>::default();
+        rule.variables().for_each(|variable| *uses.entry(variable.text).or_default() += 1);
+        for lone in rule.variables().filter(|variable| uses[variable.text] == 1 && !variable.text.starts_with('_')) {
+            self.warn(|c| {
+                let warning = c.error(format!("`{}` is used only once", lone.text), lone.span, "");
+                match closest(lone.text, uses.keys().copied()) {
+                    Some(other) => warning.fix(format!("did you mean `{other}`?"), lone.span, other),
+                    None if rule.comparisons().any(|(left, ..)| left.span == lone.span) => {
+                        warning.help("remove the assignment: it is still worked out, and can fault")
+                    }
+                    None => warning.fix("if any value will do, write `_`", lone.span, "_"),
+                }
+            });
+        }
+    }
+
+    fn lint_idle_relations(&mut self) {
+        let count = self.program.relations.len();
+        let (mut used, mut derived) = (vec![false; count], vec![false; count]);
+        used[CONTROLLER] = true;
+        for rule in &self.program.rules {
+            derived[rule.head] |= !rule.failsafe;
+            rule.reads().for_each(|atom| used[atom.relation] |= atom.relation != rule.head);
+        }
+        for (relation, types) in self.declared_types.iter().enumerate() {
+            for ty in types {
+                if let Some(Type::Id(table)) = *ty {
+                    used[table] |= table != relation;
+                }
+            }
+        }
+        for relation in 0..count {
+            let (problem, help) = match self.kind(relation) {
+                Kind::Output { .. } if derived[relation] => continue,
+                Kind::Output { .. } => ("has only `failsafe` rules", "its devices will never leave fail-safe"),
+                Kind::View if !derived[relation] => ("has no rules", "it will always be empty"),
+                _ if used[relation] => continue,
+                _ => ("is never read", "it has no effect on any setpoint"),
+            };
+            self.warn(|c| {
+                let idle = &c.program.relations[relation];
+                let warning = c.error(format!("the {} `{}` {problem}", idle.kind.noun(), idle.name), idle.span, "");
+                // A slip in a head quietly makes a new view.
+                let heads = c.program.relations.iter().filter(|other| other.kind.is_derived());
+                let meant = closest(&idle.name, heads.map(|other| other.name.as_str()));
+                let name = (idle.span.start..idle.span.start + idle.name.len()).into();
+                warning.suggest_or(name, meant.filter(|_| c.declarations[relation].is_none()), help)
+            });
+        }
+    }
+}

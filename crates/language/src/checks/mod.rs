@@ -1,0 +1,106 @@
+//! From a syntax tree to a checked [`Program`], one pass to a file.
+//!
+//! A rule with an error in it is left out of the later passes. Those only find more wrong as they see more rules, so
+//! what they say of the others is still true.
+
+use std::sync::Arc;
+
+use rustc_hash::FxHashMap;
+
+use crate::syntax::tree::{self, Tree};
+use crate::{Diagnostic, Diagnostics, Kind, Program, RelationId, Source, Span, Type, syntax};
+
+mod declarations;
+mod expressions;
+mod heads;
+mod homes;
+mod lints;
+mod measured;
+mod rules;
+mod strata;
+mod types;
+
+struct Checker<'a> {
+    tree: &'a Tree<'a>,
+    program: Program,
+    names: FxHashMap<&'a str, RelationId>,
+    /// For each relation, its declaration if it has one.
+    declarations: Vec<Option<&'a tree::Declaration<'a>>>,
+    /// For each column of each relation, the type that it was properly declared with.
+    declared_types: Vec<Vec<Option<Type>>>,
+    /// For each of the program's rules, how it was written.
+    written: Vec<&'a tree::Rule<'a>>,
+    errors: Diagnostics,
+}
+
+pub fn check(source: &Arc<Source>) -> Result<Program, Diagnostics> {
+    let mut errors = Diagnostics::default();
+    let tree = syntax::parse(source, &mut errors);
+    let mut checker = Checker {
+        tree: &tree,
+        program: Program::empty(source.clone()),
+        names: FxHashMap::default(),
+        declarations: Vec::new(),
+        declared_types: Vec::new(),
+        written: Vec::new(),
+        errors,
+    };
+    checker.declare();
+    checker.check_homes();
+    checker.check_heads();
+    checker.lower_rules();
+    checker.stratify();
+    checker.infer_types();
+    checker.find_measured();
+    if checker.errors.is_empty() {
+        checker.lint();
+    }
+    let Checker { mut program, errors, .. } = checker;
+    program.warnings = program.warnings.in_source_order();
+    errors.in_source_order().or_accept(program)
+}
+
+impl Checker<'_> {
+    fn error(&self, title: impl Into<String>, span: Span, label: impl Into<String>) -> Diagnostic {
+        Diagnostic::error(title).at(&self.program.source, span, label)
+    }
+
+    /// Builds the error only while there is room for it, since looking for a suggestion can be slow.
+    fn refuse(&mut self, build: impl FnOnce(&Self) -> Diagnostic) {
+        if !self.errors.is_full() {
+            let error = build(self);
+            self.errors.push(error);
+        }
+    }
+
+    fn warn(&mut self, build: impl FnOnce(&Self) -> Diagnostic) {
+        if !self.program.warnings.is_full() {
+            let warning = Diagnostic { is_error: false, ..build(self) };
+            self.program.warnings.push(warning);
+        }
+    }
+
+    /// Adds a label on the place that brought a relation into being, unless it is built in.
+    fn with_origin(&self, diagnostic: Diagnostic, relation: RelationId, label: impl Into<String>) -> Diagnostic {
+        match self.program.relations[relation].span {
+            span if span == Span::default() => diagnostic,
+            span => diagnostic.at(&self.program.source, span, label),
+        }
+    }
+
+    fn name(&self, relation: RelationId) -> &str {
+        &self.program.relations[relation].name
+    }
+
+    fn kind(&self, relation: RelationId) -> Kind {
+        self.program.relations[relation].kind
+    }
+
+    fn text(&self, span: Span) -> &str {
+        &self.program.source.text[span.range()]
+    }
+
+    fn is_damaged(&self, name: &str) -> bool {
+        self.tree.damaged.contains(name)
+    }
+}

@@ -1,0 +1,145 @@
+//! Gives the cells of a sheet their types.
+
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+
+use rustc_hash::{FxBuildHasher, FxHashMap};
+
+use super::{Row, Sheet};
+use crate::diagnostic::words::{closest, listed};
+use crate::{Column, Diagnostic, Diagnostics, Number, Program, Relation, RelationId, Type, Value};
+
+/// A table's ids, each with its row. Every mention of an id shares the text that is here.
+pub type Ids = FxHashMap<Arc<str>, usize>;
+
+/// Where in the sheet each of the relation's columns is.
+pub fn columns(relation: &Relation, sheet: &Sheet, errors: &mut Diagnostics) -> Option<Vec<usize>> {
+    let found: Vec<_> = relation.columns.iter().map(|column| sheet.column(&column.name)).collect();
+    for (column, _) in relation.columns.iter().zip(&found).filter(|(_, found)| found.is_none()) {
+        errors.add(|| missing_column(relation, &column.name, sheet));
+    }
+    found.into_iter().collect()
+}
+
+fn missing_column(relation: &Relation, name: &str, sheet: &Sheet) -> Diagnostic {
+    let error = Diagnostic::error(format!("`{}` needs a column called `{name}`", relation.name));
+    let spare = sheet.header().filter(|header| relation.columns.iter().all(|column| column.name != *header));
+    if let Some(span) = closest(name, spare).and_then(|header| sheet.column(header)).map(|c| sheet.column_span(c)) {
+        return error.at(sheet.source(), span, "").fix("is it this one?", span, name);
+    }
+    error.at(sheet.source(), sheet.header_span(), "not in this header").help(
+        match sheet.header().all(|header| header.contains([';', '\t'])) {
+            true => "separate cells with commas, not semicolons or tabs".to_owned(),
+            false => format!("the first row must name {}", listed(relation.columns.iter().map(|column| &column.name))),
+        },
+    )
+}
+
+pub fn ids(sheet: &Sheet, column: usize, table: &Relation, errors: &mut Diagnostics) -> Ids {
+    let mut ids = Ids::with_capacity_and_hasher(sheet.row_count(), FxBuildHasher);
+    for row in 0..sheet.row_count() {
+        match ids.entry(sheet.cell(row, column).into()) {
+            Entry::Vacant(entry) if entry.key().is_empty() => errors.add(|| {
+                let error = Diagnostic::error(format!("this {} has no id", table.name));
+                error.at(sheet.source(), sheet.cell_span(row, column), "").help("give it one, or remove the row")
+            }),
+            Entry::Vacant(entry) => _ = entry.insert(row),
+            Entry::Occupied(first) => errors.add(|| duplicate(table, sheet, &[column], *first.get(), row)),
+        }
+    }
+    ids
+}
+
+/// The typed rows, without those that are wrong.
+pub fn rows(
+    program: &Program,
+    id: RelationId,
+    sheet: &Sheet,
+    columns: &[usize],
+    ids: &[Option<Ids>],
+    errors: &mut Diagnostics,
+) -> Vec<Row> {
+    let relation = &program.relations[id];
+    let mut rows = Vec::with_capacity(sheet.row_count());
+    for row in 0..sheet.row_count() {
+        let mut values = Vec::with_capacity(columns.len());
+        for (column, &at) in relation.columns.iter().zip(columns) {
+            let cell = sheet.cell(row, at);
+            match value(cell, column.ty, ids) {
+                Some(value) => values.push(value),
+                // The empty id has been reported by `ids`.
+                None if cell.is_empty() && values.is_empty() && program.is_type(id) => {}
+                None => errors.add(|| {
+                    let known = table_ids(column.ty, ids).into_iter().flat_map(|ids| ids.keys().map(|id| &**id));
+                    bad_value(program, column, cell, known).at(sheet.source(), sheet.cell_span(row, at), "")
+                }),
+            }
+        }
+        if values.len() == columns.len() {
+            rows.push((row, values.into_boxed_slice()));
+        }
+    }
+    if !program.is_type(id) {
+        let mut keys = FxHashMap::with_capacity_and_hasher(rows.len(), FxBuildHasher);
+        for (row, values) in &rows {
+            if let Some(first) = keys.insert(&values[..relation.key_len], *row) {
+                errors.add(|| duplicate(relation, sheet, &columns[..relation.key_len], first, *row));
+            }
+        }
+    }
+    rows.into_iter().map(|(_, values)| values).collect()
+}
+
+/// None for a table whose own file is at fault, so that its mentions are not blamed as well.
+fn table_ids(ty: Type, ids: &[Option<Ids>]) -> Option<&Ids> {
+    if let Type::Id(table) = ty { ids[table].as_ref() } else { None }
+}
+
+fn value(cell: &str, ty: Type, ids: &[Option<Ids>]) -> Option<Value> {
+    match table_ids(ty, ids) {
+        Some(ids) => ids.get_key_value(cell).map(|(id, _)| Value::Text(id.clone())),
+        None if ty == Type::Number => number(cell).ok().map(Value::Number),
+        None => Some(Value::Text(cell.into())),
+    }
+}
+
+pub fn number(cell: &str) -> Result<Number, &'static str> {
+    cell.trim_ascii().parse()
+}
+
+/// Why `cell` is not a number, or not one of the `known` ids.
+pub fn bad_value<'a>(
+    program: &Program,
+    column: &Column,
+    cell: &str,
+    known: impl Iterator<Item = &'a str>,
+) -> Diagnostic {
+    let name = &column.name;
+    match (column.ty, number(cell)) {
+        _ if cell.is_empty() => Diagnostic::error(format!("`{name}` is empty")).help("every row needs a value for it"),
+        (Type::Id(table), _) => {
+            let table = &program.relations[table].name;
+            Diagnostic::error(format!("there is no {table} called `{cell}`")).help(match closest(cell, known) {
+                Some(id) => format!("did you mean `{id}`?"),
+                None => format!("`{name}` must be an id from {table}.csv"),
+            })
+        }
+        (_, parsed) => Diagnostic::error(format!("`{name}` is `{cell}`, which is {}", parsed.err().unwrap_or("wrong")))
+            .help("write it like `-12.5`: with a decimal point, and no unit or thousands separator"),
+    }
+}
+
+fn duplicate(relation: &Relation, sheet: &Sheet, key: &[usize], first: usize, again: usize) -> Diagnostic {
+    let title = match key {
+        [] => format!("`{}` has no key, so it can have only one row", relation.name),
+        _ => format!(
+            "two rows of `{}` have the key {}",
+            relation.name,
+            listed(key.iter().map(|c| sheet.cell(again, *c)))
+        ),
+    };
+    Diagnostic::error(title)
+        .at(sheet.source(), sheet.row_span(again), "again here")
+        .at(sheet.source(), sheet.row_span(first), "first here")
+        .help("remove one of them")
+}

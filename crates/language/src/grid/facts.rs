@@ -1,0 +1,145 @@
+//! Putting and deleting the rows of facts. A sheet keeps its other columns and the order of its rows.
+
+use std::sync::Arc;
+
+use super::{Grid, NamedRow, Sheet, cells};
+use crate::diagnostic::words::{closest, listed, with_article};
+use crate::{Column, Diagnostic, Diagnostics, Kind, Program, Relation, Type};
+
+impl Grid {
+    /// This grid with a row of a fact added, or replaced if its key is there.
+    pub fn put(&self, program: &Program, fact: &str, row: &NamedRow) -> Result<Grid, Diagnostics> {
+        let fact = find_fact(program, fact)?;
+        self.check_row(program, fact, row, &fact.columns)?;
+        let mut records = Records::of(fact, self)?;
+        let index = records.position(fact, row).unwrap_or_else(|| {
+            records.rows.push(vec![""; records.header.len()]);
+            records.rows.len() - 1
+        });
+        for (cell, name) in records.rows[index].iter_mut().zip(&records.header) {
+            *cell = row.get(*name).map_or(*cell, String::as_str);
+        }
+        self.with(fact, records)
+    }
+
+    /// This grid without the row of a fact that has this key. If there is none nothing changes, so a retry is safe.
+    pub fn delete(&self, program: &Program, fact: &str, row: &NamedRow) -> Result<Grid, Diagnostics> {
+        let fact = find_fact(program, fact)?;
+        self.check_row(program, fact, row, &fact.columns[..fact.key_len])?;
+        let mut records = Records::of(fact, self)?;
+        let Some(index) = records.position(fact, row) else { return Ok(self.clone()) };
+        records.rows.remove(index);
+        self.with(fact, records)
+    }
+
+    fn with(&self, fact: &Relation, records: Records) -> Result<Grid, Diagnostics> {
+        let sheet =
+            Sheet::from_records(format!("{}.csv", fact.name), [records.header].into_iter().chain(records.rows))?;
+        let mut grid = self.clone();
+        grid.sheets.insert(fact.name.clone(), Arc::new(sheet));
+        Ok(grid)
+    }
+
+    /// Binding would find the same faults, but would blame a file that the operator never wrote.
+    fn check_row(
+        &self,
+        program: &Program,
+        fact: &Relation,
+        row: &NamedRow,
+        needed: &[Column],
+    ) -> Result<(), Diagnostics> {
+        let mut errors = Diagnostics::default();
+        let names = || fact.columns.iter().map(|column| column.name.as_str());
+        let in_sheet = |name| self.sheets.get(&fact.name).is_some_and(|sheet| sheet.column(name).is_some());
+        for name in row.keys().filter(|name| !names().any(|known| known == *name) && !in_sheet(name)) {
+            let error = Diagnostic::error(format!("`{}` has no column called `{name}`", fact.name));
+            errors.add(|| error.help(suggestion(name, names(), "its columns")));
+        }
+        for column in needed {
+            match row.get(&column.name) {
+                None => errors.add(|| {
+                    Diagnostic::error(format!("`{}` is not given", column.name))
+                        .help(format!("give {}", listed(needed.iter().map(|column| &column.name))))
+                }),
+                Some(cell) if self.holds(program, column.ty, cell) => {}
+                Some(cell) => errors.add(|| cells::bad_value(program, column, cell, self.ids(program, column.ty))),
+            }
+        }
+        errors.or_accept(())
+    }
+
+    fn holds(&self, program: &Program, ty: Type, cell: &str) -> bool {
+        match ty {
+            Type::Number => cells::number(cell).is_ok(),
+            Type::Text => true,
+            Type::Id(_) => self.ids(program, ty).any(|id| id == cell),
+        }
+    }
+
+    fn ids(&self, program: &Program, ty: Type) -> impl Iterator<Item = &str> {
+        let sheet = if let Type::Id(table) = ty { self.sheets.get(&program.relations[table].name) } else { None };
+        let column = sheet.and_then(|sheet| Some((sheet, sheet.column("id")?)));
+        column.into_iter().flat_map(|(sheet, column)| (0..sheet.row_count()).map(move |row| sheet.cell(row, column)))
+    }
+}
+
+fn find_fact<'p>(program: &'p Program, name: &str) -> Result<&'p Relation, Diagnostics> {
+    let facts = program.relations.iter().filter(|relation| relation.kind == Kind::Fact);
+    let title = match program.relation_named(name).map(|id| &program.relations[id]) {
+        Some(fact) if fact.kind == Kind::Fact => return Ok(fact),
+        Some(other) => format!("`{name}` is {}, and only facts can be changed", with_article(other.kind.noun())),
+        None => format!("the program has no fact called `{name}`"),
+    };
+    Err(Diagnostic::error(title).help(suggestion(name, facts.map(|fact| fact.name.as_str()), "its facts")).into())
+}
+
+fn suggestion<'a>(name: &str, known: impl Iterator<Item = &'a str> + Clone, what: &str) -> String {
+    match closest(name, known.clone()) {
+        Some(meant) => format!("did you mean `{meant}`?"),
+        None => format!("{what}: {}", listed(known)),
+    }
+}
+
+/// A fact's sheet, taken apart for editing.
+struct Records<'a> {
+    header: Vec<&'a str>,
+    rows: Vec<Vec<&'a str>>,
+}
+
+impl<'a> Records<'a> {
+    fn of(fact: &'a Relation, grid: &'a Grid) -> Result<Records<'a>, Diagnostics> {
+        let mut records = Records { header: Vec::new(), rows: Vec::new() };
+        let mut errors = Diagnostics::default();
+        if let Some(sheet) = grid.sheets.get(&fact.name) {
+            records.header.extend(sheet.header());
+            records.rows.extend((0..sheet.row_count()).map(|row| sheet.row(row).collect()));
+            if !records.rows.is_empty() {
+                cells::columns(fact, sheet, &mut errors);
+            }
+        }
+        for column in &fact.columns {
+            if !records.header.contains(&column.name.as_str()) {
+                records.header.push(&column.name);
+            }
+        }
+        // A fact with no columns is a switch. CSV needs a column to hang its one row on.
+        if records.header.is_empty() {
+            records.header.push(&fact.name);
+        }
+        errors.or_accept(records)
+    }
+
+    /// The row with the same key. Numbers are the same however they are written.
+    fn position(&self, fact: &Relation, row: &NamedRow) -> Option<usize> {
+        let key = |column: &Column| {
+            Some((self.header.iter().position(|name| *name == column.name)?, column.ty, row.get(&column.name)?))
+        };
+        let key = fact.columns[..fact.key_len].iter().map(key).collect::<Option<Vec<_>>>()?;
+        self.rows.iter().position(|cells| {
+            key.iter().all(|&(at, ty, wanted)| match ty {
+                Type::Number => cells::number(cells[at]) == cells::number(wanted),
+                _ => cells[at] == wanted,
+            })
+        })
+    }
+}

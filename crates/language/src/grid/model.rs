@@ -1,0 +1,147 @@
+//! A grid's rows as one program sees them.
+
+use std::sync::Arc;
+
+use super::cells::{self, Ids};
+use super::{Grid, Row, Sheet};
+use crate::diagnostic::words::{closest, listed};
+use crate::{CONTROLLER, Diagnostic, Diagnostics, Home, Kind, Program, Relation, RelationId, Type, Value};
+
+/// The rows of a program's tables and facts: typed, with unique keys, every id naming a row, and every row at a
+/// controller.
+#[derive(Debug)]
+pub struct Model {
+    /// By relation, in the order of each file; empty for all but tables and facts.
+    pub rows: Vec<Vec<Row>>,
+    pub warnings: Diagnostics,
+    /// By relation; only tables whose key is `id` have any.
+    pub(super) ids: Vec<Option<Ids>>,
+}
+
+impl Model {
+    pub fn bind(program: &Program, grid: &Grid) -> Result<Model, Diagnostics> {
+        let mut errors = Diagnostics::default();
+        let sheets: Vec<_> = program.relations.iter().map(|r| sheet_for(program, r, grid, &mut errors)).collect();
+        let ids: Vec<_> = (sheets.iter().enumerate())
+            .map(|(table, found)| {
+                let (sheet, columns) = found.as_ref().filter(|_| program.is_type(table))?;
+                Some(cells::ids(sheet, columns[0], &program.relations[table], &mut errors))
+            })
+            .collect();
+        let mut rows = vec![Vec::new(); sheets.len()];
+        for (id, found) in sheets.iter().enumerate() {
+            let Some((sheet, columns)) = found else { continue };
+            rows[id] = cells::rows(program, id, sheet, columns, &ids, &mut errors);
+        }
+        let mut model = Model { rows, warnings: Diagnostics::default(), ids };
+        model.warn_of_unknown_ids(program);
+        model.warn_of_misnamed_files(program, grid);
+        errors.or_accept(model)
+    }
+
+    /// The index in `rows[table]` of the row with this id.
+    pub fn row_of(&self, table: RelationId, id: &str) -> Option<usize> {
+        self.ids[table].as_ref()?.get(id).copied()
+    }
+
+    /// The ids of an input's or output's devices, in the order of their table.
+    pub fn devices(&self, program: &Program, relation: RelationId) -> impl Iterator<Item = &Arc<str>> + use<'_> {
+        let table = program.relations[relation].device_table();
+        table.into_iter().flat_map(|table| &self.rows[table]).filter_map(|row| row[0].as_text())
+    }
+
+    /// The controller that a row of `table` lives at; none if there is no such id, or the table is `everywhere`.
+    pub fn controller_of(&self, program: &Program, table: RelationId, id: &str) -> Option<&Arc<str>> {
+        self.rows[CONTROLLER][self.controller_row(program, table, id)?][0].as_text()
+    }
+
+    /// The controller that a device of an input or output lives at.
+    pub fn controller_of_device(&self, program: &Program, relation: RelationId, device: &str) -> Option<&Arc<str>> {
+        self.controller_of(program, program.relations[relation].device_table()?, device)
+    }
+
+    /// The controller that any row of a relation with an `at` lives at.
+    pub fn controller_of_row(&self, program: &Program, relation: RelationId, row: &[Value]) -> Option<&Arc<str>> {
+        let (table, id) = host(&program.relations[relation], row)?;
+        self.controller_of(program, table, id)
+    }
+
+    /// As [`Model::controller_of`], but as an index in `rows[CONTROLLER]`.
+    pub fn controller_row(&self, program: &Program, mut table: RelationId, id: &str) -> Option<usize> {
+        let mut row = self.row_of(table, id)?;
+        while table != CONTROLLER {
+            let (next, id) = host(&program.relations[table], &self.rows[table][row])?;
+            (table, row) = (next, self.row_of(next, id)?);
+        }
+        Some(row)
+    }
+
+    fn warn_of_unknown_ids(&mut self, program: &Program) {
+        for named in &program.named_ids {
+            let Some(ids) = self.ids[named.table].as_ref().filter(|ids| !ids.contains_key(&*named.id)) else {
+                continue;
+            };
+            self.warnings.add(|| {
+                let table = &program.relations[named.table].name;
+                let suggestion = closest(&named.id, ids.keys().map(|id| &**id)).map(|id| format!("{id:?}"));
+                Diagnostic::warning(format!("this grid has no {table} called `{}`", named.id))
+                    .at(&program.source, named.span, "")
+                    .suggest_or(named.span, suggestion.as_deref(), format!("it matches no row of {table}.csv"))
+            });
+        }
+    }
+
+    /// A fact needs no file, so a slip in a file's name would quietly leave it empty.
+    fn warn_of_misnamed_files(&mut self, program: &Program, grid: &Grid) {
+        for fact in program.relations.iter().filter(|r| r.kind == Kind::Fact && !grid.sheets.contains_key(&r.name)) {
+            if let Some(file) = stray_file(program, &fact.name, grid) {
+                self.warnings.add(|| {
+                    Diagnostic::warning(format!("{file}.csv is not read, and `{}` starts empty", fact.name))
+                        .at(&program.source, fact.span, "")
+                        .help(format!("if it holds this fact's first rows, call it {}.csv", fact.name))
+                });
+            }
+        }
+    }
+}
+
+/// The table and id of the row that this row lives with.
+fn host<'r>(relation: &Relation, row: &'r [Value]) -> Option<(RelationId, &'r str)> {
+    let Home::At(column) = relation.home else { return None };
+    let Type::Id(table) = relation.columns[column].ty else { return None };
+    Some((table, row[column].as_text()?))
+}
+
+fn stray_file<'g>(program: &Program, name: &str, grid: &'g Grid) -> Option<&'g str> {
+    closest(name, grid.sheets.keys().map(String::as_str)).filter(|file| program.relation_named(file).is_none())
+}
+
+/// The file of a table or fact, and where in it each column is.
+fn sheet_for<'g>(
+    program: &Program,
+    relation: &Relation,
+    grid: &'g Grid,
+    errors: &mut Diagnostics,
+) -> Option<(&'g Sheet, Vec<usize>)> {
+    match (relation.kind, grid.sheets.get(&relation.name)) {
+        // A fact that was emptied must not stop a later program from giving it other columns.
+        (Kind::Fact, Some(sheet)) if sheet.row_count() == 0 => None,
+        (Kind::Table | Kind::Fact, Some(sheet)) => Some((sheet, cells::columns(relation, sheet, errors)?)),
+        (Kind::Table, None) => {
+            errors.add(|| missing_file(program, relation, grid));
+            None
+        }
+        _ => None,
+    }
+}
+
+fn missing_file(program: &Program, table: &Relation, grid: &Grid) -> Diagnostic {
+    let mut error = Diagnostic::error(format!("the grid has no file {}.csv", table.name));
+    if table.span != Default::default() {
+        error = error.at(&program.source, table.span, "this table is read from it");
+    }
+    error.help(match stray_file(program, &table.name, grid) {
+        Some(file) => format!("there is a {file}.csv: is that it?"),
+        None => format!("add it, with the columns {}", listed(table.columns.iter().map(|column| &column.name))),
+    })
+}

@@ -1,0 +1,156 @@
+//! The grammar of one statement, without its full stop.
+
+use chumsky::input::MappedInput;
+use chumsky::prelude::*;
+
+use super::token::{Spanned, Token};
+use super::tree::{Atom, Clause, Column, Condition, Declaration, Expr, Form, Name, Rule, Statement};
+use crate::{Binary, Compare, Kind, Span, Take};
+
+pub type Error<'t, 'a> = Rich<'t, Token<'a>, Span>;
+type Tokens<'t, 'a> = MappedInput<'t, Token<'a>, Span, &'t [Spanned<'a>]>;
+
+trait Grammar<'t, 'a: 't, T>: Parser<'t, Tokens<'t, 'a>, T, extra::Err<Error<'t, 'a>>> + Clone + 't {}
+impl<'t, 'a: 't, T, P> Grammar<'t, 'a, T> for P where
+    P: Parser<'t, Tokens<'t, 'a>, T, extra::Err<Error<'t, 'a>>> + Clone + 't
+{
+}
+
+impl chumsky::span::Span for Span {
+    type Context = ();
+    type Offset = usize;
+
+    fn new((): (), range: std::ops::Range<usize>) -> Span {
+        range.into()
+    }
+    fn context(&self) {}
+    fn start(&self) -> usize {
+        self.start
+    }
+    fn end(&self) -> usize {
+        self.end
+    }
+}
+
+/// Parses all of `tokens`, or gives the error that came furthest.
+pub fn statement<'t, 'a>(tokens: &'t [Spanned<'a>]) -> Result<Statement<'a>, Vec<Error<'t, 'a>>> {
+    let end = Span::point(tokens.last().map_or(0, |(_, span)| span.end));
+    let declaration = declaration().then_ignore(chumsky::primitive::end()).map(Statement::Declaration);
+    declaration.or(rule().map(Statement::Rule)).parse(tokens.split_token_span(end)).into_result()
+}
+
+fn symbol<'t, 'a: 't>(text: &'static str) -> impl Grammar<'t, 'a, ()> {
+    just(Token::Symbol(text)).ignored()
+}
+
+fn keyword<'t, 'a: 't>(text: &'static str) -> impl Grammar<'t, 'a, ()> {
+    just(Token::Word(text)).ignored()
+}
+
+fn word<'t, 'a: 't>(what: &'static str) -> impl Grammar<'t, 'a, Name<'a>> {
+    select! { Token::Word(text) = e => Name { text, span: e.span() } }.labelled(what)
+}
+
+/// Columns are named by whoever wrote the CSV file, so they may start with a capital.
+fn column_name<'t, 'a: 't>() -> impl Grammar<'t, 'a, Name<'a>> {
+    let capital = select! { Token::Variable(text) = e => Name { text, span: e.span() } };
+    word("").or(capital).labelled("a column's name")
+}
+
+fn list<'t, 'a: 't, T: 't>(item: impl Grammar<'t, 'a, T>) -> impl Grammar<'t, 'a, Vec<T>> {
+    item.separated_by(symbol(",")).collect()
+}
+
+fn bracketed<'t, 'a: 't, T: 't>(inner: impl Grammar<'t, 'a, T>) -> impl Grammar<'t, 'a, T> {
+    inner.delimited_by(symbol("("), symbol(")"))
+}
+
+fn declaration<'t, 'a: 't>() -> impl Grammar<'t, 'a, Declaration<'a>> {
+    let kind = select! {
+        Token::Word("table") => Kind::Table,
+        Token::Word("fact") => Kind::Fact,
+        Token::Word("input") => Kind::Input { optional: false },
+        Token::Word("output") => Kind::Output { take: None },
+        Token::Word("view") => Kind::View,
+    };
+    let column = column_name().then(symbol(":").ignore_then(word("a type")).or_not());
+    let columns = list(column.map(|(name, ty)| Column { name, ty })).boxed();
+    let take = keyword("min").to(Take::Min).or(keyword("max").to(Take::Max));
+    let clause = choice((
+        keyword("at").ignore_then(column_name()).map(Clause::At),
+        keyword("everywhere").to(Clause::Everywhere),
+        keyword("optional").to(Clause::Optional),
+        keyword("take").ignore_then(take).map(Clause::Take),
+    ));
+    kind.labelled("a declaration")
+        .then(word("a relation's name"))
+        .then(bracketed(columns.clone().then(symbol(";").to_span().then(columns).or_not())))
+        .then(clause.map_with(|clause, e| (clause, e.span())).repeated().collect())
+        .map_with(|(((kind, name), (mut columns, values)), clauses), e| {
+            let semicolon = values.as_ref().map(|(span, _)| (columns.len(), *span));
+            columns.extend(values.into_iter().flat_map(|(_, values)| values));
+            Declaration { kind, name, columns, semicolon, clauses, span: e.span() }
+        })
+}
+
+fn rule<'t, 'a: 't>() -> impl Grammar<'t, 'a, Rule<'a>> {
+    let expr = expression();
+    let atom = word("a relation's name")
+        .then(bracketed(list(expr.clone())).or_not())
+        .map_with(|(name, arguments), e| Atom { name, arguments: arguments.unwrap_or_default(), span: e.span() })
+        .boxed();
+    let compare = select! {
+        Token::Symbol("=") => Compare::Eq,
+        Token::Symbol("!=") => Compare::Ne,
+        Token::Symbol("<") => Compare::Lt,
+        Token::Symbol("<=") => Compare::Le,
+        Token::Symbol(">") => Compare::Gt,
+        Token::Symbol(">=") => Compare::Ge,
+    };
+    let condition = choice((
+        keyword("not").ignore_then(atom.clone()).map(Condition::Not),
+        group((expr.clone(), compare.labelled("a comparison"), expr)).map(|(a, op, b)| Condition::Compare(a, op, b)),
+        atom.clone().map(Condition::Holds),
+    ));
+    let body = condition.labelled("a condition").separated_by(symbol(",")).at_least(1).collect();
+    let head =
+        keyword("failsafe").ignore_then(atom.clone()).map(|head| (true, head)).or(atom.map(|head| (false, head)));
+    head.labelled("a rule")
+        .then(keyword("if").ignore_then(body).or_not())
+        .map_with(|((failsafe, head), body), e| Rule { failsafe, head, body: body.unwrap_or_default(), span: e.span() })
+}
+
+fn expression<'t, 'a: 't>() -> impl Grammar<'t, 'a, Expr<'a>> {
+    recursive(|expr| {
+        let variable = select! { Token::Variable(name) = e => Expr { form: Form::Variable(name), span: e.span() } };
+        let aggregate = select! { Token::Word(name @ ("sum" | "avg" | "min" | "max" | "count")) => name };
+        let form = choice((
+            select! { Token::Number(text) => Form::Number(text), Token::Text(text) => Form::Text(text) },
+            aggregate.then(variable).map(|(name, of)| Form::Aggregate(name, Box::new(of))),
+            word("").then(bracketed(list(expr.clone())).or_not()).map(|(name, arguments)| match arguments {
+                Some(arguments) => Form::Call(name, arguments),
+                None => Form::Word(name.text),
+            }),
+        ));
+        let group = bracketed(expr).map_with(|inner: Expr, e| Expr { span: e.span(), ..inner });
+        let operand = choice((variable, form.map_with(|form, e| Expr { form, span: e.span() }), group));
+        let signed = symbol("-").to_span().repeated().foldr(operand, |sign: Span, operand: Expr| Expr {
+            span: sign.to(operand.span),
+            form: Form::Negate(Box::new(operand)),
+        });
+        let times = select! { Token::Symbol("*") => Binary::Multiply, Token::Symbol("/") => Binary::Divide };
+        let plus = select! { Token::Symbol("+") => Binary::Add, Token::Symbol("-") => Binary::Subtract };
+        left_to_right(left_to_right(signed.labelled("a value"), times), plus)
+    })
+}
+
+fn left_to_right<'t, 'a: 't>(
+    operand: impl Grammar<'t, 'a, Expr<'a>>,
+    operator: impl Grammar<'t, 'a, Binary>,
+) -> impl Grammar<'t, 'a, Expr<'a>> {
+    let operand = operand.boxed();
+    operand.clone().foldl(operator.then(operand).repeated(), |left, (op, right)| Expr {
+        span: left.span.to(right.span),
+        form: Form::Binary(op, Box::new([left, right])),
+    })
+}

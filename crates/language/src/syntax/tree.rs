@@ -1,0 +1,144 @@
+//! A program as it was written. The tree allows more than the language, so that the checks can explain near misses.
+
+use rustc_hash::FxHashSet;
+
+use crate::{Binary, Compare, Kind, Span, Take};
+
+#[derive(Debug, Default)]
+pub struct Tree<'a> {
+    pub declarations: Vec<Declaration<'a>>,
+    pub rules: Vec<Rule<'a>>,
+    /// What the statements that did not parse were about. Nothing is said to be missing for these.
+    pub damaged: FxHashSet<&'a str>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Name<'a> {
+    pub text: &'a str,
+    pub span: Span,
+}
+
+#[derive(Debug)]
+pub enum Statement<'a> {
+    Declaration(Declaration<'a>),
+    Rule(Rule<'a>),
+}
+
+#[derive(Debug)]
+pub struct Declaration<'a> {
+    /// Without what the clauses add.
+    pub kind: Kind,
+    pub name: Name<'a>,
+    pub columns: Vec<Column<'a>>,
+    /// How many columns come before the `;`, and where it is.
+    pub semicolon: Option<(usize, Span)>,
+    pub clauses: Vec<(Clause<'a>, Span)>,
+    pub span: Span,
+}
+
+#[derive(Debug)]
+pub struct Column<'a> {
+    pub name: Name<'a>,
+    pub ty: Option<Name<'a>>,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Clause<'a> {
+    At(Name<'a>),
+    Everywhere,
+    Optional,
+    Take(Take),
+}
+
+#[derive(Debug)]
+pub struct Rule<'a> {
+    pub failsafe: bool,
+    pub head: Atom<'a>,
+    pub body: Vec<Condition<'a>>,
+    pub span: Span,
+}
+
+#[derive(Debug)]
+pub struct Atom<'a> {
+    pub name: Name<'a>,
+    pub arguments: Vec<Expr<'a>>,
+    pub span: Span,
+}
+
+#[derive(Debug)]
+pub enum Condition<'a> {
+    Holds(Atom<'a>),
+    Not(Atom<'a>),
+    /// Or an assignment; that depends on the rest of the body.
+    Compare(Expr<'a>, Compare, Expr<'a>),
+}
+
+#[derive(Debug)]
+pub struct Expr<'a> {
+    pub form: Form<'a>,
+    pub span: Span,
+}
+
+#[derive(Debug)]
+pub enum Form<'a> {
+    Variable(&'a str),
+    Number(&'a str),
+    Text(&'a str),
+    /// `count`, or a slip.
+    Word(&'a str),
+    /// `sum X`
+    Aggregate(&'a str, Box<Expr<'a>>),
+    Call(Name<'a>, Vec<Expr<'a>>),
+    Negate(Box<Expr<'a>>),
+    Binary(Binary, Box<[Expr<'a>; 2]>),
+}
+
+impl<'a> Rule<'a> {
+    pub fn positive_atoms(&self) -> impl Iterator<Item = &Atom<'a>> {
+        self.body.iter().filter_map(|condition| if let Condition::Holds(atom) = condition { Some(atom) } else { None })
+    }
+
+    pub fn negated_atoms(&self) -> impl Iterator<Item = &Atom<'a>> {
+        self.body.iter().filter_map(|condition| if let Condition::Not(atom) = condition { Some(atom) } else { None })
+    }
+
+    pub fn comparisons(&self) -> impl Iterator<Item = (&Expr<'a>, Compare, &Expr<'a>)> {
+        self.body.iter().filter_map(|condition| match condition {
+            Condition::Compare(left, op, right) => Some((left, *op, right)),
+            _ => None,
+        })
+    }
+
+    /// Every use of a named variable, head first.
+    pub fn variables(&self) -> impl Iterator<Item = Name<'a>> {
+        let atoms = [&self.head].into_iter().chain(self.positive_atoms()).chain(self.negated_atoms());
+        let sides = self.comparisons().flat_map(|(left, _, right)| [left, right]);
+        atoms.flat_map(|atom| &atom.arguments).chain(sides).flat_map(Expr::variables)
+    }
+}
+
+impl<'a> Expr<'a> {
+    pub fn operands(&self) -> &[Expr<'a>] {
+        match &self.form {
+            Form::Variable(_) | Form::Number(_) | Form::Text(_) | Form::Word(_) => &[],
+            Form::Aggregate(_, operand) | Form::Negate(operand) => std::slice::from_ref(operand),
+            Form::Call(_, arguments) => arguments,
+            Form::Binary(_, operands) => &operands[..],
+        }
+    }
+
+    /// Every use of a named variable, from left to right.
+    pub fn variables(&self) -> impl Iterator<Item = Name<'a>> {
+        let mut pending = vec![self];
+        std::iter::from_fn(move || pending.pop().inspect(|expr| pending.extend(expr.operands().iter().rev())))
+            .filter_map(Expr::as_variable)
+    }
+
+    /// The named variable that this is, if it is no more than that.
+    pub fn as_variable(&self) -> Option<Name<'a>> {
+        match self.form {
+            Form::Variable(text) if text != "_" => Some(Name { text, span: self.span }),
+            _ => None,
+        }
+    }
+}

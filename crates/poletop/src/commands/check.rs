@@ -1,0 +1,55 @@
+//! `poletop check`
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use poletop_language::{Diagnostics, Grid, Model};
+
+use crate::terminal;
+
+#[derive(clap::Args)]
+pub struct Check {
+    /// The file of rules
+    program: PathBuf,
+    /// Also check it against the grid in this folder, as a deployment would
+    #[arg(long, value_name = "DIR")]
+    grid: Option<PathBuf>,
+    /// Print the errors and warnings as JSON, on standard output
+    #[arg(long)]
+    json: bool,
+}
+
+impl Check {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let mut found = Diagnostics::default();
+        if let Err(errors) = self.check(&mut found) {
+            found.0.extend(errors.0);
+        }
+        let accepted = !found.has_errors();
+        if self.json {
+            println!("{:#}", serde_json::json!({ "accepted": accepted, "diagnostics": found.reports() }));
+        } else {
+            terminal::show(&found);
+            self.conclude(&found);
+        }
+        Ok(if accepted { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+
+    fn check(&self, warnings: &mut Diagnostics) -> Result<(), Diagnostics> {
+        let program = poletop_language::load(&self.program)?;
+        warnings.0.extend(program.warnings.0.iter().cloned());
+        if let Some(folder) = &self.grid {
+            warnings.0.extend(Model::bind(&program, &Grid::load(folder)?)?.warnings.0);
+        }
+        Ok(())
+    }
+
+    fn conclude(&self, found: &Diagnostics) {
+        let program = self.program.display();
+        match (found.has_errors(), &self.grid) {
+            (true, _) => eprintln!("\n{program} is refused: {}", found.tally()),
+            (false, Some(grid)) => println!("{program} can run on {}: {}", grid.display(), found.tally()),
+            (false, None) => println!("{program} is well formed: {}. Add --grid to try it on a grid.", found.tally()),
+        }
+    }
+}

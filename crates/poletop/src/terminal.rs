@@ -1,0 +1,21 @@
+//! How refusals and warnings reach a person.
+
+use std::io::Write;
+
+use poletop_language::Diagnostics;
+
+/// Writes to standard error, in colour only if that is a terminal.
+pub fn show(diagnostics: &Diagnostics) {
+    // If standard error is closed, there is nowhere left to say so.
+    let _ = anstream::stderr().write_all(diagnostics.coloured().as_bytes());
+}
+
+/// Says why a command failed. Diagnostics bring their own `error:`.
+pub fn show_error(error: &anyhow::Error) {
+    let is_diagnostics = |cause: &(dyn std::error::Error + 'static)| cause.is::<Diagnostics>();
+    let causes: Vec<_> = error.chain().take_while(|cause| !is_diagnostics(*cause)).map(ToString::to_string).collect();
+    if !causes.is_empty() {
+        eprintln!("error: {}", causes.join(": "));
+    }
+    error.chain().filter_map(|cause| cause.downcast_ref()).for_each(show);
+}
