@@ -104,13 +104,19 @@ pub struct Totals {
     pub lag: Lag,
 }
 
-/// How late the plant was with its readings: a count for each tenth of a millisecond.
+/// How late the plant was with its readings, or the relay with its packets: a count for each tenth of a millisecond.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Lag(BTreeMap<u64, u64>);
 
 impl Lag {
-    pub fn add(&mut self, late: Duration, readings: u64) {
-        *self.0.entry(Time::from(late).0.div_ceil(100)).or_default() += readings;
+    pub fn add(&mut self, late: Duration, count: u64) {
+        *self.0.entry(Time::from(late).0.div_ceil(100)).or_default() += count;
+    }
+
+    pub fn merge(&mut self, other: Lag) {
+        for (tenths, count) in other.0 {
+            *self.0.entry(tenths).or_default() += count;
+        }
     }
 
     pub fn p99_ms(&self) -> f64 {
@@ -162,8 +168,6 @@ impl Totals {
         self.failsafe_inverter_s += other.failsafe_inverter_s;
         self.over_limit_bus_s += other.over_limit_bus_s;
         self.energy_kwh += other.energy_kwh;
-        for (tenths, count) in other.lag.0 {
-            *self.lag.0.entry(tenths).or_default() += count;
-        }
+        self.lag.merge(other.lag);
     }
 }

@@ -1,0 +1,51 @@
+//! The plant's clock, as the runner reads it.
+
+use std::path::Path;
+use std::time::{Duration, SystemTime};
+
+use anyhow::Result;
+use nix::time::ClockId;
+use poletop_record::Time;
+use serde::{Deserialize, Serialize};
+
+/// The plant's time 0 on the machine's monotonic clock, which all its processes share and nobody can step.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Clock {
+    origin_us: i64,
+}
+
+impl Clock {
+    pub fn starting_now() -> Clock {
+        Clock { origin_us: monotonic_us() }
+    }
+
+    /// Machines agree on a start by their wall clocks, and read them only once: the answer is kept in `folder`, and
+    /// serves a restarted runner for as long as the machine itself has not rebooted.
+    pub fn starting_at(start: SystemTime, folder: &Path) -> Result<Clock> {
+        let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
+        let path = folder.join(format!("clock-{}.json", boot.trim()));
+        if let Some(clock) = std::fs::read(&path).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()) {
+            return Ok(clock);
+        }
+        let ahead = start.duration_since(SystemTime::now());
+        let ahead_us = ahead.map_or_else(|behind| -(behind.duration().as_micros() as i64), |ahead| ahead.as_micros() as i64);
+        let clock = Clock { origin_us: monotonic_us() + ahead_us };
+        let file = std::fs::File::create(path)?;
+        serde_json::to_writer(&file, &clock)?;
+        file.sync_all()?;
+        Ok(clock)
+    }
+
+    /// 0 until the start.
+    pub fn now(self) -> Time {
+        Time((monotonic_us() - self.origin_us).max(0) as u64)
+    }
+
+    pub fn until(self, at: Time) -> Duration {
+        Duration::from_micros((self.origin_us + at.0 as i64 - monotonic_us()).max(0) as u64)
+    }
+}
+
+fn monotonic_us() -> i64 {
+    Duration::from(ClockId::CLOCK_MONOTONIC.now().expect("Linux has a monotonic clock")).as_micros() as i64
+}
