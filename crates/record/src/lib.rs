@@ -6,6 +6,7 @@
 mod disk;
 mod plant;
 mod record;
+mod replay;
 mod report;
 mod series;
 mod time;
@@ -13,6 +14,7 @@ mod traces;
 
 pub use plant::{ByDevice, Episode, InputRecord, Lag, Outcome, PlantRecord, Source, Totals, Write};
 pub use record::{Answer, Fault, FaultKind, HistoryEntry, Operation, Record, Run, Saved, Usage};
+pub use replay::Replay;
 pub use report::{Apart, Change, Costs, Memory, Promises, Reaction, Reactions, Report, Spread};
 pub use series::{Sample, Series};
 pub use time::Time;

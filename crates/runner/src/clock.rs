@@ -28,7 +28,8 @@ impl Clock {
             return Ok(clock);
         }
         let ahead = start.duration_since(SystemTime::now());
-        let ahead_us = ahead.map_or_else(|behind| -(behind.duration().as_micros() as i64), |ahead| ahead.as_micros() as i64);
+        let ahead_us =
+            ahead.map_or_else(|behind| -(behind.duration().as_micros() as i64), |ahead| ahead.as_micros() as i64);
         let clock = Clock { origin_us: monotonic_us() + ahead_us };
         let file = std::fs::File::create(path)?;
         serde_json::to_writer(&file, &clock)?;

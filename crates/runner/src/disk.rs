@@ -71,7 +71,8 @@ mod tests {
         fs::write(&file, "as it was at second 0").unwrap();
         folder.remember().unwrap();
         fs::write(&file, [0; 1000]).unwrap();
-        let after = |fate| folder.suffer(fate, &mut fastrand::Rng::with_seed(1)).map(|()| fs::read(&file).ok()).unwrap();
+        let after =
+            |fate| folder.suffer(fate, &mut fastrand::Rng::with_seed(1)).map(|()| fs::read(&file).ok()).unwrap();
         assert_eq!(after(Disk::Keep).unwrap(), [0; 1000]);
         assert_ne!(after(Disk::Corrupt).unwrap(), [0; 1000]);
         assert_eq!(after(Disk::Empty), None);

@@ -1,1 +1,6 @@
-mod clock;mod disk;mod placement;mod process;mod relay;mod wall_clock;
+mod clock;
+mod disk;
+mod placement;
+mod process;
+mod relay;
+mod wall_clock;

@@ -38,7 +38,11 @@ impl Placement {
     pub fn new(roster: &Roster, machines: Vec<IpAddr>, this: usize, plants: usize) -> Result<Placement> {
         ensure!(this < machines.len(), "there is no machine {this}: the {} machines count from 0", machines.len());
         ensure!(plants < machines.len(), "with {plants} machines for the plant, none is left for the controllers");
-        ensure!(roster.0.len() <= MOST_CONTROLLERS, "{} controllers are too many processes: use `poletop sim`", roster.0.len());
+        ensure!(
+            roster.0.len() <= MOST_CONTROLLERS,
+            "{} controllers are too many processes: use `poletop sim`",
+            roster.0.len()
+        );
         let mut areas: BTreeMap<&str, Vec<usize>> = BTreeMap::new();
         for (controller, member) in roster.0.iter().enumerate() {
             areas.entry(&member.area).or_default().push(controller);
@@ -56,7 +60,10 @@ impl Placement {
             shards.push(ShardPlace { name: format!("plant-{shard}"), address, areas: its_areas });
         }
         let here = hosts.iter().filter(|host| **host == this).count();
-        ensure!(here <= MOST_CONTROLLERS_ON_A_MACHINE, "{here} controllers are too many for one machine: use `poletop sim`");
+        ensure!(
+            here <= MOST_CONTROLLERS_ON_A_MACHINE,
+            "{here} controllers are too many for one machine: use `poletop sim`"
+        );
         Ok(Placement { machines, this, hosts, shards })
     }
 
@@ -103,7 +110,8 @@ fn balance(areas: &BTreeMap<&str, Vec<usize>>, groups: usize) -> Vec<Vec<String>
     by_size.sort_by_key(|(_, controllers)| std::cmp::Reverse(controllers.len()));
     let mut groups = vec![(0, Vec::new()); groups];
     for (area, controllers) in by_size {
-        let (size, areas) = groups.iter_mut().min_by_key(|(size, _)| *size).expect("there is a group if there is an area");
+        let (size, areas) =
+            groups.iter_mut().min_by_key(|(size, _)| *size).expect("there is a group if there is an area");
         *size += controllers.len();
         areas.push((*area).to_owned());
     }
@@ -124,7 +132,8 @@ impl Claim {
 
     /// All of 127.0.0.0/8 is loopback, so each run on a machine can have an address to itself.
     pub fn any_loopback() -> Result<Claim> {
-        let claim = || Claim::of(Ipv4Addr::new(127, fastrand::u8(1..255), fastrand::u8(..), fastrand::u8(1..255)).into());
+        let claim =
+            || Claim::of(Ipv4Addr::new(127, fastrand::u8(1..255), fastrand::u8(..), fastrand::u8(1..255)).into());
         claim().or_else(|_| claim())
     }
 }

@@ -28,7 +28,8 @@ impl Process {
     /// What it says on standard error is added to `log`.
     pub fn start(command: &mut Command, log: &Path) -> Result<Process> {
         let errors = File::options().create(true).append(true).open(log)?;
-        let child = command.stdin(Stdio::piped()).stderr(errors).process_group(0).spawn().context("cannot start a process")?;
+        let child =
+            command.stdin(Stdio::piped()).stderr(errors).process_group(0).spawn().context("cannot start a process")?;
         Ok(Process { child, log: log.to_owned() })
     }
 

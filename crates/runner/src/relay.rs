@@ -163,7 +163,8 @@ impl Worker {
             if packet.has_arrived {
                 self.lag.add(now - due, 1);
                 // A packet that the kernel will not take is lost, as it might be anywhere.
-                let _ = self.shared.sockets[packet.from].send_to(&packet.bytes, self.shared.placement.private(packet.to));
+                let _ =
+                    self.shared.sockets[packet.from].send_to(&packet.bytes, self.shared.placement.private(packet.to));
             } else if let Some(due) = self.shared.network().arrive(due, packet.to, packet.bytes.len()) {
                 self.held.push(Reverse(Packet { due, has_arrived: true, ..packet }));
             }

@@ -1,0 +1,77 @@
+//! What each revision must hold, worked out from the operators' requests alone, with no help from the keepers.
+
+use std::collections::BTreeMap;
+
+use poletop_language::{Grid, NamedRow, Program};
+use poletop_plan::Revision;
+use poletop_scenario::Request;
+
+use crate::{Answer, Record, Saved};
+
+/// Takes the saved requests in the order of their revisions.
+#[derive(Default)]
+pub struct Replay {
+    /// As it was deployed.
+    model: Grid,
+    /// Every put and delete, since they outlast a deploy.
+    facts: Vec<Fact>,
+    in_force: Option<(Program, Saved)>,
+}
+
+struct Fact {
+    relation: String,
+    row: NamedRow,
+    is_put: bool,
+}
+
+impl Fact {
+    /// One that does not fit this program or grid waits for one that it does.
+    fn change(&self, program: &Program, grid: &mut Grid) {
+        let change = if self.is_put { Grid::put } else { Grid::delete };
+        if let Ok(changed) = change(grid, program, &self.relation, &self.row) {
+            *grid = changed;
+        }
+    }
+}
+
+impl Replay {
+    /// What is in force after this request; `None` if no valid program is.
+    pub fn apply(&mut self, request: &Request) -> Option<&Saved> {
+        match request.clone() {
+            Request::Deploy { program, grid } => {
+                self.model = grid.unwrap_or_else(|| self.model.clone());
+                self.in_force = poletop_language::check(&program.name, &program.text).ok().map(|checked| {
+                    let mut grid = self.model.clone();
+                    self.facts.iter().for_each(|fact| fact.change(&checked, &mut grid));
+                    (checked, Saved { program, grid })
+                });
+            }
+            Request::Put { relation, row } => self.add(Fact { relation, row, is_put: true }),
+            Request::Delete { relation, row } => self.add(Fact { relation, row, is_put: false }),
+        }
+        self.in_force.as_ref().map(|(_, saved)| saved)
+    }
+
+    fn add(&mut self, fact: Fact) {
+        if let Some((program, saved)) = &mut self.in_force {
+            fact.change(program, &mut saved.grid);
+        }
+        self.facts.push(fact);
+    }
+}
+
+impl Record {
+    /// Fills in `revisions` from the requests, by id, that the keepers answered as saved or list in their history.
+    pub fn replay(&mut self, requests: &BTreeMap<String, Request>) {
+        let mut saved: BTreeMap<Revision, &str> = BTreeMap::new();
+        saved.extend(self.run.history.iter().flatten().map(|entry| (entry.revision, entry.request.as_str())));
+        for operation in &self.operator {
+            if let Answer::Saved(revision) = operation.answer {
+                saved.insert(revision, &operation.request);
+            }
+        }
+        let mut replay = Replay::default();
+        let content = |(revision, id)| Some((revision, replay.apply(requests.get(id)?)?.clone()));
+        self.revisions = saved.into_iter().filter_map(content).collect();
+    }
+}
