@@ -12,6 +12,7 @@ mod inventory;
 mod links;
 mod news;
 mod plant;
+pub mod process;
 mod wiring;
 mod writes;
 

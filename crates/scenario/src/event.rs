@@ -52,7 +52,8 @@ pub enum PlantEvent {
     Readings(Grid),
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Quantity {
     /// From 0 to 1.
     Sun,

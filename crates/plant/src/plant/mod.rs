@@ -163,6 +163,14 @@ impl Plant {
         }
     }
 
+    /// The ticks of this span that count toward the plant's lag, each with how many devices had their turn.
+    pub(crate) fn turns(&self, span: Range<Time>) -> impl Iterator<Item = (Time, usize)> {
+        let ticks = std::iter::successors(Some(span.start), |&tick| Some(tick + TICK));
+        let counted =
+            ticks.take_while(move |&tick| tick < span.end).filter(|&tick| self.zero.is_some_and(|zero| zero <= tick));
+        counted.map(|tick| (tick, self.phases[ticks_to(tick) % PHASES].len()))
+    }
+
     fn hang_up(&mut self, now: Time, connection: ConnectionId) {
         self.handle_closed(now, connection);
         self.links.outputs.push_back(Output::Close(connection));
@@ -175,7 +183,7 @@ impl Plant {
             area.gateway.handle_timeout(area.device_time(now));
             self.drain_gateway(index);
         }
-        let ticks = (now - Time(0)).as_millis() as usize;
+        let ticks = ticks_to(now);
         for &feeder in &self.step_phases[ticks % STEP_PHASES] {
             self.feeders[feeder].step(now);
             self.watches[feeder].review(now, &self.feeders[feeder], &self.links.reachable);
@@ -235,4 +243,8 @@ impl Plant {
             }
         }
     }
+}
+
+fn ticks_to(time: Time) -> usize {
+    ((time - Time(0)).as_micros() / TICK.as_micros()) as usize
 }

@@ -5,6 +5,7 @@ mod completions;
 mod eval;
 mod generate;
 mod init;
+mod plant;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -17,6 +18,8 @@ pub enum Command {
     Generate(generate::Generate),
     /// Make the certificates, operators' profiles and each controller's configuration for a grid
     Init(init::Init),
+    /// Simulate the feeders and their devices, for controllers that you start yourself
+    Plant(plant::Args),
     /// Print a script that completes poletop's commands in a shell
     Completions(completions::Completions),
 }
@@ -26,6 +29,7 @@ impl Command {
         match self {
             Command::Check(command) => command.run(),
             Command::Init(command) => command.run(),
+            Command::Plant(command) => command.run(),
             Command::Completions(command) => command.run(),
             Command::Eval(command) => command.run(),
             Command::Generate(command) => command.run(),
