@@ -69,6 +69,11 @@ impl Shard {
         self.progress.lock().expect("nothing panics holding it").clone()
     }
 
+    /// Fails, with the reason, if it has ended. Call it between `ready` and `Stop`.
+    pub fn check_alive(&mut self) -> Result<()> {
+        self.child.try_wait()?.map_or(Ok(()), |_| self.next_notice().map(drop))
+    }
+
     pub fn process_id(&self) -> u32 {
         self.child.id()
     }
