@@ -1,0 +1,117 @@
+//! What an operator can ask for, and the words that they sign.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use poletop_language::{Grid, NamedRow};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ProgramText {
+    /// The file name that diagnostics and the history show.
+    pub name: String,
+    pub text: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "do", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Change {
+    /// A new program, a new grid model, or both. The facts that operators have put or deleted stay so.
+    Deploy {
+        program: Option<ProgramText>,
+        /// The text of each CSV file, by its name without `.csv`.
+        grid: Option<BTreeMap<String, String>>,
+    },
+    /// Adds a row to a fact, or replaces the row with its key.
+    Put {
+        relation: String,
+        #[schema(value_type = BTreeMap<String, String>)]
+        row: NamedRow,
+        /// After this many seconds the row ends by itself, and any lasting row that it covered is back.
+        for_s: Option<u32>,
+    },
+    Delete {
+        relation: String,
+        #[schema(value_type = BTreeMap<String, String>)]
+        row: NamedRow,
+    },
+    /// Deploys again the program and grid model of a revision: by default, those before the last deploy.
+    Rollback { to: Option<u64> },
+    /// Checks and stores a program without running it.
+    Shadow { program: ProgramText },
+    /// Deploys the shadow program.
+    Promote,
+    /// Forgets the shadow program.
+    Drop,
+    /// Gives a keeper's seat to another substation controller.
+    ReplaceKeeper { old: String, new: String },
+    /// Shuts a controller out for good. Its site moves to its standbys.
+    Revoke { controller: String },
+}
+
+#[derive(Clone, Debug)]
+pub struct Request {
+    /// Chosen by the client, and kept for its retries. One id is applied once.
+    pub id: String,
+    pub change: Change,
+    pub operator: String,
+    /// Over [`Change::statement`]. The driver has checked it; the keepers only keep it.
+    pub signature: Vec<u8>,
+}
+
+impl Request {
+    /// For a driver that has no operators to tell apart.
+    pub fn unsigned(id: impl Into<String>, change: Change) -> Request {
+        Request { id: id.into(), change, operator: "operator".to_owned(), signature: Vec::new() }
+    }
+}
+
+impl Change {
+    pub fn deploy(program: Option<ProgramText>, grid: Option<&Grid>) -> Change {
+        let files = |grid: &Grid| grid.sheets.iter().map(|(name, sheet)| (name.clone(), sheet.text().into())).collect();
+        Change::Deploy { program, grid: grid.map(files) }
+    }
+
+    /// What the operator signs: the id and the change as compact JSON, with each file's BLAKE3 hash in place of its
+    /// text. So the history can be checked long after the files are gone.
+    pub fn statement(&self, id: &str) -> String {
+        let hash = |text: &str| blake3::hash(text.as_bytes()).to_string();
+        let digest = |program: &ProgramText| ProgramText { name: program.name.clone(), text: hash(&program.text) };
+        let change = match self {
+            Change::Deploy { program, grid } => Change::Deploy {
+                program: program.as_ref().map(digest),
+                grid: grid.as_ref().map(|files| files.iter().map(|(name, text)| (name.clone(), hash(text))).collect()),
+            },
+            Change::Shadow { program } => Change::Shadow { program: digest(program) },
+            other => other.clone(),
+        };
+        serde_json::to_string(&(id, change)).expect("a change always encodes")
+    }
+}
+
+impl fmt::Display for Change {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Change::Deploy { program: None, .. } => write!(f, "deploy a grid model"),
+            Change::Deploy { program: Some(program), grid: None } => write!(f, "deploy {}", program.name),
+            Change::Deploy { program: Some(program), .. } => write!(f, "deploy {} and a grid model", program.name),
+            Change::Put { relation, row, for_s: None } => write!(f, "put {}", spell(relation, row)),
+            Change::Put { relation, row, for_s: Some(s) } => write!(f, "put {} for {s} s", spell(relation, row)),
+            Change::Delete { relation, row } => write!(f, "delete {}", spell(relation, row)),
+            Change::Rollback { to: None } => write!(f, "roll back the last deploy"),
+            Change::Rollback { to: Some(revision) } => write!(f, "roll back to revision {revision}"),
+            Change::Shadow { program } => write!(f, "shadow {}", program.name),
+            Change::Promote => write!(f, "promote the shadow program"),
+            Change::Drop => write!(f, "drop the shadow program"),
+            Change::ReplaceKeeper { old, new } => write!(f, "replace keeper {old} with {new}"),
+            Change::Revoke { controller } => write!(f, "revoke {controller}"),
+        }
+    }
+}
+
+/// A row as it is typed on the command line.
+pub(crate) fn spell(relation: &str, row: &NamedRow) -> String {
+    row.iter().fold(relation.to_owned(), |text, (column, value)| format!("{text} {column}={value}"))
+}

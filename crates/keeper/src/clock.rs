@@ -1,0 +1,66 @@
+//! The clock that facts' lifetimes run on.
+//!
+//! It is the leader's monotonic clock, which followers copy and carry on. A calendar is read only to bridge the time
+//! for which every keeper was off, and then each board's against itself: they need not agree, and most must be wrong
+//! in the same way to matter.
+
+use std::time::Duration;
+
+use poletop_controller::Instant;
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Source {
+    /// Nothing to go by.
+    Unset,
+    /// The last mark on the disk, and what the calendar has gained since.
+    Calendar,
+    Leader,
+}
+
+/// Both clocks at the moment of a write.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Mark {
+    time: Duration,
+    wall: Duration,
+}
+
+pub struct Clock {
+    pub time: Duration,
+    pub source: Source,
+    pub wall: Duration,
+    /// The time is surely no earlier.
+    floor: Duration,
+    read_at: Instant,
+}
+
+impl Clock {
+    pub fn new(now: Instant, wall: Duration, mark: Option<Mark>) -> Clock {
+        let floor = mark.map_or(Duration::ZERO, |mark| mark.time);
+        let off = mark.map_or(Duration::ZERO, |mark| wall.saturating_sub(mark.wall));
+        let source = if mark.is_some() { Source::Calendar } else { Source::Unset };
+        Clock { time: floor.saturating_add(off), source, wall, floor, read_at: now }
+    }
+
+    pub fn advance(&mut self, now: Instant, wall: Duration) {
+        self.time = self.time.saturating_add(now - self.read_at);
+        (self.read_at, self.wall) = (now, wall);
+    }
+
+    pub fn mark(&self) -> Option<Mark> {
+        (self.source != Source::Unset).then_some(Mark { time: self.time, wall: self.wall })
+    }
+
+    pub fn set(&mut self, time: Duration) {
+        (self.time, self.floor, self.source) = (time, time, Source::Leader);
+    }
+
+    /// Sets the clock of a new era from those of its founders. In doubt, a fact lasts longer.
+    pub fn settle(&mut self, clocks: &[(Source, Duration)]) {
+        let from = |source| clocks.iter().filter(move |clock| clock.0 == source).map(|clock| clock.1);
+        let mut guesses: Vec<Duration> = from(Source::Calendar).collect();
+        guesses.sort();
+        let median = guesses.get(guesses.len().saturating_sub(1) / 2).copied();
+        self.set(from(Source::Leader).max().or(median).unwrap_or_default().max(self.floor));
+    }
+}

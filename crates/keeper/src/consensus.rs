@@ -1,0 +1,193 @@
+//! Drives raft-rs: its ticks, its messages, and the writing and applying that it asks for.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use poletop_plan::ControllerId;
+use raft::eraftpb::{ConfChangeV2, Entry, Message, MessageType};
+use raft::{ProgressState, RawNode, Ready, SnapshotStatus, StateRole};
+
+use crate::clock::Source;
+use crate::ledger::{Incarnation, Ledger, Seats, Step};
+use crate::log::Log;
+use crate::wire::{Body, PIECE_BYTES, RaftMessage};
+use crate::{Action, Keeper};
+
+const HEARTBEAT_TICKS: usize = 5;
+/// Long enough for a heartbeat to be lost and sent again twice on a link with a round trip of 400 ms.
+pub const ELECTION_TICKS: Range<usize> = 20..35;
+const SNAPSHOT_WAIT: Duration = Duration::from_secs(2);
+
+pub fn member(incarnation: Incarnation, log: Log) -> RawNode<Log> {
+    let config = raft::Config {
+        id: incarnation.0,
+        heartbeat_tick: HEARTBEAT_TICKS,
+        election_tick: ELECTION_TICKS.start,
+        max_election_tick: ELECTION_TICKS.end,
+        check_quorum: true,
+        pre_vote: true,
+        max_size_per_msg: PIECE_BYTES as u64 / 2,
+        max_inflight_msgs: 16,
+        ..raft::Config::default()
+    };
+    RawNode::new(&config, log, &slog::Logger::root(slog::Discard, slog::o!())).expect("the settings are valid")
+}
+
+impl Keeper {
+    pub(crate) fn is_leader(&self) -> bool {
+        self.raft.raft.state == StateRole::Leader
+    }
+
+    /// Whether it leads, and has applied all that earlier leaders committed.
+    pub(crate) fn is_in_office(&self) -> bool {
+        self.is_leader() && self.ledger().tip.term == self.raft.raft.term
+    }
+
+    pub(crate) fn tick_raft(&mut self) {
+        // Raft draws its timeouts from the system, which would make a simulation unrepeatable.
+        if self.raft.raft.election_elapsed == 0 {
+            self.election_ticks = self.random.usize(ELECTION_TICKS);
+        }
+        self.raft.raft.set_randomized_election_timeout(self.election_ticks);
+        self.raft.tick();
+        if self.is_leader() {
+            self.led_at = Some(self.now);
+            self.retry_snapshots();
+        }
+    }
+
+    pub(crate) fn tick_courier(&mut self) {
+        let (leading, progress) = (self.is_leader(), self.raft.raft.prs());
+        let lacks = |receiver: Incarnation, index| progress.get(receiver.0).is_some_and(|it| it.matched < index);
+        self.courier.tick(self.now, |receiver, index| leading && lacks(receiver, index));
+        self.send_pieces();
+    }
+
+    /// Raft waits for ever to hear what became of a snapshot.
+    fn retry_snapshots(&mut self) {
+        for seat in self.ledger().seats.voters.clone() {
+            let keeper = seat.keeper.id();
+            let waits = self.raft.raft.prs().get(seat.holder.0).is_some_and(|it| it.state == ProgressState::Snapshot);
+            let overdue = &mut self.peers.entry(keeper).or_default().snapshot_overdue;
+            if !waits || self.courier.is_carrying_to(keeper) {
+                *overdue = None;
+            } else if self.now - *overdue.get_or_insert(self.now) >= SNAPSHOT_WAIT {
+                *overdue = None;
+                self.raft.report_snapshot(seat.holder.0, SnapshotStatus::Failure);
+            }
+        }
+    }
+
+    pub(crate) fn receive_raft(&mut self, from: ControllerId, message: RaftMessage) {
+        let (sender, time) = (message.from, message.time);
+        let keeper = self.raft.store().ledger.seats.keeper_of(sender).map(|keeper| keeper.id());
+        if message.to != self.incarnation() || keeper.is_some_and(|keeper| keeper != from) {
+            return;
+        }
+        let Some(message) = message.check(self.raft.raft.raft_log.last_index()) else { return };
+        let from_leader =
+            matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgSnapshot);
+        // An incarnation does not vote before it has caught up.
+        if (self.outside.is_some() && !from_leader) || self.raft.step(message).is_err() {
+            return;
+        }
+        let peer = self.peers.entry(from).or_default();
+        (peer.speaks_as, peer.active_at) = (Some(sender), Some(self.now));
+        if from_leader && self.raft.raft.leader_id == sender.0 {
+            self.led_at = Some(self.now);
+            // The time has grown stale on its way, so the highest heard is the best.
+            let in_step = self.outside.is_none() && self.clock.source == Source::Leader;
+            self.clock.set(if in_step { time.max(self.clock.time) } else { time });
+        }
+    }
+
+    /// Returns the step's index, if Raft took it.
+    pub(crate) fn propose(&mut self, step: &Step) -> Option<u64> {
+        match conf_change(&self.ledger().seats, step) {
+            Some(change) => self.raft.propose_conf_change(step.encode(), change).ok()?,
+            None => self.raft.propose(step.encode(), Vec::new()).ok()?,
+        }
+        Some(self.raft.raft.raft_log.last_index())
+    }
+
+    pub(crate) fn begin_ready(&mut self) {
+        let ready = self.raft.ready();
+        if ready.entries().is_empty() && ready.snapshot().is_empty() {
+            self.finish_ready(ready);
+        } else {
+            self.write_ready(ready);
+        }
+    }
+
+    /// All that `ready` asked to have written is synced.
+    pub(crate) fn finish_ready(&mut self, mut ready: Ready) {
+        if !ready.snapshot().is_empty() {
+            let ledger = Ledger::decode(&ready.snapshot().data).expect("it was decoded when it arrived");
+            self.come_in(&ledger);
+            *self.raft.mut_store() = Log::new(ledger);
+        }
+        for entry in ready.take_entries() {
+            assert!(self.raft.mut_store().append(entry), "Raft left a gap in the log");
+        }
+        let mut messages = [ready.take_messages(), ready.take_persisted_messages()].concat();
+        let (mut committed, reads) = (ready.take_committed_entries(), ready.take_read_states());
+        let mut rest = self.raft.advance_append(ready);
+        messages.append(&mut rest.take_messages());
+        committed.append(&mut rest.take_committed_entries());
+
+        messages.iter().for_each(|message| self.send_raft(message));
+        if !committed.iter().all(|entry| self.apply(entry)) {
+            return self.step_out();
+        }
+        self.raft.advance_apply();
+        self.raft.mut_store().trim();
+        reads.iter().for_each(|read| self.confirm_read(&read.request_ctx));
+    }
+
+    /// False if the entry leaves this incarnation without a seat.
+    fn apply(&mut self, entry: &Entry) -> bool {
+        let step = Step::decode(&entry.context);
+        let change = conf_change(&self.ledger().seats, &step);
+        let is_loss = matches!(step, Step::Lose { .. });
+        self.raft.mut_store().ledger.apply(entry.term, entry.index, step);
+        self.note_applied(entry.index);
+        if let Some(loss) = self.ledger().loss.filter(|_| is_loss) {
+            self.actions.push_back(Action::Alarm(loss.to_string()));
+        }
+        let Some(change) = change else { return true };
+        let seats = &self.ledger().seats;
+        let is_seated = seats.are_valid() && seats.keeper_of(self.incarnation()).is_some();
+        is_seated && self.raft.apply_conf_change(&change).is_ok()
+    }
+
+    fn send_raft(&mut self, message: &Message) {
+        let Some(to) = self.address_of(Incarnation(message.to)) else { return };
+        let steps: usize = message.entries.iter().map(|entry| entry.context.len()).sum();
+        let is_large = steps + message.get_snapshot().data.len() > PIECE_BYTES;
+        if is_large && self.courier.is_carrying_to(to) {
+            return;
+        }
+        let Some(encoded) = RaftMessage::new(message, self.clock.time) else { return };
+        if is_large {
+            let last = message.entries.last().map_or(message.get_snapshot().get_metadata().index, |entry| entry.index);
+            self.courier.send(self.now, to, self.random.u64(..), &encoded, last);
+            self.send_pieces();
+        } else {
+            self.send(to, Body::Raft(encoded));
+        }
+    }
+
+    /// A keeper that lags may have to answer an incarnation that its own seats do not yet show.
+    fn address_of(&self, incarnation: Incarnation) -> Option<ControllerId> {
+        let seated = self.raft.store().ledger.seats.keeper_of(incarnation).map(|keeper| keeper.id());
+        seated.or_else(|| self.peers.iter().find(|(_, peer)| peer.speaks_as == Some(incarnation)).map(|(&id, _)| id))
+    }
+}
+
+fn conf_change(seats: &Seats, step: &Step) -> Option<ConfChangeV2> {
+    match step {
+        Step::Seat(voters) => Some(seats.change_to(voters)),
+        Step::Unseat => Some(ConfChangeV2::default()),
+        _ => None,
+    }
+}

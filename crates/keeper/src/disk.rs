@@ -1,0 +1,162 @@
+//! What a keeper writes down, and what it does when it cannot.
+//!
+//! The first record on a disk holds a whole ledger, and the others the entries since. Each has a checksum. A disk is
+//! read up to its first bad record, so a damaged one is merely old or empty.
+
+use std::io;
+use std::time::Duration;
+
+use poletop_controller::Instant;
+use poletop_plan::{Contact, ControllerId};
+use raft::Ready;
+use serde::{Deserialize, Serialize};
+
+use crate::clock::Mark;
+use crate::ledger::Ledger;
+use crate::log::Log;
+use crate::wire::Entry;
+use crate::{Action, Keeper};
+
+const FORMAT: &str = "poletop keeper disk 1";
+const RETRY: Duration = Duration::from_secs(2);
+/// The log is compacted once it is longer than the ledger, and than this. So a byte is written about twice at most.
+const MIN_LOG_BYTES: usize = 64 * 1024;
+
+#[derive(Serialize, Deserialize)]
+struct DiskRecord {
+    promised: u64,
+    mark: Option<Mark>,
+    ledger: Option<Vec<u8>>,
+    entries: Vec<Entry>,
+}
+
+#[derive(Default)]
+pub struct Disk {
+    waiting: Option<AfterWrite>,
+    pub result: Option<io::Result<()>>,
+    /// Why the last write failed, and when to try another.
+    pub failure: Option<(String, Instant)>,
+    /// How many more bytes may be appended before the log is compacted.
+    room: usize,
+}
+
+pub enum AfterWrite {
+    Nothing,
+    Ready(Box<Ready>),
+    /// Tell the founder that the pledge is on disk.
+    Answer {
+        founder: ControllerId,
+        round: u64,
+    },
+}
+
+pub struct Found {
+    pub remnant: Ledger,
+    pub promised: u64,
+    pub mark: Option<Mark>,
+    pub unreadable: usize,
+}
+
+pub fn load(records: &[Vec<u8>], first_keepers: Vec<Contact>, me: ControllerId) -> Found {
+    let (mut log, mut promised, mut mark) = (None, 0, None);
+    let mut read = |bytes: &[u8]| {
+        let record = DiskRecord::decode(bytes)?;
+        if let Some(ledger) = &record.ledger {
+            log = Some(Log::new(Ledger::decode(ledger)?));
+        }
+        let log = log.as_mut()?;
+        (promised, mark) = (record.promised, record.mark);
+        record.entries.into_iter().all(|entry| log.append(entry.into())).then_some(())
+    };
+    let unreadable = records.len() - records.iter().map_while(|bytes| read(bytes)).count();
+    let remnant = log.map_or_else(|| Ledger::new(first_keepers), |log| log.into_remnant(me));
+    Found { remnant, promised, mark, unreadable }
+}
+
+impl DiskRecord {
+    fn encode(&self) -> Vec<u8> {
+        let mut bytes = postcard::to_stdvec(self).expect("a record always encodes");
+        bytes.extend(blake3::derive_key(FORMAT, &bytes));
+        bytes
+    }
+
+    fn decode(bytes: &[u8]) -> Option<DiskRecord> {
+        let (body, checksum) = bytes.split_last_chunk()?;
+        (blake3::derive_key(FORMAT, body) == *checksum).then(|| postcard::from_bytes(body).ok())?
+    }
+}
+
+impl Disk {
+    pub fn is_busy(&self) -> bool {
+        self.waiting.is_some()
+    }
+
+    pub fn compact_next(&mut self) {
+        self.room = 0;
+    }
+}
+
+impl Keeper {
+    pub(crate) fn write_ready(&mut self, ready: Ready) {
+        let log = self.raft.store();
+        let mut entries: Vec<Entry> = ready.entries().iter().map(Entry::from).collect();
+        let ledger = if !ready.snapshot().is_empty() {
+            Some(ready.snapshot().data.to_vec())
+        } else if self.disk.room == 0 {
+            let kept = log.unapplied().filter(|entry| entries.first().is_none_or(|first| entry.index < first.index));
+            entries.splice(..0, kept.map(Entry::from).collect::<Vec<_>>());
+            Some(log.ledger.encode())
+        } else {
+            None
+        };
+        self.write(ledger, entries, AfterWrite::Ready(Box::new(ready)));
+    }
+
+    /// The whole of it, since what is on the disk may end in a torn record.
+    pub(crate) fn write_remnant(&mut self, after: AfterWrite) {
+        self.write(Some(self.ledger().encode()), Vec::new(), after);
+    }
+
+    fn write(&mut self, ledger: Option<Vec<u8>>, entries: Vec<Entry>, after: AfterWrite) {
+        let replace = ledger.is_some();
+        let record = DiskRecord { promised: self.promised, mark: self.clock.mark(), ledger, entries }.encode();
+        self.disk.room =
+            if replace { record.len().max(MIN_LOG_BYTES) } else { self.disk.room.saturating_sub(record.len()) };
+        self.disk.waiting = Some(after);
+        self.actions.push_back(Action::Write { record, replace });
+    }
+
+    pub(crate) fn finish_write(&mut self) {
+        let Some(result) = self.disk.result.take() else { return };
+        let Some(after) = self.disk.waiting.take() else { return };
+        if let Err(error) = result {
+            return self.give_up_on_disk(&error);
+        }
+        self.disk.failure = None;
+        match after {
+            AfterWrite::Nothing => {}
+            AfterWrite::Ready(ready) => self.finish_ready(*ready),
+            AfterWrite::Answer { founder, round } => self.report_to(founder, round),
+        }
+    }
+
+    /// A keeper that cannot write gives up its place until it can. The others go on if they are enough.
+    fn give_up_on_disk(&mut self, error: &io::Error) {
+        let why = format!("its disk cannot be written: {error}");
+        if self.disk.failure.is_none() {
+            self.alarm(why.clone());
+        }
+        self.disk.failure = Some((why, self.now + RETRY));
+        // After any other error the record may be on the disk all the same.
+        if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
+            self.withdraw_unwritten();
+        }
+        self.step_out();
+    }
+
+    pub(crate) fn tick_disk(&mut self) {
+        if self.disk.failure.as_ref().is_some_and(|(_, retry_at)| self.now >= *retry_at) {
+            self.write_remnant(AfterWrite::Nothing);
+        }
+    }
+}

@@ -1,0 +1,66 @@
+//! What the keeper asks of whoever drives it: the daemon or the simulator.
+
+use std::sync::Arc;
+
+use poletop_plan::{Contact, ControllerId, Revision, SealedSlice};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Job, Snapshot};
+
+/// Signs the body of a slice.
+pub type Seal = Arc<dyn Fn(&[u8]) -> Vec<u8> + Send + Sync>;
+
+pub struct Config {
+    /// Of the controller on this board.
+    pub name: String,
+    /// Random, and new at each start. It seeds all that the keeper draws.
+    pub boot: u64,
+    /// Those that the cluster began with. They matter only while the disk is empty.
+    pub keepers: Vec<Contact>,
+    pub seal: Seal,
+}
+
+/// The driver's own number for one change or read. Each gets exactly one answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(pub u64);
+
+pub enum Action {
+    /// A bulk message for the keeper on another board, of at most some 33 kB. It may be lost, repeated or overtaken.
+    Send { to: ControllerId, bytes: Vec<u8> },
+    /// Where a keeper is. Comes before the first message to it, unless it called first.
+    Contact(Contact),
+    /// A disk is a list of records. Append this one, or with `replace` make it the only one; sync; and answer with
+    /// `handle_written`. A crash may lose or tear an append, but must leave a replacement done or not done.
+    Write { record: Vec<u8>, replace: bool },
+    /// Run it where it holds nothing up, and answer with `handle_compiled`. There is one at a time.
+    Compile(Job),
+    /// For `Controller::publish`: every slice of a saved revision.
+    Publish { revision: Revision, slices: Vec<SealedSlice>, push: bool },
+    /// To `submit`.
+    Answer { ticket: Ticket, answer: Answer },
+    /// To `read`.
+    Read { ticket: Ticket, result: Result<Snapshot, Unavailable> },
+    /// Something that a person should hear of.
+    Alarm(String),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "outcome", rename_all = "snake_case")]
+pub enum Answer {
+    /// Synced at a majority of the keepers, and at two or more.
+    Saved { revision: u64, warnings: String },
+    /// Nothing changed.
+    Refused { reason: String },
+    /// This attempt has had no effect and will have none. Try again, elsewhere or later.
+    Unavailable(Unavailable),
+    /// It may yet be saved. Send it again with the same id to find out.
+    Unknown { reason: String },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Unavailable {
+    pub reason: String,
+    /// Whom to ask, if this keeper knows.
+    pub leader: Option<String>,
+}

@@ -1,0 +1,176 @@
+//! How keepers with no leader begin a new era from the best of their logs. A new cluster begins the same way.
+//!
+//! The keeper with the best log calls for pledges. To pledge, a keeper ends its incarnation and writes down the era's
+//! number. The founder then asks once more. Those who answer both times as the same incarnation were all out of every
+//! earlier era at one moment, and are so many that no earlier era can save anything again. `tests/model` checks this.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use poletop_controller::Instant;
+use poletop_plan::ControllerId;
+
+use crate::clock::Source;
+use crate::disk::AfterWrite;
+use crate::ledger::{Incarnation, Tip};
+use crate::log::Log;
+use crate::wire::{Report, Standing};
+use crate::{Keeper, consensus};
+
+/// How long to wait for something better than a founding by this keeper: an election, another founder, a missing disk.
+pub const PATIENCE: Duration = Duration::from_secs(10);
+/// How long to wait for the last keeper when the rest are enough.
+const COURTESY: Duration = Duration::from_secs(1);
+/// A pledge ends when its founder has been silent this long.
+const PLEDGE_LASTS: Duration = Duration::from_secs(3);
+/// Of the ledger that an era begins with. That is not committed until an entry after it is.
+pub const FOUNDING_TERM: u64 = 1;
+
+pub struct Founding {
+    began: Instant,
+    /// Zero while pledges are gathered, and random once they are being confirmed.
+    pub round: u64,
+    pledges: BTreeMap<ControllerId, Report>,
+    /// Pledged before the second round began, and not yet heard in it.
+    unconfirmed: BTreeSet<ControllerId>,
+    confirmed: BTreeSet<ControllerId>,
+}
+
+impl Keeper {
+    pub(crate) fn tick_founding(&mut self) {
+        let pledged_at = self.outside.as_ref().and_then(|outside| outside.pledged_at);
+        if let Some(founding) = &self.founding {
+            if self.now - founding.began > PATIENCE {
+                self.step_out();
+            } else {
+                self.advance_founding();
+            }
+        } else if pledged_at.is_some() {
+            if !self.is_within(pledged_at.max(self.led_at), PLEDGE_LASTS) {
+                self.step_out();
+            }
+        } else if self.should_found() {
+            self.call_for_pledges();
+        }
+    }
+
+    /// Only progress depends on this. A pledge costs a member its vote, so none is asked for in vain.
+    fn should_found(&self) -> bool {
+        let (own, seats) = (self.report(self.me), &self.ledger().seats);
+        let reports: BTreeMap<_, _> = self.reports().chain([(self.me, &own)]).collect();
+        let standing = |keeper| reports.get(&keeper).map(|report| &report.standing);
+        let is_pledged = |report: &&Report| matches!(report.standing, Standing::Pledged { .. });
+        let is_free = |keeper| matches!(standing(keeper), Some(Standing::Outside | Standing::Electing { .. }));
+        if self.knows_of_a_leader() || reports.values().any(is_pledged) || self.is_dormant() {
+            return false;
+        }
+        let waited = self.now - self.content_at;
+        let is_all = seats.all().all(|seat| is_free(seat.keeper.id()));
+        let is_best = reports.iter().all(|(&id, report)| !is_free(id) || (report.tip, id) <= (own.tip, self.me));
+        // A missing keeper may have the only copy of what the controllers have seen.
+        let has_lost = self.seen > self.ledger().revision;
+        let wait = match (is_best, is_all) {
+            (true, true) => Duration::ZERO,
+            (true, false) if !has_lost => COURTESY,
+            _ => PATIENCE + self.stagger(),
+        };
+        waited >= wait
+            && is_free(self.me)
+            && seats.holder_of(self.me).is_some()
+            && seats.can_found(|keeper| is_free(keeper) && reports[&keeper].tip <= own.tip)
+            && !seats.can_elect(|keeper| standing(keeper) == Some(&Standing::Electing { stuck: false }))
+    }
+
+    /// So that those who lose patience do not all do so at once.
+    fn stagger(&self) -> Duration {
+        Duration::from_millis(self.incarnation().0 % 4_000)
+    }
+
+    fn call_for_pledges(&mut self) {
+        let era = self.reports().map(|(_, report)| report.promised).fold(self.promised, u64::max).saturating_add(1);
+        self.pledge(None, era, AfterWrite::Nothing);
+        let (pledges, unconfirmed, confirmed) = Default::default();
+        self.founding = Some(Founding { began: self.now, round: 0, pledges, unconfirmed, confirmed });
+    }
+
+    /// With no founder named, to its own new incarnation.
+    fn pledge(&mut self, founder: Option<Incarnation>, era: u64, after: AfterWrite) {
+        self.step_out();
+        let founder = founder.unwrap_or(self.incarnation());
+        if let Some(outside) = &mut self.outside {
+            (outside.offered_to, outside.pledged_at) = (Some(founder), Some(self.now));
+        }
+        (self.promised, self.content_at) = (era, self.now);
+        self.write_remnant(after);
+    }
+
+    /// True if the answer must wait for the disk.
+    pub(crate) fn consider_pledge(&mut self, from: ControllerId, round: u64, founder: Incarnation, era: u64) -> bool {
+        if let Some(outside) = self.outside.as_mut().filter(|outside| outside.offered_to == Some(founder)) {
+            outside.pledged_at = outside.pledged_at.map(|_| self.now);
+            return false;
+        }
+        let will_pledge = era > self.promised && !self.has_leader() && self.disk.failure.is_none();
+        if will_pledge {
+            self.pledge(Some(founder), era, AfterWrite::Answer { founder: from, round });
+        }
+        will_pledge
+    }
+
+    pub(crate) fn count_pledge(&mut self, from: ControllerId, round: u64, report: &Report) {
+        let (me, tip) = (self.incarnation(), self.ledger().tip);
+        let Some(founding) = &mut self.founding else { return };
+        let is_taken =
+            founding.pledges.iter().any(|(&id, other)| id != from && other.incarnation == report.incarnation);
+        if is_taken || [me, Incarnation(0)].contains(&report.incarnation) {
+            return;
+        }
+        // One with a better log does not count. If it cannot be done without, it will be the next founder.
+        if report.standing != (Standing::Pledged { founder: me }) || report.tip > tip {
+            return;
+        }
+        let is_same = founding.pledges.entry(from).or_insert_with(|| report.clone()).incarnation == report.incarnation;
+        if is_same && round == founding.round && founding.unconfirmed.remove(&from) {
+            founding.confirmed.insert(from);
+        }
+        self.advance_founding();
+    }
+
+    fn advance_founding(&mut self) {
+        let (Some(founding), Some(outside)) = (&mut self.founding, &self.outside) else { return };
+        let (seats, me) = (&outside.remnant.seats, self.me);
+        if founding.round == 0 && seats.can_found(|keeper| keeper == me || founding.pledges.contains_key(&keeper)) {
+            founding.round = self.random.u64(1..);
+            founding.unconfirmed = founding.pledges.keys().copied().collect();
+            self.ask_around();
+        } else if seats.can_found(|keeper| keeper == me || founding.confirmed.contains(&keeper)) {
+            self.found();
+        }
+    }
+
+    fn found(&mut self) {
+        let own = self.report(self.me);
+        let (Some(founding), Some(outside)) = (self.founding.take(), self.outside.take()) else { return };
+        let (mut pledges, mut ledger) = (founding.pledges, outside.remnant);
+        pledges.insert(self.me, own);
+
+        // A clock that was kept in another era may be far from this one's.
+        let is_useful = |report: &&Report| report.clock.0 != Source::Leader || report.tip.era == ledger.tip.era;
+        self.clock.settle(&pledges.values().filter(is_useful).map(|report| report.clock).collect::<Vec<_>>());
+
+        // An absent keeper's seat goes to an incarnation that never was, which it replaces like any dead one.
+        let mut holders: BTreeMap<_, _> = pledges.iter().map(|(&id, report)| (id, report.incarnation)).collect();
+        for seat in ledger.seats.voters.iter_mut().chain(&mut ledger.seats.outgoing) {
+            seat.holder = *holders.entry(seat.keeper.id()).or_insert_with(|| Incarnation::draw(&mut self.random));
+        }
+        ledger.founder = self.incarnation();
+        ledger.tip = Tip { era: self.promised, term: FOUNDING_TERM, index: ledger.tip.index + 1 };
+        self.raft = consensus::member(ledger.founder, Log::new(ledger));
+        // The pledges stand for the votes: nobody else has this era's log, so nobody else can stand.
+        self.raft.raft.become_candidate();
+        self.raft.raft.become_leader();
+        self.raft.raft.bcast_append();
+        self.disk.compact_next();
+        self.desk.forget_plan();
+    }
+}

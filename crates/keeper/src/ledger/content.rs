@@ -1,0 +1,207 @@
+//! All that a plan is made from: the program, the grid model, and what operators have done to its facts.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use poletop_compiler::Lineage;
+use poletop_language::{Diagnostic, Diagnostics, Grid, Kind, NamedRow, Program, Relation};
+use poletop_plan::{Contact, Revision};
+use serde::{Deserialize, Serialize};
+
+use crate::ProgramText;
+
+/// How far back a rollback can go. Every snapshot carries all of these, and a grid model is megabytes.
+const DEPLOYS_KEPT: usize = 32;
+const MODELS_KEPT: usize = 3;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Content {
+    /// Oldest first. The last is in force.
+    pub deploys: Vec<Deploy>,
+    /// By the revision that brought each.
+    models: BTreeMap<Revision, Arc<GridModel>>,
+    /// Kept apart from the grid model so that they outlast it. Later ones cover earlier ones.
+    pub facts: Vec<Arc<Fact>>,
+    pub shadow: Option<(Revision, Arc<ProgramText>)>,
+    /// As operators have named them. The seats follow.
+    pub keepers: Vec<Contact>,
+    pub revoked: Vec<String>,
+    /// The last revision that could change the plan.
+    pub planned: Revision,
+    pub lineage: Arc<Lineage>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Deploy {
+    pub revision: Revision,
+    pub program: Arc<ProgramText>,
+    model: Revision,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct GridModel {
+    pub files: BTreeMap<String, String>,
+    #[serde(skip)]
+    parsed: OnceLock<Result<Grid, Diagnostics>>,
+}
+
+/// A row that an operator has put or deleted.
+#[derive(Serialize, Deserialize)]
+pub struct Fact {
+    pub revision: Revision,
+    pub relation: String,
+    pub key: NamedRow,
+    /// `None` hides the grid model's own row.
+    pub row: Option<NamedRow>,
+    /// On the keepers' clock.
+    pub ends: Option<Duration>,
+}
+
+/// A change with nothing left to decide.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Edit {
+    /// With no model, the one in force stays.
+    Deploy {
+        program: Arc<ProgramText>,
+        model: Option<Arc<GridModel>>,
+    },
+    /// Of the deploy with this revision.
+    Restore(Revision),
+    Promote,
+    Shadow(Option<Arc<ProgramText>>),
+    Fact(Arc<Fact>),
+    /// Takes back all that was done to one key.
+    Forget {
+        relation: String,
+        key: NamedRow,
+    },
+    /// Of the facts with these revisions.
+    End(Vec<Revision>),
+    Keepers(Vec<Contact>),
+    Revoke(String),
+}
+
+/// The few scopes and slices that one revision touches, out of thousands.
+#[derive(Default, Serialize, Deserialize)]
+pub struct LineageChange {
+    removed: Vec<u64>,
+    added: Lineage,
+}
+
+impl Content {
+    pub fn new(keepers: Vec<Contact>) -> Content {
+        Content { keepers, ..Content::default() }
+    }
+
+    pub fn edit(&mut self, edit: Edit, revision: Revision) {
+        if !matches!(edit, Edit::Shadow(_)) {
+            self.planned = revision;
+        }
+        let model_in_force = self.deploys.last().map_or(revision, |deploy| deploy.model);
+        match edit {
+            Edit::Deploy { program, model: None } => self.deploy(revision, program, model_in_force),
+            Edit::Deploy { program, model: Some(model) } => {
+                self.models.insert(revision, model);
+                self.deploy(revision, program, revision);
+            }
+            Edit::Restore(old) => {
+                if let Some(old) = self.deploys.iter().find(|deploy| deploy.revision == old).cloned() {
+                    self.deploy(revision, old.program, old.model);
+                }
+            }
+            Edit::Promote => {
+                if let Some((_, program)) = self.shadow.take() {
+                    self.deploy(revision, program, model_in_force);
+                }
+            }
+            Edit::Shadow(program) => self.shadow = program.map(|program| (revision, program)),
+            Edit::Fact(new) => {
+                // A row with a lifetime only covers a lasting one, which is back when it ends.
+                self.facts.retain(|old| !old.is(&new.relation, &new.key) || (new.ends.is_some() && old.ends.is_none()));
+                self.facts.push(new);
+            }
+            Edit::Forget { relation, key } => self.facts.retain(|fact| !fact.is(&relation, &key)),
+            Edit::End(ended) => self.facts.retain(|fact| !ended.contains(&fact.revision)),
+            Edit::Keepers(keepers) => self.keepers = keepers,
+            Edit::Revoke(controller) => self.revoked.push(controller),
+        }
+    }
+
+    fn deploy(&mut self, revision: Revision, program: Arc<ProgramText>, model: Revision) {
+        self.deploys.push(Deploy { revision, program, model });
+        let models = |deploys: &[Deploy]| deploys.iter().map(|deploy| deploy.model).collect::<BTreeSet<_>>();
+        while self.deploys.len() > DEPLOYS_KEPT || models(&self.deploys).len() > MODELS_KEPT {
+            self.deploys.remove(0);
+        }
+        let used = models(&self.deploys);
+        self.models.retain(|revision, _| used.contains(revision));
+    }
+
+    pub fn model(&self) -> Option<&GridModel> {
+        self.models.get(&self.deploys.last()?.model).map(Arc::as_ref)
+    }
+
+    /// The program in force, and the grid model as it was deployed.
+    pub fn open(&self) -> Result<(Program, Grid), Diagnostics> {
+        let (Some(Deploy { program, .. }), Some(model)) = (self.deploys.last(), self.model()) else {
+            let help = "begin with `poletop deploy PROGRAM --grid DIR`";
+            return Err(Diagnostic::error("the keepers have no program and grid model yet").help(help).into());
+        };
+        Ok((poletop_language::check(&program.name, &program.text)?, model.grid()?))
+    }
+
+    /// A fact that this program does not declare waits for one that does.
+    pub fn apply_facts(&self, program: &Program, mut grid: Grid) -> Result<Grid, Diagnostics> {
+        for fact in self.facts.iter().filter(|fact| declared_fact(program, &fact.relation).is_some()) {
+            grid = match &fact.row {
+                Some(row) => grid.put(program, &fact.relation, row)?,
+                // A newer grid model may no longer have the row.
+                None => grid.delete(program, &fact.relation, &fact.key).unwrap_or(grid),
+            };
+        }
+        Ok(grid)
+    }
+}
+
+pub fn declared_fact<'a>(program: &'a Program, name: &str) -> Option<&'a Relation> {
+    program.relations.iter().find(|relation| relation.name == name && relation.kind == Kind::Fact)
+}
+
+impl GridModel {
+    pub fn new(files: BTreeMap<String, String>) -> GridModel {
+        GridModel { files, parsed: OnceLock::new() }
+    }
+
+    fn grid(&self) -> Result<Grid, Diagnostics> {
+        self.parsed.get_or_init(|| Grid::parse(self.files.clone())).clone()
+    }
+}
+
+impl Fact {
+    pub fn is(&self, relation: &str, key: &NamedRow) -> bool {
+        self.relation == relation && self.key == *key
+    }
+}
+
+impl Edit {
+    pub fn is_deploy(&self) -> bool {
+        matches!(self, Edit::Deploy { .. } | Edit::Restore(_) | Edit::Promote)
+    }
+}
+
+impl LineageChange {
+    pub fn between(old: &Lineage, new: &Lineage) -> LineageChange {
+        LineageChange {
+            removed: old.keys().filter(|hash| !new.contains_key(hash)).copied().collect(),
+            added: new.iter().filter(|&(hash, since)| old.get(hash) != Some(since)).map(|(&h, &s)| (h, s)).collect(),
+        }
+    }
+
+    pub fn apply(self, lineage: &mut Lineage) {
+        for hash in self.removed {
+            lineage.remove(&hash);
+        }
+        lineage.extend(self.added);
+    }
+}

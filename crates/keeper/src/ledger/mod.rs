@@ -1,0 +1,206 @@
+//! What the log adds up to. Applying a step is cheap and cannot fail: the leader has compiled it already.
+
+mod content;
+mod seats;
+mod snapshot;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+pub use content::{Content, Edit, Fact, GridModel, LineageChange, declared_fact};
+use poletop_plan::{Contact, Revision};
+pub use seats::{Incarnation, Seat, Seats};
+use serde::{Deserialize, Serialize};
+pub use snapshot::{FactRow, Record, Snapshot};
+
+use crate::Answer;
+
+/// A retry comes within seconds. After this many later refusals it is judged afresh.
+const REFUSALS_KEPT: usize = 256;
+/// After a loss, revisions go on from the next multiple of this. Some controller may have seen more than we know.
+const LEAP: u64 = 1_000_000;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    /// Up to where the log has been applied.
+    pub tip: Tip,
+    /// Names the Raft group. Unlike the era's number, it is not used again when every disk is lost.
+    pub founder: Incarnation,
+    pub seats: Seats,
+    pub revision: Revision,
+    /// From when a loss is noticed until an operator deploys.
+    pub loss: Option<Loss>,
+    pub content: Arc<Content>,
+    history: Vec<Arc<Line>>,
+    /// Most changes are by a few operators, whose certificates would otherwise be most of the history.
+    certificates: Vec<Arc<[u8]>>,
+    /// Where in the history each request is.
+    saved: BTreeMap<String, usize>,
+    refusals: VecDeque<Refusal>,
+}
+
+/// The end of a log. The greatest is the best.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Tip {
+    pub era: u64,
+    pub term: u64,
+    pub index: u64,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Loss {
+    pub kept: Revision,
+    pub seen: Revision,
+}
+
+/// One entry of the log.
+#[derive(Serialize, Deserialize)]
+pub enum Step {
+    /// Does nothing but make each keeper write down the time.
+    Mark,
+    Save(Box<Saving>),
+    /// Logged so that a late copy of the request is not saved after all.
+    Refuse(Refusal),
+    /// A controller has seen a revision that this log has not.
+    Lose {
+        seen: Revision,
+        unix_s: u64,
+    },
+    /// From here both the present seats and these must agree...
+    Seat(Vec<Seat>),
+    /// ...and from here only the new ones.
+    Unseat,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Saving {
+    /// `None` when a fact's lifetime ends.
+    pub id: Option<String>,
+    pub record: Record,
+    pub edit: Edit,
+    pub lineage: LineageChange,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Refusal {
+    pub id: String,
+    pub statement: String,
+    pub reason: String,
+}
+
+/// A record whose signature stops where the certificate begins.
+#[derive(Serialize, Deserialize)]
+struct Line {
+    record: Record,
+    certificate: usize,
+}
+
+impl Ledger {
+    pub fn new(keepers: Vec<Contact>) -> Ledger {
+        let voters = keepers.iter().map(|keeper| Seat { keeper: keeper.clone(), holder: Incarnation(0) }).collect();
+        let seats = Seats { voters, outgoing: Vec::new() };
+        Ledger { seats, content: Arc::new(Content::new(keepers)), ..Ledger::default() }
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a ledger always encodes")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Ledger> {
+        postcard::from_bytes(bytes).ok()
+    }
+
+    /// Those who have a seat, and those who are to have one. Some come more than once.
+    pub fn everyone(&self) -> impl Iterator<Item = &Contact> {
+        self.content.keepers.iter().chain(self.seats.all().map(|seat| &seat.keeper))
+    }
+
+    pub fn next_revision(&self) -> Revision {
+        Revision(self.revision.0.saturating_add(1))
+    }
+
+    pub fn apply(&mut self, term: u64, index: u64, step: Step) {
+        (self.tip.term, self.tip.index) = (term, index);
+        match step {
+            Step::Mark => {}
+            Step::Save(saving) => self.save(*saving),
+            Step::Refuse(refusal) => {
+                self.refusals.truncate(REFUSALS_KEPT - 1);
+                self.refusals.push_front(refusal);
+            }
+            Step::Lose { seen, unix_s } => self.lose(seen, unix_s),
+            Step::Seat(voters) => self.seats.outgoing = std::mem::replace(&mut self.seats.voters, voters),
+            Step::Unseat => self.seats.outgoing.clear(),
+        }
+    }
+
+    fn save(&mut self, Saving { id, record, edit, lineage }: Saving) {
+        self.revision = Revision(record.revision);
+        if edit.is_deploy() {
+            self.loss = None;
+        }
+        let content = Arc::make_mut(&mut self.content);
+        content.edit(edit, self.revision);
+        lineage.apply(Arc::make_mut(&mut content.lineage));
+        self.saved.extend(id.map(|id| (id, self.history.len())));
+        self.record(record);
+    }
+
+    fn lose(&mut self, seen: Revision, unix_s: u64) {
+        let kept = self.loss.map_or(self.revision, |loss| loss.kept);
+        self.loss = Some(Loss { kept, seen });
+        self.revision = Revision((seen.0 / LEAP + 1).saturating_mul(LEAP));
+        // With no lineage, every slice of the next plan is newer than any that is out there.
+        Arc::make_mut(&mut self.content).lineage = Arc::default();
+        let what = format!("LOST: the revisions after {kept}, up to {seen} or more");
+        self.record(Record::by_keepers(self.revision, unix_s, what));
+    }
+
+    fn record(&mut self, mut record: Record) {
+        let certificate = record.signature.split_off(record.signature.len().min(Record::SIGNATURE_BYTES));
+        let known = self.certificates.iter().position(|known| **known == *certificate);
+        let certificate = known.unwrap_or_else(|| {
+            self.certificates.push(certificate.into());
+            self.certificates.len() - 1
+        });
+        self.history.push(Arc::new(Line { record, certificate }));
+    }
+
+    /// What became of a request, if its id has been here before.
+    pub fn answer(&self, id: &str, statement: &str) -> Option<Answer> {
+        let (earlier, answer) = match self.saved.get(id).and_then(|&line| self.history.get(line)) {
+            Some(line) => {
+                (&line.record.statement, Answer::Saved { revision: line.record.revision, warnings: String::new() })
+            }
+            None => {
+                let refusal = self.refusals.iter().find(|refusal| refusal.id == id)?;
+                (&refusal.statement, Answer::Refused { reason: refusal.reason.clone() })
+            }
+        };
+        let reused = || Answer::Refused { reason: format!("the request id {id} has been used for another change") };
+        Some(if earlier == statement { answer } else { reused() })
+    }
+}
+
+impl Step {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a step always encodes")
+    }
+
+    /// Raft's own entry at the start of each term is empty.
+    pub fn decode(bytes: &[u8]) -> Step {
+        postcard::from_bytes(bytes).unwrap_or(Step::Mark)
+    }
+}
+
+impl std::fmt::Display for Loss {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            f,
+            "SAVED CHANGES HAVE BEEN LOST: more than one keeper lost its disk. Their log ends at revision {}, and \
+             controllers have seen revision {}. The controllers go on as they are. Check `poletop facts` and `poletop \
+             history`; the next `poletop deploy` or `poletop rollback` puts what the keepers have in force",
+            self.kept, self.seen
+        )
+    }
+}

@@ -1,0 +1,254 @@
+//! A keeper: programs, tables and facts in one Raft log, as a state machine with no I/O, clock or randomness.
+//!
+//! The driver hands over all that has arrived with the `handle_*` methods, [`Keeper::submit`] and [`Keeper::read`],
+//! calls [`Keeper::advance`], and carries out each [`Action`] from [`Keeper::poll_action`]. It does so again when more
+//! arrives, or at the time returned.
+//!
+//! Raft is safe only if no member forgets anything, and a keeper cannot tell that its disk is old. So no member ever
+//! restarts. A keeper has a *seat*, and each start is a new *incarnation* with a Raft id of its own, which the leader
+//! puts in that seat (`seating`). When too few members are left to have a leader, the keepers begin a new Raft group,
+//! an *era*, from the best of their disks (`founding`). Nothing else reads the disk.
+
+mod change;
+mod clock;
+mod consensus;
+mod desk;
+mod disk;
+mod driver;
+mod founding;
+mod job;
+mod ledger;
+mod log;
+mod seating;
+mod status;
+mod wire;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
+use std::time::Duration;
+
+pub use change::{Change, ProgramText, Request};
+pub use driver::{Action, Answer, Config, Seal, Ticket, Unavailable};
+pub use job::{Compiled, Job};
+pub use ledger::{FactRow, Record, Snapshot};
+use poletop_controller::Instant;
+use poletop_plan::{Contact, ControllerId, Revision};
+use raft::RawNode;
+pub use status::{Deployed, Role, SeatStatus, Status};
+
+use crate::clock::Clock;
+use crate::desk::Desk;
+use crate::disk::Disk;
+use crate::founding::Founding;
+use crate::ledger::{Incarnation, Ledger};
+use crate::log::Log;
+use crate::seating::Outside;
+use crate::wire::{Application, Body, Courier, Envelope, Report};
+
+const TICK: Duration = Duration::from_millis(100);
+/// Messages wait only while the disk is busy. Any of them may be lost, so the rest are dropped.
+const MAX_INBOX: usize = 256;
+/// Revisions appear in JSON, whose integers end here. A claim of more is nonsense.
+const MAX_REVISION: Revision = Revision(1 << 52);
+
+pub struct Keeper {
+    name: String,
+    me: ControllerId,
+    random: fastrand::Rng,
+    now: Instant,
+    next_tick: Instant,
+    clock: Clock,
+    /// Its log is empty while `outside` is there.
+    raft: RawNode<Log>,
+    election_ticks: usize,
+    /// There until this incarnation has a leader's snapshot, or founds an era.
+    outside: Option<Outside>,
+    founding: Option<Founding>,
+    /// The highest era that this keeper has pledged itself to, or been in.
+    promised: u64,
+    disk: Disk,
+    desk: Desk,
+    courier: Courier,
+    inbox: VecDeque<(ControllerId, Vec<u8>)>,
+    actions: VecDeque<Action>,
+    peers: BTreeMap<ControllerId, Peer>,
+    /// Those whose addresses the driver has been given.
+    introduced: BTreeSet<Contact>,
+    /// The last word from this incarnation's leader, which may be itself.
+    led_at: Option<Instant>,
+    /// The last moment without a reason to ask the others how they stand.
+    content_at: Instant,
+    next_ask: Instant,
+    /// The highest revision that any controller is known to have seen.
+    seen: Revision,
+    /// The keepers, by the slice of the controller on this board.
+    rumoured: Vec<ControllerId>,
+    alarms: VecDeque<String>,
+}
+
+/// What is known of another keeper.
+#[derive(Default)]
+struct Peer {
+    report: Option<(Instant, Report)>,
+    /// As whom it last took part in Raft, and when.
+    speaks_as: Option<Incarnation>,
+    active_at: Option<Instant>,
+    /// A new incarnation that has asked this leader for the seat.
+    applicant: Option<Application>,
+    /// Since when a snapshot has been unanswered, though no longer on its way.
+    snapshot_overdue: Option<Instant>,
+}
+
+impl Keeper {
+    /// `disk` is what [`Action::Write`] has left there, however old or damaged. `wall` is as in [`Keeper::advance`].
+    pub fn new(now: Instant, wall: Duration, config: Config, disk: Vec<Vec<u8>>) -> Keeper {
+        let me = ControllerId::of(&config.name);
+        let mut random = fastrand::Rng::with_seed(config.boot ^ me.0);
+        let found = disk::load(&disk, config.keepers, me);
+        let mut keeper = Keeper {
+            name: config.name,
+            me,
+            now,
+            next_tick: now,
+            clock: Clock::new(now, wall, found.mark),
+            raft: consensus::member(Incarnation::draw(&mut random), Log::default()),
+            random,
+            election_ticks: consensus::ELECTION_TICKS.start,
+            outside: Some(Outside::new(found.remnant)),
+            founding: None,
+            promised: found.promised,
+            disk: Disk::default(),
+            desk: Desk::new(config.seal),
+            courier: Courier::default(),
+            inbox: VecDeque::new(),
+            actions: VecDeque::new(),
+            peers: BTreeMap::new(),
+            introduced: BTreeSet::new(),
+            led_at: None,
+            content_at: now,
+            next_ask: now,
+            seen: Revision(0),
+            rumoured: Vec::new(),
+            alarms: VecDeque::new(),
+        };
+        if found.unreadable > 0 {
+            keeper.alarm(format!("{} of the {} records on its disk could not be read", found.unreadable, disk.len()));
+        }
+        keeper
+    }
+
+    /// The transport has authenticated `from` as a substation controller that is not revoked.
+    pub fn handle_message(&mut self, from: ControllerId, bytes: Vec<u8>) {
+        if self.inbox.len() < MAX_INBOX && from != self.me {
+            self.inbox.push_back((from, bytes));
+        }
+    }
+
+    /// The answer to [`Action::Write`]: `Ok` only once it is synced.
+    pub fn handle_written(&mut self, result: io::Result<()>) {
+        self.disk.result = Some(result);
+    }
+
+    /// The answer to [`Action::Compile`].
+    pub fn handle_compiled(&mut self, compiled: Compiled) {
+        self.desk.compiled = Some(compiled);
+    }
+
+    /// What the controller on this board knows: its `highest_revision_seen` and its `keepers`.
+    pub fn handle_controller(&mut self, highest_revision_seen: Revision, keepers: &[ControllerId]) {
+        self.note_seen(highest_revision_seen);
+        keepers.clone_into(&mut self.rumoured);
+    }
+
+    /// Does all that is due, and says when to call again. With `None` it needs nothing until more arrives.
+    ///
+    /// `wall` is this board's calendar time since 1970. It dates the history, and measures how long the board was off.
+    pub fn advance(&mut self, now: Instant, wall: Duration) -> Option<Instant> {
+        self.now = now;
+        self.clock.advance(now, wall);
+        self.finish_write();
+        // One thing at a time, each synced before the next. So the log in memory is always the log on disk.
+        while !self.disk.is_busy() {
+            self.notice_leadership();
+            if self.raft.has_ready() {
+                self.begin_ready();
+            } else if let Some((from, bytes)) = self.inbox.pop_front() {
+                self.receive(from, &bytes);
+            } else if now >= self.next_tick {
+                self.next_tick = now + TICK;
+                self.tick();
+            } else if !self.reseat() && !self.serve() {
+                return (!self.is_dormant()).then_some(self.next_tick);
+            }
+        }
+        None
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.actions.pop_front()
+    }
+
+    fn tick(&mut self) {
+        self.tick_raft();
+        self.tick_courier();
+        self.tick_disk();
+        if !self.disk.is_busy() {
+            self.tick_seating();
+            self.tick_founding();
+        }
+    }
+
+    fn receive(&mut self, from: ControllerId, bytes: &[u8]) {
+        let Some(Envelope { seen, body }) = Envelope::decode(bytes) else { return };
+        self.note_seen(seen);
+        match body {
+            Body::Raft(message) => self.receive_raft(from, message),
+            Body::Ask { round, report } => self.receive_ask(from, round, report),
+            Body::Report { round, report } => self.receive_report(from, round, report),
+            Body::Apply(application) => self.receive_application(from, application),
+            Body::Receipt(receipt) => self.courier.handle_receipt(self.now, from, receipt),
+            Body::Piece(piece) => {
+                self.send(from, Body::Receipt(piece.receipt()));
+                if let Some(message) = self.courier.handle_piece(self.now, from, piece) {
+                    self.receive_raft(from, message);
+                }
+            }
+        }
+        self.send_pieces();
+    }
+
+    fn send(&mut self, to: ControllerId, body: Body) {
+        let contact = self.ledger().everyone().find(|contact| contact.id() == to);
+        if let Some(contact) = contact.filter(|contact| !self.introduced.contains(contact)).cloned() {
+            self.introduced.retain(|known| known.name != contact.name);
+            self.introduced.insert(contact.clone());
+            self.actions.push_back(Action::Contact(contact));
+        }
+        self.actions.push_back(Action::Send { to, bytes: Envelope { seen: self.seen, body }.encode() });
+    }
+
+    fn send_pieces(&mut self) {
+        while let Some((to, piece)) = self.courier.poll_piece() {
+            self.send(to, Body::Piece(piece));
+        }
+    }
+
+    /// The best that this keeper has. Only a member's is known to be committed.
+    fn ledger(&self) -> &Ledger {
+        self.outside.as_ref().map_or(&self.raft.store().ledger, |outside| &outside.remnant)
+    }
+
+    fn incarnation(&self) -> Incarnation {
+        Incarnation(self.raft.raft.id)
+    }
+
+    fn is_within(&self, moment: Option<Instant>, span: Duration) -> bool {
+        moment.is_some_and(|moment| self.now - moment < span)
+    }
+
+    fn note_seen(&mut self, seen: Revision) {
+        if seen < MAX_REVISION {
+            self.seen = self.seen.max(seen);
+        }
+    }
+}

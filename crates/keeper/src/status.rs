@@ -1,0 +1,147 @@
+//! How a keeper stands, in words for an operator. It can say this with no leader, which is when it matters most.
+
+use std::collections::BTreeSet;
+
+use poletop_plan::{Contact, Revision};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::ledger::Incarnation;
+use crate::wire::Standing;
+use crate::{Action, Keeper, ProgramText, Unavailable};
+
+const ALARMS_KEPT: usize = 8;
+
+/// One keeper's own view. Only a leader's is up to date.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    pub name: String,
+    pub role: Role,
+    pub leader: Option<String>,
+    pub revision: u64,
+    pub program: Option<Deployed>,
+    pub shadow: Option<Deployed>,
+    pub keepers: Vec<SeatStatus>,
+    pub revoked: Vec<String>,
+    /// What has gone wrong since this keeper started, and any loss that no operator has answered.
+    pub alarms: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Deployed {
+    pub name: String,
+    pub revision: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct SeatStatus {
+    pub name: String,
+    /// `None` if it has not been heard lately. Followers hear only the leader.
+    pub role: Option<Role>,
+    /// It has been replaced, and keeps its seat until its successor answers.
+    pub leaving: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    Leader,
+    Follower,
+    Electing,
+    /// It has restarted, and neither votes nor serves until it has caught up.
+    Recovering,
+    DiskFailed,
+    /// Not a keeper.
+    Dormant,
+}
+
+impl Role {
+    fn of(standing: &Standing) -> Role {
+        match standing {
+            Standing::Leading { .. } => Role::Leader,
+            Standing::Following => Role::Follower,
+            Standing::Electing { .. } => Role::Electing,
+            Standing::Outside | Standing::Pledged { .. } => Role::Recovering,
+            Standing::DiskFailed => Role::DiskFailed,
+        }
+    }
+}
+
+impl std::fmt::Display for Role {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.pad(match self {
+            Role::Leader => "the leader",
+            Role::Follower => "following",
+            Role::Electing => "looking for a leader",
+            Role::Recovering => "recovering",
+            Role::DiskFailed => "unable to write to its disk",
+            Role::Dormant => "not a keeper",
+        })
+    }
+}
+
+impl Keeper {
+    pub fn role(&self) -> Role {
+        match Role::of(&self.standing(self.me)) {
+            _ if self.is_dormant() => Role::Dormant,
+            Role::Follower if self.outside.is_some() => Role::Recovering,
+            role => role,
+        }
+    }
+
+    pub fn status(&self) -> Status {
+        let (ledger, mut listed) = (self.ledger(), BTreeSet::new());
+        let content = &ledger.content;
+        let deployed = |at: Revision, program: &ProgramText| Deployed { name: program.name.clone(), revision: at.0 };
+        let seat = |keeper: &Contact| SeatStatus {
+            name: keeper.name.to_string(),
+            role: self.role_of(keeper),
+            leaving: !content.keepers.contains(keeper),
+        };
+        Status {
+            name: self.name.clone(),
+            role: self.role(),
+            leader: self.leader().map(|leader| leader.name.to_string()),
+            revision: ledger.revision.0,
+            program: content.deploys.last().map(|deploy| deployed(deploy.revision, &deploy.program)),
+            shadow: content.shadow.as_ref().map(|(revision, program)| deployed(*revision, program)),
+            keepers: ledger.everyone().filter(|keeper| listed.insert(&keeper.name)).map(seat).collect(),
+            revoked: content.revoked.clone(),
+            alarms: self.alarms.iter().cloned().chain(ledger.loss.map(|loss| loss.to_string())).collect(),
+        }
+    }
+
+    fn role_of(&self, keeper: &Contact) -> Option<Role> {
+        let id = keeper.id();
+        if id == self.me {
+            Some(self.role())
+        } else if self.leader() == Some(keeper) {
+            Some(Role::Leader)
+        } else if self.is_leader() && self.is_active(id) {
+            let progress = self.ledger().seats.holder_of(id).and_then(|holder| self.raft.raft.prs().get(holder.0));
+            Some(if progress.is_some_and(|it| it.matched > 0) { Role::Follower } else { Role::Recovering })
+        } else {
+            self.reports().find(|(from, _)| *from == id).map(|(_, report)| Role::of(&report.standing))
+        }
+    }
+
+    fn leader(&self) -> Option<&Contact> {
+        self.raft.store().ledger.seats.keeper_of(Incarnation(self.raft.raft.leader_id)).filter(|_| self.has_leader())
+    }
+
+    pub(crate) fn unavailable(&self) -> Unavailable {
+        let leader = self.leader().map(|leader| leader.name.to_string());
+        let reason = match &self.disk.failure {
+            Some((why, _)) => format!("{}: {why}", self.name),
+            None => format!("{} is {}", self.name, self.role()),
+        };
+        Unavailable { reason, leader }
+    }
+
+    pub(crate) fn alarm(&mut self, what: String) {
+        let alarm = format!("keeper {}: {what}", self.name);
+        self.alarms.truncate(ALARMS_KEPT - 1);
+        self.alarms.push_front(alarm.clone());
+        self.actions.push_back(Action::Alarm(alarm));
+    }
+}

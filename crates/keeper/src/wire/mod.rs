@@ -1,0 +1,90 @@
+//! What keepers say to each other.
+
+mod courier;
+mod raft_message;
+
+use std::time::Duration;
+
+pub use courier::{Courier, PIECE_BYTES, Piece, Receipt};
+use poletop_plan::Revision;
+pub use raft_message::{Entry, RaftMessage};
+use serde::{Deserialize, Serialize};
+
+use crate::clock::Source;
+use crate::ledger::{Incarnation, Tip};
+
+const VERSION: u8 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub struct Envelope {
+    /// The highest revision that the sender knows a controller to have seen.
+    pub seen: Revision,
+    pub body: Body,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Body {
+    Raft(RaftMessage),
+    /// Wants a report in return. From a founder, it also asks for a pledge.
+    Ask {
+        round: u64,
+        report: Report,
+    },
+    Report {
+        round: u64,
+        report: Report,
+    },
+    Apply(Application),
+    Piece(Piece),
+    Receipt(Receipt),
+}
+
+/// How a keeper stands, for those who have no leader.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub incarnation: Incarnation,
+    pub standing: Standing,
+    pub tip: Tip,
+    pub promised: u64,
+    pub clock: (Source, Duration),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    /// `wanted` is whether the receiver has a seat or is to have one, and `holder` is who is in it.
+    Leading {
+        founder: Incarnation,
+        wanted: bool,
+        holder: Option<Incarnation>,
+    },
+    Following,
+    /// A member with no leader. It is `stuck` once that has lasted longer than elections do.
+    Electing {
+        stuck: bool,
+    },
+    Outside,
+    /// To the era that the report has as `promised`. A founder is pledged to itself.
+    Pledged {
+        founder: Incarnation,
+    },
+    DiskFailed,
+}
+
+/// A new incarnation asks for its keeper's seat.
+#[derive(Serialize, Deserialize)]
+pub struct Application {
+    pub founder: Incarnation,
+    pub applicant: Incarnation,
+    /// Whom it means to replace. So a late application from a dead incarnation cannot unseat a live one.
+    pub holder: Option<Incarnation>,
+}
+
+impl Envelope {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_extend(self, vec![VERSION]).expect("a message always encodes")
+    }
+
+    pub fn decode(bytes: &[u8]) -> Option<Envelope> {
+        postcard::from_bytes(bytes.strip_prefix(&[VERSION])?).ok()
+    }
+}
