@@ -6,6 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use poletop_controller::{Route, Routes};
 use poletop_plan::{Contact, DeviceName};
+use poletop_trust::Credentials;
 use serde::{Deserialize, Serialize};
 
 /// Paths are relative to the file. The controller's name, role and area are in its certificate.
@@ -33,7 +34,7 @@ pub struct Config {
     /// The first keepers, the same in every file. Later changes are made in their log.
     #[serde(rename = "keeper")]
     pub keepers: Vec<Peer>,
-    /// Whom else to ask for slices when the disk has none.
+    /// Whom to ask for slices when the disk has none, before the keepers.
     #[serde(rename = "contact", default, skip_serializing_if = "Vec::is_empty")]
     pub contacts: Vec<Peer>,
 }
@@ -106,6 +107,13 @@ impl Config {
 
     pub fn save(&self, path: &Path) -> Result<()> {
         std::fs::write(path, toml::to_string(self)?).with_context(|| format!("cannot write {}", path.display()))
+    }
+
+    pub fn load_credentials(&self) -> Result<Credentials> {
+        let credentials = Credentials::load(&self.credentials)?;
+        let holder = credentials.identity();
+        ensure!(holder.role.is_controller(), "{} is for {holder}, not a controller", self.credentials.display());
+        Ok(credentials)
     }
 
     /// Gateways are numbered in the order of the file.

@@ -1,6 +1,21 @@
 //! The daemon: one controller, with its sockets, disk and clock.
+//!
+//! One thread does all of control, and waits for nothing but its sockets. Whatever could block has a thread of its
+//! own: the disk, name lookups, the metrics port, and a keeper.
 
+mod clock;
 pub mod config;
+mod disk;
+mod host;
 pub mod init;
+mod links;
+mod metrics;
+mod node;
+mod totals;
+mod traces;
+pub mod transport;
 
 pub use config::Config;
+pub use node::{Node, Stopper};
+pub use totals::Totals;
+pub use traces::TraceFile;

@@ -59,7 +59,7 @@ impl Layout {
 }
 
 /// An id is any text, `../x` included.
-pub(crate) fn file_name(name: &str) -> String {
+fn file_name(name: &str) -> String {
     const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'-').remove(b'_');
     utf8_percent_encode(name, ESCAPED).to_string()
 }

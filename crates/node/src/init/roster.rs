@@ -44,11 +44,10 @@ impl Roster {
         Ok(Roster { members, keepers })
     }
 
-    /// Whom `member` asks for its slices, besides the keepers: its area's substation controllers, which stock them.
+    /// Whom `member` asks for its slices before the keepers: its area's substation controllers, which stock them.
     pub fn contacts<'a>(&'a self, member: &'a Member) -> impl Iterator<Item = &'a Member> {
         let stocks = |other: &&Member| other.role == Role::Substation && other.area == member.area;
-        let others = self.members.iter().filter(stocks).filter(|other| other.name != member.name);
-        others.filter(|other| !self.keepers.contains(&other.name))
+        self.members.iter().filter(stocks).filter(|other| other.name != member.name)
     }
 }
 

@@ -5,6 +5,7 @@ mod completions;
 mod eval;
 mod generate;
 mod init;
+mod node;
 mod plant;
 
 #[derive(clap::Subcommand)]
@@ -22,6 +23,8 @@ pub enum Command {
     Plant(plant::Args),
     /// Print a script that completes poletop's commands in a shell
     Completions(completions::Completions),
+    /// Run one controller
+    Node(node::Node),
 }
 
 impl Command {
@@ -32,6 +35,7 @@ impl Command {
             Command::Plant(command) => command.run(),
             Command::Completions(command) => command.run(),
             Command::Eval(command) => command.run(),
+            Command::Node(command) => command.run(),
             Command::Generate(command) => command.run(),
         }
     }

@@ -1,0 +1,151 @@
+//! How connections begin and end.
+
+use std::net::SocketAddr;
+use std::time::Instant;
+
+use poletop_plan::ControllerId;
+use poletop_trust::Identity;
+use quinn_proto::{ConnectionError, ConnectionHandle, EndpointEvent, Incoming};
+
+use super::admission::Verdict;
+use super::bulk::Limits;
+use super::connection::{Connection, HANDSHAKE_TIME, Stage};
+use super::{Event, Transport, settings};
+
+impl Transport {
+    pub(super) fn dial(&mut self, now: Instant, to: ControllerId) {
+        let role = self.role();
+        let Some(peer) = self.peers.get_mut(&to).filter(|_| to != self.id && !self.revoked.contains(&to)) else {
+            return;
+        };
+        let Some(dial) = peer.dial(now, role, self.dials_under_way) else { return };
+        let config = settings::client(&self.credentials, to, dial.initial_rtt);
+        match self.endpoint.connect(now, config, dial.address, "poletop") {
+            Ok((handle, quic)) => {
+                peer.dialling = Some(handle);
+                self.dials_under_way += 1;
+                self.counters.dials += 1;
+                self.connections.insert(handle, Box::new(Connection::new(now, quic, Some(to), now + dial.patience)));
+                self.touched.push(handle);
+            }
+            Err(error) => tracing::warn!(address = %dial.address, %error, "cannot dial"),
+        }
+    }
+
+    pub(super) fn answer(&mut self, now: Instant, incoming: Incoming) {
+        let verdict = self.admission.judge(now, incoming.remote_address_validated());
+        self.counters.deferred += u64::from(verdict != Verdict::Accept);
+        match verdict {
+            Verdict::Accept => self.accept(now, incoming),
+            Verdict::Retry => match self.endpoint.retry(incoming, self.wire.buffer()) {
+                Ok(transmit) => self.wire.send(&transmit),
+                Err(error) => self.endpoint.ignore(error.into_incoming()),
+            },
+            Verdict::Ignore => self.endpoint.ignore(incoming),
+        }
+    }
+
+    fn accept(&mut self, now: Instant, incoming: Incoming) {
+        let address = incoming.remote_address();
+        match self.endpoint.accept(incoming, now, self.wire.buffer(), None) {
+            Ok((handle, quic)) => {
+                self.connections.insert(handle, Box::new(Connection::new(now, quic, None, now + HANDSHAKE_TIME)));
+                if let Some(oldest) = self.admission.begin(handle) {
+                    self.remove(oldest);
+                }
+                self.attend(now, handle);
+            }
+            Err(error) => {
+                error.response.iter().for_each(|transmit| self.wire.send(transmit));
+                self.count_refusal(address, &error.cause);
+            }
+        }
+    }
+
+    /// The handshake is over, and the certificate is this grid's.
+    pub(super) fn welcome(&mut self, now: Instant, handle: ConnectionHandle, identity: &Identity) {
+        let id = ControllerId::of(&identity.name);
+        if self.revoked.contains(&id) {
+            self.counters.revoked += 1;
+            if self.counters.revoked.is_power_of_two() {
+                tracing::warn!(peer = identity.name, total = self.counters.revoked, "refused a revoked controller");
+            }
+            return self.close(now, handle, "revoked");
+        }
+        tracing::debug!(peer = identity.name, "connected");
+        self.counters.connected += 1;
+        self.end_handshake(handle);
+        let limits = Limits::between(self.role(), identity.role);
+        let peer = self.peers.entry(id).or_default();
+        let connection = self.connections.get_mut(&handle).expect("it has just spoken");
+        connection.open(id, identity.role, limits);
+        connection.outbox = std::mem::take(&mut peer.waiting);
+        peer.caller = Some(connection.quic.remote_address());
+        if let Some(displaced) = peer.adopt(handle) {
+            self.close(now, displaced, "replaced");
+        }
+        self.events.push_back(Event::Connected(id));
+    }
+
+    pub(super) fn lose(&mut self, now: Instant, handle: ConnectionHandle, reason: &ConnectionError) {
+        let connection = self.connection(handle);
+        let (stage, peer, address) = (connection.stage, connection.peer, connection.quic.remote_address());
+        match (stage, reason) {
+            (Stage::Handshake { .. }, ConnectionError::TransportError(_)) => self.count_refusal(address, reason),
+            (_, ConnectionError::Reset | ConnectionError::TimedOut) => tracing::debug!(%address, %reason, "lost"),
+            (Stage::Open { .. }, _) => tracing::info!(%address, %reason, "a connection ended"),
+            _ => {}
+        }
+        self.close(now, handle, "");
+        // A reset comes from a peer that has restarted, and is there to be dialled.
+        if let (Some(peer), ConnectionError::Reset) = (peer, reason) {
+            self.route(now, peer);
+        }
+    }
+
+    /// Strangers decide how often this happens, so the log thins out.
+    fn count_refusal(&mut self, address: SocketAddr, reason: &ConnectionError) {
+        self.counters.refused += 1;
+        if self.counters.refused.is_power_of_two() {
+            tracing::warn!(%address, %reason, total = self.counters.refused, "refused a handshake");
+        }
+    }
+
+    pub(super) fn close_all(
+        &mut self,
+        now: Instant,
+        reason: &'static str,
+        which: impl Fn(Option<ControllerId>) -> bool,
+    ) {
+        let chosen = self.connections.iter().filter(|(_, connection)| which(connection.peer));
+        for handle in chosen.map(|(&handle, _)| handle).collect::<Vec<_>>() {
+            self.close(now, handle, reason);
+        }
+    }
+
+    /// Says so once and forgets the connection. If that packet is lost, the peer's next one draws a stateless reset.
+    fn close(&mut self, now: Instant, handle: ConnectionHandle, reason: &'static str) {
+        let connection = self.connections.get_mut(&handle).expect("a handle is dropped with its connection");
+        connection.close(now, reason, &mut self.wire);
+        self.remove(handle);
+    }
+
+    pub(super) fn remove(&mut self, handle: ConnectionHandle) {
+        self.end_handshake(handle);
+        self.set_alarm(handle, None);
+        let peer = self.connections.remove(&handle).and_then(|connection| connection.peer);
+        if let Some(peer) = peer.and_then(|peer| self.peers.get_mut(&peer)) {
+            peer.forget(handle);
+        }
+        self.endpoint.handle_event(handle, EndpointEvent::drained());
+    }
+
+    fn end_handshake(&mut self, handle: ConnectionHandle) {
+        let connection = self.connection(handle);
+        match (connection.stage, connection.quic.side().is_client()) {
+            (Stage::Handshake { .. }, true) => self.dials_under_way -= 1,
+            (Stage::Handshake { .. }, false) => self.admission.end(handle),
+            (Stage::Open { .. }, _) => {}
+        }
+    }
+}

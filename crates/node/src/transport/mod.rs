@@ -1,0 +1,275 @@
+//! Packets and bulk messages between controllers, over QUIC with mutual TLS. It has no socket and no clock.
+//!
+//! Give it each UDP packet that arrives and drain [`Transport::poll_event`]. After any calls, [`Transport::advance`]
+//! sends what is pending and says when to call it again. Connections are made when there is something to send.
+
+mod admission;
+mod bulk;
+mod connection;
+mod lifecycle;
+mod peer;
+mod settings;
+mod window;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::net::SocketAddr;
+use std::time::Instant;
+
+use admission::Admission;
+use bulk::Limits;
+use bytes::Bytes;
+use connection::{Change, Connection, Stage};
+use peer::Peer;
+use poletop_plan::{Contact, ControllerId};
+use poletop_trust::{Credentials, Role};
+use quinn_proto::{ConnectionHandle, DatagramEvent, Endpoint, Transmit};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+pub use settings::PROTOCOL;
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Event {
+    Connected(ControllerId),
+    Packet { from: ControllerId, bytes: Bytes },
+    Bulk { from: ControllerId, role: Role, bytes: Vec<u8> },
+}
+
+/// Totals since the start. `metrics.rs` says what each means.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    pub udp_in: u64,
+    pub udp_out: u64,
+    pub udp_bytes_in: u64,
+    pub udp_bytes_out: u64,
+    pub dials: u64,
+    pub connected: u64,
+    pub refused: u64,
+    pub revoked: u64,
+    pub deferred: u64,
+    pub discarded: u64,
+    pub stray: u64,
+    pub unsent: u64,
+    pub bulk_dropped: u64,
+}
+
+pub struct Transport {
+    id: ControllerId,
+    credentials: Credentials,
+    endpoint: Endpoint,
+    wire: Wire,
+    connections: FxHashMap<ConnectionHandle, Box<Connection>>,
+    peers: FxHashMap<ControllerId, Peer>,
+    revoked: BTreeSet<ControllerId>,
+    admission: Admission,
+    dials_under_way: u32,
+    /// Connections that may have something to send. They wait for `advance`, in case a frame can carry it.
+    touched: Vec<ConnectionHandle>,
+    alarms: BTreeSet<(Instant, ConnectionHandle)>,
+    events: VecDeque<Event>,
+    counters: Counters,
+}
+
+type SendTo = Box<dyn FnMut(SocketAddr, &[u8]) + Send>;
+
+/// The way out.
+struct Wire {
+    send_to: SendTo,
+    buffer: Vec<u8>,
+    packets: u64,
+    bytes: u64,
+}
+
+impl Wire {
+    fn buffer(&mut self) -> &mut Vec<u8> {
+        self.buffer.clear();
+        &mut self.buffer
+    }
+
+    fn send(&mut self, transmit: &Transmit) {
+        (self.send_to)(transmit.destination, &self.buffer[..transmit.size]);
+        self.packets += 1;
+        self.bytes += transmit.size as u64;
+    }
+}
+
+impl Transport {
+    /// `send_to` sends one UDP packet at once, or drops it.
+    pub fn new(
+        now: Instant,
+        credentials: Credentials,
+        send_to: impl FnMut(SocketAddr, &[u8]) + Send + 'static,
+    ) -> Self {
+        Transport {
+            id: ControllerId::of(&credentials.identity().name),
+            endpoint: settings::endpoint(&credentials),
+            credentials,
+            wire: Wire { send_to: Box::new(send_to), buffer: Vec::new(), packets: 0, bytes: 0 },
+            connections: FxHashMap::default(),
+            peers: FxHashMap::default(),
+            revoked: BTreeSet::new(),
+            admission: Admission::new(now),
+            dials_under_way: 0,
+            touched: Vec::new(),
+            alarms: BTreeSet::new(),
+            events: VecDeque::new(),
+            counters: Counters::default(),
+        }
+    }
+
+    pub fn add_contact(&mut self, contact: &Contact) {
+        self.peers.entry(contact.id()).or_default().set_address(&contact.address);
+    }
+
+    /// All who are revoked now. Their connections are closed.
+    pub fn set_revoked(&mut self, now: Instant, revoked: &[ControllerId]) {
+        self.revoked = revoked.iter().copied().collect();
+        self.close_all(now, "revoked", |peer| peer.is_some_and(|peer| revoked.contains(&peer)));
+    }
+
+    /// Tells every peer, so that none goes on sending to nobody.
+    pub fn shut_down(&mut self, now: Instant) {
+        self.close_all(now, "stopping", |_| true);
+    }
+
+    /// Sent at once in a UDP packet of its own, or not at all.
+    pub fn send_packet(&mut self, now: Instant, to: ControllerId, bytes: Vec<u8>) {
+        let handle = self.route(now, to);
+        match handle.filter(|&handle| self.connection(handle).queue_packet(now, bytes)) {
+            Some(handle) => self.flush(now, handle),
+            None => self.counters.unsent += 1,
+        }
+    }
+
+    /// It arrives whole or not at all, and a shorter one may overtake it.
+    pub fn send_bulk(&mut self, now: Instant, to: ControllerId, bytes: Vec<u8>) {
+        let queued = match self.route(now, to) {
+            Some(handle) => {
+                self.touched.push(handle);
+                self.connection(handle).queue_bulk(bytes.into())
+            }
+            None => {
+                // The peer's role is not known yet.
+                let limits = Limits::between(self.role(), Role::Substation);
+                let peer = self.peers.get_mut(&to).filter(|peer| peer.dialling.is_some());
+                peer.is_some_and(|peer| peer.waiting.push(bytes.into(), limits))
+            }
+        };
+        self.counters.bulk_dropped += u64::from(!queued);
+    }
+
+    pub fn handle_udp(&mut self, now: Instant, from: SocketAddr, bytes: &[u8]) {
+        self.counters.udp_in += 1;
+        self.counters.udp_bytes_in += bytes.len() as u64;
+        match self.endpoint.handle(now, from, None, None, bytes.into(), self.wire.buffer()) {
+            Some(DatagramEvent::ConnectionEvent(handle, event)) => {
+                let believed = self.connection(handle).handle_event(now, event);
+                self.counters.discarded += u64::from(!believed);
+                self.attend(now, handle);
+            }
+            Some(DatagramEvent::NewConnection(incoming)) => self.answer(now, incoming),
+            Some(DatagramEvent::Response(transmit)) => {
+                self.counters.stray += 1;
+                self.wire.send(&transmit);
+            }
+            None => self.counters.stray += 1,
+        }
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.events.pop_front()
+    }
+
+    /// Sends all that is pending or due, and says when to call again.
+    pub fn advance(&mut self, now: Instant) -> Option<Instant> {
+        self.flush_touched(now);
+        while let Some(&(_, handle)) = self.alarms.first().filter(|(at, _)| *at <= now) {
+            self.set_alarm(handle, None);
+            let connection = self.connection(handle);
+            if matches!(connection.stage, Stage::Handshake { give_up } if give_up <= now) {
+                self.remove(handle);
+            } else {
+                connection.handle_timeout(now);
+                self.attend(now, handle);
+            }
+        }
+        self.flush_touched(now);
+        self.alarms.first().map(|&(at, _)| at)
+    }
+
+    pub fn counters(&self) -> Counters {
+        Counters { udp_out: self.wire.packets, udp_bytes_out: self.wire.bytes, ..self.counters }
+    }
+
+    /// Open, or in a handshake.
+    pub fn connection_count(&self) -> usize {
+        self.connections.len()
+    }
+
+    fn role(&self) -> Role {
+        self.credentials.identity().role
+    }
+
+    fn connection(&mut self, handle: ConnectionHandle) -> &mut Connection {
+        self.connections.get_mut(&handle).expect("a handle is dropped with its connection")
+    }
+
+    /// The connection to send on. If there is none, this dials.
+    fn route(&mut self, now: Instant, to: ControllerId) -> Option<ConnectionHandle> {
+        let current = self.peers.get(&to)?.current;
+        if current.is_none() {
+            self.dial(now, to);
+        }
+        current
+    }
+
+    /// Takes what a connection has for us, after a packet or a timer.
+    fn attend(&mut self, now: Instant, handle: ConnectionHandle) {
+        self.touched.push(handle);
+        while let Some(connection) = self.connections.get_mut(&handle) {
+            let before = self.events.len();
+            let change = connection.poll(now, &mut self.events, &mut self.counters);
+            if let Some(peer) = connection.peer.filter(|_| self.events.len() > before) {
+                self.peers.entry(peer).or_default().heard_on(handle, self.id > peer);
+            }
+            match change {
+                Some(Change::Authenticated(identity)) => self.welcome(now, handle, &identity),
+                Some(Change::Lost(reason)) => self.lose(now, handle, &reason),
+                None => break,
+            }
+        }
+    }
+
+    fn flush_touched(&mut self, now: Instant) {
+        self.touched.sort_unstable();
+        self.touched.dedup();
+        while let Some(handle) = self.touched.pop() {
+            self.flush(now, handle);
+        }
+    }
+
+    fn flush(&mut self, now: Instant, handle: ConnectionHandle) {
+        let Some(connection) = self.connections.get_mut(&handle) else { return };
+        while let Some(event) = connection.quic.poll_endpoint_events() {
+            if let Some(answer) = self.endpoint.handle_event(handle, event) {
+                connection.quic.handle_event(answer);
+            }
+        }
+        connection.transmit(now, &mut self.wire);
+        if connection.quic.is_drained() {
+            // quinn gives up on the spot when a key has been used too often.
+            return self.remove(handle);
+        }
+        let deadline = connection.deadline(now);
+        self.set_alarm(handle, deadline);
+    }
+
+    fn set_alarm(&mut self, handle: ConnectionHandle, at: Option<Instant>) {
+        let old = std::mem::replace(&mut self.connection(handle).alarm, at);
+        if old != at {
+            if let Some(old) = old {
+                self.alarms.remove(&(old, handle));
+            }
+            self.alarms.extend(at.map(|at| (at, handle)));
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! Another controller: which connection to use for it, and when to dial it again.
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use poletop_trust::Role;
+use quinn_proto::ConnectionHandle;
+
+use super::bulk::Outbox;
+use super::settings::BRISK_RTT;
+use crate::host::Host;
+
+#[derive(Default)]
+pub struct Peer {
+    contact: Option<(Arc<str>, Host)>,
+    /// Where it last called from, for a peer that no contact names.
+    pub caller: Option<SocketAddr>,
+    /// The connection that we send on: the newest, since the peer may have restarted.
+    pub current: Option<ConnectionHandle>,
+    /// The one before. If both ends dialled at once the peer may be using it, so it is left to idle out.
+    pub spare: Option<ConnectionHandle>,
+    pub dialling: Option<ConnectionHandle>,
+    /// Messages for the connection that is being dialled. They are dropped if it fails.
+    pub waiting: Outbox,
+    /// Dials since the peer last said anything.
+    attempts: u32,
+    next_dial: Option<Instant>,
+}
+
+/// How to make one attempt at a connection.
+pub struct Dial {
+    pub address: SocketAddr,
+    pub initial_rtt: Duration,
+    /// How long to wait for the first answer.
+    pub patience: Duration,
+}
+
+impl Peer {
+    const MAX_PATIENCE: Duration = Duration::from_secs(5);
+
+    pub fn set_address(&mut self, address: &Arc<str>) {
+        if self.contact.as_ref().is_none_or(|(known, _)| known != address) && !address.is_empty() {
+            self.contact = Some((address.clone(), Host::new(address)));
+        }
+    }
+
+    /// `None` if it is too soon, or there is nowhere to dial. `others` is how many dials of ours are under way.
+    ///
+    /// The first attempt lets QUIC repeat itself briskly, so that one lost packet costs 300 ms. After that the peer is
+    /// probably away, and each attempt is a single packet, about once a second: QUIC would back off without bound.
+    /// Such a packet is padded to 1,200 bytes, so a pole with many peers away waits longer, or it would fill its link.
+    pub fn dial(&mut self, now: Instant, own_role: Role, others: u32) -> Option<Dial> {
+        if self.dialling.is_some() || self.next_dial.is_some_and(|next| now < next) {
+            return None;
+        }
+        self.next_dial = Some(now + Duration::from_millis(250) * (self.attempts + 1).min(4));
+        let address = self.contact.as_ref().and_then(|(_, host)| host.address()).or(self.caller)?;
+        self.attempts = self.attempts.saturating_add(1);
+        if self.attempts == 1 {
+            return Some(Dial { address, initial_rtt: BRISK_RTT, patience: Duration::from_secs(2) });
+        }
+        let share = Duration::from_millis(if own_role == Role::Substation { 20 } else { 300 });
+        let patience = (share * others).max(Duration::from_millis(1_200)).mul_f32(rand::random_range(0.6..1.4));
+        Some(Dial { address, initial_rtt: Self::MAX_PATIENCE / 3, patience: patience.min(Self::MAX_PATIENCE) })
+    }
+
+    /// Returns a connection that there is no longer room for.
+    pub fn adopt(&mut self, connection: ConnectionHandle) -> Option<ConnectionHandle> {
+        self.dialling.take_if(|dialling| *dialling == connection);
+        std::mem::replace(&mut self.spare, self.current.replace(connection))
+    }
+
+    /// Two ends that dialled at once may each take a different connection to be the newer. One of them `follows` the
+    /// other, so that both send on the same one and acknowledgements have packets to ride on.
+    pub fn heard_on(&mut self, connection: ConnectionHandle, follows: bool) {
+        self.attempts = 0;
+        if follows && self.spare == Some(connection) {
+            std::mem::swap(&mut self.current, &mut self.spare);
+        }
+    }
+
+    pub fn forget(&mut self, connection: ConnectionHandle) {
+        if self.dialling.take_if(|dialling| *dialling == connection).is_some() {
+            self.waiting = Outbox::default();
+        }
+        self.spare.take_if(|spare| *spare == connection);
+        if self.current == Some(connection) {
+            self.current = self.spare.take();
+        }
+    }
+}

@@ -1,0 +1,111 @@
+//! QUIC, set up for many small datagrams on links that lose packets. `journal/transport.md` has the measurements.
+
+use std::any::Any;
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use poletop_plan::ControllerId;
+use poletop_trust::Credentials;
+use quinn_proto::congestion::{Controller, ControllerFactory};
+use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
+use quinn_proto::{
+    AckFrequencyConfig, ClientConfig, Endpoint, EndpointConfig, RandomConnectionIdGenerator, ServerConfig, TimeSource,
+    TransportConfig, VarInt,
+};
+use ring::hmac;
+
+/// Changes whenever controllers of two builds could no longer understand each other.
+pub const PROTOCOL: &[u8] = b"poletop/1";
+/// The controller pings an idle peer every 10 s, so QUIC needs no keep-alives of its own.
+const IDLE_TIMEOUT_MS: u32 = 30_000;
+/// Until it has a measurement, QUIC sends a handshake packet again after three times this.
+pub const BRISK_RTT: Duration = Duration::from_millis(100);
+
+pub fn endpoint(credentials: &Credentials) -> Endpoint {
+    // The same key at every start, so that a peer believes us when we say that its connection has gone.
+    let reset_key = hmac::Key::new(hmac::HMAC_SHA256, &credentials.derive_secret("poletop 1 stateless reset"));
+    let mut config = EndpointConfig::new(Arc::new(reset_key));
+    // Not the default generator: its ids are twice as long, and it ignores those of an earlier start.
+    config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(4)));
+    // The default, one in 20 ms for all peers together, would take a second to tell a large feeder.
+    config.min_reset_interval(Duration::from_micros(100));
+
+    let mut tls = credentials.server_config(|caller| caller.role.is_controller());
+    tls.alpn_protocols = vec![PROTOCOL.to_vec()];
+    let mut server = ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(tls).expect("it has AES-128")));
+    server.transport_config(transport(BRISK_RTT)).time_source(Arc::new(Uptime(Instant::now())));
+    Endpoint::new(Arc::new(config), Some(Arc::new(server)), false, None)
+}
+
+pub fn client(credentials: &Credentials, peer: ControllerId, initial_rtt: Duration) -> ClientConfig {
+    let mut tls = credentials.client_config(move |who| who.role.is_controller() && ControllerId::of(&who.name) == peer);
+    tls.alpn_protocols = vec![PROTOCOL.to_vec()];
+    let mut client = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).expect("it has AES-128")));
+    client.transport_config(transport(initial_rtt));
+    client
+}
+
+fn transport(initial_rtt: Duration) -> Arc<TransportConfig> {
+    // Neither a gap nor a second packet calls for an acknowledgement at once. It can ride on the next frame.
+    let mut acks = AckFrequencyConfig::default();
+    acks.ack_eliciting_threshold(VarInt::from_u32(20))
+        .reordering_threshold(VarInt::from_u32(0))
+        .max_ack_delay(Some(Duration::from_millis(25)));
+
+    let mut config = TransportConfig::default();
+    config
+        .ack_frequency_config(Some(acks))
+        .congestion_controller_factory(Arc::new(Unhindered))
+        .initial_rtt(initial_rtt)
+        .max_idle_timeout(Some(VarInt::from_u32(IDLE_TIMEOUT_MS).into()))
+        .mtu_discovery_config(None)
+        .max_concurrent_bidi_streams(VarInt::from_u32(0))
+        .max_concurrent_uni_streams(VarInt::from_u32(64))
+        .receive_window(VarInt::from_u32(256 << 10))
+        .datagram_receive_buffer_size(Some(16 << 10))
+        .datagram_send_buffer_size(16 << 10);
+    Arc::new(config)
+}
+
+/// No congestion window and no pacing. A frame that waits is worthless, and the controller already limits its own
+/// rate. Streams are held back instead by their send window, in `window`.
+#[derive(Clone, Copy)]
+struct Unhindered;
+
+impl ControllerFactory for Unhindered {
+    fn build(self: Arc<Self>, _: Instant, _: u16) -> Box<dyn Controller> {
+        Box::new(Unhindered)
+    }
+}
+
+impl Controller for Unhindered {
+    fn on_congestion_event(&mut self, _: Instant, _: Instant, _: bool, _: u64) {}
+
+    fn on_mtu_update(&mut self, _: u16) {}
+
+    /// quinn does not pace a window that is beyond 32 bits.
+    fn window(&self) -> u64 {
+        1 << 32
+    }
+
+    fn initial_window(&self) -> u64 {
+        self.window()
+    }
+
+    fn clone_box(&self) -> Box<dyn Controller> {
+        Box::new(Unhindered)
+    }
+
+    fn into_any(self: Box<Self>) -> Box<dyn Any> {
+        self
+    }
+}
+
+/// Dates retry tokens, which only this start of this controller ever reads.
+struct Uptime(Instant);
+
+impl TimeSource for Uptime {
+    fn now(&self) -> SystemTime {
+        SystemTime::UNIX_EPOCH + self.0.elapsed()
+    }
+}
