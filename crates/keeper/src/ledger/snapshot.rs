@@ -33,7 +33,9 @@ pub struct Record {
     pub what: String,
     /// What the operator signed.
     pub statement: String,
-    /// With the operator's certificate after it.
+    /// In hex, with the operator's certificate after it.
+    #[serde(with = "hex::serde")]
+    #[schema(value_type = String)]
     pub signature: Vec<u8>,
 }
 

@@ -1,0 +1,68 @@
+//! What travels over the API, as JSON. `docs/operator-api.md` is the guide to it.
+
+pub use poletop_keeper::{Answer, Change, Deployed, FactRow, ProgramText, Record, SeatStatus, Status, Unavailable};
+use poletop_trust::{Access, Credentials, Purpose};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+pub const MAX_ID_BYTES: usize = 64;
+/// Lakeshore's grid model is about 2 MB.
+pub const MAX_BODY_BYTES: usize = 32 << 20;
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SignedChange {
+    /// Chosen by the client, and kept for its retries. One id is applied once.
+    pub id: String,
+    pub change: Change,
+    /// In hex: the caller's signature on the change's statement, then their certificate.
+    #[serde(with = "hex::serde")]
+    #[schema(value_type = String)]
+    pub signature: Vec<u8>,
+}
+
+impl SignedChange {
+    pub fn new(id: String, change: Change, operator: &Credentials) -> SignedChange {
+        SignedChange { signature: operator.sign(Purpose::Change, change.statement(&id).as_bytes()), id, change }
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Facts {
+    pub revision: u64,
+    pub facts: Vec<FactRow>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct History {
+    pub revision: u64,
+    /// Oldest first.
+    pub records: Vec<Record>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct HistoryQuery {
+    /// Only this many of the newest records.
+    pub last: Option<usize>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Programs {
+    pub revision: u64,
+    pub in_force: Option<ProgramText>,
+    pub shadow: Option<ProgramText>,
+}
+
+/// Those who operate work within the program. Changing it, or the cluster, is for those who administer.
+pub fn access_needed(change: &Change) -> Access {
+    match change {
+        Change::Put { .. } | Change::Delete { .. } | Change::Shadow { .. } | Change::Drop => Access::Operate,
+        Change::Deploy { .. }
+        | Change::Rollback { .. }
+        | Change::Promote
+        | Change::ReplaceKeeper { .. }
+        | Change::Revoke { .. } => Access::Administer,
+    }
+}

@@ -1,0 +1,73 @@
+//! One HTTPS exchange with one keeper.
+
+use std::error::Error;
+use std::sync::Arc;
+use std::time::Duration;
+
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::body::Bytes;
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper::{Method, Request, StatusCode, header};
+use hyper_util::rt::TokioIo;
+use poletop_trust::{Credentials, KeeperApi, Role, server_name};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+use tokio_rustls::TlsConnector;
+
+/// Two round trips and a lost packet on a harsh link. A paused keeper accepts the connection, and fails here.
+const CONNECT_WITHIN: Duration = Duration::from_secs(3);
+const MAX_REPLY_BYTES: usize = 1 << 30;
+
+type AnyError = Box<dyn Error + Send + Sync>;
+
+#[derive(Clone)]
+pub struct Call {
+    pub method: Method,
+    pub path: String,
+    pub body: Bytes,
+}
+
+pub struct Failure {
+    pub reason: String,
+    /// Whether the keeper may have got the request.
+    pub was_sent: bool,
+}
+
+impl Call {
+    pub fn get(path: impl Into<String>) -> Call {
+        Call { method: Method::GET, path: path.into(), body: Bytes::new() }
+    }
+
+    pub async fn make(
+        self,
+        keeper: &KeeperApi,
+        me: &Credentials,
+        wait: Duration,
+    ) -> Result<(StatusCode, Bytes), Failure> {
+        let failure = |was_sent, why: String| Failure { reason: format!("{}: {why}", keeper.name), was_sent };
+        let sender = within(CONNECT_WITHIN.min(wait), connect(keeper, me)).await.map_err(|why| failure(false, why))?;
+        within(wait, self.send(sender, &keeper.address)).await.map_err(|why| failure(true, why))
+    }
+
+    async fn send(self, mut sender: SendRequest<Full<Bytes>>, host: &str) -> Result<(StatusCode, Bytes), AnyError> {
+        let request = Request::builder().method(self.method).uri(self.path).header(header::HOST, host);
+        let request = request.header(header::CONTENT_TYPE, "application/json").body(Full::new(self.body))?;
+        let (head, body) = sender.send_request(request).await?.into_parts();
+        Ok((head.status, Limited::new(body, MAX_REPLY_BYTES).collect().await?.to_bytes()))
+    }
+}
+
+async fn connect(keeper: &KeeperApi, me: &Credentials) -> Result<SendRequest<Full<Bytes>>, AnyError> {
+    let name = keeper.name.clone();
+    let config = me.client_config(move |server| server.role == Role::Substation && server.name == name);
+    let stream = TcpStream::connect(&keeper.address).await?;
+    stream.set_nodelay(true)?;
+    let stream = TlsConnector::from(Arc::new(config)).connect(server_name(), stream).await?;
+    let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+    tokio::spawn(connection);
+    Ok(sender)
+}
+
+async fn within<T>(wait: Duration, work: impl Future<Output = Result<T, AnyError>>) -> Result<T, String> {
+    timeout(wait, work).await.map_err(|_| "no answer in time".to_owned())?.map_err(|error| error.to_string())
+}

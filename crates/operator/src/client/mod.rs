@@ -1,0 +1,178 @@
+//! A blocking client. It finds the leader, and tries until it has an answer or its patience is over.
+
+mod http;
+mod search;
+
+use std::path::PathBuf;
+use std::sync::Mutex;
+use std::time::Duration;
+
+use hyper::{Method, StatusCode};
+use poletop_trust::Profile;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep};
+
+use self::http::Call;
+use self::search::Search;
+use crate::api::{Answer, Change, Facts, History, Programs, SignedChange, Status};
+
+const PATIENCE: Duration = Duration::from_secs(30);
+/// For an answer from one that said it leads. It doubles, in case the leader is only slow.
+const FIRST_WAIT: Duration = Duration::from_secs(3);
+const PAUSE: Duration = Duration::from_millis(50);
+/// An election takes this long. After it, the status of a keeper with no leader is the news.
+const STATUS_PATIENCE: Duration = Duration::from_secs(4);
+
+/// Threads may share one.
+pub struct Client {
+    profile: Profile,
+    patience: Duration,
+    /// The place in the profile of the last keeper that answered as the leader.
+    leader: Mutex<Option<usize>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+#[serde(tag = "outcome", rename_all = "snake_case")]
+pub enum Outcome {
+    /// Synced at a majority of the keepers, and at two or more.
+    Saved { revision: u64, warnings: String },
+    /// It is not saved, and never will be.
+    Refused { reason: String },
+    /// It may be saved, now or later. Sending it again with this id is safe.
+    Unknown { id: String, reason: String },
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{reason}")]
+pub struct Error {
+    reason: String,
+    /// Whether some attempt may have had an effect.
+    in_doubt: bool,
+}
+
+/// Where commands look when they are given no profile. The demo writes its own there.
+pub fn default_profile() -> Option<PathBuf> {
+    let config = std::env::var_os("XDG_CONFIG_HOME").filter(|path| !path.is_empty()).map(PathBuf::from);
+    Some(config.or_else(|| Some(std::env::home_dir()?.join(".config")))?.join("poletop/profile.toml"))
+}
+
+impl Client {
+    pub fn new(profile: Profile) -> Client {
+        Client { profile, patience: PATIENCE, leader: Mutex::new(None) }
+    }
+
+    /// How long each call goes on trying.
+    pub fn with_patience(self, patience: Duration) -> Client {
+        Client { patience, ..self }
+    }
+
+    pub fn change(&self, change: Change) -> Outcome {
+        self.submit(format!("{:016x}{:016x}", crate::random(), crate::random()), change, false)
+    }
+
+    /// Under an id of the caller's, which may have been sent before. So only the keepers can say that it is refused.
+    pub fn change_as(&self, id: String, change: Change) -> Outcome {
+        self.submit(id, change, true)
+    }
+
+    fn submit(&self, id: String, change: Change, maybe_sent: bool) -> Outcome {
+        let signed = SignedChange::new(id, change, &self.profile.credentials);
+        let body = serde_json::to_vec(&signed).expect("a change always encodes").into();
+        match self.call(&Call { method: Method::POST, path: "/v1/changes".to_owned(), body }) {
+            Ok(Answer::Saved { revision, warnings }) => Outcome::Saved { revision, warnings },
+            Ok(Answer::Refused { reason }) => Outcome::Refused { reason },
+            Ok(other) => Outcome::Unknown { id: signed.id, reason: format!("an answer out of place: {other:?}") },
+            Err(Error { reason, in_doubt }) if in_doubt || maybe_sent => Outcome::Unknown { id: signed.id, reason },
+            Err(Error { reason, .. }) => Outcome::Refused { reason },
+        }
+    }
+
+    pub fn facts(&self) -> Result<Facts, Error> {
+        self.call(&Call::get("/v1/facts"))
+    }
+
+    /// All of it, or its last so many records.
+    pub fn history(&self, last: Option<usize>) -> Result<History, Error> {
+        self.call(&Call::get(last.map_or("/v1/history".to_owned(), |last| format!("/v1/history?last={last}"))))
+    }
+
+    pub fn programs(&self) -> Result<Programs, Error> {
+        self.call(&Call::get("/v1/programs"))
+    }
+
+    /// The leader's. If there is none, that of any keeper that answers.
+    pub fn status(&self) -> Result<Status, Error> {
+        block_on(async {
+            let mut search = Search::default();
+            search.run(&self.profile, Instant::now() + self.patience.min(STATUS_PATIENCE)).await;
+            search.best_status().cloned().ok_or_else(|| Error { reason: search.why_no_leader(), in_doubt: false })
+        })
+    }
+
+    fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
+        block_on(async {
+            let (deadline, mut wait) = (Instant::now() + self.patience, FIRST_WAIT);
+            let mut error = Error { reason: "no keeper was asked".to_owned(), in_doubt: false };
+            while let Some(place) = self.find_leader(deadline, &mut error).await {
+                let (keeper, began) = (&self.profile.keepers[place], Instant::now());
+                match call.clone().make(keeper, &self.profile.credentials, wait.min(deadline - began)).await {
+                    Ok((code, body)) if code.is_server_error() => error.note_answer(code, &body),
+                    Ok((code, body)) => {
+                        let reason = || format!("{} answered {code}: {}", keeper.name, String::from_utf8_lossy(&body));
+                        let in_doubt = error.in_doubt || code.is_success();
+                        return serde_json::from_slice(&body).map_err(|_| Error { reason: reason(), in_doubt });
+                    }
+                    Err(failure) => error.note(failure.reason, failure.was_sent),
+                }
+                wait = wait.max(2 * began.elapsed());
+                self.remember(None);
+                sleep(PAUSE).await;
+            }
+            Err(error)
+        })
+    }
+
+    async fn find_leader(&self, deadline: Instant, error: &mut Error) -> Option<usize> {
+        if Instant::now() >= deadline {
+            return None;
+        }
+        let mut leader = self.leader.lock().ok().and_then(|leader| *leader);
+        if leader.is_none() {
+            let mut search = Search::default();
+            leader = search.run(&self.profile, deadline).await;
+            error.reason = search.why_no_leader();
+            self.remember(leader);
+        }
+        leader
+    }
+
+    fn remember(&self, place: Option<usize>) {
+        if let Ok(mut leader) = self.leader.lock() {
+            *leader = place;
+        }
+    }
+}
+
+impl Error {
+    fn note(&mut self, reason: String, in_doubt: bool) {
+        *self = Error { reason, in_doubt: self.in_doubt || in_doubt };
+    }
+
+    fn note_answer(&mut self, code: StatusCode, body: &[u8]) {
+        match serde_json::from_slice(body) {
+            Ok(Answer::Unavailable(unavailable)) => self.note(unavailable.reason, false),
+            Ok(Answer::Unknown { reason }) => self.note(reason, true),
+            _ => self.note(format!("a keeper answered {code}"), true),
+        }
+    }
+}
+
+fn block_on<T>(work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build();
+    let runtime = runtime.map_err(|error| Error { reason: error.to_string(), in_doubt: false })?;
+    let result = runtime.block_on(work);
+    // A name lookup that hangs must not hold up the answer.
+    runtime.shutdown_background();
+    result
+}

@@ -1,0 +1,81 @@
+//! Who is calling, and what they may do. Nothing else in the API looks at a certificate or a signature.
+
+use axum::Json;
+use axum::extract::FromRequestParts;
+use axum::http::StatusCode;
+use axum::http::request::Parts;
+use poletop_keeper::Request;
+use poletop_trust::{Access, Credentials, Identity, Purpose, Trust};
+use tokio_rustls::rustls::{ServerConfig, ServerConnection};
+
+use crate::api::{Answer, SignedChange, access_needed};
+
+pub type Refusal = (StatusCode, Json<Answer>);
+
+/// An operator. A handler that takes one is for operators only.
+#[derive(Clone)]
+pub struct Caller {
+    name: String,
+    access: Access,
+}
+
+/// One who may make some changes. So a viewer cannot make a keeper read megabytes.
+pub struct Changer(Caller);
+
+pub fn tls_config(keeper: &Credentials) -> ServerConfig {
+    keeper.server_config(|client| client.role.access().is_some())
+}
+
+pub fn refusal(code: StatusCode, reason: impl Into<String>) -> Refusal {
+    (code, Json(Answer::Refused { reason: reason.into() }))
+}
+
+impl Caller {
+    pub fn of(connection: &ServerConnection) -> Option<Caller> {
+        let Identity { name, role, .. } = Identity::of_peer(connection.peer_certificates())?;
+        Some(Caller { name, access: role.access()? })
+    }
+
+    fn require(&self, needed: Access) -> Result<(), Refusal> {
+        let (name, has) = (&self.name, self.access.word());
+        let reason = || format!("{name} has the role {has}, and this needs the role {}", needed.word());
+        if self.access >= needed { Ok(()) } else { Err(refusal(StatusCode::FORBIDDEN, reason())) }
+    }
+}
+
+impl Changer {
+    /// The request, if the caller may make it and has signed it.
+    pub fn authorize(
+        self,
+        trust: &Trust,
+        SignedChange { id, change, signature }: SignedChange,
+    ) -> Result<Request, Refusal> {
+        let Changer(caller) = self;
+        caller.require(access_needed(&change))?;
+        let signer = trust.signer(Purpose::Change, change.statement(&id).as_bytes(), &signature);
+        let signer = signer.map_err(|error| refusal(StatusCode::FORBIDDEN, error.to_string()))?;
+        if signer != Identity::operator(&caller.name, caller.access) {
+            return Err(refusal(StatusCode::FORBIDDEN, format!("{} sent a change that another signed", caller.name)));
+        }
+        Ok(Request { id, change, operator: caller.name, signature })
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for Caller {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Caller, Refusal> {
+        let caller = parts.extensions.get::<Option<Caller>>().cloned().flatten();
+        caller.ok_or_else(|| refusal(StatusCode::UNAUTHORIZED, "this needs an operator's certificate"))
+    }
+}
+
+impl<S: Sync> FromRequestParts<S> for Changer {
+    type Rejection = Refusal;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Changer, Refusal> {
+        let caller = Caller::from_request_parts(parts, state).await?;
+        caller.require(Access::Operate)?;
+        Ok(Changer(caller))
+    }
+}

@@ -1,0 +1,145 @@
+//! The API's paths, and the OpenAPI document that is made from them.
+
+use std::sync::mpsc::SyncSender;
+
+use axum::extract::rejection::JsonRejection;
+use axum::extract::{DefaultBodyLimit, Query, State};
+use axum::http::StatusCode;
+use axum::routing::get;
+use axum::{Json, Router};
+use poletop_keeper::Snapshot;
+use poletop_trust::Trust;
+use tokio::sync::oneshot;
+use utoipa::OpenApi;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::auth::{Caller, Changer, Refusal, refusal};
+use super::worker::Input;
+use crate::api::{
+    Answer, Facts, History, HistoryQuery, MAX_BODY_BYTES, MAX_ID_BYTES, Programs, SignedChange, Status, Unavailable,
+};
+
+#[derive(OpenApi)]
+#[openapi(info(title = "poletop", description = "The keepers' API. Every call needs an operator's certificate."))]
+struct Document;
+
+#[derive(Clone)]
+struct Api {
+    keeper: SyncSender<Input>,
+    trust: Trust,
+}
+
+fn paths() -> OpenApiRouter<Api> {
+    OpenApiRouter::with_openapi(Document::openapi())
+        .routes(routes!(change))
+        .routes(routes!(facts))
+        .routes(routes!(history))
+        .routes(routes!(programs))
+        .routes(routes!(status))
+}
+
+/// The document that is served at `/openapi.json`.
+pub fn openapi() -> utoipa::openapi::OpenApi {
+    paths().into_openapi()
+}
+
+pub fn router(keeper: SyncSender<Input>, trust: Trust) -> Router {
+    let router = Router::from(paths()).route("/openapi.json", get(async |_: Caller| Json(openapi())));
+    router.layer(DefaultBodyLimit::max(MAX_BODY_BYTES)).with_state(Api { keeper, trust })
+}
+
+/// Saves a change: a deploy, a fact, a rollback, a shadow program, a new keeper or a revocation.
+#[utoipa::path(post, path = "/v1/changes", request_body = SignedChange, responses(
+    (status = 200, body = Answer, description = "Saved"),
+    (status = 400, body = Answer, description = "Refused: not a well-formed change"),
+    (status = 403, body = Answer, description = "Refused: the role or the signature"),
+    (status = 422, body = Answer, description = "Refused, with the compiler's message"),
+    (status = 503, body = Answer, description = "No effect: ask the leader, or try later"),
+    (status = 504, body = Answer, description = "Unknown: send it again with the same id"),
+))]
+async fn change(
+    State(api): State<Api>,
+    changer: Changer,
+    body: Result<Json<SignedChange>, JsonRejection>,
+) -> Result<(StatusCode, Json<Answer>), Refusal> {
+    let Json(signed) = body.map_err(|error| refusal(StatusCode::BAD_REQUEST, error.body_text()))?;
+    if !(1..=MAX_ID_BYTES).contains(&signed.id.len()) {
+        return Err(refusal(StatusCode::BAD_REQUEST, format!("a request id has 1 to {MAX_ID_BYTES} bytes")));
+    }
+    let request = changer.authorize(&api.trust, signed)?;
+    Ok(respond(api.ask(|reply| Input::Change(Box::new(request), reply)).await?))
+}
+
+/// Every row of every fact.
+#[utoipa::path(get, path = "/v1/facts", responses((status = 200, body = Facts), (status = 503, body = Answer)))]
+async fn facts(State(api): State<Api>, _: Caller) -> Result<Json<Facts>, Refusal> {
+    api.read(|now| Facts { revision: now.revision.0, facts: now.facts() }).await
+}
+
+/// The audit trail: who changed what, with their signatures.
+#[utoipa::path(get, path = "/v1/history", params(HistoryQuery), responses(
+    (status = 200, body = History),
+    (status = 503, body = Answer),
+))]
+async fn history(
+    State(api): State<Api>,
+    _: Caller,
+    Query(query): Query<HistoryQuery>,
+) -> Result<Json<History>, Refusal> {
+    api.read(move |now| {
+        let mut records: Vec<_> = now.history().rev().take(query.last.unwrap_or(usize::MAX)).collect();
+        records.reverse();
+        History { revision: now.revision.0, records }
+    })
+    .await
+}
+
+/// The text of the program in force, and of the shadow program.
+#[utoipa::path(get, path = "/v1/programs", responses((status = 200, body = Programs), (status = 503, body = Answer)))]
+async fn programs(State(api): State<Api>, _: Caller) -> Result<Json<Programs>, Refusal> {
+    api.read(|now| Programs {
+        revision: now.revision.0,
+        in_force: now.program().cloned(),
+        shadow: now.shadow().cloned(),
+    })
+    .await
+}
+
+/// This keeper's own view, which it gives even with no leader.
+#[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status)))]
+async fn status(State(api): State<Api>, _: Caller) -> Result<Json<Status>, Refusal> {
+    api.ask(Input::Status).await.map(Json)
+}
+
+impl Api {
+    async fn ask<T>(&self, input: impl FnOnce(oneshot::Sender<T>) -> Input) -> Result<T, Refusal> {
+        let (reply, replied) = oneshot::channel();
+        let busy = Unavailable { reason: "the keeper is too busy".to_owned(), leader: None };
+        self.keeper.try_send(input(reply)).map_err(|_| respond(Answer::Unavailable(busy)))?;
+        replied.await.map_err(|_| stopping())
+    }
+
+    /// Linearizable: it shows every change that was saved before the call.
+    async fn read<T: Send + 'static>(
+        &self,
+        view: impl FnOnce(Snapshot) -> T + Send + 'static,
+    ) -> Result<Json<T>, Refusal> {
+        let snapshot = self.ask(Input::Read).await?.map_err(|unavailable| respond(Answer::Unavailable(unavailable)))?;
+        tokio::task::spawn_blocking(|| Json(view(snapshot))).await.map_err(|_| stopping())
+    }
+}
+
+fn stopping() -> Refusal {
+    respond(Answer::Unknown { reason: "the keeper is stopping".to_owned() })
+}
+
+fn respond(answer: Answer) -> (StatusCode, Json<Answer>) {
+    let code = match answer {
+        Answer::Saved { .. } => StatusCode::OK,
+        Answer::Refused { .. } => StatusCode::UNPROCESSABLE_ENTITY,
+        Answer::Unavailable(_) => StatusCode::SERVICE_UNAVAILABLE,
+        Answer::Unknown { .. } => StatusCode::GATEWAY_TIMEOUT,
+    };
+    (code, Json(answer))
+}
