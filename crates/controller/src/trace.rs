@@ -4,6 +4,7 @@
 //! choice, and expand it through `Chose::children`. All other readings count as missing.
 
 use poletop_device::DeviceTime;
+use poletop_language::Number;
 use poletop_plan::{ControllerId, Input, Output, PlanName, Revision, SiteId};
 use serde::{Deserialize, Serialize};
 
@@ -31,11 +32,12 @@ pub enum Trace {
         choice: u64,
         parent: Option<Remote>,
     },
-    /// Computed setpoints were written or renewed until `expires`: each output's index in the part, and its version.
+    /// Computed setpoints were written or renewed until `expires`: each output's index in the part, its version
+    /// and its value. The value tells a write that landed from one of the same version that a lost link swallowed.
     Served {
         answer: u64,
         expires: DeviceTime,
-        outputs: Vec<(u32, u64)>,
+        outputs: Vec<(u32, u64, Number)>,
     },
 }
 

@@ -48,7 +48,7 @@ impl Devices {
             out.counters.late_answers += 1;
             return;
         }
-        let mut served: Vec<(DeviceTime, (u32, u64))> = Vec::new();
+        let mut served: Vec<(DeviceTime, (u32, u64, Number))> = Vec::new();
         for (index, ((output, &port), value)) in outputs.iter().zip(ports).zip(values).enumerate() {
             let (revision, failsafe) = (lease.revision, output.failsafe);
             let wish = match *value {
@@ -57,7 +57,7 @@ impl Devices {
                 None => Wish::failsafe(revision, failsafe, out.now),
             };
             if let Some(sent) = self.actuate(port, &wish, out).filter(|_| out.tracing && value.is_some()) {
-                served.push((sent.expires, (index as u32, sent.version)));
+                served.push((sent.expires, (index as u32, sent.version, sent.value)));
             }
         }
         for group in served.chunk_by(|a, b| a.0 == b.0) {

@@ -7,6 +7,7 @@ mod generate;
 mod init;
 mod node;
 mod plant;
+mod verify;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -14,6 +15,8 @@ pub enum Command {
     Eval(eval::Args),
     /// Find a program's errors and likely mistakes, alone or on a grid
     Check(check::Check),
+    /// Check the record of a run against each promise
+    Verify(verify::Args),
     /// Make a grid to try programs on
     #[command(subcommand)]
     Generate(generate::Generate),
@@ -36,6 +39,7 @@ impl Command {
             Command::Completions(command) => command.run(),
             Command::Eval(command) => command.run(),
             Command::Node(command) => command.run(),
+            Command::Verify(command) => command.run(),
             Command::Generate(command) => command.run(),
         }
     }

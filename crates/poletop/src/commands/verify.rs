@@ -1,0 +1,25 @@
+//! `poletop verify`: judges the record of a run.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use poletop_record::Record;
+use poletop_verify::Effort;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder that `run` or `sim` wrote with --record
+    record: PathBuf,
+    /// Run the reference on every cut; by default a large grid gets an even sample
+    #[arg(long)]
+    everything: bool,
+}
+
+impl Args {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let effort = if self.everything { Effort::Everything } else { Effort::Bounded };
+        let verdict = poletop_verify::verify_with(&Record::load(&self.record)?, effort);
+        print!("{verdict}");
+        Ok(if verdict.promises_kept() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+}

@@ -1,0 +1,107 @@
+//! Once inputs stop changing for 2 s with all controllers reachable, every setpoint equals the reference within 3 s.
+//!
+//! A case is one output of one device in one lull, and it must be right from the deadline until the lull ends. The
+//! promise can be read as 3 s or as 5 s from the last change. After a change of readings this takes 3 s; after a fault
+//! or a save, 5 s.
+
+mod unrest;
+
+use std::time::Duration;
+
+use poletop_language::Readings;
+use poletop_record::{Record, Source, Time, Write};
+use poletop_reference::Setpoint;
+use rayon::prelude::*;
+
+use super::MAX_AGE;
+use crate::history::History;
+use crate::revisions::Prepared;
+use crate::tally::{Finding, Tally};
+use unrest::{Links, Period, Unrest};
+
+const STILL: Duration = Duration::from_secs(2);
+const WITHIN: Duration = Duration::from_secs(3);
+
+pub struct Lulls<'a> {
+    record: &'a Record,
+    periods: Vec<Period>,
+    /// All but that of the readings, which depends on the program.
+    unrest: Vec<Unrest>,
+}
+
+struct Lull {
+    deadline: Time,
+    end: Time,
+}
+
+impl<'a> Lulls<'a> {
+    pub fn new(record: &'a Record) -> Self {
+        Lulls { record, periods: unrest::periods(record), unrest: unrest::of_the_system(record) }
+    }
+
+    pub fn check(&self, prepared: &Prepared, tally: &mut Tally) {
+        for period in self.periods.iter().filter(|period| period.revision == prepared.revision) {
+            let judged: Vec<Tally> =
+                self.during(period, prepared).par_iter().map(|lull| self.judge(lull, prepared)).collect();
+            judged.into_iter().for_each(|lull| tally.add(lull));
+        }
+    }
+
+    fn during(&self, period: &Period, prepared: &Prepared) -> Vec<Lull> {
+        let mut unrest = [unrest::of_readings(prepared, period), self.unrest.clone()].concat();
+        unrest.push(Unrest { from: period.end, deadline: Time(u64::MAX) });
+        unrest.sort_unstable();
+        let (mut deadline, mut lulls) = (period.start, Vec::new());
+        for unrest in unrest {
+            if deadline < unrest.from {
+                lulls.push(Lull { deadline, end: Time(unrest.from.0 - 1) });
+            }
+            deadline = deadline.max(unrest.deadline);
+        }
+        lulls
+    }
+
+    fn judge(&self, lull: &Lull, prepared: &Prepared) -> Tally {
+        let mut readings = Readings::default();
+        for input in &prepared.inputs {
+            for (device, series) in &input.devices {
+                let latest = series.latest(lull.deadline).filter(|sample| lull.deadline - sample.at < MAX_AGE);
+                latest.inspect(|sample| input.add(&mut readings, device, sample));
+            }
+        }
+        let links = unrest::worst_links(self.record, lull.deadline - STILL - WITHIN, lull.end);
+        let mut tally = Tally::default();
+        for expected in prepared.reference.evaluate(&readings).setpoints() {
+            let history = History::of(self.record, expected.output, expected.device);
+            let right = |held: Option<&Write>| held.is_some_and(|held| agrees(held, &expected));
+            let wrong = match links {
+                Links::Good => history.held(lull.deadline, lull.end).find(|&held| !right(held)),
+                // Here a run of lost packets may cause a fail-safe at any moment, so being right once is enough.
+                Links::Harsh if history.held(lull.deadline - (WITHIN - STILL), lull.deadline).any(right) => None,
+                Links::Harsh => history.held(lull.deadline, lull.deadline).next(),
+                Links::Hopeless => {
+                    tally.unchecked += 1;
+                    continue;
+                }
+            };
+            tally.checked += 1;
+            if let Some(held) = wrong {
+                let at = held.map_or(lull.deadline, |held| held.at.max(lull.deadline));
+                tally.violated(at, || describe(at, lull, held, &expected));
+            }
+        }
+        tally
+    }
+}
+
+fn agrees(held: &Write, expected: &Setpoint) -> bool {
+    held.value == expected.value
+        && (held.source == Source::Rule) == (expected.source == poletop_reference::Source::Rule)
+}
+
+fn describe(at: Time, lull: &Lull, held: Option<&Write>, expected: &Setpoint) -> Finding {
+    let held = held.map_or("nothing".into(), |held| format!("{} ({:?})", held.value, held.source).to_lowercase());
+    let what = format!("held {held}, but the reference gives {} ({})", expected.value, expected.source);
+    let evidence = vec![format!("it had to be right from {} to {}", lull.deadline, lull.end)];
+    Finding { evidence, ..Finding::new(at, what).about(expected.output, expected.device) }
+}

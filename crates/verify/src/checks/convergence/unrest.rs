@@ -1,0 +1,138 @@
+//! When the first promise does not apply: while readings change, controllers are out of reach, or a save is under way.
+
+use std::time::Duration;
+
+use poletop_plan::Revision;
+use poletop_record::{Answer, Operation, Record, Series, Time};
+use poletop_scenario::Conditions;
+use rayon::prelude::*;
+
+use super::{MAX_AGE, STILL, WITHIN};
+use crate::history::History;
+use crate::revisions::{Binding, Prepared};
+
+/// A reading counts as missing from some moment between this age and `MAX_AGE`.
+const SURELY_FRESH: Duration = Duration::from_secs(1);
+
+/// Setpoints may be anything from `from` until `deadline`.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Unrest {
+    pub from: Time,
+    pub deadline: Time,
+}
+
+/// While one revision was the latest.
+pub struct Period {
+    pub revision: Revision,
+    pub start: Time,
+    pub end: Time,
+}
+
+/// The three kinds of link in the benchmark, with some room.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Links {
+    Good,
+    Harsh,
+    /// So slow or lossy that controllers do not count as reachable.
+    Hopeless,
+}
+
+impl Links {
+    fn of(conditions: &Conditions) -> Links {
+        let within = |delay_ms: f64, loss: f64, reorder: f64| {
+            conditions.delay_ms + conditions.jitter_ms <= delay_ms
+                && conditions.loss <= loss
+                && conditions.reorder <= reorder
+                && conditions.pole_kbit_s.is_none_or(|cap| cap >= 256.0)
+        };
+        match (within(60.0, 0.02, 0.25), within(200.0, 0.1, 0.5)) {
+            (true, _) => Links::Good,
+            (_, true) => Links::Harsh,
+            _ => Links::Hopeless,
+        }
+    }
+}
+
+pub fn worst_links(record: &Record, from: Time, to: Time) -> Links {
+    let links = &record.run.links;
+    let first = links.partition_point(|&(since, _)| since <= from).saturating_sub(1);
+    let during = links[first..].iter().take_while(|&&(since, _)| since <= to);
+    during.map(|(_, conditions)| Links::of(conditions)).max().unwrap_or(Links::Good)
+}
+
+/// There is none while it is unknown whether the last request was saved.
+pub fn periods(record: &Record) -> Vec<Period> {
+    let (mut periods, mut latest) = (Vec::<Period>::new(), Revision::default());
+    for operation in &record.operator {
+        let saved = saved_as(record, operation);
+        let is_unknown = operation.answer == Answer::Unknown && record.run.history.is_none();
+        if saved.is_some() || is_unknown {
+            periods.last_mut().into_iter().for_each(|last| last.end = last.end.min(operation.sent));
+        }
+        if let Some(revision) = saved {
+            latest = latest.max(revision);
+            periods.push(Period { revision: latest, start: operation.sent, end: record.run.end });
+        }
+    }
+    periods
+}
+
+fn saved_as(record: &Record, operation: &Operation) -> Option<Revision> {
+    match operation.answer {
+        Answer::Saved(revision) => Some(revision),
+        Answer::Refused => None,
+        Answer::Unknown => {
+            Some(record.run.history.as_ref()?.iter().find(|it| it.request == operation.request)?.revision)
+        }
+    }
+}
+
+pub fn of_the_system(record: &Record) -> Vec<Unrest> {
+    let mut stretches: Vec<(Time, Time)> = record.outages().into_values().flatten().collect();
+    for pair in record.run.links.windows(2).filter(|pair| Links::of(&pair[0].1) > Links::of(&pair[1].1)) {
+        stretches.push((pair[1].0, pair[1].0));
+    }
+    for operation in &record.operator {
+        let Some(revision) = saved_as(record, operation) else { continue };
+        // A request that was never answered may have been saved long after. The first write under it shows when.
+        let first_write = || {
+            let writes = History::all(record).filter_map(|history| history.sent().find(|it| it.revision == revision));
+            writes.map(|write| write.at).min()
+        };
+        let late = if operation.answer == Answer::Unknown { first_write() } else { None };
+        stretches.push((operation.sent, operation.answered.max(late.unwrap_or_default())));
+    }
+    let start = Unrest { from: Time(0), deadline: record.run.zero + WITHIN };
+    stretches.into_iter().map(|(from, to)| Unrest { from, deadline: to + STILL + WITHIN }).chain([start]).collect()
+}
+
+/// Only the inputs and columns that the program declares count.
+pub fn of_readings(prepared: &Prepared, period: &Period) -> Vec<Unrest> {
+    let of_input = |input: &Binding| -> Vec<Unrest> {
+        input.devices.par_iter().flat_map_iter(|(_, series)| of_device(input, series, period)).collect()
+    };
+    prepared.inputs.iter().flat_map(of_input).collect()
+}
+
+fn of_device(input: &Binding, series: &Series, period: &Period) -> Vec<Unrest> {
+    let mut unrest: Vec<Unrest> = Vec::new();
+    let mut change = |from: Time, to: Time| match unrest.last_mut() {
+        Some(last) if from <= last.deadline => last.deadline = last.deadline.max(to + WITHIN),
+        _ => unrest.push(Unrest { from, deadline: to + WITHIN }),
+    };
+    let mut last = series.latest(period.start);
+    for sample in series.since(period.start).take_while(|sample| sample.at <= period.end) {
+        let silence = last.as_ref().filter(|last| sample.at - last.at > SURELY_FRESH);
+        if let Some(last) = silence {
+            change(last.at + SURELY_FRESH, sample.at.min(last.at + MAX_AGE));
+        }
+        if silence.is_some() || last.as_ref().is_none_or(|last| input.differ(last, &sample)) {
+            change(sample.at, sample.at);
+        }
+        last = Some(sample);
+    }
+    if let Some(last) = last {
+        change(last.at + SURELY_FRESH, last.at + MAX_AGE);
+    }
+    unrest
+}

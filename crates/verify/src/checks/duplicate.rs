@@ -1,0 +1,31 @@
+//! No device is actuated twice: no version comes again, and a setpoint still in force is renewed, not written anew.
+//!
+//! A case is a write that reached a device.
+
+use poletop_record::{Outcome, Source, Write};
+use rustc_hash::FxHashSet;
+
+use crate::history::History;
+use crate::tally::Tally;
+
+pub fn check(history: &History, tally: &mut Tally) {
+    let mut versions = FxHashSet::default();
+    let mut held: Option<&Write> = None;
+    for write in history.writes {
+        let applied = write.outcome == Outcome::Applied;
+        if write.source != Source::Lapse {
+            let content = |write: &Write| (write.revision, write.value, write.source);
+            let same = held.filter(|held| applied && content(held) == content(write));
+            let wrong = match versions.insert(write.version) {
+                false => Some(format!("got version {} twice", write.version)),
+                true => {
+                    same.map(|held| format!("was set to {} again while version {} held it", write.value, held.version))
+                }
+            };
+            tally.case(history, write.at, wrong);
+        }
+        if applied {
+            held = Some(write);
+        }
+    }
+}

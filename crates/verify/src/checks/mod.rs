@@ -1,0 +1,16 @@
+//! One file for each check. Each begins with its promise, and with what it counts as a case.
+
+use std::time::Duration;
+
+pub mod convergence;
+pub mod duplicate;
+pub mod failsafe;
+pub mod lost_save;
+pub mod mixed_revision;
+pub mod order;
+pub mod phantom;
+pub mod probe;
+pub mod stale;
+
+/// The oldest that a reading may be. Taken from the promise, and not from the controller's own limits.
+const MAX_AGE: Duration = Duration::from_secs(2);

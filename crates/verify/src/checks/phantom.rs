@@ -1,0 +1,176 @@
+//! Every computed setpoint equals the reference on a cut of real readings, under the revision that it carries.
+//!
+//! A case is one writing or one renewal of a computed setpoint, since each has a cut of its own. It is unchecked if
+//! its cut is not known, is of mixed revisions, or was left out of the sample. `probe` adds cases of its own.
+
+use std::collections::BTreeMap;
+
+use poletop_controller::Remote;
+use poletop_language::{Number, Readings};
+use poletop_plan::{Output, PlanName, Revision};
+use poletop_record::Time;
+use poletop_reference::{Run, Source};
+use rayon::prelude::*;
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::cuts::{Cuts, Gap, Part, Serving};
+use crate::grants::Computed;
+use crate::history::History;
+use crate::revisions::{Prepared, thinned};
+use crate::tally::{Finding, Tally};
+
+/// Nodes of a cut to show with a violation, and readings for each.
+const SHOWN: usize = 12;
+
+/// A setpoint with no trace, or with a false one, has no cut at all.
+pub fn check_traced(history: &History, computed: &Computed, tally: &mut Tally) {
+    let falsehood = computed.grants.iter().find_map(|grant| match grant.origin {
+        Err(Gap::False(why)) => Some(why),
+        _ => None,
+    });
+    let write = computed.write;
+    if let Some(why) = falsehood {
+        tally.case(history, write.at, Some(format!("got {} from no real cut: {why}", write.value)));
+    } else if computed.by_writer().next().is_none() {
+        match computed.writing_may_be_lost() {
+            true => tally.unchecked += 1,
+            false => tally.case(history, write.at, Some(format!("got {}, which its writer never traced", write.value))),
+        }
+    }
+}
+
+/// All that controllers say they served, cut by cut.
+pub struct Served<'c, 'a> {
+    cuts: &'c Cuts<'a>,
+    plans: BTreeMap<Revision, BTreeMap<PlanName, Plan<'c, 'a>>>,
+}
+
+#[derive(Default)]
+struct Plan<'c, 'a> {
+    parts: Vec<&'c Part<'a>>,
+    cuts: Vec<Cut<'c, 'a>>,
+}
+
+struct Cut<'c, 'a> {
+    top: Remote,
+    servings: Vec<(&'c Part<'a>, &'c Serving)>,
+}
+
+impl<'c, 'a> Served<'c, 'a> {
+    pub fn new(cuts: &'c Cuts<'a>) -> Self {
+        let mut plans: BTreeMap<Revision, BTreeMap<PlanName, Plan>> = BTreeMap::new();
+        let mut places: FxHashMap<Remote, usize> = FxHashMap::default();
+        for part in cuts.starts.iter().flat_map(|start| &start.parts) {
+            let plan = plans.entry(part.revision).or_default().entry(part.plan).or_default();
+            plan.parts.push(part);
+            for serving in &part.servings {
+                let Some(origin) = cuts.origin(serving).as_ref().ok().filter(|it| !it.summary.is_mixed()) else {
+                    continue;
+                };
+                let place = *places.entry(origin.top).or_insert_with(|| {
+                    plan.cuts.push(Cut { top: origin.top, servings: Vec::new() });
+                    plan.cuts.len() - 1
+                });
+                plan.cuts[place].servings.push((part, serving));
+            }
+        }
+        Served { cuts, plans }
+    }
+
+    pub fn count(&self) -> u64 {
+        let servings = self.cuts.starts.iter().flat_map(|start| &start.parts).flat_map(|part| &part.servings);
+        servings.map(|serving| serving.outputs.len() as u64).sum()
+    }
+
+    pub fn runs_wanted(&self) -> BTreeMap<Revision, usize> {
+        let most = |plans: &BTreeMap<_, Plan>| plans.values().map(|plan| plan.cuts.len()).max().unwrap_or(0);
+        self.plans.iter().map(|(&revision, plans)| (revision, most(plans))).collect()
+    }
+
+    pub fn check(&self, prepared: &Prepared, tally: &mut Tally) {
+        let Some(plans) = self.plans.get(&prepared.revision) else { return };
+        let judged: Vec<Tally> = batches(plans, prepared).par_iter().map(|batch| self.judge(batch, prepared)).collect();
+        judged.into_iter().for_each(|batch| tally.add(batch));
+    }
+
+    fn judge(&self, batch: &[&Cut], prepared: &Prepared) -> Tally {
+        let mut readings = Readings::default();
+        batch.iter().for_each(|cut| self.read(cut.top, prepared, &mut readings));
+        let run = prepared.reference.evaluate(&readings);
+        let mut tally = Tally::default();
+        for cut in batch {
+            for (part, serving) in &cut.servings {
+                for &(index, version, value) in &serving.outputs {
+                    let output = &part.outputs[index as usize];
+                    let expected = run.setpoint(&output.name, &output.device.id);
+                    tally.checked += 1;
+                    if expected.is_none_or(|expected| (expected.value, expected.source) != (value, Source::Rule)) {
+                        let at = self.landing(output, version).unwrap_or(serving.expires);
+                        tally.violated(at, || self.describe(at, cut.top, output, (version, value), &run));
+                    }
+                }
+            }
+        }
+        tally
+    }
+
+    /// The values come from the plant's record; the traces give only the times.
+    fn read(&self, top: Remote, prepared: &Prepared, readings: &mut Readings) {
+        self.cuts.descend(top, &mut |start, choice| {
+            for &(input, at) in &choice.readings {
+                let (input, series) = &start.parts[choice.part].inputs[input];
+                let binding = prepared.inputs.iter().find(|binding| binding.name == &*input.name);
+                if let Some((binding, sample)) = binding.zip(series.and_then(|series| series.taken_at(at))) {
+                    binding.add(readings, &input.device.id, &sample);
+                }
+            }
+        });
+    }
+
+    fn landing(&self, output: &Output, version: u64) -> Option<Time> {
+        let history = History::of(self.cuts.record, &output.name, &output.device.id);
+        history.sent().find(|write| write.version == version).map(|write| write.at)
+    }
+
+    fn describe(&self, at: Time, top: Remote, output: &Output, (version, value): (u64, Number), run: &Run) -> Finding {
+        let expected = match run.setpoint(&output.name, &output.device.id) {
+            Some(expected) => format!("{} ({})", expected.value, expected.source),
+            None => "no such output".into(),
+        };
+        let what = format!("was served {value} as version {version}, but on its cut the reference gives {expected}");
+        let mut evidence = Vec::new();
+        self.cuts.descend(top, &mut |start, choice| {
+            let inputs = &start.parts[choice.part].inputs;
+            let readings = choice.readings.iter().take(SHOWN).map(|&(input, at)| {
+                let (input, series) = &inputs[input];
+                let values = series.and_then(|series| series.taken_at(at)).unwrap_or_default().values;
+                format!(" {}({}) = {values:?} at {at};", input.name, input.device.id)
+            });
+            let (held, all) = (choice.readings.len(), inputs.len());
+            evidence.push(format!("{} held {held} of {all} readings:{}", start.name, readings.collect::<String>()));
+        });
+        evidence.truncate(SHOWN);
+        Finding { evidence, ..Finding::new(at, what).about(&output.name, &output.device.id) }
+    }
+}
+
+/// A reference run costs much the same whatever the readings, so each takes one cut from every plan. Whether two plans
+/// can share a run is decided by the reference's scopes, not by the compiler's.
+fn batches<'p, 'c, 'a>(plans: &'p BTreeMap<PlanName, Plan<'c, 'a>>, prepared: &Prepared) -> Vec<Vec<&'p Cut<'c, 'a>>> {
+    let mut batches: Vec<Vec<&Cut>> = Vec::new();
+    // By scope: the first batch from which on it is unused.
+    let mut free_from: FxHashMap<usize, usize> = FxHashMap::default();
+    for plan in plans.values() {
+        let inputs = plan.parts.iter().flat_map(|part| &part.inputs).map(|(input, _)| (&input.name, &input.device));
+        let outputs = plan.parts.iter().flat_map(|part| &part.outputs).map(|output| (&output.name, &output.device));
+        let scopes: FxHashSet<usize> =
+            inputs.chain(outputs).filter_map(|(name, device)| prepared.reference.scope(name, &device.id)).collect();
+        let first = scopes.iter().filter_map(|scope| free_from.get(scope)).max().copied().unwrap_or(0);
+        let cuts = thinned(plan.cuts.iter().collect(), prepared.runs);
+        let end = first + cuts.len();
+        batches.resize(end.max(batches.len()), Vec::new());
+        batches[first..].iter_mut().zip(cuts).for_each(|(batch, cut)| batch.push(cut));
+        free_from.extend(scopes.into_iter().map(|scope| (scope, end)));
+    }
+    batches
+}

@@ -1,0 +1,71 @@
+//! Judges the record of a run against each promise. `checks/` has a file for each.
+//!
+//! The plant's record is the truth. Controllers' traces are claims: they say which cut was behind a setpoint, and count
+//! only once the cut's readings are found in the plant's record and the reference gives that setpoint on them.
+
+mod checks;
+mod cuts;
+mod grants;
+mod history;
+mod revisions;
+mod tally;
+mod verdict;
+
+use poletop_record::Record;
+use rayon::prelude::*;
+
+use checks::{convergence, duplicate, failsafe, lost_save, mixed_revision, order, phantom, probe, stale};
+use cuts::Cuts;
+use grants::Grants;
+use history::History;
+pub use revisions::Effort;
+use tally::Tallies;
+pub use verdict::{Verdict, Violation};
+
+/// With the effort that suits the end of a run. The same record always gets the same verdict.
+pub fn verify(record: &Record) -> Verdict {
+    verify_with(record, Effort::Bounded)
+}
+
+pub fn verify_with(record: &Record, effort: Effort) -> Verdict {
+    let cuts = Cuts::new(record);
+    let mut tallies = check_devices(record, &cuts);
+    lost_save::check(record, &mut tallies.lost_save);
+    tallies = tallies.merged(check_against_reference(record, &cuts, effort));
+    Verdict::new(record, tallies)
+}
+
+/// All that can be told of each device's writes without running the program. Nothing here is sampled.
+fn check_devices(record: &Record, cuts: &Cuts) -> Tallies {
+    let (grants, probe) = (Grants::new(cuts), probe::Probe::new(record));
+    let histories: Vec<History> = History::all(record).collect();
+    let check = |history: &History| {
+        let mut tallies = Tallies::default();
+        order::check(history, &mut tallies.order);
+        duplicate::check(history, &mut tallies.duplicate);
+        probe.check(history, &mut tallies);
+        for computed in grants.computed(history) {
+            stale::check(history, &computed, &mut tallies.stale);
+            mixed_revision::check(record, history, &computed, &mut tallies.mixed_revision);
+            phantom::check_traced(history, &computed, &mut tallies.phantom);
+        }
+        tallies
+    };
+    histories.par_iter().map(check).reduce(Tallies::default, Tallies::merged)
+}
+
+/// The checks that run the reference, revision by revision.
+fn check_against_reference(record: &Record, cuts: &Cuts, effort: Effort) -> Tallies {
+    let lulls = convergence::Lulls::new(record);
+    let (served, failsafes) = (phantom::Served::new(cuts), failsafe::Failsafes::new(record));
+    let mut tallies = revisions::judge_each(record, effort, &served.runs_wanted(), |revision| {
+        let mut tallies = Tallies::default();
+        lulls.check(revision, &mut tallies.convergence);
+        failsafes.check(revision, &mut tallies.stale);
+        served.check(revision, &mut tallies.phantom);
+        tallies
+    });
+    tallies.phantom.unchecked += served.count() - tallies.phantom.checked;
+    tallies.stale.unchecked += failsafes.count() - tallies.stale.checked;
+    tallies
+}

@@ -1,0 +1,118 @@
+//! Prepares the reference for each revision, and shares out the effort between them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use poletop_language::{Diagnostics, Kind, Model, Number, Readings};
+use poletop_plan::Revision;
+use poletop_record::{Record, Sample, Saved, Series, Time};
+use poletop_reference::Reference;
+use rayon::prelude::*;
+
+use crate::tally::{Finding, Tallies};
+
+/// Devices times reference runs. Lakeshore gets about 1,000 runs, and a grid of 50 devices more than it can use.
+/// It counts work and not seconds, so that the verdict does not depend on the machine.
+const BUDGET: usize = 90_000_000;
+/// A revision is worth preparing only if it gets about this many runs.
+const RUNS_FOR_A_REVISION: usize = 32;
+/// Prepared together. On a large grid each takes a few hundred megabytes.
+const REVISIONS_AT_ONCE: usize = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effort {
+    /// On a large grid, runs the reference on an even sample of revisions and cuts. On a small one, on all.
+    Bounded,
+    Everything,
+}
+
+pub struct Prepared<'a> {
+    pub revision: Revision,
+    pub reference: Reference<'a>,
+    /// How many reference runs it may spend on cuts.
+    pub runs: usize,
+    /// The program's inputs.
+    pub inputs: Vec<Binding<'a>>,
+}
+
+/// An input as the plant recorded it.
+pub struct Binding<'a> {
+    pub name: &'a str,
+    /// Where the plant has each of the program's value columns. `None` if it lacks one, and so never reports.
+    columns: Option<Vec<usize>>,
+    pub devices: Vec<(&'a Arc<str>, &'a Series)>,
+}
+
+impl Binding<'_> {
+    pub fn values(&self, sample: &Sample) -> Option<Vec<Number>> {
+        self.columns.as_ref()?.iter().map(|&column| sample.values.get(column).copied()).collect()
+    }
+
+    pub fn differ(&self, a: &Sample, b: &Sample) -> bool {
+        self.columns.iter().flatten().any(|&column| a.values.get(column) != b.values.get(column))
+    }
+
+    pub fn add(&self, readings: &mut Readings, device: &Arc<str>, sample: &Sample) {
+        if !readings.inputs.contains_key(self.name) {
+            readings.inputs.insert(self.name.into(), BTreeMap::new());
+        }
+        if let Some((values, devices)) = self.values(sample).zip(readings.inputs.get_mut(self.name)) {
+            devices.insert(device.clone(), values);
+        }
+    }
+}
+
+/// `wanted` says how many runs it would take to check all of each revision's cuts.
+pub fn judge_each(
+    record: &Record,
+    effort: Effort,
+    wanted: &BTreeMap<Revision, usize>,
+    judge: impl Fn(&Prepared) -> Tallies + Sync,
+) -> Tallies {
+    let inputs = record.plant.readings.values().map(|input| input.devices.len());
+    let devices: usize = inputs.chain(record.plant.writes.values().map(BTreeMap::len)).sum();
+    let runs = if effort == Effort::Bounded { BUDGET / devices.max(1) } else { usize::MAX };
+    let revisions = thinned(record.revisions.iter().collect(), (runs / RUNS_FOR_A_REVISION).max(2));
+    let wanted = |revision: &Revision| wanted.get(revision).copied().unwrap_or(0);
+    let all_wanted: usize = revisions.iter().map(|(revision, _)| wanted(revision)).sum();
+    let one = |&(revision, saved): &(&Revision, &Saved)| {
+        let share = runs.min(all_wanted) as u128 * wanted(revision) as u128 / all_wanted.max(1) as u128;
+        prepare(record, *revision, saved, share as usize, &judge).unwrap_or_else(|why| {
+            let mut tallies = Tallies::default();
+            let what = format!("revision {revision} was saved, but the reference refuses it:\n{why}");
+            tallies.convergence.violated(Time(0), || Finding::new(Time(0), what));
+            tallies
+        })
+    };
+    let some = |chunk: &[_]| chunk.par_iter().map(one).reduce(Tallies::default, Tallies::merged);
+    revisions.chunks(REVISIONS_AT_ONCE).map(some).fold(Tallies::default(), Tallies::merged)
+}
+
+/// At most `most` of the items, evenly spaced, with the first and the last among them.
+pub fn thinned<T: Copy>(items: Vec<T>, most: usize) -> Vec<T> {
+    if items.len() <= most {
+        return items;
+    }
+    (0..most).map(|kept| items[kept * (items.len() - 1) / (most - 1).max(1)]).collect()
+}
+
+fn prepare(
+    record: &Record,
+    revision: Revision,
+    saved: &Saved,
+    runs: usize,
+    judge: &impl Fn(&Prepared) -> Tallies,
+) -> Result<Tallies, Diagnostics> {
+    let program = poletop_language::check(&saved.program.name, &saved.program.text)?;
+    let model = Model::bind(&program, &saved.grid)?;
+    let reference = Reference::prepare(&program, &model)?;
+    let inputs = program.relations.iter().enumerate().filter(|(_, input)| matches!(input.kind, Kind::Input { .. }));
+    let inputs = inputs.filter_map(|(id, input)| {
+        let recorded = record.plant.readings.get(&input.name)?;
+        let position = |name| recorded.columns.iter().position(|column| column == name);
+        let columns = input.columns[1..].iter().map(|column| position(&column.name)).collect();
+        let devices = reference.devices(id).filter_map(|device| recorded.devices.get_key_value(device)).collect();
+        Some(Binding { name: &input.name, columns, devices })
+    });
+    Ok(judge(&Prepared { revision, inputs: inputs.collect(), reference, runs: runs.max(1) }))
+}

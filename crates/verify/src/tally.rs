@@ -1,0 +1,93 @@
+//! What each check has looked at and found.
+
+use poletop_record::Time;
+
+use crate::history::History;
+
+/// A broken system breaks the same promise a million times, and the first few tell the story.
+const EXAMPLES: usize = 3;
+
+#[derive(Default)]
+pub struct Tally {
+    pub checked: u64,
+    /// Cases left out by sampling, or that the record cannot decide.
+    pub unchecked: u64,
+    pub violations: u64,
+    /// The earliest.
+    pub examples: Vec<Finding>,
+}
+
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
+pub struct Finding {
+    pub at: Time,
+    /// The output and device, if it is about one.
+    pub subject: Option<(String, String)>,
+    pub what: String,
+    /// The readings that it was judged on, or where they came from.
+    pub evidence: Vec<String>,
+}
+
+impl Finding {
+    pub fn new(at: Time, what: String) -> Finding {
+        Finding { at, subject: None, what, evidence: Vec::new() }
+    }
+
+    pub fn about(self, output: &str, device: &str) -> Finding {
+        Finding { subject: Some((output.into(), device.into())), ..self }
+    }
+}
+
+impl Tally {
+    /// `describe` is called only if this is among the earliest.
+    pub fn violated(&mut self, at: Time, describe: impl FnOnce() -> Finding) {
+        self.violations += 1;
+        if self.examples.get(EXAMPLES - 1).is_none_or(|last| at <= last.at) {
+            self.keep([describe()]);
+        }
+    }
+
+    /// One case at one device, with what is wrong with it, if anything.
+    pub fn case(&mut self, history: &History, at: Time, wrong: Option<String>) {
+        self.checked += 1;
+        if let Some(what) = wrong {
+            self.violated(at, || Finding::new(at, what).about(history.output, history.device));
+        }
+    }
+
+    pub fn add(&mut self, other: Tally) {
+        self.checked += other.checked;
+        self.unchecked += other.unchecked;
+        self.violations += other.violations;
+        self.keep(other.examples);
+    }
+
+    fn keep(&mut self, findings: impl IntoIterator<Item = Finding>) {
+        self.examples.extend(findings);
+        self.examples.sort();
+        self.examples.truncate(EXAMPLES);
+    }
+}
+
+#[derive(Default)]
+pub struct Tallies {
+    pub convergence: Tally,
+    pub stale: Tally,
+    pub mixed_revision: Tally,
+    pub phantom: Tally,
+    pub lost_save: Tally,
+    pub order: Tally,
+    pub duplicate: Tally,
+}
+
+impl Tallies {
+    /// In the order of `Promises::named`.
+    pub fn each(&mut self) -> [&mut Tally; 7] {
+        let Tallies { convergence, stale, mixed_revision, phantom, lost_save, order, duplicate } = self;
+        [convergence, stale, mixed_revision, phantom, lost_save, order, duplicate]
+    }
+
+    pub fn merged(mut self, mut other: Tallies) -> Tallies {
+        self.each().into_iter().zip(other.each()).for_each(|(ours, theirs)| ours.add(std::mem::take(theirs)));
+        self
+    }
+}

@@ -1,0 +1,117 @@
+//! The outcome, with each violation told as the events that led to it.
+
+use std::fmt;
+use std::time::Duration;
+
+use poletop_plan::ControllerId;
+use poletop_record::{Answer, Operation, Outcome, Promises, Record, Source, Time, Write};
+
+use crate::history::History;
+use crate::tally::{Finding, Tallies, Tally};
+
+/// How far back a story goes, and how many of the latest events of each kind it tells.
+const LEAD_UP: Duration = Duration::from_secs(10);
+const EVENTS_OF_A_KIND: usize = 6;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Verdict {
+    pub violations: Promises,
+    pub checked: Promises,
+    /// Cases that were left out by sampling, or that the record cannot decide.
+    pub unchecked: Promises,
+    /// The earliest few of each check.
+    pub examples: Vec<Violation>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Violation {
+    pub check: &'static str,
+    pub at: Time,
+    pub what: String,
+    /// The device's writes, the faults and the operator's requests before it, in order.
+    pub events: Vec<(Time, String)>,
+    pub evidence: Vec<String>,
+}
+
+impl Verdict {
+    pub(crate) fn new(record: &Record, mut tallies: Tallies) -> Verdict {
+        let mut count = |of: fn(&Tally) -> u64| {
+            let [convergence, stale, mixed_revision, phantom, lost_save, order, duplicate] =
+                tallies.each().map(|it| of(it));
+            Promises { convergence, stale, mixed_revision, phantom, lost_save, order, duplicate }
+        };
+        let (violations, checked, unchecked) =
+            (count(|it| it.violations), count(|it| it.checked), count(|it| it.unchecked));
+        let examples = violations.named().into_iter().zip(tallies.each()).flat_map(|((check, _), tally)| {
+            tally.examples.drain(..).map(move |finding| Violation::new(record, check, finding))
+        });
+        Verdict { violations, checked, unchecked, examples: examples.collect() }
+    }
+
+    pub fn promises_kept(&self) -> bool {
+        self.violations.total() == 0
+    }
+}
+
+impl Violation {
+    fn new(record: &Record, check: &'static str, Finding { at, subject, what, evidence }: Finding) -> Violation {
+        let recent = |time: Time| at - LEAD_UP <= time && time <= at;
+        let writes = subject.as_ref().map_or(&[][..], |(output, device)| History::of(record, output, device).until(at));
+        let faults = record.faults.iter().filter(|fault| recent(fault.at));
+        let operations = record.operator.iter().filter(|operation| recent(operation.sent));
+
+        let mut events = latest(writes.iter().map(|write| (write.at, tell_write(record, write))));
+        events.extend(latest(faults.map(|fault| (fault.at, format!("fault: {:?} {}", fault.kind, fault.controller)))));
+        events.extend(latest(operations.map(|operation| (operation.sent, tell_operation(operation)))));
+        events.sort_by_key(|&(at, _)| at);
+        let what = subject.map_or(String::new(), |(output, device)| format!("{output}({device}) ")) + &what;
+        Violation { check, at, what, events, evidence }
+    }
+}
+
+fn latest(events: impl DoubleEndedIterator<Item = (Time, String)>) -> Vec<(Time, String)> {
+    let mut latest: Vec<_> = events.rev().take(EVENTS_OF_A_KIND).collect();
+    latest.reverse();
+    latest
+}
+
+fn tell_write(record: &Record, write: &Write) -> String {
+    let Write { revision, version, value, expires, .. } = write;
+    let writer = record.run.roster.0.iter().find(|member| ControllerId::of(&member.name) == write.controller);
+    let writer = writer.map_or("an unknown controller", |member| &member.name);
+    let late = if write.outcome == Outcome::Expired { ", too late" } else { "" };
+    let kind = match write.source {
+        Source::Lapse => return format!("version {version} lapsed to {value}"),
+        Source::Rule => "computed",
+        Source::Failsafe => "fail-safe",
+    };
+    format!("{writer} wrote {value} ({kind}) as version {version} of revision {revision}, until {expires}{late}")
+}
+
+fn tell_operation(Operation { verb, what, answered, answer, .. }: &Operation) -> String {
+    match answer {
+        Answer::Saved(revision) => format!("operator: {verb} {what}, saved as revision {revision} at {answered}"),
+        Answer::Refused => format!("operator: {verb} {what}, refused at {answered}"),
+        Answer::Unknown => format!("operator: {verb} {what}, never answered"),
+    }
+}
+
+impl fmt::Display for Violation {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{} at {} s: {}", self.check, self.at, self.what)?;
+        self.events.iter().try_for_each(|(at, event)| writeln!(f, "  {:>11}  {event}", at.to_string()))?;
+        self.evidence.iter().try_for_each(|line| writeln!(f, "  | {line}"))
+    }
+}
+
+/// A table of the counts, and then the examples.
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "{:<15}{:>12}{:>12}{:>12}", "check", "violations", "checked", "unchecked")?;
+        let rows = itertools::izip!(self.violations.named(), self.checked.named(), self.unchecked.named());
+        for ((check, violations), (_, checked), (_, unchecked)) in rows {
+            writeln!(f, "{check:<15}{violations:>12}{checked:>12}{unchecked:>12}")?;
+        }
+        self.examples.iter().try_for_each(|violation| write!(f, "\n{violation}"))
+    }
+}
