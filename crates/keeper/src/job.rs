@@ -31,8 +31,10 @@ pub(crate) enum Task {
     End(Vec<Revision>),
 }
 
+#[derive(Clone)]
 pub struct Compiled(pub(crate) Result<Product, String>);
 
+#[derive(Clone)]
 pub(crate) struct Product {
     pub edit: Option<Edit>,
     pub lineage: LineageChange,
@@ -42,6 +44,12 @@ pub(crate) struct Product {
 }
 
 impl Job {
+    /// The same for all keepers that are to plan the same saved revision; `None` for a job that judges a change.
+    pub fn fingerprint(&self) -> Option<blake3::Hash> {
+        let content = matches!(self.task, Task::Plan).then(|| postcard::to_stdvec(&self.content))?;
+        Some(blake3::hash(&content.ok()?))
+    }
+
     /// The same job always gives the same result.
     pub fn run(mut self) -> Compiled {
         let edit = match std::mem::replace(&mut self.task, Task::Plan) {

@@ -83,7 +83,7 @@ pub enum Edit {
 }
 
 /// The few scopes and slices that one revision touches, out of thousands.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct LineageChange {
     removed: Vec<u64>,
     added: Lineage,

@@ -1,0 +1,27 @@
+//! The simulator: the same controllers, keepers and plant as a real run, on simulated clocks, links and disks.
+//!
+//! There is one thread and one queue of events, and all chance comes from the scenario's seed. So one seed gives one
+//! record. Computing takes no simulated time, compiling apart: simulated latency is never to be quoted as measured.
+
+mod agenda;
+mod board;
+mod compiling;
+mod field;
+mod operator;
+mod story;
+mod transport;
+mod world;
+
+use poletop_record::Record;
+use poletop_scenario::Scenario;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// Whether to note the host's time in each controller's code. Those figures differ from one run to the next.
+    pub time_controllers: bool,
+}
+
+/// Fails only if the grid or the first program is refused. All that goes wrong later is in the record.
+pub fn simulate(scenario: &Scenario, options: Options) -> anyhow::Result<Record> {
+    story::Story::new(scenario, options)?.play()
+}

@@ -1,0 +1,182 @@
+//! The operator's client: it tries one keeper after another, under one id, until it has an answer or runs out of time.
+//!
+//! As in a real run, it reaches every keeper that is up, whatever is cut between the controllers.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use poletop_keeper::{Answer as KeeperAnswer, Change, ProgramText, Snapshot, Ticket, Unavailable};
+use poletop_plan::Revision;
+use poletop_record::{Answer, HistoryEntry, Operation, Time};
+use poletop_scenario::Request;
+
+use crate::board::{Incarnation, KeeperInput};
+use crate::world::World;
+
+const WAY_THERE: Duration = Duration::from_millis(1);
+const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(50);
+/// A paused keeper takes a request and says nothing.
+const ATTEMPT: Duration = Duration::from_secs(5);
+const PATIENCE: Duration = Duration::from_secs(30);
+
+pub enum Reply {
+    Answer(KeeperAnswer),
+    Read(Result<Snapshot, Unavailable>),
+}
+
+pub struct Operator {
+    /// Rows of `controller.csv`.
+    keepers: Vec<usize>,
+    /// The one that last gave a real answer.
+    likely: usize,
+    pub operations: Vec<Operation>,
+    /// By id.
+    pub requests: BTreeMap<String, Request>,
+    pub history: Option<Vec<HistoryEntry>>,
+    /// The keepers' reason, if they refused the very first deploy.
+    pub first_refusal: Option<String>,
+    calls: Vec<Call>,
+    tickets: u64,
+}
+
+/// One thing that is being asked.
+struct Call {
+    /// Its place among the operations, and the request. `None` asks for the history.
+    change: Option<(usize, poletop_keeper::Request)>,
+    gives_up: Time,
+    /// Whom to ask next, counted among the keepers.
+    keeper: usize,
+    next_attempt: Time,
+    /// Of the attempt that is under way, with the keeper that has it.
+    ticket: Option<(Ticket, Incarnation)>,
+}
+
+impl Operator {
+    pub fn new(keepers: Vec<usize>) -> Operator {
+        let (operations, requests, history, first_refusal, calls) = Default::default();
+        Operator { keepers, likely: 0, operations, requests, history, first_refusal, calls, tickets: 0 }
+    }
+
+    pub fn keepers(&self) -> &[usize] {
+        &self.keepers
+    }
+
+    pub fn send(&mut self, now: Time, request: Request) {
+        let (index, id) = (self.operations.len(), format!("request-{}", self.operations.len()));
+        self.operations.push(Operation::sent(now, &request, id.clone()));
+        self.call(now, Some((index, poletop_keeper::Request::unsigned(&id, change_of(&request)))));
+        self.requests.insert(id, request);
+    }
+
+    pub fn ask_for_history(&mut self, now: Time) {
+        self.call(now, None);
+    }
+
+    fn call(&mut self, now: Time, change: Option<(usize, poletop_keeper::Request)>) {
+        self.calls.push(Call {
+            change,
+            gives_up: now + PATIENCE,
+            keeper: self.likely,
+            next_attempt: now,
+            ticket: None,
+        });
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.calls.is_empty()
+    }
+
+    /// What is unanswered stays unknown.
+    pub fn hang_up(&mut self, now: Time) {
+        while !self.calls.is_empty() {
+            self.conclude(now, 0, Answer::Unknown);
+        }
+    }
+
+    /// Gives back the operations that have just been saved.
+    pub fn advance(&mut self, world: &mut World) -> Vec<usize> {
+        let now = world.now();
+        let replies = std::mem::take(&mut world.around.replies).into_iter();
+        let saved = replies.filter_map(|(ticket, reply)| self.hear(world, ticket, reply)).collect();
+        while let Some(call) = self.calls.iter().position(|call| call.gives_up <= now) {
+            self.conclude(now, call, Answer::Unknown);
+        }
+        for call in &mut self.calls {
+            let was_killed = call.ticket.is_some_and(|(_, asked)| world.boards[asked.board].me != asked);
+            if was_killed || call.next_attempt <= now {
+                self.tickets += 1;
+                call.attempt(Ticket(self.tickets), &self.keepers, world);
+            }
+        }
+        saved
+    }
+
+    fn hear(&mut self, world: &World, ticket: Ticket, reply: Reply) -> Option<usize> {
+        let at = self.calls.iter().position(|call| call.ticket.is_some_and(|(ours, _)| ours == ticket))?;
+        let (now, call) = (world.now(), &mut self.calls[at]);
+        (call.ticket, call.next_attempt) = (None, now + BETWEEN_ATTEMPTS);
+        match reply {
+            Reply::Answer(KeeperAnswer::Saved { revision, .. }) => {
+                return self.conclude(now, at, Answer::Saved(Revision(revision)));
+            }
+            Reply::Answer(KeeperAnswer::Refused { reason }) => {
+                if self.conclude(now, at, Answer::Refused) == Some(0) {
+                    self.first_refusal = Some(reason);
+                }
+            }
+            Reply::Read(Ok(snapshot)) => {
+                self.history = Some(history_of(&snapshot));
+                self.calls.remove(at);
+            }
+            Reply::Answer(KeeperAnswer::Unavailable(unavailable)) | Reply::Read(Err(unavailable)) => {
+                let leader = unavailable.leader.and_then(|name| world.around.row_of(&name));
+                call.keeper = self.keepers.iter().position(|&row| Some(row) == leader).unwrap_or(call.keeper);
+            }
+            Reply::Answer(KeeperAnswer::Unknown { .. }) => {}
+        }
+        None
+    }
+
+    /// Gives back the call's place among the operations, if it has one.
+    fn conclude(&mut self, now: Time, call: usize, answer: Answer) -> Option<usize> {
+        let call = self.calls.remove(call);
+        self.likely = call.keeper + self.keepers.len() - 1;
+        let (index, _) = call.change?;
+        (self.operations[index].answered, self.operations[index].answer) = (now, answer);
+        Some(index)
+    }
+}
+
+impl Call {
+    fn attempt(&mut self, ticket: Ticket, keepers: &[usize], world: &mut World) {
+        let board = &world.boards[keepers[self.keeper % keepers.len()]];
+        self.keeper += 1;
+        self.ticket = board.is_up().then_some((ticket, board.me));
+        self.next_attempt = world.now() + if board.is_up() { ATTEMPT } else { BETWEEN_ATTEMPTS };
+        let input = match &self.change {
+            Some((_, request)) => KeeperInput::Submit(ticket, request.clone()),
+            None => KeeperInput::Read(ticket),
+        };
+        if board.is_up() {
+            board.tell_keeper(WAY_THERE, input, &mut world.around);
+        }
+    }
+}
+
+fn change_of(request: &Request) -> Change {
+    match request.clone() {
+        Request::Deploy { program, grid } => {
+            Change::deploy(Some(ProgramText { name: program.name, text: program.text }), grid.as_ref())
+        }
+        Request::Put { relation, row } => Change::Put { relation, row, for_s: None },
+        Request::Delete { relation, row } => Change::Delete { relation, row },
+    }
+}
+
+fn history_of(snapshot: &Snapshot) -> Vec<HistoryEntry> {
+    let entry = |line: poletop_keeper::Record| {
+        let (request, _): (String, serde_json::Value) = serde_json::from_str(&line.statement).ok()?;
+        Some(HistoryEntry { revision: Revision(line.revision), request })
+    };
+    snapshot.history().filter_map(entry).collect()
+}

@@ -1,0 +1,157 @@
+//! A run from start to finish: switching on, second 0, the scenario's events, the end, and the keepers' last word.
+
+use std::time::Duration;
+
+use poletop_node::init::Roster;
+use poletop_plant::{Facts, Outage};
+use poletop_record::{Record, Replay, Run, Time, Usage};
+use poletop_scenario::{Action, Group, Network, Request, START_LIMIT, Scenario, Timeline};
+
+use crate::Options;
+use crate::operator::Operator;
+use crate::world::World;
+
+/// The operator's timers are looked at this often, at least.
+const GLANCE: Duration = Duration::from_millis(10);
+
+pub struct Story<'a> {
+    scenario: &'a Scenario,
+    world: World,
+    operator: Operator,
+    /// What is in force, as far as the operator has been told.
+    replay: Replay,
+    record: Record,
+}
+
+impl Story<'_> {
+    pub fn new(scenario: &Scenario, options: Options) -> anyhow::Result<Story<'_>> {
+        let roster = Roster::of(&scenario.grid)?;
+        let world = World::new(scenario, &roster, options)?;
+        let keepers = roster.keepers.iter().filter_map(|name| world.around.row_of(name)).collect();
+        let run = Run {
+            seed: scenario.seed,
+            simulated: true,
+            roster: poletop_scenario::Roster::of(&scenario.grid),
+            links: vec![(Time(0), scenario.links)],
+            ..Run::default()
+        };
+        let record = Record { run, ..Record::default() };
+        Ok(Story { scenario, world, operator: Operator::new(keepers), replay: Replay::default(), record })
+    }
+
+    pub fn play(mut self) -> anyhow::Result<Record> {
+        self.start_up()?;
+        let before = self.usage();
+        self.play_events();
+        self.end(before);
+        self.hear_history();
+        Ok(self.record)
+    }
+
+    fn start_up(&mut self) -> anyhow::Result<()> {
+        let Scenario { program, grid, .. } = self.scenario;
+        self.operator.send(Time(0), Request::Deploy { program: program.clone(), grid: Some(grid.clone()) });
+        let limit = Time::from(START_LIMIT);
+        while self.world.now() < limit && !self.record.run.all_controlled {
+            self.step(limit);
+            if let Some(reason) = self.operator.first_refusal.take() {
+                anyhow::bail!("the keepers refused the program:\n{reason}");
+            }
+            let is_controlled = self.world.around.field.as_ref().is_some_and(|field| field.plant.all_controlled());
+            self.record.run.all_controlled = is_controlled && self.operator.is_idle();
+        }
+        let zero = self.world.now();
+        (self.record.run.zero, self.record.run.end) = (zero, zero + self.scenario.length);
+        self.world.around.field.iter_mut().for_each(|field| field.plant.begin(zero));
+        self.world.boards.iter_mut().for_each(|board| board.disk.remember(zero));
+        Ok(())
+    }
+
+    fn play_events(&mut self) {
+        let (zero, end, mut timeline) = (self.record.run.zero, self.record.run.end, Timeline::new(self.scenario));
+        while self.world.now() < end {
+            let actions = timeline.due(self.world.now() - zero, |group| self.members(group));
+            actions.into_iter().for_each(|action| self.carry_out(action));
+            self.step(timeline.next_at().map_or(end, |at| end.min(zero + at)));
+        }
+    }
+
+    fn step(&mut self, limit: Time) {
+        self.world.step(limit.min(self.world.now() + GLANCE));
+        for saved in self.operator.advance(&mut self.world) {
+            let in_force = self.replay.apply(&self.operator.requests[&self.operator.operations[saved].request]);
+            let now = self.world.now();
+            if let Some((in_force, field)) = in_force.zip(self.world.around.field.as_mut()) {
+                field.plant.handle_facts(now, &Facts::of(&in_force.grid));
+            }
+        }
+    }
+
+    fn members(&self, group: Group) -> Vec<usize> {
+        let keepers = self.operator.keepers().iter().copied();
+        match group {
+            Group::Keepers => keepers.collect(),
+            Group::Leader => keepers.filter(|&row| self.world.boards[row].is_leader()).take(1).collect(),
+        }
+    }
+
+    fn carry_out(&mut self, action: Action) {
+        let (now, World { boards, around, .. }) = (self.world.now(), &mut self.world);
+        if let Some((outage, field)) = Outage::of(&action).zip(around.field.as_mut()) {
+            field.plant.handle_outage(now, outage);
+        }
+        match action {
+            Action::Kill(row) => boards[row].kill(around),
+            Action::Restart(row, fate) => {
+                boards[row].disk.suffer(fate, &mut around.random);
+                boards[row].start(around);
+            }
+            Action::Pause(row) => boards[row].pause(around),
+            Action::Resume(row) => boards[row].resume(around),
+            Action::Network(ref change) => around.transport.network.change(change),
+            Action::StepClock { controller, offset_s } => boards[controller].clock.step_wall(offset_s),
+            Action::Operator(ref request) => self.operator.send(now, request.clone()),
+            Action::CutOff(..) | Action::DevicesCut(..) => {}
+        }
+        self.record.note(now, &action, &around.transport.network);
+    }
+
+    fn usage(&self) -> Vec<Usage> {
+        self.world.boards.iter().map(|board| board.usage(&self.world.around)).collect()
+    }
+
+    fn end(&mut self, before: Vec<Usage>) {
+        let since = |(now, before): (Usage, Usage)| Usage {
+            traffic: now.traffic - before.traffic,
+            frames_in: now.frames_in - before.frames_in,
+            cpu_s: now.cpu_s.zip(before.cpu_s).map(|(now, before)| now - before),
+            resident: Vec::new(),
+        };
+        let names = self.record.run.roster.0.iter().map(|member| member.name.clone());
+        self.record.run.usage = names.zip(self.usage().into_iter().zip(before).map(since)).collect();
+        let field = self.world.around.field.take().expect("a run ends once");
+        self.record.plant = field.plant.finish(self.record.run.end);
+        self.record.traces = self.world.boards.iter_mut().flat_map(|board| std::mem::take(&mut board.traces)).collect();
+        self.operator.hang_up(self.record.run.end);
+    }
+
+    /// With every fault lifted from the keepers, and the other boards switched off, which have nothing more to show.
+    fn hear_history(&mut self) {
+        let World { boards, around, .. } = &mut self.world;
+        around.transport.network = Network::new(&self.record.run.roster, Default::default(), around.random.u64(..));
+        for (row, board) in boards.iter_mut().enumerate() {
+            match (self.operator.keepers().contains(&row), board.is_up()) {
+                (true, true) => board.resume(around),
+                (true, false) => board.start(around),
+                (false, _) => board.kill(around),
+            }
+        }
+        self.operator.ask_for_history(self.world.now());
+        while !self.operator.is_idle() {
+            self.step(Time(u64::MAX));
+        }
+        self.record.run.history = self.operator.history.take();
+        self.record.operator = std::mem::take(&mut self.operator.operations);
+        self.record.replay(&self.operator.requests);
+    }
+}

@@ -1,0 +1,180 @@
+//! What QUIC does for the daemon, as far as a controller can tell: datagrams, bulk messages, and the wait for a
+//! connection. The fate of each packet is the link model's, as in a real run.
+
+mod bulk;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bulk::Transfer;
+pub use bulk::{Addressee, TransferId};
+use poletop_record::Time;
+use poletop_scenario::{HEADER_BYTES, Network};
+use rustc_hash::{FxHashMap, FxHashSet};
+
+use crate::agenda::{Agenda, Event};
+use crate::board::Incarnation;
+
+/// What IP, UDP and QUIC add to each packet.
+const OVERHEAD: usize = 62;
+/// QUIC pads the first packet of each side to this.
+const HANDSHAKE_BYTES: usize = 1_200;
+/// The caller's certificate and proof.
+const FINISHED_BYTES: usize = 600;
+const DIAL_AGAIN: Duration = Duration::from_millis(300);
+
+pub struct Transport {
+    pub network: Network,
+    /// By board.
+    endpoints: Vec<Endpoint>,
+    transfers: BTreeMap<TransferId, Transfer>,
+    transfers_begun: u64,
+}
+
+/// All that one start of one board knows of the others.
+#[derive(Default)]
+struct Endpoint {
+    start: u32,
+    is_paused: bool,
+    /// Those whose address it has been given.
+    contacts: FxHashSet<usize>,
+    connections: FxHashMap<usize, Connection>,
+}
+
+#[derive(Clone, Copy)]
+enum Connection {
+    Dialled(Time),
+    /// With that start of the peer, which may be long dead.
+    Up(u32),
+}
+
+#[derive(Clone)]
+pub struct Packet {
+    from: Incarnation,
+    /// The start is the one that the sender believes in.
+    pub to: Incarnation,
+    bytes: usize,
+    content: Content,
+}
+
+#[derive(Clone)]
+enum Content {
+    Hello,
+    Welcome,
+    Finished,
+    /// The receiver's connection is with an earlier start.
+    Reset,
+    Datagram(Vec<u8>),
+    Segment(TransferId, usize),
+    Ack,
+}
+
+/// What a packet has brought, for the code above the transport.
+pub struct Arrival {
+    pub from: usize,
+    pub has_connected: bool,
+    pub message: Option<Message>,
+}
+
+pub enum Message {
+    Datagram(Vec<u8>),
+    Bulk(Addressee, Vec<u8>),
+}
+
+impl Transport {
+    pub fn new(network: Network, boards: usize) -> Transport {
+        let endpoints = (0..boards).map(|_| Endpoint::default()).collect();
+        Transport { network, endpoints, transfers: BTreeMap::new(), transfers_begun: 0 }
+    }
+
+    /// The board's process has ended, and its next will be this one.
+    pub fn reset(&mut self, next: Incarnation) {
+        self.endpoints[next.board] = Endpoint { start: next.start, ..Endpoint::default() };
+        self.transfers.retain(|_, transfer| transfer.from != next.board);
+    }
+
+    pub fn set_paused(&mut self, board: usize, is_paused: bool) {
+        self.endpoints[board].is_paused = is_paused;
+    }
+
+    pub fn introduce(&mut self, board: usize, contact: usize) {
+        self.endpoints[board].contacts.insert(contact);
+    }
+
+    /// With no connection it is dropped.
+    pub fn send_datagram(&mut self, from: usize, to: usize, bytes: Vec<u8>, agenda: &mut Agenda) {
+        if let Some(to) = self.connect(from, to, agenda) {
+            self.emit(from, to, bytes.len(), Content::Datagram(bytes), agenda);
+        }
+    }
+
+    /// The other end of the connection, if it is up. If not, it is dialled.
+    fn connect(&mut self, from: usize, to: usize, agenda: &mut Agenda) -> Option<Incarnation> {
+        let endpoint = &mut self.endpoints[from];
+        match endpoint.connections.get(&to) {
+            Some(&Connection::Up(start)) => return Some(Incarnation { board: to, start }),
+            Some(&Connection::Dialled(at)) if agenda.now - at < DIAL_AGAIN => {}
+            _ if !endpoint.contacts.contains(&to) => {}
+            _ => {
+                endpoint.connections.insert(to, Connection::Dialled(agenda.now));
+                self.emit(from, Incarnation { board: to, start: 0 }, HANDSHAKE_BYTES, Content::Hello, agenda);
+            }
+        }
+        None
+    }
+
+    fn emit(&mut self, from: usize, to: Incarnation, length: usize, content: Content, agenda: &mut Agenda) {
+        let bytes = length + OVERHEAD - HEADER_BYTES;
+        let packet =
+            Packet { from: Incarnation { board: from, start: self.endpoints[from].start }, to, bytes, content };
+        let mut arrivals = self.network.send(agenda.elapsed(), from, to.board, bytes).map(Time::from);
+        let Some(first) = arrivals.next() else { return };
+        arrivals.for_each(|again| agenda.at(again, Event::Reached(packet.clone())));
+        agenda.at(first, Event::Reached(packet));
+    }
+
+    /// Gives the packet back if it need not queue.
+    pub fn pass_modem(&mut self, packet: Packet, agenda: &mut Agenda) -> Option<Packet> {
+        let passed = Time::from(self.network.arrive(agenda.elapsed(), packet.to.board, packet.bytes)?);
+        if passed <= agenda.now {
+            return Some(packet);
+        }
+        agenda.at(passed, Event::Delivered(packet));
+        None
+    }
+
+    /// The receiver is running.
+    pub fn receive(&mut self, Packet { from, to, content, .. }: Packet, agenda: &mut Agenda) -> Arrival {
+        let mut arrival = Arrival { from: from.board, has_connected: false, message: None };
+        let endpoint = &mut self.endpoints[to.board];
+        let is_news = !matches!(endpoint.connections.get(&from.board), Some(&Connection::Up(up)) if up >= from.start);
+        match content {
+            Content::Hello => self.emit(to.board, from, HANDSHAKE_BYTES, Content::Welcome, agenda),
+            Content::Reset if is_news && to.start == endpoint.start => {
+                endpoint.connections.remove(&from.board);
+                self.connect(to.board, from.board, agenda);
+            }
+            Content::Reset => {}
+            _ if to.start != endpoint.start => self.emit(to.board, from, 0, Content::Reset, agenda),
+            // Any packet completes the handshake: a lost `Finished` would have been sent again with it.
+            content => {
+                if is_news {
+                    endpoint.connections.insert(from.board, Connection::Up(from.start));
+                }
+                arrival.has_connected = is_news;
+                arrival.message = self.open(to.board, from, content, agenda);
+            }
+        }
+        arrival
+    }
+
+    fn open(&mut self, board: usize, from: Incarnation, content: Content, agenda: &mut Agenda) -> Option<Message> {
+        match content {
+            Content::Datagram(bytes) => return Some(Message::Datagram(bytes)),
+            Content::Segment(transfer, index) => return self.hear_segment(board, from, transfer, index, agenda),
+            Content::Welcome => self.emit(board, from, FINISHED_BYTES, Content::Finished, agenda),
+            Content::Hello | Content::Finished | Content::Reset | Content::Ack => {}
+        }
+        None
+    }
+}
