@@ -99,6 +99,13 @@ impl<'a> Ground<'a> {
         self.skeleton.tables[self.family_of[cell as usize] as usize].row(self.row(cell))
     }
 
+    /// For a cell of a relation.
+    pub fn show_key(&self, cell: CellId) -> Vec<Arc<str>> {
+        let relation = self.relation(cell);
+        let key = structural(relation, &relation.columns).zip(self.key(cell));
+        key.map(|(column, &word)| self.skeleton.texts.show(word, column.ty)).collect()
+    }
+
     fn add_relation(&mut self, id: RelationId) {
         let program = self.skeleton.program;
         let relation = &program.relations[id];

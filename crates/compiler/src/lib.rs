@@ -4,7 +4,9 @@
 //! graph of cells; `split` cuts it into scopes; `tree` gives each a tree of sites; `place` and `localize` give each
 //! node its work and its sends; `lower` writes them as parts; `slices` gathers those by site.
 
+pub mod explain;
 mod ground;
+mod layout;
 mod lists;
 mod localize;
 mod lower;
@@ -18,6 +20,7 @@ mod split;
 mod standbys;
 mod syntax;
 mod tree;
+mod warnings;
 
 use std::collections::BTreeMap;
 
@@ -26,6 +29,7 @@ use poletop_plan::{Revision, Slice};
 use rayon::prelude::*;
 
 use ground::Ground;
+use layout::{Layout, ScopeLayout};
 use lower::Lowering;
 use roster::Roster;
 pub use skeleton::MAX_SKELETON_SIZE;
@@ -58,6 +62,7 @@ pub struct Plan {
     pub lineage: Lineage,
     /// About the grid and the plan. Those about the program alone are in [`Program::warnings`].
     pub warnings: Diagnostics,
+    layout: Layout,
 }
 
 /// The same arguments give the same bytes, on any machine.
@@ -81,12 +86,19 @@ pub fn compile_with_fan_in(
 
     let mut forest = Forest::new(&roster, fan_in);
     let trees: Vec<Tree> = scopes.iter().map(|scope| forest.grow(&scope.sites)).collect();
+    let mut warnings = model.warnings.clone();
+    warnings.0.par_extend(scopes.par_iter().filter_map(|scope| warnings::lone_sensor(&ground, scope)));
+
     let lowering = Lowering::new(&ground, &roster, &failsafes);
     let plan = |(scope, tree)| {
-        let locals = localize::localize(&ground, &scope, tree);
-        ScopePlan::new(lowering.parts(&scope, tree, &locals), tree, &roster, options)
+        let locals = localize::localize(&ground, &scope, &tree);
+        let plan = ScopePlan::new(lowering.parts(&scope, &tree, &locals), &tree, &roster, options);
+        (plan, ScopeLayout::new(&ground, &scope, tree, &locals))
     };
-    let plans: Vec<ScopePlan> = scopes.into_par_iter().zip(&trees).map(plan).collect();
-    let (slices, lineage) = Custody::new(&roster, options).slices(&trees, &plans);
-    Ok(Plan { slices, lineage, warnings: model.warnings.clone() })
+    let (plans, scopes): (Vec<ScopePlan>, Vec<ScopeLayout>) = scopes.into_par_iter().zip(trees).map(plan).unzip();
+    let custody = Custody::new(&roster, options);
+    let (slices, lineage) = custody.slices(&scopes, &plans);
+    let layout = Layout { hosts: custody.hosts, roster, scopes };
+    warnings.0.extend(warnings::costs(program, &layout));
+    Ok(Plan { slices, lineage, warnings, layout })
 }

@@ -15,7 +15,7 @@ use crate::localize::{Local, Task};
 use crate::place::{Crossing, Way};
 use crate::roster::Roster;
 use crate::scope::{Scope, renamed};
-use crate::syntax::{device_table, is_output, measured, structural};
+use crate::syntax::{device_table, is_output, measured};
 use crate::tree::{Node, Tree};
 
 pub struct Lowering<'a> {
@@ -114,10 +114,7 @@ impl<'a> Lowering<'a> {
     }
 
     fn view(&self, id: CellId, cell: CellId) -> View {
-        let (relation, texts) = (self.ground.relation(id), &self.ground.skeleton.texts);
-        let key = structural(relation, &relation.columns).zip(self.ground.key(id));
-        let key = key.map(|(column, &word)| texts.show(word, column.ty)).collect();
-        View { name: self.names[self.ground.family(id).relation].clone(), key, cell }
+        View { name: self.names[self.ground.family(id).relation].clone(), key: self.ground.show_key(id), cell }
     }
 }
 

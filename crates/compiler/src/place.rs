@@ -36,6 +36,12 @@ pub enum Way {
     Down,
 }
 
+impl Way {
+    pub fn pass(self) -> Pass {
+        if self == Way::Down { Pass::Down } else { Pass::Up }
+    }
+}
+
 /// A cell in a frame between a node and its parent.
 #[derive(Clone, Copy)]
 pub struct Crossing {
@@ -44,6 +50,8 @@ pub struct Crossing {
     pub way: Way,
     pub width: u32,
     pub unread: u64,
+    /// The first rule for whose sake it crosses.
+    pub rule: u32,
 }
 
 pub struct Placer<'a> {
@@ -168,30 +176,30 @@ impl<'a> Placer<'a> {
         let mut read_beyond: Vec<[Option<u64>; 3]> = vec![[None; 3]; tree.sites.len()];
         let mut crossed = Vec::new();
         for cell in scope.constants.len()..scope.cells.len() {
-            let mut cross = |from: Node, top: Node, way: Way, columns: u64| {
+            let mut cross = |from: Node, top: Node, way: Way, columns: u64, derivation: usize| {
                 for node in tree.edges(from, top) {
                     let read = &mut read_beyond[node][way as usize];
-                    crossed.extend(read.is_none().then_some((node, way)));
+                    crossed.extend(read.is_none().then_some((node, way, derivation)));
                     *read = Some(read.unwrap_or(0) | columns);
                 }
             };
             let whole = placement.cells[cell].0;
-            for &node in &placement.derivations[scope.derivations.span(cell..cell + 1)] {
-                cross(node, whole, Way::Share, u64::MAX);
-            }
-            let readers = self.readers[cell].iter().map(|&(at, columns)| (placement.derivations[at as usize], columns));
-            for (node, columns) in readers.chain(self.homes[cell].map(|home| (home, u64::MAX))) {
+            let own = scope.derivations.span(cell..cell + 1);
+own.clone().for_each(|at| cross(placement.derivations[at], whole, Way::Share, u64::MAX, at));
+            let readers = self.readers[cell].iter().map(|&(at, columns)| (placement.derivations[at as usize], columns, at as usize));
+            for (node, columns, at) in readers.chain(self.homes[cell].map(|home| (home, u64::MAX, own.start))) {
                 let top = tree.lowest_common(whole, node);
-                cross(whole, top, Way::Up, columns);
-                cross(node, top, Way::Down, columns);
+                cross(whole, top, Way::Up, columns, at);
+                cross(node, top, Way::Down, columns, at);
             }
-            for (node, way) in crossed.drain(..) {
+            for (node, way, derivation) in crossed.drain(..) {
                 let folds = &self.ground.family(scope.cells[cell].id).folds;
                 let width =
                     if way == Way::Share { folds.iter().map(|fold| fold.share_width()).sum() } else { folds.len() };
                 let columns = 1u64.unbounded_shl(width as u32).wrapping_sub(1);
                 let unread = columns & !read_beyond[node][way as usize].take().unwrap_or(0);
-                visit(Crossing { cell, node, way, width: width as u32, unread });
+                let rule = scope.derivations.items[derivation].template;
+visit(Crossing { cell, node, way, width: width as u32, unread, rule });
             }
         }
     }

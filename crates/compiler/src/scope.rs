@@ -67,6 +67,11 @@ impl Scope {
         scope
     }
 
+    /// A setpoint or view row by which to know the scope.
+    pub fn last_wanted(&self) -> CellId {
+        self.cells.iter().rfind(|cell| cell.home.is_some()).expect("something is wanted of a scope").id
+    }
+
     /// Each cycle, and each other cell by itself, that is not a constant.
     pub fn components(&self) -> Vec<Range<usize>> {
         let from = |start: usize| self.cells.get(start).map(|cell| start..start + cell.cycle.max(1) as usize);

@@ -7,6 +7,7 @@ use poletop_plan::{ControllerId, Label, Part, PlanName, Revision, Slice};
 use rayon::prelude::*;
 use serde::Serialize;
 
+use crate::layout::ScopeLayout;
 use crate::roster::{Roster, Site};
 use crate::tree::Tree;
 use crate::{Lineage, Options, standbys};
@@ -29,9 +30,7 @@ impl ScopePlan {
         ScopePlan { hash: hash_of_all, parts }
     }
 
-    pub fn parts(&self) -> &[Arc<Part>] {
-        &self.parts
-    }
+    
 }
 
 fn hash(content: &impl Serialize) -> u64 {
@@ -76,18 +75,12 @@ impl<'a> Custody<'a> {
         Custody { roster, options, hosts, depots, keeps, keepers: sites(&options.keepers) }
     }
 
-    pub fn slices(&self, trees: &[Tree], plans: &[ScopePlan]) -> (Vec<Slice>, Lineage) {
+    pub fn slices(&self, layouts: &[ScopeLayout], plans: &[ScopePlan]) -> (Vec<Slice>, Lineage) {
         let mut parts = vec![Vec::new(); self.hosts.len()];
         let mut neighbours = vec![BTreeSet::new(); self.hosts.len()];
-        for (tree, plan) in trees.iter().zip(plans) {
-            for (node, &site) in tree.sites.iter().enumerate() {
-                parts[site as usize].push((plan.hash, plan.parts[node].clone()));
-                if node > 0 {
-                    let parent = tree.sites[tree.parents[node]];
-                    neighbours[site as usize].insert(parent);
-                    neighbours[parent as usize].insert(site);
-                }
-            }
+        for (ScopeLayout { tree, .. }, plan) in layouts.iter().zip(plans) {
+for (&site, part) in tree.sites.iter().zip(&plan.parts) { parts[site as usize].push((plan.hash, part.clone())); }
+for (_, child, parent) in tree.links() { neighbours[child as usize].insert(parent); neighbours[parent as usize].insert(child); }
         }
         let each = parts.into_par_iter().zip(neighbours).enumerate();
         let (hashes, slices): (Vec<u64>, Vec<Slice>) =
@@ -96,7 +89,7 @@ impl<'a> Custody<'a> {
         (slices, hashes.map(|hash| (hash, since(hash, self.options))).collect())
     }
 
-    fn slice(&self, site: Site, mut parts: Vec<(u64, Arc<Part>)>, neighbours: &BTreeSet<Site>) -> (u64, Slice) {
+    fn slice(&self, site: Site, parts: Vec<(u64, Arc<Part>)>, neighbours: &BTreeSet<Site>) -> (u64, Slice) {
         let roster = self.roster;
         let ids = |sites: &[Site]| sites.iter().map(|&site| roster.at(site).id).collect();
         let named = |names: &[String]| names.iter().map(|name| ControllerId::of(name)).collect();
@@ -121,7 +114,7 @@ impl<'a> Custody<'a> {
         let plans: Vec<(u64, Revision)> = parts.iter().map(|(hash, part)| (*hash, part.revision)).collect();
         let hash = hash(&(&slice, plans));
         slice.label.revision = since(hash, self.options);
-        slice.parts = parts.drain(..).map(|(_, part)| part).collect();
+        slice.parts = parts.into_iter().map(|(_, part)| part).collect();
         (hash, slice)
     }
 }

@@ -43,7 +43,7 @@ pub fn scopes(ground: &mut Ground, roster: &Roster) -> Vec<Scope> {
     let mut scopes: Vec<Scope> = packed.par_iter().map(|cells| Scope::new(ground, cells, &homes)).collect();
     scopes.par_iter_mut().for_each(|scope| scope.rank_texts(ground));
     scopes.sort_by_cached_key(|scope| {
-        let last = scope.cells.iter().rfind(|cell| cell.home.is_some()).expect("something is wanted of a scope").id;
+        let last = scope.last_wanted();
         (Reverse(scope.sites.len()), ground.family(last).relation, ground.key(last))
     });
     scopes

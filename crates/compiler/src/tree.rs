@@ -31,6 +31,15 @@ impl Tree {
         std::iter::successors(Some(node), |&node| Some(self.parents[node])).take_while(move |&node| node != top)
     }
 
+    /// Each node but the root, with its site and its parent's.
+    pub fn links(&self) -> impl Iterator<Item = (Node, Site, Site)> {
+        (1..self.sites.len()).map(|node| (node, self.sites[node], self.sites[self.parents[node]]))
+    }
+
+    pub fn height(&self) -> usize {
+        (0..self.sites.len()).map(|node| self.edges(node, 0).count()).max().unwrap_or(0)
+    }
+
     pub fn children(&self) -> Vec<Vec<Node>> {
         let mut children = vec![Vec::new(); self.sites.len()];
         (1..self.sites.len()).for_each(|node| children[self.parents[node]].push(node));

@@ -1,0 +1,174 @@
+//! What the compiler made of a program, and what running it will cost.
+
+mod costs;
+mod print;
+mod rules;
+
+use std::collections::BTreeSet;
+
+use poletop_language::{Diagnostic, Program, RuleId};
+use serde::Serialize;
+
+pub use costs::{DEADLINE_MS, Delay, Links, MOST_FRAMES_IN_PER_S, Traffic, Verdict};
+pub use rules::{LocalRule, Role};
+
+use crate::Plan;
+use crate::layout::{Layout, ScopeLayout};
+use crate::place::Pass;
+use crate::roster::Site;
+
+const BUSIEST_SHOWN: usize = 5;
+
+/// Displays as text, and serializes for other programs. With a `site`, it covers that site and its scopes alone.
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    pub program: String,
+    pub site: Option<String>,
+    pub links: Links,
+    pub controllers: usize,
+    pub scopes: usize,
+    pub scopes_with_frames: usize,
+    pub rules: Vec<LocalRule>,
+    pub channels: Vec<Channel>,
+    /// Most bytes first.
+    pub busiest: Vec<Traffic>,
+    pub median_pole_bytes_per_s: Option<f64>,
+    /// `None` if no setpoint needs the network.
+    pub slowest: Option<Slowest>,
+    pub overloaded: Vec<Overload>,
+}
+
+/// A rule of the program.
+#[derive(Clone, Debug, Serialize)]
+pub struct Origin {
+    #[serde(skip)]
+    pub rule: RuleId,
+    pub line: usize,
+    pub text: String,
+}
+
+/// One edge of a scope's tree, with the size of the rows in each frame.
+#[derive(Clone, Debug, Serialize)]
+pub struct Channel {
+    pub scope: String,
+    pub child: String,
+    pub parent: String,
+    pub up_bytes: usize,
+    pub down_bytes: usize,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Slowest {
+    pub scope: String,
+    pub sites: usize,
+    #[serde(flatten)]
+    pub delay: Delay,
+    pub verdict: Verdict,
+    pub blame: Origin,
+}
+
+/// A controller that gets more frames than a board can take, or whose link is too narrow.
+#[derive(Clone, Debug, Serialize)]
+pub struct Overload {
+    pub traffic: Traffic,
+    pub blame: Origin,
+}
+
+impl Origin {
+    fn of(program: &Program, rule: RuleId) -> Origin {
+        let (span, source) = (program.rules[rule].span, &program.source.text);
+        Origin { rule, line: source[..span.start].matches('\n').count() + 1, text: source[span.start..span.end].into() }
+    }
+}
+
+impl Report {
+    pub fn new(program: &Program, plan: &Plan, site: Option<&str>, links: Links) -> Result<Report, Diagnostic> {
+        let layout = &plan.layout;
+        let unknown = |name| Diagnostic::error(format!("there is no controller `{name}` in controller.csv"));
+        let only = site.map(|name| layout.roster.sites_by_name().get(name).copied().ok_or_else(|| unknown(name))).transpose()?;
+        let outlook = Outlook::new(program, layout, only, links);
+
+        let mut busiest: Vec<Traffic> = outlook.sites().map(|(_, traffic)| traffic.clone()).collect();
+        busiest.sort_by(|a, b| b.bytes_per_s().total_cmp(&a.bytes_per_s()));
+        let poles: Vec<f64> = busiest.iter().filter(|it| it.is_pole).map(Traffic::bytes_per_s).collect();
+        busiest.truncate(BUSIEST_SHOWN);
+        Ok(Report {
+            program: program.source.name.clone(),
+            site: site.map(str::to_owned),
+            links,
+            controllers: layout.roster.controllers.len(),
+            scopes: outlook.scopes.len(),
+            scopes_with_frames: outlook.scopes.iter().filter(|scope| scope.nodes.len() > 1).count(),
+            rules: rules::localized(program, layout, only),
+            channels: outlook.channels(),
+            busiest,
+            median_pole_bytes_per_s: poles.get(poles.len() / 2).copied().filter(|_| only.is_none()),
+            slowest: outlook.slowest(),
+            overloaded: outlook.overloaded().collect(),
+        })
+    }
+}
+
+/// A plan on given links.
+pub(crate) struct Outlook<'a> {
+    program: &'a Program,
+    layout: &'a Layout,
+    only: Option<Site>,
+    links: Links,
+    scopes: Vec<&'a ScopeLayout>,
+    traffic: Vec<Traffic>,
+}
+
+impl<'a> Outlook<'a> {
+    pub fn new(program: &'a Program, layout: &'a Layout, only: Option<Site>, links: Links) -> Self {
+        let scopes = layout.scopes.iter().filter(|it| only.is_none_or(|site| it.tree.sites.contains(&site))).collect();
+        Outlook { program, layout, only, links, scopes, traffic: costs::traffic(layout) }
+    }
+
+    fn shows(&self, site: Site) -> bool {
+        self.only.is_none_or(|only| only == site)
+    }
+
+    fn sites(&self) -> impl Iterator<Item = (Site, &Traffic)> {
+        (0..).zip(&self.traffic).filter(|&(site, _)| self.shows(site))
+    }
+
+    fn channels(&self) -> Vec<Channel> {
+        let name = |site: Site| self.traffic[site as usize].site.clone();
+        let of_scope = |scope: &'a ScopeLayout| {
+            let links = scope.tree.links().filter(|&(_, child, parent)| self.shows(child) || self.shows(parent));
+            links.map(move |(node, child, parent)| Channel {
+                scope: scope.name.clone(),
+                child: name(child),
+                parent: name(parent),
+                up_bytes: scope.nodes[node].frame_bytes(Pass::Up),
+                down_bytes: scope.nodes[node].frame_bytes(Pass::Down),
+            })
+        };
+        self.scopes.iter().copied().flat_map(of_scope).collect()
+    }
+
+    pub fn slowest(&self) -> Option<Slowest> {
+        let with_frames = self.scopes.iter().rev().filter(|scope| scope.nodes.len() > 1);
+        let delays = with_frames.map(|scope| (scope, Delay::of(scope, &self.traffic, self.links)));
+        let (scope, delay) = delays.max_by(|a, b| a.1.paced_ms.total_cmp(&b.1.paced_ms))?;
+        let blame = Origin::of(self.program, costs::blame(scope.nodes.iter().flat_map(|node| node.sends.values()))?);
+        Some(Slowest { scope: scope.name.clone(), sites: scope.nodes.len(), delay, verdict: delay.verdict(), blame })
+    }
+
+    pub fn overloaded(&self) -> impl Iterator<Item = Overload> {
+        let too_much = |it: &Traffic| it.frames_in_per_s > MOST_FRAMES_IN_PER_S || it.link_share(self.links) >= 1.0;
+        let sites: BTreeSet<Site> = self.sites().filter(|(_, it)| too_much(it)).map(|(site, _)| site).collect();
+        let mut sends = vec![Vec::new(); self.traffic.len()];
+        for scope in &self.scopes {
+            for (node, child, parent) in scope.tree.links() {
+                for site in [child, parent].into_iter().filter(|site| sites.contains(site)) {
+                    sends[site as usize].extend(scope.nodes[node].sends.values());
+                }
+            }
+        }
+        self.traffic.iter().zip(sends).filter_map(|(traffic, sends)| {
+            Some(Overload { blame: Origin::of(self.program, costs::blame(sends.into_iter())?), traffic: traffic.clone() })
+        })
+    }
+}

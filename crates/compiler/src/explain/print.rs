@@ -1,0 +1,119 @@
+//! A report as text, and as a graph.
+
+use std::fmt::{self, Display, Formatter};
+
+use super::{DEADLINE_MS, Links, LocalRule, MOST_FRAMES_IN_PER_S, Origin, Report, Role, Slowest, Verdict};
+
+const OVERLOADS_SHOWN: usize = 5;
+
+impl Report {
+    /// The trees, for Graphviz. An arrow points from a child to its parent.
+    pub fn to_dot(&self) -> String {
+        let mut dot = format!("digraph {:?} {{\n  rankdir=BT;\n  node [shape=box];\n", self.program);
+        for it in &self.channels {
+            let label = format!("{} B up, {} B down", it.up_bytes, it.down_bytes);
+            dot += &format!("  {:?} -> {:?} [label={label:?}, tooltip={:?}];\n", it.child, it.parent, it.scope);
+        }
+        dot + "}\n"
+    }
+
+    fn write_rules(&self, f: &mut Formatter) -> fmt::Result {
+        let sections = [
+            ("Run once, by the compiler", Role::Static..=Role::Static),
+            ("Going up", Role::Up..=Role::Merge),
+            ("Coming down", Role::Down..=Role::SendDown),
+        ];
+        for (title, roles) in sections {
+            let mut rules = self.rules.iter().filter(|rule| roles.contains(&rule.role)).peekable();
+            if rules.peek().is_some() {
+                writeln!(f, "\n// ---- {title}")?;
+            }
+            rules.try_for_each(|rule| write!(f, "{rule}"))?;
+        }
+        Ok(())
+    }
+
+    fn write_traffic(&self, f: &mut Formatter) -> fmt::Result {
+        writeln!(f, "\nTraffic a second, with headers and heartbeats:")?;
+        let width = self.busiest.iter().map(|it| it.site.len()).max().unwrap_or(0).max("site".len());
+        writeln!(f, "  {:width$}  frames in   bytes in  bytes out", "site")?;
+        for it in &self.busiest {
+            let figures = [it.frames_in_per_s, it.bytes_in_per_s, it.bytes_out_per_s].map(|it| format!("{it:11.0}"));
+            writeln!(f, "  {:width$}{}", it.site, figures.concat())?;
+        }
+        if let Some(bytes) = self.median_pole_bytes_per_s {
+            writeln!(f, "  The median pole: {bytes:.0} bytes, in and out.")?;
+        }
+        for it in self.overloaded.iter().take(OVERLOADS_SHOWN) {
+            let limit = match it.traffic.frames_in_per_s > MOST_FRAMES_IN_PER_S {
+                true => format!("{MOST_FRAMES_IN_PER_S} frames a second"),
+                false => "what its link can carry".to_owned(),
+            };
+            writeln!(f, "  {} is over {limit}, mostly for {}", it.traffic.site, it.blame)?;
+        }
+        match self.overloaded.len().saturating_sub(OVERLOADS_SHOWN) {
+            0 => Ok(()),
+            more => writeln!(f, "  So are {}.", counted(more, "other site")),
+        }
+    }
+}
+
+fn counted(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+impl Display for Report {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let place = self.site.as_ref().map_or(format!("on {}", counted(self.controllers, "controller")), |it| format!("at {it}"));
+        let scopes = counted(self.scopes, "scope");
+        writeln!(f, "// {} {place}: {scopes}, {} with frames between sites.", self.program, self.scopes_with_frames)?;
+        self.write_rules(f)?;
+        self.write_traffic(f)?;
+        writeln!(f, "\nThe deadline of {DEADLINE_MS} ms, on links of {}:", self.links)?;
+        match &self.slowest {
+            Some(slowest) => write!(f, "{slowest}"),
+            None => writeln!(f, "  Met: every setpoint is computed beside its device, with no messages."),
+        }
+    }
+}
+
+impl Display for LocalRule {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let (line, sites) = (self.origin.line, counted(self.sites, "site"));
+        let (instances, rows) = (counted(self.instances, "instance"), counted(self.instances, "row"));
+        match self.role {
+            Role::Static => return writeln!(f, "{}  // line {line}", self.text),
+            Role::Up | Role::Down => writeln!(f, "\n// line {line}: {instances} at {sites}")?,
+            Role::SendUp | Role::SendDown => writeln!(f, "\n// for line {line}: {rows} a round from {sites}")?,
+            Role::Merge => writeln!(f, "\n// for line {line}: {rows} a round merged at {sites}")?,
+        }
+        writeln!(f, "{}", self.text)
+    }
+}
+
+impl Display for Slowest {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let Slowest { scope, sites, delay, verdict, blame } = self;
+        writeln!(f, "  The slowest scope, that of {scope}, has {sites} sites and takes {} hops.", delay.hops)?;
+        writeln!(f, "  At worst {:.0} ms when rows come or go, {:.0} ms when only values change.", delay.urgent_ms, delay.paced_ms)?;
+        match verdict {
+            Verdict::InTime => return writeln!(f, "  Met."),
+            Verdict::Late => writeln!(f, "  NOT MET: setpoints will be computed, but can be late.")?,
+            Verdict::FailsSafe => writeln!(f, "  NOT MET: readings can be over 2 s old on arrival, so devices will fail safe.")?,
+        }
+        writeln!(f, "  Most is sent for {blame}")
+    }
+}
+
+impl Display for Origin {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        write!(f, "line {}: {}", self.line, self.text)
+    }
+}
+
+impl Display for Links {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        write!(f, "{} ms + 0 to {} and {:.1}% loss", self.delay_ms, self.jitter_ms, self.loss * 100.0)?;
+        self.pole_kbit_s.map_or(Ok(()), |kbit_s| write!(f, ", with {kbit_s} kbit/s for each pole"))
+    }
+}

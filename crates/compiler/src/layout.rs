@@ -1,0 +1,113 @@
+//! A summary of where a plan put each rule and what it sends, in the program's terms. Slices hold none of this.
+
+use std::collections::BTreeMap;
+
+use poletop_language::{RelationId, RuleId};
+use poletop_plan::Fold;
+
+use crate::ground::Ground;
+use crate::localize::{Local, Task};
+use crate::place::{Crossing, Pass, Way};
+use crate::roster::{Roster, Site};
+use crate::scope::Scope;
+use crate::tree::Tree;
+
+/// A number from 1 to 134 takes four bytes as millionths, and most readings are of that size.
+const BYTES_PER_VALUE: usize = 4;
+
+#[derive(Debug)]
+pub struct Layout {
+    pub roster: Roster,
+    /// By site.
+    pub hosts: Vec<Vec<Site>>,
+    pub scopes: Vec<ScopeLayout>,
+}
+
+#[derive(Debug)]
+pub struct ScopeLayout {
+    /// One of its setpoints or view rows.
+    pub name: String,
+    pub tree: Tree,
+    pub nodes: Vec<NodeLayout>,
+}
+
+#[derive(Debug, Default)]
+pub struct NodeLayout {
+    /// How many derivations of each.
+    pub work: BTreeMap<Work, usize>,
+    /// What crosses the edge to the parent, either way.
+    pub sends: BTreeMap<(RelationId, Way), Send>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Work {
+    pub rule: RuleId,
+    pub pass: Pass,
+    /// It gives a share of its head, to be merged with other sites'.
+    pub split: bool,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub struct Send {
+    /// The first rule for whose sake it is sent.
+    pub rule: RuleId,
+    pub cells: usize,
+    /// If each cell has one row.
+    pub value_bytes: usize,
+    /// A bit for each measured column that no cell carries.
+    pub unread: u64,
+}
+
+impl Send {
+    pub fn add(&mut self, other: Send) {
+        self.rule = self.rule.min(other.rule);
+        self.cells += other.cells;
+        self.value_bytes += other.value_bytes;
+        self.unread &= other.unread;
+    }
+}
+
+impl ScopeLayout {
+    pub fn new(ground: &Ground, scope: &Scope, tree: Tree, locals: &[Local]) -> ScopeLayout {
+        let mut split = vec![false; scope.cells.len()];
+        locals.iter().flat_map(|local| &local.up).for_each(|task| split[task.cell] |= !task.whole);
+        let node = |local: &Local| {
+            let mut node = NodeLayout::default();
+            for (pass, tasks) in [(Pass::Up, &local.up), (Pass::Down, &local.down)] {
+                for Task { cell, derivations, .. } in tasks {
+                    for rule in derivations.iter().map(|&at| scope.derivations.items[at as usize].template as RuleId) {
+                        *node.work.entry(Work { rule, pass, split: split[*cell] }).or_default() += 1;
+                    }
+                }
+            }
+            for crossing in local.to_parent.iter().chain(&local.from_parent) {
+                let family = ground.family(scope.cells[crossing.cell].id);
+                let value_bytes = value_bytes(crossing, &family.folds);
+                let send = Send { rule: crossing.rule as RuleId, cells: 1, value_bytes, unread: crossing.unread };
+                node.sends.entry((family.relation, crossing.way)).and_modify(|sum| sum.add(send)).or_insert(send);
+            }
+            node
+        };
+        let last = scope.last_wanted();
+        let name = format!("{}({})", ground.relation(last).name, ground.show_key(last).join(", "));
+        ScopeLayout { name, tree, nodes: locals.iter().map(node).collect() }
+    }
+}
+
+impl NodeLayout {
+    pub fn sends(&self, pass: Pass) -> impl Iterator<Item = &Send> + Clone {
+        self.sends.iter().filter(move |((_, way), _)| way.pass() == pass).map(|(_, send)| send)
+    }
+
+    /// The rows of the frame to the parent, or from it.
+    pub fn frame_bytes(&self, pass: Pass) -> usize {
+        let statuses = self.sends(pass).map(|send| send.cells).sum::<usize>().div_ceil(4);
+        statuses + self.sends(pass).map(|send| send.value_bytes).sum::<usize>()
+    }
+}
+
+/// The further words of a total's share are small.
+fn value_bytes(crossing: &Crossing, folds: &[Fold]) -> usize {
+    let values = folds.len() - crossing.unread.count_ones() as usize;
+    values * BYTES_PER_VALUE + crossing.width as usize - folds.len()
+}

@@ -1,0 +1,72 @@
+//! What is legal, but probably not what the operator wants.
+
+use poletop_language::{Diagnostic, Kind, Program};
+use poletop_plan::Derivation;
+
+use crate::explain::{DEADLINE_MS, Links, MOST_FRAMES_IN_PER_S, Outlook, Verdict};
+use crate::ground::Ground;
+use crate::layout::Layout;
+use crate::scope::Scope;
+use crate::syntax::is_output;
+
+/// The share of an output's devices that counts as the whole grid.
+const NEARLY_ALL: f64 = 0.9;
+
+/// A sensor whose silence would put nearly all of an output's devices into fail-safe.
+pub fn lone_sensor(ground: &Ground, scope: &Scope) -> Option<Diagnostic> {
+    let (program, last) = (ground.skeleton.program, scope.last_wanted());
+    let output = ground.family(last).relation;
+    let devices = ground.skeleton.tables[output].len();
+    let setpoints: Vec<bool> = scope.cells.iter().map(|cell| ground.family(cell.id).relation == output).collect();
+    let enough = |count: usize| count as f64 >= NEARLY_ALL * devices as f64;
+    if scope.sites.len() < 2 || !is_output(ground.relation(last)) || !enough(setpoints.iter().filter(|it| **it).count()) {
+        return None;
+    }
+    // Counting dependants exactly for every sensor would be quadratic, so only the one with most paths is counted.
+    let components = scope.components();
+    let reads = |cells: &std::ops::Range<usize>| {
+        let derivations = &scope.derivations.items[scope.derivations.span(cells.clone())];
+        derivations.iter().flat_map(Derivation::reads).map(|read| read as usize)
+    };
+    let mut paths: Vec<f64> = setpoints.iter().map(|&is_setpoint| f64::from(is_setpoint)).collect();
+    for cells in components.iter().rev() {
+        let own: f64 = paths[cells.clone()].iter().sum();
+        reads(cells).for_each(|read| paths[read] += own);
+    }
+    let is_needed = |&cell: &usize| ground.relation(scope.cells[cell].id).kind == Kind::Input { optional: false };
+    let sensor = (0..paths.len()).rev().filter(is_needed).max_by(|&a, &b| paths[a].total_cmp(&paths[b]))?;
+    let mut marked: Vec<bool> = (0..paths.len()).map(|cell| cell == sensor).collect();
+    for cells in &components {
+        if reads(cells).any(|read| marked[read]) {
+            marked[cells.clone()].fill(true);
+        }
+    }
+    let count = marked.iter().zip(&setpoints).filter(|(marked, is_setpoint)| **marked && **is_setpoint).count();
+    let (input, device) = (ground.relation(scope.cells[sensor].id), &ground.show_key(scope.cells[sensor].id)[0]);
+    let output = &program.relations[output].name;
+    enough(count).then(|| {
+        Diagnostic::warning(format!("if `{device}` falls silent, {count} of the {devices} `{output}` setpoints fail safe"))
+            .at(&program.source, input.span, "they all could depend on this one reading")
+            .help(format!("if the rules can do without it, declare `{}` as `optional`", input.name))
+    })
+}
+
+/// What the plan cannot do even on standard links.
+pub fn costs(program: &Program, layout: &Layout) -> Vec<Diagnostic> {
+    let outlook = Outlook::new(program, layout, None, Links::STANDARD);
+    let late = outlook.slowest().filter(|slowest| slowest.verdict != Verdict::InTime).map(|it| {
+        let (hops, ms) = (it.delay.hops, it.delay.paced_ms);
+        (format!("`{}` can take {hops} hops and {ms:.0} ms, and the deadline is {DEADLINE_MS} ms", it.scope), it.blame)
+    });
+    let busiest = outlook.overloaded().max_by(|a, b| a.traffic.frames_in_per_s.total_cmp(&b.traffic.frames_in_per_s));
+    let overloaded = busiest.map(|it| {
+        let (site, frames) = (it.traffic.site, it.traffic.frames_in_per_s);
+        (format!("`{site}` would get {frames:.0} frames a second, and a board's budget is {MOST_FRAMES_IN_PER_S}"), it.blame)
+    });
+    let warning = |(title, blame): (String, crate::explain::Origin)| {
+        Diagnostic::warning(title)
+            .at(&program.source, program.rules[blame.rule].span, "most is sent for this rule")
+            .help("`poletop explain` shows what is sent, and where")
+    };
+    late.into_iter().chain(overloaded).map(warning).collect()
+}

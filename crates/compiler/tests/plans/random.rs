@@ -1,0 +1,99 @@
+//! Random programs, grids and readings: the slices must agree with the reference.
+//!
+//! For more: `POLETOP_PROGRAMS=10000 cargo test --release -p poletop-compiler --test plans random -- --nocapture`
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use poletop_compiler::{FAN_IN, Options, compile_with_fan_in};
+use poletop_language::{Model, Program, Readings, Type, Value, check};
+use poletop_plan::Word;
+use poletop_random::{Shape, World};
+use poletop_reference::{Reference, Run, Source};
+use rayon::prelude::*;
+
+use crate::wired::{Round, Wired};
+
+#[test]
+fn slices_agree_with_the_reference() {
+    let programs: u64 = std::env::var("POLETOP_PROGRAMS").map_or(300, |count| count.parse().unwrap());
+    let remote = (0..programs).into_par_iter().filter(|&seed| compare(seed)).count() as u64;
+    println!("{programs} programs agreed; {remote} had setpoints that depended on another site's readings");
+    assert!(remote > programs / 4);
+}
+
+/// Whether any setpoint depended on another site.
+fn compare(seed: u64) -> bool {
+    let wide = Shape { poles: 20, buses: 24, ..Shape::small(seed) };
+    let world = if seed.is_multiple_of(5) { World::with_shape(seed, wide) } else { World::new(seed) };
+    let text = world.program(seed);
+    let program = check("random.rules", &text).unwrap();
+    let model = Model::bind(&program, world.grid()).unwrap();
+    let reference = Reference::prepare(&program, &model).unwrap();
+    for fan_in in [2, FAN_IN] {
+        let context = format!("seed {seed}, fan-in {fan_in}:\n{text}");
+        let plan = compile_with_fan_in(&program, world.grid(), &Options::default(), fan_in).expect(&context);
+        let mut wired = Wired::new(&plan);
+        for turn in 0..6 {
+            let files = if turn % 2 == 0 { world.complete_readings(seed + turn) } else { world.readings(seed + turn) };
+            let readings = Readings::bind(&program, &model, &files).unwrap();
+            let run = reference.evaluate(&readings);
+            let round = wired.round(&readings, None);
+            assert_eq!(round.to_csv(), run.to_csv(), "{context}");
+            compare_views(&program, &round, &run, &context);
+
+            let silent = plan.slices[(seed + turn) as usize % plan.slices.len()].label.site;
+            compare_silence(&wired.round(&readings, Some(silent)), &reference, readings, &context);
+        }
+    }
+    world.survey(&text, seed).remote > 0
+}
+
+/// Above a silent site, its subtree's readings are missing. Below, whatever can still be computed is right.
+fn compare_silence(round: &Round, reference: &Reference, mut readings: Readings, context: &str) {
+    let computed = |run: &Run, output: &poletop_plan::Output| {
+        run.setpoint(&output.name, &output.device.id).filter(|it| it.source == Source::Rule).map(|it| it.value)
+    };
+    let run = reference.evaluate(&readings);
+    for (output, value) in round.cut_off_setpoints.iter().filter(|(_, value)| value.is_some()) {
+        assert_eq!(*value, computed(&run, output), "cut off: {output:?}, {context}");
+    }
+    for input in &round.cut_off_inputs {
+        readings.inputs.entry(input.name.to_string()).or_default().remove(&input.device.id);
+    }
+    let run = reference.evaluate(&readings);
+    for (output, value) in &round.setpoints {
+        assert_eq!(*value, computed(&run, output), "with a silent site: {output:?}, {context}");
+    }
+}
+
+/// Texts are only ranks in a circuit, so measured texts are not compared.
+fn compare_views(program: &Program, round: &Round, run: &Run, context: &str) {
+    let mut expected = BTreeMap::<(&str, Vec<Arc<str>>), Vec<Vec<Word>>>::new();
+    for (id, relation) in program.relations.iter().enumerate() {
+        for row in run.rows(id).into_iter().filter(|_| relation.live) {
+            let (mut key, mut numbers) = (Vec::new(), Vec::new());
+            for (value, column) in row.iter().zip(&relation.columns) {
+                match (value, column.measured) {
+                    (Value::Number(number), true) => numbers.push(number.millionths()),
+                    (Value::Number(number), false) => key.push(number.to_string().into()),
+                    (Value::Text(text), false) => key.push(text.clone()),
+                    (Value::Text(_), true) => {}
+                }
+            }
+            expected.entry((&relation.name, key)).or_default().push(numbers);
+        }
+    }
+    for (view, cell) in round.views.iter().filter(|(_, cell)| !cell.marked) {
+        let columns = &program.relations[program.relation_named(&view.name).unwrap()].columns;
+        let numbers = |row: &[Word]| {
+            let measured = row.iter().zip(columns.iter().filter(|column| column.measured));
+            measured.filter(|(_, column)| column.ty == Type::Number).map(|(&word, _)| word).collect()
+        };
+        let mut rows: Vec<Vec<Word>> = cell.rows().map(numbers).collect();
+        let mut expected = expected.remove(&(&*view.name, view.key.clone())).unwrap_or_default();
+        rows.sort();
+        expected.sort();
+        assert_eq!(rows, expected, "{view:?}, {context}");
+    }
+}

@@ -1,0 +1,58 @@
+//! What operators are told about programs that only the grid shows to be wrong or unwise.
+
+use poletop_compiler::{Options, compile};
+use poletop_language::check;
+
+use crate::case_grid;
+
+const DECLARATIONS: &str = "\
+table bus(id; controller) at controller.
+table inverter(id; bus, rated_kw: number) at bus.
+input voltage(bus; pu: number) at bus.
+output limit(inverter; kw: number) at inverter.
+";
+const FAILSAFE: &str = "failsafe limit(I, 0) if inverter(I, _, _).\n";
+
+fn messages(rules: &[&str]) -> String {
+    let program = check("test.rules", &(DECLARATIONS.to_owned() + &rules.concat())).unwrap();
+    compile(&program, &case_grid("curtail"), &Options::default()).map_or_else(|why| why, |it| it.warnings).to_string()
+}
+
+#[test]
+fn faults_that_need_no_reading() {
+    insta::assert_snapshot!(
+        [
+            "limit(I, 1 / (Rated - 5)) if inverter(I, _, Rated).",
+            "limit(I, V * X) if inverter(I, B, Rated), voltage(B, V), X = sqrt(6 - Rated).",
+            "all(sum X) if inverter(_, _, Rated), X = Rated * 10000000000.\nlimit(I, X) if inverter(I, _, _), all(X).",
+        ]
+        .map(|rule| messages(&[FAILSAFE, rule]))
+        .concat()
+    );
+}
+
+#[test]
+fn a_fault_that_is_guarded_or_needs_a_reading_is_no_reason_to_refuse() {
+    assert_eq!(messages(&[FAILSAFE, "limit(I, X) if inverter(I, _, Rated), X = 1 / (Rated - 5), Rated != 5."]), "");
+    assert_eq!(messages(&[FAILSAFE, "limit(I, 1 / (Rated - 5)) if inverter(I, B, Rated), voltage(B, _)."]), "");
+}
+
+#[test]
+fn fail_safes_that_miss_a_device_or_disagree() {
+    let rule = "limit(I, Rated) if inverter(I, _, Rated).";
+    let some = "failsafe limit(I, 1) if inverter(I, _, Rated), Rated > 5.\n";
+    insta::assert_snapshot!(messages(&[some, rule]) + &messages(&[FAILSAFE, some, rule]));
+}
+
+#[test]
+fn a_product_too_large_to_plan() {
+    let rule = "limit(I, V) if inverter(I, B, _), voltage(B, V), inverter(J, _, _), inverter(K, _, _), \
+                inverter(L, _, _), inverter(M, _, _), J < K, K < L, L < M, M < J.";
+    insta::assert_snapshot!(messages(&[FAILSAFE, rule]));
+}
+
+#[test]
+fn one_sensor_that_the_whole_grid_depends_on() {
+    let rule = "limit(I, V + Own) if inverter(I, B, _), voltage(B, Own), voltage(\"f2b1\", V).";
+    insta::assert_snapshot!(messages(&[FAILSAFE, rule]));
+}

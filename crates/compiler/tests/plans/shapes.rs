@@ -1,0 +1,99 @@
+//! What the example programs must compile to.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use poletop_compiler::{FAN_IN, Options, Plan, compile};
+use poletop_language::{Grid, Model, Readings};
+use poletop_plan::{ControllerId, Part};
+
+use crate::wired::Wired;
+use crate::{case_grid, example, lakeshore, plan, repository, with_sheet};
+
+fn parts(plan: &Plan) -> impl Iterator<Item = &Part> {
+    plan.slices.iter().flat_map(|slice| &slice.parts).map(|part| &**part)
+}
+
+fn most_children(plan: &Plan) -> usize {
+    plan.slices.iter().map(|slice| slice.parts.iter().map(|part| part.children.len()).sum()).max().unwrap()
+}
+
+#[test]
+fn voltvar_sends_nothing() {
+    let plan = plan(&example("voltvar"), &lakeshore(100));
+    assert!(parts(&plan).all(|part| part.parent.is_none() && part.children.is_empty()));
+    assert_eq!(parts(&plan).map(|part| part.outputs.len()).sum::<usize>(), 3_800);
+}
+
+#[test]
+fn in_curtail_a_pole_sends_one_small_frame_for_each_feeder_and_gets_one_back() {
+    let (program, grid) = (example("curtail"), case_grid("curtail"));
+    let plan = plan(&program, &grid);
+    let buses = &grid.sheets["bus"];
+    for (row, slice) in plan.slices.iter().enumerate() {
+        let own = (0..buses.row_count()).filter(|&bus| buses.cell(bus, 2) == grid.sheets["controller"].cell(row, 0));
+        let feeders: BTreeSet<&str> = own.map(|bus| buses.cell(bus, 1)).collect();
+        assert!(slice.parts.iter().filter(|part| part.parent.is_some()).count() <= feeders.len());
+    }
+    let files = Grid::load(&repository("cases/curtail/readings/over")).unwrap();
+    let readings = Readings::bind(&program, &Model::bind(&program, &grid).unwrap(), &files).unwrap();
+    assert!((1..=12).contains(&Wired::new(&plan).round(&readings, None).largest_frame));
+}
+
+#[test]
+fn on_lakeshore_curtail_takes_two_hops_and_no_slice_holds_much() {
+    let plan = plan(&example("curtail"), &lakeshore(1_000));
+    assert!(parts(&plan).all(|part| part.parent.is_none() || part.children.is_empty()));
+    assert!(parts(&plan).all(|part| part.circuit.to_parent.len() <= 3 && part.circuit.from_parent.len() <= 3));
+    assert!(most_children(&plan) <= FAN_IN);
+    let sizes: Vec<usize> = plan.slices.iter().map(|slice| slice.seal(|_| Vec::new()).body.len()).collect();
+    assert!(sizes.iter().max().unwrap() * 20 < sizes.iter().sum());
+    assert!(plan.warnings.0.is_empty(), "{}", plan.warnings);
+}
+
+#[test]
+fn backstop_is_one_tree_within_the_bound_on_fan_in() {
+    let plan = plan(&example("backstop"), &with_sheet(lakeshore(1_000), "cap", "kw\n1000\n"));
+    assert_eq!(parts(&plan).filter(|part| part.parent.is_none()).count(), 1);
+    assert!(most_children(&plan) <= FAN_IN);
+    assert!(parts(&plan).all(|part| part.circuit.to_parent.len() <= 1 && part.circuit.from_parent.len() <= 1));
+    let is_root = |position| position == 0;
+    assert!(parts(&plan).all(|part| part.children.is_empty() || part.parent.is_none_or(|it| is_root(it.position))));
+}
+
+#[test]
+fn a_constant_ties_no_sites_together() {
+    let plan = plan(&example("backstop"), &with_sheet(case_grid("backstop"), "cap", "kw\n"));
+    assert!(parts(&plan).all(|part| part.parent.is_none() && part.inputs.is_empty()));
+}
+
+#[test]
+fn each_site_has_two_standbys_in_its_area_and_nobody_has_many_duties() {
+    let grid = lakeshore(200);
+    let (plan, sheet) = (plan(&example("voltvar"), &grid), &grid.sheets["controller"]);
+    let area = |row| sheet.cell(row, sheet.column("substation").unwrap());
+    let areas: BTreeMap<_, _> = (0..200).map(|row| (ControllerId::of(sheet.cell(row, 0)), area(row))).collect();
+    let mut hosted = BTreeMap::<ControllerId, usize>::new();
+    for label in plan.slices.iter().map(|slice| &slice.label) {
+        assert_eq!((label.hosts[0], BTreeSet::from_iter(&label.hosts).len()), (label.site.home(), 3));
+        assert!((1..=3).contains(&label.depots.len()));
+        for holder in label.hosts.iter().chain(&label.depots) {
+            assert_eq!(areas[holder], areas[&label.site.home()]);
+            assert!(plan.slices.iter().any(|it| it.label.site.home() == *holder && it.keeps.contains(&label.site)));
+        }
+        label.hosts.iter().for_each(|&host| *hosted.entry(host).or_default() += 1);
+    }
+    assert!(hosted.values().all(|&sites| sites <= 5));
+}
+
+#[test]
+fn a_revoked_controller_holds_nothing_and_its_site_lives_on() {
+    let options = Options { revoked: vec!["s1a".into()], ..Options::default() };
+    let plan = compile(&example("curtail"), &case_grid("curtail"), &options).unwrap();
+    let revoked = ControllerId::of("s1a");
+    for slice in &plan.slices {
+        let mut holders = slice.neighbours.values().flatten().chain(&slice.label.hosts).chain(&slice.label.depots);
+        assert!(holders.all(|&holder| holder != revoked));
+        assert_eq!(slice.revoked, [revoked]);
+    }
+    assert_eq!((plan.slices[0].label.site.home(), plan.slices[0].label.hosts.len()), (revoked, 2));
+}
