@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 
 use poletop_language::{RelationId, RuleId};
-use poletop_plan::Fold;
 
 use crate::ground::Ground;
 use crate::localize::{Local, Task};
@@ -82,7 +81,7 @@ impl ScopeLayout {
             }
             for crossing in local.to_parent.iter().chain(&local.from_parent) {
                 let family = ground.family(scope.cells[crossing.cell].id);
-                let value_bytes = value_bytes(crossing, &family.folds);
+                let value_bytes = value_bytes(crossing);
                 let send = Send { rule: crossing.rule as RuleId, cells: 1, value_bytes, unread: crossing.unread };
                 node.sends.entry((family.relation, crossing.way)).and_modify(|sum| sum.add(send)).or_insert(send);
             }
@@ -107,7 +106,7 @@ impl NodeLayout {
 }
 
 /// The further words of a total's share are small.
-fn value_bytes(crossing: &Crossing, folds: &[Fold]) -> usize {
-    let values = folds.len() - crossing.unread.count_ones() as usize;
-    values * BYTES_PER_VALUE + crossing.width as usize - folds.len()
+fn value_bytes(crossing: &Crossing) -> usize {
+    let further = crossing.width - crossing.values - crossing.unread.count_ones();
+    crossing.values as usize * BYTES_PER_VALUE + further as usize
 }

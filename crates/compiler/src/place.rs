@@ -4,6 +4,7 @@
 //! merged on the way. Going down, it runs at the lowest node above all that read its head. What is read going up must
 //! be computed going up; where that gathers rows at one node, it is the fallback that is always right.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use poletop_plan::Derivation;
@@ -14,6 +15,9 @@ use crate::lists::Lists;
 use crate::scope::Scope;
 use crate::syntax::is_output;
 use crate::tree::{Node, Tree};
+
+/// What it is worth, in values for each edge, to compute a view going up, where a change in its rows is noticed at once.
+const PROMPTNESS: u64 = 4;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Pass {
@@ -48,7 +52,10 @@ pub struct Crossing {
     pub cell: usize,
     pub node: Node,
     pub way: Way,
+    /// In words, which for a share may be more than its columns.
     pub width: u32,
+    /// The columns that travel.
+    pub values: u32,
     pub unread: u64,
     /// The first rule for whose sake it crosses.
     pub rule: u32,
@@ -95,26 +102,37 @@ impl<'a> Placer<'a> {
         placer
     }
 
-    /// Starts with everything going down, and moves each stratum up in turn unless that puts more in the frames.
-    /// Outputs stay down on a tie, where a node need not compute them to answer a child.
+    /// Starts with rows flowing the natural way: a stratum goes up if most of its cells have all their readings beneath
+    /// the node that needs them. Then each stratum in turn changes pass if that costs less. Outputs start down,
+    /// where a node need not compute them to answer a child.
     pub fn best(&self) -> Placement {
-        let derived = self.components.iter().filter(|cells| !self.scope.derivations[cells.start].is_empty());
-        let mut stages: Vec<(usize, bool)> = derived
-            .map(|cells| self.scope.cells[cells.start].id)
-            .map(|id| (self.ground.family(id).stage, is_output(self.ground.relation(id))))
-            .collect();
-        stages.dedup();
-        let mut raised = Vec::new();
+        let stage = |cells: &Range<usize>| self.ground.family(self.scope.cells[cells.start].id).stage;
+        let derived = self.components.partition_point(|cells| self.scope.derivations[cells.start].is_empty());
+        let stages = self.components[derived..].chunk_by(|a, b| stage(a) == stage(b));
+        let is_view = |cells: &Range<usize>| !is_output(self.ground.relation(self.scope.cells[cells.start].id));
+
+        let all_down = self.arrange(&BTreeSet::new());
+        let flows_up = |cells: &&Range<usize>| {
+            let needed_at = all_down.cells[cells.start].0;
+            is_view(cells) && self.tree.lowest_common(self.lowest.cells[cells.start].0, needed_at) == needed_at
+        };
+        let natural = stages.clone().filter(|all| 2 * all.iter().filter(flows_up).count() > all.len());
+        let mut raised: BTreeSet<usize> = natural.map(|all| stage(&all[0])).collect();
         let mut best = self.arrange(&raised);
+        if self.tree.sites.len() == 1 {
+            return best;
+        }
         let mut least = self.cost(&best);
-        for (stage, is_output) in stages {
-            raised.push(stage);
-            let placement = self.arrange(&raised);
+        let promptness = PROMPTNESS * (self.tree.sites.len() as u64 - 1);
+        for first in stages.rev().map(|all| &all[0]) {
+            let other = &raised ^ &BTreeSet::from([stage(first)]);
+            let placement = self.arrange(&other);
             let cost = self.cost(&placement);
-            if cost < least || (cost == least && !is_output) {
-                (best, least) = (placement, cost);
-            } else {
-                raised.pop();
+            let allowance = if is_view(first) { promptness } else { 0 };
+            let better =
+                if other.contains(&stage(first)) { cost < least + allowance } else { cost + allowance <= least };
+            if better {
+                (raised, best, least) = (other, placement, cost);
             }
         }
         best
@@ -140,7 +158,7 @@ impl<'a> Placer<'a> {
     }
 
     /// Readers are placed before what they read.
-    fn arrange(&self, raised_stages: &[usize]) -> Placement {
+    fn arrange(&self, raised_stages: &BTreeSet<usize>) -> Placement {
         let scope = self.scope;
         let mut placement =
             Placement { cells: self.lowest.cells.clone(), derivations: self.lowest.derivations.clone() };
@@ -163,10 +181,10 @@ impl<'a> Placer<'a> {
         placement
     }
 
-    /// About the words in all the frames of one round.
+    /// The cells and values in all the frames of one round.
     fn cost(&self, placement: &Placement) -> u64 {
         let mut cost = 0;
-        self.route(placement, |crossing| cost += u64::from(1 + crossing.width - crossing.unread.count_ones()));
+        self.route(placement, |crossing| cost += u64::from(1 + crossing.values));
         cost
     }
 
@@ -185,8 +203,10 @@ impl<'a> Placer<'a> {
             };
             let whole = placement.cells[cell].0;
             let own = scope.derivations.span(cell..cell + 1);
-own.clone().for_each(|at| cross(placement.derivations[at], whole, Way::Share, u64::MAX, at));
-            let readers = self.readers[cell].iter().map(|&(at, columns)| (placement.derivations[at as usize], columns, at as usize));
+            own.clone().for_each(|at| cross(placement.derivations[at], whole, Way::Share, u64::MAX, at));
+            let readers = self.readers[cell]
+                .iter()
+                .map(|&(at, columns)| (placement.derivations[at as usize], columns, at as usize));
             for (node, columns, at) in readers.chain(self.homes[cell].map(|home| (home, u64::MAX, own.start))) {
                 let top = tree.lowest_common(whole, node);
                 cross(whole, top, Way::Up, columns, at);
@@ -199,7 +219,8 @@ own.clone().for_each(|at| cross(placement.derivations[at], whole, Way::Share, u6
                 let columns = 1u64.unbounded_shl(width as u32).wrapping_sub(1);
                 let unread = columns & !read_beyond[node][way as usize].take().unwrap_or(0);
                 let rule = scope.derivations.items[derivation].template;
-visit(Crossing { cell, node, way, width: width as u32, unread, rule });
+                let values = folds.len() as u32 - unread.count_ones();
+                visit(Crossing { cell, node, way, width: width as u32, values, unread, rule });
             }
         }
     }

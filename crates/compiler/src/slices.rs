@@ -29,8 +29,6 @@ impl ScopePlan {
         let parts = parts.into_iter().map(|part| Arc::new(Part { plan, revision, ..part })).collect();
         ScopePlan { hash: hash_of_all, parts }
     }
-
-    
 }
 
 fn hash(content: &impl Serialize) -> u64 {
@@ -79,8 +77,13 @@ impl<'a> Custody<'a> {
         let mut parts = vec![Vec::new(); self.hosts.len()];
         let mut neighbours = vec![BTreeSet::new(); self.hosts.len()];
         for (ScopeLayout { tree, .. }, plan) in layouts.iter().zip(plans) {
-for (&site, part) in tree.sites.iter().zip(&plan.parts) { parts[site as usize].push((plan.hash, part.clone())); }
-for (_, child, parent) in tree.links() { neighbours[child as usize].insert(parent); neighbours[parent as usize].insert(child); }
+            for (&site, part) in tree.sites.iter().zip(&plan.parts) {
+                parts[site as usize].push((plan.hash, part.clone()));
+            }
+            for (_, child, parent) in tree.links() {
+                neighbours[child as usize].insert(parent);
+                neighbours[parent as usize].insert(child);
+            }
         }
         let each = parts.into_par_iter().zip(neighbours).enumerate();
         let (hashes, slices): (Vec<u64>, Vec<Slice>) =

@@ -19,7 +19,8 @@ pub fn lone_sensor(ground: &Ground, scope: &Scope) -> Option<Diagnostic> {
     let devices = ground.skeleton.tables[output].len();
     let setpoints: Vec<bool> = scope.cells.iter().map(|cell| ground.family(cell.id).relation == output).collect();
     let enough = |count: usize| count as f64 >= NEARLY_ALL * devices as f64;
-    if scope.sites.len() < 2 || !is_output(ground.relation(last)) || !enough(setpoints.iter().filter(|it| **it).count()) {
+    if scope.sites.len() < 2 || !is_output(ground.relation(last)) || !enough(setpoints.iter().filter(|it| **it).count())
+    {
         return None;
     }
     // Counting dependants exactly for every sensor would be quadratic, so only the one with most paths is counted.
@@ -45,9 +46,11 @@ pub fn lone_sensor(ground: &Ground, scope: &Scope) -> Option<Diagnostic> {
     let (input, device) = (ground.relation(scope.cells[sensor].id), &ground.show_key(scope.cells[sensor].id)[0]);
     let output = &program.relations[output].name;
     enough(count).then(|| {
-        Diagnostic::warning(format!("if `{device}` falls silent, {count} of the {devices} `{output}` setpoints fail safe"))
-            .at(&program.source, input.span, "they all could depend on this one reading")
-            .help(format!("if the rules can do without it, declare `{}` as `optional`", input.name))
+        Diagnostic::warning(format!(
+            "if `{device}` falls silent, {count} of the {devices} `{output}` setpoints fail safe"
+        ))
+        .at(&program.source, input.span, "they all could depend on this one reading")
+        .help(format!("if the rules can do without it, declare `{}` as `optional`", input.name))
     })
 }
 
@@ -61,7 +64,10 @@ pub fn costs(program: &Program, layout: &Layout) -> Vec<Diagnostic> {
     let busiest = outlook.overloaded().max_by(|a, b| a.traffic.frames_in_per_s.total_cmp(&b.traffic.frames_in_per_s));
     let overloaded = busiest.map(|it| {
         let (site, frames) = (it.traffic.site, it.traffic.frames_in_per_s);
-        (format!("`{site}` would get {frames:.0} frames a second, and a board's budget is {MOST_FRAMES_IN_PER_S}"), it.blame)
+        (
+            format!("`{site}` would get {frames:.0} frames a second, and a board's budget is {MOST_FRAMES_IN_PER_S}"),
+            it.blame,
+        )
     });
     let warning = |(title, blame): (String, crate::explain::Origin)| {
         Diagnostic::warning(title)

@@ -39,8 +39,10 @@ impl Links {
     /// Fibre, or good private LTE.
     pub const STANDARD: Links = Links { delay_ms: 20.0, jitter_ms: 10.0, loss: 0.01, burst: 1.0, pole_kbit_s: None };
     /// Poor LTE.
-    pub const HARSH: Links = Links { delay_ms: 100.0, jitter_ms: 100.0, loss: 0.05, burst: 3.0, pole_kbit_s: Some(256.0) };
-    pub const MESH: Links = Links { delay_ms: 300.0, jitter_ms: 300.0, loss: 0.05, burst: 1.0, pole_kbit_s: Some(50.0) };
+    pub const HARSH: Links =
+        Links { delay_ms: 100.0, jitter_ms: 100.0, loss: 0.05, burst: 3.0, pole_kbit_s: Some(256.0) };
+    pub const MESH: Links =
+        Links { delay_ms: 300.0, jitter_ms: 300.0, loss: 0.05, burst: 1.0, pole_kbit_s: Some(50.0) };
 }
 
 /// What one controller sends and gets while all is well, heartbeats and headers included.
@@ -92,7 +94,9 @@ pub fn traffic(layout: &Layout) -> Vec<Traffic> {
     }
     rounds.into_iter().for_each(|(pair, (frames, bytes))| send(pair, frames, bytes, TICKS_PER_S));
     let co_hosts = layout.hosts.iter().flat_map(|hosts| hosts.iter().flat_map(|&a| hosts.iter().map(move |&b| (a, b))));
-    BTreeSet::from_iter(co_hosts.filter(|(a, b)| a != b)).into_iter().for_each(|pair| send(pair, 1, 0, HEARTBEATS_PER_S));
+    BTreeSet::from_iter(co_hosts.filter(|(a, b)| a != b))
+        .into_iter()
+        .for_each(|pair| send(pair, 1, 0, HEARTBEATS_PER_S));
     traffic
 }
 
@@ -119,7 +123,8 @@ pub struct Delay {
 impl Delay {
     pub fn of(scope: &ScopeLayout, traffic: &[Traffic], links: Links) -> Delay {
         let levels = scope.tree.height();
-        let link_share = scope.tree.sites.iter().map(|&site| traffic[site as usize].link_share(links)).fold(0.0, f64::max);
+        let link_share =
+            scope.tree.sites.iter().map(|&site| traffic[site as usize].link_share(links)).fold(0.0, f64::max);
         // A frame may queue behind a whole tick's worth, and on an overfull link the queue has no end.
         let queue_ms = if link_share < 1.0 { link_share * TICK_MS } else { OLDEST_INPUT_MS };
         let resend_ms = if links.loss > 0.0 { links.burst * RESEND_MS } else { 0.0 };

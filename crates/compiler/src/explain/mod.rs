@@ -77,7 +77,11 @@ pub struct Overload {
 impl Origin {
     fn of(program: &Program, rule: RuleId) -> Origin {
         let (span, source) = (program.rules[rule].span, &program.source.text);
-        Origin { rule, line: source[..span.start].matches('\n').count() + 1, text: source[span.start..span.end].into() }
+        Origin {
+            rule,
+            line: source[..span.start].matches('\n').count() + 1,
+            text: format!("{}.", &source[span.start..span.end]),
+        }
     }
 }
 
@@ -85,7 +89,9 @@ impl Report {
     pub fn new(program: &Program, plan: &Plan, site: Option<&str>, links: Links) -> Result<Report, Diagnostic> {
         let layout = &plan.layout;
         let unknown = |name| Diagnostic::error(format!("there is no controller `{name}` in controller.csv"));
-        let only = site.map(|name| layout.roster.sites_by_name().get(name).copied().ok_or_else(|| unknown(name))).transpose()?;
+        let only = site
+            .map(|name| layout.roster.sites_by_name().get(name).copied().ok_or_else(|| unknown(name)))
+            .transpose()?;
         let outlook = Outlook::new(program, layout, only, links);
 
         let mut busiest: Vec<Traffic> = outlook.sites().map(|(_, traffic)| traffic.clone()).collect();
@@ -112,7 +118,6 @@ impl Report {
 /// A plan on given links.
 pub(crate) struct Outlook<'a> {
     program: &'a Program,
-    layout: &'a Layout,
     only: Option<Site>,
     links: Links,
     scopes: Vec<&'a ScopeLayout>,
@@ -122,7 +127,7 @@ pub(crate) struct Outlook<'a> {
 impl<'a> Outlook<'a> {
     pub fn new(program: &'a Program, layout: &'a Layout, only: Option<Site>, links: Links) -> Self {
         let scopes = layout.scopes.iter().filter(|it| only.is_none_or(|site| it.tree.sites.contains(&site))).collect();
-        Outlook { program, layout, only, links, scopes, traffic: costs::traffic(layout) }
+        Outlook { program, only, links, scopes, traffic: costs::traffic(layout) }
     }
 
     fn shows(&self, site: Site) -> bool {
@@ -168,7 +173,10 @@ impl<'a> Outlook<'a> {
             }
         }
         self.traffic.iter().zip(sends).filter_map(|(traffic, sends)| {
-            Some(Overload { blame: Origin::of(self.program, costs::blame(sends.into_iter())?), traffic: traffic.clone() })
+            Some(Overload {
+                blame: Origin::of(self.program, costs::blame(sends.into_iter())?),
+                traffic: traffic.clone(),
+            })
         })
     }
 }

@@ -64,7 +64,10 @@ fn counted(count: usize, noun: &str) -> String {
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        let place = self.site.as_ref().map_or(format!("on {}", counted(self.controllers, "controller")), |it| format!("at {it}"));
+        let place = self
+            .site
+            .as_ref()
+            .map_or(format!("on {}", counted(self.controllers, "controller")), |it| format!("at {it}"));
         let scopes = counted(self.scopes, "scope");
         writeln!(f, "// {} {place}: {scopes}, {} with frames between sites.", self.program, self.scopes_with_frames)?;
         self.write_rules(f)?;
@@ -95,11 +98,17 @@ impl Display for Slowest {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         let Slowest { scope, sites, delay, verdict, blame } = self;
         writeln!(f, "  The slowest scope, that of {scope}, has {sites} sites and takes {} hops.", delay.hops)?;
-        writeln!(f, "  At worst {:.0} ms when rows come or go, {:.0} ms when only values change.", delay.urgent_ms, delay.paced_ms)?;
+        writeln!(
+            f,
+            "  At worst {:.0} ms when rows come or go, {:.0} ms when only values change.",
+            delay.urgent_ms, delay.paced_ms
+        )?;
         match verdict {
             Verdict::InTime => return writeln!(f, "  Met."),
             Verdict::Late => writeln!(f, "  NOT MET: setpoints will be computed, but can be late.")?,
-            Verdict::FailsSafe => writeln!(f, "  NOT MET: readings can be over 2 s old on arrival, so devices will fail safe.")?,
+            Verdict::FailsSafe => {
+                writeln!(f, "  NOT MET: readings can be over 2 s old on arrival, so devices will fail safe.")?
+            }
         }
         writeln!(f, "  Most is sent for {blame}")
     }

@@ -116,7 +116,7 @@ fn located(program: &Program, rule: &Rule, split: bool) -> String {
     let mut places: Vec<(usize, &str)> = live.map(|atom| (atom.span.start - rule.span.start, "(@Site")).collect();
     places.push((0, if split { ".share(@Site, Site" } else { "(@Site" }));
     places.sort_unstable();
-    let mut text = program.source.text[rule.span.start..rule.span.end].to_owned();
+    let mut text = format!("{}.", &program.source.text[rule.span.start..rule.span.end]);
     for (start, location) in places.into_iter().rev() {
         let Some(open) = text[start..].find('(').map(|at| start + at) else { continue };
         let comma = if text[open + 1..].trim_start().starts_with(')') { "" } else { ", " };
@@ -129,7 +129,8 @@ fn located(program: &Program, rule: &Rule, split: bool) -> String {
 fn variables(relation: &Relation) -> Vec<String> {
     let mut names: Vec<String> = Vec::new();
     for (at, column) in relation.columns.iter().enumerate() {
-        let capital = |word: &str| word.chars().take(1).flat_map(char::to_uppercase).chain(word.chars().skip(1)).collect();
+        let capital =
+            |word: &str| word.chars().take(1).flat_map(char::to_uppercase).chain(word.chars().skip(1)).collect();
         let name: String = column.name.split('_').map::<String, _>(capital).collect();
         let usable = name.starts_with(char::is_alphabetic) && !["Site", "From", "Parent", "Child"].contains(&&*name);
         names.push(if usable && !names.contains(&name) { name } else { format!("X{}", at + 1) });
@@ -158,13 +159,14 @@ fn merge(program: &Program, rule: &Rule) -> String {
     let relation = &program.relations[rule.head];
     let terms = variables(relation);
     let mut folds = contributions(program, rule, true).1.into_iter();
-    let merged = |(term, column): (&String, &poletop_language::Column)| match column.measured.then(|| folds.next()).flatten() {
-        None | Some(Fold::Group) => term.clone(),
-        Some(Fold::Min) => format!("min {term}"),
-        Some(Fold::Max) => format!("max {term}"),
-        Some(Fold::Count | Fold::Sum) => format!("sum {term}"),
-        Some(Fold::Avg) => format!("weighted avg {term}"),
-    };
+    let merged =
+        |(term, column): (&String, &poletop_language::Column)| match column.measured.then(|| folds.next()).flatten() {
+            None | Some(Fold::Group) => term.clone(),
+            Some(Fold::Min) => format!("min {term}"),
+            Some(Fold::Max) => format!("max {term}"),
+            Some(Fold::Count | Fold::Sum) => format!("sum {term}"),
+            Some(Fold::Avg) => format!("weighted avg {term}"),
+        };
     let head: Vec<String> = terms.iter().zip(&relation.columns).map(merged).collect();
     let name = &relation.name;
     format!("{} if {}.", atom(name, "@Site", &head), atom(&format!("{name}.share"), "@Site, _", &terms))

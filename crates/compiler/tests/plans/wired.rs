@@ -54,7 +54,13 @@ impl Wired {
     }
 }
 
-fn go_up(nodes: &mut [Node], at: usize, readings: &Readings, silent: Option<SiteId>, choices: &mut BTreeMap<usize, Choice>) {
+fn go_up(
+    nodes: &mut [Node],
+    at: usize,
+    readings: &Readings,
+    silent: Option<SiteId>,
+    choices: &mut BTreeMap<usize, Choice>,
+) {
     let part = nodes[at].part.clone();
     for (index, child) in part.children.iter().enumerate() {
         let position = child.position as usize;

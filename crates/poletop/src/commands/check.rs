@@ -3,7 +3,8 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use poletop_language::{Diagnostics, Grid, Model};
+use poletop_compiler::{Options, compile};
+use poletop_language::{Diagnostics, Grid};
 
 use crate::terminal;
 
@@ -39,7 +40,7 @@ impl Check {
         let program = poletop_language::load(&self.program)?;
         warnings.0.extend(program.warnings.0.iter().cloned());
         if let Some(folder) = &self.grid {
-            warnings.0.extend(Model::bind(&program, &Grid::load(folder)?)?.warnings.0);
+            warnings.0.extend(compile(&program, &Grid::load(folder)?, &Options::default())?.warnings.0);
         }
         Ok(())
     }

@@ -3,6 +3,7 @@ use std::process::ExitCode;
 mod check;
 mod completions;
 mod eval;
+mod explain;
 mod generate;
 mod init;
 mod node;
@@ -17,6 +18,8 @@ pub enum Command {
     Check(check::Check),
     /// Check the record of a run against each promise
     Verify(verify::Args),
+    /// Show the rules that each controller will run, what they send, and whether the deadline can be met
+    Explain(explain::Explain),
     /// Make a grid to try programs on
     #[command(subcommand)]
     Generate(generate::Generate),
@@ -34,6 +37,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Command::Check(command) => command.run(),
+            Command::Explain(command) => command.run(),
             Command::Init(command) => command.run(),
             Command::Plant(command) => command.run(),
             Command::Completions(command) => command.run(),
