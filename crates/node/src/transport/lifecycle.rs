@@ -81,6 +81,7 @@ impl Transport {
         connection.open(id, identity.role, limits);
         connection.outbox = std::mem::take(&mut peer.waiting);
         peer.caller = Some(connection.quic.remote_address());
+        peer.round_trip = Some(connection.quic.min_rtt());
         if let Some(displaced) = peer.adopt(handle) {
             self.close(now, displaced, "replaced");
         }

@@ -16,6 +16,8 @@ pub struct Peer {
     contact: Option<(Arc<str>, Host)>,
     /// Where it last called from, for a peer that no contact names.
     pub caller: Option<SocketAddr>,
+    /// Of the last handshake with it.
+    pub round_trip: Option<Duration>,
     /// The connection that we send on: the newest, since the peer may have restarted.
     pub current: Option<ConnectionHandle>,
     /// The one before. If both ends dialled at once the peer may be using it, so it is left to idle out.
@@ -50,6 +52,7 @@ impl Peer {
     /// The first attempt lets QUIC repeat itself briskly, so that one lost packet costs 300 ms. After that the peer is
     /// probably away, and each attempt is a single packet, about once a second: QUIC would back off without bound.
     /// Such a packet is padded to 1,200 bytes, so a pole with many peers away waits longer, or it would fill its link.
+    /// So does one whose peer is on a slow link, or has never answered and may be.
     pub fn dial(&mut self, now: Instant, own_role: Role, others: u32) -> Option<Dial> {
         if self.dialling.is_some() || self.next_dial.is_some_and(|next| now < next) {
             return None;
@@ -61,7 +64,9 @@ impl Peer {
             return Some(Dial { address, initial_rtt: BRISK_RTT, patience: Duration::from_secs(2) });
         }
         let share = Duration::from_millis(if own_role == Role::Substation { 20 } else { 300 });
-        let patience = (share * others).max(Duration::from_millis(1_200)).mul_f32(rand::random_range(0.6..1.4));
+        let path = self.round_trip.map_or(Duration::from_millis(400) * self.attempts.min(20), |known| known * 5);
+        let patience = (share * others).max(path).max(Duration::from_millis(1_200));
+        let patience = patience.mul_f32(rand::random_range(0.6..1.4));
         Some(Dial { address, initial_rtt: Self::MAX_PATIENCE / 3, patience: patience.min(Self::MAX_PATIENCE) })
     }
 

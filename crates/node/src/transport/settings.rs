@@ -57,6 +57,9 @@ fn transport(initial_rtt: Duration) -> Arc<TransportConfig> {
         .ack_frequency_config(Some(acks))
         .congestion_controller_factory(Arc::new(Unhindered))
         .initial_rtt(initial_rtt)
+        // Jitter shuffles a burst, so only time says that a packet is lost, and never that three have passed it.
+        .packet_threshold(u32::MAX)
+        .time_threshold(1.5)
         .max_idle_timeout(Some(VarInt::from_u32(IDLE_TIMEOUT_MS).into()))
         .mtu_discovery_config(None)
         .max_concurrent_bidi_streams(VarInt::from_u32(0))
