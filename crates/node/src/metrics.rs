@@ -89,5 +89,6 @@ fn counters(totals: &Totals) -> impl IntoIterator<Item = (&'static str, &'static
         ("misdirected", "Bulk messages for nobody here, or from a pole to a keeper", totals.misdirected),
         ("link_failures", "Device links that failed or could not be opened", totals.link_failures),
         ("disk_errors", "Slices that could not be stored", totals.disk_errors),
+        ("keeper_alarms", "Alarms from the keeper on this board: see the log", totals.keeper_alarms),
     ]
 }

@@ -1,22 +1,23 @@
 //! The control thread: wait, hand the controller all that has arrived, let it advance, and do what it asks.
 
 use std::io::ErrorKind;
-use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
-use mio::net::UdpSocket;
-use mio::{Events, Interest, Poll, Token, Waker};
+use mio::{Events, Poll, Token, Waker};
 use poletop_controller::{Action, Controller, SealCheck};
+use poletop_operator::Output;
 use poletop_plan::{Contact, ControllerId};
-use poletop_trust::Trust;
+use poletop_trust::{Role, Trust};
 
 use crate::clock::Clock;
 use crate::config::{Config, Peer};
 use crate::disk::Disk;
+use crate::keeper::Keeper;
 use crate::links::{LinkEvent, Links};
+use crate::socket::Socket;
 use crate::totals::{Totals, Watchers};
 use crate::traces::TraceWriter;
 use crate::transport::{Event, Transport};
@@ -28,21 +29,22 @@ const WAKER: Token = Token(usize::MAX - 2);
 /// More than the socket holds, so that timers never run ahead of packets that came before them; but a flood must not
 /// keep the controller from its turn.
 const UDP_PER_TURN: usize = 4_096;
-/// Room for every peer's burst at once. The system may allow less.
-const UDP_BUFFER: usize = 1 << 20;
 const CHORES_PERIOD: Duration = Duration::from_secs(1);
 
 /// The first byte of a bulk message says whom it is for.
 const FOR_CONTROLLER: u8 = 0;
+const FOR_KEEPER: u8 = 1;
 
 pub struct Node {
     clock: Clock,
     poll: Poll,
-    socket: Arc<UdpSocket>,
+    socket: Socket,
     udp_waiting: bool,
     controller: Controller,
     transport: Transport,
     links: Links,
+    /// Before `disk`, so that it has stopped when the data folder is unlocked.
+    keeper: Option<Keeper>,
     disk: Disk,
     traces: Option<TraceWriter>,
     watchers: Watchers,
@@ -77,7 +79,8 @@ impl Node {
 
         let (disk, stored) = Disk::open(&config.data)?;
         let poll = Poll::new()?;
-        let socket = bind(config.listen, &poll).with_context(|| format!("cannot listen on {}", config.listen))?;
+        let socket = Socket::bind(config.listen, poll.registry(), PEERS)
+            .with_context(|| format!("cannot listen on {}", config.listen))?;
         let waker = Arc::new(Waker::new(poll.registry(), WAKER)?);
         let traces = config.traces.as_deref().map(|folder| {
             TraceWriter::create(folder, id, boot).with_context(|| format!("cannot trace into {}", folder.display()))
@@ -93,10 +96,12 @@ impl Node {
             trace: traces.is_some(),
             check_seal: seal_check(credentials.trust().clone(), Arc::clone(&revoked)),
         };
+        let outlet = socket.clone();
         Ok(Node {
             controller: Controller::new(clock.controller_now(), core, stored),
-            transport: Transport::new(clock.now(), credentials.clone(), sender(socket.clone(), config.listen)),
+            transport: Transport::new(clock.now(), credentials.clone(), move |to, bytes| outlet.send(to, bytes)),
             links: Links::new(poll.registry().try_clone()?, &config.gateways, &credentials),
+            keeper: Keeper::start(config, &credentials, waker.clone())?,
             traces: traces.transpose()?,
             watchers: Watchers::start(config)?,
             stopper: Stopper { stopped: Arc::default(), waker },
@@ -141,7 +146,7 @@ impl Node {
         for event in events {
             match event.token() {
                 PEERS => self.udp_waiting = true,
-                WAKER => {}
+                WAKER => self.hear_keeper(),
                 _ => self.links.handle_readiness(event),
             }
         }
@@ -159,9 +164,9 @@ impl Node {
     fn receive_udp(&mut self) {
         let mut buffer = [0; 1_500];
         for _ in 0..UDP_PER_TURN {
-            match self.socket.recv_from(&mut buffer) {
-                Ok((length, from)) => {
-                    self.transport.handle_udp(self.clock.now(), canonical(from), &buffer[..length]);
+            match self.socket.receive(&mut buffer) {
+                Ok((from, bytes)) => {
+                    self.transport.handle_udp(self.clock.now(), from, bytes);
                     self.hear_peers();
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return self.udp_waiting = false,
@@ -176,12 +181,33 @@ impl Node {
             match event {
                 Event::Connected(peer) => self.controller.handle_peer_connected(now, peer),
                 Event::Packet { from, bytes } => self.controller.handle_packet(now, from, &bytes),
-                Event::Bulk { from, role, bytes } => match (bytes.split_first(), role) {
+                Event::Bulk { from, role, bytes } => match (bytes.split_first(), &self.keeper) {
                     (Some((&FOR_CONTROLLER, message)), _) => self.controller.handle_bulk(now, from, message),
+                    (Some((&FOR_KEEPER, message)), Some(keeper)) if role == Role::Substation => {
+                        keeper.service.deliver(from, message.to_vec());
+                    }
                     _ => self.totals.misdirected += 1,
                 },
             }
         }
+    }
+
+    fn hear_keeper(&mut self) {
+        while let Some(output) = self.keeper.as_ref().and_then(|keeper| keeper.outputs.try_recv().ok()) {
+            match output {
+                Output::Send { to, bytes } => self.send_bulk(to, FOR_KEEPER, &bytes),
+                Output::Contact(contact) => self.transport.add_contact(&contact),
+                Output::Publish { slices, push } => self.controller.publish(self.clock.controller_now(), slices, push),
+                Output::Alarm(alarm) => {
+                    self.totals.keeper_alarms += 1;
+                    tracing::error!("keeper: {alarm}");
+                }
+            }
+        }
+    }
+
+    fn send_bulk(&mut self, to: ControllerId, whom: u8, message: &[u8]) {
+        self.transport.send_bulk(self.clock.now(), to, [&[whom], message].concat());
     }
 
     /// Says when there will next be something to do.
@@ -193,6 +219,9 @@ impl Node {
         let now = self.clock.now();
         actions.drain(..).for_each(|action| self.carry_out(now, action));
         self.actions = actions;
+        if let Some(keeper) = &self.keeper {
+            keeper.service.observe(self.controller.highest_revision_seen(), self.controller.keepers());
+        }
 
         // They need no timer of their own, as the controller wakes several times a second.
         if now >= self.next_chores {
@@ -213,7 +242,7 @@ impl Node {
     fn carry_out(&mut self, now: Instant, action: Action) {
         match action {
             Action::Packet { to, bytes } => self.transport.send_packet(now, to, bytes),
-            Action::Bulk { to, bytes } => self.transport.send_bulk(now, to, [&[FOR_CONTROLLER], &bytes[..]].concat()),
+            Action::Bulk { to, bytes } => self.send_bulk(to, FOR_CONTROLLER, &bytes),
             Action::Contact(contact) => self.transport.add_contact(&contact),
             Action::Revoked(revoked) => {
                 tracing::info!(count = revoked.len(), "the list of revoked controllers has changed");
@@ -260,33 +289,4 @@ fn seal_check(trust: Trust, revoked: Arc<Mutex<Vec<ControllerId>>>) -> SealCheck
         let is_revoked = |name: &str| revoked.lock().expect("no holder panics").contains(&ControllerId::of(name));
         trust.sealer(&slice.body, &slice.seal).is_some_and(|sealer| !is_revoked(&sealer.name))
     })
-}
-
-fn bind(address: SocketAddr, poll: &Poll) -> std::io::Result<Arc<UdpSocket>> {
-    let mut socket = UdpSocket::bind(address)?;
-    let options = socket2::SockRef::from(&socket);
-    let _ = options.set_recv_buffer_size(UDP_BUFFER);
-    let _ = options.set_send_buffer_size(UDP_BUFFER);
-    poll.registry().register(&mut socket, PEERS, Interest::READABLE)?;
-    Ok(Arc::new(socket))
-}
-
-/// An IPv6 socket writes IPv4 addresses as IPv6 ones. The transport must see one form, or it would take the answer to
-/// a dial for a stranger's.
-fn canonical(mut address: SocketAddr) -> SocketAddr {
-    address.set_ip(address.ip().to_canonical());
-    address
-}
-
-fn sender(socket: Arc<UdpSocket>, listen: SocketAddr) -> impl FnMut(SocketAddr, &[u8]) + Send {
-    move |to, bytes| {
-        let to = match to {
-            SocketAddr::V4(v4) if listen.is_ipv6() => (v4.ip().to_ipv6_mapped(), v4.port()).into(),
-            _ => to,
-        };
-        // A full buffer or a missing route is one more way to lose a packet.
-        if let Err(error) = socket.send_to(bytes, to) {
-            tracing::debug!(%to, %error, "cannot send");
-        }
-    }
 }

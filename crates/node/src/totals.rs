@@ -25,6 +25,7 @@ pub struct Totals {
     pub links: u64,
     pub link_failures: u64,
     pub disk_errors: u64,
+    pub keeper_alarms: u64,
     /// By how much the control thread has woken late, in all.
     pub late_s: f64,
 }
