@@ -2,12 +2,14 @@ use std::process::ExitCode;
 
 mod check;
 mod completions;
+mod conclude;
 mod eval;
 mod explain;
 mod generate;
 mod init;
 mod node;
 mod plant;
+mod sim;
 mod verify;
 
 #[derive(clap::Subcommand)]
@@ -16,6 +18,8 @@ pub enum Command {
     Eval(eval::Args),
     /// Find a program's errors and likely mistakes, alone or on a grid
     Check(check::Check),
+    /// Play a scenario in a deterministic simulation of the same controllers: one seed gives one record
+    Sim(sim::Sim),
     /// Check the record of a run against each promise
     Verify(verify::Args),
     /// Show the rules that each controller will run, what they send, and whether the deadline can be met
@@ -43,6 +47,7 @@ impl Command {
             Command::Completions(command) => command.run(),
             Command::Eval(command) => command.run(),
             Command::Node(command) => command.run(),
+            Command::Sim(command) => command.run(),
             Command::Verify(command) => command.run(),
             Command::Generate(command) => command.run(),
         }
