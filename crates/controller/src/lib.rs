@@ -116,6 +116,7 @@ impl Controller {
                 None => out.behind = true,
             },
             Message::Have(theirs) => self.stock.hear_have(from, theirs, out),
+            Message::Prove(site) => self.stock.hear_prove(from, site, out),
             Message::Current => self.stock.hear_answer(out.now),
             Message::Newer(site, revision) => self.stock.hear_rumour(out.now, from, site, revision),
             message => self.hear_neighbour(from, &message),
@@ -195,11 +196,16 @@ impl Controller {
     fn accept(&mut self, slices: Vec<SealedSlice>, is_fresh: bool) {
         let me = self.out.me;
         for sealed in slices {
-            if !self.stock.wants(&sealed.label, me) {
+            let is_wanted = self.stock.wants(&sealed.label, me);
+            if !is_wanted && sealed.label.revision <= self.stock.highest_revision {
                 continue;
             }
             if !(sealed.is_truly_labelled() && (self.check_seal)(&sealed)) {
                 self.out.counters.forged += 1;
+                continue;
+            }
+            self.stock.highest_revision = self.stock.highest_revision.max(sealed.label.revision);
+            if !is_wanted {
                 continue;
             }
             if !sealed.label.hosts.contains(&me) {
@@ -253,7 +259,7 @@ impl Controller {
         self.out.peers.keep_warm(neighbours.chain(area).copied().collect());
     }
 
-    /// The highest revision that this controller has held, or that those who ask it for slices have.
+    /// The highest revision on any sealed slice, its own or shown by those who ask it for slices.
     pub fn highest_revision_seen(&self) -> Revision {
         self.stock.highest_revision
     }

@@ -85,7 +85,6 @@ impl Stock {
     /// `is_fresh` is false for one read from the disk.
     pub fn keep(&mut self, slice: SealedSlice, is_fresh: bool, out: &mut Outside) {
         let label = &slice.label;
-        self.highest_revision = self.highest_revision.max(label.revision);
         if is_fresh {
             out.actions.push_back(Action::Store(slice.clone()));
             match label.depots.iter().position(|&depot| depot == out.me) {
@@ -151,7 +150,10 @@ impl Stock {
     }
 
     pub fn hear_have(&mut self, from: ControllerId, theirs: Vec<(SiteId, Revision)>, out: &mut Outside) {
-        self.highest_revision = theirs.iter().map(|&(_, revision)| revision).fold(self.highest_revision, Revision::max);
+        // Keepers that have lost their log must not use a revision again, but must not take a pole's word for one.
+        if let Some(&(site, _)) = theirs.iter().max_by_key(|had| had.1).filter(|had| had.1 > self.highest_revision) {
+            out.send(from, Message::Prove(site));
+        }
         let theirs: BTreeMap<_, _> = theirs.into_iter().collect();
         let kept = self.kept.values().filter(|slice| audience(&slice.label).any(|keeper| keeper == from));
         let is_newer =
@@ -161,6 +163,13 @@ impl Stock {
             out.send(from, Message::Current);
         }
         newer.iter().for_each(|slice| self.send(from, slice, out));
+    }
+
+    pub fn hear_prove(&mut self, from: ControllerId, site: SiteId, out: &Outside) {
+        let is_source = self.sources.contains(&from) || self.last_resorts.contains(&from);
+        if let Some(slice) = self.kept.get(&site).filter(|_| is_source).cloned() {
+            self.send(from, &slice, out);
+        }
     }
 
     pub fn hear_answer(&mut self, now: Instant) {

@@ -60,6 +60,8 @@ pub enum Message {
     Current,
     /// The sender has this slice, which should be reaching the receiver by another way.
     Newer(SiteId, Revision),
+    /// Asks for a slice that was named in `Have`, only to see its seal.
+    Prove(SiteId),
 
     /// A piece of a message too long for a packet. A resend has the same `id`, so it fills the gaps.
     Fragment {
