@@ -114,7 +114,8 @@ impl FromStr for Number {
             return Err(MALFORMED);
         }
         let kept = (whole.len() + 6).saturating_add_signed(exponent.into());
-        let size = (digits.chain(std::iter::repeat(b'0')).take(kept))
+        // Nineteen zeros overflow anything but zero, so a huge exponent costs no time.
+        let size = (digits.chain(std::iter::repeat_n(b'0', 19)).take(kept))
             .try_fold(0i64, |size, digit| size.checked_mul(10)?.checked_add(i64::from(digit - b'0')));
         size.and_then(|size| Number::try_from(if text.starts_with('-') { -size } else { size }).ok())
             .ok_or("not below 10^12 in size")

@@ -11,6 +11,7 @@ impl Checker<'_> {
     pub(super) fn lint(&mut self) {
         self.tree.rules.iter().for_each(|rule| self.lint_lone_variables(rule));
         self.lint_idle_relations();
+        self.lint_fragility();
     }
 
     fn lint_lone_variables(&mut self, rule: &tree::Rule) {

@@ -12,6 +12,7 @@ use crate::{Diagnostic, Diagnostics, Kind, Program, RelationId, Source, Span, Ty
 
 mod declarations;
 mod expressions;
+mod fragile;
 mod heads;
 mod homes;
 mod lints;

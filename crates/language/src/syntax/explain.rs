@@ -44,6 +44,8 @@ pub fn unexpected(source: &Arc<Source>, tokens: &[Spanned], at: usize, error: &E
         error.fix("a number starts with a digit", span, "0.")
     } else if let Some(open) = open_bracket(&tokens[..at]).filter(|_| expects("`)`") && ends_atom(found)) {
         error.at(source, open, "this bracket is still open").fix("close it", after(tokens, at), ")")
+    } else if expects("`:`") && matches!(found.text(), "number" | "text") {
+        error.fix("a type comes after a colon", after(tokens, at), ":")
     } else if expects("`,`") && !matches!(found, Token::Symbol(_)) {
         error.fix("is a comma missing?", after(tokens, at), ",")
     } else if expects("a comparison") || matches!(found.text(), "<" | "<=" | ">" | ">=") {

@@ -1,0 +1,79 @@
+//! Any text is refused with a reason that can be shown, or becomes a program that keeps what `Program` promises.
+
+#![no_main]
+
+use poletop_language::{Aggregate, Diagnostics, Expr, HeadTerm, Program, Rule, Term, Type, Value};
+
+libfuzzer_sys::fuzz_target!(|text: &str| {
+    match poletop_language::check("fuzz.rules", text) {
+        Ok(program) => {
+            show(&program.warnings, text);
+            check_strata(&program);
+            program.rules.iter().for_each(|rule| check_rule(&program, rule));
+        }
+        Err(errors) => {
+            assert!(errors.has_errors());
+            show(&errors, text);
+        }
+    }
+});
+
+fn show(diagnostics: &Diagnostics, text: &str) {
+    for diagnostic in &diagnostics.0 {
+        let spans = diagnostic.labels.iter().map(|label| label.1).chain(diagnostic.fixes.iter().map(|fix| fix.span));
+        spans.for_each(|span| assert!(text.get(span.range()).is_some(), "{span:?} is not in the text"));
+    }
+    std::hint::black_box((diagnostics.to_string(), diagnostics.reports()));
+}
+
+fn check_strata(program: &Program) {
+    let mut ready: Vec<_> = program.relations.iter().map(|relation| !relation.kind.is_derived()).collect();
+    for stratum in &program.strata {
+        for rule in stratum.rules.iter().map(|rule| &program.rules[*rule]) {
+            let may_recurse = |relation| stratum.recursive && !rule.aggregates() && stratum.relations.contains(relation);
+            assert!(rule.negated.iter().all(|atom| ready[atom.relation]));
+            assert!(rule.atoms.iter().all(|atom| ready[atom.relation] || may_recurse(&atom.relation)));
+        }
+        stratum.relations.iter().for_each(|relation| ready[*relation] = true);
+    }
+    assert!(ready.iter().all(|ready| *ready));
+}
+
+fn check_rule(program: &Program, rule: &Rule) {
+    let mut bound = vec![false; rule.variables.len()];
+    for (index, atom) in rule.reads().enumerate() {
+        let relation = &program.relations[atom.relation];
+        assert_eq!(atom.terms.len(), relation.columns.len());
+        assert!(!relation.live || (!rule.failsafe && program.relations[rule.head].live));
+        for (term, column) in atom.terms.iter().zip(&relation.columns) {
+            if let Term::Variable(variable) = term {
+                assert_eq!(rule.variables[*variable].ty, column.ty);
+                bound[*variable] |= index < rule.atoms.len();
+            }
+        }
+    }
+    for assignment in &rule.assignments {
+        assignment.value.each_variable(&mut |variable| assert!(bound[variable]));
+        assert!(fits(rule, &assignment.value, rule.variables[assignment.variable].ty));
+        assert!(!std::mem::replace(&mut bound[assignment.variable], true));
+    }
+    assert!(bound.iter().all(|bound| *bound));
+    let head = &program.relations[rule.head];
+    assert_eq!(rule.terms.len(), head.columns.len());
+    for (term, column) in rule.terms.iter().zip(&head.columns) {
+        assert!(match term {
+            HeadTerm::Expr(expr) => fits(rule, expr, column.ty) && (column.measured || !expr.is_measured(&rule.variables)),
+            HeadTerm::Aggregate(Aggregate::Min(of) | Aggregate::Max(of)) => rule.variables[*of].ty == column.ty,
+            HeadTerm::Aggregate(_) => column.ty == Type::Number,
+        });
+    }
+}
+
+fn fits(rule: &Rule, expr: &Expr, ty: Type) -> bool {
+    match expr {
+        Expr::Variable(variable) => rule.variables[*variable].ty == ty,
+        Expr::Literal(value) => matches!(value, Value::Number(_)) == (ty == Type::Number),
+        Expr::Unary(_, operand) => ty == Type::Number && fits(rule, operand, ty),
+        Expr::Binary(_, left, right) => ty == Type::Number && fits(rule, left, ty) && fits(rule, right, ty),
+    }
+}
