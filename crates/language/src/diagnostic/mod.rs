@@ -31,7 +31,8 @@ pub struct Fix {
 
 impl Diagnostic {
     pub fn error(title: impl Into<String>) -> Self {
-        Diagnostic { is_error: true, title: title.into(), labels: Vec::new(), help: Vec::new(), fixes: Vec::new() }
+        let title = words::shortened(title.into());
+        Diagnostic { is_error: true, title, labels: Vec::new(), help: Vec::new(), fixes: Vec::new() }
     }
 
     pub fn warning(title: impl Into<String>) -> Self {

@@ -5,7 +5,10 @@ use std::sync::Arc;
 
 use annotate_snippets::{AnnotationKind, Group, Level, Patch, Renderer, Snippet};
 
-use super::{Diagnostic, Diagnostics, Source, Span};
+use crate::{Diagnostic, Diagnostics, Source, Span};
+
+/// Labels further apart than this many bytes are shown in separate excerpts.
+const NEAR: usize = 1 << 16;
 
 pub(super) fn render(diagnostics: &Diagnostics, renderer: &Renderer) -> String {
     let rendered: Vec<_> = diagnostics.0.iter().map(|diagnostic| renderer.render(&groups(diagnostic)) + "\n").collect();
@@ -16,26 +19,48 @@ fn groups(diagnostic: &Diagnostic) -> Vec<Group<'_>> {
     let level = if diagnostic.is_error { Level::ERROR } else { Level::WARNING };
     let mut main = Group::with_title(level.primary_title(&diagnostic.title));
     let mut kinds = std::iter::once(AnnotationKind::Primary).chain(std::iter::repeat(AnnotationKind::Context));
-    for labels in diagnostic.labels.chunk_by(|a, b| Arc::ptr_eq(&a.0, &b.0)) {
-        let source = &labels[0].0;
+    for labels in diagnostic.labels.chunk_by(|a, b| Arc::ptr_eq(&a.0, &b.0) && a.1.start.abs_diff(b.1.start) < NEAR) {
+        let excerpt = Excerpt::around(&labels[0].0, labels.iter().map(|(_, span, _)| *span));
         let annotations = labels.iter().zip(&mut kinds).map(|((_, span, label), kind)| {
-            kind.span(within(source, *span)).label((!label.is_empty()).then_some(label))
+            kind.span(excerpt.range(*span)).label((!label.is_empty()).then_some(label))
         });
-        main = main.element(Snippet::source(&source.text).path(&source.name).annotations(annotations));
+        main = main.element(excerpt.snippet().annotations(annotations));
     }
     let mut groups = vec![main.elements(diagnostic.help.iter().map(|help| Level::HELP.message(help)))];
     if let Some((source, ..)) = diagnostic.labels.first() {
         groups.extend(diagnostic.fixes.iter().map(|fix| {
-            let patch = Patch::new(within(source, fix.span), &fix.replacement);
-            let snippet = Snippet::source(&source.text).path(&source.name).patch(patch);
-            Level::HELP.secondary_title(&fix.message).element(snippet)
+            let excerpt = Excerpt::around(source, [fix.span].into_iter());
+            let patch = Patch::new(excerpt.range(fix.span), &fix.replacement);
+            Level::HELP.secondary_title(&fix.message).element(excerpt.snippet().patch(patch))
         }));
     }
     groups
 }
 
-/// The renderer panics on a span that is not within its text.
-fn within(source: &Source, span: Span) -> Range<usize> {
-    let end = source.text.ceil_char_boundary(span.end);
-    source.text.floor_char_boundary(span.start).min(end)..end
+/// The whole lines around some spans. The renderer indexes all the text that it is given, for each diagnostic.
+struct Excerpt<'a> {
+    source: &'a Source,
+    start: usize,
+    text: &'a str,
+}
+
+impl<'a> Excerpt<'a> {
+    fn around(source: &'a Source, spans: impl Iterator<Item = Span> + Clone) -> Excerpt<'a> {
+        let text = &source.text;
+        let first = text.floor_char_boundary(spans.clone().map(|span| span.start).min().unwrap_or(0));
+        let last = text.ceil_char_boundary(spans.map(|span| span.end).fold(first, usize::max));
+        let start = text[..first].rfind('\n').map_or(0, |newline| newline + 1);
+        let end = text[last..].find('\n').map_or(text.len(), |newline| last + newline + 1);
+        Excerpt { source, start, text: &text[start..end] }
+    }
+
+    fn snippet<T: Clone>(&self) -> Snippet<'a, T> {
+        Snippet::source(self.text).path(&self.source.name).line_start(self.source.line_and_column(self.start).0)
+    }
+
+    /// The renderer panics on a range that is not within its text.
+    fn range(&self, span: Span) -> Range<usize> {
+        let end = self.text.ceil_char_boundary(span.end.saturating_sub(self.start));
+        self.text.floor_char_boundary(span.start.saturating_sub(self.start)).min(end)..end
+    }
 }

@@ -14,6 +14,14 @@ pub type Ids = FxHashMap<Arc<str>, usize>;
 
 /// Where in the sheet each of the relation's columns is.
 pub fn columns(relation: &Relation, sheet: &Sheet, errors: &mut Diagnostics) -> Option<Vec<usize>> {
+    if sheet.header().all(|header| header.contains([';', '\t'])) && sheet.header().count() == 1 {
+        errors.add(|| {
+            Diagnostic::error("cells must be separated by commas")
+                .at(sheet.source(), sheet.header_span(), "this is read as one column")
+                .help("export the file again with commas, not semicolons or tabs")
+        });
+        return None;
+    }
     let found: Vec<_> = relation.columns.iter().map(|column| sheet.column(&column.name)).collect();
     for (column, _) in relation.columns.iter().zip(&found).filter(|(_, found)| found.is_none()) {
         errors.add(|| missing_column(relation, &column.name, sheet));
@@ -27,12 +35,8 @@ fn missing_column(relation: &Relation, name: &str, sheet: &Sheet) -> Diagnostic 
     if let Some(span) = closest(name, spare).and_then(|header| sheet.column(header)).map(|c| sheet.column_span(c)) {
         return error.at(sheet.source(), span, "").fix("is it this one?", span, name);
     }
-    error.at(sheet.source(), sheet.header_span(), "not in this header").help(
-        match sheet.header().all(|header| header.contains([';', '\t'])) {
-            true => "separate cells with commas, not semicolons or tabs".to_owned(),
-            false => format!("the first row must name {}", listed(relation.columns.iter().map(|column| &column.name))),
-        },
-    )
+    let names = listed(relation.columns.iter().map(|column| &column.name));
+    error.at(sheet.source(), sheet.header_span(), "not in this header").help(format!("the first row must name {names}"))
 }
 
 pub fn ids(sheet: &Sheet, column: usize, table: &Relation, errors: &mut Diagnostics) -> Ids {
@@ -115,17 +119,17 @@ pub fn bad_value<'a>(
     known: impl Iterator<Item = &'a str>,
 ) -> Diagnostic {
     let name = &column.name;
-    match (column.ty, number(cell)) {
+    match column.ty {
         _ if cell.is_empty() => Diagnostic::error(format!("`{name}` is empty")).help("every row needs a value for it"),
-        (Type::Id(table), _) => {
+        Type::Id(table) => {
             let table = &program.relations[table].name;
             Diagnostic::error(format!("there is no {table} called `{cell}`")).help(match closest(cell, known) {
                 Some(id) => format!("did you mean `{id}`?"),
                 None => format!("`{name}` must be an id from {table}.csv"),
             })
         }
-        (_, parsed) => Diagnostic::error(format!("`{name}` is `{cell}`, which is {}", parsed.err().unwrap_or("wrong")))
-            .help("write it like `-12.5`: with a decimal point, and no unit or thousands separator"),
+        _ => Diagnostic::error(format!("`{name}` must be a number, not `{cell}`"))
+            .help("write it like `-12.5`, with no unit or thousands separator; numbers are below 10^12 in size"),
     }
 }
 

@@ -141,7 +141,7 @@ fn missing_file(program: &Program, table: &Relation, grid: &Grid) -> Diagnostic 
         error = error.at(&program.source, table.span, "this table is read from it");
     }
     error.help(match stray_file(program, &table.name, grid) {
-        Some(file) => format!("there is a {file}.csv: is that it?"),
+        Some(file) => format!("is {file}.csv meant to be it?"),
         None => format!("add it, with the columns {}", listed(table.columns.iter().map(|column| &column.name))),
     })
 }

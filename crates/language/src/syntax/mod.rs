@@ -22,16 +22,16 @@ pub fn parse<'a>(source: &'a Arc<Source>, errors: &mut Diagnostics) -> Tree<'a> 
     let tokens = token::tokens(&source.text);
     let mut reader = Reader { source, errors, tree: Tree::default() };
     let mut rest = &tokens[..];
-    while !rest.is_empty() && !reader.errors.is_full() {
+    for _ in 0..MAX_STATEMENTS {
+        if rest.is_empty() || reader.errors.is_full() {
+            return reader.tree;
+        }
         rest = &rest[reader.statement(rest)..];
     }
-    let Reader { tree, .. } = reader;
-    if tree.rules.len() + tree.declarations.len() > MAX_STATEMENTS {
-        let error = Diagnostic::error(format!("{} has more than {MAX_STATEMENTS} statements", source.name));
-        errors.push(error.help("keep data in a table, not in rules"));
-        return Tree::default();
-    }
-    tree
+    let Some(&(_, span)) = rest.first() else { return reader.tree };
+    let error = Diagnostic::error(format!("the program has more than {MAX_STATEMENTS} statements"));
+    errors.push(error.at(source, span, "").help("keep data in a table, not in rules"));
+    Tree::default()
 }
 
 struct Reader<'a, 'e> {
