@@ -49,7 +49,8 @@ fn check_spans(sheet: &Sheet) {
 }
 
 fn check_put_and_delete(grid: &Grid, bus: &str) {
-    let ceilings = |grid: &Grid| Model::bind(&PROGRAM, grid).unwrap().rows[PROGRAM.relation_named("ceiling").unwrap()].len();
+    let ceilings =
+        |grid: &Grid| Model::bind(&PROGRAM, grid).unwrap().rows[PROGRAM.relation_named("ceiling").unwrap()].len();
     let row = NamedRow::from([("bus".into(), bus.into()), ("pu".into(), "1.04".into())]);
     let with = grid.put(&PROGRAM, "ceiling", &row).unwrap();
     let without = with.delete(&PROGRAM, "ceiling", &row).unwrap();

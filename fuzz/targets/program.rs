@@ -30,7 +30,8 @@ fn check_strata(program: &Program) {
     let mut ready: Vec<_> = program.relations.iter().map(|relation| !relation.kind.is_derived()).collect();
     for stratum in &program.strata {
         for rule in stratum.rules.iter().map(|rule| &program.rules[*rule]) {
-            let may_recurse = |relation| stratum.recursive && !rule.aggregates() && stratum.relations.contains(relation);
+            let may_recurse =
+                |relation| stratum.recursive && !rule.aggregates() && stratum.relations.contains(relation);
             assert!(rule.negated.iter().all(|atom| ready[atom.relation]));
             assert!(rule.atoms.iter().all(|atom| ready[atom.relation] || may_recurse(&atom.relation)));
         }
@@ -62,7 +63,8 @@ fn check_rule(program: &Program, rule: &Rule) {
     assert_eq!(rule.terms.len(), head.columns.len());
     for (term, column) in rule.terms.iter().zip(&head.columns) {
         assert!(match term {
-            HeadTerm::Expr(expr) => fits(rule, expr, column.ty) && (column.measured || !expr.is_measured(&rule.variables)),
+            HeadTerm::Expr(expr) =>
+                fits(rule, expr, column.ty) && (column.measured || !expr.is_measured(&rule.variables)),
             HeadTerm::Aggregate(Aggregate::Min(of) | Aggregate::Max(of)) => rule.variables[*of].ty == column.ty,
             HeadTerm::Aggregate(_) => column.ty == Type::Number,
         });

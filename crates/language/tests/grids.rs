@@ -54,7 +54,10 @@ fn rows(grid: &Grid, relation: &str) -> Vec<String> {
 #[test]
 fn files_from_a_spreadsheet_load() {
     let text = "\u{feff}\"rated_kw\",note,id,bus,,\r\n 1.5e1 ,\"two\r\nlines\",\"i \"\"1\"\", a\",north,,\r\n\r\n0.1234569,,i2,south,,";
-    assert_eq!(rows(&grid_with("inverter", text).unwrap(), "inverter"), ["i \"1\", a|north|15.000000", "i2|south|0.123456"]);
+    assert_eq!(
+        rows(&grid_with("inverter", text).unwrap(), "inverter"),
+        ["i \"1\", a|north|15.000000", "i2|south|0.123456"]
+    );
 }
 
 #[test]
@@ -67,7 +70,10 @@ fn bad_files_are_refused_with_their_place() {
         ("inverter", "id,bus,rated_kw\ni1,\"nor\"th,5\n"),
         ("inverter", "id,Bus, rated_kw\n"),
         ("bus", "id;controller\nnorth;c1\n"),
-        ("inverter", "\u{feff}id,bus,rated_kw\r\n\"i\n1\",nroth,5 kW\r\ni2,west,1e12\r\ni3,,\r\n,north,1\r\ni2,north,1\r\n"),
+        (
+            "inverter",
+            "\u{feff}id,bus,rated_kw\r\n\"i\n1\",nroth,5 kW\r\ni2,west,1e12\r\ni3,,\r\n,north,1\r\ni2,north,1\r\n",
+        ),
         ("ceiling", "bus,pu\nnorth,1\nnorth,2\n"),
         ("step", "at_s,note\n1,a\n1.0,b\n"),
         ("cap", "kw\n1\n2\n"),

@@ -58,10 +58,13 @@ proptest! {
 
 #[test]
 fn only_plain_decimals_are_numbers() {
-    for text in ["", "-", ".", "1,5", "1.2.3", "--1", "1e", "e1", "1e1.5", "NaN", "inf", "0x10", "1_000", "5 kW", "٣"] {
+    for text in ["", "-", ".", "1,5", "1.2.3", "--1", "1e", "e1", "1e1.5", "NaN", "inf", "0x10", "1_000", "5 kW", "٣"]
+    {
         assert_eq!(text.parse::<Number>(), Err("not a number"), "{text:?}");
     }
-    for (text, shown) in [("-0.0000019", "-0.000001"), ("-.0000001", "0.000000"), ("5.", "5.000000"), ("0e999", "0.000000")] {
+    for (text, shown) in
+        [("-0.0000019", "-0.000001"), ("-.0000001", "0.000000"), ("5.", "5.000000"), ("0e999", "0.000000")]
+    {
         assert_eq!(text.parse::<Number>().unwrap().to_string(), shown);
     }
 }

@@ -24,13 +24,17 @@ impl Checker<'_> {
     fn lint_untied_atom(&mut self, id: RuleId, causes: &[Option<RelationId>]) {
         let rule = &self.program.rules[id];
         let ties = ties(rule);
-        let head = structural(rule, rule.terms.iter().filter_map(|term| match term {
-            HeadTerm::Expr(expr) => Some(expr),
-            HeadTerm::Aggregate(_) => None,
-        }));
+        let head = structural(
+            rule,
+            rule.terms.iter().filter_map(|term| match term {
+                HeadTerm::Expr(expr) => Some(expr),
+                HeadTerm::Aggregate(_) => None,
+            }),
+        );
         let mut tied = vec![false; rule.variables.len()];
         head.iter().for_each(|variable| tied[ties.find(*variable)] = true);
-        let untied = |atom: &&Atom| !head.is_empty() && !variables(rule, atom).any(|variable| tied[ties.find(variable)]);
+        let untied =
+            |atom: &&Atom| !head.is_empty() && !variables(rule, atom).any(|variable| tied[ties.find(variable)]);
         let found = rule.reads().filter(untied).find_map(|atom| Some((atom.span, causes[atom.relation]?)));
         let Some((span, input)) = found else { return };
         self.warn(|c| {
