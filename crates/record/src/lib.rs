@@ -4,6 +4,7 @@
 //! Only the traces come from controllers, and a checker takes them as claims to confirm.
 
 mod disk;
+mod merge;
 mod plant;
 mod record;
 mod replay;
@@ -12,6 +13,7 @@ mod series;
 mod time;
 mod traces;
 
+pub use merge::Share;
 pub use plant::{ByDevice, Episode, InputRecord, Lag, Outcome, PlantRecord, Source, Totals, Write};
 pub use record::{Answer, Fault, FaultKind, HistoryEntry, Operation, Record, Run, Saved, Usage};
 pub use replay::Replay;

@@ -132,20 +132,14 @@ impl Lag {
 }
 
 impl PlantRecord {
-    /// Takes in another shard, which has other devices, or a later start of this one.
+    /// Takes in another shard, which has other devices.
     pub fn merge(&mut self, other: PlantRecord) {
         for (name, InputRecord { key, columns, devices }) in other.readings {
             let ours = self.readings.entry(name).or_insert(InputRecord { key, columns, devices: ByDevice::new() });
-            for (device, series) in devices {
-                let append = |ours: &mut Series| series.iter().for_each(|sample| ours.push(sample.at, &sample.values));
-                ours.devices.entry(device).and_modify(append).or_insert(series);
-            }
+            ours.devices.extend(devices);
         }
         for (name, devices) in other.writes {
-            let ours = self.writes.entry(name).or_default();
-            for (device, writes) in devices {
-                ours.entry(device).and_modify(|ours| ours.extend(&writes)).or_insert(writes);
-            }
+            self.writes.entry(name).or_default().extend(devices);
         }
         self.clock_offsets.extend(other.clock_offsets);
         self.episodes.extend(other.episodes);

@@ -7,7 +7,7 @@ use poletop_plan::Revision;
 use poletop_scenario::{Action, Conditions, Network, NetworkChange, ProgramText, Request, Roster, Traffic};
 use serde::{Deserialize, Serialize};
 
-use crate::{PlantRecord, Time, Traces};
+use crate::{Lag, PlantRecord, Share, Time, Traces};
 
 #[derive(Clone, Debug, Default)]
 pub struct Record {
@@ -40,6 +40,9 @@ pub struct Run {
     pub usage: BTreeMap<String, Usage>,
     /// What went wrong with the run itself, such as a controller that died unasked. Any of these makes it void.
     pub errors: Vec<String>,
+    pub relay_lag: Lag,
+    /// `None` for the record of a whole run.
+    pub share: Option<Share>,
 }
 
 /// A program with the facts in force.
@@ -132,18 +135,22 @@ pub struct Usage {
 impl Record {
     /// Notes a step of the timeline, once it has been carried out on `network`. Operators' requests are not noted here.
     pub fn note(&mut self, at: Time, action: &Action, network: &Network) {
-        let (kind, controllers) = match action {
-            Action::Kill(controller) => (FaultKind::Kill, vec![*controller]),
-            Action::Restart(controller, _) => (FaultKind::Restart, vec![*controller]),
-            Action::Pause(controller) => (FaultKind::Pause, vec![*controller]),
-            Action::Resume(controller) => (FaultKind::Resume, vec![*controller]),
-            Action::CutOff(controller, true) => (FaultKind::Cut, vec![*controller]),
-            Action::CutOff(controller, false) => (FaultKind::Heal, vec![*controller]),
-            Action::DevicesCut(controller, true) => (FaultKind::CutDevices, vec![*controller]),
-            Action::DevicesCut(controller, false) => (FaultKind::HealDevices, vec![*controller]),
-            Action::StepClock { controller, .. } => (FaultKind::Clock, vec![*controller]),
-            Action::Network(NetworkChange::Conditions { controllers, .. }) => (FaultKind::Links, controllers.clone()),
-            Action::Network(_) | Action::Operator(_) => (FaultKind::Links, Vec::new()),
+        let kind = match action {
+            Action::Kill(_) => FaultKind::Kill,
+            Action::Restart(..) => FaultKind::Restart,
+            Action::Pause(_) => FaultKind::Pause,
+            Action::Resume(_) => FaultKind::Resume,
+            Action::CutOff(_, true) => FaultKind::Cut,
+            Action::CutOff(_, false) => FaultKind::Heal,
+            Action::DevicesCut(_, true) => FaultKind::CutDevices,
+            Action::DevicesCut(_, false) => FaultKind::HealDevices,
+            Action::StepClock { .. } => FaultKind::Clock,
+            Action::Network(_) => FaultKind::Links,
+            Action::Operator(_) => return,
+        };
+        let controllers = match action {
+            Action::Network(NetworkChange::Conditions { controllers, .. }) => controllers.clone(),
+            _ => Vec::from_iter(action.controller()),
         };
         for controller in controllers {
             self.faults.push(Fault { at, kind, controller: self.run.roster.0[controller].name.clone() });
@@ -179,28 +186,5 @@ impl Record {
             outages.entry(controller).or_default().push((start, self.run.end));
         }
         outages
-    }
-
-    /// Takes in the record of another machine's share of the same run.
-    pub fn merge(&mut self, other: Record) {
-        self.run.merge(other.run);
-        self.plant.merge(other.plant);
-        self.operator.extend(other.operator);
-        self.operator.sort_by_key(|operation| operation.sent);
-        self.faults.extend(other.faults);
-        self.faults.sort_by_key(|fault| fault.at);
-        self.revisions.extend(other.revisions);
-        self.traces.extend(other.traces);
-    }
-}
-
-impl Run {
-    fn merge(&mut self, other: Run) {
-        self.zero = self.zero.max(other.zero);
-        self.end = self.end.max(other.end);
-        self.all_controlled &= other.all_controlled;
-        self.history = self.history.take().or(other.history);
-        self.usage.extend(other.usage);
-        self.errors.extend(other.errors);
     }
 }

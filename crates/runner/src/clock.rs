@@ -42,6 +42,11 @@ impl Clock {
         Time((monotonic_us() - self.origin_us).max(0) as u64)
     }
 
+    /// Time 0 by the wall clock as it stands now.
+    pub fn origin(self) -> SystemTime {
+        SystemTime::now() + self.until(Time(0)) - (self.now() - Time(0))
+    }
+
     pub fn until(self, at: Time) -> Duration {
         Duration::from_micros((self.origin_us + at.0 as i64 - monotonic_us()).max(0) as u64)
     }

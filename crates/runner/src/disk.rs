@@ -13,7 +13,8 @@ pub struct DataFolder(pub PathBuf);
 impl DataFolder {
     /// Keeps a copy, to come back as [`Disk::Old`].
     pub fn remember(&self) -> io::Result<()> {
-        copy(&self.0, &self.old())
+        // A runner that was itself restarted keeps the copy that it made the first time.
+        if self.old().exists() { Ok(()) } else { copy(&self.0, &self.old()) }
     }
 
     pub fn suffer(&self, fate: Disk, random: &mut fastrand::Rng) -> io::Result<()> {

@@ -1,6 +1,64 @@
+//! Runs a scenario on real processes: one for each controller, a few for the plant, and this one for the links between
+//! controllers, the operator and the faults. Linux only.
+//!
+//! On several machines each runs its own share, and they never speak to each other: they agree on a start, and all the
+//! rest follows from the scenario.
+
 mod clock;
+mod cluster;
 mod disk;
+mod fleet;
+mod meter;
+mod operator;
 mod placement;
+mod plant;
 mod process;
+mod progress;
+mod pulse;
 mod relay;
+mod run;
 mod wall_clock;
+
+use std::net::IpAddr;
+use std::path::PathBuf;
+
+pub use run::{Interrupted, run};
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The program to start for each controller and plant shard.
+    pub poletop: PathBuf,
+    /// The file that the scenario came from, for the plant's shards to read.
+    pub scenario_file: PathBuf,
+    /// For keys, configurations, logs and traces. With none, a temporary folder, which is kept if something went wrong.
+    pub work: Option<PathBuf>,
+    /// For the controllers' disks, if not in `work`.
+    pub disks: Option<PathBuf>,
+    /// Where to put an administrator's profile for as long as the run lasts.
+    pub profile: Option<PathBuf>,
+    /// Show each feeder and keep no record, so that the run can be of any length.
+    pub live: bool,
+    /// Without the relay, controllers reach each other directly, and nothing is impaired or counted.
+    pub relay: bool,
+    pub share: Option<Share>,
+}
+
+/// This machine's part in a run on several.
+#[derive(Clone, Debug)]
+pub struct Share {
+    /// An index into `machines`. Machine 0 is also the operator's.
+    pub machine: usize,
+    pub machines: Vec<IpAddr>,
+    /// This many machines, from the first, have the plant and no controllers. With 0, each has whole areas.
+    pub plants: usize,
+    /// The plant's time 0, in seconds since 1970. Second 0 is always 20 s later.
+    pub start: u64,
+    /// The `authority.key` of `poletop init`, the same on every machine.
+    pub authority: PathBuf,
+}
+
+impl Share {
+    fn for_record(&self) -> poletop_record::Share {
+        poletop_record::Share { machine: self.machine, machines: self.machines.len(), start: self.start }
+    }
+}

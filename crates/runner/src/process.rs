@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
-use std::process::{Child, ChildStdin, ChildStdout, Command, Stdio};
+use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -18,27 +18,17 @@ pub struct Process {
 }
 
 impl Process {
-    /// Another run of this same program, even if its file has since been replaced by a new build.
-    pub fn poletop() -> Command {
-        let mut command = Command::new("/proc/self/exe");
-        command.arg0("poletop").stdout(Stdio::null());
-        command
-    }
-
     /// What it says on standard error is added to `log`.
     pub fn start(command: &mut Command, log: &Path) -> Result<Process> {
         let errors = File::options().create(true).append(true).open(log)?;
-        let child =
-            command.stdin(Stdio::piped()).stderr(errors).process_group(0).spawn().context("cannot start a process")?;
+        let child = command
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(errors)
+            .process_group(0)
+            .spawn()
+            .context("cannot start a process")?;
         Ok(Process { child, log: log.to_owned() })
-    }
-
-    pub fn input(&mut self) -> &mut ChildStdin {
-        self.child.stdin.as_mut().expect("it was piped")
-    }
-
-    pub fn take_output(&mut self) -> Option<ChildStdout> {
-        self.child.stdout.take()
     }
 
     pub fn signal(&self, signal: Signal) {

@@ -66,7 +66,8 @@ struct Packet {
 }
 
 impl Relay {
-    pub fn start(placement: &Placement, network: Network) -> Result<Relay> {
+    /// Unless `carries`, it has no sockets and does nothing.
+    pub fn start(placement: &Placement, network: Network, carries: bool) -> Result<Relay> {
         let bind = |controller| {
             let address = (placement.here(), placement.public(controller).port());
             let socket = UdpSocket::bind(address).with_context(|| format!("the relay cannot listen on {address:?}"))?;
@@ -74,7 +75,7 @@ impl Relay {
             setsockopt(&socket, sockopt::RcvBuf, &RECEIVE_BUFFER)?;
             Ok(socket)
         };
-        let sockets: Vec<_> = (0..placement.controllers()).map(bind).collect::<Result<_>>()?;
+        let sockets: Vec<_> = (0..placement.controllers()).filter(|_| carries).map(bind).collect::<Result<_>>()?;
         let threads = sockets.len().div_ceil(SOCKETS_FOR_A_THREAD).min(std::thread::available_parallelism()?.get());
         let (placement, network, origin) = (placement.clone(), Mutex::new(network), Instant::now());
         let shared = Arc::new(Shared { placement, sockets, network, origin, stopping: AtomicBool::new(false) });
@@ -175,18 +176,18 @@ impl Worker {
 
 #[cfg(test)]
 mod tests {
-    use poletop_scenario::{Conditions, Member, NetworkChange, Roster};
+    use poletop_scenario::{Conditions, NetworkChange, Roster, Scenario};
 
     use super::*;
     use crate::placement::Claim;
 
     #[test]
     fn a_packet_comes_late_from_its_senders_public_address_unless_it_is_cut_off() {
-        let member = |name: &str| Member { name: name.into(), area: "a".into(), is_pole: true };
-        let (roster, claim) = (Roster(vec![member("p"), member("q")]), Claim::any_loopback().unwrap());
-        let placement = Placement::new(&roster, vec![claim.address], 0, 0).unwrap();
+        let scenario = Scenario::load("../../examples/scenarios/sunrise.toml".as_ref()).unwrap();
+        let (roster, claim) = (Roster::of(&scenario.grid), Claim::any_loopback().unwrap());
+        let placement = Placement::new(&scenario, vec![claim.address], 0, 0).unwrap();
         let network = Network::new(&roster, Conditions { delay_ms: 50.0, ..Conditions::default() }, 0);
-        let relay = Relay::start(&placement, network).unwrap();
+        let relay = Relay::start(&placement, network, true).unwrap();
         let [p, q] = [0, 1].map(|controller| UdpSocket::bind(placement.private(controller)).unwrap());
         relay.network().change(&NetworkChange::Cut { event: 0, controllers: vec![1], one_way: true });
 

@@ -46,6 +46,22 @@ pub enum Action {
     Operator(Request),
 }
 
+impl Action {
+    /// Whom it befalls, if that is one controller.
+    pub fn controller(&self) -> Option<usize> {
+        match *self {
+            Action::Kill(controller)
+            | Action::Restart(controller, _)
+            | Action::Pause(controller)
+            | Action::Resume(controller)
+            | Action::CutOff(controller, _)
+            | Action::DevicesCut(controller, _)
+            | Action::StepClock { controller, .. } => Some(controller),
+            Action::Network(_) | Action::Operator(_) => None,
+        }
+    }
+}
+
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 struct Step {
     at: Duration,

@@ -66,7 +66,7 @@ pub fn init(
     }
     writer.gateways()?;
     writer.operators(&roster)?;
-    let grid = with_addresses(grid, &placed)?;
+    let grid = with_addresses(grid, placed.iter().map(|at| at.peers.known_as.as_str()))?;
     replace_grid(&grid, &out.grid()).with_context(|| format!("cannot write {}", out.grid().display()))?;
     Ok(Deployment { grid, roster, issued })
 }
@@ -181,14 +181,15 @@ impl Writer<'_> {
     }
 }
 
-fn with_addresses(grid: &Grid, placed: &[Addresses]) -> Result<Grid> {
+/// The grid with these addresses in `controller.csv`, one for each row.
+pub fn with_addresses<'a>(grid: &'a Grid, addresses: impl Iterator<Item = &'a str>) -> Result<Grid> {
     let sheet = roster::controller_sheet(grid)?;
     let old = sheet.column("address");
     let kept = move |(column, cell)| (Some(column) != old).then_some(cell);
     let header: Vec<_> = sheet.header().enumerate().filter_map(kept).chain(["address"]).collect();
-    let rows = placed.iter().enumerate().map(|(row, addresses)| {
-        sheet.row(row).enumerate().filter_map(kept).chain([addresses.peers.known_as.as_str()]).collect()
-    });
+    let rows = addresses
+        .enumerate()
+        .map(|(row, address)| sheet.row(row).enumerate().filter_map(kept).chain([address]).collect());
     let sheet = Sheet::from_records("controller.csv".to_owned(), [header].into_iter().chain(rows))?;
     let mut grid = grid.clone();
     grid.sheets.insert("controller".to_owned(), Arc::new(sheet));

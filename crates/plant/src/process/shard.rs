@@ -61,7 +61,10 @@ impl Shard {
 
     pub fn send(&mut self, command: &Command) -> Result<()> {
         // The pipe breaks only when the plant has exited, and its last words say more than "broken pipe".
-        write_line(&mut self.commands, command).or_else(|_| self.next_notice().map(drop))
+        write_line(&mut self.commands, command).or_else(|_| {
+            self.child.wait()?;
+            self.check_alive()
+        })
     }
 
     /// The latest, without waiting. `None` until it has started.
@@ -71,7 +74,8 @@ impl Shard {
 
     /// Fails, with the reason, if it has ended. Call it between `ready` and `Stop`.
     pub fn check_alive(&mut self) -> Result<()> {
-        self.child.try_wait()?.map_or(Ok(()), |_| self.next_notice().map(drop))
+        // One that has stopped as it was told to keeps its last word for `finish`.
+        self.child.try_wait()?.filter(|status| !status.success()).map_or(Ok(()), |_| self.next_notice().map(drop))
     }
 
     pub fn process_id(&self) -> u32 {

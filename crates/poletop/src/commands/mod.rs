@@ -7,8 +7,10 @@ mod eval;
 mod explain;
 mod generate;
 mod init;
+mod merge;
 mod node;
 mod plant;
+mod run;
 mod sim;
 mod verify;
 
@@ -20,6 +22,10 @@ pub enum Command {
     Check(check::Check),
     /// Play a scenario in a deterministic simulation of the same controllers: one seed gives one record
     Sim(sim::Sim),
+    /// Run a scenario on real processes, and check every promise
+    Run(run::Run),
+    /// Join the records of a run on several machines, and check every promise
+    Merge(merge::Merge),
     /// Check the record of a run against each promise
     Verify(verify::Args),
     /// Show the rules that each controller will run, what they send, and whether the deadline can be met
@@ -48,6 +54,8 @@ impl Command {
             Command::Eval(command) => command.run(),
             Command::Node(command) => command.run(),
             Command::Sim(command) => command.run(),
+            Command::Run(command) => command.run(),
+            Command::Merge(command) => command.run(),
             Command::Verify(command) => command.run(),
             Command::Generate(command) => command.run(),
         }

@@ -41,6 +41,8 @@ pub struct Report {
     pub energy_kwh: f64,
     pub writes_per_inverter_s: f64,
     pub plant_lag_p99_ms: f64,
+    /// By how much the relay overshot the delays that it was asked for.
+    pub relay_lag_p99_ms: f64,
     /// From the plant's start until every device had had a computed setpoint; `None` if that never came.
     pub startup_s: Option<f64>,
     pub changes: Vec<Change>,
@@ -122,7 +124,8 @@ impl Report {
             energy_kwh: totals.energy_kwh,
             writes_per_inverter_s: rate(writes.count() as f64, inverters as f64 * seconds),
             plant_lag_p99_ms: totals.lag.p99_ms(),
-            startup_s: run.all_controlled.then(|| run.zero.seconds()),
+            relay_lag_p99_ms: run.relay_lag.p99_ms(),
+            startup_s: startup(record).map(Time::seconds),
             changes: changes(record),
             memory: Memory::over_time(run),
         }
@@ -139,6 +142,12 @@ fn milliseconds(from: Time, to: Time) -> f64 {
 
 fn all_writes(record: &Record) -> impl Iterator<Item = &Vec<Write>> {
     record.plant.writes.values().flat_map(BTreeMap::values)
+}
+
+fn startup(record: &Record) -> Option<Time> {
+    let is_computed = |write: &&Write| write.source == Source::Rule && write.outcome == Outcome::Applied;
+    let firsts = all_writes(record).filter_map(|writes| Some(writes.iter().find(is_computed)?.at));
+    firsts.filter(|at| *at <= record.run.zero).max().filter(|_| record.run.all_controlled)
 }
 
 fn void_reasons(record: &Record, violations: Promises) -> Vec<String> {

@@ -1,0 +1,113 @@
+use std::net::IpAddr;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use poletop_runner::{Interrupted, Options, Share};
+use poletop_scenario::Scenario;
+
+use super::conclude::Outputs;
+
+/// What a shell reports for a program ended by Ctrl-C.
+const INTERRUPTED: u8 = 130;
+
+#[derive(clap::Args)]
+pub struct Run {
+    /// A TOML file, as in examples/scenarios
+    scenario: PathBuf,
+    #[command(flatten)]
+    outputs: Outputs,
+    /// In place of the scenario's own
+    #[arg(long)]
+    seed: Option<u64>,
+    /// Show each feeder as it goes, and keep and check nothing, so that it can run for any time
+    #[arg(long, conflicts_with_all = ["report", "record", "of"])]
+    live: bool,
+    /// Keep an administrator's profile here while it runs [default: where the operator's commands look]
+    #[arg(long, value_name = "FILE", requires = "live")]
+    profile: Option<Option<PathBuf>>,
+    /// Keep keys, configurations, logs and traces in this new folder [default: a temporary one]
+    #[arg(long, value_name = "DIR")]
+    work: Option<PathBuf>,
+    /// Put the controllers' disks in this new folder [default: in the work folder]
+    #[arg(long, value_name = "DIR", requires = "work")]
+    disks: Option<PathBuf>,
+    /// Let controllers reach each other directly: nothing is impaired, cut or counted
+    #[arg(long)]
+    no_relay: bool,
+    #[command(flatten)]
+    machines: Option<Machines>,
+}
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "On several machines (join their records with `poletop merge`)")]
+#[group(requires_all = ["machine", "of", "start", "authority", "work", "record"], conflicts_with = "report")]
+struct Machines {
+    /// Run only this machine's share, counting from 0
+    #[arg(long, value_name = "I", required = false)]
+    machine: usize,
+    /// Every machine's IP address, in the same order on all
+    #[arg(long, value_name = "IP,IP,...", value_delimiter = ',')]
+    of: Vec<IpAddr>,
+    /// When to start, in seconds since 1970; the same on all, and when restarting after a power cut
+    #[arg(long, value_name = "TIME", required = false)]
+    start: u32,
+    /// The authority.key that `poletop init` made; the same on all
+    #[arg(long, value_name = "FILE", required = false)]
+    authority: PathBuf,
+    /// The first N machines have the plant, and each area's controllers are spread over the rest [default: each
+    /// machine has whole areas, with their plant]
+    #[arg(long, value_name = "N")]
+    plants: Option<usize>,
+}
+
+impl Run {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let mut scenario = Scenario::load(&self.scenario)?;
+        scenario.seed = self.seed.unwrap_or(scenario.seed);
+        self.outputs.prepare()?;
+        let options = Options {
+            poletop: std::env::current_exe()?,
+            scenario_file: self.scenario,
+            work: self.work,
+            disks: self.disks,
+            profile: self.profile.and_then(|path| path.or_else(poletop_operator::default_profile)),
+            live: self.live,
+            relay: !self.no_relay,
+            share: self.machines.map(|Machines { machine, of, start, authority, plants }| Share {
+                machine,
+                machines: of,
+                plants: plants.unwrap_or(0),
+                start: start.into(),
+                authority,
+            }),
+        };
+        let interrupt = interrupt()?;
+        let record = match poletop_runner::run(&scenario, &options, &interrupt) {
+            Err(error) if error.is::<Interrupted>() => {
+                eprintln!("Stopped, with every process of the run.");
+                return Ok(ExitCode::from(INTERRUPTED));
+            }
+            ended => ended?,
+        };
+        interrupt.store(true, Ordering::Relaxed);
+        if options.live || options.share.is_some() {
+            self.outputs.save(&record)?;
+            return Ok(if record.run.errors.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE });
+        }
+        self.outputs.conclude(&record)
+    }
+}
+
+/// Set by a signal to end. Once it is set, a signal ends this process on the spot.
+fn interrupt() -> anyhow::Result<Arc<AtomicBool>> {
+    let flag = Arc::new(AtomicBool::new(false));
+    let shared = flag.clone();
+    ctrlc::set_handler(move || {
+        if shared.swap(true, Ordering::Relaxed) {
+            std::process::exit(INTERRUPTED.into());
+        }
+    })?;
+    Ok(flag)
+}

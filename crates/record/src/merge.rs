@@ -1,0 +1,64 @@
+//! Joins the records that several machines kept of one run.
+
+use anyhow::{Context, Result, ensure};
+use serde::{Deserialize, Serialize};
+
+use crate::{Record, Run};
+
+/// Which machine's part of a run a record is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Share {
+    pub machine: usize,
+    pub machines: usize,
+    /// The plant's time 0, in seconds since 1970.
+    pub start: u64,
+}
+
+impl Record {
+    /// Needs every machine's record, in any order.
+    pub fn merge(mut shares: Vec<Record>) -> Result<Record> {
+        shares.sort_by_key(|record| record.run.share.map(|share| share.machine));
+        let mut shares = shares.into_iter();
+        let mut whole = shares.next().context("there are no records to merge")?;
+        let first = whole.run.share.take().context("this record is of a whole run already: use `poletop verify`")?;
+        let mut machines = vec![first.machine];
+        for share in shares {
+            let Share { machine, start, .. } = share.run.share.unwrap_or(first);
+            ensure!(
+                start == first.start && share.run.roster == whole.run.roster,
+                "these are records of different runs"
+            );
+            machines.push(machine);
+            whole.take_in(share);
+        }
+        let is_complete = machines.iter().copied().eq(0..first.machines);
+        ensure!(is_complete, "the run was on {} machines, but these are the records of {machines:?}", first.machines);
+        Ok(whole)
+    }
+
+    /// The operator's requests, and so the revisions, are the first machine's alone.
+    fn take_in(&mut self, other: Record) {
+        self.run.take_in(other.run);
+        self.plant.merge(other.plant);
+        self.faults.extend(other.faults);
+        self.faults.sort_by_key(|fault| fault.at);
+        self.traces.extend(other.traces);
+    }
+}
+
+impl Run {
+    fn take_in(&mut self, other: Run) {
+        self.all_controlled &= other.all_controlled;
+        self.history = self.history.take().or(other.history);
+        self.errors.extend(other.errors);
+        self.relay_lag.merge(other.relay_lag);
+        for (controller, theirs) in other.usage {
+            // Each machine's relay carried some of its packets; the rest is known only where it ran.
+            let ours = self.usage.entry(controller).or_default();
+            ours.traffic = ours.traffic + theirs.traffic;
+            ours.frames_in += theirs.frames_in;
+            ours.cpu_s = ours.cpu_s.or(theirs.cpu_s);
+            ours.resident.extend(theirs.resident);
+        }
+    }
+}

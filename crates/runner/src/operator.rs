@@ -1,0 +1,181 @@
+//! Plays the operator, through the same client as the commands. Every call to the keepers is on a thread of its own,
+//! since one can take many seconds.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::sync::{Arc, Mutex, Weak};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::Result;
+use poletop_operator::{Change, Client, Outcome, ProgramText, Status, api};
+use poletop_plan::Revision;
+use poletop_plant::Facts;
+use poletop_record::{Answer, HistoryEntry, Operation, Replay};
+use poletop_scenario::{Group, Happening, Request, Roster, Scenario, Who};
+
+use crate::clock::Clock;
+use crate::cluster::Cluster;
+
+const WATCH_EVERY: Duration = Duration::from_millis(200);
+
+pub struct Operator {
+    desk: Arc<Desk>,
+    news: Receiver<News>,
+    unanswered: usize,
+    /// All that were sent, by id.
+    pub requests: BTreeMap<String, Request>,
+}
+
+pub enum News {
+    /// With why, unless it was saved.
+    Answered { operation: Operation, complaint: Option<String> },
+    /// Those in force have changed, which the plant needs to know to time reactions.
+    Facts(Facts),
+}
+
+/// What the threads share.
+struct Desk {
+    client: Client,
+    clock: Clock,
+    news: Sender<News>,
+    replay: Mutex<Replay>,
+    /// The last that named a leader.
+    status: Mutex<Option<Status>>,
+}
+
+impl Operator {
+    /// In a `live` run other operators are at work too, so the facts must be asked for.
+    pub fn new(scenario: &Scenario, cluster: &Cluster, clock: Clock, live: bool) -> Result<Operator> {
+        let (sender, news) = channel();
+        let (client, replay, status) = (Client::new(cluster.profile()?), Mutex::default(), Mutex::default());
+        let desk = Arc::new(Desk { client, clock, news: sender, replay, status });
+        let names_a_group =
+            |happening: &Happening| matches!(happening, Happening::Fault { who: Who::Keepers | Who::Leader, .. });
+        if scenario.events.iter().any(|event| names_a_group(&event.happening)) {
+            watch(Arc::downgrade(&desk), Desk::learn_status);
+        }
+        if live {
+            watch(Arc::downgrade(&desk), Desk::learn_facts);
+        }
+        Ok(Operator { desk, news, unanswered: 0, requests: BTreeMap::new() })
+    }
+
+    /// Whether this is the deploy that starts the run.
+    pub fn is_first(operation: &Operation) -> bool {
+        operation.request == id(0)
+    }
+
+    /// These go one after another, without waiting for any that were sent before.
+    pub fn send(&mut self, requests: Vec<Request>, cluster: &Cluster) -> Result<()> {
+        let mut numbered = Vec::new();
+        for mut request in requests {
+            if let Request::Deploy { grid: Some(grid), .. } = &mut request {
+                *grid = cluster.addressed(grid)?;
+            }
+            numbered.push((id(self.requests.len()), request.clone()));
+            self.requests.insert(id(self.requests.len()), request);
+        }
+        if !numbered.is_empty() {
+            self.unanswered += numbered.len();
+            let desk = self.desk.clone();
+            thread::Builder::new()
+                .spawn(move || numbered.into_iter().for_each(|(id, request)| desk.ask(id, &request)))?;
+        }
+        Ok(())
+    }
+
+    pub fn poll(&mut self) -> Option<News> {
+        let news = self.news.try_recv().ok()?;
+        self.unanswered -= usize::from(matches!(news, News::Answered { .. }));
+        Some(news)
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.unanswered == 0
+    }
+
+    /// As the keepers last said, without waiting.
+    pub fn members(&self, group: Group, roster: &Roster) -> Vec<usize> {
+        let status = self.desk.status.lock().expect("nothing panics holding it");
+        let names: Vec<&String> = match group {
+            Group::Keepers => status.iter().flat_map(|status| &status.keepers).map(|seat| &seat.name).collect(),
+            Group::Leader => status.iter().flat_map(|status| &status.leader).collect(),
+        };
+        names.into_iter().filter_map(|name| roster.index_of(name)).collect()
+    }
+
+    pub fn ask_history(&self) -> JoinHandle<Option<Vec<HistoryEntry>>> {
+        let desk = self.desk.clone();
+        thread::spawn(move || {
+            let records = desk.client.history(None).ok()?.records.into_iter();
+            let entries = records.filter_map(|record| {
+                let (request, _): (String, Change) = serde_json::from_str(&record.statement).ok()?;
+                Some(HistoryEntry { revision: Revision(record.revision), request })
+            });
+            Some(entries.collect())
+        })
+    }
+}
+
+fn id(number: usize) -> String {
+    format!("scenario-{number}")
+}
+
+fn watch(desk: Weak<Desk>, learn: fn(&Desk)) {
+    thread::spawn(move || {
+        while let Some(desk) = desk.upgrade() {
+            learn(&desk);
+            thread::sleep(WATCH_EVERY);
+        }
+    });
+}
+
+impl Desk {
+    fn ask(&self, id: String, request: &Request) {
+        let mut operation = Operation::sent(self.clock.now(), request, id.clone());
+        let outcome = self.client.change_as(id, change(request.clone()));
+        operation.answered = self.clock.now();
+        let complaint;
+        (operation.answer, complaint) = match outcome {
+            Outcome::Saved { revision, .. } => (Answer::Saved(Revision(revision)), None),
+            Outcome::Refused { reason } => (Answer::Refused, Some(format!("refused\n{reason}"))),
+            Outcome::Unknown { reason, .. } => (Answer::Unknown, Some(format!("no answer ({reason})"))),
+        };
+        if complaint.is_none() {
+            let mut replay = self.replay.lock().expect("nothing panics holding it");
+            replay.apply(request).into_iter().for_each(|saved| self.tell(News::Facts(Facts::of(&saved.grid))));
+        }
+        self.tell(News::Answered { operation, complaint });
+    }
+
+    fn learn_status(&self) {
+        if let Some(status) = self.client.status().ok().filter(|status| status.leader.is_some()) {
+            *self.status.lock().expect("nothing panics holding it") = Some(status);
+        }
+    }
+
+    fn learn_facts(&self) {
+        let Ok(api::Facts { facts, .. }) = self.client.facts() else { return };
+        let rows = |relation| facts.iter().filter(move |fact| fact.relation == relation).map(|fact| &fact.row);
+        let ceilings =
+            rows("ceiling").filter_map(|row| Some((row.get("feeder")?.clone(), row.get("pu")?.parse().ok()?)));
+        let exempt = rows("exempt").filter_map(|row| row.get("inverter").cloned());
+        self.tell(News::Facts(Facts { ceilings: ceilings.collect(), exempt: exempt.collect() }));
+    }
+
+    fn tell(&self, news: News) {
+        // Nobody listens once the run is over.
+        let _ = self.news.send(news);
+    }
+}
+
+fn change(request: Request) -> Change {
+    match request {
+        Request::Deploy { program, grid } => {
+            Change::deploy(Some(ProgramText { name: program.name, text: program.text }), grid.as_ref())
+        }
+        Request::Put { relation, row } => Change::Put { relation, row, for_s: None },
+        Request::Delete { relation, row } => Change::Delete { relation, row },
+    }
+}

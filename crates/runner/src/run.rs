@@ -1,0 +1,357 @@
+//! A run from its start to its record. One thread keeps the timeline, and waits for nothing but the clock.
+
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, UNIX_EPOCH};
+
+use anyhow::{Context, Result};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use poletop_node::TraceFile;
+use poletop_plant::Outage;
+use poletop_plant::process::Command;
+use poletop_record::{Fault, FaultKind, Record, Time, Traces};
+use poletop_scenario::Fault::{Cut, Links};
+use poletop_scenario::{Action, Network, Request, START_LIMIT, Scenario, Timeline, Traffic};
+
+use crate::clock::Clock;
+use crate::cluster::Cluster;
+use crate::fleet::{Fleet, victims};
+use crate::operator::{News, Operator};
+use crate::placement::{Claim, Placement};
+use crate::plant::Plant;
+use crate::progress::Display;
+use crate::pulse::Pulse;
+use crate::relay::Relay;
+use crate::{Options, Share};
+
+/// The longest that the runner sleeps, and so how soon it notices the operator's answers, and an interrupt.
+const TICK: Duration = Duration::from_millis(10);
+const ROUNDS_EVERY: Duration = Duration::from_millis(100);
+/// Shards are told of second 0 this far ahead, so that all hear in time.
+const NOTICE: Duration = Duration::from_millis(100);
+const MEMORY_SAMPLES: u32 = 30;
+/// After its own last word with the keepers, a machine stays this long for the others to have theirs.
+const LINGER: Duration = Duration::from_secs(3);
+
+#[derive(Debug, thiserror::Error)]
+#[error("interrupted")]
+pub struct Interrupted;
+
+/// Fails with [`Interrupted`] once `interrupt` is set. However it returns, every process that it started has ended.
+pub fn run(scenario: &Scenario, options: &Options, interrupt: &AtomicBool) -> Result<Record> {
+    let needs_relay = !victims(scenario, |fault| matches!(fault, Cut { .. } | Links(_))).is_empty();
+    anyhow::ensure!(options.relay || !needs_relay, "this scenario has `cut` or `links` events, which need the relay");
+    let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
+    let display = Display::new(options.live);
+    display.stage("making keys and configurations".to_owned());
+    let (_claim, placement) = place(scenario, options)?;
+    let mut cluster = Cluster::init(scenario, &placement, options)?;
+    let ended = Run::new(scenario, options, &cluster, placement, display, interrupt).and_then(Run::play);
+    if ended.as_ref().is_ok_and(|record| !record.run.errors.is_empty()) {
+        eprintln!("The controllers' logs and disks are kept in {}", cluster.keep().display());
+    }
+    ended
+}
+
+fn place(scenario: &Scenario, options: &Options) -> Result<(Claim, Placement)> {
+    let Some(share) = &options.share else {
+        let claim = Claim::any_loopback()?;
+        let placement = Placement::new(scenario, vec![claim.address], 0, 0)?;
+        return Ok((claim, placement));
+    };
+    let placement = Placement::new(scenario, share.machines.clone(), share.machine, share.plants)?;
+    Ok((Claim::of(placement.here())?, placement))
+}
+
+struct Run<'a> {
+    scenario: &'a Scenario,
+    options: &'a Options,
+    cluster: &'a Cluster,
+    interrupt: &'a AtomicBool,
+    placement: Placement,
+    clock: Clock,
+    timeline: Timeline,
+    fleet: Fleet,
+    plant: Plant,
+    relay: Relay,
+    operator: Operator,
+    pulse: Pulse,
+    display: Display,
+    next_rounds: Time,
+    has_begun: bool,
+    record: Record,
+}
+
+impl<'a> Run<'a> {
+    fn new(
+        scenario: &'a Scenario,
+        options: &'a Options,
+        cluster: &'a Cluster,
+        placement: Placement,
+        display: Display,
+        interrupt: &'a AtomicBool,
+    ) -> Result<Run<'a>> {
+        let relay =
+            Relay::start(&placement, Network::new(&cluster.roster, scenario.links, scenario.seed), options.relay)?;
+        let fleet = Fleet::new(options.poletop.clone(), scenario, cluster, &placement)?;
+        let mut plant = Plant::start(scenario.seed, cluster, &placement, options)?;
+        let clock = match &options.share {
+            Some(share) => Clock::starting_at(UNIX_EPOCH + Duration::from_secs(share.start), &cluster.scratch())?,
+            None => Clock::starting_now(),
+        };
+        plant.send(&Command::Start { origin: clock.origin() })?;
+        let mut record = Record::default();
+        (record.run.seed, record.run.roster) = (scenario.seed, cluster.roster.clone());
+        record.run.links.push((Time(0), scenario.links));
+        record.run.zero = Time(0) + START_LIMIT;
+        record.run.share = options.share.as_ref().map(Share::for_record);
+        Ok(Run {
+            timeline: Timeline::new(scenario),
+            operator: Operator::new(scenario, cluster, clock, options.live)?,
+            pulse: Pulse::start(&cluster.scratch(), clock.now())?,
+            next_rounds: Time(0),
+            has_begun: false,
+            scenario,
+            options,
+            cluster,
+            interrupt,
+            placement,
+            clock,
+            fleet,
+            plant,
+            relay,
+            display,
+            record,
+        })
+    }
+
+    fn play(mut self) -> Result<Record> {
+        self.start()?;
+        self.await_control()?;
+        let traffic_at_zero = self.begin()?;
+        self.follow_timeline()?;
+        self.measure(&traffic_at_zero);
+        if !self.options.live {
+            self.record.plant = self.plant.finish()?;
+            self.hear_keepers()?;
+        }
+        self.close()
+    }
+
+    fn start(&mut self) -> Result<()> {
+        self.display.stage("waiting for the agreed start".to_owned());
+        while !self.clock.until(Time(0)).is_zero() {
+            self.sleep(Time(0))?;
+        }
+        self.display.stage("starting the controllers".to_owned());
+        if self.placement.is_first() {
+            let (program, grid) = (self.scenario.program.clone(), Some(self.scenario.grid.clone()));
+            self.operator.send(vec![Request::Deploy { program, grid }], self.cluster)?;
+        }
+        let left_down = self.catch_up()?;
+        self.fleet.start(&left_down)
+    }
+
+    /// A runner that starts after second 0 goes through what it has missed, and says which controllers are dead by now.
+    fn catch_up(&mut self) -> Result<Vec<usize>> {
+        let (zero, mut dead) = (self.record.run.zero, Vec::new());
+        while let Some(at) = self.timeline.next_at().filter(|at| zero + *at < self.clock.now()) {
+            for action in self.timeline.due(at, |_| Vec::new()) {
+                match action {
+                    Action::Kill(controller) => dead.push(controller),
+                    Action::Restart(controller, _) => dead.retain(|other| *other != controller),
+                    _ => self.fleet.carry_out(&action)?,
+                }
+                self.announce(zero + at, &action)?;
+            }
+        }
+        Ok(dead)
+    }
+
+    /// Settles second 0. Machines cannot tell each other that their devices are ready, so they wait out the limit.
+    fn await_control(&mut self) -> Result<()> {
+        while self.clock.now() + NOTICE < self.record.run.zero {
+            self.sleep(self.record.run.zero - NOTICE)?;
+            let Some(progress) = self.plant.progress()? else { continue };
+            self.display.stage(format!("{} of {} devices under control", progress.controlled, progress.driven));
+            self.record.run.all_controlled = progress.controlled == progress.driven;
+            if self.record.run.all_controlled && self.options.share.is_none() {
+                self.record.run.zero = self.clock.now() + NOTICE;
+            }
+        }
+        self.record.run.all_controlled |= !self.plant.is_here();
+        Ok(())
+    }
+
+    /// Returns each controller's traffic so far.
+    fn begin(&mut self) -> Result<Vec<Traffic>> {
+        let zero = self.record.run.zero;
+        self.record.run.end = zero + self.scenario.length;
+        self.plant.send(&Command::Begin { zero })?;
+        self.plant.send(&Command::Stop { end: self.record.run.end })?;
+        std::thread::sleep(self.clock.until(zero));
+        self.display.begin(self.scenario.length);
+        self.has_begun = true;
+        let traffic = self.traffic();
+        self.fleet.begin()?;
+        Ok(traffic)
+    }
+
+    fn follow_timeline(&mut self) -> Result<()> {
+        let (zero, end) = (self.record.run.zero, self.record.run.end);
+        let sample_every = (self.scenario.length / MEMORY_SAMPLES).max(Duration::from_secs(1));
+        let mut next_sample = zero;
+        loop {
+            let now = self.clock.now().min(end);
+            self.carry_out_due(now - zero)?;
+            if now == end {
+                return Ok(());
+            }
+            while now >= next_sample {
+                self.fleet.sample_memory(next_sample);
+                next_sample = next_sample + sample_every;
+            }
+            self.sleep(self.timeline.next_at().map_or(end, |at| end.min(zero + at)))?;
+        }
+    }
+
+    fn carry_out_due(&mut self, elapsed: Duration) -> Result<()> {
+        let mut requests = Vec::new();
+        for action in self.timeline.due(elapsed, |group| self.operator.members(group, &self.cluster.roster)) {
+            let at = self.clock.now();
+            self.fleet.carry_out(&action)?;
+            self.announce(at, &action)?;
+            if let Action::Operator(request) = action {
+                requests.extend(self.placement.is_first().then_some(request));
+            }
+        }
+        self.operator.send(requests, self.cluster)
+    }
+
+    /// Lets the links, the plant and the record know of a step.
+    fn announce(&mut self, at: Time, action: &Action) -> Result<()> {
+        let mut network = self.relay.network();
+        if let Action::Network(change) = action {
+            network.change(change);
+        }
+        self.record.note(at, action, &network);
+        drop(network);
+        Outage::of(action).map_or(Ok(()), |outage| self.plant.send(&Command::Outage(outage)))
+    }
+
+    /// Sleeps for a tick, or until `at` if that is sooner, and then sees to all that is not on the timeline.
+    fn sleep(&mut self, at: Time) -> Result<()> {
+        std::thread::sleep(self.clock.until(at).min(TICK));
+        if self.interrupt.load(Ordering::Relaxed) {
+            return Err(Interrupted.into());
+        }
+        while let Some(news) = self.operator.poll() {
+            self.hear(news)?;
+        }
+        let now = self.clock.now();
+        if now >= self.next_rounds && now < at {
+            self.next_rounds = now + ROUNDS_EVERY;
+            self.make_rounds(now)?;
+        }
+        Ok(())
+    }
+
+    fn hear(&mut self, news: News) -> Result<()> {
+        match news {
+            News::Facts(facts) => self.plant.send(&Command::Facts(facts))?,
+            News::Answered { operation, complaint } => {
+                if let Some(complaint) = complaint {
+                    let what = format!("{} {}: {complaint}", operation.verb, operation.what);
+                    anyhow::ensure!(!Operator::is_first(&operation), "the run cannot start without its {what}");
+                    self.display.say(what);
+                }
+                self.record.operator.push(operation);
+            }
+        }
+        Ok(())
+    }
+
+    fn make_rounds(&mut self, now: Time) -> Result<()> {
+        self.pulse.beat(now)?;
+        for death in self.fleet.deaths() {
+            anyhow::ensure!(self.has_begun, "{death}");
+            self.display.say(&death);
+            self.record.run.errors.push(death);
+        }
+        if let Some(progress) = self.plant.progress()?.filter(|_| self.has_begun && now < self.record.run.end) {
+            self.display.show(now - self.record.run.zero, &progress, self.fleet.down());
+        }
+        Ok(())
+    }
+
+    fn traffic(&self) -> Vec<Traffic> {
+        let network = self.relay.network();
+        (0..self.placement.controllers()).map(|controller| network.traffic(controller)).collect()
+    }
+
+    /// The relay also counts for other machines' controllers, on the connections that they made to this one's.
+    fn measure(&mut self, traffic_at_zero: &[Traffic]) {
+        let traffic = self.traffic();
+        let mut usages = self.fleet.usage();
+        for (controller, (now, at_zero)) in traffic.into_iter().zip(traffic_at_zero).enumerate() {
+            let mut usage = usages.remove(&controller).unwrap_or_default();
+            usage.traffic = now - *at_zero;
+            self.record.run.usage.insert(self.cluster.name(controller).to_owned(), usage);
+        }
+        self.display.stage("collecting the record".to_owned());
+    }
+
+    /// Lifts every fault from the keepers, and asks them what they have saved.
+    fn hear_keepers(&mut self) -> Result<()> {
+        *self.relay.network() = Network::new(&self.cluster.roster, Default::default(), self.scenario.seed);
+        self.fleet.revive_keepers()?;
+        while !self.operator.is_idle() {
+            self.sleep(self.clock.now() + 2 * TICK)?;
+        }
+        let history = self.operator.ask_history();
+        while !history.is_finished() {
+            self.sleep(self.clock.now() + 2 * TICK)?;
+        }
+        self.record.run.history = history.join().expect("asking does not panic");
+        let leave = self.clock.now() + if self.options.share.is_some() { LINGER } else { Duration::ZERO };
+        while self.clock.now() < leave {
+            self.sleep(leave)?;
+        }
+        Ok(())
+    }
+
+    fn close(mut self) -> Result<Record> {
+        self.note_outages();
+        let Run { mut record, fleet, relay, operator, cluster, .. } = self;
+        drop(fleet);
+        record.run.relay_lag = relay.stop()?;
+        record.operator.sort_by_key(|operation| operation.sent);
+        record.replay(&operator.requests);
+        for file in cluster.traces().read_dir()? {
+            let TraceFile { controller, boot, bytes } =
+                TraceFile::read(&file?.path()).context("cannot read a trace")?;
+            record.traces.push(Traces { controller, boot, bytes });
+        }
+        Ok(record)
+    }
+
+    /// Keeps only this machine's faults, and adds the times when the machine itself was off.
+    fn note_outages(&mut self) {
+        let here = (0..self.placement.controllers()).filter(|controller| self.placement.is_here(*controller));
+        let names: std::collections::BTreeSet<&str> = here.map(|controller| self.cluster.name(controller)).collect();
+        let faults = &mut self.record.faults;
+        faults.retain(|fault| names.contains(fault.controller.as_str()));
+        for &(off, on) in &self.pulse.outages {
+            for (at, kind) in [(off, FaultKind::Kill), (on, FaultKind::Restart)] {
+                faults.extend(names.iter().map(|name| Fault { at, kind, controller: (*name).to_owned() }));
+            }
+        }
+        faults.sort_by_key(|fault| fault.at);
+        if !self.pulse.outages.is_empty() && (self.plant.is_here() || self.placement.is_first()) {
+            self.record
+                .run
+                .errors
+                .push("a machine with the plant or the operator was restarted, and lost its record".into());
+        }
+    }
+}
