@@ -1,7 +1,7 @@
 //! How much a program exercises a distributed system, found by running it.
 
 use poletop_language::{Model, Readings};
-use poletop_reference::{Reference, Source};
+use poletop_reference::{Reference, Setpoint, Source};
 
 use crate::World;
 use crate::schema::{OUTPUTS, Sort};
@@ -12,7 +12,7 @@ pub struct Survey {
     pub setpoints: usize,
     /// Not fail-safes.
     pub computed: usize,
-    /// Computed, and different when the readings of all *other* sites are drawn again.
+    /// Computed, and different when the readings of all *other* sites are drawn again, in one of two tries.
     pub remote: usize,
 }
 
@@ -38,10 +38,11 @@ impl World {
             let setpoints = here.filter_map(|(output, device)| first.setpoint(output.name, &device.id));
             let computed: Vec<_> = setpoints.filter(|setpoint| setpoint.source == Source::Rule).collect();
             if !computed.is_empty() {
-                let second = run(self.complete_readings_by_site(|other| if other == site { seed } else { !seed }))?;
+                let redraw = |again| run(self.complete_readings_by_site(|it| if it == site { seed } else { again }));
+                let others = [redraw(!seed)?, redraw(!seed ^ 1)?];
+                let moves = |it: &&Setpoint| others.iter().any(|run| run.setpoint(it.output, it.device) != Some(**it));
                 survey.computed += computed.len();
-                survey.remote +=
-                    computed.iter().filter(|&&it| second.setpoint(it.output, it.device) != Some(it)).count();
+                survey.remote += computed.iter().filter(moves).count();
             }
         }
         Ok(survey)

@@ -30,9 +30,10 @@ impl World {
         let mut best = (0, String::new());
         for _ in 0..DRAFTS {
             let text = Draft::write(self, dice);
+            // Out of one more than there are, so that a lone setpoint does not pass by luck.
             let survey = self.survey(&text, seed);
-            let percent = 100 * survey.remote / survey.setpoints;
-            if percent >= 60 {
+            let percent = 100 * survey.remote / (survey.setpoints + 1);
+            if percent >= 65 {
                 return text;
             }
             best = best.max((percent, text));
@@ -118,10 +119,14 @@ impl Draft<'_> {
         self.named(name).expect("every table and fact is declared")
     }
 
-    /// A live or static relation of modest size: as often as not the newest, so that views build on each other.
+    /// The live or the static relations of modest size.
+    fn sources(&self, live: bool) -> Vec<Rc<Relation>> {
+        self.relations.iter().filter(|it| it.live == live && it.rows <= self.budget()).cloned().collect()
+    }
+
+    /// As often as not the newest, so that views build on each other.
     fn source(&mut self, live: bool) -> Rc<Relation> {
-        let budget = self.budget();
-        let fit: Vec<_> = self.relations.iter().filter(|it| it.live == live && it.rows <= budget).cloned().collect();
-        if self.dice.percent(50) { fit[fit.len() - 1].clone() } else { self.dice.pick(&fit) }
+        let sources = self.sources(live);
+        if self.dice.percent(50) { sources[sources.len() - 1].clone() } else { self.dice.pick(&sources) }
     }
 }

@@ -6,16 +6,18 @@ use super::{Draft, Relation};
 use crate::schema::{Declared, OUTPUTS, Sort};
 
 impl Draft<'_> {
-    /// The first output reads the last view; others read any.
+    /// Each reads the last view, which is often one more aggregate: that is what makes it depend on other sites.
     pub fn outputs(&mut self) {
         let mut outputs: Vec<&Declared> = OUTPUTS.iter().collect();
         self.dice.shuffle(&mut outputs);
-        let mut source = self.relations.last().cloned().filter(|view| view.rows <= self.budget());
         for output in outputs.into_iter().take(self.dice.pick(&[1, 1, 1, 2, 2, 3])) {
             let take = self.dice.pick(&["", " take min", " take max"]);
             self.statements.push(format!("output {}{take}", output.signature()));
             self.failsafe(output, take);
-            let source = source.take().unwrap_or_else(|| self.source(true));
+            if self.dice.percent(50) {
+                self.aggregate(true);
+            }
+            let source = self.sources(true).pop().expect("there is an input");
             self.candidates(output, &source, take);
         }
     }
@@ -43,7 +45,10 @@ impl Draft<'_> {
             // Another value exactly where the first rule gives none.
             0..=4 if body.live => {
                 let covered = self.view(vec![(vec![term(&body, device)], body)], self.count(output.device()));
-                let (mut body, device) = self.each_device(output);
+                self.relations.pop();
+                let other = self.source(true);
+                let (mut body, device) =
+                    if self.dice.percent(50) { self.reading(output, &other) } else { self.each_device(output) };
                 let value = self.expression(&mut body).text;
                 body.parts.push(format!("not {}({})", covered.name, body.name(device)));
                 self.rule(output.name, &[body.name(device), value], &body);

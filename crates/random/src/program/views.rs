@@ -58,7 +58,7 @@ impl Draft<'_> {
         (0..walks).filter_map(|_| anchor.map(&mut walk)).collect()
     }
 
-    fn aggregate(&mut self, live: bool) {
+    pub fn aggregate(&mut self, live: bool) {
         let (mut body, anchor) = self.opening(live);
         let group = self.group(&mut body, anchor);
         let mut head: Head = group.into_iter().map(|variable| term(&body, variable)).collect();
@@ -198,7 +198,7 @@ impl Draft<'_> {
 
     /// Some are pinned to a home by a declaration.
     pub fn new_view(&mut self, columns: Vec<Column>, live: bool, rows: f64) -> Rc<Relation> {
-        let name = format!("v{}", self.relations.len());
+        let name = format!("v{}", self.statements.len());
         let homes = (0..columns.len()).filter(|&at| columns[at].sort.is_id() && !columns[at].measured);
         if let Some(home) = self.dice.any(homes).filter(|_| self.dice.percent(25)) {
             let typed = columns.iter().enumerate().map(|(at, column)| format!("c{at}: {}", column.sort.type_name()));

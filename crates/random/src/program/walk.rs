@@ -10,7 +10,7 @@ type Step = (&'static str, usize, usize);
 impl Draft<'_> {
     /// Goes from a variable to things of sort `to`, by way of their buses, and sometimes of those buses' neighbours.
     pub fn walk(&mut self, body: &mut Body, from: Variable, to: Sort) -> Variable {
-        let (sort, detour) = (body.variables[from].sort, self.dice.percent(20));
+        let (sort, detour) = (body.variables[from].sort, self.dice.percent(12));
         if sort == to && !detour {
             return from;
         }

@@ -1,0 +1,118 @@
+//! Runs a program in SQLite: each rule is a query, repeated until nothing changes.
+
+use poletop_language::{Kind, Model, Number, Program, Readings, RelationId, Row, Take, Type, Value};
+use rusqlite::functions::FunctionFlags;
+use rusqlite::types::ValueRef;
+use rusqlite::{Connection, Result};
+
+use crate::sql::{Query, list, literal};
+
+pub struct Database<'a> {
+    connection: Connection,
+    program: &'a Program,
+}
+
+impl<'a> Database<'a> {
+    pub fn run(program: &'a Program, model: &Model, readings: &Readings) -> Result<Self> {
+        let database = Database { connection: Connection::open_in_memory()?, program };
+        database.add_functions()?;
+        for relation in 0..program.relations.len() {
+            database.load(relation, model, readings)?;
+        }
+        let query = |rule: usize, skeleton| Query::new(program, &program.rules[rule], skeleton);
+        for stratum in &program.strata {
+            let rules = || stratum.rules.iter().copied();
+            database.repeat(rules().map(|rule| query(rule, false).derive("rows")))?;
+            if program.relations[stratum.relations[0]].live {
+                database.repeat(rules().map(|rule| query(rule, true).derive("bones")))?;
+                database.repeat(rules().flat_map(|rule| query(rule, false).mark_faults()))?;
+                database.repeat(rules().map(|rule| query(rule, true).spread_marks()))?;
+            }
+        }
+        let failsafes = (0..program.rules.len()).filter(|&rule| program.rules[rule].failsafe);
+        database.repeat(failsafes.map(|rule| query(rule, false).derive("failsafes")))?;
+        Ok(database)
+    }
+
+    /// SQLite's integers have 64 bits, and products need 128.
+    fn add_functions(&self) -> Result<()> {
+        type Function = fn(&[i128]) -> Option<i128>;
+        let functions: [(&str, i32, Function); 3] = [
+            ("ranged", 1, |x| Some(x[0])),
+            ("root", 1, |x| (x[0] * 1_000_000).checked_isqrt()),
+            ("scaled", 3, |x| (x[0] * x[1]).checked_div(x[2])),
+        ];
+        functions.into_iter().try_for_each(|(name, arity, function)| {
+            self.connection.create_scalar_function(name, arity, FunctionFlags::SQLITE_DETERMINISTIC, move |call| {
+                let arguments: Option<Vec<_>> =
+                    (0..call.len()).map(|at| call.get::<i64>(at).ok().map(i128::from)).collect();
+                Ok(arguments.and_then(|x| function(&x)).filter(|x| x.abs() < 10i128.pow(18)).map(|x| x as i64))
+            })
+        })
+    }
+
+    fn load(&self, id: RelationId, model: &Model, readings: &Readings) -> Result<()> {
+        let relation = &self.program.relations[id];
+        let columns = list((0..relation.columns.len()).map(|column| format!("c{column}")), ", ");
+        let create = |table| format!("CREATE TABLE {table}{id}({columns}, UNIQUE({columns}));");
+        let mut sql = list(["rows", "bones", "marks", "failsafes"].map(create), "");
+        let mut insert = |table: &str, row: &[Value]| {
+            sql += &format!("INSERT INTO {table}{id} VALUES ({});", list(row.iter().map(literal), ", "));
+        };
+        model.rows[id].iter().for_each(|row| insert("rows", row));
+        if let (Kind::Input { optional }, Type::Id(table)) = (relation.kind, relation.columns[0].ty) {
+            for device in model.rows[table].iter().map(|row| &row[0]) {
+                let Value::Text(name) = device else { unreachable!("ids are text") };
+                let row = |values: &[Number]| {
+                    [vec![device.clone()], values.iter().map(|&it| Value::Number(it)).collect()].concat()
+                };
+                let bare = row(&vec![Number::ZERO; relation.columns.len() - 1]);
+                insert("bones", &bare);
+                match readings.inputs.get(&relation.name).and_then(|devices| devices.get(name)) {
+                    Some(values) => insert("rows", &row(values)),
+                    None if optional => {}
+                    None => insert("marks", &bare),
+                }
+            }
+        }
+        self.connection.execute_batch(&sql)
+    }
+
+    fn repeat(&self, statements: impl Iterator<Item = String>) -> Result<()> {
+        let mut statements: Vec<_> = statements.map(|sql| self.connection.prepare(&sql)).collect::<Result<_>>()?;
+        while statements.iter_mut().map(|statement| statement.execute([])).sum::<Result<usize>>()? > 0 {}
+        Ok(())
+    }
+
+    pub fn rows(&self, relation: RelationId) -> Result<Vec<Row>> {
+        self.select(&format!("SELECT * FROM rows{relation}"))
+    }
+
+    /// Each device, its value and its source.
+    pub fn setpoints(&self, output: RelationId) -> Result<Vec<Row>> {
+        let (take, agreed) = match self.program.relations[output].kind {
+            Kind::Output { take: Some(Take::Min) } => ("min", "1"),
+            Kind::Output { take: Some(Take::Max) } => ("max", "1"),
+            _ => ("min", "count(*) = 1"),
+        };
+        self.select(&format!(
+            "SELECT f.c0, coalesce(r.value, f.value), iif(r.value IS NULL, 'failsafe', 'rule')
+             FROM (SELECT c0, {take}(c1) AS value FROM failsafes{output} GROUP BY c0) f
+             LEFT JOIN (SELECT c0, {take}(c1) AS value FROM rows{output}
+                        WHERE c0 NOT IN (SELECT c0 FROM marks{output}) GROUP BY c0 HAVING {agreed}) r USING (c0)"
+        ))
+    }
+
+    fn select(&self, sql: &str) -> Result<Vec<Row>> {
+        let value = |cell: ValueRef| match cell {
+            ValueRef::Integer(millionths) => Value::Number(millionths.try_into().unwrap()),
+            text => Value::Text(text.as_str().unwrap().into()),
+        };
+        let mut statement = self.connection.prepare(sql)?;
+        let width = statement.column_count();
+        let rows = statement.query_map([], |row| (0..width).map(|column| row.get_ref(column).map(value)).collect())?;
+        let mut rows: Vec<Row> = rows.collect::<Result<_>>()?;
+        rows.sort();
+        Ok(rows)
+    }
+}
