@@ -13,7 +13,9 @@ const REPEATS: usize = 7;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [program, controllers] = &arguments[..] else { return Err("give a program and a number of controllers".into()) };
+    let [program, controllers] = &arguments[..] else {
+        return Err("give a program and a number of controllers".into());
+    };
     let program = poletop_language::load(Path::new(program))?;
     let mut grid = generate(Size::of(controllers.parse()?), 1)?;
     // Without a cap, `backstop.rules` has nothing to do.

@@ -23,10 +23,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let plan = compile(&program, &generate(Size::of(1_000), 1)?, &Options::default())?;
     let parts: Vec<&Arc<Part>> = plan.slices.iter().flat_map(|slice| &slice.parts).collect();
     let most = |what: fn(&Part) -> usize| *parts.iter().max_by_key(|part| what(part)).expect("a plan has parts");
-    let busiest = [
-        ("most readings", most(|part| part.inputs.len())),
-        ("most children", most(|part| part.children.len())),
-    ];
+    let busiest =
+        [("most readings", most(|part| part.inputs.len())), ("most children", most(|part| part.children.len()))];
     for (name, part) in busiest {
         let children = parts.iter().filter(|it| it.plan == part.plan && it.parent.is_some_and(|it| it.position == 0));
         let frames: Vec<[Arc<[u8]>; 2]> = children.map(|child| two_frames(child)).collect();

@@ -5,7 +5,6 @@ mod derive;
 mod frame;
 mod merge;
 mod pass;
-mod stale;
 mod watch;
 
 use std::sync::Arc;
@@ -17,7 +16,6 @@ pub use derive::bind;
 use derive::{Cells, Scratch};
 pub use merge::Merger;
 use pass::Pass;
-use stale::Stale;
 use watch::Watches;
 
 /// What new input does to the rows that depend on it directly.
@@ -50,7 +48,6 @@ pub struct Evaluator {
     down: Vec<Cell>,
     /// Where a child's rows wait until the whole frame is known to be well formed.
     incoming: Vec<Cell>,
-    stale: Stale,
     watches: Watches,
     scratch: Scratch,
 }
@@ -78,15 +75,7 @@ impl Evaluator {
             up.append(&mut incoming);
         }
         up.resize(up.len() + circuit.up.len(), Cell::default());
-        Evaluator {
-            stale: Stale::new(circuit, up.len()),
-            up,
-            down: Vec::new(),
-            incoming,
-            watches: Watches::new(circuit),
-            scratch: Scratch::default(),
-            part,
-        }
+        Evaluator { up, down: Vec::new(), incoming, watches: Watches::new(circuit), scratch: Scratch::default(), part }
     }
 
     /// Called for every reading, so its cost must not grow with the size of the part. A reading with the wrong number
@@ -101,7 +90,6 @@ impl Evaluator {
         }
         let before = self.firing(input);
         self.up[input] = cell;
-        self.stale.changed(input);
         if self.firing(input) == before { Change::Values } else { Change::Rows }
     }
 
@@ -120,10 +108,7 @@ impl Evaluator {
             if frame::presence(slot) != frame::presence(&cell) {
                 change = Change::Rows;
             }
-            if *slot != cell {
-                *slot = cell;
-                self.stale.changed(field.cell as usize);
-            }
+            *slot = cell;
         }
         Ok(change)
     }
@@ -132,16 +117,10 @@ impl Evaluator {
         let circuit = &self.part.circuit;
         let mut pass =
             Pass { circuit, steps: &circuit.up, earlier: &[], own: &mut self.up, scratch: &mut self.scratch };
-        let (first, mut step) = (pass.own.len() - circuit.up.len(), 0);
+        let mut step = 0;
         while step < circuit.up.len() {
-            let next = step + circuit.up[step].cycle.max(1) as usize;
-            if self.stale.is_stale(step) {
-                pass.run_from(step);
-                (step..next).for_each(|step| self.stale.changed(first + step));
-            }
-            step = next;
+            step = pass.run_from(step);
         }
-        self.stale.clear();
         let rows_up = frame::encode(&circuit.to_parent, Cells { earlier: &self.up, own: &[] });
         Choice { cells: self.up.as_slice().into(), rows_up }
     }
