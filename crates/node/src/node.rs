@@ -123,6 +123,7 @@ impl Node {
 
     /// Stopping gives nothing back to the devices: their leases run on, and a standby takes them as after a crash.
     pub fn run(mut self) -> Result<()> {
+        tracing::info!("running");
         let (mut events, mut due) = (Events::with_capacity(4_096), self.clock.now());
         while !self.stopper.stopped.load(Ordering::Acquire) {
             let has_work = self.udp_waiting || self.links.has_work();

@@ -1,6 +1,8 @@
 //! The controller's connections to gateways.
 
 mod native;
+#[cfg(test)]
+mod tests;
 
 use std::io;
 use std::sync::Arc;
