@@ -85,6 +85,8 @@ impl Watchers {
 
 /// Starts a thread that keeps the file up to date. It ends with the sender.
 fn keep_in_file(path: &Path) -> io::Result<SyncSender<Totals>> {
+    // A new file, which nothing left over from an earlier start can write to.
+    let _ = std::fs::remove_file(path);
     let (file, (sender, receiver)) = (File::create(path)?, sync_channel::<Totals>(1));
     let write_each = move || {
         let mut width = 0;

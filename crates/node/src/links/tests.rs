@@ -24,7 +24,8 @@ impl Rig {
     fn new(servers: Vec<Server>) -> Rig {
         let (authority, poll, count) = (Authority::generate().unwrap(), Poll::new().unwrap(), servers.len());
         let start = |(identity, serve): Server| {
-            let (listener, credentials) = (TcpListener::bind("127.0.0.1:0").unwrap(), authority.issue(&identity).unwrap());
+            let (listener, credentials) =
+                (TcpListener::bind("127.0.0.1:0").unwrap(), authority.issue(&identity).unwrap());
             let gateway = Gateway::native("g", listener.local_addr().unwrap().into());
             std::thread::spawn(move || {
                 let tls = ServerConnection::new(credentials.server_config(|_| true).into()).unwrap();

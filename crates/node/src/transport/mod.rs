@@ -160,6 +160,9 @@ impl Transport {
     pub fn handle_udp(&mut self, now: Instant, from: SocketAddr, bytes: &[u8]) {
         self.counters.udp_in += 1;
         self.counters.udp_bytes_in += bytes.len() as u64;
+        if bytes.len() > settings::MAX_UDP.into() {
+            return self.counters.stray += 1;
+        }
         match self.endpoint.handle(now, from, None, None, bytes.into(), self.wire.buffer()) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
                 let believed = self.connection(handle).handle_event(now, event);

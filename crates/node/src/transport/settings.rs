@@ -16,6 +16,8 @@ use ring::hmac;
 
 /// Changes whenever controllers of two builds could no longer understand each other.
 pub const PROTOCOL: &[u8] = b"poletop/1";
+/// What fits an IPv6 packet of 1,280 bytes. We send 1,200 at most.
+pub const MAX_UDP: u16 = 1_232;
 /// The controller pings an idle peer every 10 s, so QUIC needs no keep-alives of its own.
 const IDLE_TIMEOUT_MS: u32 = 30_000;
 /// Until it has a measurement, QUIC sends a handshake packet again after three times this.
@@ -27,8 +29,10 @@ pub fn endpoint(credentials: &Credentials) -> Endpoint {
     let mut config = EndpointConfig::new(Arc::new(reset_key));
     // Not the default generator: its ids are twice as long, and it ignores those of an earlier start.
     config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(4)));
-    // The default, one in 20 ms for all peers together, would take a second to tell a large feeder.
-    config.min_reset_interval(Duration::from_micros(100));
+    // The default, one in 20 ms for all peers together, would take a second to tell a large feeder. A reset is cheap,
+    // and always shorter than the packet that drew it.
+    config.min_reset_interval(Duration::ZERO);
+    config.max_udp_payload_size(MAX_UDP).expect("QUIC allows it");
 
     let mut tls = credentials.server_config(|caller| caller.role.is_controller());
     tls.alpn_protocols = vec![PROTOCOL.to_vec()];

@@ -34,7 +34,8 @@ impl ResolvesClientCert for NoCertificate {
 #[test]
 fn a_caller_without_a_controllers_certificate_is_refused_and_counted() {
     let rig = Rig::started();
-    let presented_by = |authority: &Authority, who| authority.issue(&who).unwrap().client_config(|_| true).client_auth_cert_resolver;
+    let presented_by =
+        |authority: &Authority, who| authority.issue(&who).unwrap().client_config(|_| true).client_auth_cert_resolver;
     let certificates = [
         Arc::new(NoCertificate),
         presented_by(&Authority::generate().unwrap(), Identity::controller("s", Role::Substation, "north")),
@@ -158,6 +159,7 @@ fn the_metrics_page_has_all_that_the_example_alerts_use() {
     caller.pump_until("the page shows it", |_| rig.metrics().contains("\npoletop_connected_total 1\n"));
 
     let (page, alerts) = (rig.metrics(), include_str!("../../../../deploy/alerts.yml"));
-    let used = alerts.split(|c: char| !c.is_ascii_alphanumeric() && c != '_').filter(|word| word.starts_with("poletop_"));
+    let used =
+        alerts.split(|c: char| !c.is_ascii_alphanumeric() && c != '_').filter(|word| word.starts_with("poletop_"));
     assert!(used.inspect(|name| assert!(page.contains(&format!("\n{name} ")), "no {name} in {page}")).count() > 5);
 }

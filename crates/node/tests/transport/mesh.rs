@@ -59,8 +59,7 @@ impl Mesh {
     pub fn new(roles: &[Role], conditions: Conditions) -> Mesh {
         let authority = Authority::generate().unwrap();
         let ends = || roles.iter().enumerate().map(|(end, &role)| (end.to_string(), role));
-        let members =
-            ends().map(|(name, role)| Member { name, area: "a".into(), is_pole: role == Role::Pole });
+        let members = ends().map(|(name, role)| Member { name, area: "a".into(), is_pole: role == Role::Pole });
         let mut mesh = Mesh {
             time: Duration::ZERO,
             network: Network::new(&Roster(members.collect()), conditions, 1),
