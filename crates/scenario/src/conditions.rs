@@ -45,6 +45,26 @@ pub struct ConditionsChange {
 }
 
 impl Conditions {
+    /// The benchmark's fibre, or good private LTE.
+    pub const STANDARD: Conditions = Conditions {
+        delay_ms: 20.0,
+        jitter_ms: 10.0,
+        loss: 0.01,
+        duplicate: 0.0,
+        reorder: 0.0,
+        burst: 1.0,
+        pole_kbit_s: None,
+    };
+    /// The benchmark's poor LTE.
+    pub const HARSH: Conditions = Conditions {
+        delay_ms: 100.0,
+        jitter_ms: 100.0,
+        loss: 0.05,
+        burst: 3.0,
+        pole_kbit_s: Some(256.0),
+        ..Conditions::STANDARD
+    };
+
     pub fn changed(self, change: &ConditionsChange) -> Conditions {
         Conditions {
             delay_ms: change.delay_ms.unwrap_or(self.delay_ms),

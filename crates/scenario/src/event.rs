@@ -100,6 +100,11 @@ pub enum Disk {
     Corrupt,
 }
 
+impl Disk {
+    pub(crate) const NAMED: [(&str, Disk); 4] =
+        [("keep", Disk::Keep), ("empty", Disk::Empty), ("old", Disk::Old), ("corrupt", Disk::Corrupt)];
+}
+
 /// What an operator asks of the keepers. It may well be refused.
 #[derive(Clone, Debug)]
 pub enum Request {

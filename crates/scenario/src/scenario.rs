@@ -81,6 +81,11 @@ impl Scenario {
         }
     }
 
+    /// After all other events up to the same time.
+    pub fn add(&mut self, at: Duration, happening: Happening) {
+        self.events.insert(self.events.partition_point(|event| event.at <= at), Event { at, happening });
+    }
+
     /// The events that the plant carries out by its own clock, each with its time from second 0.
     pub fn plant_events(&self) -> impl Iterator<Item = (Duration, &PlantEvent)> {
         self.events.iter().filter_map(|event| match &event.happening {

@@ -11,6 +11,7 @@ mod merge;
 mod node;
 mod plant;
 mod run;
+mod search;
 mod sim;
 mod verify;
 
@@ -22,6 +23,8 @@ pub enum Command {
     Check(check::Check),
     /// Play a scenario in a deterministic simulation of the same controllers: one seed gives one record
     Sim(sim::Sim),
+    /// Look for a broken promise, in simulations of random grids, programs and faults
+    Search(search::Search),
     /// Run a scenario on real processes, and check every promise
     Run(run::Run),
     /// Join the records of a run on several machines, and check every promise
@@ -53,6 +56,7 @@ impl Command {
             Command::Completions(command) => command.run(),
             Command::Eval(command) => command.run(),
             Command::Node(command) => command.run(),
+            Command::Search(command) => command.run(),
             Command::Sim(command) => command.run(),
             Command::Run(command) => command.run(),
             Command::Merge(command) => command.run(),

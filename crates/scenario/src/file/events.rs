@@ -139,8 +139,7 @@ impl Reader<'_> {
 }
 
 fn kill(fields: &mut Fields) -> Option<Fault> {
-    let disks = [("keep", Disk::Keep), ("empty", Disk::Empty), ("old", Disk::Old), ("corrupt", Disk::Corrupt)];
-    Some(Fault::Kill { disk: fields.choice("disk", &disks).unwrap_or(Disk::Keep) })
+    Some(Fault::Kill { disk: fields.choice("disk", &Disk::NAMED).unwrap_or(Disk::Keep) })
 }
 
 fn cut(fields: &mut Fields) -> Option<Fault> {

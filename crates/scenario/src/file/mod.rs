@@ -2,6 +2,7 @@
 
 mod events;
 mod fields;
+mod save;
 
 use std::cell::RefCell;
 use std::path::Path;

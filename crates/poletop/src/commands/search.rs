@@ -1,0 +1,70 @@
+use std::num::NonZeroUsize;
+use std::ops::Range;
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::Context;
+use indicatif::ProgressBar;
+use poletop_record::Promises;
+use poletop_search::{Outcome, Trial};
+
+#[derive(clap::Args)]
+pub struct Search {
+    /// From A up to but without B; or one seed
+    #[arg(long, value_name = "A..B", value_parser = seeds)]
+    seeds: Range<u64>,
+    /// How many to try at once [default: one for each core]
+    #[arg(long, value_name = "N")]
+    jobs: Option<NonZeroUsize>,
+    /// Try none, but write each seed's scenario to DIR/SEED, for `poletop sim`
+    #[arg(long, value_name = "DIR")]
+    write: Option<PathBuf>,
+}
+
+fn seeds(text: &str) -> Result<Range<u64>, &'static str> {
+    let number = |text: &str| text.parse::<u32>().map(u64::from).ok();
+    let range = match text.split_once("..") {
+        Some((first, end)) => number(first).zip(number(end)).map(|(first, end)| first..end),
+        None => number(text).map(|seed| seed..seed + 1),
+    };
+    range.filter(|range| !range.is_empty()).ok_or("give a seed, or a range that holds one, such as 0..1000")
+}
+
+impl Search {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let Some(folder) = self.write else { return self.search() };
+        for seed in self.seeds {
+            let folder = folder.join(seed.to_string());
+            let saved = Trial::new(seed).scenario.save(&folder);
+            println!("{}", saved.with_context(|| format!("cannot write {}", folder.display()))?.display());
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+
+    fn search(self) -> anyhow::Result<ExitCode> {
+        let jobs = self.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
+        let count = self.seeds.end - self.seeds.start;
+        let progress = ProgressBar::new(count);
+        let (mut failed, mut cases) = (0, Promises::default().named());
+        poletop_search::search(self.seeds, jobs.get(), |Outcome { seed, checked, failures }| {
+            cases.iter_mut().zip(checked.named()).for_each(|(total, (_, count))| total.1 += count);
+            progress.inc(1);
+            if !failures.is_empty() {
+                failed += 1;
+                progress
+                    .suspend(|| println!("seed {seed} failed: {}\n{}\n", failures.join("\n").trim_end(), replay(seed)));
+            }
+        });
+        progress.finish_and_clear();
+        println!("{failed} of {count} seeds failed. Cases checked:");
+        cases.iter().for_each(|(check, count)| println!("  {check:<15}{count:>14}"));
+        Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+}
+
+fn replay(seed: u64) -> String {
+    format!(
+        "replay it: poletop search --seeds {seed} --write out && \
+         poletop sim out/{seed}/scenario.toml --record out/{seed}/record"
+    )
+}

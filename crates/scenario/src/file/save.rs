@@ -1,0 +1,159 @@
+//! Writes a scenario that was made in memory, with the files that it names.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+use std::{fs, io};
+
+use poletop_language::{Grid, NamedRow};
+use toml::{Table, Value};
+
+use crate::{
+    Conditions, ConditionsChange, DeviceLink, Disk, Event, Fault, Happening, PlantEvent, ProgramText, Quantity,
+    Request, Scenario, Who,
+};
+
+impl Scenario {
+    /// Gives the path of the TOML file, from which [`Scenario::load`] makes this scenario again.
+    pub fn save(&self, folder: &Path) -> io::Result<PathBuf> {
+        let Conditions { delay_ms, jitter_ms, loss, duplicate, reorder, burst, pole_kbit_s } = self.links;
+        let links = [delay_ms, jitter_ms, loss, duplicate, reorder, burst].map(Some);
+        let devices = Fields::default()
+            .with("noise_pu", self.devices.noise_pu)
+            .with("noise_kw", self.devices.noise_kw)
+            .with("loss", self.devices.loss)
+            .with("response_s", self.devices.response_s)
+            .with("link", if self.devices.link == DeviceLink::PerSite { "per-site" } else { "per-device" });
+        let event = |(number, event)| Files { folder, prefix: format!("event-{number}/") }.event(event);
+        let events: Vec<_> = self.events.iter().enumerate().map(event).collect::<io::Result<_>>()?;
+        let files = Files { folder, prefix: String::new() };
+        let scenario = Fields::default()
+            .with("grid", files.sheets("grid", &self.grid)?)
+            .with("program", files.program(&self.program)?)
+            .with("seconds", self.length.as_secs_f64())
+            .with("seed", i64::try_from(self.seed).map_err(io::Error::other)?)
+            .with("sun", self.sun)
+            .with("trace", self.trace)
+            .maybe("readings", self.readings.as_ref().map(|readings| files.sheets("readings", readings)).transpose()?)
+            .with("links", Fields::default().links(links, pole_kbit_s).0)
+            .with("devices", devices.0)
+            .with("clocks", Fields::default().with("drift_ppm", self.drift_ppm).0)
+            .maybe("event", Some(events).filter(|events| !events.is_empty()));
+        let path = folder.join("scenario.toml");
+        fs::write(&path, scenario.0.to_string())?;
+        Ok(path)
+    }
+}
+
+#[derive(Default)]
+struct Fields(Table);
+
+impl Fields {
+    fn doing(verb: &str) -> Fields {
+        Fields::default().with("do", verb)
+    }
+
+    fn with(self, key: &str, value: impl Into<Value>) -> Fields {
+        self.maybe(key, Some(value))
+    }
+
+    fn maybe(mut self, key: &str, value: Option<impl Into<Value>>) -> Fields {
+        self.0.extend(value.map(|value| (key.to_owned(), value.into())));
+        self
+    }
+
+    fn lasting(self, lasting: Option<Duration>) -> Fields {
+        self.maybe("for", lasting.map(|lasting| lasting.as_secs_f64()))
+    }
+
+    fn links(self, values: [Option<f64>; 6], pole_kbit_s: Option<f64>) -> Fields {
+        let keys = ["delay_ms", "jitter_ms", "loss", "duplicate", "reorder", "burst"];
+        let fields = keys.into_iter().zip(values).fold(self, |fields, (key, value)| fields.maybe(key, value));
+        fields.maybe("pole_kbit_s", pole_kbit_s)
+    }
+
+    fn fact(self, relation: &str, row: &NamedRow) -> Fields {
+        self.with("relation", relation).with("row", row.clone())
+    }
+}
+
+/// Each event has a folder of its own, since two programs may have one name.
+struct Files<'a> {
+    folder: &'a Path,
+    prefix: String,
+}
+
+impl Files<'_> {
+    fn sheets(&self, name: &str, sheets: &Grid) -> io::Result<String> {
+        let name = format!("{}{name}", self.prefix);
+        sheets.save(&self.folder.join(&name)).map(|()| name)
+    }
+
+    fn program(&self, program: &ProgramText) -> io::Result<String> {
+        let name = format!("{}{}", self.prefix, program.name);
+        fs::create_dir_all(self.folder.join(&self.prefix))?;
+        fs::write(self.folder.join(&name), &program.text).map(|()| name)
+    }
+
+    fn event(&self, Event { at, happening }: &Event) -> io::Result<Table> {
+        let fields = match happening {
+            Happening::Plant(event) => self.plant_event(event)?,
+            Happening::Fault { who, fault, lasting } => {
+                fault_fields(*fault).with("controllers", controllers(who)).lasting(*lasting)
+            }
+            Happening::Operator(Request::Deploy { program, grid }) => Fields::doing("deploy")
+                .with("program", self.program(program)?)
+                .maybe("grid", grid.as_ref().map(|grid| self.sheets("grid", grid)).transpose()?),
+            Happening::Operator(Request::Put { relation, row }) => Fields::doing("put").fact(relation, row),
+            Happening::Operator(Request::Delete { relation, row }) => Fields::doing("delete").fact(relation, row),
+        };
+        Ok(fields.with("at", at.as_secs_f64()).0)
+    }
+
+    fn plant_event(&self, event: &PlantEvent) -> io::Result<Fields> {
+        Ok(match event.clone() {
+            PlantEvent::Ramp { quantity, feeders, to, over } => {
+                let verb = match quantity {
+                    Quantity::Sun => "sun",
+                    Quantity::Load => "load",
+                    Quantity::Source => "source",
+                };
+                Fields::doing(verb).maybe("feeders", feeders).with("to", to).with("over", over.as_secs_f64())
+            }
+            PlantEvent::Oscillate { buses, centre_pu, amplitude_pu, period, lasting } => Fields::doing("oscillate")
+                .with("buses", buses)
+                .with("centre_pu", centre_pu)
+                .with("amplitude_pu", amplitude_pu)
+                .with("period", period.as_secs_f64())
+                .lasting(lasting),
+            PlantEvent::Freeze { lasting } => Fields::doing("freeze").lasting(lasting),
+            PlantEvent::Mute { buses, inverters, lasting } => {
+                Fields::doing("mute").with("buses", buses).with("inverters", inverters).lasting(lasting)
+            }
+            PlantEvent::Readings(files) => Fields::doing("readings").with("from", self.sheets("readings", &files)?),
+        })
+    }
+}
+
+fn fault_fields(fault: Fault) -> Fields {
+    match fault {
+        Fault::Kill { disk } => {
+            let name = Disk::NAMED.iter().find(|(_, named)| *named == disk).map(|(name, _)| *name);
+            Fields::doing("kill").maybe("disk", name)
+        }
+        Fault::Pause => Fields::doing("pause"),
+        Fault::Cut { one_way, devices } => Fields::doing("cut").with("one_way", one_way).with("devices", devices),
+        Fault::Links(ConditionsChange { delay_ms, jitter_ms, loss, duplicate, reorder, burst, pole_kbit_s }) => {
+            Fields::doing("links").links([delay_ms, jitter_ms, loss, duplicate, reorder, burst], pole_kbit_s)
+        }
+        Fault::Clock { offset_s } => Fields::doing("clock").with("offset", offset_s),
+    }
+}
+
+fn controllers(who: &Who) -> Value {
+    match who {
+        Who::All => "all".into(),
+        Who::Named(names) => names.clone().into(),
+        Who::Keepers => "keepers".into(),
+        Who::Leader => "leader".into(),
+    }
+}

@@ -1,0 +1,165 @@
+//! What is being controlled, and the valid things that an operator or the weather may do to it.
+
+use poletop_lakeshore::Size;
+use poletop_language::{Grid, NamedRow};
+use poletop_random::{Shape, World};
+use poletop_scenario::{PlantEvent, ProgramText, Quantity, Request, Roster, cells};
+
+use crate::dice::Dice;
+use crate::remodel;
+
+pub struct Subject {
+    /// The model that was last deployed.
+    pub grid: Grid,
+    kind: Kind,
+    editions: u32,
+}
+
+enum Kind {
+    /// Random programs on readings that are played back.
+    Random(World),
+    /// One of the example programs, on the plant's physics.
+    Example(Example),
+}
+
+#[derive(Clone, Copy)]
+enum Example {
+    Curtail,
+    Thermal,
+    Backstop,
+    Probe,
+}
+
+impl Subject {
+    pub fn random(dice: &mut Dice) -> Subject {
+        let shape = Shape::small(dice.seed());
+        let world = World::with_shape(dice.seed(), Shape { poles: shape.poles + dice.0.usize(..4), ..shape });
+        Subject { grid: world.grid().clone(), kind: Kind::Random(world), editions: 0 }
+    }
+
+    /// Now and then on so many poles that a tree has a second level.
+    pub fn example(dice: &mut Dice) -> Subject {
+        let (controllers, feeders) = match dice.0.u32(..100) {
+            0..4 => (dice.0.usize(75..100), dice.pick(&[1, 2, 16])),
+            4..30 => (dice.0.usize(12..24), dice.0.usize(16..30)),
+            _ => (dice.0.usize(4..14), dice.0.usize(1..4)),
+        };
+        let inverters = Some(controllers * 2 + feeders);
+        let size = Size { controllers, inverters, feeders: Some(feeders), largest: None };
+        let grid = poletop_lakeshore::generate(size, dice.seed()).expect("these sizes can be built");
+        let example =
+            dice.pick(&[Example::Curtail, Example::Curtail, Example::Thermal, Example::Backstop, Example::Probe]);
+        Subject { grid, kind: Kind::Example(example), editions: 0 }
+    }
+
+    /// Another each time.
+    pub fn program(&mut self, dice: &mut Dice) -> ProgramText {
+        self.editions += 1;
+        let text = match &self.kind {
+            Kind::Random(world) => world.program(dice.seed()),
+            Kind::Example(example) => example.edition(self.editions),
+        };
+        ProgramText { name: format!("edition-{}.rules", self.editions), text }
+    }
+
+    /// `None` if the physics gives them.
+    pub fn readings(&self, dice: &mut Dice) -> Option<Grid> {
+        let Kind::Random(world) = &self.kind else { return None };
+        Some(if dice.percent(40) { world.readings(dice.seed()) } else { world.complete_readings(dice.seed()) })
+    }
+
+    /// With `may_mute` false, an example's devices all go on reporting.
+    pub fn weather(&self, may_mute: bool, dice: &mut Dice) -> PlantEvent {
+        if let Some(readings) = self.readings(dice) {
+            return PlantEvent::Readings(readings);
+        }
+        let (buses, lasting) = (dice.some(&self.ids("bus"), 3), Some(dice.ms(100..4_000)));
+        match dice.0.u32(..5) {
+            0 if may_mute => PlantEvent::Mute { buses, inverters: Vec::new(), lasting },
+            1 if may_mute => {
+                PlantEvent::Mute { buses: Vec::new(), inverters: dice.some(&self.ids("inverter"), 3), lasting }
+            }
+            2 => PlantEvent::Ramp { quantity: Quantity::Sun, feeders: None, to: dice.0.f64(), over: dice.ms(0..2_000) },
+            _ => PlantEvent::Oscillate {
+                buses,
+                centre_pu: 1.05,
+                amplitude_pu: 0.01,
+                period: dice.ms(100..3_000),
+                lasting,
+            },
+        }
+    }
+
+    /// `program` is the one that was last deployed.
+    pub fn request(&mut self, program: &ProgramText, dice: &mut Dice) -> Request {
+        match dice.0.u32(..10) {
+            0..2 => Request::Deploy { program: program.clone(), grid: Some(self.remodel(dice)) },
+            2..7 if let Some(fact) = self.fact(dice) => fact,
+            _ => Request::Deploy { program: self.program(dice), grid: None },
+        }
+    }
+
+    fn fact(&self, dice: &mut Dice) -> Option<Request> {
+        let (relation, key, value) = match &self.kind {
+            Kind::Random(world) => {
+                let change = world.fact_change(dice.seed());
+                return Some(fact_request(change.put, change.relation, change.row));
+            }
+            Kind::Example(Example::Curtail) if dice.percent(50) => ("exempt", Some("inverter"), None),
+            Kind::Example(Example::Curtail) => ("ceiling", Some("feeder"), Some(("pu", dice.pick(&["1.02", "1.04"])))),
+            Kind::Example(Example::Thermal) => ("rating", Some("bus"), Some(("kw", dice.pick(&["2", "15", "60"])))),
+            Kind::Example(Example::Backstop) => ("cap", None, Some(("kw", dice.pick(&["10", "50", "500"])))),
+            Kind::Example(Example::Probe) => return None,
+        };
+        // Only the first few, so that the same row is put and deleted again, and none is on an inverter added later.
+        let key =
+            key.map(|table| (table.to_owned(), dice.pick(&self.ids(table).into_iter().take(4).collect::<Vec<_>>())));
+        let is_put = dice.percent(70);
+        let value = value.filter(|_| is_put).map(|(column, value)| (column.to_owned(), value.to_owned()));
+        Some(fact_request(is_put, relation.to_owned(), key.into_iter().chain(value).collect()))
+    }
+
+    /// Moves a bus to another controller that can reach it, or adds an inverter.
+    fn remodel(&mut self, dice: &mut Dice) -> Grid {
+        let roster = Roster::of(&self.grid).0;
+        let [bus, owner] = dice.pick(&cells(&self.grid, "bus", ["id", "controller"]));
+        let area = roster.iter().find(|member| member.name == owner).map(|member| &member.area);
+        let near: Vec<_> = roster.iter().filter(|member| Some(&member.area) == area).collect();
+        let inverters = self.ids("inverter");
+        self.grid = match self.kind {
+            Kind::Example(_) if dice.percent(30) => {
+                remodel::add_inverter(&self.grid, &format!("added{}", inverters.len()), &dice.pick(&inverters))
+            }
+            _ => remodel::move_bus(&self.grid, bus, &dice.pick(&near).name),
+        };
+        self.grid.clone()
+    }
+
+    fn ids(&self, table: &str) -> Vec<String> {
+        let ids = cells(&self.grid, table, ["id"]).into_iter().map(|[id]| id.to_owned());
+        ids.collect()
+    }
+}
+
+fn fact_request(is_put: bool, relation: String, row: NamedRow) -> Request {
+    if is_put { Request::Put { relation, row } } else { Request::Delete { relation, row } }
+}
+
+impl Example {
+    /// Editions differ in their setpoints, so that mixing two would show.
+    fn edition(self, number: u32) -> String {
+        match self {
+            Example::Curtail => {
+                include_str!("../../../examples/programs/curtail.rules").replace("+ 0.003", &format!("+ 0.003{number}"))
+            }
+            Example::Thermal => include_str!("../../../examples/programs/thermal.rules")
+                .replace("Most - Kw", &format!("Most - Kw - {number}")),
+            Example::Backstop => include_str!("../../../examples/programs/backstop.rules")
+                .replace("Cap - Kw", &format!("Cap - Kw - {number}")),
+            Example::Probe => include_str!("../../../examples/programs/probe.rules")
+                .replace("T - T + 1.", &format!("T - T + {number}."))
+                .replace("M + 10)", &format!("M + {number}0)"))
+                .replace("M + 100 ", &format!("M + {number}00 ")),
+        }
+    }
+}

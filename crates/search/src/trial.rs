@@ -1,0 +1,112 @@
+//! The scenario of one seed: a spell of trouble, and then a lull in which all must converge.
+
+use std::time::Duration;
+
+use poletop_scenario::{Conditions, DeviceLink, Devices, Happening, PlantEvent, Request, Scenario};
+
+use crate::dice::Dice;
+use crate::faults::Faults;
+use crate::subject::Subject;
+
+/// For a request to be answered, keepers who all lost power having first to find each other; and then to converge.
+const LULL: Duration = Duration::from_secs(20);
+
+pub struct Trial {
+    pub scenario: Scenario,
+    pub temper: Temper,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Temper {
+    /// An example program on standard links, with either changes or one failure. No fail-safe may be seen at all.
+    Gentle,
+    /// Anything.
+    Rough,
+}
+
+impl Trial {
+    pub fn new(seed: u64) -> Trial {
+        let dice = &mut Dice(fastrand::Rng::with_seed(seed ^ 0x5eed));
+        let temper = if dice.percent(20) { Temper::Gentle } else { Temper::Rough };
+        let is_random = temper == Temper::Rough && dice.percent(60);
+        let mut subject = if is_random { Subject::random(dice) } else { Subject::example(dice) };
+        let program = subject.program(dice);
+        let mut scenario = Scenario {
+            seed,
+            sun: dice.pick(&[0.3, 1.0]),
+            readings: subject.readings(dice),
+            links: links(temper, dice),
+            devices: devices(temper, dice),
+            drift_ppm: 400.0,
+            ..Scenario::new(subject.grid.clone(), program, dice.ms(2_000..12_000))
+        };
+        for _ in 0..dice.0.u32(1..12) {
+            let weather = subject.weather(temper == Temper::Rough, dice);
+            scenario.add(dice.before(scenario.length), Happening::Plant(weather));
+        }
+        let faults = Faults::new(&scenario, dice);
+        match temper {
+            Temper::Gentle if dice.percent(50) => faults.add_single(dice.before(scenario.length), &mut scenario, dice),
+            Temper::Gentle => add_requests(&mut scenario, &mut subject, dice),
+            Temper::Rough => {
+                add_requests(&mut scenario, &mut subject, dice);
+                (0..dice.0.u32(1..9)).for_each(|_| faults.add_any(moment(&scenario, dice), &mut scenario, dice));
+            }
+        }
+        add_lull(&mut scenario);
+        Trial { scenario, temper }
+    }
+}
+
+fn links(temper: Temper, dice: &mut Dice) -> Conditions {
+    let standard = Conditions::STANDARD;
+    let shuffling = Conditions { duplicate: 0.1, reorder: 0.2, ..standard };
+    match temper {
+        Temper::Gentle => standard,
+        Temper::Rough => dice.pick(&[Conditions::default(), standard, standard, shuffling, Conditions::HARSH]),
+    }
+}
+
+fn devices(temper: Temper, dice: &mut Dice) -> Devices {
+    Devices {
+        noise_pu: dice.pick(&[0.0, 0.0002]),
+        noise_kw: dice.pick(&[0.0, 0.01]),
+        loss: if temper == Temper::Rough { dice.pick(&[0.0, 0.0, 0.01]) } else { 0.0 },
+        link: if dice.percent(15) { DeviceLink::PerDevice } else { DeviceLink::PerSite },
+        ..Devices::default()
+    }
+}
+
+fn add_requests(scenario: &mut Scenario, subject: &mut Subject, dice: &mut Dice) {
+    let mut times: Vec<_> = (0..dice.0.u32(0..7)).map(|_| moment(scenario, dice)).collect();
+    times.sort();
+    let mut deployed = scenario.program.clone();
+    for at in times {
+        let request = subject.request(&deployed, dice);
+        if let Request::Deploy { program, .. } = &request {
+            deployed = program.clone();
+        }
+        scenario.add(at, Happening::Operator(request));
+    }
+}
+
+/// As often as not just after a fault or a request, since bugs live where two things overlap.
+fn moment(scenario: &Scenario, dice: &mut Dice) -> Duration {
+    let stirs = scenario.events.iter().filter(|event| !matches!(event.happening, Happening::Plant(_)));
+    let times: Vec<_> = stirs.map(|event| event.at).filter(|&at| at < scenario.length).collect();
+    if times.is_empty() || dice.percent(50) {
+        return dice.before(scenario.length);
+    }
+    let within_ms = dice.pick(&[100, 1_000]);
+    dice.pick(&times) + dice.ms(0..within_ms)
+}
+
+fn add_lull(scenario: &mut Scenario) {
+    let ends = scenario.events.iter().map(|event| match event.happening {
+        Happening::Fault { lasting: Some(lasting), .. } => event.at + lasting,
+        _ => event.at,
+    });
+    let healed = ends.fold(scenario.length, Duration::max) + Duration::from_millis(250);
+    scenario.add(healed, Happening::Plant(PlantEvent::Freeze { lasting: None }));
+    scenario.length = healed + LULL;
+}
