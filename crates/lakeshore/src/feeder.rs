@@ -1,5 +1,7 @@
 //! Grows one feeder: its buses, rooftops, loads, lines and ratings.
 
+use std::ops::Range;
+
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_distr::Exp1;
@@ -11,7 +13,8 @@ const INVERTERS_PER_BUS: f64 = 4.12;
 /// Common rooftop sizes; the commonest are there twice.
 const ROOFTOP_KW: [f64; 10] = [3.0, 3.8, 5.0, 5.0, 6.0, 7.6, 7.6, 8.2, 10.0, 11.4];
 const LOAD_KVAR_PER_KW: f64 = 0.3;
-const NESTED_RATINGS: usize = 3;
+/// The share of its solar that each nested rating lets through, from the outermost in.
+const RATING_SHARES: [Range<f64>; 3] = [0.85..0.92, 0.65..0.75, 0.45..0.55];
 
 pub struct Feeder {
     pub base_kv: f64,
@@ -85,8 +88,8 @@ impl Feeder {
         }
     }
 
-    /// Rates the head, and lines along the heaviest path wherever the solar behind has halved. Each rating is under
-    /// what still flows once those behind it have cut, so all of them bind in full sun. None binds below half sun.
+    /// Rates the head, and lines along the heaviest path wherever the solar behind has halved. All bind in full sun,
+    /// since each is tighter than the one outside it, whose cut falls on the inverters behind both.
     fn add_ratings(&mut self, random: &mut Random) {
         let solar_kw = self.carried(Bus::solar_kw);
         let heaviest_child = |&parent: &usize| {
@@ -95,15 +98,15 @@ impl Feeder {
         };
         let mut rated: Vec<usize> = Vec::new();
         for bus in std::iter::successors(Some(0), heaviest_child).filter(|&bus| solar_kw[bus] > 0.0) {
-            if rated.len() < NESTED_RATINGS && rated.last().is_none_or(|&up| 2.0 * solar_kw[bus] <= solar_kw[up]) {
+            if rated.len() < RATING_SHARES.len() && rated.last().is_none_or(|&up| 2.0 * solar_kw[bus] <= solar_kw[up]) {
                 rated.push(bus);
             }
         }
-        let mut cut_kw = 0.0;
-        for bus in rated.into_iter().rev() {
-            let rating_kw = (solar_kw[bus] - cut_kw) * random.random_range(0.8..0.9);
+        let (mut inner_solar_kw, mut rating_kw) = (0.0, 0.0);
+        for (bus, share) in rated.into_iter().zip(RATING_SHARES).rev() {
+            rating_kw += (solar_kw[bus] - inner_solar_kw) * random.random_range(share);
             self.buses[bus].rating_kw = Some(rating_kw);
-            cut_kw = solar_kw[bus] - rating_kw;
+            inner_solar_kw = solar_kw[bus];
         }
     }
 

@@ -1,0 +1,7 @@
+//! The plant, from outside: driven through its device links, and judged by its record.
+
+mod closed_loop;
+mod devices;
+mod episodes;
+mod physics;
+mod rig;
