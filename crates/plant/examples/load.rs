@@ -50,7 +50,9 @@ fn main() -> Result<()> {
     let (start, mut links) = (Instant::now(), Vec::new());
     let mut devices = devices_by_controller(&scenario);
     for member in Roster::of(&scenario.grid).0 {
-        let Some((&address, devices)) = addresses.get(&member.area).zip(devices.remove(&*member.name)) else { continue };
+        let Some((&address, devices)) = addresses.get(&member.area).zip(devices.remove(&*member.name)) else {
+            continue;
+        };
         let credentials = authority.issue(&Identity::controller(&member.name, Role::Pole, &member.area))?;
         let config = Arc::new(credentials.client_config(|_| true));
         let per_link = if scenario.devices.link == DeviceLink::PerDevice { 1 } else { devices.len() };
@@ -101,7 +103,13 @@ impl Link {
         let inputs = [("voltage", "pu"), ("power", "kw")]
             .map(|(name, column)| Wanted { name: name.into(), columns: [column.into()].into() });
         for (channel, device) in (0..).zip(devices.iter().cloned()) {
-            link.send(&ToDevice::Claim { channel, device, claimant, inputs: inputs.to_vec(), outputs: vec!["limit".into()] })?;
+            link.send(&ToDevice::Claim {
+                channel,
+                device,
+                claimant,
+                inputs: inputs.to_vec(),
+                outputs: vec!["limit".into()],
+            })?;
         }
         Ok(link)
     }
@@ -125,7 +133,8 @@ impl Link {
             {
                 let (version, value) = (reading.taken.0, Number::from_f64(20.0));
                 let expires = DeviceTime(reading.taken.0 + 2_000_000);
-                let setpoint = Setpoint { revision: Revision(1), version, value, source: Source::Rule, failsafe: value, expires };
+                let setpoint =
+                    Setpoint { revision: Revision(1), version, value, source: Source::Rule, failsafe: value, expires };
                 self.send(&ToDevice::Write { channel, output: 0, setpoint })?;
             }
         }

@@ -21,7 +21,8 @@ const PATIENCE: Duration = Duration::from_secs(60);
 /// Areas `s1` and `s2` of the curtailment case, but not `s3`.
 fn setup(folder: &Path, authority: &Authority) -> Setup {
     let case = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../cases/curtail");
-    let text = format!("grid = {:?}\nprogram = {:?}\nseconds = 1\nsun = 0.5\n", case.join("grid"), case.join("program.rules"));
+    let text =
+        format!("grid = {:?}\nprogram = {:?}\nseconds = 1\nsun = 0.5\n", case.join("grid"), case.join("program.rules"));
     let (scenario, credentials) = (folder.join("scenario.toml"), folder.join("gateway.pem"));
     std::fs::write(&scenario, text).unwrap();
     authority.issue(&Identity::gateway("plant")).unwrap().save(&credentials).unwrap();
@@ -96,7 +97,9 @@ impl Link {
     /// The time and values of the next reading.
     fn reading(&mut self) -> (DeviceTime, Vec<f64>) {
         match self.next() {
-            Some(FromDevice::Reading { reading, .. }) => (reading.taken, reading.values.iter().map(|n| n.to_f64()).collect()),
+            Some(FromDevice::Reading { reading, .. }) => {
+                (reading.taken, reading.values.iter().map(|n| n.to_f64()).collect())
+            }
             other => panic!("{other:?} is no reading"),
         }
     }
@@ -120,10 +123,13 @@ fn a_controller_drives_an_inverter_and_the_record_says_so() {
     let (taken, limit) = link.reading();
     assert_eq!(limit, [5.0]);
     let (value, expires) = (Number::from_f64(2.0), DeviceTime(taken.0 + 600_000_000));
-    let setpoint = Setpoint { revision: Revision(1), version: 1, value, source: Source::Rule, failsafe: value, expires };
+    let setpoint =
+        Setpoint { revision: Revision(1), version: 1, value, source: Source::Rule, failsafe: value, expires };
     link.send(&[ToDevice::Write { channel: 0, output: 0, setpoint }]).unwrap();
     assert!((0..300).any(|_| link.reading().1 == [2.0]));
-    assert!((0..300).any(|_| link.reading().1 == [2.0] && plant.shard.progress().is_some_and(|now| now.controlled == 1)));
+    assert!(
+        (0..300).any(|_| link.reading().1 == [2.0] && plant.shard.progress().is_some_and(|now| now.controlled == 1))
+    );
 
     plant.shard.check_alive().unwrap();
     plant.shard.send(&Command::Stop { end: Time(0) }).unwrap();

@@ -36,7 +36,8 @@ fn each_device_reports_on_its_own_phase_with_the_noise_and_loss_asked_for() {
     assert!((arrived - 0.9).abs() < 0.01, "{arrived}");
 
     let samples = inverters.values().flat_map(|series| series.iter());
-    let squares: Vec<_> = samples.map(|sample| (sample.values[0].to_f64() - 0.3 * sample.values[1].to_f64()).powi(2)).collect();
+    let squares: Vec<_> =
+        samples.map(|sample| (sample.values[0].to_f64() - 0.3 * sample.values[1].to_f64()).powi(2)).collect();
     assert!(((squares.iter().sum::<f64>() / squares.len() as f64).sqrt() - 0.01).abs() < 0.0005);
 }
 
@@ -145,8 +146,12 @@ fn the_record_has_writes_and_lapses_and_how_far_each_lease_ran() {
     rig.renew("i1");
     let record = rig.finish(5.0);
     let writes = &record.writes["limit"]["i1"];
-    let rows: Vec<_> = writes.iter().map(|w| (w.at.seconds(), w.version, w.value.to_f64(), w.source, w.expires.seconds())).collect();
-    assert_eq!(rows, [(0.0, 1, 9.0, Source::Rule, 3.0), (3.0, 1, 1.5, Source::Lapse, 3.0), (4.0, 2, 8.0, Source::Rule, 6.5)]);
+    let rows: Vec<_> =
+        writes.iter().map(|w| (w.at.seconds(), w.version, w.value.to_f64(), w.source, w.expires.seconds())).collect();
+    assert_eq!(
+        rows,
+        [(0.0, 1, 9.0, Source::Rule, 3.0), (3.0, 1, 1.5, Source::Lapse, 3.0), (4.0, 2, 8.0, Source::Rule, 6.5)]
+    );
     assert!(writes.iter().all(|write| write.controller == ControllerId::of("head")));
     assert_eq!(reading(&record, "power", "i1", 3.9)[1], 1.5);
     assert_eq!(record.totals.failsafe_inverter_s, 1.0);
@@ -166,7 +171,9 @@ fn a_cut_holds_both_directions_until_it_heals() {
     assert_eq!(rig.readings.inputs["power"].len(), 2);
     assert!(matches!(rig.heard[..], [Output::Send(_, FromDevice::Lapsed { version: 1, .. })]));
     let record = rig.finish(4.0);
-    assert!(matches!(record.writes["limit"]["i1"][..], [write] if write.outcome == Outcome::Expired && write.at == at(3.0)));
+    assert!(
+        matches!(record.writes["limit"]["i1"][..], [write] if write.outcome == Outcome::Expired && write.at == at(3.0))
+    );
     assert_eq!(reading(&record, "power", "i1", 4.0), [10.0, 10.0]);
 }
 

@@ -86,7 +86,9 @@ fn none_starts_while_an_inverter_is_held_back() {
 fn silent_inverters_are_left_out_and_counted() {
     for from in [0.5, 1.3] {
         let mut scenario = held_over();
-        scenario.events.push(event(from, PlantEvent::Mute { buses: vec![], inverters: vec!["i2".into()], lasting: None }));
+        scenario
+            .events
+            .push(event(from, PlantEvent::Mute { buses: vec![], inverters: vec!["i2".into()], lasting: None }));
         scenario.events.sort_by_key(|event| event.at);
         assert_eq!(outcome(&scenario, |rig| rig.limit("i1", 4.0)), (Some(at(1.5)), 1, 1));
     }

@@ -109,7 +109,11 @@ impl Rig {
 
     /// It asks for every device of the table, and gets those that it can reach.
     fn claim_all(&mut self, connection: ConnectionId, grid: &Grid, table: usize) {
-        let bound = self.program.relations.iter().filter(|bound| bound.columns.first().is_some_and(|key| key.ty == Type::Id(table)));
+        let bound = self
+            .program
+            .relations
+            .iter()
+            .filter(|bound| bound.columns.first().is_some_and(|key| key.ty == Type::Id(table)));
         let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
         for relation in bound {
             let columns = relation.columns[1..].iter().map(|column| column.name.as_str().into()).collect();
@@ -129,7 +133,12 @@ impl Rig {
                 outputs: outputs.iter().map(|name| name.as_str().into()).collect(),
             };
             self.plant.handle_message(self.now, connection, claim);
-            self.claims.push(Claim { id: id.into(), inputs: inputs.clone(), outputs: outputs.clone(), connection: None });
+            self.claims.push(Claim {
+                id: id.into(),
+                inputs: inputs.clone(),
+                outputs: outputs.clone(),
+                connection: None,
+            });
         }
     }
 
@@ -138,7 +147,9 @@ impl Rig {
         self.plant.advance(self.now);
         while let Some(output) = self.plant.poll_output() {
             match output {
-                Output::Send(connection, FromDevice::Pong { now, .. }) => drop(self.clock_offsets.insert(connection, now.0)),
+                Output::Send(connection, FromDevice::Pong { now, .. }) => {
+                    drop(self.clock_offsets.insert(connection, now.0))
+                }
                 Output::Send(connection, FromDevice::Claimed { channel, .. }) => {
                     self.claims[channel as usize].connection = Some(connection);
                     assert_eq!(self.held.insert(self.claims[channel as usize].id.clone(), channel), None);
