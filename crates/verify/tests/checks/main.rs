@@ -1,0 +1,255 @@
+//! Each check passes an honest record, and fails one that has been doctored to break its promise.
+
+mod honest;
+
+use poletop_controller::{Remote, Trace};
+use poletop_language::Number;
+use poletop_plan::{ControllerId, Revision};
+use poletop_record::{Answer, Fault, FaultKind, HistoryEntry, InputRecord, Outcome, Promises, Source, Write};
+use poletop_scenario::Conditions;
+use poletop_verify::{Verdict, verify};
+
+use honest::{ROUNDS, Story, ms, number, on_device, operation};
+
+/// Asserts that exactly these checks fail.
+#[track_caller]
+fn breaks(expected: &[&str], doctor: impl FnOnce(&mut Story)) -> Verdict {
+    let mut story = Story::new();
+    doctor(&mut story);
+    let verdict = verify(&story.finish());
+    let broken = verdict.violations.named().into_iter().filter(|&(_, count)| count > 0);
+    assert_eq!(broken.map(|(check, _)| check).collect::<Vec<_>>(), expected, "{verdict}");
+    verdict
+}
+
+fn fault(story: &mut Story, millis: u64, kind: FaultKind, controller: &str) {
+    story.record.faults.push(Fault { at: ms(millis), kind, controller: controller.into() });
+}
+
+/// The pole takes the lamp to this value for good, from its honest fifth version on.
+fn override_last(story: &mut Story, millis: u64, source: Source, value: Number) {
+    let write = Write { at: ms(millis), version: 6, source, value, ..*story.last_write() };
+    story.writes().push(write);
+}
+
+fn fall_back(story: &mut Story, millis: u64) {
+    override_last(story, millis, Source::Failsafe, number(1).negated());
+}
+
+/// Changes what the pole served as this version, in its traces and at the device alike.
+fn serve_instead(story: &mut Story, version: u64, value: Number) {
+    for trace in &mut story.pole {
+        if let Trace::Served { outputs, .. } = trace
+            && outputs[0].1 == version
+        {
+            outputs[0].2 = value;
+        }
+    }
+    story.writes()[version as usize - 1].value = value;
+}
+
+/// Changes the head's choice in the third round.
+fn head_chose(story: &mut Story, change: impl FnOnce(&mut Option<poletop_device::DeviceTime>, &mut Option<Remote>)) {
+    let Trace::Chose { readings, children, .. } = &mut story.head[5] else { panic!("not a choice") };
+    change(&mut readings[0], &mut children[0]);
+}
+
+#[test]
+fn an_honest_record_is_checked_in_full() {
+    let verdict = breaks(&[], |_| ());
+    let checked =
+        Promises { convergence: 1, stale: 5, mixed_revision: 5, phantom: ROUNDS, lost_save: 1, order: 5, duplicate: 5 };
+    assert_eq!((verdict.checked, verdict.unchecked), (checked, Promises::default()));
+}
+
+#[test]
+fn a_device_must_be_right_from_the_deadline_to_the_end_of_a_lull() {
+    breaks(&["convergence"], |story| fall_back(story, 2000));
+    breaks(&["convergence"], |story| fall_back(story, 9000));
+    breaks(&["convergence"], |story| story.writes().clear());
+}
+
+#[test]
+fn convergence_waits_for_controllers_to_return_and_no_longer() {
+    let paused_until = |resumed| {
+        move |story: &mut Story| {
+            fall_back(story, 2000);
+            fault(story, 1500, FaultKind::Pause, "head");
+            fault(story, resumed, FaultKind::Resume, "head");
+        }
+    };
+    assert_eq!(breaks(&[], paused_until(5200)).checked.convergence, 0);
+    let verdict = breaks(&["convergence"], paused_until(5000));
+    assert!(verdict.to_string().contains("fault: Pause head"), "{verdict}");
+}
+
+#[test]
+fn a_silent_device_counts_as_missing() {
+    let silent_after_the_rounds = |story: &mut Story| story.record.run.end = ms(16_000);
+    let lapse = |story: &mut Story| {
+        let last = *story.last_write();
+        story.writes().push(Write { at: last.expires, source: Source::Lapse, value: number(1).negated(), ..last });
+    };
+    breaks(&["convergence", "stale"], silent_after_the_rounds);
+    let verdict = breaks(&[], |story| [silent_after_the_rounds, lapse].iter().for_each(|doctor| doctor(story)));
+    assert_eq!(verdict.checked.convergence, 2);
+}
+
+#[test]
+fn poor_links_excuse_a_later_failsafe_but_not_never_converging() {
+    let on_links = |delay_ms, failsafe_at| {
+        move |story: &mut Story| {
+            story.record.run.links = vec![(ms(0), Conditions { delay_ms, ..Conditions::default() })];
+            fall_back(story, failsafe_at);
+        }
+    };
+    breaks(&[], on_links(200.0, 9000));
+    breaks(&["convergence"], on_links(200.0, 2000));
+    assert_eq!(breaks(&[], on_links(600.0, 2000)).unchecked.convergence, 1);
+}
+
+#[test]
+fn a_lease_may_not_outlast_its_oldest_reading_anywhere_in_the_tree() {
+    breaks(&["stale"], |story| head_chose(story, |reading, _| *reading = Some(on_device(ms(400)))));
+}
+
+#[test]
+fn a_renewal_that_no_trace_accounts_for_is_stale() {
+    breaks(&["stale"], |story| story.last_write().expires.0 += 1);
+}
+
+#[test]
+fn a_write_cannot_land_before_its_readings_or_long_after() {
+    breaks(&["stale"], |story| story.writes()[0].at = ms(100));
+    let verdict = breaks(&["stale"], |story| {
+        story.pole.truncate(16);
+        (story.last_write().at, story.last_write().expires) = (ms(4100), ms(2990));
+    });
+    assert!(verdict.to_string().contains("landed with readings that were taken from 1.000000"), "{verdict}");
+}
+
+#[test]
+fn a_failsafe_must_be_the_declared_one() {
+    breaks(&["stale"], |story| {
+        let write = Write { at: ms(50), version: 0, source: Source::Failsafe, value: number(0), ..story.writes()[0] };
+        story.writes().insert(0, write);
+    });
+}
+
+#[test]
+fn a_cut_may_not_span_revisions() {
+    let verdict = breaks(&["mixed_revision"], |story| {
+        let Trace::Started { revision, .. } = &mut story.head[0] else { panic!("not a start") };
+        *revision = Revision(2);
+    });
+    assert_eq!(verdict.unchecked.phantom, ROUNDS);
+}
+
+#[test]
+fn a_write_must_carry_the_saved_revision_that_computed_it() {
+    breaks(&["mixed_revision"], |story| story.last_write().revision = Revision(2));
+    breaks(&["mixed_revision"], |story| {
+        story.record.revisions.insert(Revision(2), story.record.revisions[&Revision(1)].clone());
+        story.last_write().revision = Revision(2);
+    });
+}
+
+#[test]
+fn a_value_that_its_cut_does_not_give_is_a_phantom() {
+    let told = breaks(&["phantom"], |story| serve_instead(story, 3, number(23))).to_string();
+    assert!(told.contains("glow(l) was served 23.000000 as version 3, but on its cut the reference gives 13.000000"));
+    assert!(told.contains("pole wrote 12.000000 (computed) as version 2") && told.contains("level(a)"), "{told}");
+}
+
+#[test]
+fn an_answer_joined_with_the_wrong_choice_is_a_phantom() {
+    breaks(&["stale", "phantom"], |story| head_chose(story, |_, child| child.as_mut().unwrap().number -= 2));
+    breaks(&["phantom"], |story| head_chose(story, |_, child| *child = None));
+}
+
+#[test]
+fn traces_are_not_believed() {
+    breaks(&["phantom"], |story| story.writes()[2].value = number(23));
+    breaks(&["phantom"], |story| head_chose(story, |reading, _| *reading = Some(on_device(ms(601)))));
+    breaks(&["phantom"], |story| head_chose(story, |_, child| child.as_mut().unwrap().number = 999));
+    breaks(&["phantom"], |story| {
+        head_chose(story, |_, child| child.as_mut().unwrap().controller = ControllerId::of("head"))
+    });
+}
+
+#[test]
+fn only_a_kill_excuses_the_lost_tail_of_a_trace() {
+    let lose_tail = |story: &mut Story| story.pole.truncate(13);
+    breaks(&["phantom"], lose_tail);
+    let verdict = breaks(&[], |story| {
+        lose_tail(story);
+        fault(story, 1100, FaultKind::Kill, "pole");
+    });
+    assert_eq!((verdict.unchecked.phantom, verdict.unchecked.stale, verdict.checked.stale), (1, 1, 4));
+}
+
+#[test]
+fn an_acknowledged_save_must_be_in_the_history_and_a_refused_one_must_not() {
+    let entry = |revision, request: &str| HistoryEntry { revision: Revision(revision), request: request.into() };
+    breaks(&["lost_save"], |story| story.record.run.history = Some(vec![entry(1, "another")]));
+    breaks(&["lost_save"], |story| story.record.run.history = Some(vec![entry(1, "first"), entry(2, "first")]));
+    for answer in [Answer::Refused, Answer::Saved(Revision(1))] {
+        breaks(&["lost_save"], |story| {
+            story.record.operator.push(operation("second", ms(9000), answer));
+            story.record.run.history = Some(vec![entry(1, "first"), entry(1, "second")]);
+        });
+    }
+    assert_eq!(breaks(&[], |story| story.record.run.history = None).unchecked.lost_save, 1);
+}
+
+#[test]
+fn versions_and_revisions_never_go_down() {
+    let late = |version, revision| {
+        move |story: &mut Story| {
+            let write =
+                Write { version, revision: Revision(revision), outcome: Outcome::Expired, ..*story.last_write() };
+            story.writes().push(write);
+        }
+    };
+    breaks(&[], late(6, 1));
+    breaks(&["order"], late(0, 1));
+    breaks(&["order"], late(6, 0));
+    breaks(&["duplicate"], late(5, 1));
+}
+
+#[test]
+fn a_setpoint_in_force_is_not_actuated_again() {
+    breaks(&["duplicate"], |story| {
+        override_last(story, 10_060, Source::Rule, number(15));
+        let Some(Trace::Served { outputs, .. }) = story.pole.last_mut() else { panic!("not served") };
+        outputs[0].1 = 6;
+        story.writes()[4].expires = ms(11_790);
+    });
+}
+
+/// A record with no traces, in which a device got these from `probe.rules` at second 3, good until second 4.
+fn probed(oldest: u64, drift: u64, edition: u64, frozen: bool) -> Promises {
+    let mut story = Story::new();
+    let write = Write { at: ms(3000), expires: ms(4000), ..*story.last_write() };
+    let mut record = poletop_record::Record::default();
+    let mut stamps = InputRecord::default();
+    for second in 1..=3 {
+        let stamp = if frozen { 1 } else { second };
+        stamps.devices.entry("i".into()).or_default().push(ms(1000 * second), &[number(stamp)]);
+    }
+    record.plant.readings.insert("stamp".into(), stamps);
+    for (output, value) in [("oldest", oldest), ("drift", drift), ("edition", edition)] {
+        record.plant.writes.insert(output.into(), [("i".into(), vec![Write { value: number(value), ..write }])].into());
+    }
+    verify(&record).violations
+}
+
+#[test]
+fn the_probe_betrays_broken_promises_without_traces() {
+    let none = Promises::default();
+    assert_eq!(probed(2, 0, 222, false), none);
+    assert_eq!(probed(1, 0, 111, true), none);
+    assert_eq!(probed(1, 0, 111, false), Promises { stale: 1, ..none });
+    assert_eq!(probed(2, 1, 111, false), Promises { phantom: 1, ..none });
+    assert_eq!(probed(2, 0, 112, false), Promises { mixed_revision: 1, ..none });
+}
