@@ -112,6 +112,6 @@ impl fmt::Display for Change {
 }
 
 /// A row as it is typed on the command line.
-pub(crate) fn spell(relation: &str, row: &NamedRow) -> String {
+pub fn spell(relation: &str, row: &NamedRow) -> String {
     row.iter().fold(relation.to_owned(), |text, (column, value)| format!("{text} {column}={value}"))
 }

@@ -278,10 +278,10 @@ impl Keeper {
     }
 
     fn save(&mut self, request: Option<(Ticket, String)>, record: Record, product: Product) {
-        let Product { edit: Some(edit), lineage, slices, warnings } = product else { return };
+        let Product { edit: Some(edit), lineage, keepers, slices, warnings } = product else { return };
         let (ticket, id) = request.unzip();
         let answer = ticket.map(|ticket| (ticket, Answer::Saved { revision: record.revision, warnings }));
-        self.propose_for(answer, &Step::Save(Box::new(Saving { id, record, edit, lineage })), slices);
+        self.propose_for(answer, &Step::Save(Box::new(Saving { id, record, edit, lineage, keepers })), slices);
     }
 
     fn refuse(&mut self, ticket: Ticket, refusal: Refusal) {

@@ -5,10 +5,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_compiler::{Options, Plan};
-use poletop_language::{Diagnostic, Diagnostics, Grid, NamedRow, Number, Relation, Type};
+use poletop_language::{Diagnostic, Diagnostics, Grid, NamedRow};
 use poletop_plan::{Contact, Revision, SealedSlice, Slice};
 
-use crate::ledger::{Content, Edit, Fact, GridModel, LineageChange, declared_fact};
+use crate::ledger::facts::{self, declared_facts, key_of};
+use crate::ledger::{Content, Edit, Fact, GridModel, LineageChange};
 use crate::{Change, Seal};
 
 pub struct Job {
@@ -38,6 +39,7 @@ pub struct Compiled(pub(crate) Result<Product, String>);
 pub(crate) struct Product {
     pub edit: Option<Edit>,
     pub lineage: LineageChange,
+    pub keepers: Vec<Contact>,
     /// `None` if the plan stays as it is.
     pub slices: Option<Arc<[SealedSlice]>>,
     pub warnings: String,
@@ -65,17 +67,24 @@ impl Job {
         if let Some(edit) = &edit {
             content.edit(edit.clone(), self.revision);
         }
+        let keepers = locate_keepers(&content)?;
         if let Some(Edit::Shadow(shadow)) = &edit {
             // It is tried as if promoted, and the plan is thrown away.
             content.edit(Edit::Promote, self.revision);
             let warnings = if shadow.is_some() { compile(&content)?.warnings.to_string() } else { String::new() };
-            return Ok(Product { edit, lineage: LineageChange::default(), slices: None, warnings });
+            return Ok(Product { edit, lineage: LineageChange::default(), keepers, slices: None, warnings });
         }
         let plan = compile(&content)?;
         let lineage = LineageChange::between(&content.lineage, &plan.lineage);
         // The same warnings after each fact would only teach operators to ignore them.
         let warnings = if edit.as_ref().is_some_and(Edit::is_deploy) { plan.warnings } else { Diagnostics::default() };
-        Ok(Product { edit, lineage, slices: Some(self.seal_all(&plan.slices)), warnings: warnings.to_string() })
+        Ok(Product {
+            edit,
+            lineage,
+            keepers,
+            slices: Some(self.seal_all(&plan.slices)),
+            warnings: warnings.to_string(),
+        })
     }
 
     fn seal_all(&self, slices: &[Slice]) -> Arc<[SealedSlice]> {
@@ -112,24 +121,27 @@ impl Job {
     fn put(&self, relation: String, row: NamedRow, for_s: Option<u32>) -> Result<Edit, Diagnostics> {
         let (program, model) = self.content.open()?;
         model.put(&program, &relation, &row)?;
-        let key = declared_fact(&program, &relation).map(|fact| key_of(fact, &row)).unwrap_or_default();
+        let key = declared_facts(&program)
+            .find(|fact| fact.name == relation)
+            .map(|fact| key_of(fact, &row))
+            .unwrap_or_default();
         let ends = for_s.map(|seconds| self.time.saturating_add(Duration::from_secs(seconds.into())));
         Ok(Edit::Fact(Arc::new(Fact { revision: self.revision, relation, key, row: Some(row), ends })))
     }
 
     fn delete(&self, relation: String, row: &NamedRow) -> Result<Edit, Diagnostics> {
         let (program, model) = self.content.open()?;
-        let declared = declared_fact(&program, &relation);
+        let declared = declared_facts(&program).find(|fact| fact.name == relation);
         // A row that was put under an earlier program can still be taken back.
         let names =
             |fact: &&Arc<Fact>| fact.relation == relation && fact.key.iter().all(|(c, v)| row.get(c) == Some(v));
         if let (None, Some(fact)) = (declared, self.content.facts.iter().find(names)) {
             return Ok(Edit::Forget { relation, key: fact.key.clone() });
         }
-        self.content.apply_facts(&program, model.clone())?.delete(&program, &relation, row)?;
+        let without = model.delete(&program, &relation, row)?;
         let key = declared.map(|fact| key_of(fact, row)).unwrap_or_default();
         let rows = |grid: &Grid| grid.sheets.get(&relation).map_or(0, |sheet| sheet.row_count());
-        if model.delete(&program, &relation, row).is_ok_and(|without| rows(&without) < rows(&model)) {
+        if rows(&without) < rows(&model) {
             return Ok(Edit::Fact(Arc::new(Fact { revision: self.revision, relation, key, row: None, ends: None })));
         }
         Ok(Edit::Forget { relation, key })
@@ -161,7 +173,7 @@ impl Job {
         if controller_cell(&model, new, "kind") != Some("substation") {
             return refuse(format!("{new} is not a substation controller of the grid model, so it cannot be a keeper"));
         }
-        *seat = Contact { name: new.into(), address: controller_cell(&model, new, "address").unwrap_or("").into() };
+        seat.name = new.into();
         Ok(Edit::Keepers(keepers))
     }
 
@@ -177,22 +189,33 @@ impl Job {
     }
 }
 
-fn compile(content: &Content) -> Result<Plan, Diagnostics> {
-    let (program, model) = content.open()?;
-    for Contact { name, .. } in &content.keepers {
+/// The keepers at their addresses in the grid model, which must not strand any of them.
+fn locate_keepers(content: &Content) -> Result<Vec<Contact>, Diagnostics> {
+    let (_, model) = content.open()?;
+    let locate = |Contact { name, address: before }: &Contact| {
         if controller_cell(&model, name, "id").is_none() || content.revoked.iter().any(|revoked| **revoked == **name) {
-            let error =
-                Diagnostic::error(format!("{name} is a keeper, so it must be in the grid model and not be revoked"));
+            let error = Diagnostic::error(format!("{name} is a keeper, so it cannot be retired or revoked"));
             return Err(error.help(format!("first `poletop keeper replace {name} OTHER`")).into());
         }
-    }
+        let address = controller_cell(&model, name, "address").unwrap_or("");
+        if address.is_empty() && !before.is_empty() {
+            let error = Diagnostic::error(format!("controller.csv gives no address for the keeper {name}"));
+            return Err(error.help("run `poletop init` on this grid, and deploy the copy that it writes").into());
+        }
+        Ok(Contact { name: name.clone(), address: address.into() })
+    };
+    content.keepers.iter().map(locate).collect()
+}
+
+fn compile(content: &Content) -> Result<Plan, Diagnostics> {
+    let (program, model) = content.open()?;
     let options = Options {
         revision: content.planned,
         lineage: (*content.lineage).clone(),
         keepers: content.keepers.iter().map(|keeper| keeper.name.to_string()).collect(),
         revoked: content.revoked.clone(),
     };
-    poletop_compiler::compile(&program, &content.apply_facts(&program, model)?, &options)
+    poletop_compiler::compile(&program, &facts::apply(&program, model, &content.facts)?, &options)
 }
 
 fn controller_cell<'a>(model: &'a Grid, controller: &str, column: &str) -> Option<&'a str> {
@@ -200,16 +223,6 @@ fn controller_cell<'a>(model: &'a Grid, controller: &str, column: &str) -> Optio
     let id = sheet.column("id")?;
     let row = (0..sheet.row_count()).find(|&row| sheet.cell(row, id) == controller)?;
     Some(sheet.cell(row, sheet.column(column)?))
-}
-
-/// The key columns of a row, with each number spelt one way.
-pub(crate) fn key_of(relation: &Relation, row: &NamedRow) -> NamedRow {
-    let cells = relation.columns[..relation.key_len].iter().filter_map(|column| {
-        let text = row.get(&column.name)?;
-        let number = text.parse::<Number>().ok().filter(|_| column.ty == Type::Number);
-        Some((column.name.clone(), number.map_or(text.clone(), |number| number.to_string())))
-    });
-    cells.collect()
 }
 
 fn refuse<T>(reason: impl Into<String>) -> Result<T, Diagnostics> {

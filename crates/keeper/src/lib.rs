@@ -27,7 +27,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 use std::time::Duration;
 
-pub use change::{Change, ProgramText, Request};
+pub use change::{Change, ProgramText, Request, spell};
 pub use driver::{Action, Answer, Config, Seal, Ticket, Unavailable};
 pub use job::{Compiled, Job};
 pub use ledger::{FactRow, Record, Snapshot};

@@ -76,7 +76,8 @@ impl Keeper {
         self.promised = self.promised.max(ledger.tip.era);
         let Some(Outside { remnant, .. }) = self.outside.take() else { return };
         self.desk.forget_plan();
-        if remnant.tip > ledger.tip && remnant.founder != ledger.founder {
+        // An era that was founded with this log in view has a higher number.
+        if remnant.tip.era >= ledger.tip.era && remnant.founder != ledger.founder {
             let (had, has) = (remnant.revision, ledger.revision);
             self.alarm(format!("the others began again without its log (at revision {had}) from theirs (at {has})"));
         }

@@ -115,7 +115,7 @@ impl Keeper {
         let id = keeper.id();
         if id == self.me {
             Some(self.role())
-        } else if self.leader() == Some(keeper) {
+        } else if self.leader().map(Contact::id) == Some(id) {
             Some(Role::Leader)
         } else if self.is_leader() && self.is_active(id) {
             let progress = self.ledger().seats.holder_of(id).and_then(|holder| self.raft.raft.prs().get(holder.0));

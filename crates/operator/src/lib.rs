@@ -5,7 +5,7 @@ mod client;
 mod service;
 
 pub use client::{Client, Error, Outcome, default_profile};
-pub use poletop_keeper::{Change, ProgramText, Role, Status};
+pub use poletop_keeper::{Change, ProgramText, Role, Status, spell};
 pub use service::{Output, Service, ServiceConfig, openapi};
 
 /// Unpredictable enough for an id or a seed: the standard library keys each of these from the system.

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+mod cluster;
 mod commands;
 mod terminal;
 

@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use poletop_compiler::Lineage;
-use poletop_language::{Diagnostic, Diagnostics, Grid, Kind, NamedRow, Program, Relation};
+use poletop_language::{Diagnostic, Diagnostics, Grid, NamedRow, Program};
 use poletop_plan::{Contact, Revision};
 use serde::{Deserialize, Serialize};
 
+use super::Fact;
 use crate::ProgramText;
 
 /// How far back a rollback can go. Every snapshot carries all of these, and a grid model is megabytes.
@@ -44,18 +44,6 @@ pub struct GridModel {
     pub files: BTreeMap<String, String>,
     #[serde(skip)]
     parsed: OnceLock<Result<Grid, Diagnostics>>,
-}
-
-/// A row that an operator has put or deleted.
-#[derive(Serialize, Deserialize)]
-pub struct Fact {
-    pub revision: Revision,
-    pub relation: String,
-    pub key: NamedRow,
-    /// `None` hides the grid model's own row.
-    pub row: Option<NamedRow>,
-    /// On the keepers' clock.
-    pub ends: Option<Duration>,
 }
 
 /// A change with nothing left to decide.
@@ -150,22 +138,6 @@ impl Content {
         };
         Ok((poletop_language::check(&program.name, &program.text)?, model.grid()?))
     }
-
-    /// A fact that this program does not declare waits for one that does.
-    pub fn apply_facts(&self, program: &Program, mut grid: Grid) -> Result<Grid, Diagnostics> {
-        for fact in self.facts.iter().filter(|fact| declared_fact(program, &fact.relation).is_some()) {
-            grid = match &fact.row {
-                Some(row) => grid.put(program, &fact.relation, row)?,
-                // A newer grid model may no longer have the row.
-                None => grid.delete(program, &fact.relation, &fact.key).unwrap_or(grid),
-            };
-        }
-        Ok(grid)
-    }
-}
-
-pub fn declared_fact<'a>(program: &'a Program, name: &str) -> Option<&'a Relation> {
-    program.relations.iter().find(|relation| relation.name == name && relation.kind == Kind::Fact)
 }
 
 impl GridModel {
@@ -175,12 +147,6 @@ impl GridModel {
 
     fn grid(&self) -> Result<Grid, Diagnostics> {
         self.parsed.get_or_init(|| Grid::parse(self.files.clone())).clone()
-    }
-}
-
-impl Fact {
-    pub fn is(&self, relation: &str, key: &NamedRow) -> bool {
-        self.relation == relation && self.key == *key
     }
 }
 

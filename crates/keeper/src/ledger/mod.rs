@@ -1,13 +1,15 @@
 //! What the log adds up to. Applying a step is cheap and cannot fail: the leader has compiled it already.
 
 mod content;
+pub mod facts;
 mod seats;
 mod snapshot;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-pub use content::{Content, Edit, Fact, GridModel, LineageChange, declared_fact};
+pub use content::{Content, Edit, GridModel, LineageChange};
+pub use facts::Fact;
 use poletop_plan::{Contact, Revision};
 pub use seats::{Incarnation, Seat, Seats};
 use serde::{Deserialize, Serialize};
@@ -79,6 +81,8 @@ pub struct Saving {
     pub record: Record,
     pub edit: Edit,
     pub lineage: LineageChange,
+    /// With their addresses in the grid model that is now in force.
+    pub keepers: Vec<Contact>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -134,13 +138,14 @@ impl Ledger {
         }
     }
 
-    fn save(&mut self, Saving { id, record, edit, lineage }: Saving) {
+    fn save(&mut self, Saving { id, record, edit, lineage, keepers }: Saving) {
         self.revision = Revision(record.revision);
         if edit.is_deploy() {
             self.loss = None;
         }
         let content = Arc::make_mut(&mut self.content);
         content.edit(edit, self.revision);
+        content.keepers = keepers;
         lineage.apply(Arc::make_mut(&mut content.lineage));
         self.saved.extend(id.map(|id| (id, self.history.len())));
         self.record(record);

@@ -1,17 +1,15 @@
 //! The ledger at one moment, as operators read it.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_language::{Diagnostics, Grid, Kind, NamedRow, Program};
+use poletop_language::{Diagnostics, Grid, NamedRow, Program};
 use poletop_plan::Revision;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Content, Fact, Ledger, Line, declared_fact};
+use super::{Content, Fact, Ledger, Line, facts};
 use crate::ProgramText;
-use crate::job::key_of;
 
 /// It shares nearly all its memory with the ledger. Working through it is for another thread than the keeper's.
 pub struct Snapshot {
@@ -39,7 +37,7 @@ pub struct Record {
     pub signature: Vec<u8>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 pub struct FactRow {
     pub relation: String,
     #[schema(value_type = BTreeMap<String, String>)]
@@ -88,37 +86,28 @@ impl Snapshot {
     /// The program in force, and its grid with the facts applied: what a reference run takes.
     pub fn in_force(&self) -> Result<(Program, Grid), Diagnostics> {
         let (program, model) = self.content.open()?;
-        let grid = self.content.apply_facts(&program, model)?;
+        let grid = facts::apply(&program, model, &self.content.facts)?;
         Ok((program, grid))
     }
 
-    /// Every row of every fact, by relation and key.
+    /// Every row of every fact, sorted.
     pub fn facts(&self) -> Vec<FactRow> {
         let Ok((program, model)) = self.content.open() else { return Vec::new() };
-        let mut rows = BTreeMap::new();
-        for relation in program.relations.iter().filter(|relation| relation.kind == Kind::Fact) {
-            let Some(sheet) = model.sheets.get(&relation.name) else { continue };
-            for line in 0..sheet.row_count() {
-                let cell = |name: &String| Some((name.clone(), sheet.cell(line, sheet.column(name)?).to_owned()));
-                let row: NamedRow = relation.columns.iter().filter_map(|column| cell(&column.name)).collect();
-                let (name, key) = (relation.name.clone(), key_of(relation, &row));
-                let row = FactRow { relation: name.clone(), row, revision: None, ends_in_s: None, in_use: true };
-                rows.insert((name, key), Some(row));
-            }
+        let mut rows = Vec::new();
+        for relation in facts::declared_facts(&program) {
+            let in_force = facts::rows_of(relation, &model, &self.content.facts);
+            rows.extend(in_force.into_iter().map(|(row, put)| self.describe(&relation.name, row, put, true)));
         }
-        for fact in &self.content.facts {
-            rows.insert((fact.relation.clone(), fact.key.clone()), self.row_of(fact, &program));
+        let is_declared = |fact: &Fact| facts::declared_facts(&program).any(|relation| relation.name == fact.relation);
+        for fact in self.content.facts.iter().filter(|fact| !is_declared(fact)) {
+            rows.extend(fact.row.clone().map(|row| self.describe(&fact.relation, row, Some(fact), false)));
         }
-        rows.into_values().flatten().collect()
+        rows.sort();
+        rows
     }
 
-    fn row_of(&self, fact: &Fact, program: &Program) -> Option<FactRow> {
-        Some(FactRow {
-            relation: fact.relation.clone(),
-            row: fact.row.clone()?,
-            revision: Some(fact.revision.0),
-            ends_in_s: fact.ends.map(|ends| ends.saturating_sub(self.time).as_secs()),
-            in_use: declared_fact(program, &fact.relation).is_some(),
-        })
+    fn describe(&self, relation: &str, row: NamedRow, put: Option<&Fact>, in_use: bool) -> FactRow {
+        let ends_in_s = put.and_then(|fact| fact.ends).map(|ends| ends.saturating_sub(self.time).as_secs());
+        FactRow { relation: relation.to_owned(), row, revision: put.map(|fact| fact.revision.0), ends_in_s, in_use }
     }
 }

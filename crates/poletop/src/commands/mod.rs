@@ -3,16 +3,27 @@ use std::process::ExitCode;
 mod check;
 mod completions;
 mod conclude;
+mod delete;
+mod deploy;
+mod drop;
 mod eval;
 mod explain;
+mod facts;
 mod generate;
+mod history;
 mod init;
+mod keeper;
 mod merge;
 mod node;
 mod plant;
+mod promote;
+mod put;
+mod revoke;
+mod rollback;
 mod run;
 mod search;
 mod sim;
+mod status;
 mod verify;
 
 #[derive(clap::Subcommand)]
@@ -40,6 +51,29 @@ pub enum Command {
     Init(init::Init),
     /// Simulate the feeders and their devices, for controllers that you start yourself
     Plant(plant::Args),
+    /// Save a program, a grid model or both, and roll them out
+    Deploy(deploy::Deploy),
+    /// Deploy the shadow program
+    Promote(promote::Promote),
+    /// Forget the shadow program
+    Drop(drop::DropShadow),
+    /// Go back to an earlier program and grid model. Facts stay as they are
+    Rollback(rollback::Rollback),
+    /// Save a row of a fact, for good or for a while
+    Put(put::Put),
+    /// Remove a row of a fact
+    Delete(delete::Delete),
+    /// List the facts in force
+    Facts(facts::Facts),
+    /// Show who changed what
+    History(history::History),
+    /// Show the keepers, and what they have in force
+    Status(status::Status),
+    /// Change which controllers are keepers
+    #[command(subcommand)]
+    Keeper(keeper::Keeper),
+    /// Shut a stolen or broken controller out for good
+    Revoke(revoke::Revoke),
     /// Print a script that completes poletop's commands in a shell
     Completions(completions::Completions),
     /// Run one controller
@@ -53,6 +87,17 @@ impl Command {
             Command::Explain(command) => command.run(),
             Command::Init(command) => command.run(),
             Command::Plant(command) => command.run(),
+            Command::Deploy(command) => command.run(),
+            Command::Promote(command) => command.run(),
+            Command::Drop(command) => command.run(),
+            Command::Rollback(command) => command.run(),
+            Command::Put(command) => command.run(),
+            Command::Delete(command) => command.run(),
+            Command::Facts(command) => command.run(),
+            Command::History(command) => command.run(),
+            Command::Status(command) => command.run(),
+            Command::Keeper(command) => command.run(),
+            Command::Revoke(command) => command.run(),
             Command::Completions(command) => command.run(),
             Command::Eval(command) => command.run(),
             Command::Node(command) => command.run(),
