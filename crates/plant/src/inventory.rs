@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use petgraph::unionfind::UnionFind;
-use poletop_language::{Diagnostic, Diagnostics, Grid, Home, Kind, Model, Program, Relation, RelationId, Type, Value};
+use poletop_language::{Diagnostic, Diagnostics, Grid, Kind, Model, Program, Relation};
 use poletop_plan::DeviceName;
 use poletop_scenario::{PlantEvent, Roster, Scenario};
 use rustc_hash::FxHashMap;
@@ -111,23 +111,21 @@ impl Found {
         for member in Roster::of(grid).0 {
             self.areas.entry(member.name).or_insert(member.area.into());
         }
-        for relation in &program.relations {
+        for (index, relation) in program.relations.iter().enumerate() {
+            let Some(table) = relation.device_table() else { continue };
+            let table: Arc<str> = program.relations[table].name.as_str().into();
             let is_output = matches!(relation.kind, Kind::Output { .. });
-            let is_input = matches!(relation.kind, Kind::Input { .. });
-            let Some(&Type::Id(table)) = relation.columns.first().map(|key| &key.ty).filter(|_| is_input || is_output)
-            else {
-                continue;
-            };
-            let table_name: Arc<str> = program.relations[table].name.as_str().into();
-            for (id, controller) in controllers_of(program, model, table) {
-                let Some(area) = self.areas.get(&*controller).cloned() else { continue };
-                let name = DeviceName { table: table_name.clone(), id };
+            for id in model.devices(program, index) {
+                let controller = model.controller_of_device(program, index, id);
+                let Some(area) = controller.and_then(|name| self.areas.get(&**name)).cloned() else { continue };
+                let name = DeviceName { table: table.clone(), id: id.clone() };
                 self.devices.entry(name).or_insert(Placed { area, driven: false }).driven |= is_first && is_output;
             }
-            if is_input {
-                self.declare(relation, &table_name);
+            if is_output {
+                self.sets_limits |= relation.name == "limit";
+            } else {
+                self.declare(relation, &table);
             }
-            self.sets_limits |= is_output && relation.name == "limit";
         }
     }
 
@@ -178,22 +176,4 @@ impl Found {
             times_reactions,
         })
     }
-}
-
-/// For each row of a table with ids, the controller at the end of its chain of `at` columns.
-fn controllers_of(program: &Program, model: &Model, table: RelationId) -> FxHashMap<Arc<str>, Arc<str>> {
-    let text = |value: &Value| if let Value::Text(text) = value { Some(text.clone()) } else { None };
-    let mut places: FxHashMap<_, _> =
-        model.rows[table].iter().filter_map(|row| text(&row[0]).zip(text(&row[0]))).collect();
-    let mut relation = table;
-    while let (Home::At(column), false) =
-        (program.relations[relation].home, program.relations[relation].name == "controller")
-    {
-        let Type::Id(next) = program.relations[relation].columns[column].ty else { break };
-        let step: FxHashMap<_, _> =
-            model.rows[relation].iter().filter_map(|row| text(&row[0]).zip(text(&row[column]))).collect();
-        places.values_mut().for_each(|place| *place = step[place].clone());
-        relation = next;
-    }
-    places
 }

@@ -21,7 +21,8 @@ use super::doorman::{Door, Guest};
 use crate::{Output, Plant, Progress};
 
 const PROGRESS_PERIOD: Duration = Duration::from_millis(100);
-/// The longest spell of reading before what is due goes out.
+/// A spell of reading may last this long, or as long as the last spell of sending. Were it fixed, a plant short of CPU
+/// would send ever larger batches and read next to nothing.
 const READING_SPELL: Duration = Duration::from_micros(500);
 const READ_BUFFER: usize = 16 * 1024;
 
@@ -102,7 +103,7 @@ impl Server {
         }
         let mut events = Events::with_capacity(1024);
         let mut buffer = vec![0; READ_BUFFER];
-        let mut next_progress = Time(0);
+        let (mut next_progress, mut sending_took) = (Time(0), Duration::ZERO);
         loop {
             match commands.try_recv() {
                 Ok(command) => self.obey(command)?,
@@ -110,8 +111,10 @@ impl Server {
                 Err(TryRecvError::Empty) if self.clock.now() == self.clock.end => break,
                 Err(TryRecvError::Empty) => {
                     self.wait(&mut events)?;
-                    self.receive(&mut buffer);
+                    self.receive(&mut buffer, READING_SPELL.max(sending_took));
+                    let started = Instant::now();
                     self.send();
+                    sending_took = started.elapsed();
                 }
             }
             if next_progress <= self.sent_until {
@@ -159,8 +162,8 @@ impl Server {
         Ok(())
     }
 
-    fn receive(&mut self, buffer: &mut [u8]) {
-        let until = Instant::now() + READING_SPELL;
+    fn receive(&mut self, buffer: &mut [u8], spell: Duration) {
+        let until = Instant::now() + spell;
         while let Ok(guest) = self.door.guests.try_recv() {
             self.admit(guest);
         }
