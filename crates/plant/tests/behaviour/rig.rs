@@ -148,7 +148,7 @@ impl Rig {
         while let Some(output) = self.plant.poll_output() {
             match output {
                 Output::Send(connection, FromDevice::Pong { now, .. }) => {
-                    drop(self.clock_offsets.insert(connection, now.0))
+                    self.clock_offsets.insert(connection, now.0);
                 }
                 Output::Send(connection, FromDevice::Claimed { channel, .. }) => {
                     self.claims[channel as usize].connection = Some(connection);
