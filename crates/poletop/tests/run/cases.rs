@@ -1,0 +1,65 @@
+//! Every case in `cases/` gives its expected setpoints. One run plays all of a case's readings in turn.
+
+use std::fs;
+
+use poletop_record::{Record, Source, Time};
+
+use crate::trial::{Trial, held, repository, second};
+
+/// The first promise: readings that have stood for 2 s give the reference's setpoints within 3 s.
+const TURN_S: usize = 5;
+
+#[test]
+fn every_case_on_perfect_links() {
+    every_case("");
+}
+
+#[test]
+fn every_case_with_loss_duplication_and_reordering() {
+    every_case("links = { delay_ms = 20, jitter_ms = 10, loss = 0.05, duplicate = 0.05, reorder = 0.05 }");
+}
+
+fn every_case(links: &str) {
+    let cases: Vec<String> = names_in("cases").into_iter().filter(|name| name != "refused").collect();
+    assert!(cases.len() >= 6);
+    std::thread::scope(|scope| {
+        for case in &cases {
+            scope.spawn(move || play(case, links));
+        }
+    });
+}
+
+fn names_in(folder: &str) -> Vec<String> {
+    let entries = fs::read_dir(repository(folder)).unwrap();
+    let mut names: Vec<_> = entries.map(|entry| entry.unwrap().file_name().into_string().unwrap()).collect();
+    names.sort();
+    names
+}
+
+fn play(case: &str, links: &str) {
+    let expected = |turn: &str| fs::read_to_string(repository(&format!("cases/{case}/expected/{turn}.csv"))).unwrap();
+    let readings = |turn: &str| repository(&format!("cases/{case}/readings/{turn}"));
+    let mut turns = names_in(&format!("cases/{case}/readings"));
+    // Second 0 comes early only if the first readings give every device a computed setpoint.
+    turns.sort_by_key(|turn| expected(turn).contains("failsafe"));
+
+    let mut rest = format!("seconds = {}\nreadings = {:?}\n{links}\n", turns.len() * TURN_S, readings(&turns[0]));
+    for (index, turn) in turns.iter().enumerate().skip(1) {
+        rest += &format!("[[event]]\nat = {}\ndo = \"readings\"\nfrom = {:?}\n", index * TURN_S, readings(turn));
+    }
+    let trial = Trial::new(&format!("cases/{case}/grid"), &format!("cases/{case}/program.rules"), &rest);
+    let record = trial.run();
+
+    for (index, turn) in turns.iter().enumerate() {
+        let end_of_turn = second(&record, ((index + 1) * TURN_S) as f64);
+        assert_eq!(as_reference_prints(&record, end_of_turn), expected(turn), "{case}, {turn}");
+    }
+    assert_eq!(fs::read_to_string(trial.path("record/final.csv")).unwrap(), expected(turns.last().unwrap()), "{case}");
+}
+
+fn as_reference_prints(record: &Record, at: Time) -> String {
+    let rows = held(record, at).into_iter().map(|((output, device), write)| {
+        format!("{output},{device},{},{}\n", write.value, if write.source == Source::Rule { "rule" } else { "failsafe" })
+    });
+    std::iter::once("output,device,value,source\n".to_owned()).chain(rows).collect()
+}

@@ -1,0 +1,7 @@
+//! `poletop run`, on real processes. Nothing here asserts a speed, though each run checks the promises, which have some.
+
+mod cases;
+mod closed_loop;
+mod machines;
+mod processes;
+mod trial;

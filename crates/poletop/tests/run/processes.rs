@@ -1,0 +1,103 @@
+//! However a run ends, it leaves no process behind; and it notices when one of its own dies.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Read};
+use std::process::{Child, ChildStderr, Stdio};
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+use crate::trial::{Trial, succeeded};
+
+const PAUSED_FOR_GOOD: &str = "seconds = 120\nevent = [{ at = 0, do = \"pause\", controllers = [\"p1\"] }]";
+
+/// A run that has reached second 0. Dropping it kills it.
+struct Running {
+    runner: Child,
+    errors: BufReader<ChildStderr>,
+    children: Vec<Pid>,
+}
+
+impl Running {
+    fn start(trial: &Trial, options: &[&str]) -> Running {
+        let mut command = trial.command(&["run", "scenario.toml"]);
+        let mut runner = command.args(options).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+        let (mut errors, mut first) = (BufReader::new(runner.stderr.take().unwrap()), String::new());
+        errors.read_line(&mut first).unwrap();
+        let all = fs::read_dir("/proc").unwrap().filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok());
+        let is_child = |pid: &Pid| status(*pid, "PPid:") == Some(runner.id().to_string());
+        let children = all.map(Pid::from_raw).filter(is_child).collect();
+        let running = Running { runner, errors, children };
+        assert_eq!(running.children.len(), 13, "twelve controllers and a plant, after: {first}");
+        running
+    }
+
+    fn end(&mut self, signal: Signal) -> Option<i32> {
+        kill(Pid::from_raw(self.runner.id() as i32), signal).unwrap();
+        self.runner.wait().unwrap().code()
+    }
+
+    fn count(&self, is_wanted: fn(&str) -> bool) -> usize {
+        self.children.iter().filter_map(|child| status(*child, "State:")).filter(|state| is_wanted(state)).count()
+    }
+
+    fn alive(&self) -> usize {
+        self.count(|state| !state.starts_with('Z'))
+    }
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let _ = self.runner.kill();
+        let _ = self.runner.wait();
+    }
+}
+
+fn status(pid: Pid, field: &str) -> Option<String> {
+    let status = fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    status.lines().find_map(|line| Some(line.strip_prefix(field)?.trim().to_owned()))
+}
+
+fn eventually(holds: impl Fn() -> bool) -> bool {
+    let deadline = Instant::now() + Duration::from_secs(20);
+    while !holds() && Instant::now() < deadline {
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    holds()
+}
+
+#[test]
+fn a_live_run_serves_the_operators_commands_and_ctrl_c_leaves_nothing() {
+    let trial = Trial::village("curtail.rules", PAUSED_FOR_GOOD);
+    fs::write(trial.path("profile.toml"), "the operator's own").unwrap();
+    let mut running = Running::start(&trial, &["--live", "--profile", "profile.toml"]);
+    let mut put = trial.command(&["put", "ceiling", "feeder=f1", "pu=1.04"]);
+    assert!(succeeded(put.env("POLETOP_PROFILE", "profile.toml").output().unwrap()).to_lowercase().contains("saved"));
+
+    assert_eq!(running.end(Signal::SIGINT), Some(130));
+    assert_eq!(running.alive(), 0);
+    assert_eq!(fs::read_to_string(trial.path("profile.toml")).unwrap(), "the operator's own");
+    assert_eq!(fs::read_dir(trial.path("")).unwrap().count(), 2, "more is left than the scenario and the profile");
+}
+
+#[test]
+fn killing_the_runner_ends_even_a_paused_controller() {
+    let trial = Trial::village("curtail.rules", PAUSED_FOR_GOOD);
+    let mut running = Running::start(&trial, &[]);
+    assert!(eventually(|| running.count(|state| state.starts_with('T')) == 1));
+    running.end(Signal::SIGKILL);
+    assert!(eventually(|| running.alive() == 0));
+}
+
+#[test]
+fn a_controller_that_dies_unasked_fails_the_run() {
+    let trial = Trial::village("curtail.rules", "seconds = 5");
+    let mut running = Running::start(&trial, &[]);
+    let is_p7 = |child: &&Pid| fs::read_to_string(format!("/proc/{child}/cmdline")).unwrap().contains("/p7/");
+    kill(*running.children.iter().find(is_p7).unwrap(), Signal::SIGKILL).unwrap();
+    let mut errors = String::new();
+    running.errors.read_to_string(&mut errors).unwrap();
+    assert!(errors.contains("controller p7 died unasked"), "{errors}");
+    assert_eq!(running.runner.wait().unwrap().code(), Some(1));
+}
