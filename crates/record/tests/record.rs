@@ -72,6 +72,7 @@ fn a_record_comes_back_from_disk() {
     };
     record.plant.writes.insert("limit".into(), [("i".into(), vec![lapse, late])].into());
     record.plant.totals.lag.add(Duration::from_millis(3), 5);
+    record.run.relay_lag.add(Duration::from_millis(1), 2);
     record.faults.push(Fault { at: at(4.0), kind: FaultKind::CutDevices, controller: "q".into() });
     record.traces.push(Traces { controller, boot: u64::MAX, bytes: vec![1, 2] });
     let (verb, what, request) = ("put".into(), "cap kw=\"1\"".into(), "r1".into());

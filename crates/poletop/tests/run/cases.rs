@@ -59,7 +59,11 @@ fn play(case: &str, links: &str) {
 
 fn as_reference_prints(record: &Record, at: Time) -> String {
     let rows = held(record, at).into_iter().map(|((output, device), write)| {
-        format!("{output},{device},{},{}\n", write.value, if write.source == Source::Rule { "rule" } else { "failsafe" })
+        format!(
+            "{output},{device},{},{}\n",
+            write.value,
+            if write.source == Source::Rule { "rule" } else { "failsafe" }
+        )
     });
     std::iter::once("output,device,value,source\n".to_owned()).chain(rows).collect()
 }

@@ -51,7 +51,8 @@ fn computed<'a>(record: &'a Record, output: &str) -> impl Iterator<Item = &'a Wr
 
 #[test]
 fn the_probe_finds_no_mixed_or_old_readings_through_a_deploy() {
-    let rest = format!("seconds = 8\n{STANDARD_LINKS}\nevent = [{{ at = 3, do = \"deploy\", program = \"second.rules\" }}]");
+    let rest =
+        format!("seconds = 8\n{STANDARD_LINKS}\nevent = [{{ at = 3, do = \"deploy\", program = \"second.rules\" }}]");
     let trial = Trial::village("probe.rules", &rest);
     let first = fs::read_to_string(repository("examples/programs/probe.rules")).unwrap();
     let edition_2 = first.replace("T + 1.", "T + 2.").replace("M + 10)", "M + 20)").replace("M + 100 ", "M + 200 ");
@@ -93,12 +94,16 @@ fn every_kind_of_fault_is_carried_out_and_survived() {
     let record = trial.run();
 
     let answers: Vec<_> = record.operator.iter().map(|operation| operation.answer).collect();
-    assert!(matches!(answers[..], [Answer::Saved(_), Answer::Saved(_), Answer::Refused, Answer::Saved(_)]), "{answers:?}");
+    assert!(
+        matches!(answers[..], [Answer::Saved(_), Answer::Saved(_), Answer::Refused, Answer::Saved(_)]),
+        "{answers:?}"
+    );
     assert_eq!(record.faults.iter().filter(|fault| fault.kind == FaultKind::Kill).count(), 3);
     assert_eq!(record.traces.len(), 12 + 3, "one for each start");
     for (controller, outages) in record.outages() {
         let (from, to) = (outages[0].0 + std::time::Duration::from_millis(500), outages[0].1);
-        let mut its_writes = computed(&record, "limit").filter(|write| write.controller == ControllerId::of(controller));
+        let mut its_writes =
+            computed(&record, "limit").filter(|write| write.controller == ControllerId::of(controller));
         assert!(!its_writes.any(|write| from < write.at && write.at < to), "{controller} wrote while it was out");
     }
     assert_eq!((trial.figure("/checked/convergence"), trial.figure("/checked/lost_save")), (150.0, 3.0));

@@ -40,7 +40,9 @@ impl Machines {
     }
 
     fn merge(&self, runners: [Child; 3]) -> poletop_record::Record {
-        for runner in runners { succeeded(runner.wait_with_output().unwrap()); }
+        for runner in runners {
+            succeeded(runner.wait_with_output().unwrap());
+        }
         self.trial.conclude(&["merge", "record2", "record0", "record1"])
     }
 }

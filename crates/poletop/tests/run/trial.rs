@@ -70,7 +70,10 @@ impl Trial {
     /// A number in the report, by its JSON pointer.
     pub fn figure(&self, pointer: &str) -> f64 {
         let report: serde_json::Value = serde_json::from_slice(&fs::read(self.path("report.json")).unwrap()).unwrap();
-        report.pointer(pointer).and_then(serde_json::Value::as_f64).unwrap_or_else(|| panic!("no {pointer} in {report}"))
+        report
+            .pointer(pointer)
+            .and_then(serde_json::Value::as_f64)
+            .unwrap_or_else(|| panic!("no {pointer} in {report}"))
     }
 }
 

@@ -15,7 +15,6 @@ use crate::{Episode, FaultKind, Outcome, Run, Source, Totals};
 struct RunFile {
     /// `run.zero` again, in the unit of the CSV files.
     second_0_at_s: f64,
-    #[serde(flatten)]
     run: Run,
     clock_offsets: BTreeMap<String, u64>,
     episodes: Vec<Episode>,
