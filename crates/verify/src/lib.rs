@@ -58,7 +58,8 @@ fn check_devices(record: &Record, cuts: &Cuts) -> Tallies {
 fn check_against_reference(record: &Record, cuts: &Cuts, effort: Effort) -> Tallies {
     let lulls = convergence::Lulls::new(record);
     let (served, failsafes) = (phantom::Served::new(cuts), failsafe::Failsafes::new(record));
-    let mut tallies = revisions::judge_each(record, effort, &served.runs_wanted(), |revision| {
+    let needed = |revision| lulls.may_come_under(revision);
+    let mut tallies = revisions::judge_each(record, effort, &served.runs_wanted(), needed, |revision| {
         let mut tallies = Tallies::default();
         lulls.check(revision, &mut tallies.convergence);
         failsafes.check(revision, &mut tallies.stale);

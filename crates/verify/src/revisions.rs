@@ -62,21 +62,23 @@ impl Binding<'_> {
     }
 }
 
-/// `wanted` says how many runs it would take to check all of each revision's cuts.
+/// `wanted` says how many runs it would take to check all of each revision's cuts. Those `needed` are never left out.
 pub fn judge_each(
     record: &Record,
     effort: Effort,
     wanted: &BTreeMap<Revision, usize>,
+    needed: impl Fn(Revision) -> bool,
     judge: impl Fn(&Prepared) -> Tallies + Sync,
 ) -> Tallies {
     let inputs = record.plant.readings.values().map(|input| input.devices.len());
     let devices: usize = inputs.chain(record.plant.writes.values().map(BTreeMap::len)).sum();
     let runs = if effort == Effort::Bounded { BUDGET / devices.max(1) } else { usize::MAX };
-    let revisions = thinned(record.revisions.iter().collect(), (runs / RUNS_FOR_A_REVISION).max(2));
+    let sample = thinned(record.revisions.keys().collect(), (runs / RUNS_FOR_A_REVISION).max(2));
+    let revisions: Vec<_> = record.revisions.iter().filter(|(it, _)| sample.contains(it) || needed(**it)).collect();
     let wanted = |revision: &Revision| wanted.get(revision).copied().unwrap_or(0);
     let all_wanted: usize = revisions.iter().map(|(revision, _)| wanted(revision)).sum();
     let one = |&(revision, saved): &(&Revision, &Saved)| {
-        let share = runs.min(all_wanted) as u128 * wanted(revision) as u128 / all_wanted.max(1) as u128;
+        let share = runs as u128 * wanted(revision) as u128 / all_wanted.max(1) as u128;
         prepare(record, *revision, saved, share as usize, &judge).unwrap_or_else(|why| {
             let mut tallies = Tallies::default();
             let what = format!("revision {revision} was saved, but the reference refuses it:\n{why}");
@@ -89,11 +91,11 @@ pub fn judge_each(
 }
 
 /// At most `most` of the items, evenly spaced, with the first and the last among them.
-pub fn thinned<T: Copy>(items: Vec<T>, most: usize) -> Vec<T> {
+pub fn thinned<T: Clone>(items: Vec<T>, most: usize) -> Vec<T> {
     if items.len() <= most {
         return items;
     }
-    (0..most).map(|kept| items[kept * (items.len() - 1) / (most - 1).max(1)]).collect()
+    (0..most).map(|kept| items[kept * (items.len() - 1) / (most - 1).max(1)].clone()).collect()
 }
 
 fn prepare(

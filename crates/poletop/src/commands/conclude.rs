@@ -40,6 +40,8 @@ impl Outputs {
         print!("{report}");
         if verdict.violations.total() > 0 {
             print!("\n{verdict}");
+        } else if verdict.unchecked.total() > 0 {
+            println!("{} cases were left unchecked; `poletop verify` says which", verdict.unchecked.total());
         }
         if let Some(path) = &self.report {
             let json = serde_json::to_string_pretty(&report)? + "\n";

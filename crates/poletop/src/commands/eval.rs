@@ -4,7 +4,6 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anyhow::Context;
 use poletop_language::{Grid, Model, Readings};
 use poletop_reference::Reference;
 
@@ -22,9 +21,7 @@ pub struct Args {
 
 impl Args {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let name = self.program.display().to_string();
-        let text = std::fs::read_to_string(&self.program).with_context(|| format!("cannot read {name}"))?;
-        let program = poletop_language::check(&name, &text)?;
+        let program = poletop_language::load(&self.program)?;
         let model = Model::bind(&program, &Grid::load(&self.grid)?)?;
         let reference = Reference::prepare(&program, &model)?;
         let readings = Readings::bind(&program, &model, &Grid::load(&self.readings)?)?;

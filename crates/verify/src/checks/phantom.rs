@@ -172,5 +172,5 @@ fn batches<'p, 'c, 'a>(plans: &'p BTreeMap<PlanName, Plan<'c, 'a>>, prepared: &P
         batches[first..].iter_mut().zip(cuts).for_each(|(batch, cut)| batch.push(cut));
         free_from.extend(scopes.into_iter().map(|scope| (scope, end)));
     }
-    batches
+    thinned(batches, prepared.runs)
 }

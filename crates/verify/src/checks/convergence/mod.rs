@@ -9,6 +9,7 @@ mod unrest;
 use std::time::Duration;
 
 use poletop_language::Readings;
+use poletop_plan::Revision;
 use poletop_record::{Record, Source, Time, Write};
 use poletop_reference::Setpoint;
 use rayon::prelude::*;
@@ -37,6 +38,10 @@ struct Lull {
 impl<'a> Lulls<'a> {
     pub fn new(record: &'a Record) -> Self {
         Lulls { record, periods: unrest::periods(record), unrest: unrest::of_the_system(record) }
+    }
+
+    pub fn may_come_under(&self, revision: Revision) -> bool {
+        self.periods.iter().any(|period| period.revision == revision && period.end - period.start > STILL + WITHIN)
     }
 
     pub fn check(&self, prepared: &Prepared, tally: &mut Tally) {
