@@ -18,6 +18,34 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
     }
 });
 
+// Changing bytes nearly always breaks a name, and a rule with a broken name never reaches the later checks.
+libfuzzer_sys::fuzz_mutator!(|data: &mut [u8], size: usize, max_size: usize, seed: u32| {
+    let mut random = fastrand::Rng::with_seed(seed.into());
+    match str::from_utf8(&data[..size]).ok().and_then(|text| change_a_word(text, &mut random)) {
+        Some(text) if text.len() <= max_size && random.u8(..4) > 0 => {
+            data[..text.len()].copy_from_slice(text.as_bytes());
+            text.len()
+        }
+        _ => libfuzzer_sys::fuzzer_mutate(data, size, max_size),
+    }
+});
+
+/// Swaps a name for another of its kind, or wraps a variable in something that the grammar allows.
+fn change_a_word(text: &str, random: &mut fastrand::Rng) -> Option<String> {
+    let words = text.split(|c: char| !c.is_ascii_alphanumeric() && c != '_').filter(|word| !word.is_empty());
+    let words: Vec<_> = words.collect();
+    let is_value = |word: &str| !word.starts_with(|c: char| c.is_ascii_lowercase());
+    let word = *random.choice(&words)?;
+    let other = random.choice(words.iter().filter(|other| is_value(other) == is_value(word)).collect::<Vec<_>>())?;
+    let forms: &[&str] = match is_value(word) {
+        true => &["$", "$", "_", "\"$\"", "-@", "@ + $", "abs(@)", "min(@, $)", "min @", "sum @", "count", "@, $ = @"],
+        false => &["$", "not @"],
+    };
+    let start = word.as_ptr().addr() - text.as_ptr().addr();
+    let replacement = random.choice(forms)?.replace('@', word).replace('$', other);
+    Some([&text[..start], &replacement, &text[start + word.len()..]].concat())
+}
+
 fn show(diagnostics: &Diagnostics, text: &str) {
     for diagnostic in &diagnostics.0 {
         let spans = diagnostic.labels.iter().map(|label| label.1).chain(diagnostic.fixes.iter().map(|fix| fix.span));
