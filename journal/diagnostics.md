@@ -62,4 +62,13 @@ No program of up to 1 MiB among them took over 0.9 s.
 `scripts/fuzz program` and `scripts/fuzz grid` run for ten minutes on one core. Beyond "no panic", an accepted program must be well typed
 and well ordered by a second, simpler check; every cell's span must hold that cell; and a `put` must be undone by a `delete`.
 
-@@
+| target | inputs in ten minutes | failures |
+| --- | --- | --- |
+| `program`, changing bytes | 510,204 | 0 |
+| `program`, also changing words, from fresh seeds | 394,628 | 0 |
+| `grid` | 1,073,729 | 0 |
+| `grid` again, after the change to excerpts | 995,366 | 0 |
+
+Finding nothing proves little, so I planted a bug for each target. With the quoting check removed, `grid` failed after 35 inputs. With
+`-B` allowed on an id, `program` **did not notice** in 162,198 inputs (three minutes): changing bytes mostly breaks names, and such rules
+never reach the type check. With a mutator that swaps and wraps whole words, it failed after 18,515.
