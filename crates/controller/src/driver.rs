@@ -14,8 +14,10 @@ pub struct Config {
     pub id: ControllerId,
     /// Random, and new at each start.
     pub boot: u64,
-    /// Whom to ask for slices when the disk has none: the site's standbys and depots, and the keepers.
+    /// Whom to ask for slices when the disk has none: a pole's depots.
     pub contacts: Vec<Contact>,
+    /// Whom to ask if there are no contacts, or they do not answer.
+    pub keepers: Vec<Contact>,
     pub routes: Routes,
     /// Whether to emit [`Action::Trace`].
     pub trace: bool,
@@ -80,6 +82,8 @@ pub enum Action {
     Store(SealedSlice),
     Forget(SiteId),
     Trace(Trace),
+    /// For the log: something that an operator may want to know of, such as a takeover.
+    Notice(String),
 }
 
 /// Totals since the start.

@@ -27,7 +27,7 @@ use peers::{Peers, Received};
 use poletop_device::FromDevice;
 use poletop_plan::{Contact, ControllerId, Revision, SealedSlice, SiteId, Slice};
 use site::Site;
-use stock::Stock;
+use stock::{Sources, Stock};
 pub use time::Instant;
 use timing::TICK;
 pub use trace::{Remote, Trace};
@@ -48,6 +48,7 @@ pub struct Controller {
 impl Controller {
     pub fn new(now: Instant, config: Config, stored: Vec<SealedSlice>) -> Controller {
         let me = config.id;
+        let others = |contacts: &[Contact]| contacts.iter().map(Contact::id).filter(|&id| id != me).collect();
         let mut controller = Controller {
             out: Outside {
                 me,
@@ -62,7 +63,7 @@ impl Controller {
                 numbered: 0,
             },
             sites: BTreeMap::new(),
-            stock: Stock::new(now, config.contacts.iter().map(Contact::id).filter(|&id| id != me).collect()),
+            stock: Stock::new(Sources::new(now, others(&config.contacts), others(&config.keepers), config.boot as u8 as usize)),
             routes: Arc::new(config.routes),
             check_seal: config.check_seal,
             contacts: BTreeSet::new(),
@@ -72,6 +73,7 @@ impl Controller {
             next_tick: Instant(now.0 + (config.boot % TICK.as_micros() as u64) as i64),
         };
         controller.introduce(&config.contacts);
+        controller.introduce(&config.keepers);
         controller.accept(stored, false);
         controller.out.peers.tick(now);
         controller
@@ -113,12 +115,15 @@ impl Controller {
         match message {
             Message::Heartbeat { site, epoch, blind } => match self.sites.get_mut(&site.unwrap_or(from.home_site())) {
                 Some(site) => site.hear_heartbeat(from, epoch, blind, out),
-                None => out.behind = true,
+                None => {
+                    out.behind = true;
+                    self.stock.sources.hear_of_host(from);
+                }
             },
             Message::Have(theirs) => self.stock.hear_have(from, theirs, out),
-            Message::Prove(site) => self.stock.hear_prove(from, site, out),
-            Message::Current => self.stock.hear_answer(out.now),
-            Message::Newer(site, revision) => self.stock.hear_rumour(out.now, from, site, revision),
+            Message::Stocked { is_empty, newer } => self.stock.hear_stocked(from, is_empty, &newer, out),
+            Message::Offers(offers) => self.stock.hear_offers(from, &offers, false, out),
+            Message::Want(sites) => self.stock.hear_want(from, &sites),
             message => self.hear_neighbour(from, &message),
         }
     }
@@ -150,7 +155,7 @@ impl Controller {
         self.stir(now);
         match postcard::from_bytes(bytes) {
             Ok(slices) => {
-                self.stock.hear_answer(now);
+                self.stock.sources.hear_reply(now, true);
                 self.accept(slices, true);
             }
             Err(_) => self.out.counters.malformed += 1,
@@ -189,7 +194,7 @@ impl Controller {
     pub fn publish(&mut self, now: Instant, slices: Vec<SealedSlice>, push: bool) {
         self.stir(now);
         let own = self.stock.publish(slices, push, &mut self.out);
-        self.stock.hear_answer(now);
+        self.stock.sources.hear_reply(now, true);
         self.accept(own, true);
     }
 
@@ -295,7 +300,7 @@ impl Controller {
 
     fn pass(&mut self) {
         self.out.wake = self.next_tick;
-        let may_act = self.stock.has_caught_up(&mut self.out);
+        let may_act = self.stock.sources.has_caught_up(&mut self.out);
         self.sites.values_mut().for_each(|site| site.advance(may_act, &mut self.out));
         self.stock.advance(&mut self.out);
         self.out.tick = None;

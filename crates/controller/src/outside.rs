@@ -50,6 +50,10 @@ impl Outside {
         self.peers.queue(self.now, to, message, twice);
     }
 
+    pub fn notice(&mut self, text: String) {
+        self.actions.push_back(Action::Notice(text));
+    }
+
     pub fn trace(&mut self, event: impl FnOnce() -> Trace) {
         if self.tracing {
             self.actions.push_back(Action::Trace(event()));

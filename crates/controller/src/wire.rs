@@ -55,13 +55,14 @@ pub enum Message {
     /// The sender's clock in milliseconds, and the least that the receiver's can read as it is sent.
     Clock(i64, Stamp),
 
-    /// The slices that the sender has. Answered by `Current`, or with newer ones in bulk.
+    /// The slices that the sender has. Answered by `Stocked`.
     Have(Vec<(SiteId, Revision)>),
-    Current,
-    /// The sender has this slice, which should be reaching the receiver by another way.
-    Newer(SiteId, Revision),
-    /// Asks for a slice that was named in `Have`, only to see its seal.
-    Prove(SiteId),
+    /// `is_empty` if the sender has no slice at all for the receiver, and so knows nothing.
+    Stocked { is_empty: bool, newer: Vec<Offer> },
+    /// The sender has just got these.
+    Offers(Vec<Offer>),
+    /// Answered with the slices, in bulk.
+    Want(Vec<SiteId>),
 
     /// A piece of a message too long for a packet. A resend has the same `id`, so it fills the gaps.
     Fragment {
@@ -76,6 +77,15 @@ impl Message {
     pub fn is_frame(&self) -> bool {
         matches!(self, Message::Up(_) | Message::Down(..) | Message::Heartbeat { .. })
     }
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    pub site: SiteId,
+    pub revision: Revision,
+    pub bytes: u32,
+    /// It is being sent without being asked for.
+    pub is_coming: bool,
 }
 
 /// An edge of a scope's tree, named by its lower end.

@@ -91,7 +91,8 @@ impl Node {
         let core = poletop_controller::Config {
             id,
             boot,
-            contacts: contacts(config),
+            contacts: config.contacts.iter().map(Peer::contact).collect(),
+            keepers: config.keepers.iter().map(Peer::contact).collect(),
             routes: config.routes()?,
             trace: traces.is_some(),
             check_seal: seal_check(credentials.trust().clone(), Arc::clone(&revoked)),
@@ -256,6 +257,7 @@ impl Node {
             Action::Store(slice) => self.disk.store(slice),
             Action::Forget(site) => self.disk.forget(site),
             Action::Trace(_) => {}
+            Action::Notice(text) => tracing::info!("{text}"),
         }
     }
 
@@ -279,11 +281,6 @@ impl Node {
     }
 }
 
-/// The nearest first.
-fn contacts(config: &Config) -> Vec<Contact> {
-    let keepers = config.keepers.iter().filter(|keeper| !config.contacts.contains(keeper));
-    config.contacts.iter().chain(keepers).map(Peer::contact).collect()
-}
 
 fn seal_check(trust: Trust, revoked: Arc<Mutex<Vec<ControllerId>>>) -> SealCheck {
     Box::new(move |slice| {

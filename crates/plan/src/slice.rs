@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Contact, ControllerId, Part, Revision, SiteId};
 
+const COMPRESSION_LEVEL: u8 = 3;
+const LARGEST_SLICE: usize = 256 << 20;
+
 /// Enough to pass a slice on without opening it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Label {
@@ -45,8 +48,17 @@ pub struct SealedSlice {
 }
 
 impl Slice {
+    /// The site's name, which is its home's.
+    pub fn name(&self) -> &str {
+        let home = self.contacts.iter().find(|contact| contact.id() == self.label.site.home());
+        home.map_or("of a revoked controller", |home| &home.name)
+    }
+
+    /// The body is the label, and then the whole slice deflated: a part says much the same of each of its devices.
     pub fn seal(&self, sign: impl FnOnce(&[u8]) -> Vec<u8>) -> SealedSlice {
-        let body = postcard::to_stdvec(self).expect("a slice always encodes");
+        let mut body = postcard::to_stdvec(&self.label).expect("a label always encodes");
+        let plain = postcard::to_stdvec(self).expect("a slice always encodes");
+        body.extend(miniz_oxide::deflate::compress_to_vec(&plain, COMPRESSION_LEVEL));
         SealedSlice { label: self.label.clone(), seal: sign(&body).into(), body: body.into() }
     }
 }
@@ -59,6 +71,8 @@ impl SealedSlice {
 
     /// Decodes the slice. The caller has checked the seal and the label.
     pub fn open(&self) -> Option<Slice> {
-        postcard::from_bytes(&self.body).ok()
+        let (_, deflated): (Label, _) = postcard::take_from_bytes(&self.body).ok()?;
+        let plain = miniz_oxide::inflate::decompress_to_vec_with_limit(deflated, LARGEST_SLICE).ok()?;
+        postcard::from_bytes(&plain).ok().filter(|slice: &Slice| slice.label == self.label)
     }
 }

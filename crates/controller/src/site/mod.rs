@@ -57,6 +57,7 @@ impl Site {
 
     pub fn update(&mut self, slice: Slice, out: &mut Outside) {
         let was_active = !self.slice.parts.is_empty();
+        out.notice(format!("site {} has revision {}", slice.name(), slice.label.revision));
         self.slice = slice;
         self.follow_slice(was_active, out);
     }
@@ -104,6 +105,7 @@ impl Site {
         self.devices.set_standing(IN_TOUCH);
         self.rewire(out);
         self.raise_epoch(out);
+        out.notice(format!("holding site {} at epoch {}", self.slice.name(), self.highest_epoch.0));
     }
 
     fn raise_epoch(&mut self, out: &mut Outside) {
@@ -123,6 +125,7 @@ impl Site {
             true => (self.settle * 2).min(LONGEST_SETTLE),
             false => SETTLE,
         };
+        out.notice(format!("giving up site {} to epoch {}", self.slice.name(), self.highest_epoch.0));
         self.role = Role::Standby(Standby::behind_a_holder(out.now, out.now + self.settle));
         self.devices.release_all();
         self.rewire(out);

@@ -44,10 +44,10 @@ impl Roster {
         Ok(Roster { members, keepers })
     }
 
-    /// Whom `member` asks for its slices before the keepers: its area's substation controllers, which stock them.
+    /// Whom a pole asks for its slices before the keepers: its area's substation controllers, which stock them.
     pub fn contacts<'a>(&'a self, member: &'a Member) -> impl Iterator<Item = &'a Member> {
         let stocks = |other: &&Member| other.role == Role::Substation && other.area == member.area;
-        self.members.iter().filter(stocks).filter(|other| other.name != member.name)
+        self.members.iter().filter(stocks).filter(|_| member.role == Role::Pole)
     }
 }
 

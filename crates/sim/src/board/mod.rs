@@ -79,7 +79,7 @@ impl Board {
         let may_keep = member.role == poletop_trust::Role::Substation;
         let settings = Settings {
             name: member.name.clone(),
-            contacts: roster.contacts(member).map(|depot| contact(&depot.name)).chain(keepers.clone()).collect(),
+            contacts: roster.contacts(member).map(|depot| contact(&depot.name)).collect(),
             keepers: keepers.filter(|_| may_keep).collect(),
             link_per_device: scenario.devices.link == DeviceLink::PerDevice,
             trace: scenario.trace,
@@ -104,6 +104,7 @@ impl Board {
             id,
             boot,
             contacts: contacts.clone(),
+            keepers: keepers.clone(),
             routes: Routes { link_per_device: *link_per_device, ..Routes::default() },
             trace: *trace,
             check_seal: Box::new(|slice| *slice.seal == seal(&slice.body)),

@@ -1,0 +1,201 @@
+//! How slices spread: from the leading keeper to one depot of each area, and from there to the hosts.
+//!
+//! Pushing makes it quick. What makes it sure is that everyone keeps telling those upstream what they have. Slices are
+//! sealed and only ever replaced by newer ones, so it is safe to take one from anybody, in any order.
+
+mod awaited;
+mod sources;
+
+use std::collections::BTreeMap;
+
+use awaited::Awaited;
+use poletop_plan::{ControllerId, Label, Revision, SealedSlice, SiteId, Slice};
+pub use sources::Sources;
+
+use crate::Action;
+use crate::outside::Outside;
+use crate::wire::{self, Message, Offer};
+
+/// Slices are sent in batches of about this size, so that a small one does not wait for a large one.
+const BATCH_BYTES: usize = 8_000;
+
+pub struct Stock {
+    /// Those that this controller hosts or is a depot for.
+    kept: BTreeMap<SiteId, SealedSlice>,
+    /// On a keeper's board: every slice, and whose each is.
+    published: BTreeMap<SiteId, SealedSlice>,
+    published_for: BTreeMap<ControllerId, Vec<SiteId>>,
+    pub highest_revision: Revision,
+    pub sources: Sources,
+    awaited: Awaited,
+    offers: BTreeMap<ControllerId, Vec<Offer>>,
+    outbox: BTreeMap<ControllerId, Vec<SealedSlice>>,
+}
+
+fn audience(label: &Label) -> impl Iterator<Item = ControllerId> + '_ {
+    label.depots.iter().chain(label.hosts.iter().filter(|host| !label.depots.contains(host))).copied()
+}
+
+fn offer(slice: &SealedSlice, is_coming: bool) -> Offer {
+    Offer { site: slice.label.site, revision: slice.label.revision, bytes: slice.body.len() as u32, is_coming }
+}
+
+impl Stock {
+    pub fn new(sources: Sources) -> Stock {
+        Stock {
+            kept: BTreeMap::new(),
+            published: BTreeMap::new(),
+            published_for: BTreeMap::new(),
+            highest_revision: Revision(0),
+            sources,
+            awaited: Awaited::default(),
+            offers: BTreeMap::new(),
+            outbox: BTreeMap::new(),
+        }
+    }
+
+    fn lacks(&self, site: SiteId, revision: Revision) -> bool {
+        self.kept.get(&site).is_none_or(|kept| kept.label.revision < revision)
+    }
+
+    pub fn wants(&self, label: &Label, me: ControllerId) -> bool {
+        self.lacks(label.site, label.revision) && audience(label).any(|keeper| keeper == me)
+    }
+
+    /// `is_fresh` is false for one read from the disk.
+    pub fn keep(&mut self, slice: SealedSlice, is_fresh: bool, out: &mut Outside) {
+        let label = &slice.label;
+        if is_fresh {
+            out.actions.push_back(Action::Store(slice.clone()));
+            match label.depots.iter().position(|&depot| depot == out.me) {
+                Some(0) => audience(label).for_each(|to| self.push(to, &slice)),
+                Some(_) => label.hosts.iter().for_each(|&to| self.mention(to, &slice)),
+                None => {}
+            }
+        }
+        self.awaited.arrived(label.site, label.revision);
+        self.kept.insert(label.site, slice);
+    }
+
+    /// Follows this controller's own slice, and gives back the sites that it is no longer to keep.
+    pub fn follow_own(&mut self, own: &Slice, out: &mut Outside) -> Vec<SiteId> {
+        self.sources.follow(own, out.me);
+        let is_stale = |site: &SiteId, kept: &mut SealedSlice| {
+            *site != own.label.site && kept.label.revision <= own.label.revision && !own.keeps.contains(site)
+        };
+        let dropped: Vec<_> = self.kept.extract_if(.., is_stale).map(|(site, _)| site).collect();
+        out.actions.extend(dropped.iter().copied().map(Action::Forget));
+        dropped
+    }
+
+    /// Gives back those that this controller is to keep itself.
+    pub fn publish(&mut self, slices: Vec<SealedSlice>, push: bool, out: &mut Outside) -> Vec<SealedSlice> {
+        let before = std::mem::take(&mut self.published);
+        self.published_for.clear();
+        for slice in slices {
+            let label = &slice.label;
+            self.highest_revision = self.highest_revision.max(label.revision);
+            audience(label).for_each(|keeper| self.published_for.entry(keeper).or_default().push(label.site));
+            // A keeper that has only just started cannot tell what has changed, so it waits to be asked.
+            let has_changed = before.get(&label.site).is_none_or(|old| old.label.revision < label.revision);
+            if push && has_changed && !before.is_empty() {
+                match label.depots.split_first() {
+                    Some((&first, others)) => {
+                        self.push(first, &slice);
+                        others.iter().for_each(|&depot| self.mention(depot, &slice));
+                    }
+                    None => label.hosts.iter().for_each(|&host| self.push(host, &slice)),
+                }
+            }
+            self.published.insert(label.site, slice);
+        }
+        self.published_to(out.me).cloned().collect()
+    }
+
+    fn published_to(&self, keeper: ControllerId) -> impl Iterator<Item = &SealedSlice> {
+        self.published_for.get(&keeper).into_iter().flatten().map(|site| &self.published[site])
+    }
+
+    /// The newest here of each slice that the peer is to keep.
+    fn meant_for(&self, peer: ControllerId) -> BTreeMap<SiteId, &SealedSlice> {
+        let kept = self.kept.values().filter(|slice| audience(&slice.label).any(|keeper| keeper == peer));
+        let mut slices: Vec<_> = self.published_to(peer).chain(kept).collect();
+        slices.sort_by_key(|slice| slice.label.revision);
+        slices.into_iter().map(|slice| (slice.label.site, slice)).collect()
+    }
+
+    fn push(&mut self, to: ControllerId, slice: &SealedSlice) {
+        self.offers.entry(to).or_default().push(offer(slice, true));
+        self.outbox.entry(to).or_default().push(slice.clone());
+    }
+
+    /// The slice should be reaching the peer by another way. If it does not, the peer knows whom to ask.
+    fn mention(&mut self, to: ControllerId, slice: &SealedSlice) {
+        self.offers.entry(to).or_default().push(offer(slice, false));
+    }
+
+    pub fn hear_have(&mut self, from: ControllerId, theirs: Vec<(SiteId, Revision)>, out: &mut Outside) {
+        // Keepers that have lost their log must not use a revision again, but must not take a pole's word for one.
+        let newest = theirs.iter().max_by_key(|had| had.1).filter(|had| had.1 > self.highest_revision);
+        if let Some(&(site, _)) = newest.filter(|_| self.kept.is_empty() || !self.published.is_empty()) {
+            out.send(from, Message::Want(vec![site]));
+        }
+        let theirs: BTreeMap<_, _> = theirs.into_iter().collect();
+        let ours = self.meant_for(from);
+        let newer = ours.values().filter(|ours| theirs.get(&ours.label.site).is_none_or(|&had| had < ours.label.revision));
+        let newer = newer.map(|slice| offer(slice, false)).collect();
+        out.send(from, Message::Stocked { is_empty: ours.is_empty(), newer });
+    }
+
+    pub fn hear_stocked(&mut self, from: ControllerId, is_empty: bool, newer: &[Offer], out: &mut Outside) {
+        self.sources.hear_reply(out.now, !is_empty && newer.is_empty());
+        self.hear_offers(from, newer, true, out);
+    }
+
+    pub fn hear_offers(&mut self, from: ControllerId, offers: &[Offer], was_asked: bool, out: &Outside) {
+        for offer in offers {
+            if self.lacks(offer.site, offer.revision) {
+                self.awaited.hear_offer(from, offer, was_asked, out);
+            }
+        }
+    }
+
+    pub fn hear_want(&mut self, from: ControllerId, sites: &[SiteId]) {
+        let ours = self.meant_for(from);
+        let as_proof = |site| self.kept.get(site).filter(|_| self.sources.includes(from));
+        let wanted: BTreeMap<_, _> =
+            sites.iter().filter_map(|site| Some((site, ours.get(site).copied().or(as_proof(site))?.clone()))).collect();
+        self.outbox.entry(from).or_default().extend(wanted.into_values());
+    }
+
+    pub fn hear_new_session(&mut self, peer: ControllerId, out: &mut Outside) {
+        self.awaited.give_up_on(peer);
+        if self.sources.is_worth_asking_at_once(peer) {
+            self.poll(peer, out);
+        }
+    }
+
+    pub fn advance(&mut self, out: &mut Outside) {
+        self.awaited.ask(out);
+        self.sources.due(out).into_iter().flatten().for_each(|source| self.poll(source, out));
+        self.offers.remove(&out.me);
+        self.outbox.remove(&out.me);
+        while let Some((to, offers)) = self.offers.pop_first() {
+            out.send(to, Message::Offers(offers));
+        }
+        while let Some((to, mut slices)) = self.outbox.pop_first() {
+            slices.sort_by_key(|slice| (slice.label.site != to.home_site(), slice.body.len()));
+            let mut batch = 0;
+            for slices in slices.chunk_by(|this, next| {
+                batch += this.body.len();
+                batch + next.body.len() <= BATCH_BYTES || std::mem::take(&mut batch) == 0
+            }) {
+                out.actions.push_back(Action::Bulk { to, bytes: wire::encode(&slices) });
+            }
+        }
+    }
+
+    fn poll(&self, peer: ControllerId, out: &mut Outside) {
+        out.send(peer, Message::Have(self.kept.values().map(|kept| (kept.label.site, kept.label.revision)).collect()));
+    }
+}

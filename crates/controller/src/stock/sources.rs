@@ -1,0 +1,91 @@
+//! Whom a controller asks whether there are newer slices, and when.
+
+use std::time::Duration;
+
+use poletop_plan::{ControllerId, Slice};
+
+use crate::Instant;
+use crate::outside::Outside;
+use crate::timing::{CATCH_UP, TICK, TICKS_PER_POLL};
+
+/// With its usual sources silent this long, a controller asks the keepers too. If all did so at every start, a
+/// thousand handshakes would land on five boards.
+const FORSAKEN: Duration = Duration::from_secs(4);
+
+pub struct Sources {
+    usual: Vec<ControllerId>,
+    keepers: Vec<ControllerId>,
+    has_own_slice: bool,
+    turn: usize,
+    polled: Instant,
+    started: Instant,
+    replied: Instant,
+    /// A source has had nothing newer, or has sent what it had.
+    caught_up: bool,
+}
+
+impl Sources {
+    /// `first_turn` spreads the controllers over their sources.
+    pub fn new(now: Instant, usual: Vec<ControllerId>, keepers: Vec<ControllerId>, first_turn: usize) -> Sources {
+        Sources {
+            usual: if usual.is_empty() { keepers.clone() } else { usual },
+            keepers,
+            has_own_slice: false,
+            turn: first_turn,
+            polled: now - TICK,
+            started: now,
+            replied: now,
+            caught_up: false,
+        }
+    }
+
+    pub fn follow(&mut self, own: &Slice, me: ControllerId) {
+        let others = |peers: &[ControllerId]| peers.iter().copied().filter(|&peer| peer != me).collect::<Vec<_>>();
+        let depots = &own.label.depots;
+        self.has_own_slice = true;
+        self.keepers = others(&own.keepers);
+        self.usual = if depots.is_empty() || depots.contains(&me) { self.keepers.clone() } else { others(depots) };
+        // Between those, the other hosts: they may have had a slice from a source that is gone.
+        for (turn, host) in others(&own.label.hosts).into_iter().enumerate() {
+            self.usual.insert((turn * 3 + 1).min(self.usual.len()), host);
+        }
+    }
+
+    /// An empty disk does not say who the standbys are, but their heartbeats do.
+    pub fn hear_of_host(&mut self, host: ControllerId) {
+        if !self.has_own_slice && !self.usual.contains(&host) && self.usual.len() < 16 {
+            self.usual.push(host);
+        }
+    }
+
+    pub fn includes(&self, peer: ControllerId) -> bool {
+        self.usual.contains(&peer) || self.keepers.contains(&peer)
+    }
+
+    pub fn is_worth_asking_at_once(&self, peer: ControllerId) -> bool {
+        !self.caught_up && self.includes(peer)
+    }
+
+    pub fn hear_reply(&mut self, now: Instant, has_caught_up: bool) {
+        self.replied = now;
+        self.caught_up |= has_caught_up;
+    }
+
+    /// A controller cannot tell that its disk is old, so it asks before it acts. If nobody answers it goes ahead, and
+    /// the revisions in force at its devices keep it from doing harm.
+    pub fn has_caught_up(&self, out: &mut Outside) -> bool {
+        self.caught_up || out.due(self.started + CATCH_UP)
+    }
+
+    pub fn due(&mut self, out: &mut Outside) -> [Option<ControllerId>; 2] {
+        let Some(tick) = out.tick else { return [None; 2] };
+        let is_eager = std::mem::take(&mut out.behind) || !self.caught_up || !self.has_own_slice;
+        if !(tick % TICKS_PER_POLL == 0 || is_eager && out.now - self.polled > TICK * 3 / 2) {
+            return [None; 2];
+        }
+        (self.polled, self.turn) = (out.now, self.turn.wrapping_add(1));
+        let is_forsaken = out.now - self.replied > FORSAKEN;
+        let next_of = |peers: &[ControllerId]| peers.get(self.turn % peers.len().max(1)).copied();
+        [next_of(&self.usual), next_of(&self.keepers).filter(|_| is_forsaken)]
+    }
+}
