@@ -63,7 +63,12 @@ impl Controller {
                 numbered: 0,
             },
             sites: BTreeMap::new(),
-            stock: Stock::new(Sources::new(now, others(&config.contacts), others(&config.keepers), config.boot as u8 as usize)),
+            stock: Stock::new(Sources::new(
+                now,
+                others(&config.contacts),
+                others(&config.keepers),
+                config.boot as u8 as usize,
+            )),
             routes: Arc::new(config.routes),
             check_seal: config.check_seal,
             contacts: BTreeSet::new(),

@@ -58,7 +58,10 @@ pub enum Message {
     /// The slices that the sender has. Answered by `Stocked`.
     Have(Vec<(SiteId, Revision)>),
     /// `is_empty` if the sender has no slice at all for the receiver, and so knows nothing.
-    Stocked { is_empty: bool, newer: Vec<Offer> },
+    Stocked {
+        is_empty: bool,
+        newer: Vec<Offer>,
+    },
     /// The sender has just got these.
     Offers(Vec<Offer>),
     /// Answered with the slices, in bulk.

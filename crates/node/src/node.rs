@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use mio::{Events, Poll, Token, Waker};
 use poletop_controller::{Action, Controller, SealCheck};
 use poletop_operator::Output;
-use poletop_plan::{Contact, ControllerId};
+use poletop_plan::ControllerId;
 use poletop_trust::{Role, Trust};
 
 use crate::clock::Clock;
@@ -280,7 +280,6 @@ impl Node {
         self.totals = totals;
     }
 }
-
 
 fn seal_check(trust: Trust, revoked: Arc<Mutex<Vec<ControllerId>>>) -> SealCheck {
     Box::new(move |slice| {

@@ -142,7 +142,8 @@ impl Stock {
         }
         let theirs: BTreeMap<_, _> = theirs.into_iter().collect();
         let ours = self.meant_for(from);
-        let newer = ours.values().filter(|ours| theirs.get(&ours.label.site).is_none_or(|&had| had < ours.label.revision));
+        let newer =
+            ours.values().filter(|ours| theirs.get(&ours.label.site).is_none_or(|&had| had < ours.label.revision));
         let newer = newer.map(|slice| offer(slice, false)).collect();
         out.send(from, Message::Stocked { is_empty: ours.is_empty(), newer });
     }

@@ -18,12 +18,18 @@ pub struct Sim {
     /// Report this machine's time on each controller as its CPU. Those figures alone differ between runs of one seed
     #[arg(long)]
     cpu: bool,
+    /// Print what the controllers would log, such as each takeover
+    #[arg(long)]
+    log: bool,
 }
 
 impl Sim {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let mut scenario = Scenario::load(&self.scenario)?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
+        if self.log {
+            tracing_subscriber::fmt().without_time().with_target(false).with_writer(std::io::stderr).init();
+        }
         self.outputs.prepare()?;
         let record = poletop_sim::simulate(&scenario, Options { time_controllers: self.cpu })?;
         self.outputs.conclude(&record)

@@ -60,8 +60,9 @@ pub struct Board {
 struct Settings {
     name: String,
     contacts: Vec<Contact>,
-    /// The first keepers. Empty if this board can never be one.
+    /// The first keepers.
     keepers: Vec<Contact>,
+    may_keep: bool,
     link_per_device: bool,
     trace: bool,
 }
@@ -80,7 +81,8 @@ impl Board {
         let settings = Settings {
             name: member.name.clone(),
             contacts: roster.contacts(member).map(|depot| contact(&depot.name)).collect(),
-            keepers: keepers.filter(|_| may_keep).collect(),
+            keepers: keepers.collect(),
+            may_keep,
             link_per_device: scenario.devices.link == DeviceLink::PerDevice,
             trace: scenario.trace,
         };
@@ -97,7 +99,8 @@ impl Board {
     }
 
     pub fn start(&mut self, around: &mut Surroundings) {
-        let (time, Settings { name, contacts, keepers, link_per_device, trace }) = (around.agenda.now, &self.settings);
+        let (time, Settings { name, contacts, keepers, may_keep, link_per_device, trace }) =
+            (around.agenda.now, &self.settings);
         self.clock.restart(&mut around.random);
         let (now, id, boot) = (self.clock.monotonic(time), ControllerId::of(name), around.random.u64(..));
         let config = poletop_controller::Config {
@@ -110,7 +113,7 @@ impl Board {
             check_seal: Box::new(|slice| *slice.seal == seal(&slice.body)),
         };
         let controller = Controller::new(now, config, self.disk.synced.slices.values().cloned().collect());
-        let keeper = (!keepers.is_empty()).then(|| {
+        let keeper = may_keep.then(|| {
             let config =
                 poletop_keeper::Config { name: name.clone(), boot, keepers: keepers.clone(), seal: Arc::new(seal) };
             Box::new(Keeper::new(now, self.clock.wall(time), config, self.disk.synced.records.clone()))
