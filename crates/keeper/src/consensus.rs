@@ -84,7 +84,7 @@ impl Keeper {
         if message.to != self.incarnation() || keeper.is_some_and(|keeper| keeper != from) {
             return;
         }
-        let Some(message) = message.check(self.raft.raft.raft_log.last_index()) else { return };
+        let Some(message) = message.check(self.raft.raft.raft_log.last_index(), self.ledger()) else { return };
         let from_leader =
             matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgSnapshot);
         // An incarnation does not vote before it has caught up.
@@ -162,19 +162,28 @@ impl Keeper {
 
     fn send_raft(&mut self, message: &Message) {
         let Some(to) = self.address_of(Incarnation(message.to)) else { return };
-        let steps: usize = message.entries.iter().map(|entry| entry.context.len()).sum();
-        let is_large = steps + message.get_snapshot().data.len() > PIECE_BYTES;
+        let is_snapshot = message.msg_type == MessageType::MsgSnapshot;
+        let ledger = if is_snapshot { self.snapshot_for(to, Incarnation(message.to)) } else { Vec::new() };
+        let is_large = message.entries.iter().map(|entry| entry.context.len()).sum::<usize>() + ledger.len() > PIECE_BYTES;
         if is_large && self.courier.is_carrying_to(to) {
             return;
         }
-        let Some(encoded) = RaftMessage::new(message, self.clock.time) else { return };
+        let Some(encoded) = RaftMessage::new(message, self.clock.time, ledger) else { return };
         if is_large {
-            let last = message.entries.last().map_or(message.get_snapshot().get_metadata().index, |entry| entry.index);
+            let last = message.entries.last().map_or(self.ledger().tip.index, |entry| entry.index);
             self.courier.send(self.now, to, self.random.u64(..), &encoded, last);
             self.send_pieces();
         } else {
             self.send(to, Body::Raft(encoded));
         }
+    }
+
+    fn snapshot_for(&self, keeper: ControllerId, holder: Incarnation) -> Vec<u8> {
+        // What an incarnation reported from outside holds only until it comes in.
+        let is_outside = self.raft.raft.prs().get(holder.0).is_some_and(|progress| progress.matched == 0);
+        let report = self.peers.get(&keeper).and_then(|peer| peer.report.as_ref()).map(|(_, report)| report);
+        let report = report.filter(|report| is_outside && report.incarnation == holder);
+        self.ledger().encode_without(report.map_or(&[], |report| &report.models))
     }
 
     /// A keeper that lags may have to answer an incarnation that its own seats do not yet show.

@@ -18,7 +18,7 @@ use crate::wire::{Report, Standing};
 use crate::{Keeper, consensus};
 
 /// How long to wait for something better than a founding by this keeper: an election, another founder, a missing disk.
-pub const PATIENCE: Duration = Duration::from_secs(10);
+pub const PATIENCE: Duration = Duration::from_secs(8);
 /// How long to wait for the last keeper when the rest are enough.
 const COURTESY: Duration = Duration::from_secs(1);
 /// A pledge ends when its founder has been silent this long.
@@ -40,7 +40,7 @@ impl Keeper {
     pub(crate) fn tick_founding(&mut self) {
         let pledged_at = self.outside.as_ref().and_then(|outside| outside.pledged_at);
         if let Some(founding) = &self.founding {
-            if self.now - founding.began > PATIENCE {
+            if self.now - founding.began > PLEDGE_LASTS + self.stagger() {
                 self.step_out();
             } else {
                 self.advance_founding();
@@ -49,41 +49,48 @@ impl Keeper {
             if !self.is_within(pledged_at.max(self.led_at), PLEDGE_LASTS) {
                 self.step_out();
             }
-        } else if self.should_found() {
-            self.call_for_pledges();
+        } else if let Some(delay) = self.founding_delay() {
+            // Counted from when it became possible. Otherwise a long outage would use up everyone's patience at once.
+            if self.now - *self.could_found_since.get_or_insert(self.now) >= delay {
+                self.call_for_pledges();
+            }
+            return;
         }
+        self.could_found_since = None;
     }
 
+    /// How long to leave it to others, if this keeper could found an era now.
+    ///
     /// Only progress depends on this. A pledge costs a member its vote, so none is asked for in vain.
-    fn should_found(&self) -> bool {
+    fn founding_delay(&self) -> Option<Duration> {
         let (own, seats) = (self.report(self.me), &self.ledger().seats);
         let reports: BTreeMap<_, _> = self.reports().chain([(self.me, &own)]).collect();
         let standing = |keeper| reports.get(&keeper).map(|report| &report.standing);
         let is_pledged = |report: &&Report| matches!(report.standing, Standing::Pledged { .. });
         let is_free = |keeper| matches!(standing(keeper), Some(Standing::Outside | Standing::Electing { .. }));
-        if self.knows_of_a_leader() || reports.values().any(is_pledged) || self.is_dormant() {
-            return false;
+        let is_possible = is_free(self.me)
+            && seats.holder_of(self.me).is_some()
+            && seats.can_found(|keeper| is_free(keeper) && reports[&keeper].tip <= own.tip);
+        let is_in_hand = self.knows_of_a_leader()
+            || reports.values().any(is_pledged)
+            || seats.can_elect(|keeper| standing(keeper) == Some(&Standing::Electing { stuck: false }));
+        if !is_possible || is_in_hand || self.is_dormant() {
+            return None;
         }
-        let waited = self.now - self.content_at;
         let is_all = seats.all().all(|seat| is_free(seat.keeper.id()));
         let is_best = reports.iter().all(|(&id, report)| !is_free(id) || (report.tip, id) <= (own.tip, self.me));
         // A missing keeper may have the only copy of what the controllers have seen.
         let has_lost = self.seen > self.ledger().revision;
-        let wait = match (is_best, is_all) {
+        Some(match (is_best, is_all) {
             (true, true) => Duration::ZERO,
             (true, false) if !has_lost => COURTESY,
             _ => PATIENCE + self.stagger(),
-        };
-        waited >= wait
-            && is_free(self.me)
-            && seats.holder_of(self.me).is_some()
-            && seats.can_found(|keeper| is_free(keeper) && reports[&keeper].tip <= own.tip)
-            && !seats.can_elect(|keeper| standing(keeper) == Some(&Standing::Electing { stuck: false }))
+        })
     }
 
-    /// So that those who lose patience do not all do so at once.
+    /// So that rivals neither begin nor give up at the same moment.
     fn stagger(&self) -> Duration {
-        Duration::from_millis(self.incarnation().0 % 4_000)
+        Duration::from_millis(2_000 + self.incarnation().0 % 4_000)
     }
 
     fn call_for_pledges(&mut self) {
@@ -100,7 +107,7 @@ impl Keeper {
         if let Some(outside) = &mut self.outside {
             (outside.offered_to, outside.pledged_at) = (Some(founder), Some(self.now));
         }
-        (self.promised, self.content_at) = (era, self.now);
+        self.promised = era;
         self.write_remnant(after);
     }
 

@@ -103,8 +103,8 @@ impl Job {
             Change::Deploy { program, grid } => {
                 let program = program.map(Arc::new).or(content.deploys.last().map(|deploy| deploy.program.clone()));
                 let Some(program) = program else { return refuse("the first deploy needs a program") };
-                let grid = grid.filter(|files| content.model().is_none_or(|model| model.files != *files));
-                Ok(Edit::Deploy { program, model: grid.map(|files| Arc::new(GridModel::new(files))) })
+                let is_new = |model: &GridModel| content.model().is_none_or(|in_force| in_force.hash != model.hash);
+                Ok(Edit::Deploy { program, model: grid.map(GridModel::new).filter(is_new).map(Arc::new) })
             }
             Change::Put { relation, row, for_s } => self.put(relation, row, for_s),
             Change::Delete { relation, row } => self.delete(relation, &row),

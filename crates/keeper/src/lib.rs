@@ -64,6 +64,7 @@ pub struct Keeper {
     /// There until this incarnation has a leader's snapshot, or founds an era.
     outside: Option<Outside>,
     founding: Option<Founding>,
+    could_found_since: Option<Instant>,
     /// The highest era that this keeper has pledged itself to, or been in.
     promised: u64,
     disk: Disk,
@@ -116,6 +117,7 @@ impl Keeper {
             election_ticks: consensus::ELECTION_TICKS.start,
             outside: Some(Outside::new(found.remnant)),
             founding: None,
+            could_found_since: None,
             promised: found.promised,
             disk: Disk::default(),
             desk: Desk::new(config.seal),
@@ -228,7 +230,7 @@ impl Keeper {
     }
 
     fn send_pieces(&mut self) {
-        while let Some((to, piece)) = self.courier.poll_piece() {
+        while let Some((to, piece)) = self.courier.poll_piece(self.now) {
             self.send(to, Body::Piece(piece));
         }
     }

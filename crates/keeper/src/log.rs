@@ -112,6 +112,7 @@ impl Storage for Log {
     /// Made on demand. So it holds the step that seated its receiver, and all that an earlier incarnation in that seat
     /// can have acknowledged: the receiver loses nothing by writing it over its disk.
     fn snapshot(&self, _: u64, _: u64) -> raft::Result<Snapshot> {
-        Ok(snapshot_of(&self.ledger, self.ledger.encode()))
+        // What it must carry depends on the receiver, and is added as it is sent.
+        Ok(snapshot_of(&self.ledger, Vec::new()))
     }
 }

@@ -108,6 +108,7 @@ impl Keeper {
             tip: self.outside.as_ref().map_or(self.raft.store().tip(), |outside| outside.remnant.tip),
             promised: self.promised,
             clock: (self.clock.source, self.clock.time),
+            models: self.outside.as_ref().map(|outside| outside.remnant.content.model_hashes()).unwrap_or_default(),
         }
     }
 

@@ -19,8 +19,7 @@ const MODELS_KEPT: usize = 3;
 pub struct Content {
     /// Oldest first. The last is in force.
     pub deploys: Vec<Deploy>,
-    /// By the revision that brought each.
-    models: BTreeMap<Revision, Arc<GridModel>>,
+    models: BTreeMap<ModelHash, Arc<GridModel>>,
     /// Kept apart from the grid model so that they outlast it. Later ones cover earlier ones.
     pub facts: Vec<Arc<Fact>>,
     pub shadow: Option<(Revision, Arc<ProgramText>)>,
@@ -36,12 +35,15 @@ pub struct Content {
 pub struct Deploy {
     pub revision: Revision,
     pub program: Arc<ProgramText>,
-    model: Revision,
+    model: ModelHash,
 }
+
+pub type ModelHash = [u8; 32];
 
 #[derive(Serialize, Deserialize)]
 pub struct GridModel {
-    pub files: BTreeMap<String, String>,
+    pub hash: ModelHash,
+    files: BTreeMap<String, String>,
     #[serde(skip)]
     parsed: OnceLock<Result<Grid, Diagnostics>>,
 }
@@ -86,12 +88,12 @@ impl Content {
         if !matches!(edit, Edit::Shadow(_)) {
             self.planned = revision;
         }
-        let model_in_force = self.deploys.last().map_or(revision, |deploy| deploy.model);
+        let model_in_force = self.deploys.last().map(|deploy| deploy.model).unwrap_or_default();
         match edit {
             Edit::Deploy { program, model: None } => self.deploy(revision, program, model_in_force),
             Edit::Deploy { program, model: Some(model) } => {
-                self.models.insert(revision, model);
-                self.deploy(revision, program, revision);
+                let hash = self.models.entry(model.hash).or_insert(model).hash;
+                self.deploy(revision, program, hash);
             }
             Edit::Restore(old) => {
                 if let Some(old) = self.deploys.iter().find(|deploy| deploy.revision == old).cloned() {
@@ -116,14 +118,32 @@ impl Content {
         }
     }
 
-    fn deploy(&mut self, revision: Revision, program: Arc<ProgramText>, model: Revision) {
+    fn deploy(&mut self, revision: Revision, program: Arc<ProgramText>, model: ModelHash) {
         self.deploys.push(Deploy { revision, program, model });
         let models = |deploys: &[Deploy]| deploys.iter().map(|deploy| deploy.model).collect::<BTreeSet<_>>();
         while self.deploys.len() > DEPLOYS_KEPT || models(&self.deploys).len() > MODELS_KEPT {
             self.deploys.remove(0);
         }
         let used = models(&self.deploys);
-        self.models.retain(|revision, _| used.contains(revision));
+        self.models.retain(|hash, _| used.contains(hash));
+    }
+
+    pub fn model_hashes(&self) -> Vec<ModelHash> {
+        self.models.keys().copied().collect()
+    }
+
+    /// For a keeper that has these already.
+    pub fn leave_out(&mut self, models: &[ModelHash]) {
+        self.models.retain(|hash, _| !models.contains(hash));
+    }
+
+    /// Undoes [`Content::leave_out`], if `own` has what it takes.
+    pub fn fill_in(&mut self, own: &Content) -> Option<()> {
+        for Deploy { model, .. } in &self.deploys {
+            let found = self.models.get(model).or(own.models.get(model))?.clone();
+            self.models.insert(*model, found);
+        }
+        Some(())
     }
 
     pub fn model(&self) -> Option<&GridModel> {
@@ -142,7 +162,8 @@ impl Content {
 
 impl GridModel {
     pub fn new(files: BTreeMap<String, String>) -> GridModel {
-        GridModel { files, parsed: OnceLock::new() }
+        let hash = blake3::hash(&postcard::to_stdvec(&files).expect("text always encodes")).into();
+        GridModel { hash, files, parsed: OnceLock::new() }
     }
 
     fn grid(&self) -> Result<Grid, Diagnostics> {

@@ -8,7 +8,7 @@ mod snapshot;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-pub use content::{Content, Edit, GridModel, LineageChange};
+pub use content::{Content, Edit, GridModel, LineageChange, ModelHash};
 pub use facts::Fact;
 use poletop_plan::{Contact, Revision};
 pub use seats::{Incarnation, Seat, Seats};
@@ -108,6 +108,19 @@ impl Ledger {
 
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a ledger always encodes")
+    }
+
+    /// The grid models are nearly all of a ledger, and a keeper that has only restarted still has them.
+    pub fn encode_without(&self, models: &[ModelHash]) -> Vec<u8> {
+        let mut ledger = self.clone();
+        Arc::make_mut(&mut ledger.content).leave_out(models);
+        ledger.encode()
+    }
+
+    pub fn decode_with(bytes: &[u8], own: &Ledger) -> Option<Ledger> {
+        let mut ledger = Ledger::decode(bytes)?;
+        Arc::make_mut(&mut ledger.content).fill_in(&own.content)?;
+        Some(ledger)
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Ledger> {

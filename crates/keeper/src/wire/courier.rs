@@ -17,9 +17,11 @@ use crate::ledger::Incarnation;
 
 pub const PIECE_BYTES: usize = 32 * 1024;
 const WINDOW: usize = 4;
-/// For any receipt. Doubled each time that it passes in vain; after the longest, Raft must ask again.
-const FIRST_WAIT: Duration = Duration::from_secs(1);
+/// For a piece's receipt. It follows how long receipts take.
+const SHORTEST_WAIT: Duration = Duration::from_secs(1);
 const LONGEST_WAIT: Duration = Duration::from_secs(16);
+/// With no receipt at all for this long, a parcel is given up, and Raft must ask again.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(40);
 const MAX_PIECES: usize = 2048;
 const MAX_UNPACKED_BYTES: usize = 256 << 20;
 const MAX_INCOMING: usize = 4;
@@ -52,7 +54,10 @@ struct Outgoing {
     last_index: u64,
     bytes: Vec<u8>,
     unsent: BTreeSet<usize>,
-    flying: BTreeSet<usize>,
+    /// When each was last sent.
+    flying: BTreeMap<usize, Instant>,
+    /// A receipt for one of these may be for either copy, and so says nothing of how long receipts take.
+    repeated: BTreeSet<usize>,
     moved_at: Instant,
     wait: Duration,
 }
@@ -76,15 +81,15 @@ impl Courier {
     pub fn send(&mut self, now: Instant, to: ControllerId, parcel: u64, message: &RaftMessage, last_index: u64) {
         let plain = postcard::to_stdvec(message).expect("a message always encodes");
         let bytes = compress_to_vec(&plain, FASTEST_COMPRESSION);
-        let (unsent, flying) = ((0..bytes.len().div_ceil(PIECE_BYTES)).collect(), BTreeSet::new());
-        let (receiver, wait) = (message.to, FIRST_WAIT);
-        self.outgoing.insert(to, Outgoing { parcel, receiver, last_index, bytes, unsent, flying, moved_at: now, wait });
+        let unsent = (0..bytes.len().div_ceil(PIECE_BYTES)).collect();
+        let (receiver, wait, moved_at, (flying, repeated)) = (message.to, SHORTEST_WAIT, now, Default::default());
+        self.outgoing.insert(to, Outgoing { parcel, receiver, last_index, bytes, unsent, flying, repeated, moved_at, wait });
     }
 
-    pub fn poll_piece(&mut self) -> Option<(ControllerId, Piece)> {
+    pub fn poll_piece(&mut self, now: Instant) -> Option<(ControllerId, Piece)> {
         self.outgoing.iter_mut().filter(|(_, out)| out.flying.len() < WINDOW).find_map(|(&to, out)| {
             let index = out.unsent.pop_first()?;
-            out.flying.insert(index);
+            out.flying.insert(index, now);
             let mut pieces = out.bytes.chunks(PIECE_BYTES);
             Some((to, Piece { parcel: out.parcel, index, count: pieces.len(), bytes: pieces.nth(index)?.to_vec() }))
         })
@@ -92,7 +97,9 @@ impl Courier {
 
     pub fn handle_receipt(&mut self, now: Instant, from: ControllerId, receipt: Receipt) {
         let Some(out) = self.outgoing.get_mut(&from).filter(|out| out.parcel == receipt.parcel) else { return };
-        out.flying.remove(&receipt.index);
+        if let Some(sent_at) = out.flying.remove(&receipt.index).filter(|_| !out.repeated.contains(&receipt.index)) {
+            out.wait = ((now - sent_at) * 2).max(out.wait / 2).clamp(SHORTEST_WAIT, LONGEST_WAIT);
+        }
         out.unsent.remove(&receipt.index);
         out.moved_at = now;
     }
@@ -119,17 +126,17 @@ impl Courier {
 
     /// `is_needed` says whether a receiver still lacks the entries up to an index.
     pub fn tick(&mut self, now: Instant, is_needed: impl Fn(Incarnation, u64) -> bool) {
-        self.incoming.retain(|_, incoming| now - incoming.moved_at < 4 * LONGEST_WAIT);
+        self.incoming.retain(|_, incoming| now - incoming.moved_at < 2 * GIVE_UP_AFTER);
         self.outgoing.retain(|_, out| {
-            if now - out.moved_at >= out.wait {
-                // A delivered parcel stays for one more wait, while its receiver writes it down.
-                if (out.flying.is_empty() && out.unsent.is_empty()) || out.wait >= LONGEST_WAIT {
-                    return false;
-                }
-                out.unsent.append(&mut out.flying);
-                (out.moved_at, out.wait) = (now, out.wait * 2);
+            let overdue: Vec<_> = out.flying.extract_if(.., |_, sent_at| now - *sent_at >= out.wait).map(|it| it.0).collect();
+            if !overdue.is_empty() {
+                out.wait = (out.wait * 2).min(LONGEST_WAIT);
             }
-            is_needed(out.receiver, out.last_index)
+            out.repeated.extend(&overdue);
+            out.unsent.extend(overdue);
+            // A delivered parcel stays a little longer, while its receiver writes it down.
+            let is_delivered = out.flying.is_empty() && out.unsent.is_empty();
+            now - out.moved_at < if is_delivered { out.wait } else { GIVE_UP_AFTER } && is_needed(out.receiver, out.last_index)
         });
     }
 }

@@ -11,7 +11,7 @@ pub use raft_message::{Entry, RaftMessage};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Source;
-use crate::ledger::{Incarnation, Tip};
+use crate::ledger::{Incarnation, ModelHash, Tip};
 
 const VERSION: u8 = 1;
 
@@ -47,6 +47,8 @@ pub struct Report {
     pub tip: Tip,
     pub promised: u64,
     pub clock: (Source, Duration),
+    /// Those that a snapshot need not bring.
+    pub models: Vec<ModelHash>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

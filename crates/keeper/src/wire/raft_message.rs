@@ -53,7 +53,8 @@ pub struct Entry {
 }
 
 impl RaftMessage {
-    pub fn new(message: &Message, time: Duration) -> Option<RaftMessage> {
+    /// `ledger` is the content of a snapshot.
+    pub fn new(message: &Message, time: Duration, ledger: Vec<u8>) -> Option<RaftMessage> {
         Some(RaftMessage {
             kind: KINDS.iter().position(|&kind| kind == message.msg_type)?,
             to: Incarnation(message.to),
@@ -67,12 +68,12 @@ impl RaftMessage {
             reject_hint: message.reject.then_some(message.reject_hint),
             context: message.context.to_vec(),
             entries: message.entries.iter().map(Entry::from).collect(),
-            ledger: message.get_snapshot().data.to_vec(),
+            ledger,
         })
     }
 
     /// The message for a receiver whose log ends at `last_index`, if it could have come from Raft.
-    pub fn check(self, last_index: u64) -> Option<Message> {
+    pub fn check(self, last_index: u64, own: &Ledger) -> Option<Message> {
         let msg_type = *KINDS.get(self.kind)?;
         let mut snapshot = None;
         let sensible = (1..HUGE).contains(&self.term) && self.index < HUGE && self.from != self.to;
@@ -86,8 +87,8 @@ impl RaftMessage {
             MessageType::MsgAppendResponse => self.index.max(self.reject_hint.unwrap_or(0)) <= last_index,
             MessageType::MsgHeartbeat => self.commit <= last_index,
             MessageType::MsgSnapshot => {
-                let ledger = Ledger::decode(&self.ledger)?;
-                snapshot = Some(snapshot_of(&ledger, self.ledger));
+                let ledger = Ledger::decode_with(&self.ledger, own)?;
+                snapshot = Some(snapshot_of(&ledger, ledger.encode()));
                 ledger.seats.are_valid() && in_term(ledger.tip.term) && (1..HUGE).contains(&ledger.tip.index)
             }
             _ => true,

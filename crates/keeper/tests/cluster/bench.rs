@@ -1,0 +1,267 @@
+//! Six substation controllers in memory. One seed gives one run, and what must always hold is checked as it goes.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_controller::Instant;
+use poletop_keeper::{Action, Answer, Config, Job, Keeper, Role, Snapshot, Ticket, Unavailable};
+use poletop_plan::{Contact, ControllerId, Revision, SealedSlice};
+
+pub const NAMES: [&str; 6] = ["s1a", "s1b", "s2a", "s2b", "s3a", "s3b"];
+const YEAR_2027: Duration = Duration::from_secs(1_800_000_000);
+
+pub const fn seconds(seconds: u64) -> Duration {
+    Duration::from_secs(seconds)
+}
+
+#[derive(Clone, Copy)]
+pub struct Links {
+    pub delay_ms: u64,
+    pub jitter_ms: u64,
+    pub loss: f64,
+    /// The share that is sent twice, the copy up to five seconds late.
+    pub echo: f64,
+    pub bytes_per_ms: u64,
+}
+
+pub const STANDARD: Links = Links { delay_ms: 20, jitter_ms: 10, loss: 0.01, echo: 0.0, bytes_per_ms: 10_000 };
+/// 16 kB/s is about what a loss-based sender gets through 5% loss at this round trip.
+pub const HARSH: Links = Links { delay_ms: 175, jitter_ms: 50, loss: 0.05, echo: 0.02, bytes_per_ms: 16 };
+
+#[derive(Default)]
+pub struct Board {
+    pub keeper: Option<Keeper>,
+    pub disk: Vec<Vec<u8>>,
+    pub disk_is_full: bool,
+    pub calendar_ahead_s: i64,
+    pub paused_until: Duration,
+    pub published: Revision,
+    writing: Option<(Vec<u8>, bool)>,
+    boots: u64,
+    wake_at: Option<Duration>,
+}
+
+enum Event {
+    Wake,
+    Message(usize, Vec<u8>),
+    Written,
+    Compile(Job),
+}
+
+pub struct Cluster {
+    pub now: Duration,
+    pub random: fastrand::Rng,
+    pub boards: Vec<Board>,
+    pub links: Links,
+    /// From whom to whom nothing gets through.
+    pub cuts: Vec<(usize, usize)>,
+    pub first_keepers: usize,
+    /// Each revision's slices, and when the leader first pushed them.
+    pub plans: BTreeMap<Revision, Vec<SealedSlice>>,
+    pub pushes: Vec<(Duration, usize, Revision)>,
+    pub answers: BTreeMap<Ticket, Answer>,
+    pub reads: BTreeMap<Ticket, Result<Snapshot, Unavailable>>,
+    /// The id of the request behind each ticket.
+    pub requests: Vec<String>,
+    pub alarms: Vec<String>,
+    pub messages: u64,
+    pub bytes: u64,
+    /// For a board in one of its boots, or with no boot, for whichever is running then.
+    events: BTreeMap<(Duration, u64), (usize, Option<u64>, Event)>,
+    scheduled: u64,
+    link_free_at: BTreeMap<(usize, usize), Duration>,
+}
+
+impl Cluster {
+    /// The first `keepers` boards are keepers, and the others are dormant.
+    pub fn boot(keepers: usize, links: Links, seed: u64) -> Cluster {
+        let (now, cuts, plans, pushes, answers, reads) = Default::default();
+        let (requests, alarms, messages, bytes, events, scheduled, link_free_at) = Default::default();
+        let (random, boards) = (fastrand::Rng::with_seed(seed), NAMES.map(|_| Board::default()).into());
+        #[rustfmt::skip]
+        let mut cluster = Cluster {
+            now, random, boards, links, cuts, first_keepers: keepers, plans, pushes, answers, reads, requests, alarms,
+            messages, bytes, events, scheduled, link_free_at,
+        };
+        cluster.start(0..NAMES.len());
+        cluster
+    }
+
+    pub fn start(&mut self, boards: impl IntoIterator<Item = usize>) {
+        for at in boards {
+            let contact = |name: &&str| Contact { name: (*name).into(), address: "".into() };
+            let keepers = NAMES[..self.first_keepers].iter().map(contact).collect();
+            let config = Config { name: NAMES[at].into(), boot: self.random.u64(..), keepers, seal: Arc::new(|_| vec![]) };
+            if self.boards[at].keeper.is_none() {
+                let (now, wall) = self.clocks(at);
+                self.boards[at].keeper = Some(Keeper::new(now, wall, config, self.boards[at].disk.clone()));
+                self.drive(at);
+            }
+        }
+    }
+
+    /// A write under way is lost, torn or done.
+    pub fn crash(&mut self, boards: impl IntoIterator<Item = usize>) {
+        for at in boards {
+            let board = &mut self.boards[at];
+            (board.keeper, board.wake_at, board.boots, board.paused_until) = (None, None, board.boots + 1, self.now);
+            match (board.writing.take(), self.random.u8(..3)) {
+                (Some((record, replace)), 0) if !board.disk_is_full => board.store(record, replace),
+                (Some((record, false)), 1) => board.store(record[..self.random.usize(..record.len())].to_vec(), false),
+                _ => {}
+            }
+        }
+    }
+
+    pub fn isolate(&mut self, side: &[usize]) {
+        let others = (0..NAMES.len()).filter(|board| !side.contains(board));
+        self.cuts.extend(others.flat_map(|other| side.iter().flat_map(move |&one| [(one, other), (other, one)])));
+    }
+
+    pub fn role(&self, at: usize) -> Option<Role> {
+        self.boards[at].keeper.as_ref().map(Keeper::role)
+    }
+
+    pub fn with_role(&self, role: Role) -> Vec<usize> {
+        (0..NAMES.len()).filter(|&at| self.role(at) == Some(role)).collect()
+    }
+
+    pub fn run_for(&mut self, span: Duration) {
+        self.run_until(span, |_| false);
+    }
+
+    pub fn run_until(&mut self, limit: Duration, done: impl Fn(&Cluster) -> bool) -> bool {
+        let end = self.now + limit;
+        while !done(self) {
+            let Some(next) = self.events.first_entry().filter(|next| next.key().0 <= end) else {
+                self.now = end;
+                return false;
+            };
+            let ((now, _), (at, boot, event)) = next.remove_entry();
+            self.now = now;
+            if boot.is_none_or(|boot| boot == self.boards[at].boots) {
+                self.happen(at, boot, event);
+            }
+        }
+        true
+    }
+
+    fn happen(&mut self, at: usize, boot: Option<u64>, event: Event) {
+        let board = &mut self.boards[at];
+        let Some(keeper) = &mut board.keeper else { return };
+        match event {
+            _ if self.now < board.paused_until => {
+                let until = board.paused_until;
+                return self.schedule(until, at, boot, event);
+            }
+            Event::Wake => board.wake_at = None,
+            Event::Message(from, bytes) => keeper.handle_message(ControllerId::of(NAMES[from]), bytes),
+            Event::Compile(job) => keeper.handle_compiled(job.run()),
+            Event::Written => {
+                let (record, replace) = board.writing.take().expect("one write at a time");
+                keeper.handle_written(if board.disk_is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) });
+                if !board.disk_is_full {
+                    board.store(record, replace);
+                }
+            }
+        }
+        self.drive(at);
+    }
+
+    pub fn drive(&mut self, at: usize) {
+        let (now, wall) = self.clocks(at);
+        // Some controller sees each revision as soon as it is published, and never forgets it.
+        let seen = self.plans.keys().next_back().copied().unwrap_or_default();
+        let board = &mut self.boards[at];
+        let Some(keeper) = board.keeper.as_mut().filter(|_| self.now >= board.paused_until) else { return };
+        keeper.handle_controller(seen, &[]);
+        let wake_at = keeper.advance(now, wall).map(|next| self.now + (next - now));
+        let actions: Vec<Action> = std::iter::from_fn(|| keeper.poll_action()).collect();
+        if let Some(wake_at) = wake_at.filter(|_| board.wake_at.is_none()) {
+            board.wake_at = Some(wake_at);
+            self.schedule(wake_at, at, Some(self.boards[at].boots), Event::Wake);
+        }
+        actions.into_iter().for_each(|action| self.carry_out(at, action));
+    }
+
+    fn carry_out(&mut self, at: usize, action: Action) {
+        let (soon, boot) = (self.now + Duration::from_millis(self.random.u64(1..20)), Some(self.boards[at].boots));
+        match action {
+            Action::Send { to, bytes } => self.send(at, to, bytes),
+            Action::Contact(_) => {}
+            Action::Write { record, replace } => {
+                assert!(self.boards[at].writing.replace((record, replace)).is_none(), "two writes at once");
+                self.schedule(soon, at, boot, Event::Written);
+            }
+            Action::Compile(job) => self.schedule(soon, at, boot, Event::Compile(job)),
+            Action::Publish { revision, slices, push } => {
+                let first = self.plans.entry(revision).or_insert_with(|| slices.clone());
+                assert!(*first == slices, "two plans for revision {revision}");
+                self.boards[at].published = revision;
+                self.pushes.extend(push.then_some((self.now, at, revision)));
+            }
+            Action::Answer { ticket, answer } => {
+                if matches!(answer, Answer::Saved { .. }) {
+                    self.check_on_disks(ticket);
+                }
+                assert!(self.answers.insert(ticket, answer).is_none(), "two answers to {ticket:?}");
+            }
+            Action::Read { ticket, result } => assert!(self.reads.insert(ticket, result).is_none()),
+            Action::Alarm(alarm) => self.alarms.push(alarm),
+        }
+    }
+
+    /// A test may have swapped one disk for an older one since it acknowledged.
+    fn check_on_disks(&self, ticket: Ticket) {
+        let id = self.requests[ticket.0 as usize].as_bytes();
+        let has_it = |board: &&Board| board.disk.iter().any(|record| record.windows(id.len()).any(|it| it == id));
+        let disks = self.boards.iter().filter(has_it).count();
+        let swapped = self.boards.iter().any(|board| board.boots > 0);
+        assert!(disks + usize::from(swapped) > self.first_keepers / 2, "{ticket:?} was saved on {disks} disks");
+    }
+
+    fn send(&mut self, from: usize, to: ControllerId, bytes: Vec<u8>) {
+        let to = NAMES.iter().position(|name| ControllerId::of(name) == to).expect("only keepers are called");
+        (self.messages, self.bytes) = (self.messages + 1, self.bytes + bytes.len() as u64);
+        let Links { delay_ms, jitter_ms, loss, echo, bytes_per_ms } = self.links;
+        // Long messages queue for the link. Short ones overtake them, as streams of their own do.
+        let mut sent_at = self.now;
+        if bytes.len() > 1_200 {
+            let free_at = self.link_free_at.entry((from, to)).or_default();
+            *free_at = self.now.max(*free_at) + Duration::from_millis(bytes.len() as u64 / bytes_per_ms);
+            sent_at = *free_at;
+        }
+        if self.cuts.contains(&(from, to)) || self.random.f64() < loss {
+            return;
+        }
+        let arrives = sent_at + Duration::from_millis(delay_ms + self.random.u64(..=jitter_ms));
+        if self.random.f64() < echo {
+            let late = arrives + Duration::from_millis(self.random.u64(..5_000));
+            self.schedule(late, to, None, Event::Message(from, bytes.clone()));
+        }
+        self.schedule(arrives, to, None, Event::Message(from, bytes));
+    }
+
+    fn schedule(&mut self, when: Duration, at: usize, boot: Option<u64>, event: Event) {
+        self.scheduled += 1;
+        self.events.insert((when, self.scheduled), (at, boot, event));
+    }
+
+    /// Each boot's monotonic clock has an origin of its own.
+    fn clocks(&self, at: usize) -> (Instant, Duration) {
+        let board = &self.boards[at];
+        let wall = (YEAR_2027 + self.now).as_secs_f64() + board.calendar_ahead_s as f64;
+        (Instant(board.boots as i64 * -7_000_000_000) + self.now, Duration::from_secs_f64(wall.max(0.0)))
+    }
+}
+
+impl Board {
+    fn store(&mut self, record: Vec<u8>, replace: bool) {
+        if replace {
+            self.disk.clear();
+        }
+        self.disk.push(record);
+    }
+}

@@ -1,0 +1,217 @@
+//! What each kind of change does on a healthy cluster.
+
+use poletop_compiler::{Options, compile};
+use poletop_keeper::{Answer, Change, Role};
+use poletop_plan::{ControllerId, Revision};
+
+use crate::bench::{Cluster, NAMES, STANDARD, seconds};
+use crate::operator::{CURTAIL, delete, deploy, grid, grid_with, program, put, replace};
+
+const LOW: &str = "ceiling feeder=f1 pu=1.03";
+
+#[test]
+fn a_fact_changes_only_the_slices_that_use_it() {
+    let mut cluster = Cluster::of(5);
+    assert_eq!(cluster.save(put(LOW)), 2);
+    cluster.settle(5);
+    let revisions: Vec<_> = cluster.plans[&Revision(2)].iter().map(|slice| slice.label.revision.0).collect();
+    assert!(revisions.contains(&1) && revisions.contains(&2), "{revisions:?}");
+    assert!(cluster.boards[..5].iter().all(|board| board.published == Revision(2)));
+}
+
+#[test]
+fn the_plan_is_that_of_the_grid_with_the_fact_put() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(put(LOW));
+    let rules = poletop_language::check("curtail.rules", CURTAIL).unwrap();
+    let keepers = NAMES[..3].iter().map(|name| name.to_string()).collect();
+    let mut options = Options { revision: Revision(1), keepers, ..Options::default() };
+    (options.lineage, options.revision) = (compile(&rules, &grid(), &options).unwrap().lineage, Revision(2));
+    let Change::Put { relation, row, .. } = put(LOW) else { unreachable!() };
+    let expected = compile(&rules, &grid().put(&rules, &relation, &row).unwrap(), &options).unwrap();
+    assert!(cluster.plans[&Revision(2)].iter().map(|slice| slice.open().unwrap()).eq(expected.slices));
+}
+
+#[test]
+fn a_bad_change_is_refused_with_the_compilers_words_and_changes_nothing() {
+    let mut cluster = Cluster::of(3);
+    cluster.assert_refuses(deploy("typo.rules", &CURTAIL.replace("not exempt", "not exemtp")), "typo.rules:");
+    cluster.assert_refuses(put("ceiling feeder=f99 pu=1"), "f99");
+    cluster.assert_refuses(put("ceiling feeder=f1 pu=high"), "high");
+    cluster.assert_refuses(put("bus id=b"), "only facts");
+    cluster.assert_refuses(delete("celing feeder=f1"), "did you mean `ceiling`");
+    cluster.assert_refuses(Change::Rollback { to: None }, "no deploy before revision 1");
+    cluster.assert_refuses(Change::Promote, "no shadow");
+    assert_eq!((cluster.read().revision, cluster.plans.len()), (Revision(1), 1));
+}
+
+#[test]
+fn a_put_after_which_the_program_would_be_refused_is_refused() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(deploy("inverse.rules", &format!("{CURTAIL} inverse(F, 1 / Pu) if ceiling(F, Pu).")));
+    cluster.assert_refuses(put("ceiling feeder=f1 pu=0"), "inverse.rules");
+}
+
+#[test]
+fn a_request_is_applied_once_whichever_leader_gets_it() {
+    let mut cluster = Cluster::of(5);
+    let first = cluster.try_as("<once>", &put(LOW));
+    cluster.save(delete("ceiling feeder=f1"));
+    cluster.crash(0..5);
+    cluster.start(0..5);
+    assert_eq!(cluster.try_as("<once>", &put(LOW)), first);
+    assert!(!cluster.has(LOW));
+    assert!(matches!(cluster.try_as("<once>", &put("exempt inverter=f1i0")), Some(Answer::Refused { .. })));
+}
+
+#[test]
+fn a_late_copy_of_a_refused_request_is_not_saved() {
+    let mut cluster = Cluster::of(3);
+    let refusal = cluster.try_as("<late>", &put("storm"));
+    cluster.save(deploy("storm.rules", &format!("{CURTAIL} fact storm() everywhere.")));
+    assert_eq!(cluster.try_as("<late>", &put("storm")), refusal);
+    cluster.save(put("storm"));
+    assert!(cluster.has("storm"));
+}
+
+#[test]
+fn what_operators_put_and_deleted_survives_deploys() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(put(LOW));
+    cluster.save(delete("exempt inverter=f1i3"));
+    cluster.save(grid_with("ceiling", |_| "feeder,pu\nf1,1.06\nf3,1.02\n".into()));
+    assert!(cluster.has(LOW) && cluster.has("ceiling feeder=f3 pu=1.02") && !cluster.has("ceiling feeder=f2 pu=1.04"));
+
+    cluster.save(deploy("renamed.rules", &CURTAIL.replace("ceiling", "roof")));
+    assert!(!cluster.has(LOW));
+    cluster.save(Change::Rollback { to: None });
+    assert!(cluster.has(LOW) && !cluster.has("exempt inverter=f1i3") && cluster.has("exempt inverter=f4i0"));
+}
+
+#[test]
+fn a_grid_model_that_would_orphan_a_fact_waits_for_its_delete() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(put("exempt inverter=f1i0"));
+    let without = || grid_with("inverter", |text| text.replace("f1i0,", "other,"));
+    cluster.assert_refuses(without(), "rows that operators have put");
+    cluster.save(delete("exempt inverter=f1i0"));
+    cluster.save(without());
+}
+
+#[test]
+fn a_rollback_brings_back_a_program_and_its_grid_model_as_a_new_revision() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(put(LOW));
+    cluster.save(deploy("second.rules", &CURTAIL.replace("1.5", "2.5")));
+    cluster.save(grid_with("controller", |text| format!("{text}p99,s1,pole\n")));
+    assert_eq!(cluster.save(Change::Rollback { to: Some(2) }), 5);
+    assert_eq!(cluster.read().program().unwrap().name, "curtail.rules");
+    assert_eq!(cluster.plans[&Revision(5)].len() + 1, cluster.plans[&Revision(4)].len());
+}
+
+#[test]
+fn a_shadow_program_is_checked_and_kept_from_the_controllers_until_promoted() {
+    let mut cluster = Cluster::of(3);
+    let shadow = |text: &str| Change::Shadow { program: program("shadow.rules", text) };
+    cluster.assert_refuses(shadow("nonsense"), "shadow.rules");
+    cluster.save(shadow(CURTAIL));
+    cluster.save(Change::Drop);
+    cluster.save(shadow(&CURTAIL.replace("1.5", "2.5")));
+    cluster.settle(3);
+    assert_eq!(cluster.plans.len(), 1);
+
+    let promoted = Revision(cluster.save(Change::Promote));
+    assert!(cluster.plans[&promoted].iter().any(|slice| slice.label.revision == promoted));
+    assert!(cluster.read().shadow().is_none());
+}
+
+#[test]
+fn a_revocation_reaches_every_slice_and_outlasts_retirement() {
+    let mut cluster = Cluster::of(3);
+    let revoke = |name: &str| Change::Revoke { controller: name.into() };
+    cluster.assert_refuses(revoke("s1a"), "keeper replace");
+    cluster.assert_refuses(revoke("p99"), "no controller p99");
+    cluster.save(grid_with("controller", |text| format!("{text}p99,s1,pole\n")));
+    cluster.save(revoke("p99"));
+    let retired = Revision(cluster.save(Change::Rollback { to: None }));
+    assert!(cluster.plans[&retired].iter().all(|slice| slice.open().unwrap().revoked == [ControllerId::of("p99")]));
+}
+
+#[test]
+fn a_grid_model_may_not_strand_a_keeper() {
+    let mut cluster = Cluster::of(3);
+    cluster.assert_refuses(grid_with("controller", |text| text.replace("s1b,", "s1c,")), "s1b is a keeper");
+    let addressed = |text: &str| text.replace('\n', ",host:1\n").replacen("host:1", "address", 1);
+    cluster.save(grid_with("controller", addressed));
+    cluster.assert_refuses(Change::deploy(None, Some(&grid())), "no address");
+}
+
+#[test]
+fn a_dead_keeper_is_replaced_by_a_dormant_one() {
+    let mut cluster = Cluster::of(3);
+    cluster.assert_refuses(replace("s1a", "p1"), "not a substation controller");
+    cluster.crash([0]);
+    cluster.save(replace("s1a", "s3b"));
+    cluster.settle(3);
+    cluster.crash([1]);
+    cluster.save(put(LOW));
+
+    // The new keeper loses its disk, and with it all knowledge that it is one. The old one comes back.
+    cluster.start([0, 1]);
+    cluster.settle(3);
+    cluster.crash([1, 2, 5]);
+    cluster.boards[5].disk.clear();
+    cluster.start([1, 2, 5]);
+    cluster.settle(3);
+    assert!(cluster.has(LOW));
+    assert!(!matches!(cluster.role(0), Some(Role::Leader | Role::Follower)));
+}
+
+#[test]
+fn a_leader_can_replace_itself_and_falls_asleep() {
+    let mut cluster = Cluster::of(5);
+    let leader = cluster.settle(5);
+    cluster.save(replace(NAMES[leader], "s3b"));
+    cluster.run_for(seconds(15));
+    assert_eq!(cluster.role(leader), Some(Role::Dormant));
+    cluster.save(put(LOW));
+    cluster.settle(5);
+}
+
+#[test]
+fn a_keeper_keeps_its_seat_until_its_successor_answers() {
+    let mut cluster = Cluster::of(3);
+    cluster.crash([5]);
+    cluster.save(replace("s1a", "s3b"));
+    cluster.crash([1]);
+    cluster.save(put(LOW));
+    cluster.start([1, 5]);
+    cluster.run_for(seconds(20));
+    assert_eq!(cluster.role(0), Some(Role::Dormant));
+    cluster.settle(3);
+}
+
+#[test]
+fn one_keeper_saves_nothing_and_two_need_each_other() {
+    Cluster::boot(1, STANDARD, 1).assert_refuses(deploy("curtail.rules", CURTAIL), "two controllers");
+    let mut two = Cluster::of(2);
+    two.crash([0]);
+    assert_eq!(two.try_change(delete("exempt inverter=f1i3")), None);
+    two.start([0]);
+    two.save(put(LOW));
+}
+
+#[test]
+fn the_log_is_compacted_and_the_history_is_not() {
+    let mut cluster = Cluster::of(3);
+    cluster.isolate(&[0]);
+    for step in 0..600 {
+        cluster.save(put(&format!("ceiling feeder=f1 pu=1.0{step}")));
+    }
+    assert!(cluster.boards[1].disk.len() < 500, "{} records", cluster.boards[1].disk.len());
+    cluster.cuts.clear();
+    cluster.settle(3);
+    cluster.crash(0..3);
+    cluster.start(0..3);
+    assert!(cluster.read().history().map(|record| record.revision).eq(1..=601));
+}

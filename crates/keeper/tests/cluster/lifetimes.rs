@@ -1,0 +1,76 @@
+//! Facts that end by themselves.
+
+use std::time::Duration;
+
+use crate::bench::{Cluster, seconds};
+use crate::operator::{CURTAIL, delete, deploy, put, put_for};
+
+const BRIEF: &str = "ceiling feeder=f2 pu=1.01";
+const LIFETIME: u32 = 300;
+
+/// Puts a fact for five minutes, does the mischief, and checks that it ends no earlier and at most `late` later.
+#[track_caller]
+fn assert_ends_on_time(late: Duration, mischief: impl FnOnce(&mut Cluster)) {
+    let mut cluster = Cluster::of(5);
+    let end = cluster.now + seconds(LIFETIME.into());
+    cluster.save(put_for(BRIEF, Some(LIFETIME)));
+    cluster.run_for(seconds(100));
+    mischief(&mut cluster);
+    cluster.run_for(end - seconds(1) - cluster.now);
+    assert!(cluster.has(BRIEF), "it ended early");
+    cluster.run_for(seconds(2) + late);
+    assert!(!cluster.has(BRIEF), "it has not ended");
+    assert!(cluster.has("ceiling feeder=f2 pu=1.04"), "the row that it covered is not back");
+}
+
+fn power_cut(cluster: &mut Cluster, while_off: impl FnOnce(&mut Cluster)) {
+    cluster.crash(0..5);
+    while_off(cluster);
+    cluster.run_for(seconds(50));
+    cluster.start(0..5);
+}
+
+#[test]
+fn a_fact_ends_through_the_leaders_crash_whatever_the_calendars_say() {
+    assert_ends_on_time(Duration::ZERO, |cluster| {
+        let leader = cluster.settle(5);
+        cluster.boards.iter_mut().zip([86_400, -86_400].iter().cycle()).for_each(|(it, s)| it.calendar_ahead_s = *s);
+        cluster.crash([leader]);
+        cluster.start([leader]);
+    });
+}
+
+#[test]
+fn a_fact_ends_through_a_power_cut_in_which_two_calendars_jump() {
+    assert_ends_on_time(Duration::ZERO, |cluster| {
+        power_cut(cluster, |cluster| (cluster.boards[0].calendar_ahead_s, cluster.boards[3].calendar_ahead_s) = (9_000, 9_000));
+    });
+}
+
+#[test]
+fn boards_that_forget_the_date_lose_only_the_outage_and_a_minute() {
+    assert_ends_on_time(seconds(50 + 60), |cluster| {
+        power_cut(cluster, |cluster| cluster.boards.iter_mut().for_each(|board| board.calendar_ahead_s = -1 << 40));
+    });
+}
+
+#[test]
+fn a_later_put_of_the_same_key_is_not_ended() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(put_for(BRIEF, Some(10)));
+    cluster.save(put(BRIEF));
+    cluster.run_for(seconds(20));
+    assert!(cluster.has(BRIEF));
+}
+
+#[test]
+fn a_fact_that_the_program_cannot_do_without_stays_until_it_can() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(put("ceiling feeder=f2 pu=0"));
+    cluster.save(put_for(BRIEF, Some(10)));
+    cluster.save(deploy("inverse.rules", &format!("{CURTAIL} inverse(F, 1 / Pu) if ceiling(F, Pu).")));
+    cluster.run_for(seconds(20));
+    assert!(cluster.has(BRIEF) && cluster.alarms.len() == 1, "{:?}", cluster.alarms);
+    cluster.save(delete("ceiling feeder=f2"));
+    assert!(!cluster.has(BRIEF));
+}

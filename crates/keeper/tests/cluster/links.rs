@@ -1,0 +1,78 @@
+//! What the keepers cost, and how they fare on bad links. All times are simulated. `--nocapture` shows the figures.
+
+use std::time::Duration;
+
+use poletop_keeper::{Answer, Role};
+
+use crate::bench::{Cluster, HARSH, Links, STANDARD, seconds};
+use crate::operator::{grid_with, put};
+
+const LOW: &str = "ceiling feeder=f1 pu=1.03";
+
+/// The median and the worst of 40 seeds.
+fn measure(what: &str, links: Links, run: impl Fn(&mut Cluster)) -> Duration {
+    let time = |seed| {
+        let mut cluster = Cluster::running(5, links, seed);
+        let began = cluster.now;
+        run(&mut cluster);
+        cluster.save(put(LOW));
+        cluster.now - began
+    };
+    let mut times: Vec<Duration> = (0..40).map(time).collect();
+    times.sort();
+    println!("{what}, {} ms each way: median {:?}, worst {:?}", links.delay_ms, times[20], times[39]);
+    times[39]
+}
+
+#[test]
+fn a_fact_is_saved_and_pushed_in_about_one_round_trip() {
+    assert!(measure("put", STANDARD, |_| {}) < Duration::from_millis(200));
+    assert!(measure("put", HARSH, |_| {}) < seconds(2));
+}
+
+#[test]
+fn saves_go_on_soon_after_the_leader_or_all_keepers_crash() {
+    for (links, limit) in [(STANDARD, seconds(8)), (HARSH, seconds(20))] {
+        assert!(measure("leader killed", links, |cluster| cluster.crash(cluster.with_role(Role::Leader))) < limit);
+        let power_cut = |cluster: &mut Cluster| (cluster.crash(0..5), cluster.start(0..5)).1;
+        assert!(measure("power cut", links, power_cut) < limit);
+    }
+}
+
+#[test]
+fn an_idle_cluster_sends_only_heartbeats_and_keeps_its_leader_on_harsh_links() {
+    let mut cluster = Cluster::running(5, HARSH, 1);
+    let before = (cluster.messages, cluster.bytes, cluster.pushes.len(), cluster.boards[0].disk.clone());
+    cluster.run_for(seconds(600));
+    let (messages, bytes) = ((cluster.messages - before.0) / 600, (cluster.bytes - before.1) / 600);
+    println!("idle: {messages} messages and {bytes} bytes a second among five keepers");
+    assert!(messages <= 16);
+    assert!(cluster.pushes.len() == before.2 && cluster.boards[0].disk == before.3);
+    assert!(cluster.role(5) == Some(Role::Dormant) && cluster.boards[5].disk.is_empty());
+}
+
+#[test]
+fn a_large_grid_model_crosses_harsh_links_about_once() {
+    let mut cluster = Cluster::running(5, HARSH, 1);
+    let mut random = fastrand::Rng::with_seed(1);
+    let rows: String = (0..100_000).map(|row| format!("meter{row},{}\n", random.u32(..))).collect();
+    let (size, leader, began, sent) = (rows.len() as u64, cluster.settle(5), cluster.now, cluster.bytes);
+    let ticket = cluster.send_to(leader, "<large>", Some(grid_with("meter", |_| format!("id,serial\n{rows}"))));
+    cluster.run_until(seconds(300), |cluster| cluster.answers.contains_key(&ticket));
+    println!("{size} bytes saved in {:?}, with {} sent to four followers", cluster.now - began, cluster.bytes - sent);
+    assert!(matches!(cluster.answers.get(&ticket), Some(Answer::Saved { .. })));
+    assert!(cluster.bytes - sent < 4 * size);
+
+    cluster.settle(5);
+    let (follower, began) = ((leader + 1) % 5, cluster.now);
+    cluster.crash([follower]);
+    cluster.start([follower]);
+    assert!(cluster.run_until(seconds(300), |cluster| cluster.role(follower) == Some(Role::Follower)));
+    println!("a restarted keeper caught up in {:?}", cluster.now - began);
+    assert!(cluster.now - began < seconds(20), "it was sent the grid model that it had");
+
+    cluster.crash([follower]);
+    cluster.boards[follower].disk.clear();
+    cluster.start([follower]);
+    assert!(cluster.run_until(seconds(300), |cluster| cluster.role(follower) == Some(Role::Follower)));
+}

@@ -1,0 +1,9 @@
+//! Whole clusters of keepers, on a simulated network, clocks and disks.
+
+mod bench;
+mod changes;
+mod faults;
+mod lifetimes;
+mod links;
+mod operator;
+mod recovery;

@@ -1,0 +1,163 @@
+//! Restarts, with whatever is left of a disk.
+
+use poletop_keeper::{Answer, Change, Role};
+use poletop_plan::Revision;
+
+use crate::bench::{Cluster, STANDARD, seconds};
+use crate::operator::{CURTAIL, deploy, grid, program, put};
+
+const LOW: &str = "ceiling feeder=f1 pu=1.03";
+
+/// Five keepers, where only the leader and the two after it have `LOW`. Returns those three, and then the others.
+fn saved_at_a_bare_majority(seed: u64) -> (Cluster, [usize; 5]) {
+    let mut cluster = Cluster::running(5, STANDARD, seed);
+    let leader = cluster.settle(5);
+    let order = [0, 1, 2, 3, 4].map(|step| (leader + step) % 5);
+    cluster.isolate(&order[3..]);
+    cluster.save(put(LOW));
+    (cluster, order)
+}
+
+#[test]
+fn a_keeper_with_an_empty_disk_does_not_help_to_elect_those_who_missed_a_save() {
+    let (mut cluster, [leader, second, wiped, ..]) = saved_at_a_bare_majority(1);
+    cluster.crash([leader, second, wiped]);
+    cluster.boards[wiped].disk.clear();
+    cluster.cuts.clear();
+    cluster.start([wiped]);
+    assert!(!cluster.run_until(seconds(60), |cluster| !cluster.with_role(Role::Leader).is_empty()));
+
+    cluster.start([second]);
+    assert!(cluster.has(LOW));
+}
+
+#[test]
+fn four_of_five_come_back_from_a_power_cut_with_one_disk_old_empty_or_corrupt() {
+    let damages: [fn(&mut Vec<Vec<u8>>); 3] = [|disk| disk.truncate(disk.len() - 1), Vec::clear, |disk| disk[0][40] ^= 1];
+    for (seed, damage) in (0..12).zip(damages.iter().cycle()) {
+        let (mut cluster, order) = saved_at_a_bare_majority(seed);
+        cluster.crash(0..5);
+        cluster.cuts.clear();
+        damage(&mut cluster.boards[order[1]].disk);
+        cluster.start(order[1..].to_vec());
+        assert!(cluster.has(LOW), "seed {seed}");
+        assert_eq!(cluster.save(put("exempt inverter=f1i0")), 3);
+    }
+}
+
+#[test]
+fn two_of_three_wait_for_the_third() {
+    let mut cluster = Cluster::of(3);
+    cluster.crash(0..3);
+    cluster.start(0..2);
+    assert_eq!(cluster.try_change(put(LOW)), None);
+    cluster.start([2]);
+    cluster.save(put(LOW));
+}
+
+#[test]
+fn keepers_lose_their_disks_one_after_another_under_a_live_leader() {
+    let mut cluster = Cluster::of(3);
+    for (round, at) in (0..9).zip((0..3).cycle()) {
+        cluster.crash([at]);
+        cluster.boards[at].disk.clear();
+        cluster.start([at]);
+        assert_eq!(cluster.save(put(LOW)), round + 2);
+        cluster.settle(3);
+    }
+    assert_eq!(cluster.alarms, [""; 0]);
+}
+
+#[test]
+fn a_new_leader_pushes_the_plan_again() {
+    let mut cluster = Cluster::of(5);
+    let old = cluster.settle(5);
+    cluster.crash([old]);
+    let new = cluster.settle(4);
+    assert_eq!(cluster.pushes.iter().map(|push| (push.1, push.2 .0)).collect::<Vec<_>>(), [(old, 1), (new, 1)]);
+}
+
+#[test]
+fn a_leader_that_is_cut_off_neither_saves_nor_answers_reads() {
+    let mut cluster = Cluster::of(5);
+    let old = cluster.settle(5);
+    cluster.boards[old].paused_until = cluster.now + seconds(10);
+    cluster.isolate(&[old]);
+    cluster.run_for(seconds(10));
+    let (read, change) = (cluster.send_to(old, "", None), cluster.send_to(old, "<cut off>", Some(put(LOW))));
+    cluster.run_for(seconds(10));
+    assert!(cluster.reads[&read].is_err());
+    assert!(matches!(cluster.answers[&change], Answer::Unknown { .. }));
+    cluster.cuts.clear();
+    assert!(!cluster.has(LOW));
+}
+
+#[test]
+fn one_full_disk_stops_nothing() {
+    let mut cluster = Cluster::of(3);
+    let leader = cluster.settle(3);
+    cluster.boards[leader].disk_is_full = true;
+    cluster.save(put(LOW));
+    assert_eq!(cluster.role(leader), Some(Role::DiskFailed));
+    cluster.boards[leader].disk_is_full = false;
+    cluster.settle(3);
+}
+
+#[test]
+fn full_disks_refuse_a_save_for_good_and_recover_when_there_is_room() {
+    let mut cluster = Cluster::of(3);
+    let leader = cluster.settle(3);
+    cluster.boards.iter_mut().for_each(|board| board.disk_is_full = true);
+    let ticket = cluster.send_to(leader, "<no room>", Some(put(LOW)));
+    cluster.run_for(seconds(30));
+    assert!(matches!(&cluster.answers[&ticket], Answer::Unavailable(it) if it.reason.contains("disk")));
+    assert!(cluster.with_role(Role::Leader).is_empty());
+    cluster.boards.iter_mut().for_each(|board| board.disk_is_full = false);
+    assert!(!cluster.has(LOW));
+}
+
+#[test]
+fn when_every_disk_is_old_the_keepers_say_so_and_use_no_revision_again() {
+    let mut cluster = Cluster::of(5);
+    let old: Vec<_> = cluster.boards.iter().map(|board| board.disk.clone()).collect();
+    cluster.save(put(LOW));
+    cluster.crash(0..5);
+    cluster.boards.iter_mut().zip(old).for_each(|(board, disk)| board.disk = disk);
+    let pushes = cluster.pushes.len();
+    cluster.start(0..5);
+
+    cluster.assert_refuses(put("exempt inverter=f1i0"), "HAVE BEEN LOST");
+    assert!(cluster.alarms.iter().any(|alarm| alarm.contains("HAVE BEEN LOST")));
+    assert_eq!(cluster.pushes.len(), pushes, "an old plan was pushed");
+    let mended = Revision(cluster.save(deploy("curtail.rules", CURTAIL)));
+    assert!(mended > Revision(2) && cluster.plans[&mended].iter().all(|slice| slice.label.revision == mended));
+    cluster.save(put(LOW));
+}
+
+#[test]
+fn the_one_disk_that_is_left_is_waited_for_and_adopted() {
+    let mut cluster = Cluster::of(5);
+    cluster.save(put(LOW));
+    cluster.settle(5);
+    cluster.crash(0..5);
+    cluster.boards[..4].iter_mut().for_each(|board| board.disk.clear());
+    cluster.start(0..4);
+    cluster.run_for(seconds(5));
+    cluster.start([4]);
+    assert!(cluster.has(LOW));
+}
+
+#[test]
+fn a_keeper_that_the_others_began_again_without_rejoins_them_and_says_so() {
+    let mut cluster = Cluster::of(5);
+    cluster.save(put(LOW));
+    cluster.settle(5);
+    cluster.isolate(&[4]);
+    cluster.crash(0..4);
+    cluster.boards[..4].iter_mut().for_each(|board| board.disk.clear());
+    cluster.start(0..4);
+    assert!(cluster.save(Change::deploy(Some(program("again.rules", CURTAIL)), Some(&grid()))) > 2);
+    cluster.cuts.clear();
+    cluster.settle(5);
+    assert!(cluster.alarms.iter().any(|alarm| alarm.contains("without its log")), "{:?}", cluster.alarms);
+}
