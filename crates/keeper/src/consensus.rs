@@ -164,7 +164,8 @@ impl Keeper {
         let Some(to) = self.address_of(Incarnation(message.to)) else { return };
         let is_snapshot = message.msg_type == MessageType::MsgSnapshot;
         let ledger = if is_snapshot { self.snapshot_for(to, Incarnation(message.to)) } else { Vec::new() };
-        let is_large = message.entries.iter().map(|entry| entry.context.len()).sum::<usize>() + ledger.len() > PIECE_BYTES;
+        let is_large =
+            message.entries.iter().map(|entry| entry.context.len()).sum::<usize>() + ledger.len() > PIECE_BYTES;
         if is_large && self.courier.is_carrying_to(to) {
             return;
         }

@@ -83,7 +83,8 @@ impl Courier {
         let bytes = compress_to_vec(&plain, FASTEST_COMPRESSION);
         let unsent = (0..bytes.len().div_ceil(PIECE_BYTES)).collect();
         let (receiver, wait, moved_at, (flying, repeated)) = (message.to, SHORTEST_WAIT, now, Default::default());
-        self.outgoing.insert(to, Outgoing { parcel, receiver, last_index, bytes, unsent, flying, repeated, moved_at, wait });
+        self.outgoing
+            .insert(to, Outgoing { parcel, receiver, last_index, bytes, unsent, flying, repeated, moved_at, wait });
     }
 
     pub fn poll_piece(&mut self, now: Instant) -> Option<(ControllerId, Piece)> {
@@ -128,7 +129,8 @@ impl Courier {
     pub fn tick(&mut self, now: Instant, is_needed: impl Fn(Incarnation, u64) -> bool) {
         self.incoming.retain(|_, incoming| now - incoming.moved_at < 2 * GIVE_UP_AFTER);
         self.outgoing.retain(|_, out| {
-            let overdue: Vec<_> = out.flying.extract_if(.., |_, sent_at| now - *sent_at >= out.wait).map(|it| it.0).collect();
+            let overdue: Vec<_> =
+                out.flying.extract_if(.., |_, sent_at| now - *sent_at >= out.wait).map(|it| it.0).collect();
             if !overdue.is_empty() {
                 out.wait = (out.wait * 2).min(LONGEST_WAIT);
             }
@@ -136,7 +138,8 @@ impl Courier {
             out.unsent.extend(overdue);
             // A delivered parcel stays a little longer, while its receiver writes it down.
             let is_delivered = out.flying.is_empty() && out.unsent.is_empty();
-            now - out.moved_at < if is_delivered { out.wait } else { GIVE_UP_AFTER } && is_needed(out.receiver, out.last_index)
+            now - out.moved_at < if is_delivered { out.wait } else { GIVE_UP_AFTER }
+                && is_needed(out.receiver, out.last_index)
         });
     }
 }

@@ -93,7 +93,8 @@ impl Cluster {
         for at in boards {
             let contact = |name: &&str| Contact { name: (*name).into(), address: "".into() };
             let keepers = NAMES[..self.first_keepers].iter().map(contact).collect();
-            let config = Config { name: NAMES[at].into(), boot: self.random.u64(..), keepers, seal: Arc::new(|_| vec![]) };
+            let config =
+                Config { name: NAMES[at].into(), boot: self.random.u64(..), keepers, seal: Arc::new(|_| vec![]) };
             if self.boards[at].keeper.is_none() {
                 let (now, wall) = self.clocks(at);
                 self.boards[at].keeper = Some(Keeper::new(now, wall, config, self.boards[at].disk.clone()));

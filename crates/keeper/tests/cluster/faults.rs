@@ -32,7 +32,8 @@ fn nothing_saved_is_lost_or_applied_twice_and_no_read_is_stale() {
     let seeds = std::env::var("KEEPER_SEEDS").unwrap_or("0..120".to_owned());
     let (first, end) = seeds.split_once("..").expect("a range, as in 0..100");
     let fails = |&seed: &u64| std::panic::catch_unwind(|| run(seed).judge()).is_err();
-    let failed: Vec<u64> = (first.parse::<u64>().unwrap()..end.parse().unwrap()).into_par_iter().filter(fails).collect();
+    let failed: Vec<u64> =
+        (first.parse::<u64>().unwrap()..end.parse().unwrap()).into_par_iter().filter(fails).collect();
     assert!(failed.is_empty(), "these seeds failed: {failed:?}");
 }
 
@@ -129,7 +130,8 @@ impl Search {
         let mut had_effect = BTreeSet::new();
         for (ticket, id) in (0..).map(Ticket).zip(&cluster.requests).filter(|(_, id)| self.changes.contains_key(*id)) {
             let statement = self.changes[id].statement(id);
-            let saved_as: Vec<_> = history.iter().filter(|it| it.statement == statement).map(|it| it.revision).collect();
+            let saved_as: Vec<_> =
+                history.iter().filter(|it| it.statement == statement).map(|it| it.revision).collect();
             match cluster.answers.get(&ticket) {
                 Some(Answer::Saved { revision, .. }) => assert_eq!(saved_as, [*revision], "{id}"),
                 Some(Answer::Refused { .. }) => assert_eq!(saved_as, [0; 0], "{id} was refused"),

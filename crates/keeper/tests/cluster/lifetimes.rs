@@ -43,7 +43,9 @@ fn a_fact_ends_through_the_leaders_crash_whatever_the_calendars_say() {
 #[test]
 fn a_fact_ends_through_a_power_cut_in_which_two_calendars_jump() {
     assert_ends_on_time(Duration::ZERO, |cluster| {
-        power_cut(cluster, |cluster| (cluster.boards[0].calendar_ahead_s, cluster.boards[3].calendar_ahead_s) = (9_000, 9_000));
+        power_cut(cluster, |cluster| {
+            (cluster.boards[0].calendar_ahead_s, cluster.boards[3].calendar_ahead_s) = (9_000, 9_000)
+        });
     });
 }
 

@@ -72,7 +72,8 @@ impl Cluster {
     #[track_caller]
     pub fn settle(&mut self, keepers: usize) -> usize {
         let is_settled = |cluster: &Cluster| {
-            let (&[leader], followers) = (&cluster.with_role(Role::Leader)[..], cluster.with_role(Role::Follower)) else {
+            let (&[leader], followers) = (&cluster.with_role(Role::Leader)[..], cluster.with_role(Role::Follower))
+            else {
                 return false;
             };
             let is_level = |&at: &usize| cluster.boards[at].published == cluster.boards[leader].published;

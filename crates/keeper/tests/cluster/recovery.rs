@@ -33,7 +33,8 @@ fn a_keeper_with_an_empty_disk_does_not_help_to_elect_those_who_missed_a_save() 
 
 #[test]
 fn four_of_five_come_back_from_a_power_cut_with_one_disk_old_empty_or_corrupt() {
-    let damages: [fn(&mut Vec<Vec<u8>>); 3] = [|disk| disk.truncate(disk.len() - 1), Vec::clear, |disk| disk[0][40] ^= 1];
+    let damages: [fn(&mut Vec<Vec<u8>>); 3] =
+        [|disk| disk.truncate(disk.len() - 1), Vec::clear, |disk| disk[0][40] ^= 1];
     for (seed, damage) in (0..12).zip(damages.iter().cycle()) {
         let (mut cluster, order) = saved_at_a_bare_majority(seed);
         cluster.crash(0..5);
@@ -74,7 +75,7 @@ fn a_new_leader_pushes_the_plan_again() {
     let old = cluster.settle(5);
     cluster.crash([old]);
     let new = cluster.settle(4);
-    assert_eq!(cluster.pushes.iter().map(|push| (push.1, push.2 .0)).collect::<Vec<_>>(), [(old, 1), (new, 1)]);
+    assert_eq!(cluster.pushes.iter().map(|push| (push.1, push.2.0)).collect::<Vec<_>>(), [(old, 1), (new, 1)]);
 }
 
 #[test]

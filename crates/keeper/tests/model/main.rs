@@ -17,7 +17,8 @@ fn assert_holds(model: Recovery) {
 }
 
 fn assert_fails(flaw: Flaw, model: Recovery) {
-    let checker = Recovery { flaw: Some(flaw), ..model }.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+    let checker =
+        Recovery { flaw: Some(flaw), ..model }.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
     println!("{:?}", checker.assert_any_discovery(NOTHING_LOST).into_actions());
 }
 

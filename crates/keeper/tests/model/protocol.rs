@@ -86,14 +86,22 @@ pub struct State {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
     Write,
-    Replicate { to: usize },
-    Seat { outsider: usize },
+    Replicate {
+        to: usize,
+    },
+    Seat {
+        outsider: usize,
+    },
     /// By these keepers, as bits.
-    Elect { voters: u8 },
+    Elect {
+        voters: u8,
+    },
     Restart,
     RestartWithOldDisk,
     RestartWithEmptyDisk,
-    CallForPledges { era: u8 },
+    CallForPledges {
+        era: u8,
+    },
     AskAgain,
     Found,
     Pledge(Group),
@@ -124,7 +132,10 @@ impl Model for Recovery {
         let everyone = 0..self.keepers;
         for (at, keeper) in state.keepers.iter().enumerate() {
             let mut steps = vec![Step::Restart, Step::RestartWithOldDisk, Step::RestartWithEmptyDisk];
-            steps.extend((1..=state.eras.len() as Group).flat_map(|group| [Step::Pledge(group), Step::PledgeUnheard(group), Step::Confirm(group)]));
+            steps.extend(
+                (1..=state.eras.len() as Group)
+                    .flat_map(|group| [Step::Pledge(group), Step::PledgeUnheard(group), Step::Confirm(group)]),
+            );
             // A founder may or may not have heard of the last founding.
             let eras = keeper.promised.max(1) + 1..=state.eras.len() as u8 + 2;
             steps.extend(eras.filter(|_| state.eras.len() < self.foundings).map(|era| Step::CallForPledges { era }));
@@ -134,7 +145,8 @@ impl Model for Recovery {
                     steps.extend(everyone.clone().flat_map(|to| [Step::Replicate { to }, Step::Seat { outsider: to }]));
                 }
                 Role::Member { .. } => {
-                    let is_majority = |voters: &u8| voters >> at & 1 == 1 && voters.count_ones() as usize == self.majority();
+                    let is_majority =
+                        |voters: &u8| voters >> at & 1 == 1 && voters.count_ones() as usize == self.majority();
                     steps.extend((0..1 << self.keepers).filter(is_majority).map(|voters| Step::Elect { voters }));
                 }
                 Role::Founder { .. } => steps.extend([Step::AskAgain, Step::Found]),
@@ -152,7 +164,9 @@ impl Model for Recovery {
             Step::Restart | Step::RestartWithOldDisk | Step::RestartWithEmptyDisk => self.restart(&mut state, at, step),
             Step::CallForPledges { era } => call_for_pledges(&mut state, at, era),
             Step::AskAgain | Step::Found => self.found(&mut state, at, step),
-            Step::Pledge(group) | Step::PledgeUnheard(group) | Step::Confirm(group) => answer_founder(&mut state, at, group, step),
+            Step::Pledge(group) | Step::PledgeUnheard(group) | Step::Confirm(group) => {
+                answer_founder(&mut state, at, group, step)
+            }
         }?;
         self.save(&mut state);
         forget_what_is_over(&mut state);
