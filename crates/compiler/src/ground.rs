@@ -11,7 +11,7 @@ use rayon::prelude::*;
 use crate::lists::Lists;
 use crate::residual::Residual;
 use crate::skeleton::{Binding, Join, Probe, Skeleton, Table};
-use crate::syntax::{contributions, has_cells, is_live, is_output, measured, measured_variable, structural};
+use crate::syntax::{contributions, has_cells, is_live, measured, measured_variable, structural};
 
 pub struct Ground<'a> {
     /// Its tables give the cells' keys.
@@ -115,7 +115,7 @@ impl<'a> Ground<'a> {
         let family = Family {
             relation: id,
             first: self.family_of.len() as CellId,
-            stage: stratum.map_or(0, |at| at + 1) + if is_output(relation) { program.strata.len() } else { 0 },
+            stage: stratum.map_or(0, |at| at + 1) + if relation.kind.is_output() { program.strata.len() } else { 0 },
             recursive: stratum.is_some_and(|at| program.strata[at].recursive),
             folds: folds.unwrap_or_else(|| vec![Fold::Group; text_columns.len()]).into(),
             text_columns,
@@ -182,7 +182,7 @@ impl<'a> Ground<'a> {
         const COUNTED_AT_ONCE: usize = 4096;
         let (program, rule) = (self.skeleton.program, grounder.join.rule);
         let (key, values) = (contributions(program, rule, false).0, contributions(program, rule, true).0);
-        let reads_nothing_live = !rule.atoms.iter().chain(&rule.negated).any(|atom| is_live(program, atom));
+        let reads_nothing_live = !rule.reads().any(|atom| is_live(program, atom));
         let (mut found, mut row, mut uncounted) = (Vec::new(), Vec::new(), 0);
         grounder.join.run(&self.skeleton, None, |binding| {
             if reads_nothing_live {

@@ -82,7 +82,7 @@ pub fn compile_with_fan_in(
     let mut skeleton = Skeleton::evaluate(program, &model)?;
     let failsafes = skeleton::failsafes(&mut skeleton)?;
     let mut ground = Ground::new(skeleton)?;
-    let scopes = split::scopes(&mut ground, &roster);
+    let scopes = split::scopes(&mut ground, &model);
 
     let mut forest = Forest::new(&roster, fan_in);
     let trees: Vec<Tree> = scopes.iter().map(|scope| forest.grow(&scope.sites)).collect();

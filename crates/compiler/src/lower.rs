@@ -15,7 +15,7 @@ use crate::localize::{Local, Task};
 use crate::place::{Crossing, Way};
 use crate::roster::Roster;
 use crate::scope::{Scope, renamed};
-use crate::syntax::{device_table, is_output, measured};
+use crate::syntax::measured;
 use crate::tree::{Node, Tree};
 
 pub struct Lowering<'a> {
@@ -66,7 +66,7 @@ impl<'a> Lowering<'a> {
         let id = |cell: &usize| scope.cells[*cell].id;
         let numbering = Numbering::new(scope, local, children);
         let (setpoints, views): (Vec<usize>, Vec<usize>) =
-            local.wanted.iter().partition(|cell| is_output(ground.relation(id(cell))));
+            local.wanted.iter().partition(|cell| ground.relation(id(cell)).kind.is_output());
         let child = |(at, child): (usize, &&Local)| Child {
             up: fields(&child.to_parent, |field, _| numbering.children[at] + field as CellId),
             down: fields(&child.from_parent, |_, crossing| numbering.whole[&crossing.cell]),
@@ -95,7 +95,7 @@ impl<'a> Lowering<'a> {
     }
 
     fn device(&self, cell: CellId) -> DeviceName {
-        let table = device_table(self.ground.relation(cell)).expect("inputs and outputs have devices");
+        let table = self.ground.relation(cell).device_table().expect("inputs and outputs have devices");
         DeviceName {
             table: self.names[table].clone(),
             id: self.ground.skeleton.texts.text(self.ground.key(cell)[0]).clone(),

@@ -13,7 +13,6 @@ use rustc_hash::FxHashMap;
 use crate::ground::Ground;
 use crate::lists::Lists;
 use crate::scope::Scope;
-use crate::syntax::is_output;
 use crate::tree::{Node, Tree};
 
 /// What it is worth, in values for each edge, to compute a view going up, where a change in its rows is noticed at once.
@@ -109,7 +108,7 @@ impl<'a> Placer<'a> {
         let stage = |cells: &Range<usize>| self.ground.family(self.scope.cells[cells.start].id).stage;
         let derived = self.components.partition_point(|cells| self.scope.derivations[cells.start].is_empty());
         let stages = self.components[derived..].chunk_by(|a, b| stage(a) == stage(b));
-        let is_view = |cells: &Range<usize>| !is_output(self.ground.relation(self.scope.cells[cells.start].id));
+        let is_view = |cells: &Range<usize>| !self.ground.relation(self.scope.cells[cells.start].id).kind.is_output();
 
         let all_down = self.arrange(&BTreeSet::new());
         let flows_up = |cells: &&Range<usize>| {

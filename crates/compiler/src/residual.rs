@@ -108,7 +108,7 @@ impl Splitter<'_> {
     }
 
     fn formula(&mut self, expr: &Expr) -> Formula {
-        let is_measured = variables(expr).any(|variable| self.rule.variables[variable].measured);
+        let is_measured = expr.is_measured(&self.rule.variables);
         match expr {
             Expr::Literal(Value::Number(number)) => Formula::Literal(number.millionths()),
             Expr::Unary(op, operand) if is_measured => Formula::Unary(*op, Box::new(self.formula(operand))),
@@ -138,7 +138,7 @@ impl Splitter<'_> {
     fn occurrences(&self, variable: VariableId) -> usize {
         let rule = self.rule;
         let head = contributions(self.program, rule, true).0;
-        (rule.atoms.iter().chain(&rule.negated).flat_map(|atom| &atom.terms).filter_map(variable_of))
+        (rule.reads().flat_map(|atom| &atom.terms).filter_map(variable_of))
             .chain(head.iter().chain(rule.assignments.iter().map(|it| &it.value)).flat_map(variables))
             .chain(rule.comparisons.iter().flat_map(compared))
             .filter(|&other| other == variable)

@@ -1,12 +1,10 @@
-//! The controllers, from `controller.csv`, and the site at which each row of the grid lives.
+//! The controllers, from `controller.csv`.
 
 use std::collections::BTreeMap;
 
-use poletop_language::{Grid, Home, RelationId, Type};
-use poletop_plan::{Contact, ControllerId, SiteId, Word};
+use poletop_language::Grid;
+use poletop_plan::{Contact, ControllerId, SiteId};
 use rustc_hash::FxHashMap;
-
-use crate::skeleton::Skeleton;
 
 /// A controller's row in `controller.csv`, and so its site.
 pub type Site = u32;
@@ -62,35 +60,5 @@ impl Roster {
 
     pub fn sites_by_name(&self) -> FxHashMap<&str, Site> {
         self.controllers.iter().map(|controller| &*controller.contact.name).zip(0..).collect()
-    }
-}
-
-/// Follows the `at` declarations, for the tables that have been asked about.
-pub struct Homes(FxHashMap<RelationId, FxHashMap<Word, Site>>);
-
-impl Homes {
-    pub fn new() -> Homes {
-        Homes(FxHashMap::default())
-    }
-
-    /// The site of each id of a table.
-    pub fn of(&mut self, table: RelationId, skeleton: &Skeleton, roster: &Roster) -> &FxHashMap<Word, Site> {
-        if !self.0.contains_key(&table) {
-            let sites = self.follow(table, skeleton, roster);
-            self.0.insert(table, sites);
-        }
-        &self.0[&table]
-    }
-
-    fn follow(&mut self, table: RelationId, skeleton: &Skeleton, roster: &Roster) -> FxHashMap<Word, Site> {
-        let (relation, rows) = (&skeleton.program.relations[table], skeleton.tables[table].rows());
-        if relation.name == "controller" {
-            let sites = roster.sites_by_name();
-            return rows.map(|row| (row[0], sites[&**skeleton.texts.text(row[0])])).collect();
-        }
-        let Home::At(column) = relation.home else { return FxHashMap::default() };
-        let Type::Id(next) = relation.columns[column].ty else { return FxHashMap::default() };
-        let sites = self.of(next, skeleton, roster);
-        rows.filter_map(|row| Some((row[0], *sites.get(&row[column])?))).collect()
     }
 }

@@ -6,26 +6,25 @@ use std::sync::Arc;
 
 use petgraph::unionfind::UnionFind;
 use poletop_engine::Evaluator;
-use poletop_language::{Home, Kind, Type};
+use poletop_language::{Home, Model, Type};
 use poletop_plan::{CellId, Circuit, Derivation, Step};
 use rayon::prelude::*;
 
 use crate::ground::Ground;
 use crate::lists::Lists;
 use crate::lower::unnamed_part;
-use crate::roster::{Homes, Roster, Site};
+use crate::roster::Site;
 use crate::scope::Scope;
 use crate::syntax::structural;
 
 /// Pieces with fewer readings and setpoints than this share one scope, and so one frame, if they have the same sites.
 const TINY: usize = 32;
 
-pub fn scopes(ground: &mut Ground, roster: &Roster) -> Vec<Scope> {
-    let homes = homes(ground, roster);
+pub fn scopes(ground: &mut Ground, model: &Model) -> Vec<Scope> {
+    let (homes, live) = rayon::join(|| homes(ground, model), || live_cells(ground));
     let cells = 0..homes.len() as CellId;
     let wanted = cells.clone().filter(|&cell| homes[cell as usize].is_some() && !is_input(ground, cell));
     let matters = reach(homes.len(), wanted, |cell| ground.derivations[cell].iter().flat_map(Derivation::reads));
-    let live = live_cells(ground);
     let (changing, fixed): (Vec<CellId>, Vec<CellId>) =
         cells.filter(|&cell| matters[cell as usize]).partition(|&cell| live[cell as usize]);
     fold(ground, &fixed);
@@ -50,20 +49,19 @@ pub fn scopes(ground: &mut Ground, roster: &Roster) -> Vec<Scope> {
 }
 
 fn is_input(ground: &Ground, cell: CellId) -> bool {
-    matches!(ground.relation(cell).kind, Kind::Input { .. })
+    ground.relation(cell).kind.is_input()
 }
 
 /// For each cell of an input, an output or a declared view, the site at which it lives.
-fn homes(ground: &Ground, roster: &Roster) -> Vec<Option<Site>> {
-    let mut homes = Homes::new();
+fn homes(ground: &Ground, model: &Model) -> Vec<Option<Site>> {
     let home = |cell: CellId| {
         let relation = ground.relation(cell);
         let (Home::At(column), None) = (relation.home, &ground.constants[cell as usize]) else { return None };
         let Type::Id(table) = relation.columns[column].ty else { return None };
         let id = ground.key(cell)[structural(relation, &relation.columns[..column]).count()];
-        homes.of(table, &ground.skeleton, roster).get(&id).copied()
+        model.controller_row(ground.skeleton.program, table, ground.skeleton.texts.text(id)).map(|row| row as Site)
     };
-    (0..ground.family_of.len() as CellId).map(home).collect()
+    (0..ground.family_of.len() as CellId).into_par_iter().map(home).collect()
 }
 
 /// For each cell, whether it depends on any reading.

@@ -1,8 +1,7 @@
 //! Small questions about a checked program.
 
 use poletop_language::{
-    Aggregate, Atom, Comparison, Expr, HeadTerm, Kind, Program, Relation, RelationId, Rule, Take, Term, Type,
-    VariableId,
+    Aggregate, Atom, Comparison, Expr, HeadTerm, Kind, Number, Program, Relation, Rule, Take, Term, Value, VariableId,
 };
 use poletop_plan::Fold;
 
@@ -41,21 +40,9 @@ pub fn structural<'a, T>(relation: &Relation, items: &'a [T]) -> impl Iterator<I
     items.iter().zip(&relation.columns).filter(|(_, column)| !column.measured).map(|(item, _)| item)
 }
 
-pub fn is_output(relation: &Relation) -> bool {
-    matches!(relation.kind, Kind::Output { .. })
-}
-
 /// Whether its skeleton rows are cells at run time.
 pub fn has_cells(relation: &Relation) -> bool {
-    relation.live || is_output(relation)
-}
-
-/// For an input or output, the table of its devices.
-pub fn device_table(relation: &Relation) -> Option<RelationId> {
-    match (relation.kind, relation.columns.first()?.ty) {
-        (Kind::Input { .. } | Kind::Output { .. }, Type::Id(table)) => Some(table),
-        _ => None,
-    }
+    relation.live || relation.kind.is_output()
 }
 
 pub fn is_live(program: &Program, atom: &Atom) -> bool {
@@ -74,7 +61,7 @@ pub fn contribution(program: &Program, rule: &Rule, column: usize) -> (Expr, Fol
             Aggregate::Avg(variable) => (Expr::Variable(variable), Fold::Avg),
             Aggregate::Min(variable) => (Expr::Variable(variable), Fold::Min),
             Aggregate::Max(variable) => (Expr::Variable(variable), Fold::Max),
-            Aggregate::Count => (Expr::Literal(poletop_language::Value::Number(Default::default())), Fold::Count),
+            Aggregate::Count => (Expr::Literal(Value::Number(Number::ZERO)), Fold::Count),
         },
     }
 }

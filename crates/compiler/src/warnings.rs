@@ -7,7 +7,6 @@ use crate::explain::{DEADLINE_MS, Links, MOST_FRAMES_IN_PER_S, Outlook, Verdict}
 use crate::ground::Ground;
 use crate::layout::Layout;
 use crate::scope::Scope;
-use crate::syntax::is_output;
 
 /// The share of an output's devices that counts as the whole grid.
 const NEARLY_ALL: f64 = 0.9;
@@ -19,7 +18,9 @@ pub fn lone_sensor(ground: &Ground, scope: &Scope) -> Option<Diagnostic> {
     let devices = ground.skeleton.tables[output].len();
     let setpoints: Vec<bool> = scope.cells.iter().map(|cell| ground.family(cell.id).relation == output).collect();
     let enough = |count: usize| count as f64 >= NEARLY_ALL * devices as f64;
-    if scope.sites.len() < 2 || !is_output(ground.relation(last)) || !enough(setpoints.iter().filter(|it| **it).count())
+    if scope.sites.len() < 2
+        || !ground.relation(last).kind.is_output()
+        || !enough(setpoints.iter().filter(|it| **it).count())
     {
         return None;
     }

@@ -112,7 +112,7 @@ fn write(program: &Program, generated: Generated, tally: &Tally) -> (RelationId,
 
 /// The rule as it was written, with its head and its live atoms all at one site.
 fn located(program: &Program, rule: &Rule, split: bool) -> String {
-    let live = rule.atoms.iter().chain(&rule.negated).filter(|atom| is_live(program, atom));
+    let live = rule.reads().filter(|atom| is_live(program, atom));
     let mut places: Vec<(usize, &str)> = live.map(|atom| (atom.span.start - rule.span.start, "(@Site")).collect();
     places.push((0, if split { ".share(@Site, Site" } else { "(@Site" }));
     places.sort_unstable();

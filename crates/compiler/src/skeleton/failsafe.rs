@@ -5,12 +5,14 @@ use poletop_language::{Diagnostic, Number, RelationId};
 
 use super::texts::number;
 use super::{Join, Skeleton};
-use crate::syntax::{contribution, is_output};
+use crate::syntax::contribution;
 
 /// For each relation that is an output, a value for each row of its skeleton.
 pub fn failsafes(skeleton: &mut Skeleton) -> Result<Vec<Vec<Number>>, Diagnostic> {
     let relations = skeleton.program.relations.iter().enumerate();
-    relations.map(|(id, relation)| if is_output(relation) { of_output(skeleton, id) } else { Ok(Vec::new()) }).collect()
+    relations
+        .map(|(id, relation)| if relation.kind.is_output() { of_output(skeleton, id) } else { Ok(Vec::new()) })
+        .collect()
 }
 
 fn of_output(skeleton: &mut Skeleton, output: RelationId) -> Result<Vec<Number>, Diagnostic> {

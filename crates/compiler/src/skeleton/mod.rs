@@ -6,9 +6,12 @@ mod order;
 mod table;
 mod texts;
 
+use std::ops::Range;
+
 use poletop_engine::Merger;
-use poletop_language::{Diagnostic, Expr, MAX_STATIC_ROWS, Model, Program, Rule, Stratum};
+use poletop_language::{Diagnostic, Expr, MAX_STATIC_ROWS, Model, Program, Relation, Rule, Stratum};
 use poletop_plan::{Fold, Word};
+use rayon::prelude::*;
 
 pub use failsafe::failsafes;
 pub use join::Binding;
@@ -16,7 +19,7 @@ pub use order::{Join, Probe, is_structural_negation};
 pub use table::Table;
 pub use texts::Texts;
 
-use crate::syntax::{contributions, device_table, is_output, structural};
+use crate::syntax::{contributions, structural};
 
 /// The most rows that a stratum may have, and the most derivations that a program may. Ten times Lakeshore needs a
 /// third of it.
@@ -39,20 +42,20 @@ struct Source<'a> {
 impl<'a> Skeleton<'a> {
     pub fn evaluate(program: &'a Program, model: &'a Model) -> Result<Self, Diagnostic> {
         let texts = Texts::new(program, model);
-        let load = |(id, relation): (usize, &poletop_language::Relation)| {
+        let load = |(id, relation): (usize, &Relation)| {
             let width = structural(relation, &relation.columns).count();
             let (mut table, mut words) = (Table::new(width), Vec::new());
-            for row in &model.rows[device_table(relation).unwrap_or(id)] {
+            for row in &model.rows[relation.device_table().unwrap_or(id)] {
                 words.clear();
                 words.extend(row[..width].iter().map(|value| texts.word(value)));
                 table.insert(&words);
             }
             table
         };
-        let tables = program.relations.iter().enumerate().map(load).collect();
+        let tables = program.relations.par_iter().enumerate().map(load).collect();
         let mut skeleton = Skeleton { program, texts, tables };
         for stratum in &program.strata {
-            if !stratum.relations.iter().any(|&relation| is_output(&program.relations[relation])) {
+            if !stratum.relations.iter().any(|&relation| program.relations[relation].kind.is_output()) {
                 skeleton.saturate(stratum)?;
             }
         }
@@ -87,12 +90,7 @@ impl<'a> Skeleton<'a> {
         Source { join: Join::plan(self, rule, first), head, folds }
     }
 
-    fn extend(
-        &mut self,
-        stratum: &Stratum,
-        source: &Source,
-        newest: Option<std::ops::Range<u32>>,
-    ) -> Result<(), Diagnostic> {
+    fn extend(&mut self, stratum: &Stratum, source: &Source, newest: Option<Range<u32>>) -> Result<(), Diagnostic> {
         let rule = source.join.rule;
         let found = if source.folds.iter().all(|&fold| fold == Fold::Group) {
             self.distinct(source, newest)?
@@ -109,7 +107,7 @@ impl<'a> Skeleton<'a> {
         self.bound_size(rule, size)
     }
 
-    fn distinct(&self, source: &Source, newest: Option<std::ops::Range<u32>>) -> Result<Table, Diagnostic> {
+    fn distinct(&self, source: &Source, newest: Option<Range<u32>>) -> Result<Table, Diagnostic> {
         let (mut found, mut row) = (Table::new(source.head.len()), Vec::new());
         source.join.run(self, newest, |binding| {
             binding.require(&source.head, &mut row)?;

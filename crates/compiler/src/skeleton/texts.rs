@@ -55,7 +55,7 @@ pub fn number(word: Word) -> Number {
 
 fn literals(rule: &Rule) -> Vec<&Value> {
     let mut found = Vec::new();
-    for term in rule.atoms.iter().chain(&rule.negated).flat_map(|atom| &atom.terms) {
+    for term in rule.reads().flat_map(|atom| &atom.terms) {
         if let Term::Literal(value) = term {
             found.push(value);
         }
