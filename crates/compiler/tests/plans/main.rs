@@ -2,6 +2,7 @@
 
 mod cases;
 mod changes;
+mod engine;
 mod explain;
 mod random;
 mod refusals;
