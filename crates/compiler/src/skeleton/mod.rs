@@ -97,7 +97,7 @@ impl<'a> Skeleton<'a> {
         } else {
             self.aggregated(source)?
         };
-        found.rows().for_each(|row| _ = self.tables[rule.head].insert(row));
+        self.tables[rule.head].absorb(found);
         let size: usize = stratum.relations.iter().map(|&relation| self.tables[relation].len()).sum();
         if stratum.recursive && !self.program.relations[rule.head].live && size > MAX_STATIC_ROWS {
             return Err(Diagnostic::error(format!("this recursion has not ended after {MAX_STATIC_ROWS} rows"))

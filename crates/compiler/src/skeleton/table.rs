@@ -16,8 +16,9 @@ pub struct Table {
 /// Chains together the rows whose keys hash alike.
 struct Index {
     columns: Vec<usize>,
-    newest: FxHashMap<u64, u32>,
-    older: Vec<Option<u32>>,
+    newest: FxHashMap<u32, u32>,
+    /// The oldest row of a chain names itself.
+    older: Vec<u32>,
 }
 
 impl Index {
@@ -27,7 +28,8 @@ impl Index {
 
     fn add(&mut self, row: &[Word]) {
         let hash = hash(self.columns.iter().map(|&column| row[column]));
-        self.older.push(self.newest.insert(hash, self.older.len() as u32));
+        let number = self.older.len() as u32;
+        self.older.push(self.newest.insert(hash, number).unwrap_or(number));
     }
 }
 
@@ -61,6 +63,14 @@ impl Table {
         })
     }
 
+    pub fn absorb(&mut self, other: Table) {
+        if self.len() == 0 && self.indexes.len() == 1 {
+            *self = other;
+        } else {
+            other.rows().for_each(|row| _ = self.insert(row));
+        }
+    }
+
     pub fn index_on(&mut self, columns: Vec<usize>) -> usize {
         self.indexes.iter().position(|index| index.columns == columns).unwrap_or_else(|| {
             let mut index = Index::on(columns);
@@ -70,19 +80,21 @@ impl Table {
         })
     }
 
-    /// Every row with this key, and very rarely another.
+    /// Every row with this key, and rarely another.
     pub fn candidates<Key: Iterator<Item = Word>>(
         &self,
         index: usize,
         key: Key,
     ) -> impl Iterator<Item = u32> + use<'_, Key> {
         let index = &self.indexes[index];
-        successors(index.newest.get(&hash(key)).copied(), |&row| index.older[row as usize])
+        successors(index.newest.get(&hash(key)).copied(), |&row| {
+            Some(index.older[row as usize]).filter(|&it| it != row)
+        })
     }
 }
 
-fn hash(key: impl Iterator<Item = Word>) -> u64 {
+fn hash(key: impl Iterator<Item = Word>) -> u32 {
     let mut hasher = FxHasher::default();
     key.for_each(|word| hasher.write_i64(word));
-    hasher.finish()
+    hasher.finish() as u32
 }
