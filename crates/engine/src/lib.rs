@@ -16,9 +16,9 @@ pub use derive::bind;
 use derive::{Cells, Scratch};
 pub use merge::Merger;
 use pass::Pass;
-use watch::Watches;
+use watch::{Outcomes, Watch};
 
-/// What new input does to the rows that depend on it directly.
+/// What new input does to the rows that depend on it closely.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Change {
     /// At most their values differ.
@@ -48,7 +48,8 @@ pub struct Evaluator {
     down: Vec<Cell>,
     /// Where a child's rows wait until the whole frame is known to be well formed.
     incoming: Vec<Cell>,
-    watches: Watches,
+    /// By input.
+    watches: Vec<Watch>,
     scratch: Scratch,
 }
 
@@ -75,7 +76,8 @@ impl Evaluator {
             up.append(&mut incoming);
         }
         up.resize(up.len() + circuit.up.len(), Cell::default());
-        Evaluator { up, down: Vec::new(), incoming, watches: Watches::new(circuit), scratch: Scratch::default(), part }
+        let watches = Watch::all(circuit, up.len());
+        Evaluator { up, down: Vec::new(), incoming, watches, scratch: Scratch::default(), part }
     }
 
     /// Called for every reading, so its cost must not grow with the size of the part. A reading with the wrong number
@@ -93,9 +95,8 @@ impl Evaluator {
         if self.firing(input) == before { Change::Values } else { Change::Rows }
     }
 
-    fn firing(&mut self, input: usize) -> (u32, watch::Outcomes) {
-        let cells = Cells { earlier: &self.up, own: &[] };
-        (self.up[input].count, self.watches.outcomes(input, &self.part.circuit, cells, &mut self.scratch))
+    fn firing(&mut self, input: usize) -> (u32, Outcomes) {
+        (self.up[input].count, self.watches[input].outcomes(&self.part.circuit, &mut self.up, &mut self.scratch))
     }
 
     /// `None` stands for what the child would send with no readings in its subtree. An error changes nothing.

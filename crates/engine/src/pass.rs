@@ -41,7 +41,7 @@ impl Pass<'_> {
     }
 
     /// Whether the step's cell changed.
-    fn update(&mut self, step: usize) -> bool {
+    pub fn update(&mut self, step: usize) -> bool {
         let cell = self.evaluate(&self.steps[step]).unwrap_or_else(|Marked| Cell::mark());
         let slot = &mut self.own[self.own.len() - self.steps.len() + step];
         let changed = *slot != cell;

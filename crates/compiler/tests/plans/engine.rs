@@ -11,7 +11,8 @@ input voltage(bus; pu: number) at bus optional.
 output excess(bus; pu: number) at bus.
 failsafe excess(B, 0) if bus(B, _).
 
-over(count) if voltage(_, V), V > 1.05.
+volts(B, V * 120) if voltage(B, V).
+over(count) if volts(_, V), V > 126.
 levels(V, sum V, avg V) if voltage(_, V).
 top(max V) if levels(V, _, _).
 excess(B, Top - V + N) if voltage(B, V), top(Top), over(N).
@@ -19,7 +20,10 @@ excess(B, Top - V + N) if voltage(B, V), top(Top), over(N).
 
 /// A root with one bus, and its child with two.
 fn root_and_child() -> [Evaluator; 2] {
-    let files = [("controller", "id,kind\nroot,substation\nchild,pole\n"), ("bus", "id,controller\na,root\nb,child\nc,child\n")];
+    let files = [
+        ("controller", "id,kind\nroot,substation\nchild,pole\n"),
+        ("bus", "id,controller\na,root\nb,child\nc,child\n"),
+    ];
     let grid = Grid::parse(files.map(|(name, text)| (name.to_owned(), text.to_owned()))).unwrap();
     let plan = plan(&check("test.rules", PROGRAM).unwrap(), &grid);
     [0, 1].map(|site| Evaluator::new(plan.slices[site].parts[0].clone()))
@@ -30,7 +34,7 @@ fn read(evaluator: &mut Evaluator, input: usize, value: &str) -> Change {
 }
 
 #[test]
-fn a_reading_is_urgent_when_it_comes_or_goes_or_crosses_a_threshold() {
+fn a_reading_is_urgent_when_it_comes_or_goes_or_crosses_a_threshold_a_rule_further_on() {
     let [_, mut child] = root_and_child();
     let changes = ["1.00", "1.01", "1.06", "1.07", "1.04"].map(|value| read(&mut child, 0, value));
     assert_eq!(changes, [Change::Rows, Change::Values, Change::Rows, Change::Values, Change::Rows]);
