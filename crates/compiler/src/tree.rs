@@ -1,11 +1,11 @@
 //! Gives each scope a tree over its sites: as flat as the bound on fan-in allows, and grouped by area beyond that.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::roster::{Roster, Site};
 
-/// A scope with this many sites is worth a substation controller that has nothing else in it.
+/// This many sites are worth heading with a substation controller that has nothing else in their scope.
 const WORTH_A_RELAY: usize = 8;
 
 /// A position in a tree. The root is 0, and a parent comes before its children.
@@ -65,51 +65,64 @@ impl<'a> Forest<'a> {
     pub fn grow(&mut self, sites: &BTreeMap<Site, usize>) -> Tree {
         let mut members: Vec<Member> = sites.iter().map(|(&site, &weight)| (site, weight)).collect();
         members.sort_by_key(|&(site, _)| self.roster.at(site).area);
-        let relays: Vec<Site> = match members.iter().max_by_key(|(_, weight)| *weight) {
-            Some(&(site, _)) if members.len() >= WORTH_A_RELAY => {
-                self.roster.substations(self.roster.at(site).area).filter(|it| !sites.contains_key(it)).collect()
-            }
-            _ => Vec::new(),
-        };
         let mut tree = Tree::default();
-        self.branch(&mut tree, 0, &members, &relays);
+        self.branch(&mut tree, 0, &members, &mut sites.keys().copied().collect());
         tree
     }
 
-    fn branch(&mut self, tree: &mut Tree, parent: Node, members: &[Member], relays: &[Site]) {
-        let head = self.head(members, relays);
+    /// `taken` are the sites that have a node in this tree, or will have.
+    fn branch(&mut self, tree: &mut Tree, parent: Node, members: &[Member], taken: &mut BTreeSet<Site>) {
+        let head = self.head(members, taken);
         let node = tree.sites.len();
+        taken.insert(head);
         tree.sites.push(head);
         tree.parents.push(parent);
         let rest: Vec<Member> = members.iter().copied().filter(|&(site, _)| site != head).collect();
         let groups = self.groups(&rest);
         self.children[head as usize] += groups.len();
-        groups.into_iter().for_each(|group| self.branch(tree, node, group, &[]));
+        groups.into_iter().for_each(|group| self.branch(tree, node, group, taken));
     }
 
     /// The best of those with room for the channels. Load only breaks a tie once none has room, so that a change to
     /// one scope seldom moves another.
-    fn head(&self, members: &[Member], relays: &[Site]) -> Site {
-        let own = members.iter().map(|&(site, weight)| (site, weight, members.len() - 1));
+    fn head(&self, members: &[Member], taken: &BTreeSet<Site>) -> Site {
+        let count = members.len();
         // A relay is one more node, which must not make the tree deeper.
-        let relays = relays.iter().map(|&site| (site, 0, members.len())).filter(|_| members.len() <= self.fan_in);
+        let relayed = count >= WORTH_A_RELAY && self.capacity(count) == self.capacity(count - 1);
+        let areas = self.by_area(members).filter(|_| relayed).map(|area| self.roster.at(area[0].0).area);
+        let relays = areas.flat_map(|area| self.roster.substations(area)).filter(|site| !taken.contains(site));
         let rank = |&(site, weight, channels): &(Site, usize, usize)| {
             let excess = (self.children[site as usize] + channels.min(self.fan_in)).saturating_sub(self.fan_in);
             (excess, !self.roster.at(site).is_substation, Reverse(weight), site)
         };
-        own.chain(relays).min_by_key(rank).expect("a scope has a site").0
+        let own = members.iter().map(|&(site, weight)| (site, weight, count - 1));
+        own.chain(relays.map(|site| (site, 0, count))).min_by_key(rank).expect("a scope has a site").0
     }
 
-    /// At most `fan_in` groups, each as shallow as can be, keeping areas together if that costs no depth.
-    fn groups<'m>(&self, members: &'m [Member]) -> Vec<&'m [Member]> {
+    fn by_area<'m>(&self, members: &'m [Member]) -> impl Iterator<Item = &'m [Member]> {
+        members.chunk_by(|a, b| self.roster.at(a.0).area == self.roster.at(b.0).area)
+    }
+
+    /// The most nodes under one child, in the shallowest tree that has this many under its head.
+    fn capacity(&self, count: usize) -> usize {
         let mut capacity = 1;
-        while capacity * self.fan_in < members.len() {
+        while capacity * self.fan_in < count {
             capacity = capacity * self.fan_in + 1;
         }
+        capacity
+    }
+
+    /// At most `fan_in` groups, each as shallow as can be: areas if there are few enough, or else runs of whole areas,
+    /// or else equal runs of sites.
+    fn groups<'m>(&self, members: &'m [Member]) -> Vec<&'m [Member]> {
+        let capacity = self.capacity(members.len());
         let evenly = |run: &'m [Member]| run.chunks(run.len().div_ceil(run.len().div_ceil(capacity)));
-        let areas = members.chunk_by(|a, b| self.roster.at(a.0).area == self.roster.at(b.0).area);
+        let areas: Vec<&[Member]> = self.by_area(members).flat_map(evenly).collect();
+        if areas.len() <= self.fan_in {
+            return areas;
+        }
         let mut sizes: Vec<usize> = Vec::new();
-        for size in areas.flat_map(evenly).map(<[Member]>::len) {
+        for size in areas.iter().map(|area| area.len()) {
             match sizes.last_mut() {
                 Some(last) if *last + size <= capacity => *last += size,
                 _ => sizes.push(size),

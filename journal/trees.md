@@ -1,0 +1,35 @@
+# Trees and standbys
+
+No board may get more than 400 frames a second. At 5 a channel, with room for heartbeats and resends, that is 64 children, over
+*all* the scopes that it heads. Each level costs two hops and, for changes of value, a tick. So a tree is flat up to 65 sites, and
+grouped by substation area beyond.
+
+The head of a tree or branch is, of those with room: a substation controller among its sites; else, for eight sites or more, one
+of the area that has nothing in the scope; else the site with most devices. Load decides only when the favourite is full. Always
+taking the least loaded would let one fact move the roots of other feeders.
+
+The figures are predictions by `poletop explain PROGRAM --grid DIR`, not measurements. The grids are from
+`poletop generate lakeshore --seed 1`, with a cap for `backstop.rules`.
+
+| program, controllers | most hops | most frames in a second | at |
+| --- | --- | --- | --- |
+| curtail, 1,000 | 2 | 310 | a substation |
+| curtail, 2,400, one feeder of 8,000 | 4 | 340 | a substation |
+| backstop, 1,000, first version | 4 | 325 | **a pole** |
+| backstop, 1,000 | 4 | 260 | a substation |
+| backstop, 2,400 | 4 | 330 | a pole and a substation |
+| backstop, 24,000, first version | 6 | 335 | a pole |
+
+**What was wrong at first.** Areas were packed into full branches of 65 sites, and only the root could borrow a substation controller.
+Substations seldom have inverters, so poles headed the branches of `backstop.rules`: 30 kB/s, which is 93% of a harsh link, and
+`explain` said that the grid would fail safe (1,706 ms). Now each area is a branch if there are few enough, and any branch can borrow.
+On 1,000 controllers that gives 1,528 ms: late on harsh links, but computed.
+
+**Still true.** Where an area has more full branches than substation controllers, a pole heads one. At 24,000 controllers
+`backstop.rules` needs six hops and 1,020 ms at worst, and the compiler warns of it.
+
+## Standbys
+
+They depend on `controller.csv` alone, so no program or fact moves one. Controllers of one kind and area form threes that stand by for
+each other, a third of the area's list apart, because a three needs only two heartbeats from each. The rest borrow the least burdened.
+Adding a controller to an area deals its threes again, which changes that area's slices but no standby elsewhere.
