@@ -20,6 +20,9 @@ use poletop_trust::{Authority, Identity, Role, server_name};
 use rustc_hash::FxHashMap;
 use rustls::{ClientConfig, ClientConnection};
 
+/// Lag counts from second 0, which in a real run comes once every controller has connected.
+const CONNECTING: Duration = Duration::from_secs(10);
+
 struct Link {
     stream: TcpStream,
     tls: ClientConnection,
@@ -44,9 +47,8 @@ fn main() -> Result<()> {
     let mut shard = Shard::spawn(poletop.as_ref(), &setup)?;
     let addresses = shard.ready()?;
 
-    // Second 0 is at the start, so the storm of handshakes counts toward the lag.
     shard.send(&Command::Start { origin: SystemTime::now() })?;
-    shard.send(&Command::Begin { zero: Time(0) })?;
+    shard.send(&Command::Begin { zero: CONNECTING.into() })?;
     let (start, mut links) = (Instant::now(), Vec::new());
     let mut devices = devices_by_controller(&scenario);
     for member in Roster::of(&scenario.grid).0 {
@@ -60,7 +62,7 @@ fn main() -> Result<()> {
             links.push(Link::open(address, config.clone(), devices)?);
         }
     }
-    serve(&mut links, start + scenario.length)?;
+    serve(&mut links, start + CONNECTING + scenario.length)?;
 
     shard.send(&Command::Stop { end: Time(0) })?;
     let record = shard.finish()?;
