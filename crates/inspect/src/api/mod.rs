@@ -1,0 +1,11 @@
+//! Questions and answers, as they travel in JSON. `docs/inspecting.md` is the guide to them.
+
+mod programs;
+mod rows;
+mod sites;
+mod why;
+
+pub use programs::*;
+pub use rows::*;
+pub use sites::*;
+pub use why::*;

@@ -1,0 +1,94 @@
+//! Programs that are not in force: old ones, drafts, and the shadow.
+
+use poletop_keeper::{Deployed, ProgramText};
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use super::{Freshness, Source};
+
+/// Those that a rollback can go to, oldest first. The last is in force.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Deploys {
+    pub revision: u64,
+    pub deploys: Vec<Deployed>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Draft {
+    pub program: ProgramText,
+    /// Also compile it on the grid and facts in force, which takes much longer.
+    #[serde(default)]
+    pub plan: bool,
+    /// Show only this site's share of the plan.
+    pub site: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Checked {
+    /// There is no error, though there may be warnings.
+    pub accepted: bool,
+    /// Each has `severity`, `title`, `help`, and `labels` and `fixes` with `file`, `line`, `column`, `end_line`,
+    /// `end_column` and `text`. Lines and columns count from 1.
+    #[schema(value_type = Vec<Object>)]
+    pub diagnostics: Vec<poletop_language::Report>,
+    /// The same, as a terminal shows them.
+    pub rendered: String,
+    /// As `poletop explain --format json` prints it.
+    #[schema(value_type = Option<Object>)]
+    pub plan: Option<serde_json::Value>,
+    /// As `poletop explain` prints it.
+    pub plan_text: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct ShadowQuery {
+    /// List at most this many differences [default: 100].
+    pub most: Option<usize>,
+}
+
+/// Both programs are run on the same live readings, so each difference is due to the program alone.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Comparison {
+    pub revision: u64,
+    pub in_force: String,
+    pub shadow: String,
+    pub outputs: Vec<OutputChange>,
+    /// The largest first.
+    pub differences: Vec<Difference>,
+    /// Readings that the shadow program wants and did not get, by input.
+    pub missing_readings: std::collections::BTreeMap<String, usize>,
+    pub freshness: Freshness,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct OutputChange {
+    pub output: String,
+    pub devices: usize,
+    pub different: usize,
+    /// `None` for a program that does not have the output.
+    pub in_force: Option<OutputTotals>,
+    pub shadow: Option<OutputTotals>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct OutputTotals {
+    pub sum: f64,
+    pub failsafes: usize,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Difference {
+    pub output: String,
+    pub device: String,
+    pub in_force: Option<Computed>,
+    pub shadow: Option<Computed>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Computed {
+    pub value: f64,
+    pub source: Source,
+}

@@ -1,0 +1,51 @@
+//! Who runs what.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Sites {
+    pub revision: u64,
+    /// One for each controller, in the order of `controller.csv`.
+    pub sites: Vec<Site>,
+    /// Asking again sooner brings the same answer.
+    pub refresh_ms: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Site {
+    /// Also that of its home controller.
+    pub name: String,
+    pub state: SiteState,
+    pub home_answers: bool,
+    /// Who may hold it, best first.
+    pub hosts: Vec<String>,
+    pub holder: Option<String>,
+    pub epoch: Option<u64>,
+    /// Of the holder's slice, or else the home's.
+    pub slice_revision: Option<u64>,
+    /// At which its slice last changed. With less, the site is stale.
+    pub latest_revision: u64,
+    /// Parents and children in its scopes that the holder does not hear.
+    pub silent_neighbours: Vec<String>,
+    pub missing_readings: usize,
+    /// Of its outputs, those at their fail-safe, lapsed or not.
+    pub failsafes: usize,
+}
+
+/// The first that applies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum SiteState {
+    /// Its home does not answer, and nobody who does holds it.
+    Unreachable,
+    /// It has work, and none of its hosts has taken it up yet.
+    Unheld,
+    /// It runs an older slice than the keepers have.
+    Stale,
+    /// A standby holds it.
+    Rehomed,
+    Home,
+    /// The program gives it nothing to do.
+    Idle,
+}

@@ -1,0 +1,3 @@
+//! Looking inside a running cluster.
+
+pub mod api;
