@@ -16,7 +16,7 @@ is the peak of the whole process, which also generates the grid and seals the sl
 | backstop | 38,000 | 296 ms | 256 ms | 132 MB |
 | curtail | 380,000 | 4 s | 4 s | 1,557 MB |
 
-So the target is met and growth is about linear, but the aim was not reached under that load. Timers around the passes gave roughly:
+At a load of 320 the median was 1 s. Short of that, the target is met and growth is about linear, but the aim was not reached under that load. Timers around the passes gave roughly:
 binding the CSV 7%, the skeleton 30%, grounding 27%, scopes 18%, parts 12%. The profile is flat but for hash lookups in joins (15%).
 Halving the size of the indexes and saving a copy of each static view made no difference that could be seen through the noise.
 
@@ -26,10 +26,10 @@ large machine. On a small board it would be better to recompile only the scopes 
 ## Slices
 
 A slice repeats the same few names for each device. The largest, of the board with 800 inverters, was 106 kB: 3.3 s on a pole's
-256 kbit/s, and a program has 3 s to reach everyone. Deflate at its fastest level was simpler than a table of names, and also catches
+256 kbit/s, and a program has 3 s to reach everyone. Deflate was simpler than a table of names, and also catches
 the repeated derivations. For `curtail.rules` on 1,000 controllers:
 
 | | median | largest | all |
 | --- | --- | --- | --- |
 | postcard | 4,998 B | 105,619 B | 5.1 MB |
-| and deflate | 1,241 B | 20,918 B | 1.3 MB |
+| and deflate | 1,268 B | 18,424 B | 1.3 MB |
