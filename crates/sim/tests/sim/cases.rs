@@ -1,0 +1,59 @@
+//! Every case in `cases/` ends with its expected setpoints, on good links and on bad.
+
+use poletop_language::Grid;
+use poletop_record::Record;
+use poletop_scenario::{Conditions, Scenario};
+
+use crate::outcome::Outcome;
+use crate::stage::{Stage, UNRELIABLE, program_at, repository};
+
+fn ends_as_expected(case: &str) {
+    let folder = repository().join("cases").join(case);
+    let stage = Stage::on(Grid::load(&folder.join("grid")).unwrap(), program_at(&folder.join("program.rules")), 6.0);
+    let names: Vec<_> = folder.join("readings").read_dir().unwrap().map(|entry| entry.unwrap().file_name()).collect();
+    assert!(!names.is_empty());
+    for name in names {
+        let expected = std::fs::read_to_string(folder.join("expected").join(&name).with_extension("csv")).unwrap();
+        for links in [Conditions::default(), UNRELIABLE] {
+            let readings = Some(Grid::load(&folder.join("readings").join(&name)).unwrap());
+            let outcome = Outcome::of(&Scenario { readings, links, ..stage.0.clone() });
+            assert_eq!(final_csv(&outcome.record), expected, "{case}/{} on {links:?}", name.display());
+        }
+    }
+}
+
+fn final_csv(record: &Record) -> String {
+    let folder = tempfile::tempdir().unwrap();
+    record.save(folder.path()).unwrap();
+    std::fs::read_to_string(folder.path().join("final.csv")).unwrap()
+}
+
+#[test]
+fn backstop() {
+    ends_as_expected("backstop");
+}
+
+#[test]
+fn curtail() {
+    ends_as_expected("curtail");
+}
+
+#[test]
+fn islands() {
+    ends_as_expected("islands");
+}
+
+#[test]
+fn probe() {
+    ends_as_expected("probe");
+}
+
+#[test]
+fn thermal() {
+    ends_as_expected("thermal");
+}
+
+#[test]
+fn voltvar() {
+    ends_as_expected("voltvar");
+}

@@ -1,0 +1,75 @@
+//! New programs, facts and grid models roll out with no fail-safe and no double actuation.
+
+use poletop_language::Grid;
+use poletop_record::{Answer, Source};
+use poletop_scenario::{Disk, Fault, ProgramText, Request};
+
+use crate::stage::{SILENCE, Stage, example, named, second_probe};
+
+/// Deploys the grid model with one piece of one sheet's text replaced.
+fn remodel(stage: Stage, sheet: &str, from: &str, to: &str) -> Stage {
+    let (mut grid, program) = (stage.0.grid.clone(), stage.0.program.clone());
+    assert!(grid.sheets[sheet].text().contains(from));
+    let text = grid.sheets[sheet].text().replacen(from, to, 1);
+    grid.sheets.extend(Grid::parse([(sheet.to_owned(), text)]).unwrap().sheets);
+    stage.ask(2.0, Request::Deploy { program, grid: Some(grid) })
+}
+
+#[test]
+fn deploys_in_quick_succession_cause_no_fail_safe() {
+    let edition = |turn: u32| if turn.is_multiple_of(2) { second_probe() } else { example("probe") };
+    let deploy = |stage: Stage, turn| stage.deploy(1.0 + 0.15 * f64::from(turn * turn), edition(turn));
+    let outcome = (0..6).fold(Stage::village("probe", 8.0), deploy).play();
+    outcome.assert_all_saved();
+    outcome.assert_no_failsafe();
+}
+
+#[test]
+fn a_fact_causes_no_fail_safe_and_reaches_only_the_feeder_that_uses_it() {
+    let outcome = Stage::village("curtail", 6.0).put_ceiling(2.0, 1.035).play();
+    outcome.assert_no_failsafe();
+    let revision = |inverter| outcome.record.plant.writes["limit"][inverter].last().unwrap().revision.0;
+    assert!(outcome.inverters("feeder", "f1").into_iter().any(|inverter| revision(inverter) == 2));
+    assert!(outcome.inverters("feeder", "f2").into_iter().all(|inverter| revision(inverter) == 1));
+}
+
+#[test]
+fn a_bad_program_is_refused_and_the_running_one_is_untouched() {
+    let bad = ProgramText { name: "bad.rules".into(), text: "limit(I, 0) if nothing(I).".into() };
+    let outcome = Stage::village("probe", 4.0).deploy(1.0, bad).play();
+    assert_eq!(outcome.record.operator[1].answer, Answer::Refused);
+    outcome.assert_no_failsafe();
+}
+
+#[test]
+fn a_site_that_is_away_does_not_hold_up_a_deploy() {
+    let stage = Stage::village("probe", 16.0).fault(1.0, SILENCE, named(&["p3"]), 8.0);
+    let outcome = stage.fault(2.0, Fault::Kill { disk: Disk::Old }, named(&["p7"]), 3.0).deploy(3.0, second_probe()).play();
+    outcome.assert_no_failsafe();
+    for inverter in outcome.record.plant.writes["edition"].keys() {
+        let switched = outcome.writes("edition", inverter).find(|write| write.revision.0 == 2).unwrap();
+        assert!(outcome.seconds(switched.at) < 9.0, "{inverter}");
+    }
+}
+
+#[test]
+fn an_inverter_is_added() {
+    let outcome = remodel(Stage::village("probe", 6.0), "inverter", "f1i0,", "new,f1b5,5\nf1i0,").play();
+    outcome.assert_no_failsafe();
+    assert!(outcome.writes("drift", "new").any(|write| write.source == Source::Rule));
+}
+
+#[test]
+fn a_bus_moves_to_another_controller() {
+    let outcome = remodel(Stage::village("probe", 8.0), "bus", "f1b5,f1,p2", "f1b5,f1,p5").play();
+    outcome.assert_no_failsafe();
+    assert_eq!(outcome.writers("f1i1"), ["p2", "p5"]);
+}
+
+#[test]
+fn a_bus_moves_to_another_controller_while_its_old_one_is_paused() {
+    let stage = remodel(Stage::village("probe", 12.0), "bus", "f1b5,f1,p2", "f1b5,f1,p5");
+    let outcome = stage.fault(1.9, Fault::Pause, named(&["p2"]), 4.0).play();
+    let spells = outcome.spells("f1i1");
+    assert!(matches!(spells[..], [("p2", _), .., ("p5", moved)] if moved < 5.9), "{spells:?}");
+}

@@ -1,0 +1,59 @@
+//! What was saved stays saved, and control does not need the keepers.
+
+use poletop_record::Answer;
+use poletop_scenario::{Disk, Fault, Who};
+
+use crate::stage::{CUT, KILL, Stage, named, second_probe};
+
+fn stream_of_saves(length: f64) -> Stage {
+    let put = |stage: Stage, turn| stage.put_ceiling(0.2 * f64::from(turn), 1.03 + 0.0001 * f64::from(turn));
+    (0..40).fold(Stage::village("curtail", length), put)
+}
+
+#[test]
+fn the_leader_fails_amid_saves() {
+    let kills = [Disk::Keep, Disk::Empty, Disk::Old, Disk::Corrupt].map(|disk| Fault::Kill { disk });
+    for (turn, fault) in kills.into_iter().chain([Fault::Pause, CUT]).enumerate() {
+        let outcome = stream_of_saves(20.0).fault(2.0 + 0.03 * turn as f64, fault, Who::Leader, 3.0).play();
+        outcome.assert_all_saved();
+        outcome.assert_no_failsafe();
+    }
+}
+
+#[test]
+fn all_keepers_lose_power_amid_saves_and_one_its_disk_and_they_return_unattended() {
+    for disk in [Disk::Keep, Disk::Empty, Disk::Old, Disk::Corrupt] {
+        let stage = stream_of_saves(25.0).fault(2.05, Fault::Kill { disk }, Who::Leader, 3.0);
+        stage.fault(2.05, KILL, Who::Keepers, 3.0).play().assert_all_saved();
+    }
+}
+
+#[test]
+fn without_a_majority_nothing_is_saved() {
+    let stage = Stage::village("curtail", 20.0).put_ceiling(3.0, 1.03);
+    let most = named(&stage.keepers()[..3]);
+    let outcome = stage.fault(2.0, KILL, most, 8.0).play();
+    let put = &outcome.record.operator[1];
+    assert!(matches!(put.answer, Answer::Saved(_)) && outcome.seconds(put.answered) > 10.0, "{put:?}");
+}
+
+#[test]
+fn with_every_keeper_down_a_controller_reboots_with_a_bad_disk_and_takes_its_site_back() {
+    for disk in [Disk::Empty, Disk::Old] {
+        let stage = Stage::village("probe", 26.0).deploy(0.5, second_probe()).fault(5.0, KILL, Who::Keepers, 20.0);
+        let outcome = stage.fault(8.0, Fault::Kill { disk }, named(&["p3"]), 2.0).play();
+        for inverter in outcome.inverters("controller", "p3") {
+            let spells = outcome.spells(inverter);
+            assert!(matches!(spells[..], [("p3", _), _, ("p3", back)] if back < 25.0), "{disk:?}: {spells:?}");
+            assert_eq!(outcome.writes("edition", inverter).last().unwrap().value.to_string(), "222.000000");
+        }
+    }
+}
+
+#[test]
+fn wall_clocks_do_not_matter() {
+    let stage = stream_of_saves(10.0).fault(1.0, Fault::Clock { offset_s: 600.0 }, Who::Leader, 3.0);
+    let outcome = stage.fault(2.0, Fault::Clock { offset_s: -600.0 }, named(&["p3", "s2a"]), 3.0).play();
+    outcome.assert_all_saved();
+    outcome.assert_no_failsafe();
+}

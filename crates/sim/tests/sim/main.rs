@@ -1,0 +1,10 @@
+//! Whole clusters in the simulator. Every run here is also held to every promise.
+
+mod cases;
+mod changes;
+mod keepers;
+mod outcome;
+mod programs;
+mod rehoming;
+mod simulator;
+mod stage;

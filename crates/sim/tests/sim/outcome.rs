@@ -1,0 +1,83 @@
+//! Asks a record what the devices saw. Times are in seconds from second 0.
+
+use std::collections::BTreeSet;
+
+use poletop_record::{Answer, Record, Source, Time, Write};
+use poletop_scenario::{Scenario, cells};
+use poletop_verify::{Effort, Verdict};
+
+use crate::stage::name_of;
+
+pub struct Outcome {
+    pub record: Record,
+    pub verdict: Verdict,
+}
+
+impl Outcome {
+    /// Fails unless every promise is kept, and was put to the test.
+    pub fn of(scenario: &Scenario) -> Outcome {
+        let record = poletop_sim::simulate(scenario, poletop_sim::Options::default()).unwrap();
+        let verdict = poletop_verify::verify_with(&record, Effort::Everything);
+        assert!(verdict.promises_kept(), "seed {}:\n{verdict}", scenario.seed);
+        assert!(verdict.checked.convergence > 0 && verdict.checked.lost_save > 0, "seed {}:\n{verdict}", scenario.seed);
+        Outcome { record, verdict }
+    }
+
+    pub fn seconds(&self, time: Time) -> f64 {
+        time.seconds() - self.record.run.zero.seconds()
+    }
+
+    /// From second 0 on.
+    pub fn writes(&self, output: &str, device: &str) -> impl Iterator<Item = &Write> + use<'_> {
+        self.record.plant.writes[output][device].iter().filter(|write| write.at > self.record.run.zero)
+    }
+
+    /// Those whose bus has this value in this column, in the last grid model.
+    pub fn inverters(&self, column: &str, value: &str) -> Vec<&str> {
+        let grid = &self.record.revisions.values().next_back().unwrap().grid;
+        let buses = cells(grid, "bus", ["id", column]);
+        let inverters = cells(grid, "inverter", ["id", "bus"]).into_iter();
+        let found: Vec<_> = inverters.filter(|[_, bus]| buses.contains(&[bus, value])).map(|[id, _]| id).collect();
+        assert!(!found.is_empty(), "no inverter's bus has the {column} {value}");
+        found
+    }
+
+    /// Under `probe.rules`, whose `oldest` is written in every round: who drove a device, and from when.
+    pub fn spells(&self, device: &str) -> Vec<(&str, f64)> {
+        let computed = self.writes("oldest", device).filter(|write| write.source == Source::Rule);
+        let mut spells: Vec<_> =
+            computed.map(|write| (name_of(&self.record.run.roster, write.controller), self.seconds(write.at))).collect();
+        spells.dedup_by_key(|spell| spell.0);
+        spells
+    }
+
+    pub fn writers(&self, device: &str) -> Vec<&str> {
+        self.spells(device).into_iter().map(|(writer, _)| writer).collect()
+    }
+
+    /// The devices that have been in fail-safe since second 0, each with when that began, in milliseconds.
+    pub fn failsafes(&self) -> BTreeSet<(&str, u64)> {
+        let mut found = BTreeSet::new();
+        for (output, devices) in &self.record.plant.writes {
+            for device in devices.keys() {
+                let first = self.writes(output, device).find(|write| write.source != Source::Rule);
+                found.extend(first.map(|write| (&**device, (self.seconds(write.at) * 1000.0) as u64)));
+            }
+        }
+        found
+    }
+
+    #[track_caller]
+    pub fn assert_no_failsafe(&self) {
+        assert!(self.record.run.all_controlled);
+        let failsafes = self.failsafes();
+        assert!(failsafes.is_empty(), "{} fail-safes, such as {:?}", failsafes.len(), failsafes.first());
+    }
+
+    #[track_caller]
+    pub fn assert_all_saved(&self) {
+        for operation in &self.record.operator {
+            assert!(matches!(operation.answer, Answer::Saved(_)), "{operation:?}");
+        }
+    }
+}

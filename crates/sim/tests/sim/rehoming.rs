@@ -1,0 +1,133 @@
+//! Standbys take over, and hand back. Under `probe.rules` one late reading puts its whole feeder into fail-safe.
+
+use poletop_lakeshore::Size;
+use poletop_plan::Part;
+use poletop_record::Source;
+use poletop_scenario::{Disk, Fault, Roster};
+
+use crate::stage::{CUT, KILL, SILENCE, Stage, example, named};
+
+const ONE_WAY_CUT: Fault = Fault::Cut { one_way: true, devices: false };
+
+/// The site fails from second 2 to second 6.
+fn is_taken_over_and_handed_back(site: &str, fault: Fault) {
+    let stage = Stage::village("probe", 14.0).fault(2.0, fault, named(&[site]), 4.0);
+    let hosts = stage.hosts(site);
+    let outcome = stage.play();
+    outcome.assert_no_failsafe();
+    for inverter in outcome.inverters("controller", site) {
+        let spells = outcome.spells(inverter);
+        let [(first, _), (standby, taken), (last, returned)] = spells[..] else { panic!("{inverter}: {spells:?}") };
+        assert!(first == site && last == site && hosts[1..].contains(&standby.to_owned()), "{inverter}: {spells:?}");
+        assert!(taken < 3.0 && returned > 6.0, "{inverter}: {spells:?}");
+    }
+}
+
+#[test]
+fn a_killed_pole() {
+    is_taken_over_and_handed_back("p3", KILL);
+}
+
+#[test]
+fn a_pole_that_falls_silent() {
+    is_taken_over_and_handed_back("p3", SILENCE);
+}
+
+#[test]
+fn a_pole_that_is_cut_off_but_still_has_its_devices() {
+    is_taken_over_and_handed_back("p3", CUT);
+}
+
+#[test]
+fn a_pole_that_hears_but_is_not_heard() {
+    is_taken_over_and_handed_back("p3", ONE_WAY_CUT);
+}
+
+#[test]
+fn a_pole_that_wakes_from_a_pause_believing_that_it_is_in_charge() {
+    is_taken_over_and_handed_back("p3", Fault::Pause);
+}
+
+#[test]
+fn a_pole_that_comes_back_with_a_bad_disk() {
+    for disk in [Disk::Empty, Disk::Old, Disk::Corrupt] {
+        is_taken_over_and_handed_back("p3", Fault::Kill { disk });
+    }
+}
+
+#[test]
+fn a_feeder_head() {
+    for fault in [KILL, SILENCE, CUT, ONE_WAY_CUT, Fault::Pause] {
+        Stage::village("probe", 12.0).fault(2.0, fault, named(&["s1a"]), 4.0).play().assert_no_failsafe();
+    }
+}
+
+#[test]
+fn each_level_of_a_tree() {
+    let size = Size { controllers: 90, inverters: Some(150), feeders: Some(30), largest: None };
+    let mut stage = Stage::on(poletop_lakeshore::generate(size, 1).unwrap(), example("backstop"), 19.0);
+    stage.0.grid.sheets.extend(poletop_language::Grid::parse([("cap".into(), "kw\n100\n".into())]).unwrap().sheets);
+    let (slices, roster) = (stage.slices(), Roster::of(&stage.0.grid));
+    let levels: [fn(&Part) -> bool; 3] = [
+        |root| root.parent.is_none() && !root.children.is_empty(),
+        |middle| middle.parent.is_some() && !middle.children.is_empty(),
+        |leaf| leaf.parent.is_some() && leaf.children.is_empty(),
+    ];
+    for (turn, is_level) in levels.into_iter().enumerate() {
+        let site = slices.iter().position(|slice| slice.parts.iter().any(|part| is_level(part))).unwrap();
+        stage = stage.fault(1.0 + 6.0 * turn as f64, SILENCE, named(&[&roster.0[site].name]), 3.0);
+    }
+    stage.play().assert_no_failsafe();
+}
+
+#[test]
+fn a_site_whose_standby_is_down_too() {
+    let stage = Stage::village("probe", 14.0);
+    let hosts = stage.hosts("p3");
+    let outcome = stage.fault(2.0, SILENCE, named(&hosts[..2]), 4.0).play();
+    outcome.assert_no_failsafe();
+    for inverter in outcome.inverters("controller", "p3") {
+        assert_eq!(outcome.writers(inverter), ["p3", &hosts[2], "p3"]);
+    }
+}
+
+/// The fault comes and goes twelve times.
+fn settles_though_it_keeps_coming_back(fault: Fault) {
+    let again = |stage: Stage, turn| stage.fault(2.0 + 1.5 * f64::from(turn), fault, named(&["p3"]), 0.9);
+    let outcome = (0..12).fold(Stage::village("probe", 45.0), again).play();
+    outcome.assert_no_failsafe();
+    for inverter in outcome.inverters("controller", "p3") {
+        let writers = outcome.writers(inverter);
+        assert!(writers.len() <= 5 && writers.last() == Some(&"p3"), "{inverter}: {:?}", outcome.spells(inverter));
+    }
+}
+
+#[test]
+fn a_flapping_cut() {
+    settles_though_it_keeps_coming_back(CUT);
+    settles_though_it_keeps_coming_back(SILENCE);
+}
+
+#[test]
+fn a_crash_loop() {
+    settles_though_it_keeps_coming_back(KILL);
+}
+
+#[test]
+fn with_all_its_hosts_dead_a_site_fails_safe_within_two_seconds_and_takes_only_its_own_feeders_along() {
+    let stage = Stage::village("probe", 12.0);
+    let hosts = stage.hosts("p3");
+    let buses = poletop_scenario::cells(&stage.0.grid, "bus", ["feeder", "controller"]);
+    let is_touched = |feeder: &str| buses.iter().any(|[on, at]| *on == feeder && hosts.iter().any(|host| host == at));
+    let untouched: Vec<_> = buses.iter().filter(|[on, _]| !is_touched(on)).map(|[on, _]| on.to_string()).collect();
+    let outcome = stage.fault(2.0, SILENCE, named(&hosts), 5.0).play();
+
+    for inverter in outcome.inverters("feeder", "f1") {
+        let held = outcome.writes("oldest", inverter).take_while(|write| outcome.seconds(write.at) <= 4.0).last();
+        assert_ne!(held.unwrap().source, Source::Rule, "{inverter}");
+    }
+    assert!(!untouched.is_empty());
+    for inverter in untouched.iter().flat_map(|feeder| outcome.inverters("feeder", feeder)) {
+        assert!(outcome.failsafes().iter().all(|(device, _)| *device != inverter), "{inverter}");
+    }
+}

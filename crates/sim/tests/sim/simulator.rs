@@ -1,0 +1,52 @@
+//! The simulator itself.
+
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+
+use poletop_scenario::{Conditions, Disk, Fault, ProgramText, Scenario, Who};
+use poletop_sim::{Options, simulate};
+
+use crate::stage::{Stage, UNRELIABLE, named};
+
+fn files_in(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+    let files = walkdir::WalkDir::new(folder).into_iter().flatten().filter(|entry| entry.file_type().is_file());
+    files.map(|file| (file.path().strip_prefix(folder).unwrap().into(), std::fs::read(file.path()).unwrap())).collect()
+}
+
+fn record_of(scenario: &Scenario) -> BTreeMap<PathBuf, Vec<u8>> {
+    let folder = tempfile::tempdir().unwrap();
+    simulate(scenario, Options::default()).unwrap().save(folder.path()).unwrap();
+    files_in(folder.path())
+}
+
+#[test]
+fn one_seed_gives_one_record_and_another_seed_another() {
+    let Stage(mut scenario) = Stage::village("curtail", 10.0)
+        .put_ceiling(1.0, 1.04)
+        .fault(1.02, Fault::Kill { disk: Disk::Corrupt }, Who::Leader, 1.0)
+        .fault(2.0, Fault::Pause, named(&["p2", "p3"]), 1.5)
+        .put_ceiling(2.5, 1.03);
+    (scenario.links, scenario.devices.noise_pu) = (UNRELIABLE, 0.001);
+    let first = record_of(&scenario);
+    assert!(first == record_of(&scenario));
+    scenario.seed += 1;
+    assert!(first[Path::new("writes.csv")] != record_of(&scenario)[Path::new("writes.csv")]);
+}
+
+#[test]
+fn a_refused_first_program_is_an_error_with_the_reason() {
+    let Stage(mut scenario) = Stage::village("curtail", 1.0);
+    let text = scenario.program.text.replace("failsafe limit(I, min(Rated, 1.5))", "failsafe limit(I, Rated / 0)");
+    scenario.program = ProgramText { text, ..scenario.program };
+    let error = simulate(&scenario, Options::default()).unwrap_err().to_string();
+    assert!(error.contains("Rated / 0"), "{error}");
+}
+
+#[test]
+fn links_that_are_too_slow_for_the_deadline_end_in_fail_safe() {
+    let Stage(mut scenario) = Stage::village("probe", 5.0);
+    scenario.links = Conditions { delay_ms: 1_100.0, ..Conditions::STANDARD };
+    let record = simulate(&scenario, Options::default()).unwrap();
+    assert!(poletop_verify::verify(&record).promises_kept());
+    assert!(!record.run.all_controlled);
+}
