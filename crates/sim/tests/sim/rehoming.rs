@@ -119,14 +119,15 @@ fn with_all_its_hosts_dead_a_site_fails_safe_within_two_seconds_and_takes_only_i
     let hosts = stage.hosts("p3");
     let buses = poletop_scenario::cells(&stage.0.grid, "bus", ["feeder", "controller"]);
     let is_touched = |feeder: &str| buses.iter().any(|[on, at]| *on == feeder && hosts.iter().any(|host| host == at));
-    let untouched: Vec<_> = buses.iter().filter(|[on, _]| !is_touched(on)).map(|[on, _]| on.to_string()).collect();
+    // The fifth feeder has no inverters.
+    let untouched = ["f2", "f3", "f4"];
+    assert!(!untouched.into_iter().any(is_touched));
     let outcome = stage.fault(2.0, SILENCE, named(&hosts), 5.0).play();
 
     for inverter in outcome.inverters("feeder", "f1") {
         let held = outcome.writes("oldest", inverter).take_while(|write| outcome.seconds(write.at) <= 4.0).last();
         assert_ne!(held.unwrap().source, Source::Rule, "{inverter}");
     }
-    assert!(!untouched.is_empty());
     for inverter in untouched.iter().flat_map(|feeder| outcome.inverters("feeder", feeder)) {
         assert!(outcome.failsafes().iter().all(|(device, _)| *device != inverter), "{inverter}");
     }
