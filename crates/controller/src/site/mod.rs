@@ -92,24 +92,34 @@ impl Site {
 
     /// Two hosts never choose the same epoch, and of two that choose at once the better one wins.
     fn next_epoch(&mut self, me: ControllerId) -> Epoch {
-        let rank = self.slice.label.hosts.iter().take_while(|&&host| host != me).count().min(3) as u64;
-        self.highest_epoch = Epoch((self.highest_epoch.0 | 3).saturating_add(4 - rank));
+        self.highest_epoch = Epoch((self.highest_epoch.0 | 3).saturating_add(1 + self.lowest_epoch(me).0));
         self.highest_epoch
     }
 
-    fn take_over(&mut self, out: &mut Outside) {
+    fn lowest_epoch(&self, me: ControllerId) -> Epoch {
+        Epoch(3 - self.slice.label.hosts.iter().take_while(|&&host| host != me).count().min(3) as u64)
+    }
+
+    /// A host that has had no word from the devices may be the one that is cut off, and its claims may land long
+    /// after. So it bids too low to displace anyone, and raises its bid if they answer that the holder is gone.
+    fn take_over(&mut self, is_guess: bool, out: &mut Outside) {
         let mut holding = Holding { epoch: Epoch(0), since: out.now, nodes: Vec::new() };
         holding.run(&self.slice, out);
         self.role = Role::Holder(holding);
         out.counters.takeovers += u64::from(self.slice.label.site.home() != out.me);
         self.devices.set_standing(IN_TOUCH);
         self.rewire(out);
-        self.raise_epoch(out);
-        out.notice(format!("holding site {} at epoch {}", self.slice.name(), self.highest_epoch.0));
+        let epoch = if is_guess { self.lowest_epoch(out.me) } else { self.next_epoch(out.me) };
+        self.bid(epoch, out);
+        out.notice(format!("holding site {} at epoch {}", self.slice.name(), epoch.0));
     }
 
     fn raise_epoch(&mut self, out: &mut Outside) {
         let epoch = self.next_epoch(out.me);
+        self.bid(epoch, out);
+    }
+
+    fn bid(&mut self, epoch: Epoch, out: &mut Outside) {
         let Role::Holder(holding) = &mut self.role else { return };
         holding.epoch = epoch;
         self.devices.claim_all(out.now, epoch);
@@ -205,7 +215,8 @@ impl Site {
             && !self.slice.parts.is_empty()
             && standby.should_take_over(&self.slice, &mut self.devices, out)
         {
-            self.take_over(out);
+            let is_guess = self.devices.has_witness() && !standby.has_witnessed(out.now);
+            self.take_over(is_guess, out);
         }
         if let Role::Holder(holding) = &mut self.role {
             let mut host = Host { epoch: holding.epoch, devices: &mut self.devices, out };

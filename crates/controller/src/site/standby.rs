@@ -15,7 +15,7 @@ use crate::Instant;
 use crate::devices::{Devices, is_alive};
 use crate::outside::Outside;
 use crate::time::Stamp;
-use crate::timing::{HOME_FIRST, NO_WITNESS, RESEND, STAGGER, SUSPICION, TICK};
+use crate::timing::{HOME_FIRST, NO_WITNESS, RESEND, SETTLE, STAGGER, SUSPICION, TICK};
 use crate::wire::Message;
 
 pub struct Standby {
@@ -23,6 +23,8 @@ pub struct Standby {
     /// The latest heartbeat from a holder that can hear its devices, and from any holder.
     heard_well: Option<Instant>,
     heard: Option<(ControllerId, Instant)>,
+    /// Since when the holder's heartbeats have come without a break.
+    unbroken_since: Instant,
     /// Before this, a live holder is left alone.
     pub settled_at: Instant,
     inquiry: Option<Inquiry>,
@@ -39,7 +41,7 @@ struct Inquiry {
 
 impl Standby {
     pub fn new(now: Instant, settled_at: Instant) -> Standby {
-        Standby { since: now, heard_well: None, heard: None, settled_at, inquiry: None }
+        Standby { since: now, heard_well: None, heard: None, unbroken_since: now, settled_at, inquiry: None }
     }
 
     /// For a holder that has just given way.
@@ -48,6 +50,9 @@ impl Standby {
     }
 
     pub fn hear_heartbeat(&mut self, now: Instant, from: ControllerId, blind: bool) {
+        if now - self.heard.map_or(self.since, |(_, at)| at) > SUSPICION * 2 {
+            self.unbroken_since = now;
+        }
         self.heard = Some((from, now));
         if !blind {
             self.heard_well = Some(now);
@@ -60,6 +65,10 @@ impl Standby {
         }
     }
 
+    pub fn has_witnessed(&self, now: Instant) -> bool {
+        self.inquiry.as_ref().is_some_and(|inquiry| inquiry.testimony(now).is_some())
+    }
+
     pub fn should_take_over(&mut self, slice: &Slice, devices: &mut Devices, out: &mut Outside) -> bool {
         let (now, hosts) = (out.now, &slice.label.hosts);
         let is_first = hosts.first() == Some(&out.me);
@@ -67,7 +76,8 @@ impl Standby {
         let ahead = hosts.iter().take_while(|&&host| host != out.me).filter(|&&host| Some(host) != holder).count();
         let overdue = self.heard_well.map_or(self.since, |heard| heard + SUSPICION) + STAGGER * ahead as u32;
         let is_silent = out.due(overdue);
-        if !(is_silent || is_first && out.due(self.settled_at)) {
+        // A home whose link keeps breaking would only lose the site again.
+        if !(is_silent || is_first && out.due(self.settled_at.max(self.unbroken_since + SETTLE))) {
             self.inquiry = None;
             return false;
         }
@@ -75,7 +85,7 @@ impl Standby {
         let is_settled = now >= self.settled_at;
         let nobody_came_first = is_first || self.heard_well.is_some() || out.due(self.since + HOME_FIRST);
 
-        let verdict = match inquiry.seen.filter(|&(_, at)| now - at < TICK * 2).map(|(holder, _)| holder) {
+        let verdict = match inquiry.testimony(now) {
             Some(Some(holder)) if !is_alive(&holder) => true,
             Some(None) => is_silent && nobody_came_first,
             // Handing back, or taking over from a holder that is cut off. Either needs a slice as new as the holder's.
@@ -104,6 +114,11 @@ impl Standby {
 }
 
 impl Inquiry {
+    /// What a device has just said of the holder.
+    fn testimony(&self, now: Instant) -> Option<Option<Holder>> {
+        self.seen.filter(|&(_, at)| now - at < TICK * 2).map(|(holder, _)| holder)
+    }
+
     /// Quickly while a failure may be fresh, and then at leisure.
     fn ask(&mut self, slice: &Slice, devices: &mut Devices, out: &mut Outside) {
         if !out.due(self.ask_at) {
