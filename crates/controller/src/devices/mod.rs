@@ -76,6 +76,8 @@ struct OutputState {
     name: Arc<str>,
     /// As the claim found it, with our own writes since. The stream is ordered and we are its only writer.
     in_force: Option<InForce>,
+    /// The latest choice that it has been served from, so that it is never taken back to earlier readings.
+    served: (Revision, u64),
     /// Whether the site's newest slice has this output.
     is_current: bool,
 }

@@ -14,6 +14,7 @@ use crate::{Instant, Trace};
 /// What the setpoints of one answer share.
 pub struct Lease {
     pub revision: Revision,
+    pub choice: u64,
     pub answer: u64,
     pub expires: Instant,
     /// A fail-safe in this answer only means that the root was not heard.
@@ -51,11 +52,15 @@ impl Devices {
         let mut served: Vec<(DeviceTime, (u32, u64, Number))> = Vec::new();
         for (index, ((output, &port), value)) in outputs.iter().zip(ports).zip(values).enumerate() {
             let (revision, failsafe) = (lease.revision, output.failsafe);
+            let latest = &mut self.devices[port.device].outputs[port.index].served;
             let wish = match *value {
+                // The node answered a later choice alone, and this output needed nothing from above.
+                _ if (revision, lease.choice) < *latest => continue,
                 Some(value) => Wish { revision, value, source: Source::Rule, failsafe, expires: lease.expires },
                 None if lease.partial => continue,
                 None => Wish::failsafe(revision, failsafe, out.now),
             };
+            *latest = (revision, lease.choice);
             if let Some(sent) = self.actuate(port, &wish, out).filter(|_| out.tracing && value.is_some()) {
                 served.push((sent.expires, (index as u32, sent.version, sent.value)));
             }

@@ -98,7 +98,12 @@ impl Table {
             let device = self.device(&output.device, revision);
             let outputs = &mut self.devices[device].outputs;
             let index = outputs.iter().position(|known| known.name == output.name).unwrap_or_else(|| {
-                outputs.push(OutputState { name: output.name.clone(), in_force: None, is_current: false });
+                outputs.push(OutputState {
+                    name: output.name.clone(),
+                    in_force: None,
+                    served: Default::default(),
+                    is_current: false,
+                });
                 outputs.len() - 1
             });
             outputs[index].is_current |= user.current_in.is_some();
@@ -134,7 +139,9 @@ impl Table {
             input.latest = old.inputs.iter().find(|old| old.wanted == input.wanted).and_then(|old| old.latest.clone());
         }
         for output in &mut new.outputs {
-            output.in_force = old.outputs.iter().find(|old| old.name == output.name).and_then(|old| old.in_force);
+            if let Some(old) = old.outputs.iter().find(|old| old.name == output.name) {
+                (output.in_force, output.served) = (old.in_force, old.served);
+            }
         }
     }
 }

@@ -168,6 +168,7 @@ impl<'a> Answered<'a> {
         }
         let lease = Lease {
             revision: part.revision,
+            choice: self.chosen.number,
             answer: self.number,
             expires: self.oldest + LEASE,
             partial: self.flags.contains(Flags::PARTIAL),

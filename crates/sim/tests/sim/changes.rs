@@ -44,7 +44,8 @@ fn a_bad_program_is_refused_and_the_running_one_is_untouched() {
 #[test]
 fn a_site_that_is_away_does_not_hold_up_a_deploy() {
     let stage = Stage::village("probe", 16.0).fault(1.0, SILENCE, named(&["p3"]), 8.0);
-    let outcome = stage.fault(2.0, Fault::Kill { disk: Disk::Old }, named(&["p7"]), 3.0).deploy(3.0, second_probe()).play();
+    let outcome =
+        stage.fault(2.0, Fault::Kill { disk: Disk::Old }, named(&["p7"]), 3.0).deploy(3.0, second_probe()).play();
     outcome.assert_no_failsafe();
     for inverter in outcome.record.plant.writes["edition"].keys() {
         let switched = outcome.writes("edition", inverter).find(|write| write.revision.0 == 2).unwrap();

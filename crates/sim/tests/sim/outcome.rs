@@ -45,8 +45,9 @@ impl Outcome {
     /// Under `probe.rules`, whose `oldest` is written in every round: who drove a device, and from when.
     pub fn spells(&self, device: &str) -> Vec<(&str, f64)> {
         let computed = self.writes("oldest", device).filter(|write| write.source == Source::Rule);
-        let mut spells: Vec<_> =
-            computed.map(|write| (name_of(&self.record.run.roster, write.controller), self.seconds(write.at))).collect();
+        let mut spells: Vec<_> = computed
+            .map(|write| (name_of(&self.record.run.roster, write.controller), self.seconds(write.at)))
+            .collect();
         spells.dedup_by_key(|spell| spell.0);
         spells
     }

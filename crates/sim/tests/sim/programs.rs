@@ -31,7 +31,8 @@ fn the_probe_shows_no_drift_no_old_reading_and_no_mixed_edition_through_a_deploy
     stage.0.links = UNRELIABLE;
     let outcome = stage.play();
     for device in outcome.record.plant.writes["edition"].keys() {
-        let computed = |output| outcome.record.plant.writes[output][device].iter().filter(|it| it.source == Source::Rule);
+        let computed =
+            |output| outcome.record.plant.writes[output][device].iter().filter(|it| it.source == Source::Rule);
         let mut editions: Vec<_> = computed("edition").map(|write| write.value.to_string()).collect();
         editions.dedup();
         assert_eq!(editions, ["111.000000", "222.000000"], "{device}");
