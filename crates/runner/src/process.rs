@@ -10,6 +10,8 @@ use anyhow::{Context, Result};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
+const NICENESS: i32 = 12;
+
 /// Dropping it kills it. If the runner itself is killed, the child sees its standard input close and must exit. A paused
 /// child cannot see that, but it is alone in its process group, which the kernel hangs up when it is orphaned.
 pub struct Process {
@@ -28,6 +30,9 @@ impl Process {
             .process_group(0)
             .spawn()
             .context("cannot start a process")?;
+        // The relay and the plant stand for things that are never late. If controllers could starve them, each lost
+        // packet would bring a resend, and a busy machine would never recover. It fails only if the child has died.
+        let _ = rustix::process::setpriority_process(Some(rustix::process::Pid::from_child(&child)), NICENESS);
         Ok(Process { child, log: log.to_owned() })
     }
 

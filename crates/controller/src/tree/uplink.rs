@@ -29,6 +29,13 @@ pub struct Uplink {
     acknowledged: Instant,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Copies {
+    One,
+    Two,
+    Again,
+}
+
 /// A frame before it is addressed.
 pub struct Outgoing {
     pub epoch: Epoch,
@@ -79,18 +86,20 @@ impl Uplink {
         self.unanswered.retain(|&(_, sent)| out.now - sent < LEASE);
         self.unanswered.push_back((frame.number, out.now));
         self.latest = Some(frame);
-        self.transmit(urgent, out);
+        self.transmit(if urgent { Copies::Two } else { Copies::One }, out);
     }
 
-    /// A parent that is not heard may have been rehomed, so then all its hosts are tried.
-    fn transmit(&self, twice: bool, out: &mut Outside) {
+    /// A parent that is not heard may have been rehomed, so then each new frame goes to all its hosts. Resends do not:
+    /// the silence may be an overloaded network.
+    fn transmit(&self, copies: Copies, out: &mut Outside) {
         let Some(latest) = &self.latest else { return };
         let is_heard = self.parent.is_heard(out);
-        let holder = self.parent.holder.filter(|_| is_heard).map(|(holder, _)| holder.controller);
+        let holder =
+            self.parent.holder.filter(|_| is_heard || copies == Copies::Again).map(|(holder, _)| holder.controller);
         for &host in self.parent.hosts.iter().filter(|&&host| holder.is_none_or(|holder| holder == host)) {
             let mut frame = latest.frame(self.channel, host, out);
             frame.flags.set(Flags::UNANSWERED, !is_heard);
-            out.send_copies(host, Message::Up(frame), twice);
+            out.send_copies(host, Message::Up(frame), copies == Copies::Two);
         }
     }
 
@@ -101,7 +110,7 @@ impl Uplink {
         }
         self.resend_at = self.resends.take_for(out.now, &latest.rows.bytes).then_some(out.now + RESEND);
         if let Some(next) = self.resend_at {
-            self.transmit(false, out);
+            self.transmit(Copies::Again, out);
             out.due(next);
         }
     }
@@ -139,7 +148,7 @@ impl Uplink {
             if !is_holder {
                 self.parent.take(out.now, caller, epoch);
             }
-            self.transmit(false, out);
+            self.transmit(Copies::Again, out);
         }
         self.latest.is_some()
     }
