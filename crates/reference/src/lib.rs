@@ -15,7 +15,9 @@ mod table;
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
+use indexmap::IndexMap;
 use poletop_language::{Kind, Number, Program, RelationId, Take, Type};
+use rustc_hash::FxBuildHasher;
 
 use clause::Clause;
 pub use explain::{Candidate, Explanation};
@@ -32,9 +34,11 @@ pub struct Reference<'p> {
     strata: Vec<Vec<Clause<'p>>>,
     skeleton: Skeleton<'p>,
     scopes: OnceLock<Vec<usize>>,
-    /// By output name and then device.
-    failsafes: BTreeMap<&'p str, BTreeMap<&'p str, Number>>,
+    failsafes: Failsafes<'p>,
 }
+
+/// By output name and then device, both sorted.
+type Failsafes<'p> = BTreeMap<&'p str, IndexMap<&'p str, Number, FxBuildHasher>>;
 
 impl<'p> Reference<'p> {
     pub fn program(&self) -> &'p Program {

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use poletop_language::{
-    Diagnostic, Diagnostics, Kind, MAX_STATIC_ROWS, Model, Number, Program, RelationId, RuleId, Stratum, Value,
+    Diagnostic, Diagnostics, Kind, MAX_STATIC_ROWS, Model, Program, RelationId, RuleId, Stratum, Value,
 };
 
 use crate::clause::Clause;
 use crate::derive::{Derivation, Endless};
 use crate::skeleton::Skeleton;
 use crate::table::{Cell, Table, Tables};
-use crate::{Reference, Undecided, choose, devices};
+use crate::{Failsafes, Reference, Undecided, choose, devices};
 
 impl<'p> Reference<'p> {
     pub fn prepare(program: &'p Program, model: &'p Model) -> Result<Self, Diagnostics> {
@@ -81,7 +81,7 @@ fn failsafes<'p>(
     program: &'p Program,
     statics: &Tables<'p>,
     clauses: &[Clause<'p>],
-) -> Result<BTreeMap<&'p str, BTreeMap<&'p str, Number>>, Diagnostic> {
+) -> Result<Failsafes<'p>, Diagnostic> {
     let mut derivation = Derivation::new(statics.clone());
     derivation.stratum(clauses);
     refuse_faults(program, &derivation)?;
@@ -90,8 +90,8 @@ fn failsafes<'p>(
             Ok(value) => Ok((device, value)),
             Err(why) => Err(no_failsafe(program, output, device, why)),
         };
-        let values: Result<_, _> = devices(program, statics, output).map(of_device).collect();
-        Ok((program.relations[output].name.as_str(), values?))
+        let sorted: Result<BTreeMap<_, _>, _> = devices(program, statics, output).map(of_device).collect();
+        Ok((program.relations[output].name.as_str(), sorted?.into_iter().collect()))
     };
     (0..program.relations.len()).filter(|&relation| is_output(program, relation)).map(of_output).collect()
 }

@@ -98,7 +98,9 @@ impl Summary {
 
 impl<'a> Cuts<'a> {
     pub fn new(record: &'a Record) -> Self {
-        let starts: Vec<Start> = record.traces.par_iter().map(|traces| Start::read(record, traces)).collect();
+        let mut starts: Vec<Start> = record.traces.par_iter().map(|traces| Start::read(record, traces)).collect();
+        // So that the sample of cuts does not depend on the order in which traces were collected.
+        starts.sort_by_key(|start| (start.controller, start.boot));
         let by_boot = starts.iter().enumerate().map(|(index, start)| ((start.controller, start.boot), index)).collect();
         let kills = record.faults.iter().filter(|fault| fault.kind == FaultKind::Kill);
         Cuts {

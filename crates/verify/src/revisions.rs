@@ -11,9 +11,9 @@ use rayon::prelude::*;
 
 use crate::tally::{Finding, Tallies};
 
-/// Devices times reference runs. Lakeshore gets about 1,000 runs, and a grid of 50 devices more than it can use.
+/// Devices times reference runs. Lakeshore gets about 400 runs, and a grid of 50 devices more than it can use.
 /// It counts work and not seconds, so that the verdict does not depend on the machine.
-const BUDGET: usize = 90_000_000;
+const BUDGET: usize = 35_000_000;
 /// A revision is worth preparing only if it gets about this many runs.
 const RUNS_FOR_A_REVISION: usize = 32;
 /// Prepared together. On a large grid each takes a few hundred megabytes.
