@@ -40,6 +40,7 @@ pub struct Node {
     poll: Poll,
     socket: Socket,
     udp_waiting: bool,
+    gather: Duration,
     controller: Controller,
     transport: Transport,
     links: Links,
@@ -109,6 +110,7 @@ impl Node {
             totals: Totals { boot, ..Totals::default() },
             next_chores: clock.now(),
             udp_waiting: false,
+            gather: Duration::from_millis(config.gather_ms.into()),
             actions: Vec::new(),
             clock,
             poll,
@@ -127,9 +129,7 @@ impl Node {
         tracing::info!("running");
         let (mut events, mut due) = (Events::with_capacity(4_096), self.clock.now());
         while !self.stopper.stopped.load(Ordering::Acquire) {
-            let has_work = self.udp_waiting || self.links.has_work();
-            let wait = if has_work { Duration::ZERO } else { due.saturating_duration_since(self.clock.now()) };
-            match self.poll.poll(&mut events, Some(wait)) {
+            match self.wait(&mut events, due) {
                 // As after a pause. What came meanwhile must be read before any timer runs.
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 waited => waited.context("cannot wait for the sockets")?,
@@ -141,6 +141,18 @@ impl Node {
         self.transport.shut_down(self.clock.now());
         tracing::info!("stopped");
         Ok(())
+    }
+
+    fn wait(&mut self, events: &mut Events, due: Instant) -> std::io::Result<()> {
+        if self.udp_waiting || self.links.has_work() {
+            return self.poll.poll(events, Some(Duration::ZERO));
+        }
+        let left = || due.saturating_duration_since(self.clock.now());
+        // Waking up is most of what a reading costs, so a few are let gather. Packets and timers are not kept waiting.
+        if self.links.is_streaming() && !self.gather.is_zero() {
+            self.socket.wait(self.gather.min(left()));
+        }
+        self.poll.poll(events, Some(left()))
     }
 
     /// The clock is read after each thing is received. Read before, a pause between the two would make it look young.

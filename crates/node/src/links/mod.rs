@@ -44,6 +44,7 @@ pub struct Links {
     failed: Vec<LinkId>,
     buffer: Vec<u8>,
     encoded: Vec<u8>,
+    streaming: bool,
     pub failures: u64,
 }
 
@@ -86,6 +87,7 @@ impl Links {
             failed: Vec::new(),
             buffer: vec![0; READ_SIZE],
             encoded: Vec::new(),
+            streaming: false,
             failures: 0,
         }
     }
@@ -99,7 +101,13 @@ impl Links {
         !self.ready.is_empty() || !self.failed.is_empty()
     }
 
+    /// Whether the last `read` found only readings, and nothing has been sent since.
+    pub fn is_streaming(&self) -> bool {
+        self.streaming
+    }
+
     pub fn open(&mut self, now: Instant, id: LinkId, gateway: u32) {
+        self.streaming = false;
         let gateway = gateway as usize;
         let (destination, entry) = (&self.gateways[gateway], self.slots.vacant_entry());
         let address = destination.host.address().ok_or_else(|| io::Error::other("its name is not resolved"));
@@ -115,6 +123,7 @@ impl Links {
 
     pub fn send(&mut self, id: LinkId, messages: &[ToDevice]) {
         let Some(&key) = self.by_id.get(&id) else { return };
+        self.streaming = false;
         if let Err(error) = self.slots[key].link.send(messages, &mut self.encoded) {
             self.fail(key, &error);
         }
@@ -138,9 +147,11 @@ impl Links {
     /// Gives each ready link one turn.
     pub fn read(&mut self, mut report: impl FnMut(LinkId, LinkEvent)) {
         let mut ready = std::mem::take(&mut self.ready);
+        self.streaming = !ready.is_empty();
         ready.retain(|&key| {
             let Some(Slot { id, gateway, link, open_by }) = self.slots.get_mut(key) else { return false };
             let turn = link.turn(&mut self.buffer, |event| {
+                self.streaming &= matches!(event, LinkEvent::Message(FromDevice::Reading { .. }));
                 if event == LinkEvent::Opened {
                     *open_by = None;
                     let destination = &mut self.gateways[*gateway];

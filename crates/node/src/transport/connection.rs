@@ -175,6 +175,8 @@ impl Connection {
     pub fn handle_timeout(&mut self, now: Instant) {
         if !self.outbox.is_empty() && now >= self.last_transmit + STALL_PING {
             self.quic.ping();
+            // Even if QUIC may not send it yet, or this would be due again at once.
+            self.last_transmit = now;
         }
         self.quic.handle_timeout(now);
     }

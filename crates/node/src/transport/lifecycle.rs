@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use poletop_plan::ControllerId;
 use poletop_trust::Identity;
-use quinn_proto::{ConnectionError, ConnectionHandle, EndpointEvent, Incoming};
+use quinn_proto::{AcceptError, ConnectionError, ConnectionHandle, EndpointEvent, Incoming};
 
 use super::admission::Verdict;
 use super::bulk::Limits;
@@ -55,10 +55,12 @@ impl Transport {
                 }
                 self.attend(now, handle);
             }
-            Err(error) => {
-                error.response.iter().for_each(|transmit| self.wire.send(transmit));
-                self.count_refusal(address, &error.cause);
+            Err(AcceptError { cause, response: Some(transmit) }) => {
+                self.wire.send(&transmit);
+                self.count_refusal(address, &cause);
             }
+            // It could not be decrypted, as happens to the later packets of a handshake that we have given up.
+            Err(_) => self.counters.stray += 1,
         }
     }
 
