@@ -38,13 +38,10 @@ impl Totals {
         read().or_else(|_: io::Error| read())
     }
 
-    /// The controller has no log of its own, so what an operator would look for is told from its counters.
+    /// What an operator would look for in the log, and the controller only counts.
     pub(crate) fn log_news(&self, before: &Totals) {
         if self.revision > before.revision {
             tracing::info!(revision = self.revision, "saw a new revision");
-        }
-        if self.controller.takeovers > before.controller.takeovers {
-            tracing::info!(total = self.controller.takeovers, "took over a site");
         }
         // Only as the count doubles, since a slow link stays slow and an intruder keeps trying.
         let doubled = |now: u64, before: u64| now.checked_ilog2() > before.checked_ilog2();
