@@ -57,6 +57,7 @@ impl Run {
             let ours = self.usage.entry(controller).or_default();
             ours.traffic = ours.traffic + theirs.traffic;
             ours.frames_in += theirs.frames_in;
+            ours.late_answers += theirs.late_answers;
             ours.cpu_s = ours.cpu_s.or(theirs.cpu_s);
             ours.resident.extend(theirs.resident);
         }

@@ -126,6 +126,8 @@ pub enum FaultKind {
 pub struct Usage {
     pub traffic: Traffic,
     pub frames_in: u64,
+    /// Answers that came back too old to act on.
+    pub late_answers: u64,
     /// `None` in simulation.
     pub cpu_s: Option<f64>,
     /// Resident bytes, sampled at the same times for all controllers. Empty in simulation.

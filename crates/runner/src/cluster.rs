@@ -86,7 +86,7 @@ impl Cluster {
         for folder in [self.traces(), self.scratch()] {
             fs::create_dir_all(folder)?;
         }
-        for controller in (0..self.roster.0.len()).filter(|controller| placement.is_here(*controller)) {
+        for controller in placement.controllers_here() {
             let path = self.layout.config(self.name(controller));
             Config { data: self.disk(controller), ..Config::load(&path)? }.save(&path)?;
         }

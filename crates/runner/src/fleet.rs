@@ -16,6 +16,11 @@ use crate::placement::Placement;
 use crate::process::Process;
 use crate::wall_clock::WallClock;
 
+/// More controllers than this give way to the relay and the plant, which stand for things that are never late:
+/// starve those, and each lost packet brings a resend, and a busy machine never recovers.
+/// Fewer do not, so that a small run holds its own against whatever else the machine is doing.
+const CROWD: usize = 64;
+
 pub struct Fleet {
     poletop: PathBuf,
     /// By row of `controller.csv`.
@@ -30,6 +35,7 @@ struct Board {
     data: DataFolder,
     could_be_keeper: bool,
     may_come_back_old: bool,
+    gives_way: bool,
     /// Only where the scenario may step it, so that the others run with nothing preloaded.
     wall_clock: Option<WallClock>,
     process: Option<Process>,
@@ -42,7 +48,7 @@ impl Fleet {
         let stepped = victims(scenario, |fault| matches!(fault, Fault::Clock { .. }));
         let rolled_back = victims(scenario, |fault| *fault == Fault::Kill { disk: Disk::Old });
         let mut boards = BTreeMap::new();
-        for controller in (0..placement.controllers()).filter(|controller| placement.is_here(*controller)) {
+        for controller in placement.controllers_here() {
             let (name, could_be_keeper) = (cluster.name(controller), cluster.could_be_keeper(controller));
             let includes = |who: &&Who| match who {
                 Who::All => true,
@@ -57,6 +63,7 @@ impl Fleet {
                 data: DataFolder(cluster.disk(controller)),
                 could_be_keeper,
                 may_come_back_old: rolled_back.iter().any(includes),
+                gives_way: placement.controllers_here().count() > CROWD,
                 wall_clock: wall_clock.transpose()?,
                 process: None,
                 meter: Meter::new(cluster.layout.counters(name)),
@@ -159,7 +166,10 @@ impl Board {
             let mut command = Command::new(poletop);
             command.arg("node").arg(&self.config).arg("--exit-with-parent");
             self.wall_clock.iter().for_each(|clock| clock.govern(&mut command));
-            self.process = Some(Process::start(&mut command, &self.log)?);
+            let process = self.process.insert(Process::start(&mut command, &self.log)?);
+            if self.gives_way {
+                process.give_way();
+            }
         }
         Ok(())
     }

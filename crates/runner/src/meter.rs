@@ -38,12 +38,13 @@ impl Meter {
     /// Adds up a start that is about to end.
     pub fn close(&mut self, process: &Process) {
         let last = self.read(process);
-        let (cpu, frames_in) = match self.at_zero.take() {
-            None => (last.cpu, last.totals.controller.frames_in),
-            Some(first) => (last.cpu.saturating_sub(first.cpu), frames_between(&first, &last)),
-        };
-        *self.usage.cpu_s.get_or_insert(0.0) += cpu.as_secs_f64();
-        self.usage.frames_in += frames_in;
+        let first = self.at_zero.take();
+        let (cpu_before, before) = first.as_ref().map(|first| (first.cpu, first.totals.controller)).unwrap_or_default();
+        let stretch = first.map_or(1.0, |first| stretch(&first, &last));
+        let (usage, counters) = (&mut self.usage, last.totals.controller);
+        *usage.cpu_s.get_or_insert(0.0) += last.cpu.saturating_sub(cpu_before).as_secs_f64();
+        usage.frames_in += (counters.frames_in.saturating_sub(before.frames_in) as f64 * stretch) as u64;
+        usage.late_answers += counters.late_answers.saturating_sub(before.late_answers);
         // The next start must not be charged with this one's frames. There is no file if it never got that far.
         let _ = std::fs::remove_file(&self.counters);
     }
@@ -59,9 +60,9 @@ impl Meter {
     }
 }
 
-/// Both counts are up to a second old, so they span a little more or less than the readings do. Their rate is right.
-fn frames_between(first: &Reading, last: &Reading) -> u64 {
-    let frames = last.totals.controller.frames_in.saturating_sub(first.totals.controller.frames_in);
+/// Each reading's totals are up to a second old, so they span a little more or less than the readings do. This factor
+/// keeps a rate right.
+fn stretch(first: &Reading, last: &Reading) -> f64 {
     let spanned_s = last.totals.uptime_s - first.totals.uptime_s;
-    if spanned_s > 0.0 { (frames as f64 / spanned_s * (last.taken - first.taken).as_secs_f64()) as u64 } else { 0 }
+    if spanned_s > 0.0 { (last.taken - first.taken).as_secs_f64() / spanned_s } else { 1.0 }
 }

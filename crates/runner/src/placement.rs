@@ -13,7 +13,7 @@ const FIRST_CONTROLLER_PORT: u16 = 12_000;
 const MOST_CONTROLLERS: usize = 2_000;
 const MOST_ON_A_MACHINE: usize = 1_000;
 /// A shard is one thread. This keeps it well under a core, and its connections within the limit on open files.
-const CONTROLLERS_IN_A_SHARD: usize = 80;
+const CONTROLLERS_IN_A_SHARD: usize = 64;
 
 #[derive(Clone, Debug)]
 pub struct Placement {
@@ -76,8 +76,8 @@ impl Placement {
         self.machines[self.this]
     }
 
-    pub fn is_here(&self, controller: usize) -> bool {
-        self.hosts[controller] == self.this
+    pub fn controllers_here(&self) -> impl Iterator<Item = usize> {
+        self.hosts.iter().positions(|host| *host == self.this)
     }
 
     pub fn shards_here(&self) -> impl Iterator<Item = &ShardPlace> {

@@ -30,15 +30,18 @@ impl Process {
             .process_group(0)
             .spawn()
             .context("cannot start a process")?;
-        // The relay and the plant stand for things that are never late. If controllers could starve them, each lost
-        // packet would bring a resend, and a busy machine would never recover. It fails only if the child has died.
-        let _ = rustix::process::setpriority_process(Some(rustix::process::Pid::from_child(&child)), NICENESS);
         Ok(Process { child, log: log.to_owned() })
     }
 
     pub fn signal(&self, signal: Signal) {
         // The id stays this child's until it is reaped, and whoever sees it dead drops it.
         let _ = kill(self.pid(), signal);
+    }
+
+    /// Lowers the priority of all its threads.
+    pub fn give_way(&self) {
+        // This fails only if it has gone, or is lower already.
+        let _ = rustix::process::setpriority_pgrp(Some(rustix::process::Pid::from_child(&self.child)), NICENESS);
     }
 
     /// How it ended and its last words, if it has.

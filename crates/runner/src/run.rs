@@ -1,5 +1,6 @@
 //! A run from its start to its record. One thread keeps the timeline, and waits for nothing but the clock.
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -337,8 +338,8 @@ impl<'a> Run<'a> {
 
     /// Keeps only this machine's faults, and adds the times when the machine itself was off.
     fn note_outages(&mut self) {
-        let here = (0..self.placement.controllers()).filter(|controller| self.placement.is_here(*controller));
-        let names: std::collections::BTreeSet<&str> = here.map(|controller| self.cluster.name(controller)).collect();
+        let here = self.placement.controllers_here();
+        let names: BTreeSet<&str> = here.map(|controller| self.cluster.name(controller)).collect();
         let faults = &mut self.record.faults;
         faults.retain(|fault| names.contains(fault.controller.as_str()));
         for &(off, on) in &self.pulse.outages {

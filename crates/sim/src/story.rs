@@ -124,6 +124,7 @@ impl Story<'_> {
         let since = |(now, before): (Usage, Usage)| Usage {
             traffic: now.traffic - before.traffic,
             frames_in: now.frames_in - before.frames_in,
+            late_answers: now.late_answers - before.late_answers,
             cpu_s: now.cpu_s.zip(before.cpu_s).map(|(now, before)| now - before),
             resident: Vec::new(),
         };

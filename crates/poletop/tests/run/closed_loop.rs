@@ -51,9 +51,11 @@ fn computed<'a>(record: &'a Record, output: &str) -> impl Iterator<Item = &'a Wr
 
 #[test]
 fn the_probe_finds_no_mixed_or_old_readings_through_a_deploy() {
-    let rest =
-        format!("seconds = 8\n{STANDARD_LINKS}\nevent = [{{ at = 3, do = \"deploy\", program = \"second.rules\" }}]");
+    let rest = format!(
+        "seconds = 8\n{STANDARD_LINKS}\nevent = [{{ at = 3, do = \"deploy\", program = \"second.rules\", grid = \"grid\" }}]"
+    );
     let trial = Trial::village("probe.rules", &rest);
+    std::os::unix::fs::symlink(repository("examples/grids/village"), trial.path("grid")).unwrap();
     let first = fs::read_to_string(repository("examples/programs/probe.rules")).unwrap();
     let edition_2 = first.replace("T + 1.", "T + 2.").replace("M + 10)", "M + 20)").replace("M + 100 ", "M + 200 ");
     fs::write(trial.path("second.rules"), edition_2).unwrap();
@@ -106,7 +108,7 @@ fn every_kind_of_fault_is_carried_out_and_survived() {
             computed(&record, "limit").filter(|write| write.controller == ControllerId::of(controller));
         assert!(!its_writes.any(|write| from < write.at && write.at < to), "{controller} wrote while it was out");
     }
-    assert_eq!((trial.figure("/checked/convergence"), trial.figure("/checked/lost_save")), (150.0, 3.0));
+    assert_eq!((trial.figure("/checked/convergence"), trial.figure("/checked/lost_save")), (150.0, 4.0));
     for cost in ["frames_in_per_s", "bytes_per_s", "cpu_share", "rss_mb"] {
         assert!(trial.figure(&format!("/controller/{cost}/median")) > 0.0, "{cost}");
     }

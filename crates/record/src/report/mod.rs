@@ -36,6 +36,8 @@ pub struct Report {
     pub total_packets: u64,
     /// Dropped because a pole's link could not carry them.
     pub overflowed_packets: u64,
+    /// Answers that came back too old to act on.
+    pub late_answers: u64,
     pub failsafe_inverter_s: f64,
     pub over_limit_bus_s: f64,
     pub energy_kwh: f64,
@@ -119,6 +121,7 @@ impl Report {
             total_bytes: traffic.bytes_out,
             total_packets: traffic.packets_out,
             overflowed_packets: traffic.overflowed,
+            late_answers: run.usage.values().map(|usage| usage.late_answers).sum(),
             failsafe_inverter_s: totals.failsafe_inverter_s,
             over_limit_bus_s: totals.over_limit_bus_s,
             energy_kwh: totals.energy_kwh,

@@ -48,7 +48,11 @@ impl Report {
             f,
             "\n{:.2} kWh produced; {:.1} bus-seconds over the limit; {:.1} inverter-seconds in fail-safe",
             self.energy_kwh, self.over_limit_bus_s, self.failsafe_inverter_s
-        )
+        )?;
+        match self.late_answers {
+            0 => Ok(()),
+            late => writeln!(f, "{late} answers came back too old to act on: links or controllers were too slow."),
+        }
     }
 
     fn costs(&self, f: &mut Formatter<'_>) -> fmt::Result {

@@ -53,6 +53,7 @@ pub struct Board {
     pub traces: Vec<Traces>,
     /// By the processes that have ended.
     frames_in: u64,
+    late_answers: u64,
     pub host_time: Duration,
 }
 
@@ -94,6 +95,7 @@ impl Board {
             process: None,
             traces: Vec::new(),
             frames_in: 0,
+            late_answers: 0,
             host_time: Duration::ZERO,
         }
     }
@@ -127,6 +129,7 @@ impl Board {
     pub fn kill(&mut self, around: &mut Surroundings) {
         let Some(process) = self.process.take() else { return };
         self.frames_in += process.controller.counters().frames_in;
+        self.late_answers += process.controller.counters().late_answers;
         if let Some(field) = &mut around.field {
             process.links.into_values().for_each(|connection| field.close(around.agenda.now, connection));
         }
@@ -174,10 +177,11 @@ impl Board {
 
     /// Since the plant started.
     pub fn usage(&self, around: &Surroundings) -> Usage {
-        let running = self.process.as_ref().map_or(0, |process| process.controller.counters().frames_in);
+        let running = self.process.as_ref().map(|process| process.controller.counters()).unwrap_or_default();
         Usage {
             traffic: around.transport.network.traffic(self.me.board),
-            frames_in: self.frames_in + running,
+            frames_in: self.frames_in + running.frames_in,
+            late_answers: self.late_answers + running.late_answers,
             cpu_s: around.options.time_controllers.then_some(self.host_time.as_secs_f64()),
             resident: Vec::new(),
         }
