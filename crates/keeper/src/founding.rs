@@ -17,7 +17,7 @@ use crate::log::Log;
 use crate::wire::{Report, Standing};
 use crate::{Keeper, consensus};
 
-/// How long to wait for something better than a founding by this keeper: an election, another founder, a missing disk.
+/// How long to wait for something better than a founding by this keeper: another founder, or a missing disk.
 pub const PATIENCE: Duration = Duration::from_secs(8);
 /// How long to wait for the last keeper when the rest are enough.
 const COURTESY: Duration = Duration::from_secs(1);

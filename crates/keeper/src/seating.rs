@@ -16,6 +16,8 @@ use crate::wire::{Application, Body, Report, Standing};
 use crate::{Keeper, consensus};
 
 const ASK_EVERY: Duration = Duration::from_millis(500);
+/// Longer than elections take, even on mesh radio.
+const STUCK_AFTER: Duration = Duration::from_secs(20);
 /// A keeper that has not been heard for this long is taken to be away.
 pub const SILENCE: Duration = Duration::from_secs(2);
 
@@ -93,7 +95,7 @@ impl Keeper {
                 holder: ledger.seats.holder_of(towards),
             },
             _ if self.has_leader() => Standing::Following,
-            None => Standing::Electing { stuck: self.now - self.content_at >= PATIENCE },
+            None => Standing::Electing { stuck: self.now - self.content_at >= STUCK_AFTER },
             Some(Outside { offered_to: Some(founder), pledged_at: Some(_), .. }) => {
                 Standing::Pledged { founder: *founder }
             }

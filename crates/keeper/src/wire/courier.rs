@@ -4,6 +4,7 @@
 //! the copies would crowd each other out for ever. Here each peer gets one parcel at a time, a few pieces at once.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use miniz_oxide::deflate::compress_to_vec;
@@ -15,14 +16,16 @@ use serde::{Deserialize, Serialize};
 use super::RaftMessage;
 use crate::ledger::Incarnation;
 
-pub const PIECE_BYTES: usize = 32 * 1024;
-const WINDOW: usize = 4;
+pub const PIECE_BYTES: usize = 8 * 1024;
+/// Pieces on their way at once. There are more while receipts are prompt, and fewer once they queue.
+const WINDOW: RangeInclusive<usize> = 2..=16;
+const PROMPT: Duration = Duration::from_secs(3);
 /// For a piece's receipt. It follows how long receipts take.
 const SHORTEST_WAIT: Duration = Duration::from_secs(1);
 const LONGEST_WAIT: Duration = Duration::from_secs(16);
 /// With no receipt at all for this long, a parcel is given up, and Raft must ask again.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(40);
-const MAX_PIECES: usize = 2048;
+const MAX_PIECES: usize = 8192;
 const MAX_UNPACKED_BYTES: usize = 256 << 20;
 const MAX_INCOMING: usize = 4;
 const FASTEST_COMPRESSION: u8 = 1;
@@ -60,6 +63,7 @@ struct Outgoing {
     repeated: BTreeSet<usize>,
     moved_at: Instant,
     wait: Duration,
+    window: usize,
 }
 
 struct Incoming {
@@ -84,11 +88,11 @@ impl Courier {
         let unsent = (0..bytes.len().div_ceil(PIECE_BYTES)).collect();
         let (receiver, wait, moved_at, (flying, repeated)) = (message.to, SHORTEST_WAIT, now, Default::default());
         self.outgoing
-            .insert(to, Outgoing { parcel, receiver, last_index, bytes, unsent, flying, repeated, moved_at, wait });
+            .insert(to, Outgoing { parcel, receiver, last_index, bytes, unsent, flying, repeated, moved_at, wait, window: 2 * WINDOW.start() });
     }
 
     pub fn poll_piece(&mut self, now: Instant) -> Option<(ControllerId, Piece)> {
-        self.outgoing.iter_mut().filter(|(_, out)| out.flying.len() < WINDOW).find_map(|(&to, out)| {
+        self.outgoing.iter_mut().filter(|(_, out)| out.flying.len() < out.window).find_map(|(&to, out)| {
             let index = out.unsent.pop_first()?;
             out.flying.insert(index, now);
             let mut pieces = out.bytes.chunks(PIECE_BYTES);
@@ -99,6 +103,8 @@ impl Courier {
     pub fn handle_receipt(&mut self, now: Instant, from: ControllerId, receipt: Receipt) {
         let Some(out) = self.outgoing.get_mut(&from).filter(|out| out.parcel == receipt.parcel) else { return };
         if let Some(sent_at) = out.flying.remove(&receipt.index).filter(|_| !out.repeated.contains(&receipt.index)) {
+            let window = if now - sent_at < PROMPT { out.window + 1 } else { out.window - 1 };
+            out.window = window.clamp(*WINDOW.start(), *WINDOW.end());
             out.wait = ((now - sent_at) * 2).max(out.wait / 2).clamp(SHORTEST_WAIT, LONGEST_WAIT);
         }
         out.unsent.remove(&receipt.index);

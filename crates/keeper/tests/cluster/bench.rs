@@ -24,11 +24,15 @@ pub struct Links {
     /// The share that is sent twice, the copy up to five seconds late.
     pub echo: f64,
     pub bytes_per_ms: u64,
+    /// The share of tries that fail and are made again by the transport, each after twice as long as the last.
+    pub resent: f64,
 }
 
-pub const STANDARD: Links = Links { delay_ms: 20, jitter_ms: 10, loss: 0.01, echo: 0.0, bytes_per_ms: 10_000 };
+pub const STANDARD: Links = Links { delay_ms: 20, jitter_ms: 10, loss: 0.01, echo: 0.0, bytes_per_ms: 10_000, resent: 0.0 };
 /// 16 kB/s is about what a loss-based sender gets through 5% loss at this round trip.
-pub const HARSH: Links = Links { delay_ms: 175, jitter_ms: 50, loss: 0.05, echo: 0.02, bytes_per_ms: 16 };
+pub const HARSH: Links = Links { delay_ms: 175, jitter_ms: 50, loss: 0.05, echo: 0.02, bytes_per_ms: 16, resent: 0.0 };
+/// Mesh radio, with a transport whose window is shared with slices, so that even short messages are often held up.
+pub const MESH: Links = Links { delay_ms: 300, jitter_ms: 300, loss: 0.02, echo: 0.0, bytes_per_ms: 4, resent: 0.3 };
 
 #[derive(Default)]
 pub struct Board {
@@ -226,13 +230,17 @@ impl Cluster {
     fn send(&mut self, from: usize, to: ControllerId, bytes: Vec<u8>) {
         let to = NAMES.iter().position(|name| ControllerId::of(name) == to).expect("only keepers are called");
         (self.messages, self.bytes) = (self.messages + 1, self.bytes + bytes.len() as u64);
-        let Links { delay_ms, jitter_ms, loss, echo, bytes_per_ms } = self.links;
+        let Links { delay_ms, jitter_ms, loss, echo, bytes_per_ms, resent } = self.links;
         // Long messages queue for the link. Short ones overtake them, as streams of their own do.
         let mut sent_at = self.now;
         if bytes.len() > 1_200 {
             let free_at = self.link_free_at.entry((from, to)).or_default();
             *free_at = self.now.max(*free_at) + Duration::from_millis(bytes.len() as u64 / bytes_per_ms);
             sent_at = *free_at;
+        }
+        let mut timeout = Duration::from_millis(2 * (delay_ms + jitter_ms));
+        while resent > 0.0 && self.random.f64() < resent {
+            (sent_at, timeout) = (sent_at + timeout, timeout * 2);
         }
         if self.cuts.contains(&(from, to)) || self.random.f64() < loss {
             return;

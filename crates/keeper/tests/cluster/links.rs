@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use poletop_keeper::{Answer, Role};
 
-use crate::bench::{Cluster, HARSH, Links, STANDARD, seconds};
+use crate::bench::{Cluster, HARSH, Links, MESH, STANDARD, seconds};
 use crate::operator::{grid_with, put};
 
 const LOW: &str = "ceiling feeder=f1 pu=1.03";
@@ -40,6 +40,16 @@ fn saves_go_on_soon_after_the_leader_or_all_keepers_crash() {
 }
 
 #[test]
+fn on_mesh_radio_keepers_begin_recover_and_keep_their_leader() {
+    assert!(measure("leader killed", MESH, |cluster| cluster.crash(cluster.with_role(Role::Leader))) < seconds(60));
+    assert!(measure("power cut", MESH, |cluster| (cluster.crash(0..5), cluster.start(0..5)).1) < seconds(60));
+    let mut cluster = Cluster::running(5, MESH, 1);
+    cluster.run_for(seconds(600));
+    println!("mesh: {} leaders in ten minutes", cluster.pushes.len());
+    assert!(cluster.pushes.len() <= 2);
+}
+
+#[test]
 fn an_idle_cluster_sends_only_heartbeats_and_keeps_its_leader_on_harsh_links() {
     let mut cluster = Cluster::running(5, HARSH, 1);
     let before = (cluster.messages, cluster.bytes, cluster.pushes.len(), cluster.boards[0].disk.clone());
@@ -51,18 +61,28 @@ fn an_idle_cluster_sends_only_heartbeats_and_keeps_its_leader_on_harsh_links() {
     assert!(cluster.role(5) == Some(Role::Dormant) && cluster.boards[5].disk.is_empty());
 }
 
-#[test]
-fn a_large_grid_model_crosses_harsh_links_about_once() {
-    let mut cluster = Cluster::running(5, HARSH, 1);
+/// Deploys a grid model with this many more rows, checks that it was not sent many times over, and returns the leader.
+fn deploy_large(cluster: &mut Cluster, rows: usize) -> usize {
     let mut random = fastrand::Rng::with_seed(1);
-    let rows: String = (0..100_000).map(|row| format!("meter{row},{}\n", random.u32(..))).collect();
+    let rows: String = (0..rows).map(|row| format!("meter{row},{}\n", random.u32(..))).collect();
     let (size, leader, began, sent) = (rows.len() as u64, cluster.settle(5), cluster.now, cluster.bytes);
     let ticket = cluster.send_to(leader, "<large>", Some(grid_with("meter", |_| format!("id,serial\n{rows}"))));
     cluster.run_until(seconds(300), |cluster| cluster.answers.contains_key(&ticket));
     println!("{size} bytes saved in {:?}, with {} sent to four followers", cluster.now - began, cluster.bytes - sent);
     assert!(matches!(cluster.answers.get(&ticket), Some(Answer::Saved { .. })));
     assert!(cluster.bytes - sent < 4 * size);
+    leader
+}
 
+#[test]
+fn a_large_grid_model_crosses_mesh_radio() {
+    deploy_large(&mut Cluster::running(5, MESH, 1), 40_000);
+}
+
+#[test]
+fn a_large_grid_model_crosses_harsh_links_about_once() {
+    let mut cluster = Cluster::running(5, HARSH, 1);
+    let leader = deploy_large(&mut cluster, 100_000);
     cluster.settle(5);
     let (follower, began) = ((leader + 1) % 5, cluster.now);
     cluster.crash([follower]);
