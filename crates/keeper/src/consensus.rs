@@ -16,7 +16,6 @@ use crate::{Action, Keeper};
 const HEARTBEAT_TICKS: usize = 5;
 /// Long enough for a heartbeat to be lost and sent again twice on a link with a round trip of 400 ms.
 pub const ELECTION_TICKS: Range<usize> = 20..35;
-const MAX_SLOWING: u64 = 3;
 const SNAPSHOT_WAIT: Duration = Duration::from_secs(2);
 
 pub fn member(incarnation: Incarnation, log: Log) -> RawNode<Log> {
@@ -50,12 +49,13 @@ impl Keeper {
             self.election_ticks = self.random.usize(ELECTION_TICKS);
         }
         self.raft.raft.set_randomized_election_timeout(self.election_ticks);
-        // A term that passes with no leader means that votes crossed, as they do on slow links. So each slows the next
-        // election. A mere partition does not: with no majority, Raft's pre-vote keeps the term as it is.
-        let failed_terms = self.raft.raft.term.saturating_sub(self.ledger().tip.term).min(MAX_SLOWING);
-        if self.is_leader() || self.random.u64(..=failed_terms) == 0 {
-            self.raft.tick();
+        // Heartbeats keep their rate, and a silent leader is doubted as soon as ever: a pre-vote harms nothing.
+        let is_following = !self.is_leader() && self.raft.raft.leader_id != raft::INVALID_ID;
+        let elapsed = &mut self.raft.raft.election_elapsed;
+        if !self.pace.tick() && !is_following {
+            *elapsed = elapsed.saturating_sub(1);
         }
+        self.raft.tick();
         if self.is_leader() {
             self.led_at = Some(self.now);
             self.retry_snapshots();

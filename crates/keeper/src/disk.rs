@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use crate::clock::Mark;
 use crate::ledger::Ledger;
 use crate::log::Log;
-use crate::wire::Entry;
+use crate::wire::{Entry, Question};
 use crate::{Action, Keeper};
 
 const FORMAT: &str = "poletop keeper disk 1";
@@ -46,7 +46,7 @@ pub enum AfterWrite {
     /// Tell the founder that the pledge is on disk.
     Answer {
         founder: ControllerId,
-        round: u64,
+        question: Question,
     },
 }
 
@@ -136,7 +136,7 @@ impl Keeper {
         match after {
             AfterWrite::Nothing => {}
             AfterWrite::Ready(ready) => self.finish_ready(*ready),
-            AfterWrite::Answer { founder, round } => self.report_to(founder, round),
+            AfterWrite::Answer { founder, question } => self.report_to(founder, Some(question)),
         }
     }
 

@@ -14,7 +14,7 @@ use crate::clock::Source;
 use crate::disk::AfterWrite;
 use crate::ledger::{Incarnation, Tip};
 use crate::log::Log;
-use crate::wire::{Report, Standing};
+use crate::wire::{Question, Report, Standing};
 use crate::{Keeper, consensus};
 
 /// How long to wait for something better than a founding by this keeper: another founder, or a missing disk.
@@ -112,14 +112,20 @@ impl Keeper {
     }
 
     /// True if the answer must wait for the disk.
-    pub(crate) fn consider_pledge(&mut self, from: ControllerId, round: u64, founder: Incarnation, era: u64) -> bool {
+    pub(crate) fn consider_pledge(
+        &mut self,
+        from: ControllerId,
+        question: Question,
+        founder: Incarnation,
+        era: u64,
+    ) -> bool {
         if let Some(outside) = self.outside.as_mut().filter(|outside| outside.offered_to == Some(founder)) {
             outside.pledged_at = outside.pledged_at.map(|_| self.now);
             return false;
         }
         let will_pledge = era > self.promised && !self.has_leader() && self.disk.failure.is_none();
         if will_pledge {
-            self.pledge(Some(founder), era, AfterWrite::Answer { founder: from, round });
+            self.pledge(Some(founder), era, AfterWrite::Answer { founder: from, question });
         }
         will_pledge
     }

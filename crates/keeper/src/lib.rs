@@ -19,6 +19,7 @@ mod founding;
 mod job;
 mod ledger;
 mod log;
+mod pace;
 mod seating;
 mod status;
 mod wire;
@@ -42,6 +43,7 @@ use crate::disk::Disk;
 use crate::founding::Founding;
 use crate::ledger::{Incarnation, Ledger};
 use crate::log::Log;
+use crate::pace::Pace;
 use crate::seating::Outside;
 use crate::wire::{Application, Body, Courier, Envelope, Report};
 
@@ -61,6 +63,7 @@ pub struct Keeper {
     /// Its log is empty while `outside` is there.
     raft: RawNode<Log>,
     election_ticks: usize,
+    pace: Pace,
     /// There until this incarnation has a leader's snapshot, or founds an era.
     outside: Option<Outside>,
     founding: Option<Founding>,
@@ -115,6 +118,7 @@ impl Keeper {
             raft: consensus::member(Incarnation::draw(&mut random), Log::default()),
             random,
             election_ticks: consensus::ELECTION_TICKS.start,
+            pace: Pace::default(),
             outside: Some(Outside::new(found.remnant)),
             founding: None,
             could_found_since: None,
@@ -205,8 +209,8 @@ impl Keeper {
         self.note_seen(seen);
         match body {
             Body::Raft(message) => self.receive_raft(from, message),
-            Body::Ask { round, report } => self.receive_ask(from, round, report),
-            Body::Report { round, report } => self.receive_report(from, round, report),
+            Body::Ask { question, report } => self.receive_ask(from, question, report),
+            Body::Report { question, report } => self.receive_report(from, question, report),
             Body::Apply(application) => self.receive_application(from, application),
             Body::Receipt(receipt) => self.courier.handle_receipt(self.now, from, receipt),
             Body::Piece(piece) => {

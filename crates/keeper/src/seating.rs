@@ -12,7 +12,7 @@ use poletop_plan::{Contact, ControllerId};
 use crate::founding::PATIENCE;
 use crate::ledger::{Incarnation, Ledger, Seat, Step};
 use crate::log::Log;
-use crate::wire::{Application, Body, Report, Standing};
+use crate::wire::{Application, Body, Question, Report, Standing};
 use crate::{Keeper, consensus};
 
 const ASK_EVERY: Duration = Duration::from_millis(500);
@@ -114,8 +114,8 @@ impl Keeper {
         }
     }
 
-    pub(crate) fn report_to(&mut self, to: ControllerId, round: u64) {
-        self.send(to, Body::Report { round, report: self.report(to) });
+    pub(crate) fn report_to(&mut self, to: ControllerId, question: Option<Question>) {
+        self.send(to, Body::Report { question, report: self.report(to) });
     }
 
     /// The reports that are recent enough to act on.
@@ -149,7 +149,7 @@ impl Keeper {
         let round = self.founding.as_ref().map_or(0, |founding| founding.round);
         let me = self.me;
         for to in self.circle().into_iter().filter(|&keeper| keeper != me) {
-            self.send(to, Body::Ask { round, report: self.report(to) });
+            self.send(to, Body::Ask { question: Question { round, asked_at: self.now.0 }, report: self.report(to) });
         }
     }
 
@@ -157,7 +157,7 @@ impl Keeper {
     fn call_the_silent(&mut self) {
         for keeper in self.ledger().content.keepers.iter().map(Contact::id).collect::<Vec<_>>() {
             if keeper != self.me && !self.is_active(keeper) {
-                self.report_to(keeper, 0);
+                self.report_to(keeper, None);
             }
         }
     }
@@ -167,25 +167,28 @@ impl Keeper {
         self.peers.get(&keeper).is_some_and(|peer| peer.speaks_as == holder && self.is_within(peer.active_at, SILENCE))
     }
 
-    pub(crate) fn receive_ask(&mut self, from: ControllerId, round: u64, report: Report) {
+    pub(crate) fn receive_ask(&mut self, from: ControllerId, question: Question, report: Report) {
         let calls_for_pledge = report.standing == Standing::Pledged { founder: report.incarnation };
         let (founder, era) = (report.incarnation, report.promised);
         self.peers.entry(from).or_default().report = Some((self.now, report));
-        if calls_for_pledge && self.consider_pledge(from, round, founder, era) {
+        if calls_for_pledge && self.consider_pledge(from, question, founder, era) {
             return;
         }
         let is_needed = !self.knows_of_a_leader();
         if let Some(outside) = self.outside.as_mut().filter(|_| is_needed) {
             outside.needed_at = Some(self.now);
         }
-        self.report_to(from, round);
+        self.report_to(from, Some(question));
     }
 
-    pub(crate) fn receive_report(&mut self, from: ControllerId, round: u64, report: Report) {
+    pub(crate) fn receive_report(&mut self, from: ControllerId, question: Option<Question>, report: Report) {
         if let Standing::Leading { founder, wanted, holder } = report.standing {
             self.apply_for_seat(from, founder, wanted, holder);
         }
-        self.count_pledge(from, round, &report);
+        if let Some(Question { round, asked_at }) = question {
+            self.pace.note(self.now - Instant(asked_at));
+            self.count_pledge(from, round, &report);
+        }
         self.peers.entry(from).or_default().report = Some((self.now, report));
     }
 

@@ -40,7 +40,9 @@ impl Cluster {
         thread::spawn(move || {
             for (from, output) in heard {
                 match output {
-                    Output::Send { to, bytes } => drop(services.lock().unwrap().get(&to).map(|it| it.deliver(from, bytes))),
+                    Output::Send { to, bytes } => {
+                        drop(services.lock().unwrap().get(&to).map(|it| it.deliver(from, bytes)))
+                    }
                     other => said.lock().unwrap().push(other),
                 }
             }
@@ -79,7 +81,8 @@ impl Cluster {
 
     fn client(&self, access: Access) -> Client {
         let api = |at: usize| KeeperApi { name: NAMES[at].into(), address: self.addresses[at].to_string() };
-        Client::new(Profile { keepers: (0..4).map(api).collect(), credentials: self.operator(access) }).with_patience(PATIENCE)
+        Client::new(Profile { keepers: (0..4).map(api).collect(), credentials: self.operator(access) })
+            .with_patience(PATIENCE)
     }
 
     /// What the first keeper answers to a request made by hand. Empty if it hangs up.
@@ -122,13 +125,15 @@ fn roles_limit_changes_and_the_history_keeps_each_signature() {
     assert!(matches!(operator.change(exempt("f1i0")), Outcome::Saved { revision: 2, .. }));
 
     let (records, trust) = (viewer.history(None).unwrap().records, cluster.operator(Access::View).trust().clone());
-    let signers = records.iter().map(|it| trust.signer(Purpose::Change, it.statement.as_bytes(), &it.signature).unwrap());
+    let signers =
+        records.iter().map(|it| trust.signer(Purpose::Change, it.statement.as_bytes(), &it.signature).unwrap());
     assert!(signers.map(|signer| signer.name).eq(["administer", "operate"]));
     assert_eq!(viewer.history(Some(1)).unwrap().records, records[1..]);
     assert_eq!(viewer.programs().unwrap().in_force.unwrap().name, "curtail.rules");
 
     let said = cluster.said.lock().unwrap();
-    let pushed = said.iter().find_map(|it| if let Output::Publish { slices, push: true } = it { Some(slices) } else { None });
+    let pushed =
+        said.iter().find_map(|it| if let Output::Publish { slices, push: true } = it { Some(slices) } else { None });
     assert!(pushed.unwrap().iter().all(|slice| trust.sealer(&slice.body, &slice.seal).is_some()));
 }
 
@@ -143,7 +148,9 @@ fn controllers_forgeries_and_nonsense_are_refused() {
     assert_eq!(cluster.exchange(&pole, "GET /v1/status", ""), "");
     let stranger = Authority::generate().unwrap().issue(&Identity::operator("operate", Access::Operate)).unwrap();
 
-    let post = |signed: &SignedChange| cluster.exchange(&operator, "POST /v1/changes", &serde_json::to_string(signed).unwrap());
+    let post = |signed: &SignedChange| {
+        cluster.exchange(&operator, "POST /v1/changes", &serde_json::to_string(signed).unwrap())
+    };
     let signed_by = |signer| SignedChange::new("id".into(), exempt("f1i0"), signer);
     assert!(post(&SignedChange { change: exempt("f1i1"), ..signed_by(&operator) }).starts_with("HTTP/1.1 403"));
     assert!(post(&SignedChange { id: "other".into(), ..signed_by(&operator) }).starts_with("HTTP/1.1 403"));
@@ -171,7 +178,9 @@ fn saves_outlast_a_restart_of_all_with_one_store_corrupt() {
     (0..3).for_each(|at| cluster.start(at));
     assert_eq!(client.change_as("first".into(), exempt("f1i0")), saved);
     assert_eq!(client.facts().unwrap().revision, 2);
-    assert!(cluster.said.lock().unwrap().iter().any(|it| matches!(it, Output::Alarm(alarm) if alarm.contains("damaged"))));
+    assert!(
+        cluster.said.lock().unwrap().iter().any(|it| matches!(it, Output::Alarm(alarm) if alarm.contains("damaged")))
+    );
 }
 
 #[test]

@@ -38,7 +38,8 @@ impl Cluster {
 
         // As the demo does, so that the commands need no set-up.
         fs::create_dir(folder.path().join("poletop")).unwrap();
-        let profile = poletop_node::init::Layout(folder.path().join("cluster")).profile(poletop_trust::Access::Administer);
+        let profile =
+            poletop_node::init::Layout(folder.path().join("cluster")).profile(poletop_trust::Access::Administer);
         fs::copy(profile, folder.path().join("poletop/profile.toml")).unwrap();
 
         let start = |name| {

@@ -87,8 +87,21 @@ impl Courier {
         let bytes = compress_to_vec(&plain, FASTEST_COMPRESSION);
         let unsent = (0..bytes.len().div_ceil(PIECE_BYTES)).collect();
         let (receiver, wait, moved_at, (flying, repeated)) = (message.to, SHORTEST_WAIT, now, Default::default());
-        self.outgoing
-            .insert(to, Outgoing { parcel, receiver, last_index, bytes, unsent, flying, repeated, moved_at, wait, window: 2 * WINDOW.start() });
+        self.outgoing.insert(
+            to,
+            Outgoing {
+                parcel,
+                receiver,
+                last_index,
+                bytes,
+                unsent,
+                flying,
+                repeated,
+                moved_at,
+                wait,
+                window: 2 * WINDOW.start(),
+            },
+        );
     }
 
     pub fn poll_piece(&mut self, now: Instant) -> Option<(ControllerId, Piece)> {

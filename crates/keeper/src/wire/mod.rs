@@ -27,16 +27,26 @@ pub enum Body {
     Raft(RaftMessage),
     /// Wants a report in return. From a founder, it also asks for a pledge.
     Ask {
-        round: u64,
+        question: Question,
         report: Report,
     },
+    /// A leader also reports unasked.
     Report {
-        round: u64,
+        question: Option<Question>,
         report: Report,
     },
     Apply(Application),
     Piece(Piece),
     Receipt(Receipt),
+}
+
+/// Comes back with the answer.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Question {
+    /// Of a founding.
+    pub round: u64,
+    /// On the asker's own monotonic clock.
+    pub asked_at: i64,
 }
 
 /// How a keeper stands, for those who have no leader.

@@ -28,7 +28,8 @@ pub struct Links {
     pub resent: f64,
 }
 
-pub const STANDARD: Links = Links { delay_ms: 20, jitter_ms: 10, loss: 0.01, echo: 0.0, bytes_per_ms: 10_000, resent: 0.0 };
+pub const STANDARD: Links =
+    Links { delay_ms: 20, jitter_ms: 10, loss: 0.01, echo: 0.0, bytes_per_ms: 10_000, resent: 0.0 };
 /// 16 kB/s is about what a loss-based sender gets through 5% loss at this round trip.
 pub const HARSH: Links = Links { delay_ms: 175, jitter_ms: 50, loss: 0.05, echo: 0.02, bytes_per_ms: 16, resent: 0.0 };
 /// Mesh radio, with a transport whose window is shared with slices, so that even short messages are often held up.

@@ -82,8 +82,8 @@ fn read_all(database: &Database) -> Result<Vec<Vec<u8>>, redb::Error> {
     table.iter()?.map(|row| Ok(row?.1.value().to_vec())).collect()
 }
 
-/// Whether an error says nothing against what is in the file.
+/// Whether an error says nothing against what is in the file: no room, no descriptors, another process.
 fn is_passing(error: &io::Error) -> bool {
-    use io::ErrorKind::{PermissionDenied, QuotaExceeded, ReadOnlyFilesystem, ResourceBusy, StorageFull};
-    matches!(error.kind(), StorageFull | QuotaExceeded | ResourceBusy | PermissionDenied | ReadOnlyFilesystem)
+    const EIO: i32 = 5;
+    error.kind() == io::ErrorKind::ResourceBusy || error.raw_os_error().is_some_and(|code| code != EIO)
 }
