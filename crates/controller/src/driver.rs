@@ -6,6 +6,7 @@ use poletop_device::ToDevice;
 use poletop_plan::{Contact, ControllerId, DeviceName, SealedSlice, SiteId};
 
 use crate::Trace;
+use crate::inspect::Letter;
 
 /// No packet is longer. It leaves room for QUIC, UDP and IPv6 within an MTU of 1,280.
 pub const MAX_PACKET: usize = 1_120;
@@ -60,6 +61,16 @@ pub enum Action {
     Bulk {
         to: ControllerId,
         bytes: Vec<u8>,
+    },
+    /// Sent like `Bulk`, but for the other controller's `handle_inspection`.
+    Inspection {
+        to: ControllerId,
+        bytes: Vec<u8>,
+    },
+    /// For the keeper on this board, which may have asked through `inquire`.
+    Inspected {
+        relay: ControllerId,
+        replies: Vec<Letter<Vec<u8>>>,
     },
     /// Where a controller is. Comes before the first packet to it, unless it called first.
     Contact(Contact),

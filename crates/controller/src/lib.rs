@@ -8,6 +8,7 @@
 
 mod devices;
 mod driver;
+pub mod inspect;
 mod outside;
 mod peers;
 mod site;
@@ -22,6 +23,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub use driver::{Action, Config, Counters, LinkId, MAX_PACKET, Route, Routes, SealCheck};
+use inspect::{Capture, Inquiries};
 use outside::Outside;
 use peers::{Peers, Received};
 use poletop_device::FromDevice;
@@ -37,6 +39,7 @@ pub struct Controller {
     out: Outside,
     sites: BTreeMap<SiteId, Site>,
     stock: Stock,
+    inquiries: Inquiries,
     routes: Arc<Routes>,
     check_seal: SealCheck,
     contacts: BTreeSet<Contact>,
@@ -61,6 +64,7 @@ impl Controller {
                 tracing: config.trace,
                 behind: false,
                 numbered: 0,
+                capture: Capture::new(me, config.boot),
             },
             sites: BTreeMap::new(),
             stock: Stock::new(Sources::new(
@@ -69,6 +73,7 @@ impl Controller {
                 others(&config.keepers),
                 config.boot as u8 as usize,
             )),
+            inquiries: Inquiries::new(&config),
             routes: Arc::new(config.routes),
             check_seal: config.check_seal,
             contacts: BTreeSet::new(),
@@ -183,6 +188,7 @@ impl Controller {
     pub fn handle_link_message(&mut self, now: Instant, link: LinkId, message: FromDevice) {
         self.out.now = now;
         self.out.counters.readings += u64::from(matches!(message, FromDevice::Reading { .. }));
+        self.hear_peeked(now, link, &message);
         if site_with(&mut self.sites, link).is_some_and(|site| site.hear_device(link, message, &mut self.out)) {
             self.stir(now);
         }
@@ -308,6 +314,7 @@ impl Controller {
         let may_act = self.stock.sources.has_caught_up(&mut self.out);
         self.sites.values_mut().for_each(|site| site.advance(may_act, &mut self.out));
         self.stock.advance(&mut self.out);
+        self.advance_inquiries();
         self.out.tick = None;
     }
 

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use poletop_plan::ControllerId;
 
+use crate::inspect::Capture;
 use crate::peers::Peers;
 use crate::wire::Message;
 use crate::{Action, Counters, Instant, Trace};
@@ -22,6 +23,7 @@ pub struct Outside {
     /// There are signs that a newer slice exists.
     pub behind: bool,
     pub numbered: u64,
+    pub capture: Capture,
 }
 
 impl Outside {

@@ -207,7 +207,7 @@ fn locate_keepers(content: &Content) -> Result<Vec<Contact>, Diagnostics> {
     content.keepers.iter().map(locate).collect()
 }
 
-fn compile(content: &Content) -> Result<Plan, Diagnostics> {
+pub(crate) fn compile(content: &Content) -> Result<Plan, Diagnostics> {
     let (program, model) = content.open()?;
     let options = Options {
         revision: content.planned,

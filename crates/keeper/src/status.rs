@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 
 use crate::ledger::Incarnation;
 use crate::wire::Standing;
-use crate::{Action, Keeper, ProgramText, Unavailable};
+use crate::{Action, Keeper, ProgramText, Snapshot, Unavailable};
 
 const ALARMS_KEPT: usize = 8;
 
@@ -109,6 +109,11 @@ impl Keeper {
             revoked: content.revoked.clone(),
             alarms: self.alarms.iter().cloned().chain(ledger.loss.map(|loss| loss.to_string())).collect(),
         }
+    }
+
+    /// What this keeper has, with no check that it is the newest. It is for looking at a grid that has no leader.
+    pub fn snapshot(&self) -> Snapshot {
+        self.ledger().snapshot(self.clock.time)
     }
 
     fn role_of(&self, keeper: &Contact) -> Option<Role> {

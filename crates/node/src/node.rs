@@ -34,6 +34,7 @@ const CHORES_PERIOD: Duration = Duration::from_secs(1);
 /// The first byte of a bulk message says whom it is for.
 const FOR_CONTROLLER: u8 = 0;
 const FOR_KEEPER: u8 = 1;
+const FOR_INSPECTION: u8 = 2;
 
 pub struct Node {
     clock: Clock,
@@ -197,6 +198,7 @@ impl Node {
                 Event::Packet { from, bytes } => self.controller.handle_packet(now, from, &bytes),
                 Event::Bulk { from, role, bytes } => match (bytes.split_first(), &self.keeper) {
                     (Some((&FOR_CONTROLLER, message)), _) => self.controller.handle_bulk(now, from, message),
+                    (Some((&FOR_INSPECTION, message)), _) => self.controller.handle_inspection(now, from, message),
                     (Some((&FOR_KEEPER, message)), Some(keeper)) if role == Role::Substation => {
                         keeper.service.deliver(from, message.to_vec());
                     }
@@ -257,6 +259,8 @@ impl Node {
         match action {
             Action::Packet { to, bytes } => self.transport.send_packet(now, to, bytes),
             Action::Bulk { to, bytes } => self.send_bulk(to, FOR_CONTROLLER, &bytes),
+            Action::Inspection { to, bytes } => self.send_bulk(to, FOR_INSPECTION, &bytes),
+            Action::Inspected { .. } => self.totals.misdirected += 1,
             Action::Contact(contact) => self.transport.add_contact(&contact),
             Action::Revoked(revoked) => {
                 tracing::info!(count = revoked.len(), "the list of revoked controllers has changed");

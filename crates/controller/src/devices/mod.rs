@@ -3,6 +3,7 @@
 mod claims;
 mod link;
 mod setpoints;
+mod survey;
 mod wiring;
 
 use std::sync::Arc;
@@ -22,7 +23,7 @@ use crate::timing::TICK;
 use crate::{Instant, LinkId, Routes};
 
 pub struct Devices {
-    site: SiteId,
+    pub site: SiteId,
     routes: Arc<Routes>,
     links: Vec<Link>,
     devices: Vec<Device>,

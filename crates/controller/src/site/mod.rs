@@ -1,6 +1,7 @@
 //! A site that this controller may host: held, with its parts running, or watched as a standby.
 
 mod standby;
+mod survey;
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -10,6 +10,7 @@ mod overlap;
 mod pacing;
 mod passes;
 mod receive;
+mod survey;
 mod uplink;
 
 use std::collections::VecDeque;

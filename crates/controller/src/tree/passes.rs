@@ -4,6 +4,7 @@ use poletop_engine::{Answer, Choice, Malformed};
 use poletop_plan::Part;
 
 use super::downlink::Downlink;
+use super::survey::capture_served;
 use super::uplink::Outgoing;
 use super::{Host, Node};
 use crate::devices::{Lease, Wiring};
@@ -53,6 +54,7 @@ impl Node {
             readings: self.taken.iter().map(|taken| taken.map(|(_, on_device)| on_device)).collect(),
             children: chosen.children.clone(),
         });
+        self.capture_choice(chosen.number, &chosen.children, host);
         chosen
     }
 
@@ -148,6 +150,7 @@ impl<'a> Answered<'a> {
         let oldest = parent.map_or(chosen.oldest, |(_, frame)| chosen.oldest.min(frame.oldest.before(host.out.now)));
         let parent = parent.map(|(sender, _)| sender);
         host.out.trace(|| Trace::Answered { answer: number, choice: chosen.number, parent });
+        host.out.capture.answered(host.out.now, number, chosen.number, parent);
         Answered { answer, chosen, number, oldest, flags }
     }
 
@@ -173,6 +176,8 @@ impl<'a> Answered<'a> {
             expires: self.oldest + LEASE,
             partial: self.flags.contains(Flags::PARTIAL),
         };
-        host.devices.serve(&lease, &part.outputs, &wiring.outputs, &self.answer.setpoints(), host.out);
+        let values = self.answer.setpoints();
+        host.devices.serve(&lease, &part.outputs, &wiring.outputs, &values, host.out);
+        capture_served(self.number, part, wiring, &values, host);
     }
 }

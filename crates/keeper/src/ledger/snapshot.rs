@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use poletop_compiler::Plan;
 use poletop_language::{Diagnostics, Grid, NamedRow, Program};
 use poletop_plan::Revision;
 use serde::{Deserialize, Serialize};
@@ -88,6 +89,21 @@ impl Snapshot {
         let (program, model) = self.content.open()?;
         let grid = facts::apply(&program, model, &self.content.facts)?;
         Ok((program, grid))
+    }
+
+    /// The grid model in force, with the facts that another program declares.
+    pub fn grid_for(&self, program: &Program) -> Result<Grid, Diagnostics> {
+        facts::apply(program, self.content.open()?.1, &self.content.facts)
+    }
+
+    /// The very plan that the controllers are given, compiled again.
+    pub fn plan(&self) -> Result<Plan, Diagnostics> {
+        crate::job::compile(&self.content)
+    }
+
+    /// Those that are still kept, oldest first.
+    pub fn deploys(&self) -> impl Iterator<Item = (Revision, &ProgramText)> {
+        self.content.deploys.iter().map(|deploy| (deploy.revision, &*deploy.program))
     }
 
     /// Every row of every fact, sorted.

@@ -134,6 +134,8 @@ impl Board {
                 around.send_datagram(self.me.board, to, bytes);
             }
             (Action::Bulk { to, bytes }, _) => around.send_bulk(self.me.board, to, Addressee::Controller, bytes),
+            // No operator looks inside a simulation.
+            (Action::Inspection { .. } | Action::Inspected { .. }, _) => {}
             (Action::Contact(contact), _) => around.introduce(self.me.board, &contact),
             // The controller itself drops what the revoked send.
             (Action::Revoked(_), _) => {}

@@ -1,0 +1,176 @@
+//! Answering a keeper on behalf of an operator who is looking. Nothing here runs, or is kept, while nobody is.
+
+mod capture;
+mod messages;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+pub(crate) use capture::Capture;
+pub use messages::*;
+use poletop_device::{Channel, FromDevice, Wanted};
+use poletop_plan::{ControllerId, DeviceName};
+
+use crate::site::Site;
+use crate::wire::encode;
+use crate::{Action, Controller, Instant, LinkId};
+
+/// A relay holds a reply this long for others to join it.
+const BATCH_FOR: Duration = Duration::from_millis(15);
+const REPLY_WITHIN: Duration = Duration::from_secs(10);
+const PEEK_WITHIN: Duration = Duration::from_millis(500);
+
+#[derive(Default)]
+pub(crate) struct Inquiries {
+    /// Who may ask until there is a slice to say so.
+    first_askers: Vec<ControllerId>,
+    /// For the keeper on this board: when each relay was last sent an errand.
+    relays: BTreeMap<ControllerId, Instant>,
+    /// As a relay: the keeper that waits for each reply, and since when.
+    awaited: BTreeMap<(ControllerId, u64), (ControllerId, Instant)>,
+    /// As a relay: for each keeper, when its replies are due to go.
+    batches: BTreeMap<ControllerId, (Instant, Vec<Letter<Vec<u8>>>)>,
+    peeks: Vec<Peek>,
+}
+
+struct Peek {
+    asker: ControllerId,
+    id: u64,
+    deadline: Instant,
+    awaited: BTreeMap<(LinkId, Channel), (DeviceName, Wanted)>,
+    seen: Vec<InputReadings>,
+}
+
+impl Inquiries {
+    pub fn new(config: &crate::Config) -> Inquiries {
+        let first_askers = config.contacts.iter().chain(&config.keepers).map(|contact| contact.id()).collect();
+        Inquiries { first_askers, ..Inquiries::default() }
+    }
+
+    fn batch(&mut self, now: Instant, keeper: ControllerId) -> &mut Vec<Letter<Vec<u8>>> {
+        &mut self.batches.entry(keeper).or_insert((now + BATCH_FOR, Vec::new())).1
+    }
+}
+
+impl Controller {
+    /// The transport has authenticated `from`.
+    pub fn handle_inspection(&mut self, now: Instant, from: ControllerId, bytes: &[u8]) {
+        if !self.admits(from) {
+            return;
+        }
+        self.stir(now);
+        match postcard::from_bytes(bytes) {
+            Ok(message) => self.hear_inspection(from, message),
+            Err(_) => self.out.counters.malformed += 1,
+        }
+    }
+
+    /// The keeper on this board has questions. The replies come as [`Action::Inspected`].
+    pub fn inquire(&mut self, now: Instant, relay: ControllerId, questions: Vec<Letter<Question>>) {
+        self.stir(now);
+        self.inquiries.relays.insert(relay, now);
+        self.send_inspection(relay, Inspection::Errand(questions));
+    }
+
+    fn hear_inspection(&mut self, from: ControllerId, message: Inspection) {
+        let now = self.out.now;
+        match message {
+            Inspection::Errand(questions) if self.may_ask(from, false) => {
+                // Even an empty batch tells the keeper that its relay is alive.
+                self.inquiries.batch(now, from);
+                for Letter { controller, id, content } in questions {
+                    self.inquiries.awaited.insert((controller, id), (from, now));
+                    self.send_inspection(controller, Inspection::Ask(id, content));
+                }
+            }
+            Inspection::Ask(id, question) if self.may_ask(from, true) => self.hear_question(from, id, question),
+            Inspection::Reply(id, content) => {
+                if let Some((keeper, _)) = self.inquiries.awaited.remove(&(from, id)) {
+                    self.inquiries.batch(now, keeper).push(Letter { controller: from, id, content });
+                }
+            }
+            Inspection::Replies(replies) if self.inquiries.relays.contains_key(&from) => {
+                self.out.actions.push_back(Action::Inspected { relay: from, replies });
+            }
+            Inspection::Errand(_) | Inspection::Ask(..) | Inspection::Replies(_) => self.out.counters.forged += 1,
+        }
+    }
+
+    /// A depot only passes on what a keeper has asked.
+    fn may_ask(&self, asker: ControllerId, or_depot: bool) -> bool {
+        asker == self.out.me
+            || match self.sites.get(&self.out.me.home_site()) {
+                Some(Site { slice, .. }) => {
+                    slice.keepers.contains(&asker) || or_depot && slice.label.depots.contains(&asker)
+                }
+                None => self.inquiries.first_askers.contains(&asker),
+            }
+    }
+
+    fn send_inspection(&mut self, to: ControllerId, message: Inspection) {
+        if to == self.out.me {
+            self.hear_inspection(to, message);
+        } else {
+            self.out.actions.push_back(Action::Inspection { to, bytes: encode(&message) });
+        }
+    }
+
+    fn hear_question(&mut self, asker: ControllerId, id: u64, question: Question) {
+        let out = &mut self.out;
+        let reply = match question {
+            Question::Survey => Reply::Surveyed(self.sites.values().map(|site| site.survey(out)).collect()),
+            Question::Peek(wanted) => return self.start_peek(asker, id, wanted),
+            Question::Capture(plan, output) => {
+                out.capture.start(out.now, plan);
+                Reply::Captured(output.and_then(|output| out.capture.served(out.now, &output)))
+            }
+            Question::Recall(steps) => Reply::Recalled(out.capture.recall(steps)),
+        };
+        self.send_inspection(asker, Inspection::Reply(id, encode(&reply)));
+    }
+
+    /// Any site's link will do, since a gateway shows each of its devices to the whole area.
+    fn start_peek(&mut self, asker: ControllerId, id: u64, wanted: Vec<(DeviceName, Wanted)>) {
+        let sent = wanted.into_iter().filter_map(|(device, input)| {
+            let sent = self.sites.values_mut().find_map(|site| site.devices.peek_at(&device, &input))?;
+            Some((sent, (device, input)))
+        });
+        let (awaited, deadline) = (sent.collect(), self.out.now + PEEK_WITHIN);
+        self.inquiries.peeks.push(Peek { asker, id, deadline, awaited, seen: Vec::new() });
+    }
+
+    pub(crate) fn hear_peeked(&mut self, now: Instant, link: LinkId, message: &FromDevice) {
+        let (channel, reading) = match message {
+            FromDevice::Seen { channel, readings, .. } => (*channel, readings.first()),
+            FromDevice::Unknown { channel } => (*channel, None),
+            _ => return,
+        };
+        for peek in &mut self.inquiries.peeks {
+            let Some((device, input)) = peek.awaited.remove(&(link, channel)) else { continue };
+            let fresh = |reading| self.sites.values().find_map(|site| site.devices.fresh(now, link, &device, reading));
+            if let Some(reading) = reading.and_then(fresh) {
+                InputReadings::add(&mut peek.seen, &input, reading);
+            }
+            if peek.awaited.is_empty() {
+                self.out.wake = now;
+            }
+        }
+    }
+
+    pub(crate) fn advance_inquiries(&mut self) {
+        let (inquiries, out) = (&mut self.inquiries, &mut self.out);
+        if out.tick.is_some() {
+            out.capture.forget_the_old(out.now);
+            inquiries.relays.retain(|_, since| out.now - *since < REPLY_WITHIN * 2);
+            inquiries.awaited.retain(|_, (_, since)| out.now - *since < REPLY_WITHIN);
+        }
+        let is_over = |peek: &mut Peek| peek.awaited.is_empty() || out.due(peek.deadline);
+        for peek in inquiries.peeks.extract_if(.., is_over).collect::<Vec<_>>() {
+            self.send_inspection(peek.asker, Inspection::Reply(peek.id, encode(&Reply::Peeked(peek.seen))));
+        }
+        let due = self.inquiries.batches.extract_if(.., |_, (at, _)| self.out.due(*at));
+        for (keeper, (_, replies)) in due.collect::<Vec<_>>() {
+            self.send_inspection(keeper, Inspection::Replies(replies));
+        }
+    }
+}
