@@ -117,6 +117,8 @@ pub enum FaultKind {
     Heal,
     CutDevices,
     HealDevices,
+    FillDisk,
+    FreeDisk,
     Links,
     Clock,
 }
@@ -146,6 +148,8 @@ impl Record {
             Action::CutOff(_, false) => FaultKind::Heal,
             Action::DevicesCut(_, true) => FaultKind::CutDevices,
             Action::DevicesCut(_, false) => FaultKind::HealDevices,
+            Action::DiskFull(_, true) => FaultKind::FillDisk,
+            Action::DiskFull(_, false) => FaultKind::FreeDisk,
             Action::StepClock { .. } => FaultKind::Clock,
             Action::Network(_) => FaultKind::Links,
             Action::Operator(_) => return,

@@ -10,7 +10,7 @@ use poletop_node::TraceFile;
 use poletop_plant::Outage;
 use poletop_plant::process::Command;
 use poletop_record::{Fault, FaultKind, Record, Time, Traces};
-use poletop_scenario::Fault::{Cut, Links};
+use poletop_scenario::Fault::{Cut, FullDisk, Links};
 use poletop_scenario::{Action, Network, Request, START_LIMIT, Scenario, Timeline, Traffic};
 
 use crate::clock::Clock;
@@ -41,6 +41,8 @@ pub struct Interrupted;
 pub fn run(scenario: &Scenario, options: &Options, interrupt: &AtomicBool) -> Result<Record> {
     let needs_relay = !victims(scenario, |fault| matches!(fault, Cut { .. } | Links(_))).is_empty();
     anyhow::ensure!(options.relay || !needs_relay, "this scenario has `cut` or `links` events, which need the relay");
+    let fills = !victims(scenario, |fault| matches!(fault, FullDisk)).is_empty();
+    anyhow::ensure!(!fills, "this scenario has `fill` events, which only `poletop sim` can carry out");
     let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
     let display = Display::new(options.live);

@@ -83,6 +83,8 @@ pub enum Fault {
         devices: bool,
     },
     Links(ConditionsChange),
+    /// Every write to the disk fails. In simulation only.
+    FullDisk,
     /// A step of the wall clock.
     Clock {
         offset_s: f64,

@@ -39,6 +39,8 @@ pub enum Action {
     CutOff(usize, bool),
     /// Its device links fall silent both ways, without closing; or work again.
     DevicesCut(usize, bool),
+    /// Its disk is full, or has room again.
+    DiskFull(usize, bool),
     StepClock {
         controller: usize,
         offset_s: f64,
@@ -56,6 +58,7 @@ impl Action {
             | Action::Resume(controller)
             | Action::CutOff(controller, _)
             | Action::DevicesCut(controller, _)
+            | Action::DiskFull(controller, _)
             | Action::StepClock { controller, .. } => Some(controller),
             Action::Network(_) | Action::Operator(_) => None,
         }
@@ -76,6 +79,7 @@ struct State {
     paused: Holds,
     cut: Holds,
     devices_cut: Holds,
+    disk_full: Holds,
     /// The last damage asked for while it has been down.
     damage: Option<Disk>,
 }
@@ -188,7 +192,8 @@ impl State {
                 actions
                     .push(Action::StepClock { controller, offset_s: if step.is_end { -offset_s } else { offset_s } });
             }
-            Fault::Pause | Fault::Links(_) => {}
+            Fault::FullDisk if self.disk_full.turns(step) => actions.push(Action::DiskFull(controller, !step.is_end)),
+            Fault::Pause | Fault::FullDisk | Fault::Links(_) => {}
         }
     }
 }

@@ -35,6 +35,11 @@ impl Faults {
         }
     }
 
+    pub fn add_full_disks(&self, at: Duration, scenario: &mut Scenario, dice: &mut Dice) {
+        let (who, lasting) = (self.victims(dice), Some(dice.ms(1..6_000)));
+        scenario.add(at, Happening::Fault { who, fault: Fault::FullDisk, lasting });
+    }
+
     /// One controller fails outright, for long or for a moment, and so must go unnoticed at the devices.
     pub fn add_single(&self, at: Duration, scenario: &mut Scenario, dice: &mut Dice) {
         let victim = dice.pick(&self.roster.0);

@@ -25,6 +25,7 @@ pub enum Temper {
 }
 
 impl Trial {
+    /// The tests name seeds that once failed. So draw anything new last, and only for seeds that are not among them.
     pub fn new(seed: u64) -> Trial {
         let dice = &mut Dice(fastrand::Rng::with_seed(seed ^ 0x5eed));
         let temper = if dice.percent(20) { Temper::Gentle } else { Temper::Rough };
@@ -52,6 +53,9 @@ impl Trial {
                 add_requests(&mut scenario, &mut subject, dice);
                 (0..dice.0.u32(1..9)).for_each(|_| faults.add_any(moment(&scenario, dice), &mut scenario, dice));
             }
+        }
+        if temper == Temper::Rough && seed % 10 == 9 {
+            faults.add_full_disks(moment(&scenario, dice), &mut scenario, dice);
         }
         add_lull(&mut scenario);
         Trial { scenario, temper }

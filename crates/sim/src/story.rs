@@ -109,6 +109,7 @@ impl Story<'_> {
             Action::Pause(row) => boards[row].pause(around),
             Action::Resume(row) => boards[row].resume(around),
             Action::Network(ref change) => around.transport.network.change(change),
+            Action::DiskFull(row, is_full) => boards[row].disk.is_full = is_full,
             Action::StepClock { controller, offset_s } => boards[controller].clock.step_wall(offset_s),
             Action::Operator(ref request) => self.operator.send(now, request.clone()),
             Action::CutOff(..) | Action::DevicesCut(..) => {}
@@ -141,6 +142,7 @@ impl Story<'_> {
         let World { boards, around, .. } = &mut self.world;
         around.transport.network = Network::new(&self.record.run.roster, Default::default(), around.random.u64(..));
         for (row, board) in boards.iter_mut().enumerate() {
+            board.disk.is_full = false;
             match (self.operator.keepers().contains(&row), board.is_up()) {
                 (true, true) => board.resume(around),
                 (true, false) => board.start(around),

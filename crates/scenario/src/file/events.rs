@@ -11,7 +11,7 @@ use crate::{Disk, Event, Fault, Happening, PlantEvent, Quantity, Request, Who, c
 
 type Read = fn(&mut Reader, &mut Fields) -> Option<Happening>;
 
-const EVENTS: [(&str, Read); 15] = [
+const EVENTS: [(&str, Read); 16] = [
     ("sun", |reader, fields| reader.ramp(fields, Quantity::Sun, 0.0..=1.0)),
     ("load", |reader, fields| reader.ramp(fields, Quantity::Load, 0.0..=100.0)),
     ("source", |reader, fields| reader.ramp(fields, Quantity::Source, 0.1..=2.0)),
@@ -23,6 +23,7 @@ const EVENTS: [(&str, Read); 15] = [
     ("pause", |reader, fields| reader.fault(fields, |_| Some(Fault::Pause))),
     ("cut", |reader, fields| reader.fault(fields, cut)),
     ("links", |reader, fields| reader.fault(fields, |fields| Some(Fault::Links(super::links(fields))))),
+    ("fill", |reader, fields| reader.fault(fields, |_| Some(Fault::FullDisk))),
     ("clock", |reader, fields| reader.fault(fields, clock)),
     ("deploy", |reader, fields| reader.deploy(fields)),
     ("put", |_, fields| fact(fields).map(|(relation, row)| Happening::Operator(Request::Put { relation, row }))),

@@ -145,6 +145,7 @@ fn fault_fields(fault: Fault) -> Fields {
         Fault::Links(ConditionsChange { delay_ms, jitter_ms, loss, duplicate, reorder, burst, pole_kbit_s }) => {
             Fields::doing("links").links([delay_ms, jitter_ms, loss, duplicate, reorder, burst], pole_kbit_s)
         }
+        Fault::FullDisk => Fields::doing("fill"),
         Fault::Clock { offset_s } => Fields::doing("clock").with("offset", offset_s),
     }
 }

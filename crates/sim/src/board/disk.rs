@@ -14,6 +14,7 @@ const SLICE_SYNC: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct Disk {
     pub synced: Files,
+    pub is_full: bool,
     /// `None` removes a slice.
     cached_slices: VecDeque<(Time, SiteId, Option<SealedSlice>)>,
     /// The keeper's write in progress, and whether it replaces all the others.
@@ -30,7 +31,9 @@ pub struct Files {
 impl Disk {
     pub fn write_slice(&mut self, now: Time, site: SiteId, slice: Option<SealedSlice>) {
         self.sync_slices(now - SLICE_SYNC);
-        self.cached_slices.push_back((now, site, slice));
+        if !self.is_full || slice.is_none() {
+            self.cached_slices.push_back((now, site, slice));
+        }
     }
 
     fn sync_slices(&mut self, written_by: Time) {
@@ -44,9 +47,11 @@ impl Disk {
     }
 
     pub fn sync_record(&mut self) -> io::Result<()> {
-        if let Some((record, replace)) = self.cached_record.take() {
-            self.synced.put_record(record, replace);
+        let (record, replace) = self.cached_record.take().expect("a sync follows a write");
+        if self.is_full {
+            return Err(io::ErrorKind::StorageFull.into());
         }
+        self.synced.put_record(record, replace);
         Ok(())
     }
 
@@ -65,7 +70,7 @@ impl Disk {
                 _ => self.synced.put_slice(site, slice),
             }
         }
-        if let Some((mut record, replace)) = self.cached_record.take().filter(|_| random.u8(..3) > 0) {
+        if let Some((mut record, replace)) = self.cached_record.take().filter(|_| !self.is_full && random.u8(..3) > 0) {
             if !replace && random.bool() {
                 tear(&mut record, random);
             }

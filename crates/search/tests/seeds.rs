@@ -1,0 +1,42 @@
+//! A share of the search, and every seed that has ever failed. `journal/fault-search.md` tells what each found.
+
+use poletop_scenario::Scenario;
+use poletop_search::{Trial, search};
+
+fn pass(seeds: &[u64]) {
+    for &seed in seeds {
+        let failures = Trial::new(seed).judge().failures;
+        assert!(failures.is_empty(), "seed {seed}: {}", failures.join("\n"));
+    }
+}
+
+#[test]
+fn the_first_hundred_seeds_pass() {
+    let mut outcomes = Vec::new();
+    search(0..100, 2, |outcome| outcomes.push(outcome));
+    assert_eq!(outcomes.len(), 100);
+    for outcome in outcomes {
+        assert!(outcome.failures.is_empty(), "seed {}: {}", outcome.seed, outcome.failures.join("\n"));
+    }
+}
+
+#[test]
+fn a_trial_that_is_written_out_replays_the_same() {
+    for seed in 0..12 {
+        let (trial, folder) = (Trial::new(seed), tempfile::tempdir().unwrap());
+        let loaded = Scenario::load(&trial.scenario.save(folder.path()).unwrap()).unwrap();
+        let play = |scenario| poletop_sim::simulate(scenario, Default::default()).unwrap();
+        let (first, again) = (play(&trial.scenario), play(&loaded));
+        assert!((first.plant, first.faults, first.operator) == (again.plant, again.faults, again.operator), "seed {seed}");
+    }
+}
+
+#[test]
+fn rival_founders_settle() {
+    pass(&[1915, 2487, 2995, 3455]);
+}
+
+#[test]
+fn a_lost_push_is_repaired_in_time() {
+    pass(&[543, 3770]);
+}
