@@ -1,6 +1,8 @@
 //! What a trial must show beyond the promises: that it healed, and that gentle treatment left no mark.
 
-use poletop_record::{Answer, Outcome, Record, Source};
+use poletop_compiler::explain;
+use poletop_record::{Answer, Outcome, Record, Saved, Source};
+use poletop_scenario::Conditions;
 use poletop_verify::Verdict;
 
 use crate::{Temper, Trial};
@@ -20,6 +22,17 @@ pub fn unmet(trial: &Trial, record: &Record, verdict: &Verdict) -> Vec<String> {
         unmet.extend(first_failsafe(record));
     }
     unmet
+}
+
+/// Whether the last plan has a second level on harsh links, and `poletop explain` would say that it can only fail safe.
+pub fn is_too_deep_for_its_links(trial: &Trial, record: &Record) -> bool {
+    let slowest = |saved: &Saved| {
+        let program = poletop_language::check(&saved.program.name, &saved.program.text).ok()?;
+        let plan = poletop_compiler::compile(&program, &saved.grid, &Default::default()).ok()?;
+        explain::Report::new(&program, &plan, None, explain::Links::HARSH).ok()?.slowest
+    };
+    let last = record.revisions.values().next_back().filter(|_| trial.scenario.links == Conditions::HARSH);
+    last.and_then(slowest).is_some_and(|scope| scope.delay.hops > 2 && scope.verdict == explain::Verdict::FailsSafe)
 }
 
 fn first_failsafe(record: &Record) -> Option<String> {

@@ -12,6 +12,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 use poletop_record::Promises;
+use poletop_scenario::{Conditions, Scenario};
 use poletop_verify::Effort;
 pub use trial::{Temper, Trial};
 
@@ -52,8 +53,16 @@ impl Trial {
             Err(error) => return Outcome { seed, checked: Promises::default(), failures: vec![format!("{error:#}")] },
         };
         let verdict = poletop_verify::verify_with(&record, Effort::Everything);
-        let broken = verdict.examples.first().map(ToString::to_string);
-        let failures = broken.into_iter().chain(demands::unmet(self, &record, &verdict)).collect();
+        let mut failures = demands::unmet(self, &record, &verdict);
+        // Such a plan must break no other promise here, and must converge through the same faults on links that suit it.
+        let is_too_deep = demands::is_too_deep_for_its_links(self, &record);
+        if is_too_deep {
+            let scenario = Scenario { links: Conditions::STANDARD, ..self.scenario.clone() };
+            let again = Trial { scenario, temper: self.temper }.judge().failures;
+            failures.extend(again.into_iter().map(|failure| format!("on standard links, {failure}")));
+        }
+        let broken = verdict.examples.iter().find(|violation| !(is_too_deep && violation.check == "convergence"));
+        failures.extend(broken.map(ToString::to_string));
         Outcome { seed, checked: verdict.checked, failures }
     }
 }

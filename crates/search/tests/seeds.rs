@@ -40,3 +40,13 @@ fn rival_founders_settle() {
 fn a_lost_push_is_repaired_in_time() {
     pass(&[543, 3770]);
 }
+
+#[test]
+fn a_write_that_expires_in_a_stalled_link_is_undone() {
+    pass(&[4802]);
+}
+
+#[test]
+fn the_planner_knows_that_four_harsh_hops_are_too_many() {
+    pass(&[464, 4447]);
+}

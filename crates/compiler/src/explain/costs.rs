@@ -118,6 +118,8 @@ pub struct Delay {
     pub urgent_ms: f64,
     /// When only values change: they wait for a tick at each level going up, and for one answer.
     pub paced_ms: f64,
+    /// With no common clock, a reading must be taken to be older than it is, by the least delay of each hop.
+    pub doubt_ms: f64,
 }
 
 impl Delay {
@@ -129,12 +131,13 @@ impl Delay {
         let queue_ms = if link_share < 1.0 { link_share * TICK_MS } else { OLDEST_INPUT_MS };
         let resend_ms = if links.loss > 0.0 { links.burst * RESEND_MS } else { 0.0 };
         let urgent_ms = (2 * levels) as f64 * (links.delay_ms + links.jitter_ms) + queue_ms + resend_ms;
-        Delay { hops: 2 * levels, urgent_ms, paced_ms: urgent_ms + (levels + 1) as f64 * TICK_MS }
+        let paced_ms = urgent_ms + (levels + 1) as f64 * TICK_MS;
+        Delay { hops: 2 * levels, urgent_ms, paced_ms, doubt_ms: (2 * levels) as f64 * links.delay_ms }
     }
 
     /// A reading can be a tick old when it is chosen, and its setpoint must last until the next answer.
     pub fn verdict(self) -> Verdict {
-        if self.paced_ms + 2.0 * TICK_MS > OLDEST_INPUT_MS {
+        if self.paced_ms + self.doubt_ms + 2.0 * TICK_MS > OLDEST_INPUT_MS {
             Verdict::FailsSafe
         } else if self.paced_ms > DEADLINE_MS {
             Verdict::Late
