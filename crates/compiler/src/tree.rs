@@ -87,8 +87,8 @@ impl<'a> Forest<'a> {
     /// one scope seldom moves another.
     fn head(&self, members: &[Member], taken: &BTreeSet<Site>) -> Site {
         let count = members.len();
-        // A relay is one more node, which must not make the tree deeper.
-        let relayed = count >= WORTH_A_RELAY && self.capacity(count) == self.capacity(count - 1);
+        // Even if that makes the tree deeper: a pole with every channel in use would fill a link of 256 kbit/s.
+        let relayed = count >= WORTH_A_RELAY;
         let areas = self.by_area(members).filter(|_| relayed).map(|area| self.roster.at(area[0].0).area);
         let relays = areas.flat_map(|area| self.roster.substations(area)).filter(|site| !taken.contains(site));
         let rank = |&(site, weight, channels): &(Site, usize, usize)| {

@@ -1,4 +1,4 @@
-//! A share of the search, and every seed that has ever failed. `journal/fault-search.md` tells what each found.
+//! A share of the search, and seeds that once failed. `journal/fault-search.md` tells what each found, and which still fail.
 
 use poletop_scenario::Scenario;
 use poletop_search::{Trial, search};
@@ -27,7 +27,10 @@ fn a_trial_that_is_written_out_replays_the_same() {
         let loaded = Scenario::load(&trial.scenario.save(folder.path()).unwrap()).unwrap();
         let play = |scenario| poletop_sim::simulate(scenario, Default::default()).unwrap();
         let (first, again) = (play(&trial.scenario), play(&loaded));
-        assert!((first.plant, first.faults, first.operator) == (again.plant, again.faults, again.operator), "seed {seed}");
+        assert!(
+            (first.plant, first.faults, first.operator) == (again.plant, again.faults, again.operator),
+            "seed {seed}"
+        );
     }
 }
 

@@ -96,9 +96,12 @@ impl Stock {
             let label = &slice.label;
             self.highest_revision = self.highest_revision.max(label.revision);
             audience(label).for_each(|keeper| self.published_for.entry(keeper).or_default().push(label.site));
-            // A keeper that has only just started cannot tell what has changed, so it waits to be asked.
             let has_changed = before.get(&label.site).is_none_or(|old| old.label.revision < label.revision);
-            if push && has_changed && !before.is_empty() {
+            if push && before.is_empty() {
+                // A keeper that has only just started cannot tell what has changed, so it only says what it has.
+                let first = label.depots.get(..1).unwrap_or(&label.hosts);
+                first.iter().for_each(|&to| self.mention(to, &slice));
+            } else if push && has_changed {
                 match label.depots.split_first() {
                     Some((&first, others)) => {
                         self.push(first, &slice);

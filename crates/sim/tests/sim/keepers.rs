@@ -39,7 +39,8 @@ fn without_a_majority_nothing_is_saved() {
 
 #[test]
 fn full_disks_hold_up_saves_and_not_control() {
-    let outcome = Stage::village("curtail", 25.0).fault(1.0, Fault::FullDisk, Who::All, 8.0).put_ceiling(2.0, 1.03).play();
+    let outcome =
+        Stage::village("curtail", 25.0).fault(1.0, Fault::FullDisk, Who::All, 8.0).put_ceiling(2.0, 1.03).play();
     let put = &outcome.record.operator[1];
     assert!(matches!(put.answer, Answer::Saved(_)) && outcome.seconds(put.answered) > 9.0, "{put:?}");
     outcome.assert_no_failsafe();
