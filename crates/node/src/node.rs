@@ -214,6 +214,10 @@ impl Node {
                 Output::Send { to, bytes } => self.send_bulk(to, FOR_KEEPER, &bytes),
                 Output::Contact(contact) => self.transport.add_contact(&contact),
                 Output::Publish { slices, push } => self.controller.publish(self.clock.controller_now(), slices, push),
+                Output::Inquire(errand) => {
+                    errand.contacts.iter().for_each(|contact| self.transport.add_contact(contact));
+                    self.controller.inquire(self.clock.controller_now(), errand.relay, errand.questions);
+                }
                 Output::Alarm(alarm) => {
                     self.totals.keeper_alarms += 1;
                     tracing::error!("keeper: {alarm}");
@@ -260,7 +264,11 @@ impl Node {
             Action::Packet { to, bytes } => self.transport.send_packet(now, to, bytes),
             Action::Bulk { to, bytes } => self.send_bulk(to, FOR_CONTROLLER, &bytes),
             Action::Inspection { to, bytes } => self.send_bulk(to, FOR_INSPECTION, &bytes),
-            Action::Inspected { .. } => self.totals.misdirected += 1,
+            Action::Inspected { relay, replies } => {
+                if let Some(keeper) = &self.keeper {
+                    keeper.service.deliver_replies(relay, replies);
+                }
+            }
             Action::Contact(contact) => self.transport.add_contact(&contact),
             Action::Revoked(revoked) => {
                 tracing::info!(count = revoked.len(), "the list of revoked controllers has changed");

@@ -25,7 +25,7 @@ pub struct Cluster {
     timeout: Duration,
     /// Print the answer as JSON
     #[arg(long)]
-    json: bool,
+    pub json: bool,
 }
 
 /// For the commands that change something.
@@ -48,6 +48,14 @@ pub struct FactRow {
     cells: Vec<(String, String)>,
 }
 
+#[derive(Serialize)]
+struct Shown<'a, T> {
+    #[serde(flatten)]
+    outcome: &'a Outcome,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    effect: Option<T>,
+}
+
 impl Cluster {
     pub fn client(&self) -> anyhow::Result<Client> {
         let path = self.profile.clone().or_else(|| default_profile().filter(|path| path.exists()));
@@ -56,24 +64,36 @@ impl Cluster {
         Ok(Client::new(Profile::load(&path)?).with_patience(self.timeout))
     }
 
-    pub fn print<T: Serialize>(&self, answer: &T, lines: impl FnOnce(&T) -> Vec<String>) -> anyhow::Result<()> {
+    /// Says whether anyone is still reading.
+    pub fn print<T: Serialize>(&self, answer: &T, lines: impl FnOnce(&T) -> Vec<String>) -> anyhow::Result<bool> {
         let lines = if self.json { vec![serde_json::to_string_pretty(answer)?] } else { lines(answer) };
         match lines.iter().try_for_each(|line| writeln!(io::stdout(), "{line}")) {
             // As when piped into `head`.
-            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
-            result => Ok(result?),
+            Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
+            result => Ok(result.map(|()| true)?),
         }
     }
 }
 
 impl Saving {
     pub fn save(self, change: Change) -> anyhow::Result<ExitCode> {
+        self.save_and_show(change, |_| None::<()>, |()| Vec::new())
+    }
+
+    /// Once it is saved, also prints what `look` finds. In JSON that is the outcome's `effect`.
+    pub fn save_and_show<T: Serialize>(
+        self,
+        change: Change,
+        look: impl FnOnce(&Client) -> Option<T>,
+        lines: impl Fn(&T) -> Vec<String>,
+    ) -> anyhow::Result<ExitCode> {
         let (client, what) = (self.cluster.client()?, change.to_string());
         let outcome = match self.id {
             Some(id) => client.change_as(id, change),
             None => client.change(change),
         };
-        self.cluster.print(&outcome, |outcome| {
+        let effect = matches!(outcome, Outcome::Saved { .. }).then(|| look(&client)).flatten();
+        self.cluster.print(&Shown { outcome: &outcome, effect }, |Shown { outcome, effect }| {
             let (news, remarks) = match outcome {
                 Outcome::Saved { revision, warnings } => {
                     (Some(format!("Saved as revision {revision}: {what}")), warnings)
@@ -85,7 +105,7 @@ impl Saving {
                 ),
             };
             remarks.lines().for_each(|line| eprintln!("{line}"));
-            news.into_iter().collect()
+            news.into_iter().chain(effect.iter().flat_map(lines)).collect()
         })?;
         Ok(match outcome {
             Outcome::Saved { .. } => ExitCode::SUCCESS,

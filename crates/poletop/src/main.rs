@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 mod cluster;
+mod columns;
 mod commands;
 mod terminal;
 

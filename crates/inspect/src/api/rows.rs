@@ -103,3 +103,12 @@ pub struct GridModel {
     pub revision: u64,
     pub tables: Vec<Table>,
 }
+
+impl std::fmt::Display for Cell {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Cell::Number(number) => number.fmt(f),
+            Cell::Text(text) => text.fmt(f),
+        }
+    }
+}

@@ -49,3 +49,10 @@ pub enum SiteState {
     /// The program gives it nothing to do.
     Idle,
 }
+
+/// As in JSON.
+impl std::fmt::Display for SiteState {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
+}

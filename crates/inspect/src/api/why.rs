@@ -110,3 +110,10 @@ pub struct Missing {
     /// Nothing at all came from the site. Otherwise the site was heard, and the device was not.
     pub site_silent: bool,
 }
+
+/// As in JSON.
+impl std::fmt::Display for Source {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
+}

@@ -1,6 +1,7 @@
 //! A blocking client. It finds the leader, and tries until it has an answer or its patience is over.
 
 mod http;
+mod inspect;
 mod search;
 
 use std::path::PathBuf;
@@ -106,7 +107,10 @@ impl Client {
         block_on(async {
             let mut search = Search::default();
             search.run(&self.profile, Instant::now() + self.patience.min(STATUS_PATIENCE)).await;
-            search.best_status().cloned().ok_or_else(|| Error { reason: search.why_no_leader(), in_doubt: false })
+            search
+                .best()
+                .map(|(_, status)| status.clone())
+                .ok_or_else(|| Error { reason: search.why_no_leader(), in_doubt: false })
         })
     }
 

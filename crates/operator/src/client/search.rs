@@ -50,10 +50,10 @@ impl Search {
         }
     }
 
-    /// The leader's, or else that of the keeper that knows most.
-    pub fn best_status(&self) -> Option<&Status> {
-        let rank = |status: &&Status| (status.role == Role::Leader, status.role != Role::Dormant, status.revision);
-        self.0.values().flatten().max_by_key(rank)
+    /// The leader's, or else that of the keeper that knows most, with its place.
+    pub fn best(&self) -> Option<(usize, &Status)> {
+        let answers = self.0.iter().filter_map(|(&place, heard)| Some((place, heard.as_ref().ok()?)));
+        answers.max_by_key(|(_, status)| (status.role == Role::Leader, status.role != Role::Dormant, status.revision))
     }
 
     pub fn why_no_leader(&self) -> String {

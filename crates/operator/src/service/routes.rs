@@ -1,5 +1,6 @@
 //! The API's paths, and the OpenAPI document that is made from them.
 
+use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 
 use axum::extract::rejection::JsonRejection;
@@ -15,6 +16,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::auth::{Caller, Changer, Refusal, refusal};
+use super::viewers::Viewers;
 use super::worker::Input;
 use crate::api::{
     Answer, Facts, History, HistoryQuery, MAX_BODY_BYTES, MAX_ID_BYTES, Programs, SignedChange, Status, Unavailable,
@@ -25,9 +27,10 @@ use crate::api::{
 struct Document;
 
 #[derive(Clone)]
-struct Api {
+pub struct Api {
     keeper: SyncSender<Input>,
     trust: Trust,
+    pub viewers: Arc<Viewers>,
 }
 
 fn paths() -> OpenApiRouter<Api> {
@@ -37,6 +40,7 @@ fn paths() -> OpenApiRouter<Api> {
         .routes(routes!(history))
         .routes(routes!(programs))
         .routes(routes!(status))
+        .merge(super::inspect::paths())
 }
 
 /// The document that is served at `/openapi.json`.
@@ -44,9 +48,9 @@ pub fn openapi() -> utoipa::openapi::OpenApi {
     paths().into_openapi()
 }
 
-pub fn router(keeper: SyncSender<Input>, trust: Trust) -> Router {
+pub fn router(keeper: SyncSender<Input>, trust: Trust, viewers: Arc<Viewers>) -> Router {
     let router = Router::from(paths()).route("/openapi.json", get(async |_: Caller| Json(openapi())));
-    router.layer(DefaultBodyLimit::max(MAX_BODY_BYTES)).with_state(Api { keeper, trust })
+    router.layer(DefaultBodyLimit::max(MAX_BODY_BYTES)).with_state(Api { keeper, trust, viewers })
 }
 
 /// Saves a change: a deploy, a fact, a rollback, a shadow program, a new keeper or a revocation.
@@ -113,7 +117,7 @@ async fn status(State(api): State<Api>, _: Caller) -> Result<Json<Status>, Refus
 }
 
 impl Api {
-    async fn ask<T>(&self, input: impl FnOnce(oneshot::Sender<T>) -> Input) -> Result<T, Refusal> {
+    pub async fn ask<T>(&self, input: impl FnOnce(oneshot::Sender<T>) -> Input) -> Result<T, Refusal> {
         let (reply, replied) = oneshot::channel();
         let busy = Unavailable { reason: "the keeper is too busy".to_owned(), leader: None };
         self.keeper.try_send(input(reply)).map_err(|_| respond(Answer::Unavailable(busy)))?;

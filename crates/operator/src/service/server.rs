@@ -20,6 +20,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::auth::{self, Caller};
 use super::routes;
+use super::viewers::Viewers;
 use super::worker::Input;
 
 const MAX_CONNECTIONS: usize = 256;
@@ -32,11 +33,16 @@ pub struct Server {
 }
 
 impl Server {
-    pub fn start(address: SocketAddr, credentials: &Credentials, keeper: SyncSender<Input>) -> io::Result<Server> {
+    pub fn start(
+        address: SocketAddr,
+        credentials: &Credentials,
+        keeper: SyncSender<Input>,
+        viewers: Arc<Viewers>,
+    ) -> io::Result<Server> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(2).build()?;
         let listener = runtime.block_on(TcpListener::bind(address))?;
         let acceptor = TlsAcceptor::from(Arc::new(auth::tls_config(credentials)));
-        runtime.spawn(accept(listener, acceptor, routes::router(keeper, credentials.trust().clone())));
+        runtime.spawn(accept(listener, acceptor, routes::router(keeper, credentials.trust().clone(), viewers)));
         let (stop, stopped) = oneshot::channel();
         let thread = thread::Builder::new().name("api".to_owned()).spawn(move || drop(runtime.block_on(stopped)))?;
         Ok(Server { stop: Some((stop, thread)) })

@@ -7,6 +7,7 @@ use std::thread;
 use std::time::{self, Duration, SystemTime};
 
 use poletop_controller::Instant;
+use poletop_inspect::Errand;
 use poletop_keeper::{Action, Answer, Compiled, Config, Job, Keeper, Request, Snapshot, Status, Ticket, Unavailable};
 use poletop_plan::{ControllerId, Revision};
 use poletop_trust::Purpose;
@@ -14,11 +15,12 @@ use tokio::sync::oneshot;
 
 use super::server::Server;
 use super::store::Store;
+use super::viewers::Viewers;
 use super::{Output, ServiceConfig};
 
 const RETRY: Duration = Duration::from_secs(2);
 /// As much as the main thread of a command has, so that what compiles there compiles here.
-const COMPILER_STACK_BYTES: usize = 8 << 20;
+pub const COMPILER_STACK_BYTES: usize = 8 << 20;
 
 pub enum Input {
     Message { from: ControllerId, bytes: Vec<u8> },
@@ -27,6 +29,8 @@ pub enum Input {
     Change(Box<Request>, oneshot::Sender<Answer>),
     Read(oneshot::Sender<Result<Snapshot, Unavailable>>),
     Status(oneshot::Sender<Status>),
+    Snapshot(oneshot::Sender<Snapshot>),
+    Errands(Vec<Errand>),
     Stop,
 }
 
@@ -34,6 +38,7 @@ struct Worker {
     config: ServiceConfig,
     output: Box<dyn Fn(Output) + Send>,
     inputs: SyncSender<Input>,
+    viewers: Arc<Viewers>,
     keeper: Keeper,
     store: Store,
     server: Option<Server>,
@@ -49,6 +54,7 @@ pub fn run(
     config: ServiceConfig,
     output: Box<dyn Fn(Output) + Send>,
     inputs: SyncSender<Input>,
+    viewers: Arc<Viewers>,
     queue: &Receiver<Input>,
 ) {
     let mut store = Store::new(&config.folder);
@@ -64,7 +70,7 @@ pub fn run(
     let (server, refused_at, tickets, changes, reads) = Default::default();
     let started = time::Instant::now();
     let mut worker =
-        Worker { config, output, inputs, keeper, store, server, refused_at, started, tickets, changes, reads };
+        Worker { config, output, inputs, viewers, keeper, store, server, refused_at, started, tickets, changes, reads };
     loop {
         let input = match worker.settle() {
             Some(wait) => queue.recv_timeout(wait).ok(),
@@ -112,6 +118,8 @@ impl Worker {
                 self.keeper.read(ticket);
             }
             Input::Status(reply) => drop(reply.send(self.keeper.status())),
+            Input::Snapshot(reply) => drop(reply.send(self.keeper.snapshot())),
+            Input::Errands(errands) => errands.into_iter().map(Output::Inquire).for_each(&self.output),
             Input::Stop => return false,
         }
         true
@@ -157,7 +165,7 @@ impl Worker {
         if self.server.is_some() || self.keeper.is_dormant() || self.refused_at.is_some_and(|at| at.elapsed() < RETRY) {
             return;
         }
-        match Server::start(self.config.api, &self.config.credentials, self.inputs.clone()) {
+        match Server::start(self.config.api, &self.config.credentials, self.inputs.clone(), self.viewers.clone()) {
             Ok(server) => self.server = Some(server),
             Err(error) if self.refused_at.replace(time::Instant::now()).is_none() => {
                 (self.output)(Output::Alarm(format!(

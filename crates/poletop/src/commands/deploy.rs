@@ -1,9 +1,11 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use poletop_inspect::api::Comparison;
 use poletop_language::{Diagnostics, Grid, MAX_PROGRAM_BYTES, Source};
-use poletop_operator::{Change, ProgramText};
+use poletop_operator::{Change, Client, ProgramText};
 
+use super::shadow;
 use crate::cluster::Saving;
 
 #[derive(clap::Args)]
@@ -14,7 +16,7 @@ pub struct Deploy {
     /// A grid folder with addresses, as `poletop init` writes it. This is how controllers are added and retired
     #[arg(long, value_name = "DIR")]
     grid: Option<PathBuf>,
-    /// Only check and store the program, until `poletop promote` or `poletop drop`
+    /// Only store the program and show how its setpoints would differ, until `poletop promote` or `poletop drop`
     #[arg(long, conflicts_with = "grid")]
     shadow: bool,
     #[command(flatten)]
@@ -25,11 +27,18 @@ impl Deploy {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let program = self.program.as_deref().map(read).transpose()?;
         let grid = self.grid.as_deref().map(Grid::load).transpose()?;
-        self.saving.save(match program {
-            Some(program) if self.shadow => Change::Shadow { program },
-            program => Change::deploy(program, grid.as_ref()),
-        })
+        match program {
+            Some(program) if self.shadow => {
+                self.saving.save_and_show(Change::Shadow { program }, compare, shadow::lines)
+            }
+            program => self.saving.save(Change::deploy(program, grid.as_ref())),
+        }
     }
+}
+
+/// The program is saved whether or not this works.
+fn compare(client: &Client) -> Option<Comparison> {
+    client.shadow(shadow::LISTED).inspect_err(|error| eprintln!("Try `poletop shadow` later: {error}")).ok()
 }
 
 fn read(path: &Path) -> Result<ProgramText, Diagnostics> {

@@ -22,9 +22,13 @@ mod revoke;
 mod rollback;
 mod run;
 mod search;
+mod shadow;
 mod sim;
+mod sites;
 mod status;
 mod verify;
+mod watch;
+mod why;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -53,6 +57,8 @@ pub enum Command {
     Plant(plant::Args),
     /// Save a program, a grid model or both, and roll them out
     Deploy(deploy::Deploy),
+    /// Show how the shadow program's setpoints would differ, on live readings
+    Shadow(shadow::Shadow),
     /// Deploy the shadow program
     Promote(promote::Promote),
     /// Forget the shadow program
@@ -69,6 +75,12 @@ pub enum Command {
     History(history::History),
     /// Show the keepers, and what they have in force
     Status(status::Status),
+    /// Show who holds each site, and what is stale or unreachable
+    Sites(sites::Sites),
+    /// Show the live rows of any relation, as if the grid were one database
+    Watch(watch::Watch),
+    /// Show the rule and the readings behind a device's setpoint, or what caused its fail-safe
+    Why(why::Why),
     /// Change which controllers are keepers
     #[command(subcommand)]
     Keeper(keeper::Keeper),
@@ -96,6 +108,10 @@ impl Command {
             Command::Facts(command) => command.run(),
             Command::History(command) => command.run(),
             Command::Status(command) => command.run(),
+            Command::Shadow(command) => command.run(),
+            Command::Sites(command) => command.run(),
+            Command::Watch(command) => command.run(),
+            Command::Why(command) => command.run(),
             Command::Keeper(command) => command.run(),
             Command::Revoke(command) => command.run(),
             Command::Completions(command) => command.run(),

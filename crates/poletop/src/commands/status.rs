@@ -1,9 +1,21 @@
 use std::process::ExitCode;
+use std::time::Duration;
 
 use poletop_operator::Role;
 use poletop_operator::api::{self, Deployed, SeatStatus};
 
+use super::sites;
 use crate::cluster::Cluster;
+
+const SITES_PATIENCE: Duration = Duration::from_secs(15);
+
+#[derive(serde::Serialize)]
+struct Shown<'a> {
+    #[serde(flatten)]
+    status: &'a api::Status,
+    /// In words. `poletop sites --json` has the rest.
+    sites: Option<String>,
+}
 
 #[derive(clap::Args)]
 pub struct Status {
@@ -14,13 +26,17 @@ pub struct Status {
 impl Status {
     /// Fails if no keeper leads, since nothing can then be saved.
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let status = self.cluster.client()?.status()?;
-        self.cluster.print(&status, lines)?;
+        let client = self.cluster.client()?;
+        let status = client.status()?;
+        let sites = status.program.is_some().then(|| client.with_patience(SITES_PATIENCE).sites());
+        let sites =
+            sites.map(|sites| sites.map_or_else(|error| format!("not known: {error}"), |it| sites::summary(&it)));
+        self.cluster.print(&Shown { status: &status, sites }, lines)?;
         Ok(if status.role == Role::Leader { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }
 
-fn lines(status: &api::Status) -> Vec<String> {
+fn lines(Shown { status, sites }: &Shown) -> Vec<String> {
     let deployed = |program: &Deployed| format!("{}, since revision {}", program.name, program.revision);
     let mut lines = Vec::new();
     if status.role != Role::Leader {
@@ -30,6 +46,7 @@ fn lines(status: &api::Status) -> Vec<String> {
     lines.push(format!("program   {}", status.program.as_ref().map_or("none yet".to_owned(), deployed)));
     lines.extend(status.shadow.as_ref().map(|shadow| format!("shadow    {}", deployed(shadow))));
     lines.extend(status.keepers.iter().map(|keeper| format!("keeper    {}", seat(keeper))));
+    lines.extend(sites.iter().map(|sites| format!("sites     {sites}")));
     lines.extend(status.revoked.iter().map(|controller| format!("revoked   {controller}")));
     lines.extend(status.alarms.iter().map(|alarm| format!("ALARM     {alarm}")));
     lines

@@ -1,0 +1,44 @@
+//! Programs that are not running: those that once were, and those being written.
+
+use poletop_compiler::explain::{Links, Report};
+use poletop_compiler::{Options, compile};
+use poletop_keeper::{Deployed, ProgramText, Snapshot};
+use poletop_language::Diagnostics;
+
+use crate::Error;
+use crate::api::{Checked, Deploys, Draft};
+
+pub fn deploys(snapshot: &Snapshot) -> Deploys {
+    let deploys = snapshot.deploys().map(|(at, program)| Deployed { name: program.name.clone(), revision: at.0 });
+    Deploys { revision: snapshot.revision.0, deploys: deploys.collect() }
+}
+
+/// The one that was in force at this revision.
+pub fn program_at(snapshot: &Snapshot, revision: u64) -> Result<ProgramText, Error> {
+    let deployed = snapshot.deploys().take_while(|(at, _)| at.0 <= revision).last();
+    let known = deployed.filter(|_| revision <= snapshot.revision.0).map(|(_, program)| program.clone());
+    known.ok_or_else(|| Error::NotFound(format!("the keepers have no program for revision {revision}")))
+}
+
+pub fn check(snapshot: &Snapshot, draft: &Draft) -> Checked {
+    let (diagnostics, report) = try_out(snapshot, draft).unwrap_or_else(|errors| (errors, None));
+    Checked {
+        accepted: !diagnostics.has_errors(),
+        diagnostics: diagnostics.reports(),
+        rendered: diagnostics.to_string(),
+        plan: report.as_ref().and_then(|report| serde_json::to_value(report).ok()),
+        plan_text: report.as_ref().map(Report::to_string),
+    }
+}
+
+fn try_out(snapshot: &Snapshot, draft: &Draft) -> Result<(Diagnostics, Option<Report>), Diagnostics> {
+    let program = poletop_language::check(&draft.program.name, &draft.program.text)?;
+    let mut warnings = program.warnings.clone();
+    if !draft.plan {
+        return Ok((warnings, None));
+    }
+    let plan = compile(&program, &snapshot.grid_for(&program)?, &Options::default())?;
+    let report = Report::new(&program, &plan, draft.site.as_deref(), Links::STANDARD)?;
+    warnings.0.extend(plan.warnings.0);
+    Ok((warnings, Some(report)))
+}

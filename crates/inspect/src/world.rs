@@ -1,0 +1,141 @@
+//! All that can be known of one revision without asking a controller.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, OnceLock};
+
+use poletop_keeper::Snapshot;
+use poletop_language::{CONTROLLER, Diagnostics, Grid, Model, Program, RelationId};
+use poletop_plan::{Contact, ControllerId, Input, Label, PlanName, Revision, SiteId, Slice};
+use poletop_reference::Reference;
+use rustc_hash::FxHashMap;
+
+use crate::Error;
+
+/// An index into [`World::sites`], and a row of `controller.csv`.
+pub type SiteIndex = usize;
+/// The name of an input or output, and a device's id.
+pub type Port = (Arc<str>, Arc<str>);
+
+pub struct World {
+    pub revision: Revision,
+    pub grid: Grid,
+    pub in_force: Prepared,
+    shadow: OnceLock<Result<Prepared, Error>>,
+    pub sites: Vec<Site>,
+    by_id: FxHashMap<SiteId, SiteIndex>,
+    pub scopes: BTreeMap<PlanName, Scope>,
+    /// The columns that the controllers read. An input that no setpoint or declared view needs is not here.
+    pub inputs: FxHashMap<Port, Arc<[Arc<str>]>>,
+    pub outputs: FxHashMap<Port, (SiteIndex, PlanName)>,
+}
+
+pub struct Site {
+    pub home: Contact,
+    pub label: Label,
+    pub has_work: bool,
+}
+
+#[derive(Default)]
+pub struct Scope {
+    pub revision: Revision,
+    pub inputs: BTreeMap<SiteIndex, Vec<Input>>,
+}
+
+self_cell::self_cell!(
+    /// A program on a grid, ready for the reference to run.
+    pub struct Prepared {
+        owner: (Program, Model),
+        #[not_covariant]
+        dependent: Reference,
+    }
+);
+
+impl Prepared {
+    fn on(program: Program, grid: &Grid) -> Result<Prepared, Diagnostics> {
+        let model = Model::bind(&program, grid)?;
+        Prepared::try_new((program, model), |(program, model)| Reference::prepare(program, model))
+    }
+
+    pub fn program(&self) -> &Program {
+        &self.borrow_owner().0
+    }
+
+    pub fn model(&self) -> &Model {
+        &self.borrow_owner().1
+    }
+
+    pub fn with_reference<T>(&self, work: impl FnOnce(&Reference) -> T) -> T {
+        self.with_dependent(|_, reference| work(reference))
+    }
+
+    /// The devices of an input or output, each with its site. Any other relation has none.
+    pub fn devices(&self, relation: RelationId) -> impl Iterator<Item = (&Arc<str>, SiteIndex)> {
+        let (program, model) = self.borrow_owner();
+        program.relations[relation].device_table().into_iter().flat_map(move |table| {
+            let ids = model.devices(program, relation);
+            ids.filter_map(move |id| Some((id, model.controller_row(program, table, id)?)))
+        })
+    }
+}
+
+impl World {
+    pub fn prepare(snapshot: &Snapshot) -> Result<World, Diagnostics> {
+        let (program, grid) = snapshot.in_force()?;
+        let (in_force, revision) = (Prepared::on(program, &grid)?, snapshot.revision);
+        let (shadow, sites, by_id, scopes, inputs, outputs) = Default::default();
+        let mut world = World { revision, grid, in_force, shadow, sites, by_id, scopes, inputs, outputs };
+        snapshot.plan()?.slices.into_iter().for_each(|slice| world.add(slice));
+        Ok(world)
+    }
+
+    fn add(&mut self, slice: Slice) {
+        let site = self.sites.len();
+        for part in &slice.parts {
+            let scope = self.scopes.entry(part.plan).or_default();
+            scope.revision = part.revision;
+            scope.inputs.insert(site, part.inputs.clone());
+            let inputs = part.inputs.iter();
+            self.inputs.extend(inputs.map(|it| ((it.name.clone(), it.device.id.clone()), it.columns.clone())));
+            let outputs = part.outputs.iter();
+            self.outputs.extend(outputs.map(|it| ((it.name.clone(), it.device.id.clone()), (site, part.plan))));
+        }
+        // A revoked controller is in nobody's contacts.
+        let home = slice.contacts.into_iter().find(|contact| contact.id() == slice.label.site.home());
+        let name = self.in_force.model().rows[CONTROLLER][site][0].as_text().cloned().unwrap_or_default();
+        self.by_id.insert(slice.label.site, site);
+        let home = home.unwrap_or(Contact { name, address: "".into() });
+        self.sites.push(Site { home, label: slice.label, has_work: !slice.parts.is_empty() });
+    }
+
+    pub fn shadow(&self, snapshot: &Snapshot) -> Result<&Prepared, Error> {
+        let none = || Error::NotFound("there is no shadow program; store one with `poletop deploy --shadow`".into());
+        let text = snapshot.shadow().ok_or_else(none)?;
+        let prepare = || {
+            let program = poletop_language::check(&text.name, &text.text)?;
+            let grid = snapshot.grid_for(&program)?;
+            Ok(Prepared::on(program, &grid)?)
+        };
+        self.shadow.get_or_init(prepare).as_ref().map_err(Error::clone)
+    }
+
+    pub fn index_of(&self, site: SiteId) -> Option<SiteIndex> {
+        self.by_id.get(&site).copied()
+    }
+
+    pub fn site_of(&self, controller: ControllerId) -> Option<&Site> {
+        Some(&self.sites[self.index_of(controller.home_site())?])
+    }
+
+    pub fn name(&self, site: SiteIndex) -> String {
+        self.sites[site].home.name.to_string()
+    }
+
+    /// Those that the grid model no longer has are left out.
+    pub fn names<'a>(&self, controllers: impl IntoIterator<Item = &'a ControllerId>) -> Vec<String> {
+        controllers.into_iter().filter_map(|&controller| self.name_of(controller)).collect()
+    }
+
+    pub fn name_of(&self, controller: ControllerId) -> Option<String> {
+        Some(self.site_of(controller)?.home.name.to_string())
+    }
+}

@@ -1,0 +1,99 @@
+//! Looking inside the cluster: through the leader, or with none, through whichever keeper knows most.
+
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
+use poletop_inspect::api::{Checked, Comparison, Deploys, Devices, Draft, GridModel, Relations, Rows, Sites, Why};
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep};
+
+use super::http::Call;
+use super::search::Search;
+use super::{Client, Error, PAUSE, STATUS_PATIENCE, block_on};
+use crate::api::{Answer, ProgramText};
+
+impl Client {
+    pub fn relations(&self) -> Result<Relations, Error> {
+        self.look(&Call::get("/v1/relations"))
+    }
+
+    /// Those that begin with `key`, in which `_` matches anything.
+    pub fn rows(&self, relation: &str, key: &[String]) -> Result<Rows, Error> {
+        let cells: Vec<_> = key.iter().map(|cell| format!("\"{}\"", cell.replace('"', "\"\""))).collect();
+        self.look(&Call::get(format!("/v1/rows/{}?key={}", escape(relation), escape(&cells.join(",")))))
+    }
+
+    /// All, or those of `TABLE:ID`.
+    pub fn devices(&self, of: Option<&str>) -> Result<Devices, Error> {
+        self.look(&Call::get(of.map_or("/v1/devices".to_owned(), |of| format!("/v1/devices?of={}", escape(of)))))
+    }
+
+    pub fn model(&self) -> Result<GridModel, Error> {
+        self.look(&Call::get("/v1/model"))
+    }
+
+    pub fn why(&self, device: &str) -> Result<Why, Error> {
+        self.look(&Call::get(format!("/v1/why/{}", escape(device))))
+    }
+
+    pub fn sites(&self) -> Result<Sites, Error> {
+        self.look(&Call::get("/v1/sites"))
+    }
+
+    /// Lists at most so many differences.
+    pub fn shadow(&self, most: usize) -> Result<Comparison, Error> {
+        self.look(&Call::get(format!("/v1/shadow?most={most}")))
+    }
+
+    pub fn deploys(&self) -> Result<Deploys, Error> {
+        self.look(&Call::get("/v1/deploys"))
+    }
+
+    pub fn program_at(&self, revision: u64) -> Result<ProgramText, Error> {
+        self.look(&Call::get(format!("/v1/programs/{revision}")))
+    }
+
+    pub fn check(&self, draft: &Draft) -> Result<Checked, Error> {
+        let body = serde_json::to_vec(draft).expect("a draft always encodes").into();
+        self.look(&Call { method: hyper::Method::POST, path: "/v1/check".to_owned(), body })
+    }
+
+    fn look<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
+        block_on(async {
+            let deadline = Instant::now() + self.patience;
+            let mut error = Error { reason: "no keeper was asked".to_owned(), in_doubt: false };
+            while Instant::now() < deadline {
+                let Some(place) = self.find_any_keeper(deadline, &mut error).await else { continue };
+                let keeper = &self.profile.keepers[place];
+                match call.clone().make(keeper, &self.profile.credentials, deadline - Instant::now()).await {
+                    Ok((code, body)) if code.is_server_error() => error.note_answer(code, &body),
+                    Ok((code, body)) => {
+                        let reason = || match serde_json::from_slice(&body) {
+                            Ok(Answer::Refused { reason }) => reason,
+                            _ => format!("{} answered {code}: {}", keeper.name, String::from_utf8_lossy(&body)),
+                        };
+                        return serde_json::from_slice(&body).map_err(|_| Error { reason: reason(), in_doubt: false });
+                    }
+                    Err(failure) => error.note(failure.reason, false),
+                }
+                self.remember(None);
+                sleep(PAUSE).await;
+            }
+            Err(error)
+        })
+    }
+
+    async fn find_any_keeper(&self, deadline: Instant, error: &mut Error) -> Option<usize> {
+        if let Some(known) = self.leader.lock().ok().and_then(|leader| *leader) {
+            return Some(known);
+        }
+        let mut search = Search::default();
+        search.run(&self.profile, deadline.min(Instant::now() + STATUS_PATIENCE)).await;
+        error.reason = search.why_no_leader();
+        let best = search.best().map(|(place, _)| place);
+        self.remember(best);
+        best
+    }
+}
+
+fn escape(text: &str) -> impl std::fmt::Display {
+    utf8_percent_encode(text, NON_ALPHANUMERIC)
+}

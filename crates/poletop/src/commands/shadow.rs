@@ -1,0 +1,54 @@
+use std::process::ExitCode;
+
+use poletop_inspect::api::{Comparison, Computed, Difference, OutputChange, OutputTotals, Source};
+
+use super::watch::heading;
+use crate::cluster::Cluster;
+use crate::columns::align;
+
+pub const LISTED: usize = 10;
+
+#[derive(clap::Args)]
+pub struct Shadow {
+    /// List this many of the largest differences
+    #[arg(long, value_name = "N", default_value_t = LISTED)]
+    most: usize,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+impl Shadow {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        self.cluster.print(&self.cluster.client()?.shadow(self.most)?, lines)?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+pub fn lines(comparison: &Comparison) -> Vec<String> {
+    let Comparison { in_force, shadow, outputs, differences, missing_readings, freshness, .. } = comparison;
+    let mut lines = heading(format!("If {shadow} were in force in place of {in_force}"), freshness);
+    lines.extend(missing_readings.iter().map(|(input, count)| format!("It would lack {count} readings of {input}.")));
+    lines.extend(outputs.iter().map(summary));
+    if !differences.is_empty() {
+        let header = ["output", "device", "in force", "shadow"].map(str::to_owned).to_vec();
+        lines.extend(align([header].into_iter().chain(differences.iter().map(row))));
+    }
+    lines.push("`poletop promote` deploys it, and `poletop drop` forgets it.".to_owned());
+    lines
+}
+
+fn summary(OutputChange { output, devices, different, in_force, shadow }: &OutputChange) -> String {
+    let totals = |totals: &Option<OutputTotals>| {
+        totals.map_or("no such output".to_owned(), |it| format!("sum {:.3} with {} fail-safe", it.sum, it.failsafes))
+    };
+    format!("{output}: {different} of {devices} would differ; from {} to {}", totals(in_force), totals(shadow))
+}
+
+fn row(Difference { output, device, in_force, shadow }: &Difference) -> Vec<String> {
+    let cell = |computed: &Option<Computed>| match computed {
+        Some(Computed { value, source: Source::Rule }) => value.to_string(),
+        Some(Computed { value, source }) => format!("{value} ({source})"),
+        None => "-".to_owned(),
+    };
+    vec![output.clone(), device.clone(), cell(in_force), cell(shadow)]
+}

@@ -1,0 +1,66 @@
+use std::collections::BTreeMap;
+use std::process::ExitCode;
+
+use poletop_inspect::api::{self, Site, SiteState};
+
+use crate::cluster::Cluster;
+use crate::columns::{align, some_of};
+
+#[derive(clap::Args)]
+pub struct Sites {
+    /// Only those with something wrong
+    #[arg(long)]
+    troubled: bool,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+impl Sites {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let mut answer = self.cluster.client()?.sites()?;
+        let summary = summary(&answer);
+        answer.sites.retain(|site| !self.troubled || !is_well(site.state) || !remarks(site).is_empty());
+        self.cluster.print(&answer, |answer| {
+            let header = ["site", "state", "holder", "epoch", "slice", ""].map(str::to_owned).to_vec();
+            let mut lines = align([header].into_iter().chain(answer.sites.iter().map(row)));
+            lines.push(summary);
+            lines
+        })?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// How many are in each state, naming those that are not well.
+pub fn summary(answer: &api::Sites) -> String {
+    let mut by_state: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    answer.sites.iter().for_each(|site| by_state.entry(site.state).or_default().push(site.name.clone()));
+    let part = |(&state, names): (&SiteState, &Vec<String>)| match is_well(state) {
+        true => format!("{} {state}", names.len()),
+        false => format!("{} {state} ({})", names.len(), some_of(names)),
+    };
+    let failsafes: usize = answer.sites.iter().map(|site| site.failsafes).sum();
+    format!("{}; {failsafes} setpoints at their fail-safe", by_state.iter().map(part).collect::<Vec<_>>().join(", "))
+}
+
+fn is_well(state: SiteState) -> bool {
+    matches!(state, SiteState::Home | SiteState::Idle)
+}
+
+fn row(site: &Site) -> Vec<String> {
+    let known =
+        [site.holder.clone(), site.epoch.map(|it| it.to_string()), site.slice_revision.map(|it| it.to_string())];
+    let [holder, epoch, slice] = known.map(|cell| cell.unwrap_or("-".to_owned()));
+    vec![site.name.clone(), site.state.to_string(), holder, epoch, slice, remarks(site).join("; ")]
+}
+
+fn remarks(site: &Site) -> Vec<String> {
+    let is_behind = site.slice_revision.is_some_and(|revision| revision < site.latest_revision);
+    let remarks = [
+        (!site.home_answers, "its home does not answer".to_owned()),
+        (is_behind, format!("should have slice {}", site.latest_revision)),
+        (!site.silent_neighbours.is_empty(), format!("does not hear {}", some_of(&site.silent_neighbours))),
+        (site.missing_readings > 0, format!("{} readings missing", site.missing_readings)),
+        (site.failsafes > 0, format!("{} at fail-safe", site.failsafes)),
+    ];
+    remarks.into_iter().filter_map(|(applies, remark)| applies.then_some(remark)).collect()
+}

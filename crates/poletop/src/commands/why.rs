@@ -1,0 +1,110 @@
+use std::process::ExitCode;
+
+use poletop_inspect::api::{self, Account, Candidate, Missing, Reading, Reason, Rule, Setpoint, Source, Variable};
+
+use crate::cluster::Cluster;
+use crate::columns::{align, some_of};
+
+const READINGS_SHOWN: usize = 5;
+
+#[derive(clap::Args)]
+pub struct Why {
+    /// The id of a device that has a setpoint
+    device: String,
+    /// List every reading behind the setpoint, and every one that is missing
+    #[arg(long)]
+    all: bool,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+impl Why {
+    /// Fails if the controllers and the reference run disagree.
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let why = self.cluster.client()?.why(&self.device)?;
+        self.cluster.print(&why, |why| why.outputs.iter().flat_map(|account| self.lines(why, account)).collect())?;
+        let disagrees = why.outputs.iter().any(|account| account.disagreement.is_some());
+        Ok(if disagrees { ExitCode::FAILURE } else { ExitCode::SUCCESS })
+    }
+
+    fn lines(&self, why: &api::Why, account: &Account) -> Vec<String> {
+        let (subject, site) = (format!("{} of {}", account.output, why.device), &account.site);
+        let holder = account.holder.as_ref().map_or("nobody who answers", String::as_str);
+        let mut lines = vec![match account.setpoint {
+            Some(Setpoint { value, source, version, revision }) => {
+                let source = if source == Source::Rule { "" } else { ", its fail-safe" };
+                format!("{subject} is {value}{source} (version {version}, revision {revision})")
+            }
+            None => format!("{subject} is not known"),
+        }];
+        lines.push(format!("Its site {site} is held by {holder}."));
+        lines.extend(account.disagreement.iter().map(|what| format!("WRONG: {what}. Please report this.")));
+        lines.extend(reason(&why.program, &account.reason));
+        if let Some(oldest) = account.readings.iter().map(|reading| reading.age_ms).max() {
+            lines.push(format!("Readings behind it: {}, at most {oldest} ms old when chosen.", account.readings.len()));
+            lines.extend(self.list(&account.readings, reading));
+        }
+        if !account.missing.is_empty() {
+            lines.push(format!("Readings missing in its scope: {}.", account.missing.len()));
+            lines.extend(self.list(&account.missing, |it| vec![missing(it)]));
+        }
+        lines
+    }
+
+    fn list<T>(&self, all: &[T], cells: impl Fn(&T) -> Vec<String>) -> Vec<String> {
+        let (shown, rest) = all.split_at(if self.all { all.len() } else { all.len().min(READINGS_SHOWN) });
+        let more = (!rest.is_empty()).then(|| format!("... and {} more; --all lists them", rest.len()));
+        align(shown.iter().map(cells)).into_iter().chain(more).map(|line| format!("    {line}")).collect()
+    }
+}
+
+fn reason(program: &str, reason: &Reason) -> Vec<String> {
+    let offer = |verb: &str, Candidate { rule, value, variables }: &Candidate| {
+        quote(format!("{program}:{} {verb} {value}:", rule.line), rule, variables)
+    };
+    let offers = |candidates: &[Candidate]| candidates.iter().flat_map(|it| offer("offers", it)).collect();
+    match reason {
+        Reason::Rule { winner, others } => [offer("sets it to", winner), offers(others)].concat(),
+        Reason::MissingReading { missing: it } => {
+            vec![format!("It could depend on a missing reading: {}.", missing(it))]
+        }
+        Reason::Fault { rule, fault, variables } => {
+            quote(format!("It could depend on a fault, {fault}, at {program}:{}:", rule.line), rule, variables)
+        }
+        Reason::NoCandidate => vec!["No rule gives it a value on these readings.".to_owned()],
+        Reason::Conflict { candidates } => {
+            [vec!["Rules give it different values, and its output has no `take`.".to_owned()], offers(candidates)]
+                .concat()
+        }
+        Reason::Lapsed { silent } if silent.is_empty() => vec![
+            "Its lease has lapsed, though the sites hear each other: the device is cut off, or the links are too slow."
+                .to_owned(),
+        ],
+        Reason::Lapsed { silent } => {
+            vec![format!("Its lease has lapsed, with nothing heard from {}.", some_of(silent))]
+        }
+        Reason::Unreachable { hosts } => {
+            vec![format!("If none of {} is running it, the device has lapsed to its fail-safe.", hosts.join(", "))]
+        }
+        Reason::Untraced { why } => vec![format!("It could not be traced: {why}.")],
+    }
+}
+
+fn quote(heading: String, rule: &Rule, variables: &[Variable]) -> Vec<String> {
+    let values = (!variables.is_empty()).then(|| format!("where {}", values(variables)));
+    let body = rule.text.lines().map(str::to_owned).chain(values).map(|line| format!("    {line}"));
+    [heading].into_iter().chain(body).collect()
+}
+
+fn values(variables: &[Variable]) -> String {
+    variables.iter().map(|Variable { name, value }| format!("{name} = {value}")).collect::<Vec<_>>().join(", ")
+}
+
+fn reading(Reading { input, device, site, values: named, age_ms }: &Reading) -> Vec<String> {
+    vec![format!("{input} of {device}"), values(named), format!("{age_ms} ms"), format!("at {site}")]
+}
+
+fn missing(Missing { input, device, site, site_silent }: &Missing) -> String {
+    let cause = if *site_silent { "whose whole site is silent:" } else { "which is silent at its site," };
+    format!("{input} of {device}, {cause} {site}")
+}
