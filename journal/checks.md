@@ -57,9 +57,9 @@ planted bugs in the controller, and ran `poletop search --seeds 0..30`, which pa
 | an unchanged value is written, not renewed | 30 | duplicate |
 | fail-safes are left to the device's timer | 1 | convergence |
 
-## One check was wrong
+## A check that we thought was wrong, and was not
 
-The fault search reported a duplicate: on a stalled link a controller sent A, B and A, and B expired on the way, so the
-device applied A twice. The controller could not have known, short of waiting for each write to be acknowledged. The check
-now excuses exactly that: the write just before came from the same controller, and said something else. The same A after a
-late A, or from another controller as after a failover, is still a duplicate, and a test holds all three.
+The fault search reported a duplicate (seed 4802): on a stalled link a controller sent A, B and A, and B expired on the way, so
+the device applied A twice. The controller could not have known, so `5eebeec` made the check excuse that case. That was the
+wrong repair: it made the check weaker than the promise. The excuse is gone again, and the fault was mended in the device link,
+where a late write now ends the lease before it ([gateway.md](gateway.md)).

@@ -8,13 +8,11 @@ measured.
 
 - **Forget 6.** The next holder is told of 5 and writes its own version 6. The record then has two different writes with
   one version, which looks like a duplicate.
-- **Lapse at once.** Then a late write moves the equipment, and a delayed message can curtail a healthy inverter.
-- **Remember 6, and let the equipment never see it.** Built. The next holder is told of 6, as lapsed. Version 5 keeps its
-  value to its own expiry, and lapses to its own fail-safe. It cannot be renewed: its writer has moved on, so a renewal
-  could only be a mistake that keeps an old value alive.
-
-One oddity follows. The record can show 5 applied, 6 expired, and then a lapse that says 5. A check of order must pass
-over lapses.
+- **Remember 6, and let 5 run to its own expiry.** Built first, on the argument that a delayed message should not curtail a
+  healthy inverter. The fault search showed it wrong (seed 4802): the device then holds a value that no controller knows of.
+  A controller sent A, B and A into a stalled link, B expired on the way, and the second A landed on the first.
+- **Remember 6, and end 5 at once.** Kept. The last write is then always what is in force, or has lapsed. Version 5 loses at
+  most the difference between the two expiries, and only on a link that has stalled for a second or more.
 
 ## Leases at 190,000 renewals a second
 

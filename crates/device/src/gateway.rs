@@ -49,7 +49,7 @@ pub struct Actuation {
 pub enum Effect {
     /// The equipment must go to the setpoint's value.
     Applied { by: ConnectionId },
-    /// It came too late, and the equipment is left as it is.
+    /// It came too late, and the equipment never sees it. Any lease before it has just lapsed.
     Expired { by: ConnectionId },
     /// The equipment must go to the setpoint's fail-safe.
     Lapsed,
@@ -197,15 +197,21 @@ impl Gateway {
     /// Lapses every lease that has expired.
     pub fn handle_timeout(&mut self, now: DeviceTime) {
         while let Some(&(due, id, index)) = self.alarms.first().filter(|alarm| alarm.0 <= now) {
-            let device = &mut self.devices[id.0 as usize];
-            let output = &mut device.outputs[usize::from(index)];
-            if let Some(setpoint) = output.lease.lapse(due) {
-                let (at, output) = (setpoint.expires, output.name.clone());
-                let lapse = Actuation { at, device: id, output, setpoint, effect: Effect::Lapsed, ends: Some(at) };
-                self.events.push_back(Event::Actuate(lapse));
-                self.events.extend(device.lapse_notice(index, setpoint.version));
+            if self.devices[id.0 as usize].outputs[usize::from(index)].lease.expiry() == Some(due) {
+                self.lapse(due, id, index);
             }
             self.set_alarm(id, index);
+        }
+    }
+
+    fn lapse(&mut self, at: DeviceTime, id: DeviceId, index: u8) {
+        let device = &mut self.devices[id.0 as usize];
+        let output = &mut device.outputs[usize::from(index)];
+        if let Some(setpoint) = output.lease.end(at) {
+            let output = output.name.clone();
+            let lapse = Actuation { at, device: id, output, setpoint, effect: Effect::Lapsed, ends: Some(at) };
+            self.events.push_back(Event::Actuate(lapse));
+            self.events.extend(device.lapse_notice(index, setpoint.version));
         }
     }
 
@@ -281,10 +287,13 @@ impl Gateway {
 
     /// Whether it came in time.
     fn write(&mut self, now: DeviceTime, by: ConnectionId, device: DeviceId, index: u8, setpoint: Setpoint) -> bool {
+        let in_time = now < setpoint.expires;
+        if !in_time {
+            self.lapse(now, device, index);
+        }
         let output = &mut self.devices[device.0 as usize].outputs[usize::from(index)];
-        let running = output.lease.expiry();
-        let in_time = output.lease.write(now, setpoint);
-        let ends = running.filter(|_| in_time);
+        let ends = output.lease.expiry();
+        output.lease.write(now, setpoint);
         let effect = if in_time { Effect::Applied { by } } else { Effect::Expired { by } };
         let actuation = Actuation { at: now, device, output: output.name.clone(), setpoint, effect, ends };
         self.events.push_back(Event::Actuate(actuation));

@@ -1,14 +1,13 @@
-//! One output of one device: the last write to reach it, and the lease that is running.
+//! One output of one device: the last write to reach it, which is in force unless it has lapsed.
 //!
-//! The two differ after a write that came too late. Such a write is *the last write*, so that the next holder learns
-//! its version and never uses it again. But the equipment never sees it: an earlier lease keeps its value, runs to its
-//! own expiry, and lapses to its own fail-safe. That lease cannot be renewed, since its writer has already moved on.
+//! A write that came too late is still the last write, so that the next holder learns its version and never uses it
+//! again. It also ends the lease before it, whose writer has moved on. Were that left to run, the device would hold a
+//! value that no controller knew of, and one of them might actuate it a second time.
 
 use crate::{DeviceTime, InForce, Setpoint};
 
 #[derive(Debug, Default)]
 pub(crate) struct Lease {
-    running: Option<Setpoint>,
     last: Option<InForce>,
 }
 
@@ -17,38 +16,28 @@ impl Lease {
         self.last
     }
 
+    fn running(&mut self) -> Option<&mut InForce> {
+        self.last.as_mut().filter(|last| !last.lapsed)
+    }
+
     pub fn expiry(&self) -> Option<DeviceTime> {
-        self.running.map(|setpoint| setpoint.expires)
+        self.last.filter(|last| !last.lapsed).map(|running| running.setpoint.expires)
     }
 
-    /// Whether it came in time.
-    pub fn write(&mut self, now: DeviceTime, setpoint: Setpoint) -> bool {
-        let in_time = now < setpoint.expires;
-        self.last = Some(InForce { setpoint, lapsed: !in_time });
-        if in_time {
-            self.running = Some(setpoint);
-        }
-        in_time
+    pub fn write(&mut self, now: DeviceTime, setpoint: Setpoint) {
+        self.last = Some(InForce { setpoint, lapsed: setpoint.expires <= now });
     }
 
-    /// Whether this version is the last write and still running. A renewal never shortens a lease.
+    /// Whether this version is running. A renewal never shortens a lease.
     pub fn renew(&mut self, version: u64, expires: DeviceTime) -> bool {
-        match (&mut self.running, &mut self.last) {
-            (Some(running), Some(last)) if !last.lapsed && running.version == version => {
-                running.expires = running.expires.max(expires);
-                last.setpoint.expires = running.expires;
-                true
-            }
-            _ => false,
-        }
+        let running = self.running().filter(|running| running.setpoint.version == version);
+        running.map(|running| running.setpoint.expires = running.setpoint.expires.max(expires)).is_some()
     }
 
-    /// Ends the running lease if its time has come, and returns it.
-    pub fn lapse(&mut self, now: DeviceTime) -> Option<Setpoint> {
-        let ended = self.running.take_if(|running| running.expires <= now)?;
-        if let Some(last) = &mut self.last {
-            last.lapsed = true;
-        }
-        Some(ended)
+    /// Ends the running lease, if there is one, and returns it with `at` as its expiry.
+    pub fn end(&mut self, at: DeviceTime) -> Option<Setpoint> {
+        let running = self.running()?;
+        (running.lapsed, running.setpoint.expires) = (true, at);
+        Some(running.setpoint)
     }
 }

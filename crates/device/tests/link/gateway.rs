@@ -144,15 +144,15 @@ fn a_write_may_end_sooner_than_the_one_it_replaces() {
 }
 
 #[test]
-fn a_late_write_is_the_last_write_but_leaves_the_running_lease_to_end_by_itself() {
+fn a_late_write_is_the_last_write_and_ends_the_running_lease() {
     let mut bench = Bench::new();
     bench.say(0, A, write(1, 2_000));
-    assert_eq!(bench.say(900, A, write(2, 900)), [(A, lapsed(2))]);
+    assert_eq!(bench.say(900, A, write(2, 900)), [(A, lapsed(1)), (A, lapsed(2))]);
     assert_eq!(bench.say(910, A, renew(1, 9_000)), [(A, lapsed(1))]);
     assert_eq!(bench.say(920, A, renew(2, 9_000)), [(A, lapsed(2))]);
     assert_eq!(bench.say(930, B, claim(0, 6))[1], (B, claimed(0, Some((setpoint(2, 3.0, 900), true)))));
     bench.wait(9_000);
-    assert_eq!(bench.actuations, [(0, 1, BY_A), (900, 2, Effect::Expired { by: A }), (2_000, 1, Effect::Lapsed)]);
+    assert_eq!(bench.actuations, [(0, 1, BY_A), (900, 1, Effect::Lapsed), (900, 2, Effect::Expired { by: A })]);
 }
 
 #[test]

@@ -227,19 +227,6 @@ fn a_setpoint_in_force_is_not_actuated_again() {
     });
 }
 
-#[test]
-fn a_controller_may_undo_only_its_own_write_that_came_too_late() {
-    let duplicates = |late_value, late_writer| {
-        let mut story = Story::new();
-        let held = *story.last_write();
-        let (value, controller) = (number(late_value), ControllerId::of(late_writer));
-        let late = Write { version: 6, value, controller, outcome: Outcome::Expired, ..held };
-        story.writes().extend([late, Write { version: 7, ..held }]);
-        verify(&story.finish()).violations.duplicate
-    };
-    assert_eq!([duplicates(16, "pole"), duplicates(15, "pole"), duplicates(16, "head")], [0, 1, 1]);
-}
-
 /// A record with no traces, in which a device got these from `probe.rules` at second 3, good until second 4.
 fn probed(oldest: u64, drift: u64, edition: u64, frozen: bool) -> Promises {
     let mut story = Story::new();
