@@ -86,6 +86,12 @@ pub enum Action {
         link: LinkId,
         messages: Vec<ToDevice>,
     },
+    /// Unless `promptly`, what comes on the link may wait some tens of milliseconds, but no longer than the time that
+    /// `advance` returned. A new link is prompt.
+    Attend {
+        link: LinkId,
+        promptly: bool,
+    },
     CloseLink {
         link: LinkId,
     },

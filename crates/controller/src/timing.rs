@@ -49,6 +49,9 @@ pub const FIRST_URGENT_RESEND: Duration = ms(70);
 pub const TWIN: Duration = ms(15);
 /// The least time between two unscheduled passes over one part.
 pub const PROMPT_GAP: Duration = ms(10);
+/// The least time between two passes for steps in values. A step in the weather reaches a site's devices over a whole
+/// tick, and must not spend the budget on its first few readings.
+pub const STEP_GAP: Duration = ms(100);
 
 // Rehoming.
 

@@ -123,6 +123,8 @@ bitflags::bitflags! {
         const UNANSWERED = 4;
         /// Going down: the root was not heard, so marks here mean "unknown", and running leases may stand.
         const PARTIAL = 8;
+        /// A reading behind it has stepped: pass it on soon. Unlike an urgent frame it is not acknowledged.
+        const STEP = 16;
     }
 }
 

@@ -144,6 +144,14 @@ impl Evaluator {
     }
 }
 
+/// For each of the part's inputs, whether a change in its values alone can be a [`Change::Rows`].
+pub fn watched_inputs(part: &Part) -> Vec<bool> {
+    let circuit = &part.circuit;
+    let from_children: usize = circuit.children.iter().map(|child| child.up.len()).sum();
+    let cells = circuit.optional.len() + circuit.constants.len() + from_children + circuit.up.len();
+    Watch::all(circuit, cells).iter().map(|watch| !watch.is_empty()).collect()
+}
+
 fn missing(optional: bool) -> Cell {
     if optional { Cell::default() } else { Cell::mark() }
 }

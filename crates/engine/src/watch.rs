@@ -62,6 +62,10 @@ impl Watch {
         watch
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.derivations.is_empty()
+    }
+
     /// Whether each watched derivation fires now. Brings the links' cells up to date on the way.
     pub fn outcomes(&self, circuit: &Circuit, up: &mut [Cell], scratch: &mut Scratch) -> Outcomes {
         let mut pass = Pass { circuit, steps: &circuit.up, earlier: &[], own: up, scratch };

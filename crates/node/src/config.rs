@@ -28,9 +28,6 @@ pub struct Config {
     pub traces: Option<PathBuf>,
     #[serde(default)]
     pub link: Link,
-    /// How long readings may wait to be read together. More saves CPU, and adds up to as much to a reaction.
-    #[serde(default = "Config::default_gather_ms")]
-    pub gather_ms: u8,
     /// The first is the default.
     #[serde(rename = "gateway")]
     pub gateways: Vec<Gateway>,
@@ -86,10 +83,6 @@ pub struct Peer {
 pub struct Address(String);
 
 impl Config {
-    pub fn default_gather_ms() -> u8 {
-        20
-    }
-
     /// With its paths made usable from the current folder.
     pub fn load(path: &Path) -> Result<Config> {
         let mut config = Config::read(path)?;

@@ -41,7 +41,6 @@ pub struct Node {
     poll: Poll,
     socket: Socket,
     udp_waiting: bool,
-    gather: Duration,
     controller: Controller,
     transport: Transport,
     links: Links,
@@ -103,7 +102,7 @@ impl Node {
         Ok(Node {
             controller: Controller::new(clock.controller_now(), core, stored),
             transport: Transport::new(clock.now(), credentials.clone(), move |to, bytes| outlet.send(to, bytes)),
-            links: Links::new(poll.registry().try_clone()?, &config.gateways, &credentials),
+            links: Links::new(poll.registry().try_clone()?, &config.gateways, &credentials)?,
             keeper: Keeper::start(config, &credentials, waker.clone())?,
             traces: traces.transpose()?,
             watchers: Watchers::start(config)?,
@@ -111,7 +110,6 @@ impl Node {
             totals: Totals { boot, ..Totals::default() },
             next_chores: clock.now(),
             udp_waiting: false,
-            gather: Duration::from_millis(config.gather_ms.into()),
             actions: Vec::new(),
             clock,
             poll,
@@ -136,6 +134,7 @@ impl Node {
                 waited => waited.context("cannot wait for the sockets")?,
             }
             self.totals.late_s += self.clock.now().saturating_duration_since(due).as_secs_f64();
+            self.links.look_at_the_lazy(self.clock.now(), due);
             self.receive(&events);
             due = self.advance();
         }
@@ -148,12 +147,8 @@ impl Node {
         if self.udp_waiting || self.links.has_work() {
             return self.poll.poll(events, Some(Duration::ZERO));
         }
-        let left = || due.saturating_duration_since(self.clock.now());
-        // Waking up is most of what a reading costs, so a few are let gather. Packets and timers are not kept waiting.
-        if self.links.is_streaming() && !self.gather.is_zero() {
-            self.socket.wait(self.gather.min(left()));
-        }
-        self.poll.poll(events, Some(left()))
+        let until = self.links.next_look().map_or(due, |look| look.min(due));
+        self.poll.poll(events, Some(until.saturating_duration_since(self.clock.now())))
     }
 
     /// The clock is read after each thing is received. Read before, a pause between the two would make it look young.
@@ -277,6 +272,7 @@ impl Node {
             }
             Action::OpenLink { link, gateway } => self.links.open(now, link, gateway),
             Action::SendLink { link, messages } => self.links.send(link, &messages),
+            Action::Attend { link, promptly } => self.links.attend(link, promptly),
             Action::CloseLink { link } => self.links.close(link),
             Action::Store(slice) => self.disk.store(slice),
             Action::Forget(site) => self.disk.forget(site),

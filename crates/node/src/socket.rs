@@ -3,11 +3,9 @@
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use mio::net::UdpSocket;
 use mio::{Interest, Registry, Token};
-use rustix::event::{PollFd, PollFlags, poll};
 
 /// Room for every peer's burst at once. The system may allow less.
 const BUFFER: usize = 1 << 20;
@@ -28,11 +26,6 @@ impl Socket {
         let _ = options.set_send_buffer_size(BUFFER);
         registry.register(&mut udp, token, Interest::READABLE)?;
         Ok(Socket { udp: udp.into(), is_ipv6: address.is_ipv6() })
-    }
-
-    /// Until a packet comes, a signal comes, or the time is up.
-    pub fn wait(&self, longest: Duration) {
-        let _ = poll(&mut [PollFd::new(&*self.udp, PollFlags::IN)], longest.try_into().ok().as_ref());
     }
 
     pub fn receive<'a>(&self, buffer: &'a mut [u8]) -> io::Result<(SocketAddr, &'a [u8])> {

@@ -1,11 +1,12 @@
 //! Claiming devices, losing them, and hearing what they say.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use poletop_device::{Channel, Claimant, Epoch, FromDevice, Holder, InForce, Reading, ToDevice};
 
 use super::{Claim, Devices, Latest, Wiring};
-use crate::timing::QUIET;
+use crate::timing::{QUIET, TICK};
 use crate::{Instant, LinkId};
 
 const ASK_AGAIN: Duration = Duration::from_secs(2);
@@ -31,7 +32,7 @@ impl Devices {
         self.by_channel.clear();
         self.devices.iter_mut().for_each(|device| device.claim = Claim::None);
         for link in &mut self.links {
-            link.heard = link.heard.max(now - crate::timing::TICK);
+            link.heard = link.heard.max(now - TICK);
             link.ping(now);
         }
         self.has_unclaimed = true;
@@ -50,6 +51,7 @@ impl Devices {
 
     pub(super) fn claim_the_unclaimed(&mut self, now: Instant) {
         let Some(epoch) = self.epoch else { return };
+        let mut asked = BTreeSet::new();
         for (at, device) in self.devices.iter_mut().enumerate() {
             let is_due = device.claim == Claim::None || matches!(device.claim, Claim::Denied(again) if again <= now);
             if is_due && self.links[device.link].is_open {
@@ -57,6 +59,7 @@ impl Devices {
                 let channel = self.channels_used;
                 device.claim = Claim::Asked(channel);
                 self.by_channel.insert(channel, at);
+                asked.insert(device.link);
                 self.links[device.link].send(ToDevice::Claim {
                     channel,
                     device: device.name.clone(),
@@ -66,6 +69,8 @@ impl Devices {
                 });
             }
         }
+        // A link is read promptly until its ping is answered, which is after the claims are.
+        asked.into_iter().for_each(|link| self.links[link].ping(now));
     }
 
     /// Whether every claim that a part needs has been answered, one way or the other.

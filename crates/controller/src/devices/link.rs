@@ -23,6 +23,9 @@ pub struct Destination {
     pub route: Route,
     /// Set if the connection is this device's alone.
     pub device: Option<DeviceName>,
+    /// Its readings can make rows come and go, so each is worth waking up for. Most readings only feed a sum, and
+    /// waking up is most of what a reading costs, so those have a connection of their own that is read now and then.
+    pub is_watched: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,6 +49,8 @@ pub struct Link {
     unanswered_since: Option<Instant>,
     sent: Instant,
     outbox: Vec<ToDevice>,
+    /// As the driver was last told.
+    is_prompt: bool,
 }
 
 struct Clocks {
@@ -69,6 +74,7 @@ impl Link {
             unanswered_since: None,
             sent: now,
             outbox: Vec::new(),
+            is_prompt: true,
         }
     }
 
@@ -95,7 +101,8 @@ impl Link {
         });
         clocks.device_by_ours.observe(now.0, on_device);
         clocks.ours_by_device.observe(on_device, sent);
-        (self.unanswered_since, self.retry) = (None, FIRST_RETRY);
+        self.unanswered_since = Some(self.pinged).filter(|pinged| pinged.0 > sent);
+        self.retry = FIRST_RETRY;
         // A slow reply leaves loose bounds, which would cut every lease short until the next.
         if now - Instant(sent) > TICK / 4 {
             self.pinged = self.pinged.min(now + TICK - PING_IN_USE);
@@ -152,7 +159,8 @@ impl Link {
 
     fn flush(&mut self, holding: bool, out: &mut Outside) {
         let now = out.now;
-        if holding && self.outbox.is_empty() && out.due(self.sent + SIGN_OF_LIFE) {
+        // A little early, in a pass that is happening anyway, saves waking up for it.
+        if holding && self.outbox.is_empty() && now - self.sent >= TICK * 9 / 10 {
             self.send(ToDevice::Idle);
         }
         let wants_ping = match holding {
@@ -169,6 +177,10 @@ impl Link {
         }
         if holding {
             out.due(self.sent + SIGN_OF_LIFE);
+        }
+        let promptly = self.destination.is_watched || !holding || self.unanswered_since.is_some();
+        if let Some(link) = self.id.filter(|_| std::mem::replace(&mut self.is_prompt, promptly) != promptly) {
+            out.actions.push_back(Action::Attend { link, promptly });
         }
     }
 }

@@ -43,6 +43,7 @@ pub struct Devices {
 struct Device {
     name: DeviceName,
     link: usize,
+    is_watched: bool,
     /// Of the newest slice or part that gives it to this site.
     revision: Revision,
     claim: Claim,

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use poletop_device::{ToDevice, Wanted};
+use poletop_engine::watched_inputs;
 use poletop_plan::{DeviceName, Part, Revision};
 
 use super::link::{Destination, Link};
@@ -58,7 +59,8 @@ impl Devices {
         let mut numbers = BTreeMap::new();
         for device in &mut self.devices {
             let route = self.routes.devices.get(&device.name).copied().unwrap_or(Route { gateway: 0, shared: true });
-            let destination = Destination { route, device: self.routes.link_per_device.then(|| device.name.clone()) };
+            let alone = self.routes.link_per_device.then(|| device.name.clone());
+            let destination = Destination { route, device: alone, is_watched: device.is_watched || !route.shared };
             device.link = *numbers.entry(destination).or_insert_with_key(|destination| {
                 self.links.push(old.remove(destination).unwrap_or_else(|| Link::new(out.now, destination.clone())));
                 self.links.len() - 1
@@ -83,8 +85,9 @@ impl Table {
     fn add(&mut self, node: u32, user: &User) -> Wiring {
         let revision = user.current_in.unwrap_or(user.part.revision);
         let mut wiring = Wiring::default();
-        for (number, input) in user.part.inputs.iter().enumerate() {
+        for (number, (input, is_watched)) in user.part.inputs.iter().zip(watched_inputs(user.part)).enumerate() {
             let device = self.device(&input.device, revision);
+            self.devices[device].is_watched |= is_watched;
             let wanted = Wanted { name: input.name.clone(), columns: input.columns.clone() };
             let inputs = &mut self.devices[device].inputs;
             let index = inputs.iter().position(|known| known.wanted == wanted).unwrap_or_else(|| {
@@ -116,7 +119,15 @@ impl Table {
         let at = *self.by_name.entry(name.clone()).or_insert(self.devices.len());
         if at == self.devices.len() {
             let (inputs, outputs) = Default::default();
-            self.devices.push(Device { name: name.clone(), link: 0, revision, claim: Claim::None, inputs, outputs });
+            self.devices.push(Device {
+                name: name.clone(),
+                link: 0,
+                is_watched: false,
+                revision,
+                claim: Claim::None,
+                inputs,
+                outputs,
+            });
         }
         self.devices[at].revision = self.devices[at].revision.max(revision);
         at
@@ -129,8 +140,11 @@ impl Table {
             return self.released.extend(old.claim.channel().map(release));
         };
         let new = &mut self.devices[at];
+        // Moving to the other connection takes a new epoch, which is not worth it only to be read less often.
+        new.is_watched |= old.is_watched;
         if new.inputs.iter().map(|input| &input.wanted).eq(old.inputs.iter().map(|input| &input.wanted))
             && new.outputs.iter().map(|output| &output.name).eq(old.outputs.iter().map(|output| &output.name))
+            && new.is_watched == old.is_watched
             && (new.revision <= old.revision || old.claim.channel().is_some())
         {
             new.claim = old.claim;

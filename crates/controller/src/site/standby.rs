@@ -18,6 +18,9 @@ use crate::time::Stamp;
 use crate::timing::{HOME_FIRST, NO_WITNESS, RESEND, SETTLE, STAGGER, SUSPICION, TICK};
 use crate::wire::Message;
 
+/// Of a site's neighbours, how many stand for the rest when a host asks whether it can reach the tree.
+const SAMPLE: usize = 7;
+
 pub struct Standby {
     since: Instant,
     /// The latest heartbeat from a holder that can hear its devices, and from any holder.
@@ -124,12 +127,12 @@ impl Inquiry {
         if !out.due(self.ask_at) {
             return;
         }
-        let is_fresh = out.now - self.canvassing.unwrap_or(self.began) < Duration::from_secs(1);
-        self.ask_at = out.now + if is_fresh { RESEND } else { TICK };
+        let elapsed = out.now - self.canvassing.unwrap_or(self.began);
+        self.ask_at = out.now + (elapsed / 4).clamp(RESEND, TICK);
         out.due(self.ask_at);
         devices.peek();
         if let Some(since) = self.canvassing {
-            let unreached = slice.neighbours.values().filter(|hosts| !any_answered(hosts, since, out)).flatten();
+            let unreached = sample(slice).filter(|hosts| !any_answered(hosts, since, out)).flatten();
             let others = slice.label.hosts.iter().chain(&slice.label.depots);
             let to_ping: Vec<_> =
                 unreached.chain(others).filter(|&&peer| !out.peers.has_answered(peer, since)).collect();
@@ -150,12 +153,17 @@ impl Inquiry {
         });
         let me = out.me;
         let others = || slice.label.hosts.iter().chain(&slice.label.depots).copied().filter(move |&peer| peer != me);
-        let reached = slice.neighbours.values().filter(|hosts| any_answered(hosts, since, out)).count();
+        let reached = sample(slice).filter(|hosts| any_answered(hosts, since, out)).count();
         let is_connected = others().next().is_none() || others().any(|peer| out.peers.has_answered(peer, since));
-        let reaches = if slice.neighbours.is_empty() { is_connected } else { reached * 2 >= slice.neighbours.len() };
+        let reaches = if slice.neighbours.is_empty() { is_connected } else { reached * 2 >= sample(slice).count() };
         let slowest = others().map(|peer| out.peers.round_trip(peer)).max().unwrap_or_default();
         reaches && (!holder_is_silent || out.due(since + slowest * 3 / 2))
     }
+}
+
+/// Sites are in the order of their hashes, so the first few are a fair sample.
+fn sample(slice: &Slice) -> impl Iterator<Item = &Vec<ControllerId>> {
+    slice.neighbours.values().take(SAMPLE)
 }
 
 fn any_answered(hosts: &[ControllerId], since: Instant, out: &Outside) -> bool {

@@ -86,10 +86,12 @@ impl Downlink {
         self.latest.as_ref().is_none_or(|(latest, _)| latest.rows.shape != shape)
     }
 
-    /// News goes as urgent if the budget allows. Anything else goes only if it is `in_turn`.
+    /// News goes as urgent if the budget allows, and a step goes if it changes anything. All else waits to be `in_turn`.
     pub fn offer(&mut self, mut answer: Outgoing, to: Remote, in_turn: bool, out: &mut Outside) {
         let urgent = self.is_news(answer.rows.shape) && self.urgent_frames.take(out.now, 1);
-        if !urgent && !in_turn {
+        let differs = self.latest.as_ref().is_none_or(|(latest, _)| latest.rows != answer.rows);
+        let twice = urgent || differs && answer.flags.contains(Flags::STEP);
+        if !twice && !in_turn {
             return;
         }
         if urgent {
@@ -98,7 +100,7 @@ impl Downlink {
         answer.flags.set(Flags::URGENT, self.pressing.is_some());
         self.owed = false;
         self.latest = Some((answer, to));
-        self.transmit(urgent, out);
+        self.transmit(twice, out);
     }
 
     fn transmit(&mut self, twice: bool, out: &mut Outside) {

@@ -10,6 +10,7 @@ mod overlap;
 mod pacing;
 mod passes;
 mod receive;
+mod surprise;
 mod survey;
 mod uplink;
 
@@ -19,15 +20,17 @@ use std::sync::Arc;
 use downlink::Downlink;
 use neighbour::Neighbour;
 use overlap::Overlap;
-use passes::Chosen;
+use pacing::Bucket;
+use passes::{Chosen, Occasion};
 use poletop_device::{DeviceTime, Epoch};
 use poletop_engine::{Change, Evaluator};
 use poletop_plan::{Part, Slice};
+use surprise::Surprise;
 use uplink::Uplink;
 
 use crate::devices::{Devices, Latest, Wiring};
 use crate::outside::Outside;
-use crate::timing::{ORPHANED, PROMPT_GAP, ROLLOUT_GRACE, START_GRACE};
+use crate::timing::{ORPHANED, PROMPT_GAP, ROLLOUT_GRACE, START_GRACE, STEP_GAP};
 use crate::wire::Channel;
 use crate::{Instant, Trace};
 
@@ -49,6 +52,11 @@ pub struct Node {
     /// Rows may have come or gone since the last pass.
     prompted: bool,
     prompt_served: Instant,
+    /// A value has stepped since the last pass that was for that.
+    stepped: bool,
+    step_served: Instant,
+    steps: Bucket,
+    surprises: Vec<Surprise>,
     overlap: Overlap,
 }
 
@@ -86,6 +94,10 @@ impl Node {
             choices: VecDeque::new(),
             prompted: true,
             prompt_served: now - PROMPT_GAP,
+            stepped: false,
+            step_served: now,
+            steps: Bucket::for_steps(),
+            surprises: vec![Surprise::default(); part.inputs.len()],
             overlap: Overlap::default(),
             part,
         }
@@ -116,8 +128,10 @@ impl Node {
     /// Whether it calls for a pass before the next tick.
     pub fn hear_reading(&mut self, input: usize, reading: &Latest) -> bool {
         self.taken[input] = Some((reading.taken, reading.on_device));
+        let before = (self.prompted, self.stepped);
         self.prompted |= self.evaluator.set_reading(input, Some(&reading.values)) == Change::Rows;
-        self.prompted
+        self.stepped |= self.surprises[input].is_step(&reading.values);
+        before != (self.prompted, self.stepped)
     }
 
     /// How many of its neighbours are in touch, and how many it has.
@@ -135,22 +149,31 @@ impl Node {
             }
         }
         self.whole = self.whole || self.has_heard_all(host);
-        let ticking = host.out.tick.is_some();
         if self.whole {
-            let prompted = self.prompted && host.out.due(self.prompt_served + PROMPT_GAP);
-            if prompted {
-                (self.prompted, self.prompt_served) = (false, host.out.now);
-            }
+            let occasion = self.occasion(host.out);
             match self.parent {
-                Some(_) => self.report(ticking, prompted, host),
-                None => self.decide(ticking, prompted, host),
+                Some(_) => self.report(occasion, host),
+                None => self.decide(occasion, host),
             }
         }
-        if ticking {
+        if host.out.tick.is_some() {
             self.keep_devices_safe(host);
         }
         self.parent.iter_mut().for_each(|uplink| uplink.resend_if_overdue(host.out));
         self.children.iter_mut().for_each(|downlink| downlink.resend_if_overdue(host.out));
+    }
+
+    fn occasion(&mut self, out: &mut Outside) -> Occasion {
+        let rows = self.prompted && out.due(self.prompt_served + PROMPT_GAP);
+        if rows {
+            (self.prompted, self.prompt_served) = (false, out.now);
+        }
+        let mut step = self.stepped && out.due(self.step_served + STEP_GAP);
+        if step {
+            (self.stepped, self.step_served) = (false, out.now);
+            step = self.parent.is_none() && self.children.is_empty() || self.steps.take(out.now, 1);
+        }
+        Occasion { tick: out.tick.is_some(), rows, step }
     }
 
     fn has_heard_all(&mut self, host: &mut Host) -> bool {

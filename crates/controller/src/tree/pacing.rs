@@ -20,6 +20,11 @@ impl Bucket {
         Bucket { full_at: Instant(i64::MIN), refill: Duration::from_millis(1_900), capacity: 3 }
     }
 
+    /// Passes for steps in values: enough to follow one step in all of a site's devices.
+    pub fn for_steps() -> Bucket {
+        Bucket { full_at: Instant(i64::MIN), refill: Duration::from_millis(1_250), capacity: 4 }
+    }
+
     /// Enough to outlast a long burst of loss, and then to ask a dead peer now and again.
     pub fn for_resends() -> Bucket {
         Bucket { full_at: Instant(i64::MIN), refill: TICK, capacity: 30 }

@@ -22,6 +22,16 @@ pub struct Chosen {
     children: Vec<Option<Remote>>,
 }
 
+/// The reasons that there are for a pass now.
+#[derive(Clone, Copy)]
+pub struct Occasion {
+    pub tick: bool,
+    /// Rows may have come or gone.
+    pub rows: bool,
+    /// A value has stepped, and the budget allows for it.
+    pub step: bool,
+}
+
 /// One pass down, before it is handed out.
 struct Answered<'a> {
     answer: Answer<'a>,
@@ -58,19 +68,20 @@ impl Node {
         chosen
     }
 
-    /// Below the root: sends a choice up at each tick, and between ticks if rows came or went.
-    pub(super) fn report(&mut self, ticking: bool, prompted: bool, host: &mut Host) {
+    /// Below the root: sends a choice up at each tick, and between ticks if rows came or went or a value stepped.
+    pub(super) fn report(&mut self, occasion: Occasion, host: &mut Host) {
         let now = host.out.now;
-        if !(ticking || prompted && self.parent.as_ref().is_some_and(|uplink| uplink.urgent_frames.holds(now, 1))) {
+        let may_be_urgent = self.parent.as_ref().is_some_and(|uplink| uplink.urgent_frames.holds(now, 1));
+        if !(occasion.tick || occasion.step || occasion.rows && may_be_urgent) {
             return;
         }
         let chosen = self.choose(host);
-        let mut flags = Flags::empty();
+        let mut flags = if occasion.step { Flags::STEP } else { Flags::empty() };
         flags.set(Flags::NEEDED, self.is_needed_below(host));
         let Some(uplink) = &mut self.parent else { return };
         let rows = chosen.choice.rows_up().clone();
         flags.set(Flags::URGENT, uplink.is_news(&rows) && uplink.urgent_frames.take(now, 1));
-        if ticking || flags.contains(Flags::URGENT) {
+        if occasion.tick || flags.intersects(Flags::URGENT | Flags::STEP) {
             let (epoch, number, oldest) = (host.epoch, chosen.number, chosen.oldest);
             uplink.send(Outgoing { epoch, number, oldest, flags, rows }, host.out);
             self.choices.retain(|chosen| now - chosen.made < LEASE);
@@ -79,17 +90,18 @@ impl Node {
     }
 
     /// At the root: answers each child whose frame has come, and everyone if that shows news.
-    pub(super) fn decide(&mut self, ticking: bool, prompted: bool, host: &mut Host) {
-        let own_turn = ticking && !self.part.outputs.is_empty();
-        if !(own_turn || prompted || self.children.iter().any(|downlink| downlink.owed)) {
+    pub(super) fn decide(&mut self, occasion: Occasion, host: &mut Host) {
+        let own_turn = occasion.tick && !self.part.outputs.is_empty();
+        let mut news = occasion.rows || occasion.step;
+        if !(own_turn || news || self.children.iter().any(|downlink| downlink.owed)) {
             return;
         }
         let chosen = self.choose(host);
-        let flags = if self.is_needed_anywhere(host) { Flags::NEEDED } else { Flags::empty() };
+        let mut flags = if occasion.step { Flags::STEP } else { Flags::empty() };
+        flags.set(Flags::NEEDED, self.is_needed_anywhere(host));
         let answer = self.evaluator.answer(&chosen.choice, None).expect("no frame, so none is malformed");
         let mut answered = Answered::new(answer, &chosen, None, flags, host);
 
-        let mut news = prompted;
         for (child, downlink) in self.children.iter_mut().enumerate().filter(|(_, downlink)| downlink.owed) {
             news |= answered.offer(child, downlink, true, host);
         }

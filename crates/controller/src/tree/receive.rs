@@ -49,6 +49,7 @@ impl Node {
                     return;
                 };
                 self.prompted |= change == Change::Rows || frame.flags.contains(Flags::URGENT);
+                self.stepped |= frame.flags.contains(Flags::STEP);
                 downlink.child.take(now, choice, frame.epoch);
                 downlink.frame = Some(Incoming { choice, oldest, flags: frame.flags });
                 downlink.owed = true;

@@ -75,6 +75,7 @@ impl Uplink {
 
     pub fn send(&mut self, mut frame: Outgoing, out: &mut Outside) {
         let urgent = frame.flags.contains(Flags::URGENT);
+        let twice = urgent || frame.flags.contains(Flags::STEP);
         let mut wait = self.answer_time.overdue_after();
         if urgent {
             self.pressing = Some(frame.number);
@@ -86,7 +87,7 @@ impl Uplink {
         self.unanswered.retain(|&(_, sent)| out.now - sent < LEASE);
         self.unanswered.push_back((frame.number, out.now));
         self.latest = Some(frame);
-        self.transmit(if urgent { Copies::Two } else { Copies::One }, out);
+        self.transmit(if twice { Copies::Two } else { Copies::One }, out);
     }
 
     /// A parent that is not heard may have been rehomed, so then each new frame goes to all its hosts. Resends do not:

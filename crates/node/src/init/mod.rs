@@ -140,7 +140,6 @@ impl Writer<'_> {
             counters: self.options.counters.then(|| layout::COUNTERS.into()),
             traces: self.options.traces.as_deref().map(std::path::absolute).transpose()?,
             link: self.options.link,
-            gather_ms: Config::default_gather_ms(),
             gateways: vec![addresses.gateway.clone()],
             keepers: self.keepers.clone(),
             contacts: roster.contacts(member).filter_map(|contact| self.peer(&contact.name)).collect(),

@@ -1,5 +1,6 @@
 //! The controller's connections to gateways.
 
+mod lazy;
 mod native;
 #[cfg(test)]
 mod tests;
@@ -8,6 +9,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use lazy::Lazy;
 use mio::{Registry, Token};
 use native::Link;
 use poletop_controller::LinkId;
@@ -44,7 +46,7 @@ pub struct Links {
     failed: Vec<LinkId>,
     buffer: Vec<u8>,
     encoded: Vec<u8>,
-    streaming: bool,
+    lazy: Lazy,
     pub failures: u64,
 }
 
@@ -77,8 +79,8 @@ impl Destination {
 
 impl Links {
     /// It takes the registry's tokens from 0 up.
-    pub fn new(registry: Registry, gateways: &[Gateway], credentials: &Credentials) -> Links {
-        Links {
+    pub fn new(registry: Registry, gateways: &[Gateway], credentials: &Credentials) -> io::Result<Links> {
+        Ok(Links {
             registry,
             gateways: gateways.iter().map(|gateway| Destination::new(gateway, credentials)).collect(),
             slots: Slab::new(),
@@ -87,9 +89,9 @@ impl Links {
             failed: Vec::new(),
             buffer: vec![0; READ_SIZE],
             encoded: Vec::new(),
-            streaming: false,
+            lazy: Lazy::new()?,
             failures: 0,
-        }
+        })
     }
 
     pub fn count(&self) -> usize {
@@ -101,13 +103,29 @@ impl Links {
         !self.ready.is_empty() || !self.failed.is_empty()
     }
 
-    /// Whether the last `read` found only readings, and nothing has been sent since.
-    pub fn is_streaming(&self) -> bool {
-        self.streaming
+    /// A link that is not prompt does not wake the thread. See [`Links::look_at_the_lazy`].
+    pub fn attend(&mut self, id: LinkId, promptly: bool) {
+        let Some(&key) = self.by_id.get(&id) else { return };
+        self.lazy.is_in_use |= !promptly;
+        let (lazy, prompt) = (self.lazy.registry(), &self.registry);
+        let (from, to) = if promptly { (lazy, prompt) } else { (prompt, lazy) };
+        if let Err(error) = self.slots[key].link.move_to(from, to, Token(key)) {
+            self.fail(key, &error);
+        }
+    }
+
+    pub fn next_look(&self) -> Option<Instant> {
+        self.lazy.next_look()
+    }
+
+    /// `due` is when the controller wanted to be woken. It may then choose readings, and should have the latest.
+    pub fn look_at_the_lazy(&mut self, now: Instant, due: Instant) {
+        for event in self.lazy.look(now, now >= due).into_iter().flatten() {
+            wake(&mut self.slots, &mut self.ready, event);
+        }
     }
 
     pub fn open(&mut self, now: Instant, id: LinkId, gateway: u32) {
-        self.streaming = false;
         let gateway = gateway as usize;
         let (destination, entry) = (&self.gateways[gateway], self.slots.vacant_entry());
         let address = destination.host.address().ok_or_else(|| io::Error::other("its name is not resolved"));
@@ -123,7 +141,6 @@ impl Links {
 
     pub fn send(&mut self, id: LinkId, messages: &[ToDevice]) {
         let Some(&key) = self.by_id.get(&id) else { return };
-        self.streaming = false;
         if let Err(error) = self.slots[key].link.send(messages, &mut self.encoded) {
             self.fail(key, &error);
         }
@@ -136,22 +153,15 @@ impl Links {
     }
 
     pub fn handle_readiness(&mut self, event: &mio::event::Event) {
-        let key = event.token().0;
-        if let Some(slot) = self.slots.get_mut(key)
-            && slot.link.wake(event)
-        {
-            self.ready.push(key);
-        }
+        wake(&mut self.slots, &mut self.ready, event);
     }
 
     /// Gives each ready link one turn.
     pub fn read(&mut self, mut report: impl FnMut(LinkId, LinkEvent)) {
         let mut ready = std::mem::take(&mut self.ready);
-        self.streaming = !ready.is_empty();
         ready.retain(|&key| {
             let Some(Slot { id, gateway, link, open_by }) = self.slots.get_mut(key) else { return false };
             let turn = link.turn(&mut self.buffer, |event| {
-                self.streaming &= matches!(event, LinkEvent::Message(FromDevice::Reading { .. }));
                 if event == LinkEvent::Opened {
                     *open_by = None;
                     let destination = &mut self.gateways[*gateway];
@@ -188,5 +198,12 @@ impl Links {
         if !std::mem::replace(&mut destination.failing, true) {
             tracing::warn!(gateway = destination.name, %error, "a device link failed");
         }
+    }
+}
+
+fn wake(slots: &mut Slab<Slot>, ready: &mut Vec<usize>, event: &mio::event::Event) {
+    let key = event.token().0;
+    if slots.get_mut(key).is_some_and(|slot| slot.link.wake(event)) {
+        ready.push(key);
     }
 }

@@ -34,6 +34,11 @@ impl Link {
         Ok(Link { socket, tls, decoder: Decoder::default(), awake: false, ending: false })
     }
 
+    pub fn move_to(&mut self, from: &Registry, to: &Registry, token: Token) -> io::Result<()> {
+        from.deregister(&mut self.socket)?;
+        to.register(&mut self.socket, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
     /// Says whether it was asleep.
     pub fn wake(&mut self, event: &mio::event::Event) -> bool {
         self.ending |= event.is_read_closed() || event.is_error();

@@ -36,7 +36,7 @@ impl Rig {
         };
         let gateways: Vec<_> = servers.into_iter().map(start).collect();
         let pole = authority.issue(&Identity::controller("p", Role::Pole, "north")).unwrap();
-        let mut links = Links::new(poll.registry().try_clone().unwrap(), &gateways, &pole);
+        let mut links = Links::new(poll.registry().try_clone().unwrap(), &gateways, &pole).unwrap();
         (0..count).for_each(|number| links.open(Instant::now(), LinkId(number as u64), number as u32));
         Rig { poll, links, heard: Vec::new() }
     }

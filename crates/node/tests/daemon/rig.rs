@@ -58,7 +58,6 @@ impl Rig {
             counters: Some(folder.path().join("counters.json")),
             traces: None,
             link: Link::PerSite,
-            gather_ms: Config::default_gather_ms(),
             gateways: vec![Gateway::native("gateway", nowhere())],
             keepers: vec![Peer { name: "absent".into(), address: nowhere() }],
             contacts: Vec::new(),

@@ -139,6 +139,8 @@ impl Board {
             (Action::Contact(contact), _) => around.introduce(self.me.board, &contact),
             // The controller itself drops what the revoked send.
             (Action::Revoked(_), _) => {}
+            // Every link is read at once: waking up costs nothing here.
+            (Action::Attend { .. }, _) => {}
             (Action::Notice(text), _) => tracing::info!("{now} {}: {text}", self.settings.name),
             (Action::Store(slice), _) => self.disk.write_slice(now, slice.label.site, Some(slice)),
             (Action::Forget(site), _) => self.disk.write_slice(now, site, None),
