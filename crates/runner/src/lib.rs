@@ -22,6 +22,8 @@ mod wall_clock;
 use std::net::IpAddr;
 use std::path::PathBuf;
 
+pub use placement::{Claim, Placement};
+pub use relay::Relay;
 pub use run::{Interrupted, run};
 
 #[derive(Clone, Debug)]
