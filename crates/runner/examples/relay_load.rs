@@ -21,7 +21,8 @@ fn main() -> Result<()> {
     let placement = Placement::new(&scenario, vec![claim.address], 0, 0)?;
     let network = Network::new(&roster, Conditions { delay_ms: DELAY_MS, ..Conditions::default() }, 0);
     let relay = Relay::start(&placement, network, true)?;
-    let sockets = (0..roster.0.len()).map(|end| UdpSocket::bind(placement.private(end))).collect::<Result<Vec<_>, _>>()?;
+    let sockets =
+        (0..roster.0.len()).map(|end| UdpSocket::bind(placement.private(end))).collect::<Result<Vec<_>, _>>()?;
 
     let start = Instant::now();
     let mut late_ms = std::thread::scope(|scope| {
