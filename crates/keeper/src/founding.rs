@@ -12,7 +12,7 @@ use poletop_plan::ControllerId;
 
 use crate::clock::Source;
 use crate::disk::AfterWrite;
-use crate::ledger::{Incarnation, Tip};
+use crate::ledger::{Incarnation, Seat, Tip};
 use crate::log::Log;
 use crate::wire::{Question, Report, Standing};
 use crate::{Keeper, consensus};
@@ -71,9 +71,12 @@ impl Keeper {
         let is_possible = is_free(self.me)
             && seats.holder_of(self.me).is_some()
             && seats.can_found(|keeper| is_free(keeper) && reports[&keeper].tip <= own.tip);
-        let is_in_hand = self.knows_of_a_leader()
-            || reports.values().any(is_pledged)
-            || seats.can_elect(|keeper| standing(keeper) == Some(&Standing::Electing { stuck: false }));
+        // Amid a change of seats, a keeper's new incarnation has no vote in the old one's seat.
+        let can_vote = |seat: &Seat| {
+            let report = reports.get(&seat.keeper.id()).filter(|report| report.incarnation == seat.holder);
+            report.is_some_and(|report| report.standing == Standing::Electing { stuck: false })
+        };
+        let is_in_hand = self.knows_of_a_leader() || reports.values().any(is_pledged) || seats.can_elect(can_vote);
         if !is_possible || is_in_hand || self.is_dormant() {
             return None;
         }

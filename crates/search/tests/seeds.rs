@@ -53,3 +53,8 @@ fn a_write_that_expires_in_a_stalled_link_is_undone() {
 fn the_planner_knows_that_four_harsh_hops_are_too_many() {
     pass(&[464, 4447]);
 }
+
+#[test]
+fn keepers_do_not_wait_for_an_election_that_cannot_be_won() {
+    pass(&[742]);
+}

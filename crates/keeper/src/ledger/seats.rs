@@ -46,15 +46,16 @@ impl Seats {
     /// Whether these keepers may begin a new era. They must meet every majority in two seats, so that they hold every
     /// saved change even if one of their disks is old: four of five, or all of three.
     pub fn can_found(&self, present: impl Fn(ControllerId) -> bool) -> bool {
-        !self.voters.is_empty() && self.each_half(present, |seats| seats.min(seats + 2 - majority(seats)))
+        !self.voters.is_empty()
+            && self.each_half(|seat| present(seat.keeper.id()), |seats| seats.min(seats + 2 - majority(seats)))
     }
 
-    pub fn can_elect(&self, present: impl Fn(ControllerId) -> bool) -> bool {
+    pub fn can_elect(&self, present: impl Fn(&Seat) -> bool) -> bool {
         self.each_half(present, |seats| seats.min(majority(seats)))
     }
 
-    fn each_half(&self, present: impl Fn(ControllerId) -> bool, needed: impl Fn(usize) -> usize) -> bool {
-        let enough = |half: &[Seat]| half.iter().filter(|seat| present(seat.keeper.id())).count() >= needed(half.len());
+    fn each_half(&self, present: impl Fn(&Seat) -> bool, needed: impl Fn(usize) -> usize) -> bool {
+        let enough = |half: &[Seat]| half.iter().filter(|seat| present(seat)).count() >= needed(half.len());
         enough(&self.voters) && enough(&self.outgoing)
     }
 
