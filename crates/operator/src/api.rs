@@ -1,4 +1,4 @@
-//! What travels over the API, as JSON. `docs/operator-api.md` is the guide to it.
+//! What travels over the API, as JSON. `docs/keepers.md` is the guide to it.
 
 pub use poletop_keeper::{Answer, Change, Deployed, FactRow, ProgramText, Record, SeatStatus, Status, Unavailable};
 use poletop_trust::{Access, Credentials, Purpose};

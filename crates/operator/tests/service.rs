@@ -41,7 +41,7 @@ impl Cluster {
             for (from, output) in heard {
                 match output {
                     Output::Send { to, bytes } => {
-                        drop(services.lock().unwrap().get(&to).map(|it| it.deliver(from, bytes)))
+                        if let Some(service) = services.lock().unwrap().get(&to) { service.deliver(from, bytes); }
                     }
                     other => said.lock().unwrap().push(other),
                 }

@@ -1,0 +1,53 @@
+# Keepers on slow links
+
+All times here are simulated, with five keepers, from `cargo test -p poletop-keeper --test cluster links -- --nocapture`.
+A write or a compile takes 1 to 20 ms there, so a real grid's compile time comes on top. Median / worst of 40 seeds:
+
+| | standard | harsh (400 ms round trip, 5% loss) | mesh (0.9 s, 30% of tries resent) |
+| --- | --- | --- | --- |
+| a put is saved | 78 / 95 ms | 430 / 458 ms | |
+| ...after the leader is killed | 2.2 / 2.8 s | 4.0 / 8.1 s | 18 / 45 s |
+| ...after a power cut to all | 0.6 / 1.1 s | 3.2 / 4.1 s | 12 / 16 s |
+
+Idle, the five send 15 messages and 564 bytes a second between them, and write nothing.
+
+## Large messages
+
+raft-rs sends an entry again at each heartbeat until it is acknowledged, and a grid model takes a minute on a harsh
+link. So large messages are compressed and go in pieces, one message to a peer at a time.
+
+| | 2.2 MB at 16 kB/s: saved in, bytes to four followers | 0.86 MB at 4 kB/s |
+| --- | --- | --- |
+| 4 pieces of 32 kB, one timer that only doubles | 77 s, 4.9 MB; a follower still lacked it a minute later | |
+| a timer for each piece, following the receipts | 87 s, 5.5 MB | not in 300 s, 11.3 MB |
+| 2 to 16 pieces of 8 kB, by how prompt receipts are | 62 s, 3.5 MB | 154 s, 2.2 MB |
+
+The first gave a whole transfer up at its fifth stall, however far it had got. The second kept more on the way than the
+link could carry within its longest wait.
+
+Every restart needs a snapshot, and that took 81 s on the harsh link. The keeper now reports the hashes of the grid
+models on its disk, and the snapshot leaves them out: 2.9 s.
+
+The 1,000-controller Lakeshore is 1.32 MB of CSV; zlib makes it 443 kB at level 1 and 358 kB at level 6, in eight times
+the time. That is spent on the leader's thread for each follower, so level 1 it is.
+
+## Elections on mesh radio
+
+After the leader is killed, median / worst:
+
+| | mesh | standard |
+| --- | --- | --- |
+| timeouts fixed at 2 to 3.5 s | 20 / 56 s | 2.2 / 2.8 s |
+| slower after each term with no leader (a wrong guess) | 18 / 62 s | 2.3 / 7.5 s |
+| slower by the measured round trip, up to four times | 18 / 45 s | 2.2 / 2.8 s |
+
+A trace showed candidates giving up while their votes were still on the way. The gain is small, since raft-rs sends each
+request for a vote only once. Repeating it is the next thing to try.
+
+## Smaller choices
+
+- The leader compiles a change once, both to judge it and to publish it. A put costs one compile, two syncs in a row and
+  one round trip. Changes go one at a time, so a large grid takes one change for each compile time.
+- Nothing else happens while a write is under way. That gives up Raft's parallel write at the leader. In return the log
+  in memory is the log on disk, and an entry that a full disk refused was never sent, so the refusal is final.
+- Refusals are logged too. Otherwise a late copy of a refused request could be saved after the program had changed.

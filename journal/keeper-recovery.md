@@ -1,0 +1,57 @@
+# Keepers that cannot trust their disks
+
+**Problem.** A keeper cannot tell that its disk is old, and Raft is safe only if no member forgets. In raft-rs a wiped
+follower panics on the first heartbeat, because the leader remembers how far its log went.
+
+## Options
+
+These were weighed on paper. Only the second was built.
+
+1. **Keep the Raft id, and add a recovery round** as in Viewstamped Replication. The leader's match index must be reset
+   by hand, and old acknowledgements may still be on the way. Worse is a vote: R votes for C and restarts, recovers from
+   three keepers who have not yet heard from C, and votes again in the same term. Closing that needs crash vectors on
+   every message.
+2. **A new Raft id at each start.** The leader swaps it for the old one by joint consensus. To Raft the old one is a
+   member that died, so match index and votes need no code at all, and no vote or term is ever written to disk. It costs
+   two log entries and a snapshot for each restart.
+
+With no leader, four of five pledge themselves to the one with the best log, who begins a new Raft group from it. A new
+cluster is the same with empty logs. Four, because a save is on three disks, one may be lost, and one keeper may be away.
+
+## The model
+
+`cargo test -p poletop-keeper --test model -- --nocapture`. Restarts are unlimited, and one disk may be lost. Elections
+and changes of seats are single steps, and the set of keepers is fixed: replacing one is only in the search below.
+
+| keepers | changes, elections, foundings | states | result |
+| --- | --- | --- | --- |
+| 3 | 2, 1, 2 | 463,255 | holds |
+| 5 | 1, 1, 1 | 1,361,065 | holds |
+| 5 | 1, 0, 2 (`KEEPER_MODEL=1,0,2`) | 2,840,971 | holds |
+| 5 | 2, 1, 1 | | stopped after 30 s |
+
+Each planted flaw loses a save: voting with an empty disk (in 7 steps), founding with three of five, founding without
+the second round, and two lost disks. The second round looked like excess care. Without it, a keeper pledges, restarts,
+rejoins the old group and helps it save, while its stale pledge still counts.
+
+The first model counted crashes and kept every old acknowledgement, and finished nothing in 70 s. The second found a
+lost save that was the model's own: it gave a seat to any incarnation that pledged, and the code gives it only to the
+first that the founder hears. The model now has that rule, and pledges that go unheard.
+
+## The search
+
+`KEEPER_SEEDS=0..2000 cargo test -p poletop-keeper --test cluster faults`: 3 to 5 keepers, crashes with torn writes, old,
+empty and full disks, cuts, pauses and replaced keepers, under puts, retries and reads. 2,000 seeds pass.
+
+It found a livelock (seed 108). A keeper that is not the best may found an era once it has lost patience, and patience
+ran from when the leader was lost. After a long outage three had lost it at once, split the pledges, timed out together
+and began again together, for ever. Patience now runs from when a founding became possible, and rivals give up at
+different times.
+
+PLANTED
+
+## When more is lost
+
+Putting the keepers' old revision back in force under a higher number would undo operators' facts unasked. So they
+publish nothing until someone deploys. Revisions then leap to the next million, since the keepers hear only of what
+some controllers have seen.
