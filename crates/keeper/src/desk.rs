@@ -11,7 +11,6 @@ use poletop_controller::Instant;
 use poletop_plan::{Revision, SealedSlice};
 
 use crate::change::spell;
-use crate::founding::FOUNDING_TERM;
 use crate::job::{Product, Task};
 use crate::ledger::{Refusal, Saving, Step};
 use crate::{Action, Answer, Change, Compiled, Job, Keeper, Record, Request, Seal, Ticket, Unavailable};
@@ -182,12 +181,12 @@ impl Keeper {
         let ledger = self.ledger();
         let planned = ledger.content.planned;
         let is_behind = ledger.loss.is_some() || self.seen > ledger.revision;
-        if is_behind || ledger.tip.term == FOUNDING_TERM || planned == Revision(0) {
+        if is_behind || !self.is_committed() || planned == Revision(0) {
             return false;
         }
         if self.desk.planned != planned {
             self.start_job(Task::Plan, Purpose::Plan(planned));
-        } else if self.is_in_office() && !self.desk.pushed {
+        } else if self.is_leader() && !self.desk.pushed {
             self.hand_out(planned, self.desk.sealed.clone());
         } else {
             return false;
@@ -196,7 +195,7 @@ impl Keeper {
     }
 
     fn hand_out(&mut self, revision: Revision, sealed: Arc<[SealedSlice]>) {
-        let push = self.is_in_office();
+        let push = self.is_leader();
         if !sealed.is_empty() {
             self.actions.push_back(Action::Publish { revision, slices: sealed.to_vec(), push });
         }

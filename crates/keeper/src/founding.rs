@@ -12,7 +12,7 @@ use poletop_plan::ControllerId;
 
 use crate::clock::Source;
 use crate::disk::AfterWrite;
-use crate::ledger::{Incarnation, Seat, Tip};
+use crate::ledger::{Incarnation, Ledger, Seat, Tip};
 use crate::log::Log;
 use crate::wire::{Question, Report, Standing};
 use crate::{Keeper, consensus};
@@ -23,8 +23,8 @@ pub const PATIENCE: Duration = Duration::from_secs(8);
 const COURTESY: Duration = Duration::from_secs(1);
 /// A pledge ends when its founder has been silent this long.
 const PLEDGE_LASTS: Duration = Duration::from_secs(3);
-/// Of the ledger that an era begins with. That is not committed until an entry after it is.
-pub const FOUNDING_TERM: u64 = 1;
+/// Of the ledger that an era begins with.
+const FOUNDING_TERM: u64 = 1;
 
 pub struct Founding {
     began: Instant,
@@ -164,6 +164,14 @@ impl Keeper {
         }
     }
 
+    /// Whether this member's ledger is sure to last. An era's first is not, until a majority has it on disk.
+    pub(crate) fn is_committed(&self) -> bool {
+        let Ledger { tip, seats, .. } = self.ledger();
+        let progress = |seat: &Seat| self.raft.raft.prs().get(seat.holder.0);
+        let has_it = |seat: &Seat| progress(seat).is_some_and(|progress| progress.matched >= tip.index);
+        tip.term > FOUNDING_TERM || (self.is_leader() && seats.can_elect(has_it))
+    }
+
     fn found(&mut self) {
         let own = self.report(self.me);
         let (Some(founding), Some(outside)) = (self.founding.take(), self.outside.take()) else { return };
@@ -179,12 +187,19 @@ impl Keeper {
         for seat in ledger.seats.voters.iter_mut().chain(&mut ledger.seats.outgoing) {
             seat.holder = *holders.entry(seat.keeper.id()).or_insert_with(|| Incarnation::draw(&mut self.random));
         }
-        ledger.founder = self.incarnation();
+        let own_incarnation = self.incarnation();
+        ledger.founder = own_incarnation;
         ledger.tip = Tip { era: self.promised, term: FOUNDING_TERM, index: ledger.tip.index + 1 };
         self.raft = consensus::member(ledger.founder, Log::new(ledger));
         // The pledges stand for the votes: nobody else has this era's log, so nobody else can stand.
         self.raft.raft.become_candidate();
         self.raft.raft.become_leader();
+        // They all need the snapshot, and Raft would spend a round trip on finding that out.
+        for pledge in pledges.values().filter(|pledge| pledge.incarnation != own_incarnation) {
+            if let Some(progress) = self.raft.raft.mut_prs().get_mut(pledge.incarnation.0) {
+                (progress.next_idx, progress.recent_active) = (1, true);
+            }
+        }
         self.raft.raft.bcast_append();
         self.disk.compact_next();
         self.desk.forget_plan();

@@ -41,7 +41,9 @@ impl Cluster {
             for (from, output) in heard {
                 match output {
                     Output::Send { to, bytes } => {
-                        if let Some(service) = services.lock().unwrap().get(&to) { service.deliver(from, bytes); }
+                        if let Some(service) = services.lock().unwrap().get(&to) {
+                            service.deliver(from, bytes);
+                        }
                     }
                     other => said.lock().unwrap().push(other),
                 }
