@@ -5,11 +5,11 @@ A write or a compile takes 1 to 20 ms there, so a real grid's compile time comes
 
 | | standard | harsh (400 ms round trip, 5% loss) | mesh (0.9 s, 30% of tries resent) |
 | --- | --- | --- | --- |
-| a put is saved | 78 / 95 ms | 430 / 458 ms | |
-| ...after the leader is killed | 2.2 / 2.8 s | 4.0 / 8.1 s | 18 / 45 s |
-| ...after a power cut to all | 0.6 / 1.1 s | 3.2 / 4.1 s | 12 / 16 s |
+| a put is saved | 76 / 93 ms | 426 / 466 ms | |
+| ...after the leader is killed | 2.2 / 5.0 s | 3.9 / 10 s | 16 / 27 s |
+| ...after a power cut to all | 0.5 / 1.0 s | 2.8 / 4.0 s | 10 / 12 s |
 
-Idle, the five send 15 messages and 564 bytes a second between them, and write nothing.
+Idle, the five send 15 messages and about 560 bytes a second between them, and write nothing.
 
 ## Large messages
 
@@ -41,8 +41,17 @@ After the leader is killed, median / worst:
 | slower after each term with no leader (a wrong guess) | 18 / 62 s | 2.3 / 7.5 s |
 | slower by the measured round trip, up to four times | 18 / 45 s | 2.2 / 2.8 s |
 
-A trace showed candidates giving up while their votes were still on the way. The gain is small, since raft-rs sends each
-request for a vote only once. Repeating it is the next thing to try.
+A trace showed candidates giving up while their votes were still on the way. The gain is small, and the worst of 40 is
+noisy: an unrelated change moved the last row to 16 / 27 s and 2.2 / 5.0 s. raft-rs sends each request for a vote only
+once; repeating it is the next thing to try.
+
+## A real grid
+
+Five real keepers with the 1,000-controller Lakeshore and no other controllers, release build without LTO, on a shared
+machine at a load of 200 on 32 cores: `poletop deploy` took 2.5 s, and four `poletop put`s 1.2 to 1.8 s each. A put
+compiles the whole grid again, and `poletop explain` alone takes 1.2 s of CPU on it. So a fact within 1 s is **not
+shown** at this size; compiling only the scopes that a fact touches is the way there. Each keeper held about 265 MB,
+and a substation controller with a dormant keeper 11 MB.
 
 ## Smaller choices
 

@@ -48,7 +48,16 @@ ran from when the leader was lost. After a long outage three had lost it at once
 and began again together, for ever. Patience now runs from when a founding became possible, and rivals give up at
 different times.
 
-PLANTED
+Bugs planted in the real code, and taken out again:
+
+| bug | caught by |
+| --- | --- |
+| a bare majority founds an era | two tests in `recovery.rs`, and 1 of 60 seeds |
+| appends are acknowledged unwritten | the count of disks at each "saved", in every test |
+| request ids are forgotten | `a_request_is_applied_once_whichever_leader_gets_it`, and most seeds |
+| a leader answers reads without asking a majority | `a_leader_that_is_cut_off_neither_saves_nor_answers_reads`, but none of 60 seeds |
+
+The fuzz target damages real messages between three keepers. It is slow: 8,465 runs in two minutes, with no panic.
 
 ## When more is lost
 
