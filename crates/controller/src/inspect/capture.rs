@@ -1,12 +1,12 @@
 //! The choices and answers of a few seconds, kept only while an operator is asking why.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_plan::{ControllerId, PlanName};
 
-use super::{Served, Step};
+use super::{OutputOfDevice, Served, Step};
+use crate::timing::ORPHANED;
 use crate::{Instant, Remote};
 
 /// From the last time that it was asked for.
@@ -23,8 +23,8 @@ pub struct Capture {
     /// By number, and so oldest first.
     steps: BTreeMap<u64, (Instant, Step)>,
     kept: usize,
-    /// By output and device.
-    served: BTreeMap<(Arc<str>, Arc<str>), (Instant, Served)>,
+    /// By plan too, since two serve one output during a rollout.
+    served: BTreeMap<(PlanName, OutputOfDevice), (Instant, Served)>,
 }
 
 impl Capture {
@@ -56,13 +56,13 @@ impl Capture {
         }
     }
 
-    pub fn serve(&mut self, now: Instant, output: (Arc<str>, Arc<str>), served: Served) {
-        self.served.insert(output, (now, served));
+    pub fn serve(&mut self, now: Instant, plan: PlanName, output: OutputOfDevice, served: Served) {
+        self.served.insert((plan, output), (now, served));
     }
 
     /// Only one that is still in force, or as good as.
-    pub fn served(&self, now: Instant, output: &(Arc<str>, Arc<str>)) -> Option<Served> {
-        self.served.get(output).filter(|(at, _)| now - *at < crate::timing::ORPHANED).map(|&(_, served)| served)
+    pub fn served(&self, now: Instant, plan: PlanName, output: OutputOfDevice) -> Option<Served> {
+        self.served.get(&(plan, output)).filter(|(at, _)| now - *at < ORPHANED).map(|&(_, served)| served)
     }
 
     pub fn recall(&self, mut wanted: Vec<Remote>) -> Vec<(Remote, Step)> {

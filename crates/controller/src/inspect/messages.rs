@@ -10,6 +10,9 @@ use smallvec::SmallVec;
 
 use crate::Remote;
 
+/// The name of an output, and a device's id.
+pub type OutputOfDevice = (Arc<str>, Arc<str>);
+
 /// One bulk message. A depot relays for its area, so that a keeper needs no connection to any pole.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Inspection {
@@ -36,7 +39,7 @@ pub enum Question {
     /// For readings that the program in force does not use.
     Peek(Vec<(DeviceName, Wanted)>),
     /// Remember this plan's steps for a few seconds, and tell the latest that was served to this output and device.
-    Capture(PlanName, Option<(Arc<str>, Arc<str>)>),
+    Capture(PlanName, Option<OutputOfDevice>),
     /// These captured steps, and those here that they lead to.
     Recall(Vec<Remote>),
 }

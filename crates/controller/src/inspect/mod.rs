@@ -122,7 +122,7 @@ impl Controller {
             Question::Peek(wanted) => return self.start_peek(asker, id, wanted),
             Question::Capture(plan, output) => {
                 out.capture.start(out.now, plan);
-                Reply::Captured(output.and_then(|output| out.capture.served(out.now, &output)))
+                Reply::Captured(output.and_then(|output| out.capture.served(out.now, plan, output)))
             }
             Question::Recall(steps) => Reply::Recalled(out.capture.recall(steps)),
         };
@@ -174,3 +174,6 @@ impl Controller {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -41,7 +41,12 @@ pub fn capture_served(answer: u64, part: &Part, wiring: &Wiring, values: &[Optio
         let Some(in_force) = host.devices.in_force(now, port).filter(|in_force| !in_force.lapsed) else { continue };
         let setpoint = in_force.setpoint;
         if setpoint.revision == part.revision && *value == (setpoint.source == Source::Rule).then_some(setpoint.value) {
-            host.out.capture.serve(now, (output.name.clone(), output.device.id.clone()), Served { answer, in_force });
+            host.out.capture.serve(
+                now,
+                part.plan,
+                (output.name.clone(), output.device.id.clone()),
+                Served { answer, in_force },
+            );
         }
     }
 }

@@ -116,3 +116,32 @@ fn busy() -> Encoded {
 fn encode(code: StatusCode, answer: &impl Serialize) -> Encoded {
     (code, serde_json::to_vec(answer).expect("an answer always encodes").into())
 }
+
+#[cfg(test)]
+mod tests {
+    use poletop_plan::ControllerId;
+    use tokio::task::JoinSet;
+
+    use super::*;
+
+    #[test]
+    fn viewers_share_an_answer_while_it_is_good_and_no_longer() {
+        let viewers = Arc::new(Viewers::new(Inspector::new(ControllerId(1), drop).0));
+        let runs = Arc::new(AtomicU64::new(0));
+        let ask = |question: &str, good_ms| {
+            let runs = runs.clone();
+            viewers.clone().answer(question.to_owned(), move |_| Ok((good_ms, runs.fetch_add(1, Ordering::SeqCst))))
+        };
+        tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
+            let twenty: JoinSet<_> = (0..20).map(|_| ask("lasting", 600_000)).collect();
+            assert!(twenty.join_all().await.iter().all(|response| response.status() == StatusCode::OK));
+            ask("lasting", 600_000).await;
+            assert_eq!(runs.load(Ordering::SeqCst), 1);
+
+            ask("fleeting", 0).await;
+            sleep(Duration::from_millis(50)).await;
+            ask("fleeting", 0).await;
+            assert_eq!(runs.load(Ordering::SeqCst), 3);
+        });
+    }
+}

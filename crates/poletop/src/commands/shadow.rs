@@ -27,7 +27,9 @@ impl Shadow {
 pub fn lines(comparison: &Comparison) -> Vec<String> {
     let Comparison { in_force, shadow, outputs, differences, missing_readings, freshness, .. } = comparison;
     let mut lines = heading(format!("If {shadow} were in force in place of {in_force}"), freshness);
-    lines.extend(missing_readings.iter().map(|(input, count)| format!("It would lack {count} readings of {input}.")));
+    lines.extend(
+        missing_readings.iter().map(|(input, count)| format!("It would lack {input} from {count} of its devices.")),
+    );
     lines.extend(outputs.iter().map(summary));
     if !differences.is_empty() {
         let header = ["output", "device", "in force", "shadow"].map(str::to_owned).to_vec();

@@ -39,7 +39,7 @@ pub fn summary(answer: &api::Sites) -> String {
         false => format!("{} {state} ({})", names.len(), some_of(names)),
     };
     let failsafes: usize = answer.sites.iter().map(|site| site.failsafes).sum();
-    format!("{}; {failsafes} setpoints at their fail-safe", by_state.iter().map(part).collect::<Vec<_>>().join(", "))
+    format!("{}; setpoints at fail-safe: {failsafes}", by_state.iter().map(part).collect::<Vec<_>>().join(", "))
 }
 
 fn is_well(state: SiteState) -> bool {
@@ -59,8 +59,8 @@ fn remarks(site: &Site) -> Vec<String> {
         (!site.home_answers, "its home does not answer".to_owned()),
         (is_behind, format!("should have slice {}", site.latest_revision)),
         (!site.silent_neighbours.is_empty(), format!("does not hear {}", some_of(&site.silent_neighbours))),
-        (site.missing_readings > 0, format!("{} readings missing", site.missing_readings)),
-        (site.failsafes > 0, format!("{} at fail-safe", site.failsafes)),
+        (site.missing_readings > 0, format!("readings missing: {}", site.missing_readings)),
+        (site.failsafes > 0, format!("at fail-safe: {}", site.failsafes)),
     ];
     remarks.into_iter().filter_map(|(applies, remark)| applies.then_some(remark)).collect()
 }

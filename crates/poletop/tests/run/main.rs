@@ -2,6 +2,7 @@
 
 mod cases;
 mod closed_loop;
+mod inspect;
 mod machines;
 mod processes;
 mod trial;

@@ -13,14 +13,14 @@ use crate::trial::{Trial, succeeded};
 const PAUSED_FOR_GOOD: &str = "seconds = 120\nevent = [{ at = 0, do = \"pause\", controllers = [\"p1\"] }]";
 
 /// A run that has reached second 0. Dropping it kills it.
-struct Running {
+pub struct Running {
     runner: Child,
     errors: BufReader<ChildStderr>,
     children: Vec<Pid>,
 }
 
 impl Running {
-    fn start(trial: &Trial, options: &[&str]) -> Running {
+    pub fn start(trial: &Trial, options: &[&str]) -> Running {
         let mut command = trial.command(&["run", "scenario.toml"]);
         let mut runner = command.args(options).stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
         let (mut errors, mut first) = (BufReader::new(runner.stderr.take().unwrap()), String::new());
@@ -31,6 +31,13 @@ impl Running {
         let running = Running { runner, errors, children };
         assert_eq!(running.children.len(), 13, "twelve controllers and a plant, after: {first}");
         running
+    }
+
+    pub fn signal(&self, controller: &str, signal: Signal) {
+        let folder = format!("/{controller}/");
+        let is_it =
+            |child: &&Pid| fs::read_to_string(format!("/proc/{child}/cmdline")).is_ok_and(|it| it.contains(&folder));
+        kill(*self.children.iter().find(is_it).unwrap(), signal).unwrap();
     }
 
     fn end(&mut self, signal: Signal) -> Option<i32> {
@@ -94,8 +101,7 @@ fn killing_the_runner_ends_even_a_paused_controller() {
 fn a_controller_that_dies_unasked_fails_the_run() {
     let trial = Trial::village("curtail.rules", "seconds = 5");
     let mut running = Running::start(&trial, &[]);
-    let is_p7 = |child: &&Pid| fs::read_to_string(format!("/proc/{child}/cmdline")).unwrap().contains("/p7/");
-    kill(*running.children.iter().find(is_p7).unwrap(), Signal::SIGKILL).unwrap();
+    running.signal("p7", Signal::SIGKILL);
     let mut errors = String::new();
     running.errors.read_to_string(&mut errors).unwrap();
     assert!(errors.contains("controller p7 died unasked"), "{errors}");

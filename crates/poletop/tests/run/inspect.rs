@@ -1,0 +1,265 @@
+//! Looking inside a running village, by command.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::Signal;
+use poletop_inspect::api::{Account, Cell, Comparison, Draft, Reason, Rows, Site, SiteState, Sites, Source, Why};
+use poletop_operator::{Client, ProgramText};
+use poletop_trust::Profile;
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+
+use crate::processes::Running;
+use crate::trial::{STANDARD_LINKS, Trial, repository, succeeded};
+
+const SUNNY: &str = "seconds = 600\nsun = 1.0\ndevices = { noise_pu = 0.0005, noise_kw = 0.02 }";
+const TABLES: &str = "table feeder(id; controller) at controller.
+    table bus(id; feeder, controller) at controller.
+    table inverter(id; bus, rated_kw: number) at bus.
+    output limit(inverter; kw: number) at inverter.
+    failsafe limit(I, 1) if inverter(I, _, _).\n";
+
+/// Dropped in this order.
+struct Village {
+    running: Running,
+    trial: Trial,
+}
+
+impl Village {
+    fn start(rest: &str) -> Village {
+        let trial = Trial::village("curtail.rules", &format!("{STANDARD_LINKS}\n{SUNNY}\n{rest}"));
+        Village { running: Running::start(&trial, &["--live", "--profile", "profile.toml"]), trial }
+    }
+
+    fn output(&self, line: &str) -> std::process::Output {
+        let mut command = self.trial.command(&line.split(' ').collect::<Vec<_>>());
+        command.env("POLETOP_PROFILE", "profile.toml").output().unwrap()
+    }
+
+    fn say(&self, line: &str) -> String {
+        succeeded(self.output(line))
+    }
+
+    fn json<T: DeserializeOwned>(&self, line: &str) -> T {
+        serde_json::from_str(&self.say(&format!("{line} --json"))).unwrap()
+    }
+
+    /// The first answer in which `find` finds something. A busy machine has real lapses and takeovers.
+    #[track_caller]
+    fn until<T: DeserializeOwned + std::fmt::Debug, F>(&self, line: &str, find: impl Fn(&T) -> Option<F>) -> F {
+        let deadline = Instant::now() + Duration::from_secs(60);
+        loop {
+            let answer = self.json(line);
+            match find(&answer) {
+                Some(found) => return found,
+                None => assert!(Instant::now() < deadline, "`{line}` still gives {answer:?}"),
+            }
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    }
+
+    /// Any disagreement with the reference, on the way too, fails the command and so the test.
+    #[track_caller]
+    fn why(&self, device: &str, is_wanted: impl Fn(&Reason) -> bool) -> Account {
+        self.until(&format!("why {device}"), |why: &Why| why.outputs.iter().find(|it| is_wanted(&it.reason)).cloned())
+    }
+
+    #[track_caller]
+    fn site(&self, name: &str, state: SiteState) -> Site {
+        self.until("sites", |all: &Sites| all.sites.iter().find(|it| it.name == name && it.state == state).cloned())
+    }
+
+    fn write(&self, name: &str, rules: &str) {
+        fs::write(self.trial.path(name), format!("{TABLES}{rules}")).unwrap();
+    }
+
+    fn client(&self) -> Client {
+        Client::new(Profile::load(&self.trial.path("profile.toml")).unwrap())
+    }
+}
+
+fn number(cell: &Cell) -> f64 {
+    if let Cell::Number(number) = cell { *number } else { panic!("{cell} is not a number") }
+}
+
+/// By the first cell, the second.
+fn numbers(rows: &Rows) -> BTreeMap<String, f64> {
+    rows.table.rows.iter().map(|row| (row[0].to_string(), number(&row[1]))).collect()
+}
+
+fn whole(rows: &Rows) -> Option<BTreeMap<String, f64>> {
+    rows.freshness.unheard.is_empty().then(|| numbers(rows))
+}
+
+#[test]
+fn watch_shows_views_readings_and_setpoints_as_one_database() {
+    let village = Village::start("event = [{ at = 0, do = \"freeze\" }]");
+    let buses: Rows = village.json("watch bus --once");
+    let is_complete = |it: &BTreeMap<_, _>| it.len() == buses.table.rows.len();
+    let voltages = || village.until("watch voltage --once", |rows| whole(rows).filter(is_complete));
+    let peak_of = |feeder: &str| {
+        let of_feeder = voltages().into_iter().filter(|(bus, _)| bus.starts_with(feeder));
+        of_feeder.map(|(_, pu)| pu).fold(0.0, f64::max)
+    };
+    let peaks = || ["f1", "f2", "f3", "f4"].map(|feeder| (feeder.to_owned(), peak_of(feeder))).into();
+    village.until("watch peak --once", |rows| (numbers(rows) == peaks()).then_some(()));
+    assert_eq!(numbers(&village.json("watch peak f2 --once")).into_keys().collect::<Vec<_>>(), ["f2"]);
+
+    // The fourth feeder is never over its limit, so its first inverter has its rating.
+    let rated = number(&village.json::<Rows>("watch inverter f4i0 --once").table.rows[0][2]);
+    let in_force = [Cell::Text("f4i0".into()), Cell::Number(rated), Cell::Text("rule".into())];
+    village.until("watch limit f4i0 --once", |rows: &Rows| (rows.table.rows == [in_force.clone()]).then_some(()));
+
+    let feeder = village.client().devices(Some("feeder:f2")).unwrap();
+    let rows: Vec<_> = feeder.readings.iter().chain(&feeder.setpoints).flat_map(|table| &table.rows).collect();
+    assert!(!rows.is_empty() && rows.iter().all(|row| row[0].to_string().starts_with("f2")), "{rows:?}");
+
+    for (line, complaint) in
+        [("watch peek", "did you mean `peak`"), ("watch peak f9", "no feeder `f9`"), ("why x", "`x`")]
+    {
+        let output = village.output(line);
+        assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains(complaint), "{output:?}");
+    }
+}
+
+#[test]
+fn why_gives_the_very_readings_behind_a_setpoint_while_they_move() {
+    let village = Village::start("");
+    village.write(
+        "sum.rules",
+        "input voltage(bus; pu: number) at bus.
+        total(sum V) if voltage(_, V).
+        limit(I, Total / 100) if inverter(I, _, _), total(Total).",
+    );
+    village.say("deploy sum.rules");
+    for device in ["f1i0", "f2i3", "f3i1", "f4i0"] {
+        let account = village.why(device, |it| matches!(it, Reason::Rule { winner, .. } if winner.rule.line == 8));
+        // Noise changes each reading five times a second, so no other cut would give this sum.
+        let sum: f64 = account.readings.iter().map(|reading| number(&reading.values[0].value)).sum();
+        let setpoint = account.setpoint.unwrap();
+        assert!((sum / 100.0 - setpoint.value).abs() < 1.1e-6, "{sum} behind {setpoint:?}");
+        assert_eq!((setpoint.revision, setpoint.source), (2, Source::Rule));
+        assert!(account.readings.iter().any(|reading| reading.site != account.site));
+    }
+
+    village
+        .write("fault.rules", "input power(inverter; kw: number) at inverter.\nlimit(I, sqrt(-1 - P)) if power(I, P).");
+    village.say("deploy fault.rules");
+    let account = village.why("f1i0", |it| matches!(it, Reason::Fault { fault, .. } if fault.contains("root")));
+    assert_eq!(account.setpoint.map(|it| (it.value, it.source)), Some((1.0, Source::Failsafe)));
+}
+
+#[test]
+fn why_names_the_silent_sensor_and_the_silent_inverter() {
+    let village = Village::start("event = [{ at = 0, do = \"mute\", buses = [\"f1b5\"], inverters = [\"f2i0\"] }]");
+    village.why("f1i0", |reason| {
+        matches!(reason, Reason::MissingReading { missing } if (&*missing.device, &*missing.site) == ("f1b5", "p2") && !missing.site_silent)
+    });
+    let account = village.why("f2i0", |reason| matches!(reason, Reason::NoCandidate));
+    assert_eq!((&*account.missing[0].input, &*account.missing[0].device), ("power", "f2i0"));
+}
+
+#[test]
+fn sites_and_why_follow_a_rehoming_and_the_loss_of_every_host() {
+    let village = Village::start("");
+    let before = village.site("p2", SiteState::Home);
+    village.running.signal("p2", Signal::SIGSTOP);
+    let after = village.site("p2", SiteState::Rehomed);
+    assert!(!after.home_answers && after.epoch > before.epoch, "{after:?}");
+    assert!(before.hosts[1..].contains(&after.holder.unwrap()));
+    assert!(village.say("status").contains("rehomed"));
+
+    before.hosts.iter().for_each(|host| village.running.signal(host, Signal::SIGSTOP));
+    village.site("p2", SiteState::Unreachable);
+    village.until("watch peak --once", |rows: &Rows| rows.freshness.unheard.contains(&"p2".to_owned()).then_some(()));
+    let own = village.client().devices(Some("controller:p1")).unwrap().setpoints[0].rows[0][0].to_string();
+    village.why(
+        &own,
+        |it| matches!(it, Reason::MissingReading { missing } if missing.site == "p2" && missing.site_silent),
+    );
+}
+
+#[test]
+fn why_says_where_the_break_is_when_a_lease_lapses() {
+    let village = Village::start("");
+    // A scope of two poles. The one with the sensor is the root.
+    village.write("pair.rules", "input voltage(bus; pu: number) at bus.\nlimit(\"f1i16\", V) if voltage(\"f1b5\", V).");
+    village.say("deploy pair.rules");
+    village.why("f1i16", |it| matches!(it, Reason::Rule { winner, .. } if winner.rule.line == 7));
+    village.site("p2", SiteState::Home).hosts.iter().for_each(|host| village.running.signal(host, Signal::SIGSTOP));
+    let account = village.why("f1i16", |it| matches!(it, Reason::Lapsed { silent } if *silent == ["p2"]));
+    assert_eq!(account.setpoint.map(|it| (it.value, it.source)), Some((1.0, Source::Lapsed)));
+}
+
+#[test]
+fn the_last_keeper_can_still_look() {
+    let village = Village::start("");
+    ["s1a", "s1b"].iter().for_each(|keeper| village.running.signal(keeper, Signal::SIGSTOP));
+    assert_eq!(village.site("s1a", SiteState::Rehomed).holder.unwrap(), "s1c");
+    village.why("f1i0", |reason| matches!(reason, Reason::Rule { .. }));
+}
+
+#[test]
+fn a_shadow_program_runs_on_readings_that_the_live_one_does_not_take_and_actuates_nothing() {
+    let village = Village::start("event = [{ at = 0, do = \"freeze\" }]");
+    let voltages = || village.until("watch voltage f1b1 --once", |rows| whole(rows)?.get("f1b1").copied());
+    village.until("watch voltage f1b1 --once", |rows| (numbers(rows).get("f1b1") == Some(&voltages())).then_some(()));
+    let voltage = voltages();
+    village.write("flat.rules", "limit(I, 2) if inverter(I, _, _).");
+    village.write(
+        "local.rules",
+        "input voltage(bus; pu: number) at bus.\nlimit(I, V) if inverter(I, B, _), voltage(B, V).",
+    );
+    village.say("deploy flat.rules");
+    assert_eq!(village.json::<Value>("deploy --shadow local.rules")["effect"]["shadow"], "local.rules");
+
+    let is_whole = |it: &Comparison| it.missing_readings.is_empty().then(|| it.clone());
+    let comparison = village.until("shadow --most 1000", is_whole);
+    assert_eq!(comparison.outputs[0].different, comparison.outputs[0].devices);
+    let first = comparison.differences.iter().find(|it| it.device == "f1i0").unwrap();
+    assert_eq!([first.in_force, first.shadow].map(|it| it.unwrap().value), [2.0, voltage]);
+    let holds = |value| {
+        village.until("watch limit f1i0 --once", |rows| (numbers(rows).get("f1i0") == Some(&value)).then_some(()))
+    };
+    holds(2.0);
+
+    village.say("promote");
+    holds(voltage);
+    assert!(!village.output("shadow").status.success());
+    let client = village.client();
+    assert_eq!([1, 3, 4].map(|at| client.program_at(at).unwrap().name), ["curtail.rules", "flat.rules", "local.rules"]);
+    assert_eq!(client.deploys().unwrap().deploys.len(), 3);
+}
+
+#[test]
+fn a_draft_gets_its_errors_by_line_or_its_plan() {
+    let village = Village::start("");
+    let text = fs::read_to_string(repository("examples/programs/curtail.rules")).unwrap();
+    let check = |text| {
+        let program = ProgramText { name: "draft.rules".to_owned(), text };
+        village.client().check(&Draft { program, plan: true, site: None }).unwrap()
+    };
+    let wrong = check(format!("\nhot(B) if voltag(B, _).\n{text}"));
+    let label = &wrong.diagnostics[0].labels[0];
+    assert_eq!((wrong.accepted, label.line, label.column), (false, 2, 11));
+    assert_eq!(check(text).plan.unwrap()["controllers"], 12);
+    assert!(village.client().model().unwrap().tables.iter().any(|it| it.columns.contains(&"load_kw".to_owned())));
+}
+
+#[test]
+fn a_fact_with_a_lifetime_is_in_force_through_its_leaders_crash_and_then_ends() {
+    const LIFETIME: Duration = Duration::from_secs(15);
+    let village = Village::start("");
+    let is_cut = |it: &Reason| matches!(it, Reason::Rule { winner, .. } if winner.rule.text.contains("if over(F)"));
+    village.say("put ceiling feeder=f4 pu=1.06");
+    let sent = Instant::now();
+    village.say("put ceiling feeder=f4 pu=0.9 --for 15s");
+    village.running.signal(&village.client().status().unwrap().name, Signal::SIGKILL);
+
+    village.why("f4i0", is_cut);
+    village.until("watch top f4 --once", |rows| (numbers(rows)["f4"] == 1.06).then_some(()));
+    assert!(sent.elapsed() >= LIFETIME, "it ended after {:?}", sent.elapsed());
+    village.why("f4i0", |it| matches!(it, Reason::Rule { .. }) && !is_cut(it));
+}
