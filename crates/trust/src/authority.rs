@@ -50,7 +50,7 @@ impl Authority {
 
     /// The same for a server. Poletop goes by the identity alone, but tools such as curl want to see the host.
     pub fn issue_at(&self, identity: &Identity, host: Option<&str>) -> Result<Credentials, Error> {
-        let key = KeyPair::generate_for(&PKCS_ED25519)?;
+        let key = portable_key()?;
         let mut params = timeless(identity.subject());
         params.use_authority_key_identifier_extension = true;
         if let Some(host) = host {
@@ -62,6 +62,14 @@ impl Authority {
         let certificate = params.signed_by(&key, &self.issuer)?;
         Credentials::parse(&[&key.serialize_pem(), &certificate.pem(), self.certificate_pem()].concat())
     }
+}
+
+/// In version 1 of PKCS #8. ring writes version 2, which OpenSSL 3.0 cannot read, and so neither can curl or Python.
+fn portable_key() -> Result<KeyPair, Error> {
+    /// All that comes before the 32 secret bytes (RFC 8410, section 7). Version 2 has as many.
+    const HEADER: &[u8; 16] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+    let version_2 = KeyPair::generate_for(&PKCS_ED25519)?.serialize_der();
+    Ok(KeyPair::try_from([HEADER, &version_2[HEADER.len()..][..32]].concat())?)
 }
 
 /// Valid from 1970 until the date that RFC 5280 sets aside for "never".
