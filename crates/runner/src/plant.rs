@@ -2,8 +2,9 @@
 
 use anyhow::Result;
 use poletop_plant::Progress;
-use poletop_plant::process::{Command, Setup, Shard};
+use poletop_plant::process::{Briefing, Command, Setup, Shard};
 use poletop_record::PlantRecord;
+use poletop_scenario::Scenario;
 
 use crate::Options;
 use crate::cluster::Cluster;
@@ -13,16 +14,18 @@ pub struct Plant(Vec<Shard>);
 
 impl Plant {
     /// Returns once all are listening.
-    pub fn start(seed: u64, cluster: &Cluster, placement: &Placement, options: &Options) -> Result<Plant> {
+    pub fn start(scenario: &Scenario, cluster: &Cluster, placement: &Placement, options: &Options) -> Result<Plant> {
         let spawn = |place: &ShardPlace| {
             let setup = Setup {
                 scenario: options.scenario_file.clone(),
-                seed: Some(seed),
+                seed: Some(scenario.seed),
                 credentials: cluster.layout.gateway_credentials(&place.name),
                 listen: place.areas.iter().map(|area| (area.clone(), place.address)).collect(),
                 record: (!options.live).then(|| cluster.scratch().join(&place.name)),
             };
-            Shard::spawn(&options.poletop, &setup)
+            let Some(model) = &scenario.opendss else { return Shard::spawn(&options.poletop, &setup) };
+            let briefing = Briefing::new(scenario, model)?;
+            Shard::spawn_foreign(poletop_opendss::plant()?, &setup, briefing)
         };
         let mut shards: Vec<Shard> = placement.shards_here().map(spawn).collect::<Result<_>>()?;
         shards.iter_mut().try_for_each(|shard| shard.ready().map(drop))?;

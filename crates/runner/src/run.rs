@@ -97,7 +97,7 @@ impl<'a> Run<'a> {
         let relay =
             Relay::start(&placement, Network::new(&cluster.roster, scenario.links, scenario.seed), options.relay)?;
         let fleet = Fleet::new(options.poletop.clone(), scenario, cluster, &placement)?;
-        let mut plant = Plant::start(scenario.seed, cluster, &placement, options)?;
+        let mut plant = Plant::start(scenario, cluster, &placement, options)?;
         let clock = match &options.share {
             Some(share) => Clock::starting_at(UNIX_EPOCH + Duration::from_secs(share.start), &cluster.scratch())?,
             None => Clock::starting_now(),

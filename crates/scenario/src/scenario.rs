@@ -1,5 +1,6 @@
 //! A scenario, with every file that it names already read.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use poletop_language::Grid;
@@ -21,6 +22,8 @@ pub struct Scenario {
     pub sun: f64,
     /// Played back in place of the physics, for the inputs that have a sheet here.
     pub readings: Option<Grid>,
+    /// An OpenDSS model to be the physics, in place of the built-in plant. On real processes only.
+    pub opendss: Option<PathBuf>,
     pub links: Conditions,
     pub devices: Devices,
     /// Each controller's monotonic clock runs fast or slow by up to this much. In simulation only.
@@ -73,6 +76,7 @@ impl Scenario {
             seed: 0,
             sun: 0.0,
             readings: None,
+            opendss: None,
             links: Conditions::default(),
             devices: Devices::default(),
             drift_ppm: 0.0,

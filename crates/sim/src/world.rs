@@ -44,6 +44,10 @@ pub struct Surroundings {
 impl World {
     /// With every board just switched on, and every disk empty.
     pub fn new(scenario: &Scenario, roster: &Roster, options: Options) -> anyhow::Result<World> {
+        anyhow::ensure!(
+            scenario.opendss.is_none(),
+            "OpenDSS cannot run in a simulation: use `poletop run`, or leave out [plant]"
+        );
         let mut random = fastrand::Rng::with_seed(scenario.seed);
         let members = poletop_scenario::Roster::of(&scenario.grid);
         let ids: Vec<_> = roster.members.iter().map(|member| ControllerId::of(&member.name)).collect();

@@ -5,11 +5,13 @@
 
 mod connection;
 mod doorman;
+mod foreign;
 mod protocol;
 mod server;
 mod shard;
 mod steered;
 
+pub use foreign::Briefing;
 pub use protocol::{Command, Notice, Setup};
 pub use server::Server;
 pub use shard::Shard;

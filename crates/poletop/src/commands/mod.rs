@@ -11,6 +11,7 @@ mod explain;
 mod facts;
 mod generate;
 mod history;
+mod import;
 mod init;
 mod keeper;
 mod merge;
@@ -51,6 +52,9 @@ pub enum Command {
     /// Make a grid to try programs on
     #[command(subcommand)]
     Generate(generate::Generate),
+    /// Make a grid from a model of a real feeder
+    #[command(subcommand)]
+    Import(import::Import),
     /// Make the certificates, operators' profiles and each controller's configuration for a grid
     Init(init::Init),
     /// Simulate the feeders and their devices, for controllers that you start yourself
@@ -97,6 +101,7 @@ impl Command {
         match self {
             Command::Check(command) => command.run(),
             Command::Explain(command) => command.run(),
+            Command::Import(command) => command.run(),
             Command::Init(command) => command.run(),
             Command::Plant(command) => command.run(),
             Command::Deploy(command) => command.run(),

@@ -39,7 +39,9 @@ impl Args {
     /// Every area on one port, until the process is ended.
     fn serve_alone(&self, scenario: &Path) -> anyhow::Result<()> {
         anyhow::ensure!(self.listen.port() != 0, "--listen needs a port that the controllers know");
-        let plant = Plant::new(&Scenario::load(scenario)?)?.without_record();
+        let scenario = Scenario::load(scenario)?;
+        anyhow::ensure!(scenario.opendss.is_none(), "only `poletop run` starts the OpenDSS plant");
+        let plant = Plant::new(&scenario)?.without_record();
         let listen = plant.areas().map(|area| (area.to_owned(), self.listen)).collect();
         let server = Server::bind(plant, &Credentials::load(&self.credentials)?, &listen)?;
         println!("the plant listens on {}; Ctrl-C stops it", self.listen);

@@ -4,5 +4,6 @@ mod cases;
 mod closed_loop;
 mod inspect;
 mod machines;
+mod opendss;
 mod processes;
 mod trial;

@@ -35,12 +35,16 @@ pub fn succeeded(output: Output) -> String {
 impl Trial {
     /// `rest` is the scenario without its grid and program, which are paths in the repository.
     pub fn new(grid: &str, program: &str, rest: &str) -> Trial {
-        let most = (2 * std::thread::available_parallelism().unwrap().get()).min(10);
-        *RUNNING.1.wait_while(RUNNING.0.lock().unwrap(), |running| *running >= most).unwrap() += 1;
-        let trial = Trial(tempfile::tempdir().unwrap());
+        let trial = Trial::empty();
         let text = format!("grid = {:?}\nprogram = {:?}\n{rest}", repository(grid), repository(program));
         fs::write(trial.path("scenario.toml"), text).unwrap();
         trial
+    }
+
+    pub fn empty() -> Trial {
+        let most = (2 * std::thread::available_parallelism().unwrap().get()).min(10);
+        *RUNNING.1.wait_while(RUNNING.0.lock().unwrap(), |running| *running >= most).unwrap() += 1;
+        Trial(tempfile::tempdir().unwrap())
     }
 
     pub fn village(program: &str, rest: &str) -> Trial {
@@ -54,6 +58,7 @@ impl Trial {
     pub fn command(&self, arguments: &[&str]) -> Command {
         let mut command = poletop();
         command.current_dir(self.0.path()).env("TMPDIR", self.0.path()).args(arguments);
+        command.env("POLETOP_CACHE", env!("CARGO_TARGET_TMPDIR"));
         command
     }
 

@@ -75,6 +75,7 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
     let seed = fields.whole("seed").unwrap_or(0);
     let sun = fields.share("sun").unwrap_or(0.0);
     let readings = files.sheets(&mut fields, "readings");
+    let opendss = section(&mut fields, "plant", |plant| files.read(plant, "opendss", Path::canonicalize));
     let trace = fields.flag("trace").unwrap_or(true);
     let links = Conditions::default().changed(&section(&mut fields, "links", links));
     let devices = section(&mut fields, "devices", devices);
@@ -88,6 +89,7 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
         seed,
         sun,
         readings,
+        opendss,
         links,
         devices,
         drift_ppm,

@@ -34,6 +34,10 @@ impl Scenario {
             .with("sun", self.sun)
             .with("trace", self.trace)
             .maybe("readings", self.readings.as_ref().map(|readings| files.sheets("readings", readings)).transpose()?)
+            .maybe(
+                "plant",
+                self.opendss.as_ref().map(|model| Fields::default().with("opendss", &*model.to_string_lossy()).0),
+            )
             .with("links", Fields::default().links(links, pole_kbit_s).0)
             .with("devices", devices.0)
             .with("clocks", Fields::default().with("drift_ppm", self.drift_ppm).0)

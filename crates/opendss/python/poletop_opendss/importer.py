@@ -1,0 +1,130 @@
+"""`poletop import opendss`, which passes its options as one JSON object."""
+
+import csv
+import json
+import math
+import random
+import sys
+from collections import Counter, namedtuple
+from pathlib import Path
+from statistics import fmean
+
+from opendssdirect import dss
+
+from . import model, network
+
+# Three keepers survive a crash.
+AT_THE_SUBSTATION = ["s1a", "s1b", "s1c"]
+DEVICES_ON_A_POLE = 100
+FEWEST_POLES = 2
+
+# `connection` is in OpenDSS's words, for the plant to put an inverter on the same phases.
+Element = namedtuple("Element", "name bus kw kvar connection")
+
+
+def main(master, out, feeder, controllers, solar, solar_kw, seed):
+    model.load(master)
+    loads = [_element(dss.Loads.kW(), dss.Loads.kvar()) for _ in model.each(dss.Loads)]
+    existing = [_element(min(dss.PVsystems.Pmpp(), dss.PVsystems.kVARated()), 0) for _ in model.each(dss.PVsystems)]
+    radial = network.reduce({element.bus for element in loads + existing})
+    buses = set(radial.buses)
+    loads, existing = ([element for element in kind if element.bus in buses] for kind in (loads, existing))
+    customers = [load for load in loads if load.bus != radial.head]
+    inverters = existing + _rooftops(customers, solar, solar_kw, seed, {inverter.name for inverter in existing})
+    poles, owners = _place_controllers(radial, inverters, controllers)
+
+    demand = Counter()
+    for load in loads:
+        demand[load.bus] += complex(load.kw, load.kvar)
+    source_pu = fmean(model.phase_voltages(radial.head).values())
+    sheets = {
+        "controller": [("id", "substation", "kind")]
+        + [(name, "s1", "substation") for name in AT_THE_SUBSTATION]
+        + [(name, "s1", "pole") for name in poles],
+        "feeder": [("id", "controller", "base_kv", "source_pu")]
+        + [(feeder, owners[radial.head], round(radial.base_kv, 4), round(source_pu, 4))],
+        "bus": [("id", "feeder", "controller", "load_kw", "load_kvar")]
+        + [(bus, feeder, owners[bus], *_parts(demand[bus])) for bus in radial.buses],
+        "line": [("from_bus", "to_bus", "r_ohm", "x_ohm")]
+        + [(parent, bus, *_parts(ohms)) for bus, (parent, ohms) in radial.lines.items()],
+        "inverter": [("id", "bus", "rated_kw", "opendss")]
+        + [(inverter.name, inverter.bus, f"{inverter.kw:.3f}", inverter.connection) for inverter in inverters],
+    }
+    _save(Path(out), sheets)
+    print(
+        f"{out}: feeder {feeder} at {radial.base_kv:.4g} kV from bus {radial.head}; {len(buses)} buses, "
+        f"{sum(load.kw for load in loads):.0f} kW of load, {len(inverters)} inverters ({len(existing)} from the model) "
+        f"of {sum(inverter.kw for inverter in inverters):.0f} kW, {len(AT_THE_SUBSTATION) + len(poles)} controllers"
+    )
+    for warning in _warnings(radial, inverters):
+        print(f"warning: {warning}", file=sys.stderr)
+
+
+def _element(kw, kvar):
+    """The active one."""
+    terminal, name = dss.CktElement.BusNames()[0], dss.CktElement.Name().split(".", 1)[1]
+    kv, conn = dss.Properties.Value("kv"), dss.Properties.Value("conn").strip()
+    connection = f"bus1={terminal} phases={dss.CktElement.NumPhases()} kv={kv} conn={conn}"
+    return Element(name, model.bus_of(terminal), kw, kvar, connection)
+
+
+def _rooftops(customers, count, kw, seed, taken):
+    """No customer gets a second until all have one."""
+    if count and not customers:
+        raise model.Refusal("--solar puts inverters where the loads are, and the model has none beyond its head")
+    customers = random.Random(seed).sample(customers, len(customers))
+    names = [name for number in range(1, count + len(taken) + 1) if (name := f"pv{number}") not in taken]
+    return [customers[index % len(customers)]._replace(name=names[index], kw=kw) for index in range(count)]
+
+
+def _place_controllers(radial, inverters, controllers):
+    """Cuts the buses, in depth-first order, into stretches with about as many devices each."""
+    devices = Counter(radial.lines.keys()) + Counter(inverter.bus for inverter in inverters)
+    total = sum(devices[bus] for bus in radial.lines)
+    count = (
+        controllers - len(AT_THE_SUBSTATION) if controllers else max(FEWEST_POLES, math.ceil(total / DEVICES_ON_A_POLE))
+    )
+    poles = [f"p{number}" for number in range(1, count + 1)]
+    owners, before = {radial.head: AT_THE_SUBSTATION[0]}, 0
+    for bus in radial.lines:
+        owners[bus] = poles[before * count // total]
+        before += devices[bus]
+    return poles, owners
+
+
+def _parts(number):
+    return f"{number.real:.6f}", f"{number.imag:.6f}"
+
+
+def _save(folder, sheets):
+    folder.mkdir(parents=True, exist_ok=True)
+    for name, rows in sheets.items():
+        with open(folder / f"{name}.csv", "w", newline="", encoding="utf-8") as file:
+            csv.writer(file, lineterminator="\n").writerows(rows)
+
+
+def _warnings(radial, inverters):
+    if radial.loops:
+        yield f"a grid is radial, so these were opened to break loops: {', '.join(radial.loops)}"
+    if radial.islanded:
+        yield f"these buses have no path to the source, and were left out: {', '.join(radial.islanded)}"
+    kinds = {
+        "regulators": dss.RegControls,
+        "capacitors": dss.Capacitors,
+        "generators": dss.Generators,
+        "batteries": dss.Storages,
+    }
+    if others := [f"{name} ({kind.Count()})" for name, kind in kinds.items() if kind.Count()]:
+        yield (
+            f"the built-in plant has no {' or '.join(others)}; "
+            'for the whole model as the physics, give a scenario `[plant] opendss = "MASTER.dss"`'
+        )
+    if not inverters:
+        yield "there are no inverters to control; add some with --solar"
+
+
+if __name__ == "__main__":
+    try:
+        main(**json.loads(sys.argv[1]))
+    except (model.Refusal, OSError) as refusal:
+        sys.exit(f"error: {refusal}")

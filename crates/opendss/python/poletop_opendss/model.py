@@ -1,0 +1,64 @@
+"""Opens an OpenDSS model. The engine holds one at a time, and has an active element that calls refer to."""
+
+import tempfile
+
+from opendssdirect import DSSException, dss
+
+PHASE_NODES = (1, 2, 3)
+# A model's own Show and Export commands write here, not beside it.
+_scratch = tempfile.TemporaryDirectory(prefix="poletop-opendss-")
+
+
+class Refusal(Exception):
+    """Something for the user to put right."""
+
+
+def load(master):
+    dss.Basic.AllowEditor(False)
+    dss.Basic.AllowForms(False)
+    dss.Basic.AllowChangeDir(False)
+    dss.Basic.DataPath(_scratch.name)
+    try:
+        dss.Text.Command(f'redirect "{master}"')
+        dss.Text.Command("set mode=snapshot maxiterations=100 maxcontroliter=100")
+    except DSSException as error:
+        raise Refusal(f"OpenDSS cannot read {master}: {error.args[-1]}") from None
+    solve()
+
+
+def solve():
+    try:
+        dss.Solution.Solve()
+    except DSSException as error:
+        raise Refusal(f"OpenDSS cannot solve the model: {error.args[-1]}") from None
+    if not dss.Solution.Converged():
+        raise Refusal("OpenDSS's power flow does not converge")
+
+
+def each(kind):
+    """Makes each enabled element of a kind, such as `dss.Loads`, the active one in turn."""
+    more = kind.First()
+    while more:
+        yield
+        more = kind.Next()
+
+
+def bus_of(terminal):
+    """`X1.2` is node 2 of the bus `x1`."""
+    return terminal.split(".")[0].lower()
+
+
+def base_kv(bus):
+    """Line to line."""
+    dss.Circuit.SetActiveBus(bus)
+    if dss.Bus.kVBase() == 0:
+        raise Refusal(
+            f"bus {bus} has no base voltage: end the model with `Set VoltageBases=[...]` and `CalcVoltageBases`"
+        )
+    return dss.Bus.kVBase() * 3**0.5
+
+
+def phase_voltages(bus):
+    """Per unit, by node."""
+    dss.Circuit.SetActiveBus(bus)
+    return {node: pu for node, pu in zip(dss.Bus.Nodes(), dss.Bus.puVmagAngle()[::2]) if node in PHASE_NODES}

@@ -1,0 +1,114 @@
+//! The importer and the OpenDSS plant. The first of these to run installs OpenDSSDirect.py into `target/tmp`.
+
+use std::fs;
+use std::process::Output;
+
+use poletop_language::Grid;
+use poletop_record::{Record, Source};
+use poletop_scenario::cells;
+
+use crate::trial::{STANDARD_LINKS, Trial, held, repository, second, succeeded};
+
+/// The example feeder, with more commands after it, into `grid`.
+fn import(trial: &Trial, more: &str, options: &[&str]) -> Output {
+    let model = repository("examples/feeders/orchard-road/Master.dss");
+    fs::write(trial.path("Master.dss"), format!("redirect {model:?}\n{more}\n")).unwrap();
+    trial.command(&["import", "opendss", "Master.dss", "--out", "grid"]).args(options).output().unwrap()
+}
+
+fn scenario(rest: &str) -> Trial {
+    let trial = Trial::empty();
+    succeeded(import(&trial, "", &["--solar", "14", "--solar-kw", "40"]));
+    let program = repository("examples/programs/curtail.rules");
+    let text = format!("grid = 'grid'\nprogram = {program:?}\nplant.opendss = 'Master.dss'\n{STANDARD_LINKS}\n{rest}");
+    fs::write(trial.path("scenario.toml"), text).unwrap();
+    trial
+}
+
+#[track_caller]
+fn complaint(output: Output) -> String {
+    assert_eq!(output.status.code(), Some(1));
+    String::from_utf8(output.stderr).unwrap()
+}
+
+fn peak_pu(record: &Record, seconds: f64) -> f64 {
+    let buses = record.plant.readings["voltage"].devices.values();
+    buses.map(|series| series.latest(second(record, seconds)).unwrap().values[0].to_f64()).fold(0.0, f64::max)
+}
+
+#[test]
+fn impedances_are_referred_to_one_balanced_base() {
+    let trial = Trial::empty();
+    succeeded(import(&trial, "", &[]));
+    let grid = Grid::load(&trial.path("grid")).unwrap();
+    assert_eq!(cells(&grid, "feeder", ["base_kv"]), [["12.47"]]);
+    assert_eq!(cells(&grid, "inverter", ["id", "bus", "rated_kw"]), [["packhouse_roof", "packhouse", "300.000"]]);
+
+    // Worked by hand from the model. One per cent on 1 MVA is this many ohms:
+    let percent = 12.47 * 12.47 / 100.0;
+    let lines = cells(&grid, "line", ["from_bus", "to_bus", "r_ohm"]);
+    assert_eq!(lines.len(), 9);
+    for (from, to, ohms) in [
+        ("head", "school", 3.0 * 0.9),
+        ("church", "orchard", 4.0 * 0.9),
+        ("school", "lane", 3.0 * 2.0 * 1.4),
+        ("mill", "mill_r", 0.03 * percent / 3.0),
+        ("orchard", "packhouse", 1.0 * percent / 0.75),
+        ("hill", "farm", (0.6 + 1.2 / 2.0) * percent / 0.1),
+    ] {
+        let found: f64 = lines.iter().find(|line| line[..2] == [from, to]).unwrap()[2].parse().unwrap();
+        assert!((found / ohms - 1.0).abs() < 1e-3, "{from} to {to}: {found}, not {ohms}");
+    }
+}
+
+#[test]
+fn a_seed_places_the_solar() {
+    let trial = Trial::empty();
+    let placed = |seed| {
+        succeeded(import(&trial, "", &["--solar", "4", "--controllers", "7", "--seed", seed]));
+        fs::read_to_string(trial.path("grid/inverter.csv")).unwrap()
+    };
+    assert_eq!(placed("1"), placed("1"));
+    assert_ne!(placed("1"), placed("2"));
+    let grid = Grid::load(&trial.path("grid")).unwrap();
+    assert_eq!(["inverter", "controller"].map(|name| grid.sheets[name].row_count()), [5, 7]);
+}
+
+#[test]
+fn loops_islands_and_bad_models_are_reported() {
+    let trial = Trial::empty();
+    let output = import(&trial, "Close Line.tie 1\nOpen Line.s1 1", &[]);
+    let warnings = String::from_utf8_lossy(&output.stderr).into_owned();
+    assert!(succeeded(output).contains("9 buses"));
+    assert!(warnings.contains("to break loops: line.t3") && warnings.contains("left out: lane"), "{warnings}");
+    assert!(complaint(import(&trial, "New Lien.x", &[])).contains("error: OpenDSS cannot read"));
+}
+
+#[test]
+fn what_the_plant_cannot_do_is_refused() {
+    let trial = scenario("seconds = 1");
+    let refusal = |command| complaint(trial.command(&[command, "scenario.toml"]).output().unwrap());
+    assert!(refusal("sim").contains("use `poletop run`"));
+    fs::write(trial.path("Master.dss"), "New Circuit.other").unwrap();
+    assert!(refusal("run").contains("has no bus `church`"));
+}
+
+#[test]
+fn the_cluster_holds_an_opendss_feeder_under_its_limit_through_faults() {
+    let trial = scenario(
+        r#"seconds = 20
+        sun = 0.3
+        event = [
+            { at = 1, do = "sun", to = 1.0 },
+            { at = 3, do = "kill", controllers = ["p1"], for = 2 },
+            { at = 4, do = "cut", controllers = ["p2"], devices = true, for = 3 },
+            { at = 13, do = "freeze" },
+        ]"#,
+    );
+    let record = trial.run();
+    assert!(trial.figure("/over_limit_bus_s") > 0.0);
+    assert!((1.04..=1.05).contains(&peak_pu(&record, 13.0)), "{}", peak_pu(&record, 13.0));
+    assert!(held(&record, record.run.end).values().all(|write| write.source == Source::Rule));
+    assert_eq!(trial.figure("/checked/convergence"), 15.0);
+    assert!(trial.figure("/checked/phantom") > 0.0 && !record.plant.episodes.is_empty());
+}
