@@ -41,7 +41,7 @@ fn rival_founders_settle() {
 
 #[test]
 fn a_lost_push_is_repaired_in_time() {
-    pass(&[543, 3770]);
+    pass(&[543, 3680, 3770]);
 }
 
 #[test]
@@ -56,5 +56,5 @@ fn the_planner_knows_that_four_harsh_hops_are_too_many() {
 
 #[test]
 fn keepers_do_not_wait_for_an_election_that_cannot_be_won() {
-    pass(&[742]);
+    pass(&[742, 2195]);
 }

@@ -113,16 +113,18 @@ impl World {
     }
 
     fn deliver(&mut self, board: usize, input: Input) {
-        self.on_board(board, |board, around| board.receive(input, around));
-        self.stirred.push(board);
+        if self.on_board(board, |board, around| board.receive(input, around)) {
+            self.stirred.push(board);
+        }
     }
 
-    fn on_board(&mut self, board: usize, work: impl FnOnce(&mut Board, &mut Surroundings)) {
+    fn on_board<T>(&mut self, board: usize, work: impl FnOnce(&mut Board, &mut Surroundings) -> T) -> T {
         let (board, began) = (&mut self.boards[board], self.around.options.time_controllers.then(Instant::now));
-        work(board, &mut self.around);
+        let result = work(board, &mut self.around);
         if let Some(began) = began {
             board.host_time += began.elapsed();
         }
+        result
     }
 }
 

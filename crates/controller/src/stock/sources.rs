@@ -62,8 +62,9 @@ impl Sources {
         self.usual.contains(&peer) || self.keepers.contains(&peer)
     }
 
+    /// Of a peer with which a session has just begun. It may have begun with a poll, which then went nowhere.
     pub fn is_worth_asking_at_once(&self, peer: ControllerId) -> bool {
-        !self.caught_up && self.includes(peer)
+        self.usual.contains(&peer) || !self.caught_up && self.includes(peer)
     }
 
     pub fn hear_reply(&mut self, now: Instant, has_caught_up: bool) {

@@ -2,6 +2,7 @@
 
 mod clock;
 mod disk;
+mod links;
 mod process;
 
 use std::sync::Arc;
@@ -131,7 +132,7 @@ impl Board {
         self.frames_in += process.controller.counters().frames_in;
         self.late_answers += process.controller.counters().late_answers;
         if let Some(field) = &mut around.field {
-            process.links.into_values().for_each(|connection| field.close(around.agenda.now, connection));
+            process.links.into_connections().for_each(|connection| field.close(around.agenda.now, connection));
         }
         self.disk.crash(around.agenda.now, &mut around.random);
         self.me.start += 1;

@@ -1,16 +1,14 @@
 //! The daemon's part: it hands what arrives to the controller and the keeper, and carries out what they ask.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
-use poletop_controller::{Action, Controller, LinkId, MAX_PACKET};
-use poletop_device::ConnectionId;
+use poletop_controller::{Action, Controller, MAX_PACKET};
 use poletop_keeper::{Action as KeeperAction, Keeper};
 use poletop_record::Time;
 
+use super::links::{LONGEST_UNREAD, Links};
 use super::{Board, Input, KeeperInput};
 use crate::agenda::Event;
-use crate::field::LinkNews;
 use crate::operator::Reply;
 use crate::transport::{Addressee, Arrival, Message};
 use crate::world::Surroundings;
@@ -22,7 +20,7 @@ const SYNC_MICROS: std::ops::Range<u64> = 1_000..30_000;
 pub struct Process {
     pub controller: Controller,
     pub keeper: Option<Box<Keeper>>,
-    pub links: BTreeMap<LinkId, ConnectionId>,
+    pub links: Links,
     /// There while it is paused.
     pub backlog: Option<Backlog>,
     /// The time of the earliest `Wake` on the agenda.
@@ -37,7 +35,7 @@ pub struct Backlog {
 
 impl Process {
     pub fn new(controller: Controller, keeper: Option<Box<Keeper>>) -> Process {
-        Process { controller, keeper, links: BTreeMap::new(), backlog: None, timer: Time(0) }
+        Process { controller, keeper, links: Links::default(), backlog: None, timer: Time(0) }
     }
 }
 
@@ -52,11 +50,12 @@ impl Backlog {
 }
 
 impl Board {
-    /// Call [`Board::run`] after all that arrives at one time.
-    pub fn receive(&mut self, input: Input, around: &mut Surroundings) {
-        let Some(process) = &mut self.process else { return };
+    /// Whether it wakes the process. If so, call [`Board::run`] after all that arrives at this time.
+    pub fn receive(&mut self, input: Input, around: &mut Surroundings) -> bool {
+        let Some(process) = &mut self.process else { return false };
         if let Some(backlog) = &mut process.backlog {
-            return backlog.add(input);
+            backlog.add(input);
+            return false;
         }
         let now = self.clock.monotonic(around.agenda.now);
         match input {
@@ -64,15 +63,16 @@ impl Board {
                 let arrival = around.transport.receive(packet, &mut around.agenda);
                 self.hear_peer(arrival, around);
             }
-            Input::Link(link, _) if !process.links.contains_key(&link) => {}
-            Input::Link(link, LinkNews::Opened) => process.controller.handle_link_opened(now, link),
-            Input::Link(link, LinkNews::Message(message)) => process.controller.handle_link_message(now, link, message),
-            Input::Link(link, LinkNews::Closed) => {
-                process.links.remove(&link);
-                process.controller.handle_link_closed(now, link);
+            Input::Link(link, news) => {
+                let had_unread = process.links.has_unread();
+                let wakes = process.links.receive(now, link, news, &mut process.controller);
+                if process.links.has_unread() && !had_unread {
+                    around.agenda.after(LONGEST_UNREAD, Event::Wake(self.me.board));
+                }
+                return wakes;
             }
             Input::Keeper(input) => {
-                let Some(keeper) = &mut process.keeper else { return };
+                let Some(keeper) = &mut process.keeper else { return false };
                 match *input {
                     KeeperInput::Synced => keeper.handle_written(self.disk.sync_record()),
                     KeeperInput::Compiled(compiled) => keeper.handle_compiled(compiled),
@@ -81,6 +81,7 @@ impl Board {
                 }
             }
         }
+        true
     }
 
     fn hear_peer(&mut self, arrival: Arrival, around: &Surroundings) {
@@ -101,6 +102,7 @@ impl Board {
     pub fn run(&mut self, around: &mut Surroundings) {
         let Some(mut process) = self.process.take_if(|process| process.backlog.is_none()) else { return };
         let (time, now) = (around.agenda.now, self.clock.monotonic(around.agenda.now));
+        process.links.look(time, process.timer <= time, now, &mut process.controller);
         let keeper_due = process.keeper.as_mut().and_then(|keeper| {
             keeper.handle_controller(process.controller.highest_revision_seen(), process.controller.keepers());
             keeper.advance(now, self.clock.wall(time))
@@ -118,15 +120,13 @@ impl Board {
             process.timer = due;
             around.agenda.at(due, Event::Wake(self.me.board));
         }
+        if process.links.must_look() {
+            around.agenda.at(time, Event::Wake(self.me.board));
+        }
         self.process = Some(process);
     }
 
-    fn serve_controller(
-        &mut self,
-        action: Action,
-        links: &mut BTreeMap<LinkId, ConnectionId>,
-        around: &mut Surroundings,
-    ) {
+    fn serve_controller(&mut self, action: Action, links: &mut Links, around: &mut Surroundings) {
         let now = around.agenda.now;
         match (action, &mut around.field) {
             (Action::Packet { to, bytes }, _) => {
@@ -139,20 +139,19 @@ impl Board {
             (Action::Contact(contact), _) => around.introduce(self.me.board, &contact),
             // The controller itself drops what the revoked send.
             (Action::Revoked(_), _) => {}
-            // Every link is read at once: waking up costs nothing here.
-            (Action::Attend { .. }, _) => {}
+            (Action::Attend { link, promptly }, _) => links.attend(link, promptly),
             (Action::Notice(text), _) => tracing::info!("{now} {}: {text}", self.settings.name),
             (Action::Store(slice), _) => self.disk.write_slice(now, slice.label.site, Some(slice)),
             (Action::Forget(site), _) => self.disk.write_slice(now, site, None),
             (Action::Trace(trace), Some(_)) => self.traces[self.me.start as usize].push(&trace),
-            (Action::OpenLink { link, .. }, Some(field)) => drop(links.insert(link, field.open(now, self.me, link))),
+            (Action::OpenLink { link, .. }, Some(field)) => links.open(link, field.open(now, self.me, link)),
             (Action::SendLink { link, messages }, Some(field)) => {
-                if let Some(&connection) = links.get(&link) {
+                if let Some(connection) = links.connection(link) {
                     field.send(now, connection, messages);
                 }
             }
             (Action::CloseLink { link }, Some(field)) => {
-                links.remove(&link).into_iter().for_each(|connection| field.close(now, connection));
+                links.close(link).into_iter().for_each(|connection| field.close(now, connection));
             }
             (Action::Trace(_) | Action::OpenLink { .. } | Action::SendLink { .. } | Action::CloseLink { .. }, None) => {
             }
