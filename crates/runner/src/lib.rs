@@ -6,6 +6,7 @@
 
 mod clock;
 mod cluster;
+mod demo;
 mod disk;
 mod fleet;
 mod meter;
@@ -40,6 +41,8 @@ pub struct Options {
     pub profile: Option<PathBuf>,
     /// Show each feeder and keep no record, so that the run can be of any length.
     pub live: bool,
+    /// Serve the console from second 0, with the demo's buttons.
+    pub console: Option<poletop_console::Options>,
     /// Without the relay, controllers reach each other directly, and nothing is impaired or counted.
     pub relay: bool,
     pub share: Option<Share>,

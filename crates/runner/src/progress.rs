@@ -27,7 +27,13 @@ impl Display {
 
     /// A line that stays.
     pub fn say(&self, line: impl AsRef<str>) {
-        self.bar.suspend(|| eprintln!("{}", line.as_ref()));
+        self.voice()(line.as_ref().to_owned());
+    }
+
+    /// The same, for another thread.
+    pub fn voice(&self) -> impl Fn(String) + Send + Sync + use<> {
+        let bar = self.bar.clone();
+        move |line| bar.suspend(|| eprintln!("{line}"))
     }
 
     pub fn stage(&self, what: String) {

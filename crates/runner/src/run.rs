@@ -15,6 +15,7 @@ use poletop_scenario::{Action, Network, Request, START_LIMIT, Scenario, Timeline
 
 use crate::clock::Clock;
 use crate::cluster::Cluster;
+use crate::demo::Demo;
 use crate::fleet::{Fleet, victims};
 use crate::operator::{News, Operator};
 use crate::placement::{Claim, Placement};
@@ -204,8 +205,12 @@ impl<'a> Run<'a> {
         let (zero, end) = (self.record.run.zero, self.record.run.end);
         let sample_every = (self.scenario.length / MEMORY_SAMPLES).max(Duration::from_secs(1));
         let mut next_sample = zero;
+        let demo = self.options.console.map(|options| Demo::start(options, self.cluster, &self.display)).transpose()?;
         loop {
             let now = self.clock.now().min(end);
+            if let Some(demo) = &demo {
+                demo.follow_buttons(now - zero, &mut self.plant, &mut self.timeline)?;
+            }
             self.carry_out_due(now - zero)?;
             if now == end {
                 return Ok(());

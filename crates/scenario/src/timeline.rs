@@ -72,6 +72,19 @@ struct Step {
     is_end: bool,
 }
 
+impl Step {
+    fn of((event, Event { at, happening }): (usize, &Event)) -> Vec<Step> {
+        let start = Step { at: *at, event, is_end: false };
+        match happening {
+            Happening::Plant(_) => Vec::new(),
+            Happening::Fault { lasting: Some(lasting), .. } => {
+                vec![start, Step { at: *at + *lasting, event, is_end: true }]
+            }
+            _ => vec![start],
+        }
+    }
+}
+
 /// The events that hold a controller in each condition.
 #[derive(Clone, Default)]
 struct State {
@@ -100,19 +113,18 @@ impl Holds {
 
 impl Timeline {
     pub fn new(scenario: &Scenario) -> Timeline {
-        let mut steps = Vec::new();
-        for (event, Event { at, happening }) in scenario.events.iter().enumerate() {
-            if !matches!(happening, Happening::Plant(_)) {
-                steps.push(Step { at: *at, event, is_end: false });
-            }
-            if let Happening::Fault { lasting: Some(lasting), .. } = happening {
-                steps.push(Step { at: *at + *lasting, event, is_end: true });
-            }
-        }
+        let mut steps = Vec::from_iter(scenario.events.iter().enumerate().flat_map(Step::of));
         steps.sort();
         let roster = Roster::of(&scenario.grid);
         let states = vec![State::default(); roster.0.len()];
         Timeline { roster, events: scenario.events.clone(), steps: steps.into(), struck: BTreeMap::new(), states }
+    }
+
+    /// An event that the scenario did not foresee.
+    pub fn add(&mut self, event: Event) {
+        self.steps.extend(Step::of((self.events.len(), &event)));
+        self.steps.make_contiguous().sort();
+        self.events.push(event);
     }
 
     /// From second 0.

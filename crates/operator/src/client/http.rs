@@ -1,4 +1,4 @@
-//! One HTTPS exchange with one keeper.
+//! HTTPS exchanges with one keeper.
 
 use std::error::Error;
 use std::sync::Arc;
@@ -27,6 +27,11 @@ pub struct Call {
     pub body: Bytes,
 }
 
+pub struct Connection {
+    keeper: KeeperApi,
+    sender: SendRequest<Full<Bytes>>,
+}
+
 pub struct Failure {
     pub reason: String,
     /// Whether the keeper may have got the request.
@@ -44,16 +49,32 @@ impl Call {
         me: &Credentials,
         wait: Duration,
     ) -> Result<(StatusCode, Bytes), Failure> {
-        let failure = |was_sent, why: String| Failure { reason: format!("{}: {why}", keeper.name), was_sent };
-        let sender = within(CONNECT_WITHIN.min(wait), connect(keeper, me)).await.map_err(|why| failure(false, why))?;
-        within(wait, self.send(sender, &keeper.address)).await.map_err(|why| failure(true, why))
+        let failure = |was_sent| move |reason| Failure { reason, was_sent };
+        let mut connection = Connection::open(keeper, me, wait).await.map_err(failure(false))?;
+        connection.send(self, wait).await.map_err(failure(true))
+    }
+}
+
+impl Connection {
+    pub async fn open(keeper: &KeeperApi, me: &Credentials, wait: Duration) -> Result<Connection, String> {
+        let sender = within(&keeper.name, CONNECT_WITHIN.min(wait), connect(keeper, me)).await?;
+        Ok(Connection { keeper: keeper.clone(), sender })
     }
 
-    async fn send(self, mut sender: SendRequest<Full<Bytes>>, host: &str) -> Result<(StatusCode, Bytes), AnyError> {
-        let request = Request::builder().method(self.method).uri(self.path).header(header::HOST, host);
-        let request = request.header(header::CONTENT_TYPE, "application/json").body(Full::new(self.body))?;
-        let (head, body) = sender.send_request(request).await?.into_parts();
-        Ok((head.status, Limited::new(body, MAX_REPLY_BYTES).collect().await?.to_bytes()))
+    pub fn is_closed(&self) -> bool {
+        self.sender.is_closed()
+    }
+
+    pub async fn send(&mut self, call: Call, wait: Duration) -> Result<(StatusCode, Bytes), String> {
+        let Connection { keeper, sender } = self;
+        within(&keeper.name, wait, async {
+            let request = Request::builder().method(call.method).uri(call.path).header(header::HOST, &keeper.address);
+            let request = request.header(header::CONTENT_TYPE, "application/json").body(Full::new(call.body))?;
+            sender.ready().await?;
+            let (head, body) = sender.send_request(request).await?.into_parts();
+            Ok((head.status, Limited::new(body, MAX_REPLY_BYTES).collect().await?.to_bytes()))
+        })
+        .await
     }
 }
 
@@ -68,6 +89,7 @@ async fn connect(keeper: &KeeperApi, me: &Credentials) -> Result<SendRequest<Ful
     Ok(sender)
 }
 
-async fn within<T>(wait: Duration, work: impl Future<Output = Result<T, AnyError>>) -> Result<T, String> {
-    timeout(wait, work).await.map_err(|_| "no answer in time".to_owned())?.map_err(|error| error.to_string())
+async fn within<T>(keeper: &str, wait: Duration, work: impl Future<Output = Result<T, AnyError>>) -> Result<T, String> {
+    let ended = timeout(wait, work).await.unwrap_or_else(|_| Err("no answer in time".into()));
+    ended.map_err(|why| format!("{keeper}: {why}"))
 }

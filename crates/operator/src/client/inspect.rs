@@ -81,7 +81,7 @@ impl Client {
         })
     }
 
-    async fn find_any_keeper(&self, deadline: Instant, error: &mut Error) -> Option<usize> {
+    pub(super) async fn find_any_keeper(&self, deadline: Instant, error: &mut Error) -> Option<usize> {
         if let Some(known) = self.leader.lock().ok().and_then(|leader| *leader) {
             return Some(known);
         }

@@ -2,6 +2,7 @@
 
 mod http;
 mod inspect;
+mod relay;
 mod search;
 
 use std::path::PathBuf;
@@ -9,12 +10,12 @@ use std::sync::Mutex;
 use std::time::Duration;
 
 use hyper::{Method, StatusCode};
-use poletop_trust::Profile;
+use poletop_trust::{Identity, Profile};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
-use self::http::Call;
+use self::http::{Call, Connection};
 use self::search::Search;
 use crate::api::{Answer, Change, Facts, History, Programs, SignedChange, Status};
 
@@ -31,6 +32,8 @@ pub struct Client {
     patience: Duration,
     /// The place in the profile of the last keeper that answered as the leader.
     leader: Mutex<Option<usize>>,
+    /// Kept open for [`Client::relay`], each with the place of its keeper.
+    idle: Mutex<Vec<(usize, Connection)>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -60,7 +63,11 @@ pub fn default_profile() -> Option<PathBuf> {
 
 impl Client {
     pub fn new(profile: Profile) -> Client {
-        Client { profile, patience: PATIENCE, leader: Mutex::new(None) }
+        Client { profile, patience: PATIENCE, leader: Mutex::new(None), idle: Mutex::default() }
+    }
+
+    pub fn identity(&self) -> &Identity {
+        self.profile.credentials.identity()
     }
 
     /// How long each call goes on trying.

@@ -4,6 +4,7 @@
 //! and the API has one. On a controller that is not a keeper there is only the first, asleep, with no port or file.
 
 mod auth;
+mod console;
 mod inspect;
 mod routes;
 mod server;
@@ -18,6 +19,7 @@ use std::sync::mpsc::{self, SyncSender};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 
+pub use console::ConsoleFile;
 use poletop_controller::inspect::Letter;
 use poletop_inspect::{Errand, Inspector, Mailbox};
 use poletop_plan::{Contact, ControllerId, Revision, SealedSlice};

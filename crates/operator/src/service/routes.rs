@@ -50,6 +50,7 @@ pub fn openapi() -> utoipa::openapi::OpenApi {
 
 pub fn router(keeper: SyncSender<Input>, trust: Trust, viewers: Arc<Viewers>) -> Router {
     let router = Router::from(paths()).route("/openapi.json", get(async |_: Caller| Json(openapi())));
+    let router = router.route("/console/{file}", get(super::console::file));
     router.layer(DefaultBodyLimit::max(MAX_BODY_BYTES)).with_state(Api { keeper, trust, viewers })
 }
 

@@ -3,6 +3,7 @@ use std::process::ExitCode;
 mod check;
 mod completions;
 mod conclude;
+mod console;
 mod delete;
 mod deploy;
 mod drop;
@@ -85,6 +86,8 @@ pub enum Command {
     Watch(watch::Watch),
     /// Show the rule and the readings behind a device's setpoint, or what caused its fail-safe
     Why(why::Why),
+    /// Open the web console, as the operator of the profile
+    Console(console::Console),
     /// Change which controllers are keepers
     #[command(subcommand)]
     Keeper(keeper::Keeper),
@@ -117,6 +120,7 @@ impl Command {
             Command::Sites(command) => command.run(),
             Command::Watch(command) => command.run(),
             Command::Why(command) => command.run(),
+            Command::Console(command) => command.run(),
             Command::Keeper(command) => command.run(),
             Command::Revoke(command) => command.run(),
             Command::Completions(command) => command.run(),

@@ -27,6 +27,12 @@ pub struct Run {
     /// Keep an administrator's profile here while it runs [default: where the operator's commands look]
     #[arg(long, value_name = "FILE", requires = "live")]
     profile: Option<Option<PathBuf>>,
+    /// Serve the web console, with buttons for the sun and for killing controllers, and print its login link
+    #[arg(long, requires = "live")]
+    console: bool,
+    /// Also open it in a browser
+    #[arg(long, requires = "console")]
+    open: bool,
     /// Keep keys, configurations, logs and traces in this new folder [default: a temporary one]
     #[arg(long, value_name = "DIR")]
     work: Option<PathBuf>,
@@ -74,6 +80,7 @@ impl Run {
             disks: self.disks,
             profile: self.profile.and_then(|path| path.or_else(poletop_operator::default_profile)),
             live: self.live,
+            console: self.console.then_some(poletop_console::Options { port: 0, open: self.open }),
             relay: !self.no_relay,
             share: self.machines.map(|Machines { machine, of, start, authority, plants }| Share {
                 machine,

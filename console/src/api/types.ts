@@ -1,0 +1,116 @@
+// The parts of the keepers' answers that the console reads. `/openapi.json` describes them in full.
+
+export type Cell = number | string;
+export type Table = { name: string; columns: string[]; rows: Cell[][] };
+export type NamedRow = Record<string, string>;
+export type ProgramText = { name: string; text: string };
+export type Deployed = { name: string; revision: number };
+
+export type Role = "view" | "operate" | "administer";
+export type Operator = { name: string; role: Role; demo: boolean };
+
+export type Status = {
+  role: string;
+  leader: string | null;
+  revision: number;
+  program: Deployed | null;
+  shadow: Deployed | null;
+  keepers: { name: string; role: string | null }[];
+  revoked: string[];
+  alarms: string[];
+};
+
+export type Change =
+  | { do: "deploy" | "shadow"; program: ProgramText }
+  | { do: "put"; relation: string; row: NamedRow; for_s: number | null }
+  | { do: "delete"; relation: string; row: NamedRow }
+  | { do: "rollback"; to: number }
+  | { do: "promote" | "drop" };
+
+export type Outcome =
+  | { outcome: "saved"; revision: number; warnings: string }
+  | { outcome: "refused"; reason: string }
+  | { outcome: "unknown"; id: string; reason: string };
+
+export type Fact = {
+  relation: string;
+  row: NamedRow;
+  revision: number | null;
+  ends_in_s: number | null;
+  in_use: boolean;
+};
+export type Facts = { facts: Fact[] };
+export type History = { records: { revision: number; unix_s: number; operator: string; what: string }[] };
+export type Programs = { in_force: ProgramText | null; shadow: ProgramText | null };
+export type Relation = { name: string; kind: string; columns: { name: string; type: string }[]; key_len: number };
+
+export type Freshness = { oldest_ms: number | null; unheard: string[]; refresh_ms: number };
+export type Devices = { readings: Table[]; setpoints: Table[]; freshness: Freshness };
+export type GridModel = { tables: Table[] };
+
+export type SiteState = "unreachable" | "unheld" | "stale" | "rehomed" | "home" | "idle";
+export type Site = {
+  name: string;
+  state: SiteState;
+  home_answers: boolean;
+  hosts: string[];
+  holder: string | null;
+  epoch: number | null;
+  slice_revision: number | null;
+  latest_revision: number;
+  silent_neighbours: string[];
+  missing_readings: number;
+  failsafes: number;
+};
+export type Sites = { sites: Site[]; refresh_ms: number };
+
+export type Location = {
+  file: string;
+  line: number;
+  column: number;
+  end_line: number;
+  end_column: number;
+  text: string;
+};
+export type Diagnostic = {
+  severity: "error" | "warning";
+  title: string;
+  labels: Location[];
+  help: string[];
+  fixes: Location[];
+};
+export type Checked = { accepted: boolean; diagnostics: Diagnostic[]; rendered: string; plan_text: string | null };
+
+export type Source = "rule" | "failsafe" | "lapsed";
+export type Computed = { value: number; source: Source };
+export type Totals = { sum: number; failsafes: number };
+export type Comparison = {
+  outputs: { output: string; devices: number; different: number; in_force: Totals | null; shadow: Totals | null }[];
+  differences: { output: string; device: string; in_force: Computed | null; shadow: Computed | null }[];
+  missing_readings: Record<string, number>;
+};
+
+export type Variable = { name: string; value: Cell };
+export type Rule = { line: number; text: string };
+export type Candidate = { rule: Rule; value: number; variables: Variable[] };
+export type Missing = { input: string; device: string; site: string; site_silent: boolean };
+export type Reason =
+  | { kind: "rule"; winner: Candidate; others: Candidate[] }
+  | { kind: "missing_reading"; missing: Missing }
+  | { kind: "fault"; rule: Rule; fault: string; variables: Variable[] }
+  | { kind: "no_candidate" }
+  | { kind: "conflict"; candidates: Candidate[] }
+  | { kind: "lapsed"; silent: string[] }
+  | { kind: "unreachable"; hosts: string[] }
+  | { kind: "untraced"; why: string };
+export type Account = {
+  output: string;
+  site: string;
+  holder: string | null;
+  setpoint: (Computed & { version: number; revision: number }) | null;
+  reason: Reason;
+  readings: { input: string; device: string; site: string; values: Variable[]; age_ms: number }[];
+  missing: Missing[];
+  disagreement: string | null;
+};
+export type Why = { program: string; outputs: Account[] };

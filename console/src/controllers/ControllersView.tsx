@@ -1,0 +1,105 @@
+import { useState } from "preact/hooks";
+import type { Site, Sites, SiteState, Status } from "../api/types";
+import { useAnswer } from "../api/useAnswer";
+import { Answered, Figure, Panel, Search, Tag, type Tone } from "../parts/basics";
+import { type Column, DataTable, numberColumn, textColumn } from "../parts/DataTable";
+import { number, some } from "../parts/format";
+import { useCluster } from "../shell/context";
+import { DemoButton } from "../shell/DemoBar";
+
+const every = ({ refresh_ms }: Sites) => Math.max(1000, refresh_ms);
+
+const STATES: Record<SiteState, { severity: number; tone?: Tone; meaning: string }> = {
+  home: { severity: 0, meaning: "on their own controller" },
+  rehomed: { severity: 1, tone: "held", meaning: "on a standby" },
+  stale: { severity: 2, tone: "warning", meaning: "on an old slice" },
+  unheld: { severity: 3, tone: "warning", meaning: "not taken up yet" },
+  unreachable: { severity: 4, tone: "alarm", meaning: "no host answers" },
+  idle: { severity: 0, meaning: "with nothing to do" },
+};
+
+export function ControllersView() {
+  const { status, operator } = useCluster();
+  const sites = useAnswer<Sites>("/v1/sites", { every });
+  const [search, setSearch] = useState("");
+  const matches = (site: Site) => `${site.name} ${site.holder} ${site.state}`.includes(search);
+  return (
+    <>
+      <Keepers status={status} />
+      <Answered answer={sites}>
+        {({ sites }) => (
+          <>
+            <Counts sites={sites} />
+            <Panel title="Sites" aside={<Search label="Controller or state" onInput={setSearch} />}>
+              <DataTable
+                rows={sites.filter(matches).sort((a, b) => severity(b) - severity(a))}
+                id={(site) => site.name}
+                columns={[...columns(status), operator.demo && KILL]}
+              />
+            </Panel>
+          </>
+        )}
+      </Answered>
+    </>
+  );
+}
+
+function Keepers({ status }: { status: Status }) {
+  // A follower hears only the leader, so its silence about the others is no news.
+  const unheard = status.role === "follower" ? "" : "unheard";
+  return (
+    <div class="title">
+      <h1>Controllers</h1>
+      <span class="quiet">Keepers:</span>
+      {status.keepers.map(({ name, role }) => (
+        <Tag tone={!["leader", "follower", ""].includes(role ?? unheard) && "warning"}>
+          <b>{name}</b> {role?.replace("_", " ") ?? unheard}
+        </Tag>
+      ))}
+    </div>
+  );
+}
+
+function Counts({ sites }: { sites: Site[] }) {
+  return (
+    <div class="figures">
+      {Object.entries(STATES).map(([state, { tone, meaning }]) => {
+        const found = sites.filter((site) => site.state === state).length;
+        return (
+          <Figure label={state} unit={meaning} tone={found > 0 && tone}>
+            {number(found)}
+          </Figure>
+        );
+      })}
+    </div>
+  );
+}
+
+function columns({ revoked }: Status): Column<Site>[] {
+  const health = (site: Site) => (revoked.includes(site.name) ? "revoked" : site.home_answers ? "answers" : "silent");
+  const slice = ({ slice_revision, latest_revision, state }: Site) =>
+    state === "stale" ? `${number(slice_revision)}, should be ${latest_revision}` : number(slice_revision);
+  return [
+    textColumn("Site", (it) => it.name),
+    { title: "State", show: (it) => <Tag tone={STATES[it.state].tone}>{it.state}</Tag>, sort: severity },
+    { title: "Its controller", show: (it) => <Tag tone={!it.home_answers && "alarm"}>{health(it)}</Tag>, sort: health },
+    textColumn("Held by", (it) => it.holder ?? "–"),
+    { title: "Hosts, best first", show: (it) => it.hosts.join(", ") },
+    { title: "Does not hear", show: (it) => some(it.silent_neighbours) || "–" },
+    { ...numberColumn("Slice revision", (it) => it.slice_revision), show: slice },
+    numberColumn("Epoch", (it) => it.epoch),
+    numberColumn("Missing readings", (it) => it.missing_readings),
+    numberColumn("Fail-safes", (it) => it.failsafes),
+  ];
+}
+
+const KILL: Column<Site> = {
+  title: "",
+  isNumber: true,
+  show: (site) =>
+    site.home_answers && <DemoButton asks={{ do: "kill", controller: site.name }}>Kill for 20 s</DemoButton>,
+};
+
+function severity(site: Site) {
+  return STATES[site.state].severity;
+}

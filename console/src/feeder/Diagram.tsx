@@ -1,0 +1,94 @@
+import { useMemo } from "preact/hooks";
+import { INVERTER_STATES, inverterState, type Live, voltageBand } from "../grid/live";
+import type { Feeder } from "../grid/topology";
+import { number } from "../parts/format";
+import { layOut, type Place } from "./layout";
+
+const COLUMN = 58;
+const MARGIN = 28;
+/** A bus's inverters hang under it, this many abreast and this far apart. */
+const ABREAST = 3;
+const PITCH = 12;
+
+type Props = { feeder: Feeder; live: Live; ceilingPu: number; selected?: string; select: (id: string) => void };
+
+export function Diagram({ feeder, ...props }: Props) {
+  const { places, laneTops } = useMemo(() => measure(feeder), [feeder]);
+  const x = (place: Place) => MARGIN + place.column * COLUMN;
+  const y = (place: Place) => laneTops[place.lane];
+  const line = (to: Place) =>
+    to.upstream && `M${x(to.upstream)} ${y(to.upstream)}H${x(to) - COLUMN / 2}V${y(to)}H${x(to)}`;
+  const width = Math.max(0, ...places.map(x)) + MARGIN;
+  return (
+    <div class="diagram scrolls">
+      <svg
+        viewBox={`0 0 ${width} ${laneTops.at(-1)! - 16}`}
+        style={{ minWidth: `${0.7 * width}px`, maxWidth: `${1.2 * width}px` }}
+      >
+        <path class="line" d={places.map(line).join("")} />
+        {places.map((place) => (
+          <g key={place.bus.id} transform={`translate(${x(place)} ${y(place)})`}>
+            <BusMark place={place} {...props} />
+          </g>
+        ))}
+      </svg>
+    </div>
+  );
+}
+
+export function DiagramLegend({ hasVoltage }: { hasVoltage: boolean }) {
+  const key = (shape: string, state: string, word: string) => (
+    <span>
+      <i class={`${shape} ${state}`} /> {word}
+    </span>
+  );
+  return (
+    <span class="legend">
+      {hasVoltage && [key("bus", "normal", "bus"), key("bus", "near", "near limit"), key("bus", "over", "over")]}
+      {Object.entries(INVERTER_STATES).map(([state, { word }]) =>
+        key("inverter", state, state === "normal" ? "inverter" : word),
+      )}
+    </span>
+  );
+}
+
+function BusMark({ place, live, ceilingPu, selected, select }: Omit<Props, "feeder"> & { place: Place }) {
+  const { bus, upstream } = place;
+  const pu = live.pu?.get(bus.id);
+  const band = live.pu ? voltageBand(pu, ceilingPu) : "normal";
+  const abreast = Math.min(ABREAST, bus.inverters.length);
+  return (
+    <>
+      {!upstream && <path class="head" d="M-14 -11v22M-14 0H0" />}
+      <circle class={`bus ${band}`} r={5}>
+        <title>{`Bus ${bus.id}, at controller ${bus.controller}`}</title>
+      </circle>
+      <text class={band} y={upstream ? -10 : -15}>
+        {live.pu ? number(pu, 3) : bus.id}
+      </text>
+      {bus.inverters.map((inverter, at) => (
+        <rect
+          class={`inverter ${inverterState(inverter, live)} ${inverter.id === selected ? "selected" : ""}`}
+          x={((at % ABREAST) - abreast / 2) * PITCH + 1}
+          y={10 + Math.floor(at / ABREAST) * PITCH}
+          width={PITCH - 2}
+          height={PITCH - 2}
+          rx={1.5}
+          onClick={() => select(inverter.id)}
+        >
+          <title>{`Inverter ${inverter.id}: click to ask why`}</title>
+        </rect>
+      ))}
+    </>
+  );
+}
+
+/** Each lane is as deep as its fullest bus. The last of `laneTops` is the bottom. */
+function measure(feeder: Feeder) {
+  const places = layOut(feeder.buses);
+  const depths: number[] = [];
+  for (const { bus, lane } of places) {
+    depths[lane] = Math.max(depths[lane] ?? 0, 36 + PITCH * Math.ceil(bus.inverters.length / ABREAST));
+  }
+  return { places, laneTops: depths.reduce((tops, depth) => [...tops, tops.at(-1)! + depth], [MARGIN + 4]) };
+}

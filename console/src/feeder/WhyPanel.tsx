@@ -1,0 +1,130 @@
+import { useMemo, useState } from "preact/hooks";
+import type { Account, Candidate, Reason, Rule, Variable, Why } from "../api/types";
+import { useAnswer } from "../api/useAnswer";
+import { Answered, Notice, Panel, Tag } from "../parts/basics";
+import { DataTable, numberColumn, textColumn } from "../parts/DataTable";
+import { cell, count, number, some } from "../parts/format";
+
+const SOURCES = { rule: "by rule", failsafe: "fail-safe", lapsed: "lease lapsed: fail-safe" };
+
+export function WhyPanel({ device }: { device?: string }) {
+  if (device) return <WhyDevice key={device} device={device} />;
+  return (
+    <Panel title="Why?">
+      <p class="quiet padded">
+        Choose an inverter, in the diagram or the table, to see the rule behind its setpoint and the readings that it
+        came from.
+      </p>
+    </Panel>
+  );
+}
+
+/** One setpoint is explained, and the account stays still to be read. */
+function WhyDevice({ device }: { device: string }) {
+  const [times, setTimes] = useState(0);
+  const why = useAnswer<Why>(`/v1/why/${encodeURIComponent(device)}`, { since: times });
+  const at = useMemo(() => new Date().toLocaleTimeString("en-GB"), [why.value]);
+  const again = (
+    <span class="quiet">
+      {why.value && `at ${at}`} <button onClick={() => setTimes(times + 1)}>Ask again</button>
+    </span>
+  );
+  return (
+    <Panel title={`Why ${device}?`} aside={again}>
+      <Answered answer={why}>{({ outputs }) => outputs.map((account) => <Explanation account={account} />)}</Answered>
+    </Panel>
+  );
+}
+
+function Explanation({ account }: { account: Account }) {
+  const { output, setpoint, site, holder, readings, missing, disagreement } = account;
+  return (
+    <div class="why">
+      <p class="setpoint">
+        {output} = <b>{setpoint ? number(setpoint.value, 3, 0) : "unknown"}</b>{" "}
+        {setpoint && <Tag tone={setpoint.source !== "rule" && "warning"}>{SOURCES[setpoint.source]}</Tag>}
+      </p>
+      <p class="quiet">
+        Site {site}, held by {holder ?? "nobody"}
+        {setpoint && `, on the plan of revision ${setpoint.revision}`}
+      </p>
+      {disagreement && <Notice tone="alarm">The central reference disagrees, which is a bug: {disagreement}</Notice>}
+      <Because reason={account.reason} />
+      {missing.length > 0 && <p>Missing: {some(missing.map(({ input, device }) => `${input}(${device})`))}.</p>}
+      {readings.length > 0 && <Readings readings={readings} />}
+    </div>
+  );
+}
+
+function Because({ reason }: { reason: Reason }) {
+  const offer = ({ rule, value, variables }: Candidate, verb: string) => (
+    <Derivation rule={rule} variables={variables} verdict={`${verb} ${number(value, 3, 0)}`} />
+  );
+  switch (reason.kind) {
+    case "rule":
+      return <>{[offer(reason.winner, "set it to"), ...reason.others.map((other) => offer(other, "also offered"))]}</>;
+    case "conflict":
+      return (
+        <>
+          {[<p>Rules disagree, and the output has no take.</p>, ...reason.candidates.map((it) => offer(it, "offered"))]}
+        </>
+      );
+    case "fault":
+      return <Derivation rule={reason.rule} variables={reason.variables} verdict={`failed: ${reason.fault}`} />;
+    case "missing_reading": {
+      const { input, device, site, site_silent } = reason.missing;
+      const where = site_silent
+        ? `Nothing came from its site, ${site}.`
+        : `Its site, ${site}, does not hear the device.`;
+      return <p>{`It could depend on ${input}(${device}), which has no fresh reading. ${where}`}</p>;
+    }
+    case "no_candidate":
+      return <p>No rule gives it a value.</p>;
+    case "lapsed":
+      return <p>No fresh answer reaches its site. {reason.silent.length > 0 && `Silent: ${some(reason.silent)}.`}</p>;
+    case "unreachable":
+      return <p>None of the site's hosts ({some(reason.hosts)}) both holds it and answers.</p>;
+    case "untraced":
+      return <p>It could not be traced: {reason.why}</p>;
+  }
+}
+
+function Derivation({ rule, variables, verdict }: { rule: Rule; variables: Variable[]; verdict: string }) {
+  return (
+    <div class="derivation">
+      <h3>
+        Line {rule.line} {verdict}
+      </h3>
+      <pre>{rule.text}</pre>
+      <dl>
+        {variables.map(({ name, value }) => (
+          <div>
+            <dt>{name}</dt>
+            <dd>{cell(value)}</dd>
+          </div>
+        ))}
+      </dl>
+    </div>
+  );
+}
+
+function Readings({ readings }: Pick<Account, "readings">) {
+  const oldest = readings.reduce((most, reading) => Math.max(most, reading.age_ms), 0);
+  return (
+    <details open>
+      <summary>
+        From {count(readings.length, "reading")}, the oldest {number(oldest)} ms old
+      </summary>
+      <DataTable<Account["readings"][0]>
+        rows={readings}
+        id={(it) => `${it.input} ${it.device}`}
+        columns={[
+          textColumn("Reading", (it) => `${it.input}(${it.device})`),
+          { title: "Values", show: (it) => it.values.map(({ value }) => cell(value)).join(", ") },
+          textColumn("Site", (it) => it.site),
+          numberColumn("Age ms", (it) => it.age_ms),
+        ]}
+      />
+    </details>
+  );
+}

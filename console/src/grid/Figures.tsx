@@ -1,0 +1,54 @@
+import type { Freshness } from "../api/types";
+import { Figure } from "../parts/basics";
+import { count, number, some } from "../parts/format";
+import { type Live, type Summary, total, voltageBand } from "./live";
+
+/** The totals of one feeder, or of many. */
+export function Figures({ summaries, live }: { summaries: Summary[]; live: Live }) {
+  const sum = (of: (summary: Summary) => number | undefined) => total(summaries.map(of));
+  const peaks = summaries.flatMap((it) => it.highestPu ?? []);
+  const over = summaries.filter((it) => voltageBand(it.highestPu, it.ceilingPu) === "over").length;
+  const [curtailed, failsafes] = [sum((it) => it.curtailed), sum((it) => it.failsafes)];
+  const ofInverters = `of ${count(sum((it) => it.feeder.inverters.length) ?? 0, "inverter")}`;
+  const limit = summaries.length === 1 ? `, limit ${number(summaries[0].ceilingPu, 3)}` : "";
+  return (
+    <div class="figures">
+      {live.pu && summaries.length > 1 && (
+        <Figure label="Over their limit" unit={`of ${count(summaries.length, "feeder")}`} tone={over > 0 && "alarm"}>
+          {over}
+        </Figure>
+      )}
+      {live.pu && (
+        <Figure label="Highest voltage" unit={`pu${limit}`} tone={over > 0 && "alarm"}>
+          {number(peaks.length > 0 ? Math.max(...peaks) : undefined, 3)}
+        </Figure>
+      )}
+      {live.kw && (
+        <Figure label="Solar output" unit={`of ${number(sum((it) => it.ratedKw))} kW`}>
+          {number(sum((it) => it.outputKw))}
+        </Figure>
+      )}
+      {live.limitKw && (
+        <Figure label="Curtailed" unit={ofInverters} tone={!!curtailed && "held"}>
+          {number(curtailed)}
+        </Figure>
+      )}
+      <Figure label="In fail-safe" unit={ofInverters} tone={!!failsafes && "warning"}>
+        {number(failsafes)}
+      </Figure>
+      <Age freshness={live.freshness} />
+    </div>
+  );
+}
+
+function Age({ freshness: { oldest_ms, unheard } }: { freshness: Freshness }) {
+  return unheard.length > 0 ? (
+    <Figure label="Sites unheard" unit={some(unheard, 2)} tone="warning">
+      {number(unheard.length)}
+    </Figure>
+  ) : (
+    <Figure label="Oldest reading" unit="s">
+      {number(oldest_ms === null ? null : oldest_ms / 1000, 1)}
+    </Figure>
+  );
+}

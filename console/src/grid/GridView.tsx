@@ -1,0 +1,104 @@
+import { useMemo, useState } from "preact/hooks";
+import type { Devices } from "../api/types";
+import { useAnswer } from "../api/useAnswer";
+import { Answered, Notice, Panel, Search, Tag } from "../parts/basics";
+import { type Column, DataTable, numberColumn, textColumn } from "../parts/DataTable";
+import { number } from "../parts/format";
+import { Figures } from "./Figures";
+import { FEEDER_STATES, feederState, type Live, liveOf, summarize, type Summary } from "./live";
+import type { Topology } from "./topology";
+
+/** The whole grid is the dearest thing to ask for, so it is asked for less often than the keepers would allow. */
+const every = ({ freshness }: Devices) => Math.max(1000, 2.5 * freshness.refresh_ms);
+const GAUGE_PU = { from: 0.98, to: 1.08 };
+const MOST_LARGE_TILES = 24;
+
+export function GridView({ topology }: { topology: Topology }) {
+  const devices = useAnswer<Devices>("/v1/devices", { every });
+  if (topology.feeders.size === 0) return <Notice>This grid model has no feeders. The other views still apply.</Notice>;
+  return <Answered answer={devices}>{(devices) => <Feeders topology={topology} devices={devices} />}</Answered>;
+}
+
+function Feeders({ topology, devices }: { topology: Topology; devices: Devices }) {
+  const [search, setSearch] = useState("");
+  const live = useMemo(() => liveOf(devices), [devices]);
+  const all = useMemo(
+    () => [...topology.feeders.values()].map((it) => summarize(it, topology, live)),
+    [topology, live],
+  );
+  const matches = (it: Summary) => `${it.feeder.id} ${it.feeder.controller} ${feederState(it).word}`.includes(search);
+  const rows = all.filter(matches).sort((a, b) => severity(b) - severity(a));
+  return (
+    <>
+      <Figures summaries={all} live={live} />
+      <Panel title="Every feeder" aside={<Legend />}>
+        <div class={all.length > MOST_LARGE_TILES ? "tiles" : "tiles large"}>
+          {all.map((summary) => (
+            <Tile key={summary.feeder.id} summary={summary} />
+          ))}
+        </div>
+      </Panel>
+      <Panel title="Worst first" aside={<Search label="Feeder, controller or state" onInput={setSearch} />}>
+        <DataTable rows={rows} columns={columns(live)} id={(it) => it.feeder.id} />
+      </Panel>
+    </>
+  );
+}
+
+function Legend() {
+  return (
+    <span class="legend">
+      {FEEDER_STATES.map((state) => (
+        <Tag tone={state.tone}>{state.word}</Tag>
+      ))}
+    </span>
+  );
+}
+
+function Tile({ summary }: { summary: Summary }) {
+  const { word, tone = "" } = feederState(summary);
+  return (
+    <a class={`tile ${tone}`} href={link(summary)} title={`${summary.feeder.id}: ${word}`}>
+      <span>{summary.feeder.id}</span>
+      <b>{summary.highestPu === undefined ? word : number(summary.highestPu, 3)}</b>
+    </a>
+  );
+}
+
+function columns(live: Live): (Column<Summary> | false)[] {
+  return [
+    { title: "Feeder", show: (it) => <a href={link(it)}>{it.feeder.id}</a>, sort: (it) => it.feeder.id },
+    { title: "State", show: (it) => <Tag tone={feederState(it).tone}>{feederState(it).word}</Tag>, sort: severity },
+    textColumn("Controller", (it) => it.feeder.controller),
+    !!live.pu && { title: `Voltage, ${GAUGE_PU.from} to ${GAUGE_PU.to} pu`, show: (it) => <Gauge summary={it} /> },
+    !!live.pu && numberColumn("Highest pu", (it) => it.highestPu, 3),
+    !!live.pu && numberColumn("Limit pu", (it) => it.ceilingPu, 3),
+    !!live.kw && numberColumn("Output kW", (it) => it.outputKw),
+    !!live.limitKw && numberColumn("Allowed kW", (it) => it.allowedKw),
+    numberColumn("Rated kW", (it) => it.ratedKw),
+    numberColumn("Inverters", (it) => it.feeder.inverters.length),
+    !!live.limitKw && numberColumn("Curtailed", (it) => it.curtailed),
+    numberColumn("Fail-safe", (it) => it.failsafes),
+  ];
+}
+
+/** A bar from the feeder's lowest voltage to its highest, and a mark at its limit. */
+function Gauge({ summary: { lowestPu, highestPu, ceilingPu } }: { summary: Summary }) {
+  const x = (pu: number) => 200 * Math.min(1, Math.max(0, (pu - GAUGE_PU.from) / (GAUGE_PU.to - GAUGE_PU.from)));
+  if (lowestPu === undefined || highestPu === undefined) return null;
+  return (
+    <svg class={highestPu > ceilingPu ? "gauge over" : "gauge"} width={200} height={14} aria-hidden>
+      <rect class="track" y={6} width={200} height={2} />
+      <rect class="range" x={x(lowestPu) - 1} y={3} width={x(highestPu) - x(lowestPu) + 1} height={8} />
+      <rect x={x(ceilingPu)} width={1.5} height={14} />
+    </svg>
+  );
+}
+
+function severity(summary: Summary) {
+  return -FEEDER_STATES.indexOf(feederState(summary));
+}
+
+function link({ feeder }: Summary) {
+  return `#/grid/${encodeURIComponent(feeder.id)}`;
+}

@@ -1,0 +1,17 @@
+import type { ComponentChildren } from "preact";
+import { useMemo } from "preact/hooks";
+import type { Facts, GridModel } from "../api/types";
+import { useAnswer } from "../api/useAnswer";
+import { Answered } from "../parts/basics";
+import { useCluster } from "../shell/context";
+import { ceilingsOf, feedersOf, type Topology } from "./topology";
+
+/** The model can be megabytes, so it is fetched again only after a deploy. */
+export function WithTopology({ children }: { children: (topology: Topology) => ComponentChildren }) {
+  const { status } = useCluster();
+  const model = useAnswer<GridModel>("/v1/model", { since: status.program?.revision });
+  const facts = useAnswer<Facts>("/v1/facts", { since: status.revision }).value;
+  const feeders = useMemo(() => model.value && feedersOf(model.value), [model.value]);
+  const topology = useMemo(() => feeders && { feeders, ceilingPu: ceilingsOf(facts) }, [feeders, facts]);
+  return <Answered answer={{ value: topology, error: model.error }}>{children}</Answered>;
+}

@@ -1,0 +1,117 @@
+// What the console makes of readings and setpoints. It knows three relations by name, `voltage(bus; pu)`,
+// `power(inverter; kw)` and `limit(inverter; kw)`, and leaves out what a program does not have.
+
+import type { Devices, Freshness, Source, Table } from "../api/types";
+import type { Tone } from "../parts/basics";
+import type { Feeder, Inverter, Topology } from "./topology";
+
+const NEAR_PU = 0.005;
+const ROUNDING_KW = 0.005;
+
+export type Output = { name: string; unit: string; values: Map<string, number>; sources: Map<string, Source> };
+export type Live = {
+  pu?: Map<string, number>;
+  kw?: Map<string, number>;
+  limitKw?: Map<string, number>;
+  outputs: Output[];
+  freshness: Freshness;
+};
+export type State = { word: string; tone?: Tone };
+
+export type Summary = {
+  feeder: Feeder;
+  ceilingPu: number;
+  highestPu?: number;
+  lowestPu?: number;
+  outputKw?: number;
+  allowedKw?: number;
+  ratedKw?: number;
+  curtailed: number;
+  failsafes: number;
+  /** Buses with no voltage, and inverters with no setpoint. */
+  unheard: number;
+};
+
+export function liveOf({ readings, setpoints, freshness }: Devices): Live {
+  const known = (tables: Table[], name: string, column: string) => {
+    const table = tables.find((table) => table.name === name && table.columns.includes(column));
+    return table && byDevice<number>(table, column);
+  };
+  const outputs = setpoints.map((table) => {
+    const unit = table.columns[1];
+    return {
+      name: table.name,
+      unit,
+      values: byDevice<number>(table, unit),
+      sources: byDevice<Source>(table, "source"),
+    };
+  });
+  return {
+    pu: known(readings, "voltage", "pu"),
+    kw: known(readings, "power", "kw"),
+    limitKw: known(setpoints, "limit", "kw"),
+    outputs,
+    freshness,
+  };
+}
+
+function byDevice<T>(table: Table, column: string) {
+  const at = table.columns.indexOf(column);
+  return new Map(table.rows.map((row) => [row[0] as string, row[at] as T]));
+}
+
+export const INVERTER_STATES = {
+  normal: { word: "normal" },
+  curtailed: { word: "curtailed", tone: "held" },
+  failsafe: { word: "fail-safe", tone: "warning" },
+  unheard: { word: "unheard", tone: "warning" },
+} satisfies Record<string, State>;
+
+export function inverterState({ id, ratedKw }: Inverter, live: Live): keyof typeof INVERTER_STATES {
+  const sources = live.outputs.flatMap((output) => output.sources.get(id) ?? []);
+  if (sources.length === 0) return live.freshness.unheard.length > 0 ? "unheard" : "normal";
+  if (sources.some((source) => source !== "rule")) return "failsafe";
+  return (live.limitKw?.get(id) ?? Infinity) < (ratedKw ?? 0) - ROUNDING_KW ? "curtailed" : "normal";
+}
+
+export function voltageBand(pu: number | undefined, ceilingPu: number) {
+  if (pu === undefined) return "unheard";
+  return pu > ceilingPu ? "over" : pu > ceilingPu - NEAR_PU ? "near" : "normal";
+}
+
+export function summarize(feeder: Feeder, topology: Topology, live: Live): Summary {
+  const volts = feeder.buses.flatMap((bus) => live.pu?.get(bus.id) ?? []);
+  const states = feeder.inverters.map((inverter) => inverterState(inverter, live));
+  const inState = (wanted: string) => states.filter((state) => state === wanted).length;
+  const sum = (of: (inverter: Inverter) => number | undefined) => total(feeder.inverters.map(of));
+  return {
+    feeder,
+    ceilingPu: topology.ceilingPu(feeder.id),
+    highestPu: volts.length > 0 ? Math.max(...volts) : undefined,
+    lowestPu: volts.length > 0 ? Math.min(...volts) : undefined,
+    outputKw: sum(({ id }) => live.kw?.get(id)),
+    allowedKw: sum(({ id }) => live.limitKw?.get(id)),
+    ratedKw: sum(({ ratedKw }) => ratedKw),
+    curtailed: inState("curtailed"),
+    failsafes: inState("failsafe"),
+    unheard: inState("unheard") + (live.pu ? feeder.buses.length - volts.length : 0),
+  };
+}
+
+/** Worst first. */
+export const FEEDER_STATES: (State & { holds: (summary: Summary) => boolean })[] = [
+  { word: "over limit", tone: "alarm", holds: (it) => voltageBand(it.highestPu, it.ceilingPu) === "over" },
+  { word: "fail-safe", tone: "warning", holds: (it) => it.failsafes > 0 },
+  { word: "partly unheard", tone: "warning", holds: (it) => it.unheard > 0 },
+  { word: "curtailing", tone: "held", holds: (it) => it.curtailed > 0 },
+  { word: "normal", holds: () => true },
+];
+
+export function feederState(summary: Summary) {
+  return FEEDER_STATES.find((state) => state.holds(summary))!;
+}
+
+/** Of those that are known, if any is. */
+export function total(values: (number | undefined)[]) {
+  return values.reduce((sum, value) => (value === undefined ? sum : (sum ?? 0) + value), undefined);
+}

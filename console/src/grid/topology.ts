@@ -1,0 +1,40 @@
+// The grid model as feeders, buses and inverters. A model may lack any of those files.
+
+import type { Cell, Facts, GridModel, Table } from "../api/types";
+
+/** The top of ANSI C84.1 range A, for a feeder with no `ceiling` fact. */
+const USUAL_CEILING_PU = 1.05;
+
+export type Inverter = { id: string; bus: string; ratedKw?: number };
+export type Bus = { id: string; controller: string; upstream?: string; inverters: Inverter[] };
+export type Feeder = { id: string; controller: string; baseKv?: string; buses: Bus[]; inverters: Inverter[] };
+export type Topology = { feeders: Map<string, Feeder>; ceilingPu: (feeder: string) => number };
+
+export function feedersOf(model: GridModel): Map<string, Feeder> {
+  const file = (name: string) => records<string>(model.tables.find((table) => table.name === name));
+  const feeders = new Map<string, Feeder>();
+  for (const { id, controller, base_kv } of file("feeder")) {
+    feeders.set(id, { id, controller, baseKv: base_kv, buses: [], inverters: [] });
+  }
+  const upstream = new Map(file("line").map((line) => [line.to_bus, line.from_bus]));
+  const buses = new Map<string, Bus>();
+  for (const { id, feeder, controller } of file("bus")) {
+    buses.set(id, { id, controller, upstream: upstream.get(id), inverters: [] });
+    feeders.get(feeder)?.buses.push(buses.get(id)!);
+  }
+  for (const { id, bus, rated_kw } of file("inverter")) {
+    buses.get(bus)?.inverters.push({ id, bus, ratedKw: rated_kw ? Number(rated_kw) : undefined });
+  }
+  feeders.forEach((feeder) => (feeder.inverters = feeder.buses.flatMap((bus) => bus.inverters)));
+  return feeders;
+}
+
+export function ceilingsOf(facts: Facts | undefined): Topology["ceilingPu"] {
+  const rows = facts?.facts.filter((fact) => fact.relation === "ceiling" && fact.in_use) ?? [];
+  const ceilings = new Map(rows.map(({ row }) => [row.feeder, Number(row.pu)]));
+  return (feeder) => ceilings.get(feeder) || USUAL_CEILING_PU;
+}
+
+function records<T extends Cell>(table: Table | undefined): Record<string, T>[] {
+  return table?.rows.map((row) => Object.fromEntries(table.columns.map((name, at) => [name, row[at] as T]))) ?? [];
+}

@@ -1,0 +1,57 @@
+import { useEffect, useRef, useState } from "preact/hooks";
+import type { Change, Role } from "../api/types";
+import { may, useCluster } from "../shell/context";
+
+const ROLE_NEEDED: Record<Change["do"], Role> = {
+  put: "operate",
+  delete: "operate",
+  shadow: "operate",
+  drop: "operate",
+  deploy: "administer",
+  promote: "administer",
+  rollback: "administer",
+};
+
+type Props = { change: Change; what: string; disabled?: boolean; primary?: boolean; children: string };
+
+/** Whatever can move a device is confirmed first. A shadow cannot. */
+export function ChangeButton({ change, what, disabled, primary, children }: Props) {
+  const { operator, save } = useCluster();
+  const [isAsking, setAsking] = useState(false);
+  const needed = ROLE_NEEDED[change.do];
+  const send = () => save(change, what);
+  return (
+    <>
+      <button
+        type="button"
+        class={primary ? "primary" : ""}
+        disabled={disabled || !may(operator, needed)}
+        title={may(operator, needed) ? undefined : `This needs the role ${needed}`}
+        onClick={() => (change.do === "shadow" || change.do === "drop" ? send() : setAsking(true))}
+      >
+        {children}
+      </button>
+      {isAsking && <Confirmation what={what} who={operator.name} confirm={send} close={() => setAsking(false)} />}
+    </>
+  );
+}
+
+function Confirmation(props: { what: string; who: string; confirm: () => void; close: () => void }) {
+  const dialog = useRef<HTMLDialogElement>(null);
+  useEffect(() => dialog.current?.showModal(), []);
+  return (
+    <dialog ref={dialog} onClose={props.close}>
+      <h2>Change what the grid runs?</h2>
+      <pre>{props.what}</pre>
+      <p class="quiet">
+        It takes effect as soon as it is saved, and is kept in the history, signed by <b>{props.who}</b>.
+      </p>
+      <form method="dialog" class="actions">
+        <button>Cancel</button>
+        <button class="primary" onClick={props.confirm}>
+          Sign and save
+        </button>
+      </form>
+    </dialog>
+  );
+}

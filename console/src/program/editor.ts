@@ -1,0 +1,92 @@
+// CodeMirror, set up for rules. It is most of the console's size, so it is loaded only when it is wanted.
+
+import { defaultKeymap, history, historyKeymap } from "@codemirror/commands";
+import { bracketMatching, HighlightStyle, StreamLanguage, syntaxHighlighting } from "@codemirror/language";
+import { type Diagnostic as Mark, lintGutter, setDiagnostics } from "@codemirror/lint";
+import { EditorState, type Text } from "@codemirror/state";
+import { drawSelection, EditorView, keymap, lineNumbers } from "@codemirror/view";
+import { tags } from "@lezer/highlight";
+import type { Diagnostic, Location } from "../api/types";
+
+const KEYWORD = /^(table|fact|input|output|failsafe|send|if|not|at|everywhere|optional|take|sum|min|max|avg|count)$/;
+
+const rules = StreamLanguage.define({
+  languageData: { commentTokens: { line: "//" } },
+  token(stream) {
+    if (stream.match(/^\/\/.*/)) return "comment";
+    if (stream.match(/^("[^"]*"|\d[\d_]*(\.\d+)?)/)) return "literal";
+    if (stream.match(/^@?[A-Z]\w*/)) return "variableName";
+    if (stream.match(/^\w+/)) return KEYWORD.test(stream.current()) ? "keyword" : null;
+    stream.next();
+    return null;
+  },
+});
+
+const colours = HighlightStyle.define([
+  { tag: tags.comment, color: "var(--quiet)" },
+  { tag: tags.keyword, color: "var(--held)", fontWeight: "600" },
+  { tag: tags.literal, color: "var(--good)" },
+  { tag: tags.variableName, color: "var(--demo)" },
+]);
+
+export class Editor {
+  private view: EditorView;
+
+  /** With no `onEdit`, it is only for reading. */
+  constructor(parent: HTMLElement, label: string, onEdit?: (text: string) => void) {
+    const editing = [
+      lineNumbers(),
+      lintGutter(),
+      history(),
+      keymap.of([...defaultKeymap, ...historyKeymap]),
+      EditorView.updateListener.of((update) => update.docChanged && onEdit?.(update.state.doc.toString())),
+    ];
+    const extensions = [
+      [rules, syntaxHighlighting(colours), bracketMatching(), drawSelection(), EditorView.lineWrapping],
+      EditorView.contentAttributes.of({ "aria-label": label }),
+      onEdit ? editing : EditorState.readOnly.of(true),
+    ];
+    this.view = new EditorView({ parent, extensions });
+  }
+
+  setText(text: string) {
+    const { doc } = this.view.state;
+    if (text !== doc.toString()) this.view.dispatch({ changes: { from: 0, to: doc.length, insert: text } });
+  }
+
+  /** Only labels in `file` can be marked. The others are in the grid model. */
+  mark(file: string, diagnostics: Diagnostic[]) {
+    const marks = diagnostics.flatMap(({ severity, title, labels }) =>
+      labels.flatMap((label, at): Mark[] => {
+        const message = [title, label.text].filter(Boolean).join(": ");
+        const place = range(this.view.state.doc, label);
+        return label.file === file ? [{ ...place, message, severity: at === 0 ? severity : "hint" }] : [];
+      }),
+    );
+    this.view.dispatch(setDiagnostics(this.view.state, marks));
+  }
+
+  reveal(location: Location) {
+    const { from, to } = range(this.view.state.doc, location);
+    this.view.dispatch({ selection: { anchor: from, head: to }, scrollIntoView: true });
+    this.view.focus();
+  }
+
+  apply(fix: Location) {
+    this.view.dispatch({ changes: { ...range(this.view.state.doc, fix), insert: fix.text }, scrollIntoView: true });
+  }
+
+  destroy() {
+    this.view.destroy();
+  }
+}
+
+/** The compiler counts characters from 1, and CodeMirror UTF-16 units from 0. */
+function range(doc: Text, { line, column, end_line, end_column }: Location) {
+  const offset = (line: number, column: number) => {
+    const { from, text } = doc.line(Math.min(line, doc.lines));
+    return from + [...text].slice(0, column - 1).join("").length;
+  };
+  const from = offset(line, column);
+  return { from, to: Math.max(from, offset(end_line, end_column)) };
+}

@@ -1,0 +1,100 @@
+import { useState } from "preact/hooks";
+import { call, logOut } from "../api/call";
+import type { Change, Operator, Outcome, Status } from "../api/types";
+import { useAnswer } from "../api/useAnswer";
+import { ControllersView } from "../controllers/ControllersView";
+import { FactsView } from "../facts/FactsView";
+import { FeederView } from "../feeder/FeederView";
+import { GridView } from "../grid/GridView";
+import { WithTopology } from "../grid/WithTopology";
+import { Notice, Tag } from "../parts/basics";
+import { ProgramView } from "../program/ProgramView";
+import { ClusterContext, useHash } from "./context";
+import { DemoBar } from "./DemoBar";
+import { type Receipt, ReceiptNotice } from "./ReceiptNotice";
+
+const STATUS_EVERY_MS = 2000;
+const TABS = ["Grid", "Controllers", "Program", "Facts"];
+
+export function Shell({ operator }: { operator: Operator }) {
+  const [, view = "grid", feeder] = useHash().split("/");
+  const [receipt, setReceipt] = useState<Receipt>();
+  const status = useAnswer<Status>("/v1/status", { every: () => STATUS_EVERY_MS, since: receipt?.outcome });
+
+  const save = async (change: Change, what: string, id?: string) => {
+    setReceipt({ what });
+    const outcome = await call<Outcome>("POST", "/local/changes", { change, id }).catch((error: Error) => error);
+    setReceipt({ what, outcome, repeat: (id) => save(change, what, id) });
+  };
+
+  return (
+    <>
+      <header>
+        <a class="brand" href="#/grid">
+          <img src="/icon.svg" alt="" width={22} /> poletop
+        </a>
+        <nav>
+          {TABS.map((tab) => (
+            <a href={`#/${tab.toLowerCase()}`} aria-current={view === tab.toLowerCase() ? "page" : undefined}>
+              {tab}
+            </a>
+          ))}
+        </nav>
+        {status.value && <InForce status={status.value} />}
+        <span>
+          <b>{operator.name}</b> may {operator.role}
+        </span>
+        <button onClick={logOut}>Log out</button>
+      </header>
+      {operator.demo && <DemoBar />}
+      <main>
+        {status.error && <Notice tone="alarm">Nothing here is up to date: {status.error}</Notice>}
+        {status.value?.alarms.map((alarm) => (
+          <Notice tone="alarm">{alarm}</Notice>
+        ))}
+        {status.value && (
+          <ClusterContext.Provider value={{ operator, status: status.value, save }}>
+            <View view={view} feeder={feeder} isDeployed={status.value.program !== null} />
+          </ClusterContext.Provider>
+        )}
+      </main>
+      {receipt && <ReceiptNotice receipt={receipt} dismiss={() => setReceipt(undefined)} />}
+    </>
+  );
+}
+
+function View({ view, feeder, isDeployed }: { view: string; feeder?: string; isDeployed: boolean }) {
+  if (!isDeployed) {
+    return (
+      <Notice>
+        Nothing is deployed yet. Begin with <code>poletop deploy PROGRAM --grid DIR</code>.
+      </Notice>
+    );
+  }
+  if (view === "controllers") return <ControllersView />;
+  if (view === "program") return <ProgramView />;
+  if (view === "facts") return <FactsView />;
+  return (
+    <WithTopology>
+      {(topology) =>
+        feeder ? (
+          <FeederView key={feeder} name={decodeURIComponent(feeder)} topology={topology} />
+        ) : (
+          <GridView topology={topology} />
+        )
+      }
+    </WithTopology>
+  );
+}
+
+function InForce({ status }: { status: Status }) {
+  return (
+    <span class="in-force" data-testid="in-force">
+      {!status.leader && <Tag tone="alarm">no keeper leads: nothing can be saved</Tag>}
+      {status.shadow && <Tag tone="held">shadow: {status.shadow.name}</Tag>}
+      <span>
+        <b>{status.program?.name ?? "no program"}</b> at revision {status.revision}
+      </span>
+    </span>
+  );
+}
