@@ -1,0 +1,211 @@
+// One operator's sitting at the console of a village of 12 controller processes. Each test goes on from the last.
+
+import assert from "node:assert/strict";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { after, afterEach, before, test } from "node:test";
+import { launch, photograph, ROOT, serve, visit } from "./rig.js";
+
+const folder = mkdtempSync(join(tmpdir(), "poletop-console-"));
+const errors = [];
+let demo, browser, page;
+
+const example = (name) => readFileSync(join(ROOT, "examples/programs", name), "utf8");
+const panel = (name) => page.getByRole("region", { name });
+const row = (id, within = page) => within.locator(`tr[data-id="${id}"]`);
+const press = (name, within = page) => within.getByRole("button", { name, exact: true }).click();
+const follow = (name, within = page) => within.getByRole("link", { name, exact: true }).first().click();
+const see = (text, within = page) => within.getByText(text).first().waitFor();
+const seeInForce = (name) => see(new RegExp(`^${name}$`), page.getByTestId("in-force"));
+const figure = async (name) => Number(await page.getByRole("group", { name }).locator("b").innerText());
+
+/** Looks at every frame, so as not to miss a state that passes. */
+function seeFeeder(state) {
+  return page.waitForFunction((state) => document.querySelector(".title .tag")?.textContent === state, state);
+}
+
+async function confirm(name, within = page) {
+  await press(name, within);
+  await press("Sign and save");
+}
+
+async function draft(name, text) {
+  await follow("Program");
+  await page.getByRole("textbox", { name: "Program" }).press("ControlOrMeta+a");
+  await page.keyboard.insertText(text);
+  await page.getByLabel("Name").fill(name);
+}
+
+before(async () => {
+  const scenario = join(import.meta.dirname, "village.toml");
+  browser = await launch();
+  demo = await serve("run", scenario, "--live", "--console", "--work", join(folder, "work"));
+});
+
+afterEach(() => assert.deepEqual(errors.splice(0), []));
+
+after(async () => {
+  await Promise.all([browser?.close(), demo?.stop()]);
+  rmSync(folder, { recursive: true });
+});
+
+test("without a login, nothing can be read, changed or pressed", async () => {
+  page = await visit(browser, demo.origin, errors);
+  await see("You are not logged in.");
+  await photograph(page, "login");
+  const code = demo.link.split("=")[1];
+  const body = JSON.stringify({ change: { do: "drop" } });
+  for (const authorization of ["", "Bearer ", `Bearer ${code}`]) {
+    const headers = { authorization, "content-type": "application/json" };
+    assert.equal((await fetch(`${demo.origin}/v1/status`, { headers })).status, 401);
+    for (const path of ["/local/changes", "/local/demo", "/v1/check"]) {
+      assert.equal((await fetch(demo.origin + path, { method: "POST", headers, body })).status, 401);
+    }
+  }
+});
+
+test("a link logs in one browser, once", async () => {
+  await page.goto(demo.link);
+  await seeInForce("curtail.rules");
+  assert.doesNotMatch(page.url(), /login/);
+  await page.reload();
+  await see("normal", row("f1"));
+  const thief = await visit(browser, demo.link, errors);
+  await see("That link is used up", thief);
+  await thief.close();
+});
+
+test("a feeder goes over its limit in the sun, and recovers", async () => {
+  await follow("f1", row("f1"));
+  await seeFeeder("normal");
+  assert.equal(await page.locator(".diagram .inverter").count(), await panel("Inverters").locator("tbody tr").count());
+  const cloudyKw = await figure("Solar output");
+  await Promise.all([seeFeeder("over limit"), press("Bring out the sun")]);
+  await photograph(page, "feeder-over");
+  await seeFeeder("curtailing");
+  assert.ok((await figure("Solar output")) > cloudyKw);
+});
+
+test("a curtailed inverter says why", async () => {
+  await page.locator(".diagram .inverter.curtailed").last().click();
+  const why = panel(/^Why f1i\d+\?/);
+  await see(/^Line (39|44) set it to/, why);
+  await see("Line 36 also offered", why);
+  await see("voltage(f1b", why);
+  await photograph(page, "feeder");
+  await follow("Grid");
+  await see("curtailing", row("f1"));
+  await photograph(page, "grid");
+});
+
+test("a hidden tab asks for nothing", async () => {
+  const hide = (value) => {
+    Object.defineProperty(document, "hidden", { value, configurable: true });
+    document.dispatchEvent(new Event("visibilitychange"));
+    const fetch = (window.realFetch ??= window.fetch);
+    window.fetch = (...call) => (value && reportError(new Error(`asked for ${call[0]} while hidden`)), fetch(...call));
+  };
+  await page.evaluate(hide, true);
+  await page.waitForTimeout(3000);
+  await Promise.all([page.waitForRequest("**/v1/devices"), page.evaluate(hide, false)]);
+});
+
+test("a fact is put and deleted, and the history says by whom", async () => {
+  await follow("Facts");
+  await page.getByPlaceholder("feeder").fill("f99");
+  await page.getByPlaceholder("number").fill("1.045");
+  await confirm("Put");
+  await see("Refused, and nothing has changed");
+  await page.getByPlaceholder("feeder").fill("f2");
+  await confirm("Put");
+  await see("put ceiling feeder=f2 pu=1.045", row(2, panel("History")));
+  await see(/^administer$/, row(2, panel("History")));
+  await see("feeder=f2 pu=1.045", panel("Facts in force"));
+  await photograph(page, "facts");
+  await confirm("Delete");
+  await see("There are none.", panel("Facts in force"));
+});
+
+test("a compile error is shown in place, blocks a deploy, and is fixed", async () => {
+  const lower = example("curtail.rules").replace("top(F, 1.05)", "top(F, 1.04)");
+  await draft("lower.rules", lower.replace("V)  if voltage(", "V)  if voltag("));
+  await see("1 error.");
+  await press("Line 30");
+  assert.equal(await page.locator(".cm-lintRange-error").innerText(), "voltag");
+  assert.ok(await page.getByRole("button", { name: "Deploy" }).isDisabled());
+  await photograph(page, "error");
+  await press("Write voltage");
+  await see("The compiler accepts it.");
+  await press("Show the plan");
+  await see("lower.rules on 12 controllers", panel("Localized plan"));
+});
+
+test("a shadow shows how it would differ, and is not in force", async () => {
+  await press("Run as shadow");
+  await see(/^[1-9]\d* of 150$/, row("limit", panel("Shadow")));
+  await seeInForce("curtail.rules");
+  await photograph(page, "program");
+  await confirm("Promote");
+  await seeInForce("lower.rules");
+  await panel("Shadow").waitFor({ state: "detached" });
+});
+
+test("a program with no voltage or power is deployed, and its feeders are still shown", async () => {
+  const program = `table bus(id; controller) at controller.
+table inverter(id; bus) at bus.
+input stamp(inverter; at_s: number) at inverter.
+output oldest(inverter; at_s: number) at inverter.
+failsafe oldest(I, 0) if inverter(I, _).
+oldest(I, 7) if stamp(I, _).
+`;
+  await draft("bare.rules", program);
+  await confirm("Deploy");
+  await seeInForce("bare.rules");
+  await follow("Grid");
+  await follow("f1", row("f1"));
+  await see("7.00", row("f1i0"));
+  assert.equal(await page.getByText(/voltage/i).count(), 0);
+  await photograph(page, "bare");
+});
+
+test("a rollback brings back the first program", async () => {
+  await follow("Program");
+  await confirm("Roll back", row(1, panel("Deploys")));
+  await seeInForce("curtail.rules");
+  await see("Fair over-voltage curtailment", panel("Program in force"));
+});
+
+test("a viewer can look, and the keepers refuse the viewer's changes", async (t) => {
+  const served = await serve("console", "--no-open", "--profile", join(folder, "work/operators/view.toml"));
+  t.after(served.stop);
+  const viewer = await visit(browser, served.link, errors);
+  await follow("Program", viewer);
+  assert.ok(await row(1, viewer).getByRole("button", { name: "Roll back" }).isDisabled());
+  assert.equal(await viewer.getByText("Bring out the sun").count(), 0);
+
+  const token = await viewer.evaluate(() => localStorage.getItem("poletop session"));
+  const headers = { authorization: `Bearer ${token}`, "content-type": "application/json" };
+  const post = (path, body) => fetch(served.origin + path, { method: "POST", headers, body: JSON.stringify(body) });
+  const outcome = await (await post("/local/changes", { change: { do: "rollback" } })).json();
+  assert.equal(outcome.outcome, "refused");
+  assert.match(outcome.reason, /has the role view/);
+  assert.equal((await post("/local/demo", { do: "sun" })).status, 404);
+
+  await press("Log out", viewer);
+  await see("You are logged out.", viewer);
+  assert.equal((await fetch(`${served.origin}/v1/status`, { headers })).status, 401);
+  await viewer.close();
+});
+
+test("a killed controller's site is rehomed, though it led the keepers", async () => {
+  await follow("Controllers");
+  const leader = await page.locator(".title .tag", { hasText: "leader" }).locator("b").innerText();
+  for (const name of ["p1", leader]) {
+    await see(/^home$/, row(name));
+    await press("Kill for 20 s", row(name));
+    await row(name).filter({ hasText: "rehomed" }).filter({ hasText: "silent" }).waitFor();
+    assert.notEqual(await row(name).locator("td").nth(3).innerText(), name);
+  }
+  await photograph(page, "controllers");
+});
