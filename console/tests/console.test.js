@@ -5,6 +5,7 @@ import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
+import { lakeshore } from "./lakeshore.js";
 import { launch, photograph, ROOT, serve, visit } from "./rig.js";
 
 const folder = mkdtempSync(join(tmpdir(), "poletop-console-"));
@@ -196,6 +197,27 @@ test("a viewer can look, and the keepers refuse the viewer's changes", async (t)
   await see("You are logged out.", viewer);
   assert.equal((await fetch(`${served.origin}/v1/status`, { headers })).status, 401);
   await viewer.close();
+});
+
+test("Lakeshore's 520 feeders can be searched, and its largest is drawn whole", async (t) => {
+  const { model, devices } = lakeshore(join(folder, "lakeshore"), "f300");
+  await page.route("**/v1/model", (route) => route.fulfill({ json: model }));
+  await page.route("**/v1/devices*", (route) => route.fulfill({ json: devices }));
+  t.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  await follow("Grid");
+  await see("of 520 feeders");
+  assert.equal(await page.locator(".tile").count(), 520);
+  assert.match(await page.locator("tbody tr").first().innerText(), /^f300\s+over limit/);
+  await photograph(page, "lakeshore");
+  await page.getByRole("searchbox").fill("f519");
+  await row("f519").waitFor();
+  await page.getByTitle(/^f1:/).click();
+  await see("of 800 inverters");
+  const marks = await page
+    .locator(".diagram .inverter")
+    .evaluateAll((all) => all.map((it) => it.getBoundingClientRect()));
+  assert.equal(new Set(marks.map(({ x, y }) => `${x} ${y}`)).size, 800);
+  await photograph(page, "lakeshore-feeder");
 });
 
 test("a killed controller's site is rehomed, though it led the keepers", async () => {

@@ -8,11 +8,12 @@ import { chromium } from "playwright-core";
 
 export const ROOT = resolve(import.meta.dirname, "../..");
 const TARGET = resolve(ROOT, process.env.CARGO_TARGET_DIR ?? "target");
+export const POLETOP = join(TARGET, "debug/poletop");
 const PATIENCE_MS = 45_000;
 
 /** Runs a poletop command that serves a console, and resolves once it has printed a login link. */
 export function serve(...args) {
-  const child = spawn(join(TARGET, "debug/poletop"), args, { stdio: ["ignore", "ignore", "pipe"] });
+  const child = spawn(POLETOP, args, { stdio: ["ignore", "ignore", "pipe"] });
   const ended = once(child, "exit");
   const said = [];
   const stop = () => (child.kill("SIGINT"), ended);
@@ -32,11 +33,12 @@ export function launch() {
   return chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
 }
 
-/** A page in a browser profile of its own. Its uncaught errors are added to `errors`. */
+/** A page in a browser profile of its own. Its uncaught errors, and whatever its security policy blocks, are added to `errors`. */
 export async function visit(browser, url, errors) {
   const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
   page.setDefaultTimeout(PATIENCE_MS);
   page.on("pageerror", (error) => errors.push(error));
+  page.on("console", (line) => line.text().includes("Content Security Policy") && errors.push(line.text()));
   await page.goto(url);
   return page;
 }

@@ -44,7 +44,7 @@ export function DiagramLegend({ hasVoltage }: { hasVoltage: boolean }) {
   );
   return (
     <span class="legend">
-      {hasVoltage && [key("bus", "normal", "bus"), key("bus", "near", "near limit"), key("bus", "over", "over")]}
+      {hasVoltage && [key("bus", "normal", "bus"), key("bus", "over", "over limit")]}
       {Object.entries(INVERTER_STATES).map(([state, { word }]) =>
         key("inverter", state, state === "normal" ? "inverter" : word),
       )}

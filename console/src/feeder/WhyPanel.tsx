@@ -95,11 +95,11 @@ function Derivation({ rule, variables, verdict }: { rule: Rule; variables: Varia
       <h3>
         Line {rule.line} {verdict}
       </h3>
-      <pre>{rule.text}</pre>
+      <pre>{rule.text.replace(/\n +/g, "\n  ")}</pre>
       <dl>
         {variables.map(({ name, value }) => (
           <div>
-            <dt>{name}</dt>
+            <dt>{name} =</dt>
             <dd>{cell(value)}</dd>
           </div>
         ))}

@@ -28,13 +28,14 @@ function Feeders({ topology, devices }: { topology: Topology; devices: Devices }
   );
   const matches = (it: Summary) => `${it.feeder.id} ${it.feeder.controller} ${feederState(it).word}`.includes(search);
   const rows = all.filter(matches).sort((a, b) => severity(b) - severity(a));
+  const isLarge = all.length <= MOST_LARGE_TILES;
   return (
     <>
       <Figures summaries={all} live={live} />
       <Panel title="Every feeder" aside={<Legend />}>
-        <div class={all.length > MOST_LARGE_TILES ? "tiles" : "tiles large"}>
+        <div class={isLarge ? "tiles large" : "tiles"}>
           {all.map((summary) => (
-            <Tile key={summary.feeder.id} summary={summary} />
+            <Tile key={summary.feeder.id} summary={summary} isLarge={isLarge} />
           ))}
         </div>
       </Panel>
@@ -55,12 +56,13 @@ function Legend() {
   );
 }
 
-function Tile({ summary }: { summary: Summary }) {
+function Tile({ summary, isLarge }: { summary: Summary; isLarge: boolean }) {
   const { word, tone = "" } = feederState(summary);
   return (
     <a class={`tile ${tone}`} href={link(summary)} title={`${summary.feeder.id}: ${word}`}>
       <span>{summary.feeder.id}</span>
-      <b>{summary.highestPu === undefined ? word : number(summary.highestPu, 3)}</b>
+      <b>{number(summary.highestPu, 3)}</b>
+      {isLarge && <span>{word}</span>}
     </a>
   );
 }

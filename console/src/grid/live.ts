@@ -5,7 +5,6 @@ import type { Devices, Freshness, Source, Table } from "../api/types";
 import type { Tone } from "../parts/basics";
 import type { Feeder, Inverter, Topology } from "./topology";
 
-const NEAR_PU = 0.005;
 const ROUNDING_KW = 0.005;
 
 export type Output = { name: string; unit: string; values: Map<string, number>; sources: Map<string, Source> };
@@ -76,7 +75,7 @@ export function inverterState({ id, ratedKw }: Inverter, live: Live): keyof type
 
 export function voltageBand(pu: number | undefined, ceilingPu: number) {
   if (pu === undefined) return "unheard";
-  return pu > ceilingPu ? "over" : pu > ceilingPu - NEAR_PU ? "near" : "normal";
+  return pu > ceilingPu ? "over" : "normal";
 }
 
 export function summarize(feeder: Feeder, topology: Topology, live: Live): Summary {

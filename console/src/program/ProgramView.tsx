@@ -95,9 +95,9 @@ function Finding({ diagnostic, editor }: { diagnostic: Diagnostic; editor?: Edit
     <div class="finding">
       <Tag tone={severity === "error" ? "alarm" : "warning"}>{severity}</Tag>
       <div>
-        <b>{title}</b>
+        <b>{withCode(title)}</b>
         {notes.map((note) => (
-          <p class="quiet">{note}</p>
+          <p class="quiet">{withCode(note)}</p>
         ))}
       </div>
       {fixes.map((fix) => (
@@ -106,4 +106,9 @@ function Finding({ diagnostic, editor }: { diagnostic: Diagnostic; editor?: Edit
       {labels[0] && <button onClick={() => editor?.reveal(labels[0])}>Line {labels[0].line}</button>}
     </div>
   );
+}
+
+/** The compiler puts the program's own words between backticks. */
+function withCode(text: string) {
+  return text.split("`").map((part, at) => (at % 2 ? <code>{part}</code> : part));
 }

@@ -42,7 +42,7 @@ export function Shell({ operator }: { operator: Operator }) {
         </nav>
         {status.value && <InForce status={status.value} />}
         <span>
-          <b>{operator.name}</b> may {operator.role}
+          Logged in as <b>{operator.name}</b> {operator.name !== operator.role && `(${operator.role})`}
         </span>
         <button onClick={logOut}>Log out</button>
       </header>
