@@ -1,12 +1,15 @@
 //! The plant's clock, as the runner reads it.
 
 use std::path::Path;
-use std::time::{Duration, SystemTime};
+use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use nix::time::ClockId;
 use poletop_record::Time;
 use serde::{Deserialize, Serialize};
+
+use crate::Options;
+use crate::cluster::Cluster;
 
 /// The plant's time 0 on the machine's monotonic clock, which all its processes share and nobody can step.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -15,13 +18,17 @@ pub struct Clock {
 }
 
 impl Clock {
-    pub fn starting_now() -> Clock {
-        Clock { origin_us: monotonic_us() }
+    /// On one machine, it starts now.
+    pub fn of(options: &Options, cluster: &Cluster) -> Result<Clock> {
+        match &options.share {
+            Some(share) => Clock::starting_at(UNIX_EPOCH + Duration::from_secs(share.start), &cluster.scratch()),
+            None => Ok(Clock { origin_us: monotonic_us() }),
+        }
     }
 
     /// Machines agree on a start by their wall clocks, and read them only once: the answer is kept in `folder`, and
     /// serves a restarted runner for as long as the machine itself has not rebooted.
-    pub fn starting_at(start: SystemTime, folder: &Path) -> Result<Clock> {
+    fn starting_at(start: SystemTime, folder: &Path) -> Result<Clock> {
         let boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id")?;
         let path = folder.join(format!("clock-{}.json", boot.trim()));
         if let Some(clock) = std::fs::read(&path).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()) {

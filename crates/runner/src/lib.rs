@@ -9,6 +9,7 @@ mod cluster;
 mod demo;
 mod disk;
 mod fleet;
+mod machines;
 mod meter;
 mod operator;
 mod placement;
@@ -25,7 +26,18 @@ use std::path::PathBuf;
 
 pub use placement::{Claim, Placement};
 pub use relay::Relay;
+pub use machines::Machines;
 pub use run::{Interrupted, run};
+
+/// For the benchmark's peers, which run other programs on the same plant and with the same faults.
+pub mod parts {
+    pub use crate::clock::Clock;
+    pub use crate::cluster::Cluster;
+    pub use crate::fleet::Fleet;
+    pub use crate::plant::Plant;
+    pub use crate::process::Process;
+    pub use crate::run::place;
+}
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -63,7 +75,7 @@ pub struct Share {
 }
 
 impl Share {
-    fn for_record(&self) -> poletop_record::Share {
+    pub fn for_record(&self) -> poletop_record::Share {
         poletop_record::Share { machine: self.machine, machines: self.machines.len(), start: self.start }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::{Duration, UNIX_EPOCH};
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
@@ -57,7 +57,7 @@ pub fn run(scenario: &Scenario, options: &Options, interrupt: &AtomicBool) -> Re
     ended
 }
 
-fn place(scenario: &Scenario, options: &Options) -> Result<(Claim, Placement)> {
+pub fn place(scenario: &Scenario, options: &Options) -> Result<(Claim, Placement)> {
     let Some(share) = &options.share else {
         let claim = Claim::any_loopback()?;
         let placement = Placement::new(scenario, vec![claim.address], 0, 0)?;
@@ -99,10 +99,7 @@ impl<'a> Run<'a> {
             Relay::start(&placement, Network::new(&cluster.roster, scenario.links, scenario.seed), options.relay)?;
         let fleet = Fleet::new(options.poletop.clone(), scenario, cluster, &placement)?;
         let mut plant = Plant::start(scenario, cluster, &placement, options)?;
-        let clock = match &options.share {
-            Some(share) => Clock::starting_at(UNIX_EPOCH + Duration::from_secs(share.start), &cluster.scratch())?,
-            None => Clock::starting_now(),
-        };
+        let clock = Clock::of(options, cluster)?;
         plant.send(&Command::Start { origin: clock.origin() })?;
         let mut record = Record::default();
         (record.run.seed, record.run.roster) = (scenario.seed, cluster.roster.clone());

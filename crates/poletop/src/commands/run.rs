@@ -1,10 +1,9 @@
-use std::net::IpAddr;
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use poletop_runner::{Interrupted, Options, Share};
+use poletop_runner::{Interrupted, Machines, Options, Share};
 use poletop_scenario::Scenario;
 
 use super::conclude::Outputs;
@@ -46,28 +45,6 @@ pub struct Run {
     machines: Option<Machines>,
 }
 
-#[derive(clap::Args)]
-#[command(next_help_heading = "On several machines (join their records with `poletop merge`)")]
-#[group(requires_all = ["machine", "of", "start", "authority", "work", "record"], conflicts_with = "report")]
-struct Machines {
-    /// Run only this machine's share, counting from 0
-    #[arg(long, value_name = "I", required = false)]
-    machine: usize,
-    /// Every machine's IP address, in the same order on all
-    #[arg(long, value_name = "IP,IP,...", value_delimiter = ',')]
-    of: Vec<IpAddr>,
-    /// When to start, in seconds since 1970; the same on all, and when restarting after a power cut
-    #[arg(long, value_name = "TIME", required = false)]
-    start: u32,
-    /// The authority.key that `poletop init` made; the same on all
-    #[arg(long, value_name = "FILE", required = false)]
-    authority: PathBuf,
-    /// The first N machines have the plant, and each area's controllers are spread over the rest [default: each
-    /// machine has whole areas, with their plant]
-    #[arg(long, value_name = "N")]
-    plants: Option<usize>,
-}
-
 impl Run {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let mut scenario = Scenario::load(&self.scenario)?;
@@ -82,13 +59,7 @@ impl Run {
             live: self.live,
             console: self.console.then_some(poletop_console::Options { port: 0, open: self.open }),
             relay: !self.no_relay,
-            share: self.machines.map(|Machines { machine, of, start, authority, plants }| Share {
-                machine,
-                machines: of,
-                plants: plants.unwrap_or(0),
-                start: start.into(),
-                authority,
-            }),
+            share: self.machines.map(Share::from),
         };
         let interrupt = interrupt()?;
         let record = match poletop_runner::run(&scenario, &options, &interrupt) {

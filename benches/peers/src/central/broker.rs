@@ -1,0 +1,97 @@
+//! The central machine: `nats-server`, and the centre beside it with no delay between them.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+use std::time::Duration;
+
+use anyhow::Result;
+use itertools::Itertools;
+use poletop_record::{Time, Usage};
+use poletop_runner::parts::{Cluster, Process};
+use poletop_trust::{Authority, Identity};
+
+use super::Settings;
+use super::serve::CentreConfig;
+use crate::curtail::Model;
+
+pub const NAME: &str = "centre";
+
+pub struct Broker {
+    folder: PathBuf,
+    nats_server: PathBuf,
+    processes: Vec<Process>,
+    /// Of those that are running, at second 0.
+    cpu_before: Duration,
+    usage: Usage,
+}
+
+impl Broker {
+    /// Writes its key and configurations, and starts nothing.
+    pub fn new(model: &Model, cluster: &Cluster, address: SocketAddr, settings: &Settings) -> Result<Broker> {
+        let (folder, authority) = (cluster.scratch(), Authority::load(&cluster.layout.authority_key())?);
+        let (credentials, trusted) = (folder.join("centre.pem"), folder.join("authority.pem"));
+        authority.issue(&Identity::gateway(NAME))?.save(&credentials)?;
+        std::fs::write(&trusted, authority.certificate_pem())?;
+        let tls = format!("cert_file: {credentials:?}, key_file: {credentials:?}, ca_file: {trusted:?}");
+        std::fs::write(
+            folder.join("nats.conf"),
+            format!("listen: {address}\ntls {{ {tls}, verify: true, timeout: 10 }}"),
+        )?;
+
+        let areas = cluster.roster.0.iter().map(|member| &member.area).zip(0..).into_group_map();
+        let mut workers: Vec<Vec<usize>> = vec![Vec::new(); usize::from(settings.workers).min(areas.len())];
+        for sites in areas.into_values().sorted_by_key(|sites| (sites.len(), sites[0])).rev() {
+            workers.iter_mut().min_by_key(|worker| worker.len()).expect("there is an area").extend(sites);
+        }
+        let batch_every = settings.batch_every();
+        let config = CentreConfig { model: model.clone(), credentials, broker: address, batch_every, workers };
+        std::fs::write(folder.join("centre.json"), serde_json::to_vec(&config)?)?;
+        let (nats_server, cpu_before, usage) = (settings.nats_server.clone(), Duration::ZERO, Usage::default());
+        Ok(Broker { folder, nats_server, processes: Vec::new(), cpu_before, usage })
+    }
+
+    pub fn start(&mut self, peers: &Path) -> Result<()> {
+        // nats-server does not watch its standard input, so the kernel is asked to end it with the runner.
+        let mut nats = Command::new("setpriv");
+        nats.args(["--pdeathsig", "KILL"]).arg(&self.nats_server).arg("-c").arg(self.folder.join("nats.conf"));
+        let mut centre = Command::new(peers);
+        centre.arg("centre").arg(self.folder.join("centre.json"));
+        for (mut command, log) in [(nats, "nats.log"), (centre, "centre.log")] {
+            self.processes.push(Process::start(&mut command, &self.folder.join(log))?);
+        }
+        Ok(())
+    }
+
+    pub fn is_running(&self) -> bool {
+        !self.processes.is_empty()
+    }
+
+    pub fn begin(&mut self) {
+        self.cpu_before = self.cpu();
+    }
+
+    pub fn kill(&mut self) {
+        let cpu = self.cpu().saturating_sub(std::mem::take(&mut self.cpu_before));
+        *self.usage.cpu_s.get_or_insert(0.0) += cpu.as_secs_f64();
+        self.processes.clear();
+    }
+
+    pub fn death(&mut self) -> Option<String> {
+        self.processes.iter_mut().find_map(Process::death).map(|how| format!("the centre died unasked ({how})"))
+    }
+
+    pub fn sample_memory(&mut self, at: Time) {
+        self.usage.resident.push((at, self.processes.iter().filter_map(Process::resident_bytes).sum()));
+    }
+
+    /// Both processes together.
+    pub fn finish(mut self) -> Usage {
+        self.kill();
+        self.usage
+    }
+
+    fn cpu(&self) -> Duration {
+        self.processes.iter().filter_map(Process::cpu).sum()
+    }
+}

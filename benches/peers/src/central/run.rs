@@ -1,0 +1,221 @@
+//! Runs a scenario on Central's processes, with the parts of Poletop's own runner.
+
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use poletop_plant::Outage;
+use poletop_plant::process::Command;
+use poletop_record::{Fault, FaultKind, Record, Time};
+use poletop_runner::parts::{Clock, Cluster, Fleet, Plant, place};
+use poletop_runner::{Machines, Options, Placement, Share};
+use poletop_scenario::{Action, Member, START_LIMIT, Scenario, Timeline, Traffic};
+
+use super::broker::{self, Broker};
+use super::proxy::{Proxy, lock};
+use super::serve::{FORWARDER_FILE, ForwarderConfig};
+use crate::conclude::new_record;
+use crate::curtail::Model;
+
+const BROKER_PORT: u16 = 4222;
+const TICK: Duration = Duration::from_millis(10);
+/// The plant's shards are told of second 0 this far ahead.
+const NOTICE: Duration = Duration::from_millis(100);
+const ROUNDS_EVERY: Duration = Duration::from_secs(2);
+
+#[derive(clap::Args)]
+pub struct Settings {
+    /// How often a forwarder sends its readings. A voltage that crosses its limit is sent at once
+    #[arg(long, value_name = "MS", default_value_t = 200, value_parser = clap::value_parser!(u64).range(10..=800))]
+    batch_ms: u64,
+    /// The centre's dataflow threads
+    #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..))]
+    pub workers: u8,
+    /// Kill the centre and its broker at one second of the scenario, and start them again at another
+    #[arg(long, num_args = 2, value_names = ["FROM", "TO"])]
+    centre_down: Vec<u64>,
+    /// `benches/run --install` puts one here. Only the first machine needs it
+    #[arg(long, value_name = "FILE", default_value = "target/tools/nats/usr/sbin/nats-server")]
+    pub nats_server: PathBuf,
+    /// Keep keys, configurations and logs in this new folder [default: a temporary one]
+    #[arg(long, value_name = "DIR")]
+    work: Option<PathBuf>,
+    #[command(flatten)]
+    machines: Option<Machines>,
+}
+
+impl Settings {
+    pub fn batch_every(&self) -> Duration {
+        Duration::from_millis(self.batch_ms)
+    }
+}
+
+struct Run<'a> {
+    options: &'a Options,
+    settings: &'a Settings,
+    clock: Clock,
+    fleet: Fleet,
+    plant: Plant,
+    proxy: Proxy,
+    /// On the first machine.
+    broker: Option<Broker>,
+    record: Record,
+}
+
+pub fn run(scenario: &Scenario, scenario_file: &Path, settings: &Settings) -> Result<Record> {
+    rlimit::increase_nofile_limit(u64::MAX)?;
+    let options = Options {
+        poletop: std::env::current_exe()?,
+        scenario_file: scenario_file.to_owned(),
+        work: settings.work.clone(),
+        disks: None,
+        profile: None,
+        live: false,
+        relay: true,
+        share: settings.machines.clone().map(Share::from),
+    };
+    let (_claim, placement) = place(scenario, &options)?;
+    let cluster = Cluster::init(scenario, &placement, &options)?;
+    let mut run = Run::start(scenario, &options, settings, &cluster, &placement)?;
+    run.await_control()?;
+    let at_zero = run.begin(scenario.length)?;
+    run.follow(Timeline::new(scenario))?;
+    run.finish(&at_zero, &placement)
+}
+
+impl<'a> Run<'a> {
+    fn start(
+        scenario: &Scenario,
+        options: &'a Options,
+        settings: &'a Settings,
+        cluster: &Cluster,
+        placement: &Placement,
+    ) -> Result<Run<'a>> {
+        let (model, mut roster) = (Model::of(&scenario.grid)?, cluster.roster.clone());
+        roster.0.push(Member { name: broker::NAME.into(), area: broker::NAME.into(), is_pole: false });
+        let here = placement.controllers_here().collect::<Vec<_>>().into_iter();
+        let forwarders = here.map(|site| (site, placement.public(site)));
+        for (site, broker) in forwarders.clone() {
+            let (area, parts) = (roster.0[site].area.clone(), model.sites[site].clone());
+            let config = ForwarderConfig { site, area, parts, broker, batch_every: settings.batch_every() };
+            let path = cluster.layout.config(cluster.name(site)).with_file_name(FORWARDER_FILE);
+            std::fs::write(path, serde_json::to_vec(&config)?)?;
+        }
+        let first = options.share.as_ref().map_or(placement.here(), |share| share.machines[0]);
+        let address = SocketAddr::new(first, BROKER_PORT);
+        let mut run = Run {
+            proxy: Proxy::start((&roster, scenario.links, scenario.seed), forwarders, address)?,
+            broker: placement.is_first().then(|| Broker::new(&model, cluster, address, settings)).transpose()?,
+            fleet: Fleet::new(options.poletop.clone(), scenario, cluster, placement)?,
+            plant: Plant::start(scenario.seed, cluster, placement, options)?,
+            clock: Clock::of(options, cluster)?,
+            record: new_record(scenario, roster),
+            options,
+            settings,
+        };
+        run.record.run.share = options.share.as_ref().map(Share::for_record);
+        run.plant.send(&Command::Start { origin: run.clock.origin() })?;
+        std::thread::sleep(run.clock.until(Time(0)));
+        run.broker.iter_mut().try_for_each(|broker| broker.start(&options.poletop))?;
+        run.fleet.start(&[])?;
+        Ok(run)
+    }
+
+    fn await_control(&mut self) -> Result<()> {
+        self.record.run.zero = Time(0) + START_LIMIT;
+        self.record.run.all_controlled = !self.plant.is_here();
+        while self.clock.now() + NOTICE < self.record.run.zero {
+            std::thread::sleep(TICK);
+            self.check_alive()?;
+            if self.plant.progress()?.is_some_and(|progress| progress.controlled == progress.driven) {
+                self.record.run.all_controlled = true;
+                if self.options.share.is_none() {
+                    self.record.run.zero = self.clock.now() + NOTICE;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn check_alive(&mut self) -> Result<()> {
+        match self.broker.as_mut().and_then(Broker::death).or(self.fleet.deaths().pop()) {
+            Some(death) => bail!(death),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the counts so far.
+    fn begin(&mut self, length: Duration) -> Result<Vec<(Traffic, u64)>> {
+        let zero = self.record.run.zero;
+        self.record.run.end = zero + length;
+        self.plant.send(&Command::Begin { zero })?;
+        self.plant.send(&Command::Stop { end: self.record.run.end })?;
+        std::thread::sleep(self.clock.until(zero));
+        let counts = self.counts();
+        self.broker.iter_mut().for_each(Broker::begin);
+        self.fleet.begin().map(|()| counts)
+    }
+
+    fn counts(&self) -> Vec<(Traffic, u64)> {
+        let links = lock(&self.proxy.links);
+        links.segments_in.iter().enumerate().map(|(end, segments)| (links.network.traffic(end), *segments)).collect()
+    }
+
+    fn follow(&mut self, mut timeline: Timeline) -> Result<()> {
+        let (zero, end) = (self.record.run.zero, self.record.run.end);
+        let mut next_rounds = zero;
+        while self.clock.now() < end {
+            let elapsed = self.clock.now() - zero;
+            timeline.due(elapsed, |_| Vec::new()).iter().try_for_each(|action| self.carry_out(action))?;
+            self.fail_centre(elapsed)?;
+            if self.clock.now() >= next_rounds {
+                self.check_alive()?;
+                self.fleet.sample_memory(next_rounds);
+                self.broker.iter_mut().for_each(|broker| broker.sample_memory(next_rounds));
+                next_rounds = next_rounds + ROUNDS_EVERY;
+            }
+            std::thread::sleep(self.clock.until(timeline.next_at().map_or(end, |at| zero + at)).min(TICK));
+        }
+        Ok(())
+    }
+
+    fn carry_out(&mut self, action: &Action) -> Result<()> {
+        let at = self.clock.now();
+        self.fleet.carry_out(action)?;
+        let network = &mut lock(&self.proxy.links).network;
+        if let Action::Network(change) = action {
+            network.change(change);
+        }
+        self.record.note(at, action, network);
+        Outage::of(action).map_or(Ok(()), |outage| self.plant.send(&Command::Outage(outage)))
+    }
+
+    fn fail_centre(&mut self, elapsed: Duration) -> Result<()> {
+        let (Some(broker), &[from, to]) = (&mut self.broker, &self.settings.centre_down[..]) else { return Ok(()) };
+        let kind = match ((from..to).contains(&elapsed.as_secs()), broker.is_running()) {
+            (true, true) => {
+                broker.kill();
+                FaultKind::Kill
+            }
+            (false, false) => broker.start(&self.options.poletop).map(|()| FaultKind::Restart)?,
+            _ => return Ok(()),
+        };
+        self.record.faults.push(Fault { at: self.clock.now(), kind, controller: broker::NAME.into() });
+        Ok(())
+    }
+
+    fn finish(mut self, at_zero: &[(Traffic, u64)], placement: &Placement) -> Result<Record> {
+        let (counts, mut usages, centre) = (self.counts(), self.fleet.usage(), placement.controllers());
+        usages.extend(self.broker.take().map(|broker| (centre, broker.finish())));
+        let Record { run, faults, .. } = &mut self.record;
+        for (end, (now, at_zero)) in counts.into_iter().zip(at_zero).enumerate() {
+            let mut usage = usages.remove(&end).unwrap_or_default();
+            (usage.traffic, usage.frames_in) = (now.0 - at_zero.0, now.1 - at_zero.1);
+            run.usage.insert(run.roster.0[end].name.clone(), usage);
+        }
+        let ours: Vec<_> = placement.controllers_here().chain([centre]).map(|end| &run.roster.0[end].name).collect();
+        faults.retain(|fault| ours.contains(&&fault.controller));
+        Ok(Record { plant: self.plant.finish()?, ..self.record })
+    }
+}

@@ -1,0 +1,43 @@
+//! The simulated peers against the reference. `ideal` runs Central's own forwarder, centre and dataflow.
+
+use std::path::Path;
+use std::process::Command;
+
+use serde_json::Value;
+
+/// The report of the sunrise example, with these events added.
+fn report(peer: &str, events: &str) -> Value {
+    let (examples, folder) =
+        (Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples"), tempfile::tempdir().unwrap());
+    let sunrise = std::fs::read_to_string(examples.join("scenarios/sunrise.toml")).unwrap();
+    let (scenario, report) = (folder.path().join("scenario.toml"), folder.path().join("report.json"));
+    std::fs::write(&scenario, sunrise.replace("\"..", &format!("\"{}", examples.display())) + events).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_poletop-peers"));
+    let output = command.arg(peer).arg(scenario).arg("--report").arg(&report).output().unwrap();
+    assert_eq!(String::from_utf8_lossy(&output.stderr), "");
+    serde_json::from_slice(&std::fs::read(report).unwrap()).unwrap()
+}
+
+#[test]
+fn each_peer_curtails_and_settles_on_the_references_setpoints() {
+    for peer in ["ideal", "textbook"] {
+        let report = report(peer, "");
+        assert_eq!(report["checked"]["convergence"], report["inverters"], "{peer}");
+        assert_eq!(report["void"], false, "{peer}");
+        assert!(report["reaction_ms"]["healthy"]["max"].is_number(), "{peer}");
+    }
+}
+
+#[test]
+fn the_centre_fails_safe_as_the_reference_does_when_a_voltage_is_missing() {
+    let report = report("ideal", "[[event]]\nat = 4\ndo = \"mute\"\nbuses = [\"f1b2\"]\n");
+    assert_eq!(report["checked"]["convergence"], report["inverters"]);
+    assert_eq!(report["void"], false);
+    assert!(report["failsafe_inverter_s"].as_f64().unwrap() > 100.0);
+}
+
+#[test]
+fn the_textbook_keeps_the_rows_of_a_controller_that_has_rebooted() {
+    let report = report("textbook", "[[event]]\nat = 5\ndo = \"kill\"\ncontrollers = [\"p1\"]\nfor = 1\n");
+    assert!(report["violations"]["convergence"].as_u64().unwrap() > 0);
+}

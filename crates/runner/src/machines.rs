@@ -1,0 +1,34 @@
+//! How a command line names this machine's share of a run.
+
+use std::net::IpAddr;
+use std::path::PathBuf;
+
+use crate::Share;
+
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "On several machines (join their records with `poletop merge`)")]
+#[group(requires_all = ["machine", "of", "start", "authority", "work", "record"], conflicts_with = "report")]
+pub struct Machines {
+    /// Run only this machine's share, counting from 0
+    #[arg(long, value_name = "I", required = false)]
+    machine: usize,
+    /// Every machine's IP address, in the same order on all
+    #[arg(long, value_name = "IP,IP,...", value_delimiter = ',')]
+    of: Vec<IpAddr>,
+    /// When to start, in seconds since 1970; the same on all, and when restarting after a power cut
+    #[arg(long, value_name = "TIME", required = false)]
+    start: u32,
+    /// The authority.key that `poletop init` made; the same on all
+    #[arg(long, value_name = "FILE", required = false)]
+    authority: PathBuf,
+    /// The first N machines have the plant, and each area's controllers are spread over the rest [default: each
+    /// machine has whole areas, with their plant]
+    #[arg(long, value_name = "N")]
+    plants: Option<usize>,
+}
+
+impl From<Machines> for Share {
+    fn from(Machines { machine, of, start, authority, plants }: Machines) -> Share {
+        Share { machine, machines: of, plants: plants.unwrap_or(0), start: start.into(), authority }
+    }
+}
