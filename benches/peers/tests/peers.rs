@@ -38,6 +38,10 @@ fn the_centre_fails_safe_as_the_reference_does_when_a_voltage_is_missing() {
 
 #[test]
 fn the_textbook_keeps_the_rows_of_a_controller_that_has_rebooted() {
-    let report = report("textbook", "[[event]]\nat = 5\ndo = \"kill\"\ncontrollers = [\"p1\"]\nfor = 1\n");
-    assert!(report["violations"]["convergence"].as_u64().unwrap() > 0);
+    // Old rows spoil the total, which matters only while the feeder is over its limit.
+    let over = "[[event]]\nat = 8.5\ndo = \"oscillate\"\nbuses = [\"f1b9\"]\ncentre_pu = 1.051\namplitude_pu = 0\nperiod = 1\n";
+    let reboot = "[[event]]\nat = 5\ndo = \"kill\"\ncontrollers = [\"p1\"]\nfor = 1\n";
+    let wrong = |events: &str| report("textbook", events)["violations"]["convergence"].as_u64().unwrap();
+    assert_eq!(wrong(over), 0);
+    assert!(wrong(&format!("{over}{reboot}")) > 0);
 }
