@@ -16,11 +16,14 @@ const EVERY: Duration = Duration::from_millis(200);
 pub fn simulate(scenario: &Scenario) -> Result<Record> {
     let (model, mut rig) = (Model::of(&scenario.grid)?, Rig::new(scenario)?);
     let mut forwarders: Vec<_> = (0..model.sites.len()).map(|site| Forwarder::new(rig.connect(&model, site))).collect();
-    let (mut centre, mut next_batch) = (Centre::new(model, EVERY), Time(0) + EVERY);
+    let (mut centre, mut next_batch) = (Centre::new(model.clone(), EVERY), Time(0) + EVERY);
     while rig.step() {
         let now = rig.now - Time(0);
         while let Some((site, message)) = rig.receive() {
-            forwarders[site].handle_device(message).into_iter().for_each(|batch| centre.handle(now, site, batch));
+            let Some(crossing) = forwarders[site].handle_device(message) else { continue };
+            for &(site, part) in &model.feeders[model.sites[site][crossing.part].feeder].parts {
+                centre.handle(now, site, forwarders[site].batch(part, true));
+            }
         }
         if rig.now >= next_batch {
             next_batch = next_batch + EVERY;

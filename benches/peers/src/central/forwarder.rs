@@ -41,7 +41,7 @@ impl Forwarder {
         (0..self.parts.len()).map(|part| self.batch(part, true)).collect()
     }
 
-    fn batch(&self, part: usize, with_powers: bool) -> Batch {
+    pub fn batch(&self, part: usize, with_powers: bool) -> Batch {
         let (now, mut oldest) = (self.devices.now, self.devices.now);
         let voltages = self.devices.voltages[part].iter().map(|latest| fresh(*latest, now, &mut oldest)).collect();
         let inverters = self.devices.powers[part].iter().zip(&self.devices.parts[part].inverters);

@@ -108,7 +108,7 @@ impl<'a> Run<'a> {
             proxy: Proxy::start((&roster, scenario.links, scenario.seed), forwarders, address)?,
             broker: placement.is_first().then(|| Broker::new(&model, cluster, address, settings)).transpose()?,
             fleet: Fleet::new(options.poletop.clone(), scenario, cluster, placement)?,
-            plant: Plant::start(scenario.seed, cluster, placement, options)?,
+            plant: Plant::start(scenario, cluster, placement, options)?,
             clock: Clock::of(options, cluster)?,
             record: new_record(scenario, roster),
             options,

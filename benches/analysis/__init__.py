@@ -1,0 +1,1 @@
+"""Figures and plots from reports and records."""

@@ -1,0 +1,104 @@
+"""Figures that need the record of a run, and not just its report. Times are from second 0."""
+
+import bisect
+import csv
+import json
+import tomllib
+from collections import Counter, defaultdict
+
+from .results import number
+
+BIN_S = 0.2
+# A step whose setpoints were still changing this soon before the next has not settled.
+QUIET_S = 0.5
+
+
+class Record:
+    def __init__(self, folder, scenario=None):
+        self.folder, self.scenario = folder, scenario
+        self.run = json.loads((folder / "run.json").read_text())
+        self.zero = self.run["second_0_at_s"]
+        self.seconds = self.run["run"]["end"] / 1e6 - self.zero
+
+    def rows(self, name):
+        """Of a file whose first column is a time."""
+        with open(self.folder / f"{name}.csv", newline="") as file:
+            rows = csv.reader(file)
+            next(rows)
+            for at, *rest in rows:
+                yield float(at) - self.zero, *rest
+
+    def applied(self):
+        for at, _, device, _, _, _, value, source, outcome, _ in self.rows("writes"):
+            if outcome == "applied":
+                yield at, device, float(value), source
+
+    def sheet(self, table):
+        first = str(self.run["revisions"][0]["revision"])
+        with open(self.folder / "revisions" / first / f"{table}.csv", newline="") as file:
+            return list(csv.DictReader(file))
+
+
+def steps(record):
+    """For each step of the sun, the time until the last setpoint that it changes, in two senses.
+
+    `first_ms`: until every device that moves has had a new setpoint. It may reflect only that device's own reading.
+    `last_ms`: until the last change of any; None if they were still changing at the next step. Both count from the
+    step itself, so they include up to 200 ms before a device next reports. After a fall no limit binds, and `last_ms`
+    is the system's own delay. After a rise the limits feed back into the readings, and it is the control loop's.
+    """
+    scenario = tomllib.loads(record.scenario.read_text())
+    events = [event for event in scenario["event"] if event["do"] in ("sun", "freeze")]
+    times = [event["at"] for event in events]
+    firsts, lasts, held = defaultdict(dict), {}, {}
+    for at, device, value, _ in record.applied():
+        if held.get(device) != value:
+            step = bisect.bisect(times, at) - 1
+            firsts[step].setdefault(device, at)
+            held[device], lasts[step] = value, at
+    found, sun = [], scenario["sun"]
+    for step, (event, following) in enumerate(zip(events, times[1:])):
+        if step in lasts:
+            first_ms, last_ms = (1000 * (at - event["at"]) for at in (max(firsts[step].values()), lasts[step]))
+            last_ms = last_ms if lasts[step] < following - QUIET_S else None
+            found.append(dict(rise=event["to"] > sun, devices=len(firsts[step]), first_ms=first_ms, last_ms=last_ms))
+        sun = event["to"]
+    return found
+
+
+def slowest(found, key, rise):
+    times = [float("inf") if step[key] is None else step[key] for step in found or [] if step["rise"] == rise]
+    return max(times, default=None)
+
+
+def tell_steps(found):
+    def tell(rise):
+        return ", ".join(f"{key} {number(slowest(found, key + '_ms', rise))}" for key in ("first", "last"))
+
+    return f"worst of {len(found)} steps, ms: falls {tell(False)}; rises {tell(True)}"
+
+
+def timeline(record):
+    """Controllers down and inverters in fail-safe as time goes, with each episode's start and reaction time."""
+    down, failing, sources = Counter(), Counter(), {}
+    for at, do, _ in record.rows("faults"):
+        down[int(at / BIN_S)] += (do in ("kill", "pause", "cut")) - (do in ("restart", "resume", "heal"))
+    for at, device, _, source in record.applied():
+        failing[max(0, int(at / BIN_S))] += (source != "rule") - (sources.get(device, "rule") != "rule")
+        sources[device] = source
+
+    def running(changes):
+        total = 0
+        return [total := total + changes[index] for index in range(int(record.seconds / BIN_S))]
+
+    episodes = [(e["start"] / 1e6 - record.zero, e["end"] and (e["end"] - e["start"]) / 1000) for e in record.run["episodes"]]
+    return dict(down=running(down), failsafe=running(failing), episodes=episodes)
+
+
+def largest_board(record):
+    """What the controller with the most inverters of its own cost."""
+    owners = {bus["id"]: bus["controller"] for bus in record.sheet("bus")}
+    [(name, inverters)] = Counter(owners[inverter["bus"]] for inverter in record.sheet("inverter")).most_common(1)
+    usage = record.run["run"]["usage"][name]
+    rss_mb = max((resident / 1e6 for _, resident in usage["resident"]), default=None)
+    return dict(name=name, inverters=inverters, rss_mb=rss_mb, cpu_share=usage["cpu_s"] and usage["cpu_s"] / record.seconds)

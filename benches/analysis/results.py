@@ -1,0 +1,85 @@
+"""Runs that have been made: each a report, and the notes that `benches/run` keeps beside it."""
+
+import json
+import math
+import statistics
+
+PEERS = ("central", "textbook", "ideal")
+
+
+class Run:
+    def __init__(self, report):
+        """A report with no notes is taken to be of the scenario that it is named after, as in healthy.json."""
+        self.path, notes = report, report.with_name("notes.json")
+        self.figures = json.loads(report.read_text()) if report.exists() else {"void_reasons": ["it did not finish"]}
+        size, sim = self.figures.get("controllers"), self.figures.get("simulated")
+        self.figures |= dict(contender=report.resolve().parent.name, scenario=report.stem, size=size, sim=sim)
+        self.figures |= json.loads(notes.read_text()) if notes.exists() else {}
+        for key in ("contender", "scenario", "size", "seed", "sim"):
+            setattr(self, key, self.figures[key])
+        self.void = self.figures.get("void", True)
+
+    def __getitem__(self, path):
+        """As in run["controller.rss_mb.max"]. None if it was not measured."""
+        holder, value = None, self.figures
+        for key in path.split("."):
+            holder, value = value, value.get(key) if value else None
+        is_unanswered = value is None and path.startswith("reaction_ms") and holder and holder["count"]
+        return math.inf if is_unanswered else value
+
+
+def load(paths):
+    """From report files, and from folders that `benches/run` wrote."""
+    folders = [path for path in paths if path.is_dir()]
+    kept = [notes.with_name("report.json") for folder in folders for notes in sorted(folder.rglob("notes.json"))]
+    return [Run(path) for path in kept + [path for path in paths if path not in folders]]
+
+
+def grouped(runs, key):
+    groups = {}
+    for run in runs:
+        groups.setdefault(key(run), []).append(run)
+    return groups
+
+
+def counting(runs):
+    """Void runs are shown only where there is no other."""
+    return [run for run in runs if not run.void] or runs
+
+
+def prediction(plan):
+    """From `poletop explain --format json`, under the names that a report has for the same figures."""
+    return dict(
+        frames_in_per_s=dict(max=max((site["frames_in_per_s"] for site in plan["busiest"]), default=0)),
+        bytes_per_s=dict(max=max((s["bytes_in_per_s"] + s["bytes_out_per_s"] for s in plan["busiest"]), default=0)),
+        pole_bytes_per_s=dict(median=plan["median_pole_bytes_per_s"]),
+    )
+
+
+def ratio(amount, base):
+    if amount is None or base is None:
+        return None
+    return amount / base if base else math.inf if amount else 1.0
+
+
+def number(value):
+    if value is None or math.isinf(value):
+        return "-" if value is None else "never"
+    return f"{value:,.0f}" if abs(value) >= 100 else f"{value:.3g}"
+
+
+def headline(runs):
+    def median(its, path, unit=1):
+        values = [run[path] / unit for run in its if run[path] is not None]
+        return number(statistics.median(values) if values else None)
+
+    def tell(its):
+        scenario = "healthy" if any(run.scenario == "healthy" for run in its) else its[0].scenario
+        chosen = counting([run for run in its if run.scenario == scenario])
+        return (
+            f"{its[0].contender} {scenario}: p99 {median(chosen, 'reaction_ms.healthy.p99')} ms,"
+            f" busiest {median(chosen, 'controller.bytes_per_s.max', 1000)} kB/s,"
+            f" {median(chosen, 'total_bytes', 1e6)} MB in all, {sum(run.void for run in its)} of {len(its)} void"
+        )
+
+    return "; ".join(map(tell, grouped(runs, lambda run: run.contender).values()))

@@ -1,0 +1,146 @@
+"""The benchmark's targets, and the table that sets each beside what was measured."""
+
+import statistics
+from collections import namedtuple
+
+from .records import slowest
+from .results import PEERS, counting, grouped, number, ratio
+
+# `figure` takes a run and all the runs of its round. `most` is None where there is no target.
+Target = namedtuple("Target", "what scenario figure most", defaults=[None])
+PREDICTED = {
+    "frames_in_per_s.max": "frames into the busiest",
+    "bytes_per_s.max": "bytes of the busiest",
+    "pole_bytes_per_s.median": "bytes of the median pole",
+}
+
+
+def read(path, unit=1):
+    return lambda run, _: None if run[path] is None else run[path] / unit
+
+
+def against(path, scenario, contender=None):
+    """As a multiple of the same figure in another run of the round."""
+
+    def figure(run, others):
+        bases = [it for it in others if (it.scenario, it.contender) == (scenario, contender or run.contender)]
+        return ratio(run[path], counting(bases)[-1][path]) if bases else None
+
+    return figure
+
+
+def percent_off(figure):
+    return lambda run, others: None if (share := figure(run, others)) is None else 100 * abs(share - 1)
+
+
+def misprediction(path):
+    return percent_off(lambda run, _: ratio(run[f"predicted.{path}"], run[f"controller.{path}"]))
+
+
+def in_force(run, _):
+    """The first change is the deploy that starts the run."""
+    return max((change["in_force_ms"] or float("inf") for change in (run["changes"] or [])[1:]), default=None)
+
+
+def failsafe_percent(run, _):
+    return run["inverters"] and 100 * run["failsafe_inverter_s"] / (run["inverters"] * run["seconds"])
+
+
+def step(key, rise):
+    return lambda run, _: slowest(run["steps"], key, rise)
+
+
+def _for_program(name):
+    yield Target("sun falls: last setpoint changed, ms", name, step("last_ms", rise=False))
+    yield Target("sun rises: last device first moved, ms", name, step("first_ms", rise=True))
+    yield Target("sun rises: last setpoint changed, ms", name, step("last_ms", rise=True))
+    yield Target("frames a second into the busiest", name, read("controller.frames_in_per_s.max"), 400)
+
+
+def _for_faults(name):
+    yield Target("fault-hit episodes", name, read("reaction_ms.fault_hit.count"))
+    yield Target("fault-hit reaction, slowest, ms", name, read("reaction_ms.fault_hit.max"), 1000)
+    yield Target("inverter-seconds in fail-safe", name, read("failsafe_inverter_s"), 0)
+    yield Target("setpoints unlike the reference's at the end", name, read("violations.convergence"), 0)
+
+
+TARGETS = [
+    Target("episodes", "healthy", read("reaction_ms.healthy.count")),
+    Target("reaction p50, ms", "healthy", read("reaction_ms.healthy.p50")),
+    Target("reaction p99, ms", "healthy", read("reaction_ms.healthy.p99"), 100),
+    Target("largest feeder p99, ms", "healthy", read("reaction_ms.largest_feeder.p99"), 150),
+    Target("slowest reaction, ms", "healthy", read("reaction_ms.healthy.max"), 1000),
+    Target("frames a second into the busiest", "healthy", read("controller.frames_in_per_s.max"), 400),
+    Target("median pole, kB/s", "healthy", read("controller.pole_bytes_per_s.median", 1000), 3),
+    Target("busiest node, kB/s", "healthy", read("controller.bytes_per_s.max", 1000)),
+    Target("all links, MB", "healthy", read("total_bytes", 1e6)),
+    Target("median controller, MB resident", "healthy", read("controller.rss_mb.median"), 15),
+    Target("median controller, % of a core", "healthy", read("controller.cpu_share.median", 0.01), 1),
+    Target("busiest node, % of a core", "healthy", read("controller.cpu_share.max", 0.01)),
+    Target("compile and plan, s", "healthy", read("plan_s"), 1),
+    Target("start to every device controlled, s", "healthy", read("startup_s"), 20),
+    Target("board with most inverters, MB resident", "held", read("largest_board.rss_mb"), 64),
+    Target("board with most inverters, % of a core", "held", read("largest_board.cpu_share", 0.01), 25),
+    *(target for name in ("faults-scattered", "faults-neighbours", "kills-scattered") for target in _for_faults(name)),
+    Target("reaction p99, ms", "harsh", read("reaction_ms.healthy.p99"), 1000),
+    Target("largest feeder p99, ms", "harsh", read("reaction_ms.largest_feeder.p99"), 1000),
+    Target("% of inverter-seconds in fail-safe", "harsh", failsafe_percent, 0.1),
+    Target("bytes, times those of `held`", "churn", against("total_bytes", "held"), 1.25),
+    Target("energy, % off `ideal`", "clouds", percent_off(against("energy_kwh", "clouds", "ideal")), 5),
+    Target("bus-seconds over the limit", "clouds", read("over_limit_bus_s")),
+    Target("the same, times `ideal`", "clouds", against("over_limit_bus_s", "clouds", "ideal"), 1.5),
+    Target("a new program in force, slowest, ms", "deploy", in_force, 3000),
+    Target("inverter-seconds in fail-safe", "deploy", read("failsafe_inverter_s"), 0),
+    Target("a fact in force, slowest, ms", "fact", in_force, 1000),
+    Target("inverter-seconds in fail-safe", "fact", read("failsafe_inverter_s"), 0),
+    *_for_program("thermal"),
+    *_for_program("backstop"),
+    *(
+        Target(f"`explain`, % off: {what}", name, misprediction(path), 20)
+        for name in ("healthy", "held", "thermal", "backstop")
+        for path, what in PREDICTED.items()
+    ),
+]
+
+
+def table(runs):
+    """In Markdown, with a section for each size."""
+    settings = sorted(grouped(runs, lambda run: (run.sim, run.size)).items())
+    key = "Each figure is the median run, with the highest in brackets. **Bold** misses its target in some run."
+    return "\n\n".join([key] + [_section(sim, size, its) for (sim, size), its in settings]) + "\n"
+
+
+def _section(sim, size, runs):
+    contenders = sorted(grouped(runs, lambda run: run.contender).items(), key=lambda pair: pair[0] in PEERS)
+    labels = [name + {"textbook": " (an imitation, simulated)", "ideal": " (simulated)"}.get(name, "") for name, _ in contenders]
+    rows = [["scenario", "what", "at most", *labels], ["---"] * (3 + len(labels))]
+    for target in TARGETS:
+        cells = [_cell(target, its, runs) for _, its in contenders]
+        if any(cells):
+            rows.append([target.scenario, target.what, "" if target.most is None else number(target.most), *cells])
+    for what, count in [("runs", lambda run: 1), ("void runs", lambda run: run.void), ("promises broken", _broken)]:
+        rows.append(["all", what, "", *(number(sum(map(count, its))) for _, its in contenders)])
+    seeds = ", ".join(str(seed) for seed in sorted({run.seed for run in runs}))
+    lines = [f"## {size:,} controllers, {'simulated' if sim else 'on real processes'}", "", f"Seeds: {seeds}."]
+    if noted := [run for run in runs if run["cores"] and not sim]:
+        load = max(run["load_before"] for run in noted)
+        lines.append(f"{noted[0]['cores']} cores; the load average before a run was at most {load:.0f}.")
+    lines += ["", *("| " + " | ".join(row) + " |" for row in rows), ""]
+    for run in (run for run in runs if run.void):
+        lines.append(f"- Void: {run.contender}, {run.scenario}, seed {run.seed}: {'; '.join(run['void_reasons'])}.")
+    return "\n".join(lines).rstrip()
+
+
+def _broken(run):
+    return sum((run["violations"] or {}).values())
+
+
+def _cell(target, its_runs, all_runs):
+    runs = counting([run for run in its_runs if run.scenario == target.scenario])
+    figures = [target.figure(run, [other for other in all_runs if other.seed == run.seed]) for run in runs]
+    figures = [figure for figure in figures if figure is not None]
+    if not figures:
+        return ""
+    text = number(statistics.median(figures)) + (f" ({number(max(figures))})" if len(figures) > 1 else "")
+    is_missed = target.most is not None and max(figures) > target.most
+    return (f"**{text}**" if is_missed else text) + (" void" if runs[0].void else "")

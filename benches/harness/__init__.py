@@ -1,0 +1,1 @@
+"""Builds the contenders and runs them, for `benches/run`."""

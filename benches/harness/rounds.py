@@ -1,0 +1,83 @@
+"""One grid and seed, with every scenario run by every contender."""
+
+import itertools
+import json
+import os
+import shutil
+import subprocess
+import sys
+import time
+import tomllib
+
+from analysis import records, results
+from analysis.tools import ROOT
+
+# What is worked out from the record of a scenario, since the report lacks it.
+FROM_RECORDS = {
+    "thermal": ("steps", records.steps),
+    "backstop": ("steps", records.steps),
+    "kills-scattered": ("timeline", records.timeline),
+    "held": ("largest_board", records.largest_board),
+}
+# Where the traffic is steady enough to be compared with `poletop explain`.
+PREDICTED = ("healthy", "held", "thermal", "backstop")
+
+
+class Round:
+    def __init__(self, poletop, size, seed, options):
+        self.size, self.seed, self.options = size, seed, options
+        self.folder = options.out.resolve() / f"{size}-{seed}"
+        grid, drawn = self.folder / "grid", ["--seed", str(seed)]
+        if not grid.exists():
+            _quietly(poletop, "generate", "lakeshore", "--controllers", str(size), *drawn, "--out", grid)
+        where = ["--grid", grid, "--out", self.folder, "--seconds", str(options.seconds)]
+        _quietly(sys.executable, ROOT / "benches" / "scenarios", *drawn, *where, *options.scenarios)
+
+    def play(self, contenders):
+        runs = []
+        for name, contender in itertools.product(self.options.scenarios, contenders):
+            scenario = self.folder / f"{name}.toml"
+            if contender.can_run(name, scenario.read_text()):
+                runs.append(self._run(contender, scenario))
+                print(results.headline(runs[-1:]), flush=True)
+        return runs
+
+    def _run(self, contender, scenario):
+        folder, name = self._new_folder(contender, scenario), scenario.stem
+        report, record = folder / "report.json", folder / "record"
+        notes = dict(contender=contender.name, scenario=name, size=self.size, seed=self.seed, sim=self.options.sim)
+        notes |= dict(cores=os.cpu_count(), load_before=os.getloadavg()[0])
+        command = [contender.binary, *contender.verb, scenario, "--report", report]
+        command += ["--record", record] if self.options.records or name in FROM_RECORDS else []
+        with open(folder / "output.txt", "w") as output:
+            notes["exit"] = subprocess.run(command, stdout=output, stderr=subprocess.STDOUT).returncode
+        if name in FROM_RECORDS and report.exists():
+            key, work_out = FROM_RECORDS[name]
+            notes[key] = work_out(records.Record(record, scenario))
+        if name in PREDICTED and not contender.is_peer:
+            notes |= _explain(contender.binary, scenario)
+        if notes["exit"] == 0 and not self.options.records:
+            shutil.rmtree(record, ignore_errors=True)
+        (folder / "notes.json").write_text(json.dumps(notes))
+        return results.Run(report)
+
+    def _new_folder(self, contender, scenario):
+        """A run never replaces an earlier one."""
+        stem = f"{scenario.stem}.{contender.name.replace('/', '-')}"
+        folder = next(path for n in itertools.count(1) if not (path := self.folder / f"{stem}.{n}").exists())
+        folder.mkdir()
+        return folder
+
+
+def _explain(poletop, scenario):
+    files = tomllib.loads(scenario.read_text())
+    program, grid, began = scenario.parent / files["program"], scenario.parent / files["grid"], time.monotonic()
+    plan = json.loads(_quietly(poletop, "explain", program, "--grid", grid, "--format", "json"))
+    return dict(plan_s=time.monotonic() - began, predicted=results.prediction(plan))
+
+
+def _quietly(*command):
+    done = subprocess.run(command, capture_output=True, text=True)
+    if done.returncode:
+        sys.exit(done.stderr)
+    return done.stdout
