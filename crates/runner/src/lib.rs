@@ -24,9 +24,9 @@ mod wall_clock;
 use std::net::IpAddr;
 use std::path::PathBuf;
 
+pub use machines::Machines;
 pub use placement::{Claim, Placement};
 pub use relay::Relay;
-pub use machines::Machines;
 pub use run::{Interrupted, run};
 
 /// For the benchmark's peers, which run other programs on the same plant and with the same faults.
@@ -39,7 +39,7 @@ pub mod parts {
     pub use crate::run::place;
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct Options {
     /// The program to start for each controller and plant shard.
     pub poletop: PathBuf,

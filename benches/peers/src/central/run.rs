@@ -69,11 +69,9 @@ pub fn run(scenario: &Scenario, scenario_file: &Path, settings: &Settings) -> Re
         poletop: std::env::current_exe()?,
         scenario_file: scenario_file.to_owned(),
         work: settings.work.clone(),
-        disks: None,
-        profile: None,
-        live: false,
         relay: true,
         share: settings.machines.clone().map(Share::from),
+        ..Options::default()
     };
     let (_claim, placement) = place(scenario, &options)?;
     let cluster = Cluster::init(scenario, &placement, &options)?;
