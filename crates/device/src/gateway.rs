@@ -228,6 +228,11 @@ impl Gateway {
         self.devices[device.0 as usize].outputs.iter().find(|known| &*known.name == output)?.lease.expiry()
     }
 
+    /// Whether a channel to this device is open.
+    pub fn is_held(&self, device: DeviceId) -> bool {
+        self.devices[device.0 as usize].claim.as_ref().is_some_and(|claim| claim.channel.is_some())
+    }
+
     /// Whether the last claim of this device listed this output.
     pub fn is_claimed(&self, device: DeviceId, output: &str) -> bool {
         let device = &self.devices[device.0 as usize];

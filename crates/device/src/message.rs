@@ -84,6 +84,14 @@ pub enum FromDevice {
     },
 }
 
+/// What a driver tells the controller of one connection.
+#[derive(Debug, PartialEq)]
+pub enum LinkEvent {
+    Opened,
+    Message(FromDevice),
+    Closed,
+}
+
 /// The gateway compares the epoch, and only repeats the rest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Claimant {

@@ -1,11 +1,13 @@
 //! One controller's configuration file. `docs/operations.md` describes each field.
 
+use std::collections::BTreeMap;
 use std::net::{Ipv6Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use poletop_controller::{Route, Routes};
 use poletop_plan::{Contact, DeviceName};
+use poletop_sunspec::{Device, Place};
 use poletop_trust::Credentials;
 use serde::{Deserialize, Serialize};
 
@@ -37,6 +39,8 @@ pub struct Config {
     /// Whom to ask for slices when the disk has none, before the keepers.
     #[serde(rename = "contact", default, skip_serializing_if = "Vec::is_empty")]
     pub contacts: Vec<Peer>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub sunspec: Vec<SunSpec>,
 }
 
 /// How many connections go to a gateway.
@@ -54,20 +58,22 @@ pub struct Gateway {
     /// As in its certificate.
     pub name: String,
     pub address: Address,
-    #[serde(default)]
-    pub driver: Driver,
     /// `table/id` of each device that is behind this gateway and not the default.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub devices: Vec<String>,
 }
 
-/// The protocol that a gateway speaks.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "kebab-case")]
-pub enum Driver {
-    /// The device link of `docs/device-link.md`.
-    #[default]
-    Native,
+/// A device that is spoken to directly, by Modbus TCP. See `docs/sunspec.md`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SunSpec {
+    /// `table/id`.
+    pub device: String,
+    pub address: Address,
+    #[serde(default = "SunSpec::default_unit")]
+    pub unit: u8,
+    /// From line to neutral. Without it the device reports no voltage.
+    pub nominal_v: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -100,6 +106,7 @@ impl Config {
             ensure!(!config.gateways.is_empty(), "there must be a [[gateway]]");
             ensure!(!config.keepers.is_empty(), "there must be a [[keeper]]");
             config.routes()?;
+            config.sunspec_devices()?;
             Ok(config)
         };
         read().with_context(|| format!("cannot use the configuration {}", path.display()))
@@ -116,26 +123,53 @@ impl Config {
         Ok(credentials)
     }
 
-    /// Gateways are numbered in the order of the file.
+    /// Gateways are numbered in the order of the file, and the SunSpec driver comes after them.
     pub fn routes(&self) -> Result<Routes> {
         let mut routes = Routes { link_per_device: self.link == Link::PerDevice, ..Routes::default() };
-        for (number, gateway) in (0..).zip(&self.gateways) {
-            let route = Route { gateway: number, shared: gateway.driver == Driver::Native };
-            for device in &gateway.devices {
-                let Some((table, id)) = device.split_once('/') else {
-                    bail!("`{device}` does not name a device: write table/id, such as `inverter/{device}`");
-                };
-                let earlier = routes.devices.insert(DeviceName { table: table.into(), id: id.into() }, route);
-                ensure!(earlier.is_none(), "`{device}` is listed twice");
-            }
+        let behind_gateways = (0..).zip(&self.gateways).flat_map(|(gateway, listed)| {
+            listed.devices.iter().map(move |device| (device, Route { gateway, shared: true }))
+        });
+        let direct = Route { gateway: self.sunspec_gateway(), shared: false };
+        for (device, route) in behind_gateways.chain(self.sunspec.iter().map(|listed| (&listed.device, direct))) {
+            ensure!(routes.devices.insert(device_name(device)?, route).is_none(), "`{device}` is listed twice");
         }
         Ok(routes)
+    }
+
+    pub(crate) fn sunspec_gateway(&self) -> u32 {
+        self.gateways.len() as u32
+    }
+
+    pub(crate) fn sunspec_devices(&self) -> Result<Vec<Device>> {
+        let mut taken = BTreeMap::new();
+        let devices = self.sunspec.iter().map(|SunSpec { device, address, unit, nominal_v }| {
+            ensure!(nominal_v.is_none_or(|volts| volts >= 1.0), "the `nominal_v` of `{device}` is not in volts");
+            let (name, place) = (device_name(device)?, Place { address: address.0.clone(), unit: *unit });
+            if let Some(other) = taken.insert((name.table.clone(), place.clone()), device) {
+                bail!("`{other}` and `{device}` are both unit {unit} at {}", address.0);
+            }
+            Ok(Device { name, place, nominal_v: *nominal_v })
+        });
+        devices.collect()
+    }
+}
+
+fn device_name(device: &str) -> Result<DeviceName> {
+    let Some((table, id)) = device.split_once('/') else {
+        bail!("`{device}` does not name a device: write table/id, such as `inverter/{device}`");
+    };
+    Ok(DeviceName { table: table.into(), id: id.into() })
+}
+
+impl SunSpec {
+    pub fn default_unit() -> u8 {
+        1
     }
 }
 
 impl Gateway {
     pub fn native(name: impl Into<String>, address: Address) -> Gateway {
-        Gateway { name: name.into(), address, driver: Driver::Native, devices: Vec::new() }
+        Gateway { name: name.into(), address, devices: Vec::new() }
     }
 }
 

@@ -1,11 +1,12 @@
 //! The daemon: one controller, with its sockets, disk and clock.
 //!
 //! One thread does all of control, and waits for nothing but its sockets. Whatever could block has a thread of its
-//! own: the disk, name lookups, the metrics port, and a keeper.
+//! own: the disk, name lookups, the metrics port, SunSpec devices, and a keeper.
 
 mod clock;
 pub mod config;
 mod disk;
+mod drivers;
 mod host;
 pub mod init;
 mod keeper;

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use mio::{Events, Poll, Token, Waker};
 use poletop_controller::{Action, Controller, SealCheck};
+use poletop_device::LinkEvent;
 use poletop_operator::Output;
 use poletop_plan::ControllerId;
 use poletop_trust::{Role, Trust};
@@ -15,8 +16,8 @@ use poletop_trust::{Role, Trust};
 use crate::clock::Clock;
 use crate::config::{Config, Peer};
 use crate::disk::Disk;
+use crate::drivers::Drivers;
 use crate::keeper::Keeper;
-use crate::links::{LinkEvent, Links};
 use crate::socket::Socket;
 use crate::totals::{Totals, Watchers};
 use crate::traces::TraceWriter;
@@ -43,7 +44,7 @@ pub struct Node {
     udp_waiting: bool,
     controller: Controller,
     transport: Transport,
-    links: Links,
+    drivers: Drivers,
     /// Before `disk`, so that it has stopped when the data folder is unlocked.
     keeper: Option<Keeper>,
     disk: Disk,
@@ -102,7 +103,7 @@ impl Node {
         Ok(Node {
             controller: Controller::new(clock.controller_now(), core, stored),
             transport: Transport::new(clock.now(), credentials.clone(), move |to, bytes| outlet.send(to, bytes)),
-            links: Links::new(poll.registry().try_clone()?, &config.gateways, &credentials)?,
+            drivers: Drivers::start(config, &credentials, poll.registry().try_clone()?, waker.clone())?,
             keeper: Keeper::start(config, &credentials, waker.clone())?,
             traces: traces.transpose()?,
             watchers: Watchers::start(config)?,
@@ -134,7 +135,7 @@ impl Node {
                 waited => waited.context("cannot wait for the sockets")?,
             }
             self.totals.late_s += self.clock.now().saturating_duration_since(due).as_secs_f64();
-            self.links.look_at_the_lazy(self.clock.now(), due);
+            self.drivers.native.look_at_the_lazy(self.clock.now(), due);
             self.receive(&events);
             due = self.advance();
         }
@@ -144,10 +145,10 @@ impl Node {
     }
 
     fn wait(&mut self, events: &mut Events, due: Instant) -> std::io::Result<()> {
-        if self.udp_waiting || self.links.has_work() {
+        if self.udp_waiting || self.drivers.native.has_work() {
             return self.poll.poll(events, Some(Duration::ZERO));
         }
-        let until = self.links.next_look().map_or(due, |look| look.min(due));
+        let until = self.drivers.native.next_look().map_or(due, |look| look.min(due));
         self.poll.poll(events, Some(until.saturating_duration_since(self.clock.now())))
     }
 
@@ -157,11 +158,11 @@ impl Node {
             match event.token() {
                 PEERS => self.udp_waiting = true,
                 WAKER => self.hear_keeper(),
-                _ => self.links.handle_readiness(event),
+                _ => self.drivers.native.handle_readiness(event),
             }
         }
         let (controller, clock) = (&mut self.controller, self.clock);
-        self.links.read(|link, event| match event {
+        self.drivers.read(|link, event| match event {
             LinkEvent::Opened => controller.handle_link_opened(clock.controller_now(), link),
             LinkEvent::Message(message) => controller.handle_link_message(clock.controller_now(), link, message),
             LinkEvent::Closed => controller.handle_link_closed(clock.controller_now(), link),
@@ -270,10 +271,10 @@ impl Node {
                 self.transport.set_revoked(now, &revoked);
                 *self.revoked.lock().expect("no holder panics") = revoked;
             }
-            Action::OpenLink { link, gateway } => self.links.open(now, link, gateway),
-            Action::SendLink { link, messages } => self.links.send(link, &messages),
-            Action::Attend { link, promptly } => self.links.attend(link, promptly),
-            Action::CloseLink { link } => self.links.close(link),
+            Action::OpenLink { link, gateway } => self.drivers.open(now, link, gateway),
+            Action::SendLink { link, messages } => self.drivers.send(link, messages),
+            Action::Attend { link, promptly } => self.drivers.native.attend(link, promptly),
+            Action::CloseLink { link } => self.drivers.close(link),
             Action::Store(slice) => self.disk.store(slice),
             Action::Forget(site) => self.disk.forget(site),
             Action::Trace(_) => {}
@@ -283,15 +284,15 @@ impl Node {
 
     fn do_chores(&mut self, now: Instant) {
         self.next_chores = now + CHORES_PERIOD;
-        self.links.expire(now);
+        self.drivers.native.expire(now);
         let totals = Totals {
             uptime_s: self.clock.uptime().as_secs_f64(),
             revision: self.controller.highest_revision_seen().0,
             controller: self.controller.counters(),
             transport: self.transport.counters(),
             connections: self.transport.connection_count() as u64,
-            links: self.links.count() as u64,
-            link_failures: self.links.failures,
+            links: self.drivers.native.count() as u64,
+            link_failures: self.drivers.native.failures,
             disk_errors: self.disk.errors(),
             ..self.totals
         };

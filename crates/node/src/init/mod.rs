@@ -6,6 +6,7 @@
 mod addresses;
 mod layout;
 mod roster;
+mod sunspec;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -54,7 +55,8 @@ pub fn init(
     let placed = roster.members.iter().map(place).collect::<Result<Vec<_>>>()?;
     let addresses = roster.members.iter().map(|member| member.name.as_str()).zip(&placed).collect();
 
-    let mut writer = Writer { out, options, authority: authority(out)?, addresses, keepers: Vec::new() };
+    let sunspec = sunspec::by_area(grid, &roster)?;
+    let mut writer = Writer { out, options, authority: authority(out)?, addresses, sunspec, keepers: Vec::new() };
     // A first keeper that has since left the grid stays in the list, as it was.
     let retired = |name: &str| earlier.iter().flatten().find(|keeper| keeper.name == name).cloned();
     writer.keepers = roster.keepers.iter().filter_map(|name| writer.peer(name).or_else(|| retired(name))).collect();
@@ -97,6 +99,7 @@ struct Writer<'a> {
     options: &'a Options,
     authority: Authority,
     addresses: BTreeMap<&'a str, &'a Addresses>,
+    sunspec: sunspec::ByArea,
     keepers: Vec<Peer>,
 }
 
@@ -143,13 +146,18 @@ impl Writer<'_> {
             gateways: vec![addresses.gateway.clone()],
             keepers: self.keepers.clone(),
             contacts: roster.contacts(member).filter_map(|contact| self.peer(&contact.name)).collect(),
+            sunspec: self.sunspec.as_ref().and_then(|areas| areas.get(&member.area)).cloned().unwrap_or_default(),
         };
+        fresh.sunspec_devices()?;
         if !path.exists() {
             return fresh.save(&path);
         }
-        let Config { listen, api, keepers, contacts, .. } = fresh;
+        let Config { listen, api, keepers, contacts, sunspec, .. } = fresh;
         let mut config = Config { listen, api, keepers, contacts, ..Config::read(&path)? };
         config.gateways[0] = addresses.gateway.clone();
+        if self.sunspec.is_some() {
+            config.sunspec = sunspec;
+        }
         config.save(&path)
     }
 

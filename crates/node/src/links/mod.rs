@@ -13,26 +13,19 @@ use lazy::Lazy;
 use mio::{Registry, Token};
 use native::Link;
 use poletop_controller::LinkId;
-use poletop_device::{FromDevice, ToDevice};
+use poletop_device::{LinkEvent, ToDevice};
 use poletop_trust::{Credentials, Role};
 use rustc_hash::FxHashMap;
 use rustls::ClientConfig;
 use slab::Slab;
 
-use crate::config::{Driver, Gateway};
+use crate::config::Gateway;
 use crate::host::Host;
 
 /// To connect and finish the handshake.
 const OPEN_TIME: Duration = Duration::from_secs(5);
 /// The most that is read from one link before the others, and the controller, have their turn.
 const READ_SIZE: usize = 64 << 10;
-
-#[derive(Debug, PartialEq)]
-pub enum LinkEvent {
-    Opened,
-    Message(FromDevice),
-    Closed,
-}
 
 pub struct Links {
     registry: Registry,
@@ -69,9 +62,7 @@ struct Slot {
 impl Destination {
     fn new(gateway: &Gateway, credentials: &Credentials) -> Destination {
         let name = gateway.name.clone();
-        let tls = match gateway.driver {
-            Driver::Native => credentials.client_config(move |who| who.role == Role::Gateway && who.name == name),
-        };
+        let tls = credentials.client_config(move |who| who.role == Role::Gateway && who.name == name);
         let host = Host::new(gateway.address.as_str());
         Destination { name: gateway.name.clone(), host, tls: tls.into(), failing: false }
     }

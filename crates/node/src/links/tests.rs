@@ -2,7 +2,7 @@ use std::io::{Read, Write};
 use std::net::{TcpListener, TcpStream};
 
 use mio::{Events, Poll};
-use poletop_device::{Decoder, DeviceTime, encode};
+use poletop_device::{Decoder, DeviceTime, FromDevice, encode};
 use poletop_trust::{Authority, Identity};
 use rustls::{ServerConnection, StreamOwned};
 

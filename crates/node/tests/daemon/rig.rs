@@ -60,6 +60,7 @@ impl Rig {
             link: Link::PerSite,
             gateways: vec![Gateway::native("gateway", nowhere())],
             keepers: vec![Peer { name: "absent".into(), address: nowhere() }],
+            sunspec: Vec::new(),
             contacts: Vec::new(),
         };
         let rig = Rig { authority, config, running: None, _void: void, _folder: folder };

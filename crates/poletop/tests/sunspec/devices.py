@@ -1,0 +1,224 @@
+"""Stock inverters on one small feeder: pysunspec2's register maps, served by pymodbus.
+
+It prints each device's port, and then answers each line on standard input with a line of JSON:
+
+    source PU                   sets the voltage at the feeder's head
+    NAME well | hang | babble   sets how a device behaves
+    read                        what pysunspec2's own client finds in each device
+    counts                      what each device has counted since it was last asked
+"""
+
+import asyncio
+import collections
+import json
+import logging
+import random
+import sys
+import time
+
+from pymodbus.constants import ExcCodes
+from pymodbus.server import ModbusTcpServer
+from pymodbus.simulator import DataType, SimData, SimDevice
+from sunspec2.device import Model
+from sunspec2.modbus.client import SunSpecModbusClientDeviceTCP
+
+BASE, HOST, NOMINAL_V, MAX_W = 40000, "127.0.0.1", 230, 5000
+PU_PER_W, RESPONSE_S, STEP_S = 0.3 / 160_000, 0.3, 0.02
+
+
+def newer(watts_sf, percent_sf, reverts=True):
+    controls = {"WMaxLimPctEna": 0, "WMaxLimPct": 0, "WMaxLimPct_SF": percent_sf}
+    if reverts:
+        controls |= {"WMaxLimPctRvrt": 0, "WMaxLimPctEnaRvrt": 0, "WMaxLimPctRvrtTms": 0}
+    rating = {"WMaxRtg": round(6000 / 10**watts_sf), "WMax": round(MAX_W / 10**watts_sf), "W_SF": watts_sf}
+    return {701: {"W_SF": watts_sf, "V_SF": -1}, 702: rating, 704: controls}
+
+
+OLDER = {
+    103: {"W_SF": 0, "V_SF": -2},
+    120: {"WRtg": 60, "WRtg_SF": 2},
+    121: {"WMax": MAX_W // 10, "WMax_SF": 1},
+    123: {"WMaxLimPct": 0, "WMaxLimPct_RvrtTms": 0, "WMaxLim_Ena": 0, "WMaxLimPct_SF": -2},
+}
+DEVICES = {
+    "meter": {701: {"W_SF": 0, "V_SF": -1}},
+    "fine": newer(0, -1),
+    "coarse": newer(1, 0),
+    "older": OLDER,
+    "timerless": newer(0, -1, reverts=False),
+    "hangs": newer(0, -1),
+    "babbles": newer(0, -2),
+}
+# What each generation calls a point. The second name is missing where it has no such point.
+NAMES = {
+    "on": ("WMaxLimPctEna", "WMaxLim_Ena"),
+    "percent": ("WMaxLimPct",),
+    "percent_sf": ("WMaxLimPct_SF",),
+    "then_on": ("WMaxLimPctEnaRvrt",),
+    "then_percent": ("WMaxLimPctRvrt",),
+    "timer": ("WMaxLimPctRvrtTms", "WMaxLimPct_RvrtTms"),
+    "watts": ("W",),
+    "watts_sf": ("W_SF",),
+    "volts": ("LNV", "PhVphA"),
+    "volts_sf": ("V_SF",),
+}
+
+
+def find(models, role):
+    """The first point with this role, or None."""
+    return next((model.points[name] for model in models for name in NAMES[role] if name in model.points), None)
+
+
+class Device:
+    def __init__(self, name, points):
+        self.models, self.addresses, self.registers = [], {}, [0x5375, 0x6E53]
+        for number, values in ({1: {"Mn": "Test", "Md": name, "SN": "1"}} | points).items():
+            model = Model(number)
+            model.points["L"].value = len(model.get_mb()) // 2 - 2
+            for point, value in values.items():
+                model.points[point].value = value
+            # Of each point's last register, which is all of the value that matters here.
+            self.addresses |= {point: len(self.registers) + point.offset + point.len - 1 for point in model.points.values()}
+            self.models.append(model)
+            data = model.get_mb()
+            self.registers += [int.from_bytes(data[at : at + 2], "big") for at in range(0, len(data), 2)]
+        self.registers += [0xFFFF, 0]
+        self.at = {role: self.addresses.get(find(self.models, role)) for role in NAMES}
+        self.writable = {
+            self.addresses[point] - back
+            for point in self.addresses
+            if point.pdef.get("access") == "RW" and point.value is not None
+            for back in range(point.len)
+        }
+        self.has_timer = self.at["timer"] in self.writable
+        self.watts, self.written, self.started, self.reverts = 0, None, None, None
+        self.mood, self.is_taken, self.counts = "well", False, collections.Counter()
+
+    def __getitem__(self, role):
+        return self.registers[self.at[role]]
+
+    def __setitem__(self, role, value):
+        self.registers[self.at[role]] = value
+
+    def scale(self, role):
+        return 10 ** find(self.models, role + "_sf").value
+
+    def step(self, now, pu):
+        if self.reverts and now >= self.reverts:
+            before = self["on"], self["percent"]
+            self["on"], self["percent"] = (self["then_on"], self["then_percent"]) if self.at["then_on"] else (0, 0)
+            self.counts["reversions"] += before != (self["on"], self["percent"])
+            self.reverts = None
+        if self.at["on"]:
+            allowed = MAX_W * (self["percent"] * self.scale("percent") / 100 if self["on"] else 1)
+            self.watts += (allowed - self.watts) * STEP_S / RESPONSE_S
+        self["watts"] = round(self.watts / self.scale("watts"))
+        self["volts"] = round(pu * NOMINAL_V / self.scale("volts"))
+
+    async def access(self, _function, _start, address, count, registers, values):
+        """pymodbus calls this before each request. By itself it is only a bank of registers."""
+        if values:
+            span = range(address - BASE, address - BASE + count)
+            if not self.writable.issuperset(span):
+                self.counts["illegal"] += 1
+                return ExcCodes.ILLEGAL_ADDRESS
+            self.write(span, values)
+        registers[: len(self.registers)] = self.registers
+
+    def write(self, span, values):
+        before, now = (self["on"], self["percent"]), time.monotonic()
+        self.registers[span.start : span.stop] = values
+        if self.at["percent"] in span:
+            # A fail-safe may cross with the device's own reversion to it, which no client can prevent.
+            self.counts["repeats" if before == (1, self["percent"]) == (1, self.written) else "writes"] += 1
+            self.written = self["percent"]
+        if self.has_timer and self.at["timer"] in span:
+            self.counts["timers"] += 1
+            gap_ms = round(1000 * (now - (self.started or now)))
+            self.counts["longest_gap_ms"] = max(self.counts["longest_gap_ms"], gap_ms)
+            self.started, self.reverts = now, self["timer"] and now + self["timer"]
+
+    async def listen(self):
+        """Controllers come through a front that takes one connection and can misbehave. `read` goes round it."""
+        data = SimData(BASE, values=list(self.registers), datatype=DataType.REGISTERS)
+        self.server = ModbusTcpServer(SimDevice(1, simdata=[data], action=self.access), address=(HOST, 0))
+        await self.server.serve_forever(background=True)
+        self.port = self.server.transport.sockets[0].getsockname()[1]
+        self.front = await asyncio.start_server(self.admit, HOST, 0)
+        return self.front.sockets[0].getsockname()[1]
+
+    async def admit(self, questions, answers):
+        self.counts["refused" if self.is_taken else "connections"] += 1
+        if self.is_taken:
+            return answers.close()
+        self.is_taken = True
+        from_server, to_server = await asyncio.open_connection(HOST, self.port)
+        try:
+            while question := await questions.read(1024):
+                if self.mood == "well":
+                    to_server.write(question)
+                    answers.write(await from_server.read(1024))
+                elif self.mood == "babble":
+                    answers.write(nonsense(question))
+        except ConnectionError:
+            pass
+        finally:
+            self.is_taken = False
+            answers.close()
+            to_server.close()
+
+    def read(self):
+        client = SunSpecModbusClientDeviceTCP(slave_id=1, ipaddr=HOST, ipport=self.port, timeout=30)
+        client.scan()
+        points = {role: find(client.model_list, role) for role in NAMES}
+        client.close()
+        return {role: point.cvalue for role, point in points.items() if point}
+
+
+def nonsense(question):
+    """Noise; or the right header on noise, or on the wrong number of registers."""
+    words = random.choice([0, 1, 3, 100])
+    body = random.choice([random.randbytes(words), question[7:8] + bytes([2 * words]) + random.randbytes(2 * words)])
+    framed = question[:4] + (len(body) + 1).to_bytes(2, "big") + question[6:7] + body
+    return random.choice([random.randbytes(40), framed, framed])
+
+
+class Feeder:
+    def __init__(self):
+        self.devices = {name: Device(name, points) for name, points in DEVICES.items()}
+        self.source_pu = 1.015
+
+    async def run(self):
+        while True:
+            pu = self.source_pu + PU_PER_W * sum(device.watts for device in self.devices.values())
+            for device in self.devices.values():
+                device.step(time.monotonic(), pu)
+            await asyncio.sleep(STEP_S)
+
+    async def answer(self, words):
+        devices = self.devices.items()
+        match words:
+            case ["source", pu]:
+                self.source_pu = float(pu)
+            case ["read"]:
+                return {name: await asyncio.to_thread(device.read) for name, device in devices}
+            case ["counts"]:
+                counts = {name: +device.counts for name, device in devices}
+                for _, device in devices:
+                    device.counts.clear()
+                return counts
+            case [name, mood]:
+                self.devices[name].mood = mood
+
+
+async def main():
+    logging.getLogger("pymodbus").setLevel(logging.CRITICAL)
+    random.seed(1)
+    feeder = Feeder()
+    physics = asyncio.create_task(feeder.run())
+    print(json.dumps({name: await device.listen() for name, device in feeder.devices.items()}), flush=True)
+    while (line := await asyncio.to_thread(sys.stdin.readline)) and not physics.done():
+        print(json.dumps(await feeder.answer(line.split())), flush=True)
+
+
+asyncio.run(main())
