@@ -45,12 +45,17 @@ pub struct Inquiry {
     pub asked: Instant,
     /// Nobody waits past it, though a later reply is still taken.
     deadline: Instant,
-    reply: OnceLock<Reply>,
+    /// With its size on the way.
+    reply: OnceLock<(Reply, usize)>,
 }
 
 impl Inquiry {
     pub fn reply(&self) -> Option<&Reply> {
-        self.reply.get()
+        self.reply.get().map(|(reply, _)| reply)
+    }
+
+    pub fn reply_bytes(&self) -> usize {
+        self.reply.get().map_or(0, |&(_, bytes)| bytes)
     }
 
     pub fn is_awaited(&self) -> bool {
@@ -143,10 +148,10 @@ impl State {
             for Letter { controller, id, content } in replies {
                 let is_asked = |it: &Pending| it.inquiry.controller == controller && it.relays.contains(&relay);
                 if self.pending.get(&id).is_some_and(is_asked)
-                    && let Ok(reply) = postcard::from_bytes(&content)
+                    && let Some(reply) = Reply::unpack(&content)
                     && let Some(pending) = self.pending.remove(&id)
                 {
-                    pending.inquiry.reply.set(reply).ok();
+                    pending.inquiry.reply.set((reply, content.len())).ok();
                 }
             }
         }

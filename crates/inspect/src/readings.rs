@@ -32,21 +32,27 @@ impl Prepared {
 
 /// What controllers have told of readings. Each is looked up by who should have it, so none can speak for another's.
 #[derive(Default)]
-pub struct Told<'r>(FxHashMap<(ControllerId, &'r str, &'r str), Vec<(&'r Wanted, &'r Reading, u32)>>);
+pub struct Told<'r>(FxHashMap<(ControllerId, &'r str, &'r str), Vec<Telling<'r>>>);
+
+struct Telling<'r> {
+    input: &'r Wanted,
+    reading: &'r Reading,
+    since_ms: u32,
+}
 
 impl<'r> Told<'r> {
     /// They have aged by `since_ms` since they were told.
     pub fn add(&mut self, by: ControllerId, all: &'r [InputReadings], since_ms: u32) {
         for InputReadings { input, readings } in all {
             for reading in readings {
-                self.0.entry((by, &input.name, &reading.device)).or_default().push((input, reading, since_ms));
+                self.0.entry((by, &input.name, &reading.device)).or_default().push(Telling { input, reading, since_ms });
             }
         }
     }
 
     /// With the relation's columns, in its order.
     pub fn find(&self, by: ControllerId, relation: &'r Relation, device: &'r str) -> Option<Reading> {
-        self.0.get(&(by, relation.name.as_str(), device))?.iter().find_map(|&(input, reading, since_ms)| {
+        self.0.get(&(by, relation.name.as_str(), device))?.iter().find_map(|&Telling { input, reading, since_ms }| {
             let value = |name: &str| reading.values.get(input.columns.iter().position(|it| **it == *name)?).copied();
             let values = relation.columns[1..].iter().map(|column| value(&column.name)).collect::<Option<_>>()?;
             Some(Reading { device: reading.device.clone(), age_ms: reading.age_ms.saturating_add(since_ms), values })

@@ -19,6 +19,8 @@ const HOME_FIRST: Duration = Duration::from_millis(300);
 const REFRESH_FOR_EACH_SITE: Duration = Duration::from_millis(1);
 const FASTEST_REFRESH: Duration = Duration::from_millis(200);
 const SLOWEST_REFRESH: Duration = Duration::from_secs(2);
+/// A quarter of a pole's link on poor LTE. A pole with many devices is asked less often, so that frames keep the rest.
+const POLE_BYTES_PER_S: f64 = 8_000.0;
 
 /// The latest to each controller.
 #[derive(Default)]
@@ -77,14 +79,18 @@ impl Inspector {
 
     fn include(&self, controller: ControllerId, picture: &mut Picture) -> Arc<Inquiry> {
         // Under a whole period, or a viewer who asks once a period would get each survey twice.
-        let young = picture.refresh * 3 / 4;
+        let period = picture.refresh * 3 / 4;
+        let is_depot = picture.world.site_of(controller).is_some_and(|site| site.label.depots.contains(&controller));
+        let serves_for = |last: &Inquiry| match last.reply() {
+            None => PATIENCE,
+            Some(_) if is_depot => period,
+            Some(_) => period.max(Duration::from_secs_f64(last.reply_bytes() as f64 / POLE_BYTES_PER_S)),
+        };
         let shared = || {
             let mut surveys = lock(&self.surveys.0);
-            let patience = match surveys.get(&controller).map(|last| (last, last.asked.elapsed())) {
-                Some((last, age)) if age < if last.reply().is_some() { young } else { PATIENCE } => {
-                    return last.clone();
-                }
-                Some((last, _)) if last.reply().is_none() => PATIENCE_WITH_THE_SILENT,
+            let patience = match surveys.get(&controller) {
+                Some(last) if last.asked.elapsed() < serves_for(last) => return last.clone(),
+                Some(last) if last.reply().is_none() => PATIENCE_WITH_THE_SILENT,
                 _ => PATIENCE,
             };
             let inquiry = self.post.ask(controller, Question::Survey, patience);

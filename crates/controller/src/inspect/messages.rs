@@ -20,7 +20,7 @@ pub enum Inspection {
     Errand(Vec<Letter<Question>>),
     Ask(u64, Question),
     Reply(u64, Vec<u8>),
-    /// Each is an encoded [`Reply`], which is opened away from the control thread.
+    /// Each is a packed [`Reply`], which is opened away from the control thread.
     Replies(Vec<Letter<Vec<u8>>>),
 }
 
@@ -104,6 +104,19 @@ pub struct Served {
 pub enum Step {
     Chose { site: SiteId, readings: Vec<InputReadings>, children: Vec<Remote> },
     Answered { choice: Remote, parent: Option<Remote> },
+}
+
+impl Reply {
+    const LARGEST: usize = 16 << 20;
+
+    /// Deflated, at the fastest level: a survey says much the same of each device.
+    pub(crate) fn pack(&self) -> Vec<u8> {
+        miniz_oxide::deflate::compress_to_vec(&crate::wire::encode(self), 1)
+    }
+
+    pub fn unpack(bytes: &[u8]) -> Option<Reply> {
+        postcard::from_bytes(&miniz_oxide::inflate::decompress_to_vec_with_limit(bytes, Reply::LARGEST).ok()?).ok()
+    }
 }
 
 impl Step {

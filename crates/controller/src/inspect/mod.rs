@@ -28,9 +28,14 @@ pub(crate) struct Inquiries {
     relays: BTreeMap<ControllerId, Instant>,
     /// As a relay: the keeper that waits for each reply, and since when.
     awaited: BTreeMap<(ControllerId, u64), (ControllerId, Instant)>,
-    /// As a relay: for each keeper, when its replies are due to go.
-    batches: BTreeMap<ControllerId, (Instant, Vec<Letter<Vec<u8>>>)>,
+    /// As a relay, by keeper.
+    batches: BTreeMap<ControllerId, Batch>,
     peeks: Vec<Peek>,
+}
+
+struct Batch {
+    due: Instant,
+    replies: Vec<Letter<Vec<u8>>>,
 }
 
 struct Peek {
@@ -48,7 +53,7 @@ impl Inquiries {
     }
 
     fn batch(&mut self, now: Instant, keeper: ControllerId) -> &mut Vec<Letter<Vec<u8>>> {
-        &mut self.batches.entry(keeper).or_insert((now + BATCH_FOR, Vec::new())).1
+        &mut self.batches.entry(keeper).or_insert(Batch { due: now + BATCH_FOR, replies: Vec::new() }).replies
     }
 }
 
@@ -126,7 +131,7 @@ impl Controller {
             }
             Question::Recall(steps) => Reply::Recalled(out.capture.recall(steps)),
         };
-        self.send_inspection(asker, Inspection::Reply(id, encode(&reply)));
+        self.send_inspection(asker, Inspection::Reply(id, reply.pack()));
     }
 
     /// Any site's link will do, since a gateway shows each of its devices to the whole area.
@@ -166,10 +171,10 @@ impl Controller {
         }
         let is_over = |peek: &mut Peek| peek.awaited.is_empty() || out.due(peek.deadline);
         for peek in inquiries.peeks.extract_if(.., is_over).collect::<Vec<_>>() {
-            self.send_inspection(peek.asker, Inspection::Reply(peek.id, encode(&Reply::Peeked(peek.seen))));
+            self.send_inspection(peek.asker, Inspection::Reply(peek.id, Reply::Peeked(peek.seen).pack()));
         }
-        let due = self.inquiries.batches.extract_if(.., |_, (at, _)| self.out.due(*at));
-        for (keeper, (_, replies)) in due.collect::<Vec<_>>() {
+        let due = self.inquiries.batches.extract_if(.., |_, batch| self.out.due(batch.due));
+        for (keeper, Batch { replies, .. }) in due.collect::<Vec<_>>() {
             self.send_inspection(keeper, Inspection::Replies(replies));
         }
     }
