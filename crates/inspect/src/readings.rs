@@ -45,7 +45,11 @@ impl<'r> Told<'r> {
     pub fn add(&mut self, by: ControllerId, all: &'r [InputReadings], since_ms: u32) {
         for InputReadings { input, readings } in all {
             for reading in readings {
-                self.0.entry((by, &input.name, &reading.device)).or_default().push(Telling { input, reading, since_ms });
+                self.0.entry((by, &input.name, &reading.device)).or_default().push(Telling {
+                    input,
+                    reading,
+                    since_ms,
+                });
             }
         }
     }
