@@ -40,8 +40,15 @@ on Lakeshore. Timing the ticks as a wave might win 200 ms; it was not tried.
 
 ## Still failing
 
-Seeds 5336, 6201 and 8210, when found: on harsh links, a revision is saved and the keepers lose their majority before its slices have
-spread. Founding a new era takes 3.7 s there, so devices get the revision more than 5 s after the restart. Until then they hold correct
-setpoints of the revision before. A restarted leader now says at once what it has, which took seed 5336 from 5.49 s to 5.02 s.
-Such seeds pass or fail with any change of timing, so they are not in the tests. A fix would be for a keeper to hand out the last
-revision that it knows to be committed without waiting for a leader, which needs the commit index on its disk.
+After these fixes, 3 of seeds 0 to 6,499 fail, and so does 8210. All are on harsh links, and all are late or broken convergence.
+Such seeds come and go with any change of timing, so they are not in the tests.
+
+- **6201 and 8210** (and 5336, until founding got shorter). A revision is saved, and the keepers lose their majority before its slices
+  have spread. Founding a new era takes over 3 s on those links, so devices get the revision more than 5 s after the restart. Until then
+  they hold setpoints of the revision before. A restarted leader now says at once what it has, which took seed 5336 from 5.49 s to
+  5.02 s. A fix would be for a keeper to hand out the last revision that it knows to be committed without waiting for a leader, which
+  needs the commit index on its disk.
+- **3424**, which no longer fails only because timings moved. A restarted head took its site back while it had no connection to one
+  child's host. Bursts then took 14 of their handshake packets, and the feeder was in fail-safe for 6 s. A hand-back asks only that
+  half the neighbours answer, from any of their hosts. It should ask for each present holder.
+- **5731 and 5807** have not been diagnosed.

@@ -35,3 +35,4 @@ for them to intercept. One test saves the record of a faulty run twice and compa
 31 simulated seconds took 375 s and 1.5 GB, checks included, without LTO, on a machine at a load of 50 to 280. Simulated figures:
 1,040 episodes, reaction 50 ms at p50 and 58 at p99, median controller 1.85 kB/s, busiest 343 frames a second, no violation.
 The profile was flat, and led by look-ups that miss the cache: each reading went to a different board than the one before.
+After lazy links came to be read in batches, and with `trace = false`, 13 simulated seconds took 53 s of CPU and 0.6 GB.
