@@ -1,14 +1,15 @@
 //! This machine's controllers, each a process, and the faults that befall them.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::Command;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use nix::sys::signal::Signal;
 use poletop_record::{Time, Usage};
 use poletop_scenario::{Action, Disk, Fault, Happening, Scenario, Who};
 
+use crate::Options;
 use crate::cluster::Cluster;
 use crate::disk::DataFolder;
 use crate::meter::Meter;
@@ -22,7 +23,6 @@ use crate::wall_clock::WallClock;
 const CROWD: usize = 64;
 
 pub struct Fleet {
-    poletop: PathBuf,
     /// By row of `controller.csv`.
     boards: BTreeMap<usize, Board>,
     random: fastrand::Rng,
@@ -30,6 +30,7 @@ pub struct Fleet {
 
 struct Board {
     name: String,
+    program: PathBuf,
     config: PathBuf,
     log: PathBuf,
     data: DataFolder,
@@ -44,7 +45,10 @@ struct Board {
 
 impl Fleet {
     /// Starts none of them.
-    pub fn new(poletop: PathBuf, scenario: &Scenario, cluster: &Cluster, placement: &Placement) -> Result<Fleet> {
+    pub fn new(options: &Options, scenario: &Scenario, cluster: &Cluster, placement: &Placement) -> Result<Fleet> {
+        if let Some(unknown) = options.commands.keys().find(|name| cluster.roster.index_of(name).is_none()) {
+            bail!("there is a command for `{unknown}`, but no such controller");
+        }
         let stepped = victims(scenario, |fault| matches!(fault, Fault::Clock { .. }));
         let rolled_back = victims(scenario, |fault| *fault == Fault::Kill { disk: Disk::Old });
         let mut boards = BTreeMap::new();
@@ -58,6 +62,7 @@ impl Fleet {
             let wall_clock = stepped.iter().any(includes).then(|| WallClock::new(&cluster.scratch(), controller));
             let board = Board {
                 name: name.to_owned(),
+                program: options.commands.get(name).unwrap_or(&options.poletop).clone(),
                 config: cluster.layout.config(name),
                 log: cluster.log(controller),
                 data: DataFolder(cluster.disk(controller)),
@@ -70,14 +75,14 @@ impl Fleet {
             };
             boards.insert(controller, board);
         }
-        Ok(Fleet { poletop, boards, random: fastrand::Rng::with_seed(scenario.seed) })
+        Ok(Fleet { boards, random: fastrand::Rng::with_seed(scenario.seed) })
     }
 
     /// Starts all but those `left_down`; first those that may be keepers, since the rest wait for them.
     pub fn start(&mut self, left_down: &[usize]) -> Result<()> {
         let mut boards: Vec<_> = self.boards.iter_mut().filter(|(index, _)| !left_down.contains(index)).collect();
         boards.sort_by_key(|(_, board)| !board.could_be_keeper);
-        boards.into_iter().try_for_each(|(_, board)| board.start(&self.poletop))
+        boards.into_iter().try_for_each(|(_, board)| board.start())
     }
 
     /// Second 0 has come.
@@ -98,7 +103,7 @@ impl Fleet {
             Action::Kill(_) => board.kill(),
             Action::Restart(_, fate) => {
                 board.data.suffer(fate, &mut self.random).context("cannot change a controller's disk")?;
-                board.start(&self.poletop)?;
+                board.start()?;
             }
             Action::Pause(_) => board.signal(Signal::SIGSTOP),
             Action::Resume(_) => board.signal(Signal::SIGCONT),
@@ -139,7 +144,7 @@ impl Fleet {
     pub fn revive_keepers(&mut self) -> Result<()> {
         for board in self.boards.values_mut().filter(|board| board.could_be_keeper) {
             board.signal(Signal::SIGCONT);
-            board.start(&self.poletop)?;
+            board.start()?;
         }
         Ok(())
     }
@@ -161,9 +166,9 @@ pub fn victims(scenario: &Scenario, is_wanted: impl Fn(&Fault) -> bool) -> Vec<&
 }
 
 impl Board {
-    fn start(&mut self, poletop: &Path) -> Result<()> {
+    fn start(&mut self) -> Result<()> {
         if self.process.is_none() {
-            let mut command = Command::new(poletop);
+            let mut command = Command::new(&self.program);
             command.arg("node").arg(&self.config).arg("--exit-with-parent");
             self.wall_clock.iter().for_each(|clock| clock.govern(&mut command));
             let process = self.process.insert(Process::start(&mut command, &self.log)?);

@@ -21,6 +21,7 @@ mod relay;
 mod run;
 mod wall_clock;
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::path::PathBuf;
 
@@ -43,6 +44,8 @@ pub mod parts {
 pub struct Options {
     /// The program to start for each controller and plant shard.
     pub poletop: PathBuf,
+    /// For these controllers, another program in its place.
+    pub commands: BTreeMap<String, PathBuf>,
     /// The file that the scenario came from, for the plant's shards to read.
     pub scenario_file: PathBuf,
     /// For keys, configurations, logs and traces. With none, a temporary folder, which is kept if something went wrong.

@@ -23,13 +23,14 @@ impl Process {
     /// What it says on standard error is added to `log`.
     pub fn start(command: &mut Command, log: &Path) -> Result<Process> {
         let errors = File::options().create(true).append(true).open(log)?;
+        let program = command.get_program().to_owned();
         let child = command
             .stdin(Stdio::piped())
             .stdout(Stdio::null())
             .stderr(errors)
             .process_group(0)
             .spawn()
-            .context("cannot start a process")?;
+            .with_context(|| format!("cannot start {}", program.display()))?;
         Ok(Process { child, log: log.to_owned() })
     }
 

@@ -97,7 +97,7 @@ impl<'a> Run<'a> {
     ) -> Result<Run<'a>> {
         let relay =
             Relay::start(&placement, Network::new(&cluster.roster, scenario.links, scenario.seed), options.relay)?;
-        let fleet = Fleet::new(options.poletop.clone(), scenario, cluster, &placement)?;
+        let fleet = Fleet::new(options, scenario, cluster, &placement)?;
         let mut plant = Plant::start(scenario, cluster, &placement, options)?;
         let clock = Clock::of(options, cluster)?;
         plant.send(&Command::Start { origin: clock.origin() })?;

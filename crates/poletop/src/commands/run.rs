@@ -41,8 +41,18 @@ pub struct Run {
     /// Let controllers reach each other directly: nothing is impaired, cut or counted
     #[arg(long)]
     no_relay: bool,
+    /// Start these controllers with another build of poletop, such as one from scripts/build-arm
+    #[arg(long, value_name = "ID,ID=PROGRAM", value_parser = command_for)]
+    command_for: Vec<Commands>,
     #[command(flatten)]
     machines: Option<Machines>,
+}
+
+type Commands = Vec<(String, PathBuf)>;
+
+fn command_for(text: &str) -> Result<Commands, &'static str> {
+    let (controllers, program) = text.split_once('=').ok_or("write it as p1,p2=target/arm/armv7/emulated")?;
+    Ok(controllers.split(',').map(|controller| (controller.to_owned(), program.into())).collect())
 }
 
 impl Run {
@@ -52,6 +62,7 @@ impl Run {
         self.outputs.prepare()?;
         let options = Options {
             poletop: std::env::current_exe()?,
+            commands: self.command_for.into_iter().flatten().collect(),
             scenario_file: self.scenario,
             work: self.work,
             disks: self.disks,

@@ -75,6 +75,18 @@ fn eventually(holds: impl Fn() -> bool) -> bool {
 }
 
 #[test]
+fn a_chosen_controller_is_started_with_another_command() {
+    let trial = Trial::village("curtail.rules", "seconds = 1");
+    let refusal = |choice| {
+        let output = trial.command(&["run", "scenario.toml", "--command-for", choice]).output().unwrap();
+        assert!(!output.status.success());
+        String::from_utf8(output.stderr).unwrap()
+    };
+    assert!(refusal("p1,p2=./absent").contains("cannot start ./absent"));
+    assert!(refusal("p1,p99=./absent").contains("`p99`, but no such controller"));
+}
+
+#[test]
 fn a_live_run_serves_the_operators_commands_and_ctrl_c_leaves_nothing() {
     let trial = Trial::village("curtail.rules", PAUSED_FOR_GOOD);
     fs::write(trial.path("profile.toml"), "the operator's own").unwrap();
