@@ -34,7 +34,7 @@ fn feed_gateway(mut bytes: &[u8]) {
     let device = gateway.add_device(DeviceName { table: "".into(), id: "".into() });
     let input = Offered::new("", &["", "a"]);
     let mut decoders = [Decoder::default(), Decoder::default()];
-    (0..2).for_each(|index| gateway.handle_opened(DeviceTime(0), ConnectionId(index)));
+    (0..2).for_each(|index| gateway.handle_opened(DeviceTime(0), ConnectionId(index), poletop_plan::ControllerId(index)));
 
     let (mut now, mut holder) = (DeviceTime(0), None);
     while let Some((&lead, rest)) = bytes.split_first() {
@@ -54,7 +54,7 @@ fn feed_gateway(mut bytes: &[u8]) {
         while let Some(event) = gateway.poll_event() {
             match event {
                 Event::Send { connection, message: FromDevice::Claimed { .. } } => holder = Some(connection),
-                Event::Send { .. } => {}
+                Event::Send { .. } | Event::Close(_) => {}
                 Event::Actuate(actuation) => {
                     if let Effect::Applied { by } = actuation.effect {
                         assert!(Some(by) == holder && now < actuation.setpoint.expires);

@@ -27,7 +27,7 @@ use inspect::{Capture, Inquiries};
 use outside::Outside;
 use peers::{Peers, Received};
 use poletop_device::FromDevice;
-use poletop_plan::{Contact, ControllerId, Revision, SealedSlice, SiteId, Slice};
+use poletop_plan::{Contact, ControllerId, Revision, Revocation, SealedSlice, SiteId, Slice};
 use site::Site;
 use stock::{Sources, Stock};
 pub use time::Instant;
@@ -43,7 +43,6 @@ pub struct Controller {
     routes: Arc<Routes>,
     check_seal: SealCheck,
     contacts: BTreeSet<Contact>,
-    revoked: Vec<ControllerId>,
     ticks: u64,
     next_tick: Instant,
 }
@@ -64,6 +63,7 @@ impl Controller {
                 tracing: config.trace,
                 behind: false,
                 numbered: 0,
+                revoked: Revocation::default(),
                 capture: Capture::new(me, config.boot),
             },
             sites: BTreeMap::new(),
@@ -77,7 +77,6 @@ impl Controller {
             routes: Arc::new(config.routes),
             check_seal: config.check_seal,
             contacts: BTreeSet::new(),
-            revoked: Vec::new(),
             // Boards that start together must not tick together.
             ticks: config.boot >> 48,
             next_tick: Instant(now.0 + (config.boot % TICK.as_micros() as u64) as i64),
@@ -95,7 +94,7 @@ impl Controller {
     }
 
     fn admits(&mut self, peer: ControllerId) -> bool {
-        let is_barred = self.revoked.contains(&peer) || peer == self.out.me;
+        let is_barred = self.out.revoked.controllers.contains(&peer) || peer == self.out.me;
         self.out.counters.forged += u64::from(is_barred);
         !is_barred
     }
@@ -264,11 +263,12 @@ impl Controller {
             self.stock.follow_own(&own.slice, &mut self.out).into_iter().for_each(|site| self.leave(site));
         }
         let slices = || self.sites.values().map(|site| &site.slice);
-        if let Some(newest) =
-            slices().max_by_key(|slice| slice.label.revision).filter(|new| new.revoked != self.revoked)
+        if let Some(newest) = slices()
+            .max_by_key(|slice| slice.label.revision)
+            .filter(|new| new.revoked.controllers != self.out.revoked.controllers)
         {
-            self.revoked.clone_from(&newest.revoked);
-            self.out.actions.push_back(Action::Revoked(self.revoked.clone()));
+            self.out.revoked.clone_from(&newest.revoked);
+            self.out.actions.push_back(Action::Revoked(newest.revoked.controllers.clone()));
         }
         let neighbours = slices().flat_map(|slice| slice.neighbours.values().flatten());
         let area = slices().flat_map(|slice| slice.label.hosts.iter().chain(&slice.label.depots));

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use poletop_plan::ControllerId;
+use poletop_plan::{ControllerId, Revocation};
 
 use crate::inspect::Capture;
 use crate::peers::Peers;
@@ -23,6 +23,8 @@ pub struct Outside {
     /// There are signs that a newer slice exists.
     pub behind: bool,
     pub numbered: u64,
+    /// By the newest slice.
+    pub revoked: Revocation,
     pub capture: Capture,
 }
 

@@ -11,7 +11,8 @@ const ROUNDS: u64 = 3_000;
 fn main() -> Result<(), Violation> {
     let mut gateway = Gateway::default();
     let connection = |channel| ConnectionId(u64::from(channel % CONNECTIONS));
-    (0..CONNECTIONS).for_each(|index| gateway.handle_opened(DeviceTime(0), connection(index)));
+    (0..CONNECTIONS)
+        .for_each(|index| gateway.handle_opened(DeviceTime(0), connection(index), poletop_plan::ControllerId(0)));
     let (revision, value) = (Revision(1), Number::ZERO);
     let claimant = Claimant { epoch: Epoch(1), site: ControllerId(0).home_site(), revision };
     let setpoint =

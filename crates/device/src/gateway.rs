@@ -3,11 +3,13 @@
 //! It filters nothing but closed channels and expired writes. A write that repeats a version or goes back is applied:
 //! order and uniqueness are the controllers' job, and a gateway that hid their mistakes could not catch them out.
 
+mod revoke;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use poletop_language::Number;
-use poletop_plan::DeviceName;
+use poletop_plan::{ControllerId, DeviceName};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
@@ -17,6 +19,8 @@ use crate::{Channel, Claimant, DeviceTime, FromDevice, Holder, Reading, Setpoint
 
 /// The most inputs in a claim or peek, and the most outputs that one device can ever be given.
 pub const MAX_PORTS: usize = 256;
+/// To renew a write is to vouch for it, unless its version is so high that it leaves few to follow.
+const HONEST_VERSIONS: u64 = 1 << 63;
 
 /// The driver's name for one connection. Never used twice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -28,8 +32,13 @@ pub struct DeviceId(pub u32);
 
 #[derive(Debug, PartialEq)]
 pub enum Event {
-    Send { connection: ConnectionId, message: FromDevice },
+    Send {
+        connection: ConnectionId,
+        message: FromDevice,
+    },
     Actuate(Actuation),
+    /// Its controller is revoked. The gateway has forgotten the connection, and the driver must close it.
+    Close(ConnectionId),
 }
 
 /// A write that reached an output, or a lapse. Renewals make none.
@@ -76,11 +85,13 @@ pub struct Gateway {
     /// One for each running lease, at or before its expiry. A renewal leaves it alone: when it rings early it is set
     /// again, so nine renewals in ten cost nothing here.
     alarms: BTreeSet<(DeviceTime, DeviceId, u8)>,
+    revoked: BTreeSet<ControllerId>,
     events: VecDeque<Event>,
 }
 
 #[derive(Debug)]
 struct Connection {
+    controller: ControllerId,
     heard: DeviceTime,
     standing: u8,
     channels: FxHashMap<Channel, DeviceId>,
@@ -98,12 +109,15 @@ struct Device {
 struct Output {
     name: Arc<str>,
     lease: Lease,
+    /// Who answers for the last write.
+    author: Option<ControllerId>,
     alarm: Option<DeviceTime>,
 }
 
 #[derive(Debug)]
 struct Claim {
     claimant: Claimant,
+    controller: ControllerId,
     connection: ConnectionId,
     /// `None` once it has closed.
     channel: Option<Channel>,
@@ -121,8 +135,12 @@ impl Gateway {
         })
     }
 
-    pub fn handle_opened(&mut self, now: DeviceTime, connection: ConnectionId) {
-        self.connections.insert(connection, Connection { heard: now, standing: 0, channels: FxHashMap::default() });
+    pub fn handle_opened(&mut self, now: DeviceTime, connection: ConnectionId, controller: ControllerId) {
+        if self.revoked.contains(&controller) {
+            return self.events.push_back(Event::Close(connection));
+        }
+        self.connections
+            .insert(connection, Connection { controller, heard: now, standing: 0, channels: FxHashMap::default() });
     }
 
     /// Its channels close, and their leases run on.
@@ -166,13 +184,17 @@ impl Gateway {
                 let Some(&device) = connection.channels.get(&channel) else { return Ok(()) };
                 let device = &mut self.devices[device.0 as usize];
                 let index = device.claimed_output(channel, output)?;
-                if !device.outputs[usize::from(index)].lease.renew(version, expires) {
+                let renewed = &mut device.outputs[usize::from(index)];
+                if !renewed.lease.renew(version, expires) {
                     self.send(from, FromDevice::Lapsed { channel, output, version });
+                } else if version < HONEST_VERSIONS {
+                    renewed.author = Some(connection.controller);
                 }
             }
             ToDevice::Standing(standing) => connection.standing = standing,
             ToDevice::Ping { token } => self.send(from, FromDevice::Pong { token, now }),
             ToDevice::Idle => {}
+            ToDevice::Revoke(list) => self.revoke(now, list.controllers),
         }
         Ok(())
     }
@@ -263,7 +285,8 @@ impl Gateway {
         let in_force = outputs.iter().map(|&index| device.outputs[usize::from(index)].lease.last_write()).collect();
         device.sensors.iter_mut().for_each(|sensor| sensor.held = sensor.select(&inputs));
 
-        let claim = Claim { claimant, connection: from, channel: Some(channel), inputs, outputs };
+        let controller = self.connections[&from].controller;
+        let claim = Claim { claimant, controller, connection: from, channel: Some(channel), inputs, outputs };
         let holder = claim.holder(now, &self.connections);
         if let Some(Claim { connection, channel: Some(channel), .. }) = device.claim.replace(claim) {
             self.open_channels(connection).remove(&channel);
@@ -299,6 +322,7 @@ impl Gateway {
         let output = &mut self.devices[device.0 as usize].outputs[usize::from(index)];
         let ends = output.lease.expiry();
         output.lease.write(now, setpoint);
+        output.author = Some(self.connections[&by].controller);
         let effect = if in_time { Effect::Applied { by } } else { Effect::Expired { by } };
         let actuation = Actuation { at: now, device, output: output.name.clone(), setpoint, effect, ends };
         self.events.push_back(Event::Actuate(actuation));
@@ -371,7 +395,7 @@ impl Device {
         }
         let index_of = |name: &Arc<str>| {
             self.outputs.iter().position(|output| output.name == *name).unwrap_or_else(|| {
-                self.outputs.push(Output { name: name.clone(), lease: Lease::default(), alarm: None });
+                self.outputs.push(Output { name: name.clone(), lease: Lease::default(), author: None, alarm: None });
                 self.outputs.len() - 1
             }) as u8
         };

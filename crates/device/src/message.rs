@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use poletop_language::Number;
-use poletop_plan::{DeviceName, Revision, SiteId};
+use poletop_plan::{DeviceName, Revision, Revocation, SiteId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -43,6 +43,8 @@ pub enum ToDevice {
     Ping { token: u64 },
     /// A sign of life from a holder with nothing else to say.
     Idle,
+    /// Shuts these controllers out for good. The gateway's driver must check the seal, as it does certificates.
+    Revoke(Revocation),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use poletop_compiler::{Options, Plan};
 use poletop_language::{Diagnostic, Diagnostics, Grid, NamedRow};
-use poletop_plan::{Contact, Revision, SealedSlice, Slice};
+use poletop_plan::{Contact, Revision, Revocation, SealedSlice, Slice};
 
 use crate::ledger::facts::{self, declared_facts, key_of};
 use crate::ledger::{Content, Edit, Fact, GridModel, LineageChange};
@@ -89,9 +89,13 @@ impl Job {
 
     fn seal_all(&self, slices: &[Slice]) -> Arc<[SealedSlice]> {
         let before: BTreeMap<_, _> = self.sealed.iter().map(|sealed| (sealed.label.site, sealed)).collect();
+        let mut revoked = slices.first().map(|slice| slice.revoked.clone()).unwrap_or_default();
+        if !revoked.controllers.is_empty() {
+            revoked.seal = (self.seal)(&Revocation::text(&revoked.controllers));
+        }
         let seal = |slice: &Slice| match before.get(&slice.label.site) {
             Some(&sealed) if sealed.label == slice.label => sealed.clone(),
-            _ => slice.seal(&*self.seal),
+            _ => Slice { revoked: revoked.clone(), ..slice.clone() }.seal(&*self.seal),
         };
         slices.iter().map(seal).collect()
     }

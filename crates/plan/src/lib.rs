@@ -8,4 +8,4 @@ mod slice;
 pub use circuit::*;
 pub use names::{Contact, ControllerId, DeviceName, PlanName, Revision, SiteId};
 pub use part::{Input, Neighbour, Output, Part};
-pub use slice::{Label, SealedSlice, Slice};
+pub use slice::{Label, Revocation, SealedSlice, Slice};

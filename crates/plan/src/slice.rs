@@ -32,9 +32,29 @@ pub struct Slice {
     /// Every site whose slice this site's home keeps, as a host or a depot.
     pub keeps: Vec<SiteId>,
     pub keepers: Vec<ControllerId>,
-    pub revoked: Vec<ControllerId>,
+    pub revoked: Revocation,
     /// For the hosts, depots, neighbours' hosts and keepers.
     pub contacts: Vec<Contact>,
+}
+
+/// The controllers that are revoked. It has a seal of its own, so that a gateway can be shown it without the slice.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    pub controllers: Vec<ControllerId>,
+    /// Over their [`text`](Revocation::text). Empty until a keeper seals the slice, and if there are none.
+    pub seal: Vec<u8>,
+}
+
+impl Revocation {
+    pub fn unsealed(controllers: Vec<ControllerId>) -> Revocation {
+        Revocation { controllers, seal: Vec::new() }
+    }
+
+    /// A slice's body begins with a hash, so its seal cannot pass for a list's.
+    pub fn text(controllers: &[ControllerId]) -> Vec<u8> {
+        let ids = controllers.iter().flat_map(|controller| controller.0.to_le_bytes());
+        b"revoked controllers:".iter().copied().chain(ids).collect()
+    }
 }
 
 /// An encoded slice with a keeper's seal, so that it can be taken from anyone.

@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use poletop_device::{ConnectionId, DeviceId, DeviceTime, Effect, Event, Gateway, LinkEvent, Offered, ToDevice};
 use poletop_language::Number;
+use poletop_plan::ControllerId;
 use tokio::sync::mpsc::{UnboundedReceiver, WeakUnboundedSender};
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
@@ -15,6 +16,8 @@ use crate::limit::Order;
 use crate::session::{Sample, Session};
 use crate::{Device, Place};
 
+/// There is no other to tell it from.
+const THIS_CONTROLLER: ControllerId = ControllerId(0);
 const LIMIT: &str = "limit";
 /// No grid runs at this: the nominal voltage is wrong, or the device is.
 const HIGHEST_PU: f64 = 1.5;
@@ -112,7 +115,7 @@ impl Hub {
         match input {
             Input::Sample { equipment, sample } => return self.report(equipment, sample),
             Input::Open(link) => {
-                self.gateway.handle_opened(now, link);
+                self.gateway.handle_opened(now, link, THIS_CONTROLLER);
                 self.tell(link, LinkEvent::Opened);
             }
             Input::Close(link) => self.gateway.handle_closed(link),
@@ -154,6 +157,7 @@ impl Hub {
                         .insert(write.device, Order { kw: setpoint.value, failsafe_kw: setpoint.failsafe, expires });
                 }
                 Event::Actuate(_) => {}
+                Event::Close(link) => self.tell(link, LinkEvent::Closed),
             }
         }
     }

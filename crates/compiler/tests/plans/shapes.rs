@@ -93,7 +93,7 @@ fn a_revoked_controller_holds_nothing_and_its_site_lives_on() {
     for slice in &plan.slices {
         let mut holders = slice.neighbours.values().flatten().chain(&slice.label.hosts).chain(&slice.label.depots);
         assert!(holders.all(|&holder| holder != revoked));
-        assert_eq!(slice.revoked, [revoked]);
+        assert_eq!(slice.revoked.controllers, [revoked]);
     }
     assert_eq!((plan.slices[0].label.site.home(), plan.slices[0].label.hosts.len()), (revoked, 2));
 }

@@ -49,6 +49,8 @@ pub struct Link {
     unanswered_since: Option<Instant>,
     sent: Instant,
     outbox: Vec<ToDevice>,
+    /// How many revoked controllers the gateway has been told of on this connection. The list only grows.
+    revoked: usize,
     /// As the driver was last told.
     is_prompt: bool,
 }
@@ -74,6 +76,7 @@ impl Link {
             unanswered_since: None,
             sent: now,
             outbox: Vec::new(),
+            revoked: 0,
             is_prompt: true,
         }
     }
@@ -159,6 +162,10 @@ impl Link {
 
     fn flush(&mut self, holding: bool, out: &mut Outside) {
         let now = out.now;
+        if self.revoked < out.revoked.controllers.len() && self.destination.route.shared {
+            self.revoked = out.revoked.controllers.len();
+            self.outbox.insert(0, ToDevice::Revoke(out.revoked.clone()));
+        }
         // A little early, in a pass that is happening anyway, saves waking up for it.
         if holding && self.outbox.is_empty() && now - self.sent >= TICK * 9 / 10 {
             self.send(ToDevice::Idle);

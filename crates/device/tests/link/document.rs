@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use poletop_device::{ConnectionId, Decoder, Event, Gateway, Offered, ToDevice, encode};
 use poletop_language::Number;
+use poletop_plan::{ControllerId, Revocation};
 
 use crate::{claim, inverter, ms, setpoint};
 
@@ -27,7 +28,9 @@ impl Play {
             (name, digits.map(|pair| u8::from_str_radix(pair, 16).unwrap()).collect())
         });
         let mut gateway = Gateway::default();
-        [EARLIER, P1, STANDBY].into_iter().for_each(|connection| gateway.handle_opened(ms(0), connection));
+        for (connection, name) in [(EARLIER, "p0"), (P1, "p1"), (STANDBY, "p2")] {
+            gateway.handle_opened(ms(0), connection, ControllerId::of(name));
+        }
         Play { gateway, examples: examples.collect() }
     }
 
@@ -83,5 +86,9 @@ fn the_worked_example_is_what_a_gateway_does() {
     let absent = poletop_plan::DeviceName { table: "bus".into(), ..inverter() };
     play.send(63_000, P1, ToDevice::Peek { channel: 8, device: absent, inputs: Vec::new() });
     play.hear(P1, "unknown");
+    let list = Revocation { controllers: vec![ControllerId::of("p1")], seal: vec![0xaa, 0xbb] };
+    assert_eq!(play.examples.remove("sealed"), Some(Revocation::text(&list.controllers)));
+    play.say(64_000, STANDBY, "revoke", ToDevice::Revoke(list));
+    assert_eq!(play.gateway.poll_event(), Some(Event::Close(P1)));
     assert!(play.examples.is_empty(), "not checked: {:?}", play.examples.keys());
 }

@@ -2,6 +2,7 @@ use poletop_device::{
     ConnectionId, DeviceId, Effect, Event, FromDevice, Gateway, Holder, InForce, Offered, Setpoint, ToDevice, Violation,
 };
 use poletop_language::Number;
+use poletop_plan::{ControllerId, Revocation};
 
 use crate::{claim, claimant, inverter, ms, setpoint, wanted};
 
@@ -20,8 +21,8 @@ impl Bench {
     fn new() -> Bench {
         let mut gateway = Gateway::default();
         let device = gateway.add_device(inverter());
-        gateway.handle_opened(ms(0), A);
-        gateway.handle_opened(ms(0), B);
+        gateway.handle_opened(ms(0), A, ControllerId(A.0));
+        gateway.handle_opened(ms(0), B, ControllerId(B.0));
         let mut bench = Bench { gateway, device, actuations: Vec::new() };
         bench.say(0, A, claim(0, 5));
         bench
@@ -45,6 +46,7 @@ impl Bench {
             match event {
                 Event::Send { connection, message } => sent.push((connection, message)),
                 Event::Actuate(done) => self.actuations.push((done.at.0 / 1000, done.setpoint.version, done.effect)),
+                Event::Close(connection) => assert_eq!(connection, A, "only A is ever revoked"),
             }
         }
         sent
@@ -179,4 +181,31 @@ fn what_no_controller_would_say_is_a_violation() {
     let outputs = (0..256).map(|n| format!("o{n}").into()).collect();
     let greedy = ToDevice::Claim { channel: 1, device: inverter(), claimant: claimant(9), inputs: vec![], outputs };
     assert_eq!(refusal(greedy), Violation::TooManyPorts);
+}
+
+fn revoke_a() -> ToDevice {
+    ToDevice::Revoke(Revocation::unsealed(vec![ControllerId(A.0)]))
+}
+
+#[test]
+fn what_a_revoked_controller_wrote_lapses_and_its_successor_claims_again() {
+    let mut bench = Bench::new();
+    bench.say(0, A, write(u64::MAX, 9_000));
+    bench.say(0, B, claim(0, 6));
+    bench.say(0, B, renew(u64::MAX, 10_000));
+    assert_eq!(bench.say(5, B, revoke_a()), [(B, lapsed(u64::MAX)), (B, closed(0, 6, None))]);
+    assert_eq!(bench.actuations, [(0, u64::MAX, BY_A), (5, u64::MAX, Effect::Lapsed)]);
+    assert_eq!(bench.say(6, B, claim(1, 5)), [(B, closed(1, 6, None))]);
+    assert_eq!(bench.say(6, B, claim(2, 7)), [(B, claimed(2, None))]);
+    assert_eq!(bench.wait(20_000), []);
+}
+
+#[test]
+fn revoking_a_dead_controller_leaves_alone_what_its_successor_has_renewed() {
+    let mut bench = Bench::new();
+    bench.say(0, A, write(1, 2_000));
+    bench.say(0, B, claim(0, 6));
+    bench.say(0, B, renew(1, 3_000));
+    assert_eq!(bench.say(5, B, revoke_a()), []);
+    assert_eq!(bench.actuations, [(0, 1, BY_A)]);
 }

@@ -134,7 +134,11 @@ fn a_revocation_reaches_every_slice_and_outlasts_retirement() {
     cluster.save(grid_with("controller", |text| format!("{text}p99,s1,pole\n")));
     cluster.save(revoke("p99"));
     let retired = Revision(cluster.save(Change::Rollback { to: None }));
-    assert!(cluster.plans[&retired].iter().all(|slice| slice.open().unwrap().revoked == [ControllerId::of("p99")]));
+    assert!(
+        cluster.plans[&retired]
+            .iter()
+            .all(|slice| slice.open().unwrap().revoked.controllers == [ControllerId::of("p99")])
+    );
 }
 
 #[test]

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use poletop_node::config::{Gateway, Link, Peer};
 use poletop_node::transport::{Event, PROTOCOL, Transport};
 use poletop_node::{Config, Node, Stopper, Totals};
-use poletop_plan::{Contact, ControllerId, Label, Revision, Slice};
+use poletop_plan::{Contact, ControllerId, Label, Revision, Revocation, Slice};
 use poletop_trust::{Authority, Credentials, Identity, Purpose, Role};
 use quinn_proto::crypto::rustls::QuicClientConfig;
 use quinn_proto::{ClientConfig, DatagramEvent, Endpoint};
@@ -199,7 +199,7 @@ impl Caller {
             neighbours: Default::default(),
             keeps: vec![site],
             keepers: Vec::new(),
-            revoked: revoked.iter().map(|name| ControllerId::of(name)).collect(),
+            revoked: Revocation::unsealed(revoked.iter().map(|name| ControllerId::of(name)).collect()),
             contacts: Vec::new(),
         };
         let sealed = vec![slice.seal(|body| self.sealer.sign(Purpose::Seal, body))];

@@ -104,8 +104,9 @@ impl Plant {
             return self.links.outputs.push_back(Output::Close(connection));
         };
         self.links.open(connection, Link { controller, area });
-        let area = &mut self.areas[area];
-        area.gateway.handle_opened(area.device_time(now), connection);
+        let time = self.areas[area].device_time(now);
+        self.areas[area].gateway.handle_opened(time, connection, controller);
+        self.drain_gateway(area);
     }
 
     pub fn handle_message(&mut self, now: Time, connection: ConnectionId, message: ToDevice) {
@@ -240,6 +241,10 @@ impl Plant {
             match event {
                 Event::Send { connection, message } => self.links.send(connection, message),
                 Event::Actuate(actuation) => self.actuate(area, &actuation),
+                Event::Close(connection) => {
+                    self.links.close(connection);
+                    self.links.outputs.push_back(Output::Close(connection));
+                }
             }
         }
     }

@@ -7,6 +7,7 @@ mod connection;
 mod doorman;
 mod foreign;
 mod protocol;
+mod revocations;
 mod server;
 mod shard;
 mod steered;

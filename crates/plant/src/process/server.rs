@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 use super::Command;
 use super::connection::Connection;
 use super::doorman::{Door, Guest};
+use super::revocations::Revocations;
 use crate::{Output, Plant, Progress};
 
 const PROGRESS_PERIOD: Duration = Duration::from_millis(100);
@@ -29,6 +30,7 @@ const READ_BUFFER: usize = 16 * 1024;
 pub struct Server {
     plant: Plant,
     door: Door,
+    revocations: Revocations,
     poll: Poll,
     clock: Clock,
     connections: FxHashMap<ConnectionId, Connection>,
@@ -74,6 +76,7 @@ impl Server {
         Ok(Server {
             plant,
             door: Door::open(credentials, listen)?,
+            revocations: Revocations::new(credentials.trust().clone()),
             poll: Poll::new()?,
             clock: Clock::from(SystemTime::now()),
             connections: FxHashMap::default(),
@@ -170,7 +173,12 @@ impl Server {
         while let Some(id) = self.unread.pop_front() {
             let Some(connection) = self.connections.get_mut(&id) else { continue };
             // The clock is read after the bytes, so that a write is never taken to have come sooner than it did.
-            match connection.read(buffer, |message| self.plant.handle_message(self.clock.now(), id, message)) {
+            let deliver = |message| {
+                if self.revocations.admit(&message) {
+                    self.plant.handle_message(self.clock.now(), id, message);
+                }
+            };
+            match connection.read(buffer, deliver) {
                 Ok(true) => self.unread.push_back(id),
                 Ok(false) => connection.is_unread = false,
                 Err(_) => self.close(id),

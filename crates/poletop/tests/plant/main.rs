@@ -1,5 +1,7 @@
 //! `poletop plant` as a process, over real sockets.
 
+mod revocation;
+
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -12,7 +14,7 @@ use poletop_language::Number;
 use poletop_plan::{ControllerId, DeviceName, Revision};
 use poletop_plant::process::{Command, Setup, Shard};
 use poletop_record::Time;
-use poletop_trust::{Access, Authority, Identity, Role, server_name};
+use poletop_trust::{Access, Authority, Credentials, Identity, Role, server_name};
 use rustls::{ClientConnection, StreamOwned};
 
 const POLETOP: &str = env!("CARGO_BIN_EXE_poletop");
@@ -49,12 +51,7 @@ impl Running {
 
     /// Always to the port of `s1`.
     fn call(&self, authority: &Authority, identity: &Identity) -> Link {
-        let config = authority.issue(identity).unwrap().client_config(|who| who.role == Role::Gateway);
-        let socket = TcpStream::connect(self.addresses["s1"]).unwrap();
-        socket.set_read_timeout(Some(PATIENCE)).unwrap();
-        socket.set_write_timeout(Some(PATIENCE)).unwrap();
-        let tls = ClientConnection::new(config.into(), server_name()).unwrap();
-        Link { stream: StreamOwned::new(tls, socket), decoder: Decoder::default() }
+        Link::open(&authority.issue(identity).unwrap(), self.addresses["s1"])
     }
 
     fn controller(&self, name: &str, area: &str) -> Link {
@@ -68,6 +65,15 @@ struct Link {
 }
 
 impl Link {
+    fn open(credentials: &Credentials, address: SocketAddr) -> Link {
+        let config = credentials.client_config(|who| who.role == Role::Gateway);
+        let socket = TcpStream::connect(address).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket.set_write_timeout(Some(PATIENCE)).unwrap();
+        let tls = ClientConnection::new(config.into(), server_name()).unwrap();
+        Link { stream: StreamOwned::new(tls, socket), decoder: Decoder::default() }
+    }
+
     fn send(&mut self, messages: &[ToDevice]) -> std::io::Result<()> {
         let mut bytes = Vec::new();
         messages.iter().for_each(|message| encode(message, &mut bytes).unwrap());
