@@ -107,3 +107,36 @@ fn a_bad_configuration_is_refused_with_the_reason() {
     config.save(&path).unwrap();
     assert!(refusal().contains("`inverter/i7`"));
 }
+
+#[test]
+fn sunspec_columns_reach_every_controller_of_the_area_and_bad_ones_are_explained() {
+    let (_folder, out) = scratch();
+    let init_with = |inverters: &str| {
+        let tables = [
+            ("controller", "id,substation,kind s,a,substation p,a,pole q,b,pole"),
+            ("bus", "id,controller,sunspec,nominal_v b1,p,one:502,120 b2,q,,"),
+            ("inverter", &format!("id,bus,sunspec {inverters}")),
+        ];
+        let grid = Grid::parse(tables.map(|(table, rows)| (table.to_owned(), rows.replace(' ', "\n"))))?;
+        let mut book = AddressBook::new(&grid, &out, 7400, "127.0.0.1:7399".parse()?)?;
+        init(&grid, &out, &Options::default(), |member| book.place(member))
+    };
+    let listed = |name| -> Vec<_> {
+        load(&out, name).0.sunspec.into_iter().map(|listed| (listed.device, listed.unit, listed.nominal_v)).collect()
+    };
+    init_with("i1,b1,one:502 i2,b2,two:502/7 i3,b2,").unwrap();
+    assert_eq!(listed("s"), [("bus/b1".into(), 1, Some(120.0)), ("inverter/i1".into(), 1, None)]);
+    assert_eq!(listed("q"), [("inverter/i2".into(), 7, None)]);
+    init_with("i2,b2,").unwrap();
+    assert_eq!(listed("q"), []);
+
+    for (inverters, why) in [
+        ("i1,b1,one", "is not host:port"),
+        ("i1,b1,one:502/256", "is not a unit"),
+        ("i1,b9,one:502", "known `controller`"),
+        ("i1,b1,one:502 i2,b1,one:502/1", "are both unit 1"),
+    ] {
+        let error = init_with(inverters).unwrap_err().to_string();
+        assert!(error.contains(why), "{error}");
+    }
+}

@@ -49,7 +49,7 @@ class GatewayTest(unittest.TestCase):
         self.assertEqual(self.say(60_000, self.p1, EXAMPLES["ping"]), EXAMPLES["pong"])
         self.assertEqual(self.say(60_000, self.p1, EXAMPLES["claim"] + EXAMPLES["write"]), EXAMPLES["claimed"])
         self.inverter.offer(60_100_000, "power", (0, -250_000))
-        said = EXAMPLES["renew"] + EXAMPLES["standing"] + EXAMPLES["idle"]
+        said = EXAMPLES["renew"] + EXAMPLES["standing"] + EXAMPLES["idle"] + EXAMPLES["revoke"]
         self.assertEqual(self.say(60_100, self.p1, said), EXAMPLES["reading"])
         self.assertEqual(self.say(62_099, self.p1), b"")
         self.assertEqual(self.say(62_100, self.p1), EXAMPLES["lapsed"])

@@ -105,7 +105,7 @@ impl<'a> Run<'a> {
         let mut run = Run {
             proxy: Proxy::start((&roster, scenario.links, scenario.seed), forwarders, address)?,
             broker: placement.is_first().then(|| Broker::new(&model, cluster, address, settings)).transpose()?,
-            fleet: Fleet::new(options.poletop.clone(), scenario, cluster, placement)?,
+            fleet: Fleet::new(options, scenario, cluster, placement)?,
             plant: Plant::start(scenario, cluster, placement, options)?,
             clock: Clock::of(options, cluster)?,
             record: new_record(scenario, roster),

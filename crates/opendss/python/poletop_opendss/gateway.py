@@ -197,6 +197,9 @@ class Gateway:
     def _idle(self, _now, _link):
         pass
 
+    def _revoke(self, _now, _link, _list):
+        """Ignored, since Python's own library cannot check the seal. A gateway to real devices must do better."""
+
 
 def _say_lapsed(claim, index, version):
     claim.link.send(wire.LAPSED, claim.channel, bytes([index]) + wire.uint(version))
