@@ -53,6 +53,9 @@ class Connection(asyncio.Protocol):
         self.has_ended = True
         self.serve()
 
+    def has_work(self):
+        return self.link.unsent or self.received or self.has_ended
+
     def serve(self):
         """While its controller is cut from its devices, everything waits, even the end of the connection."""
         if self not in self.plant.connections or self.link.controller in self.plant.feeder.cut:
@@ -115,7 +118,7 @@ class Plant:
             if now >= self.end:
                 return self.feeder.gateway.advance(self.end)
             count = self.feeder.report(now, tick)
-            for connection in list(self.connections):
+            for connection in [connection for connection in self.connections if connection.has_work()]:
                 connection.serve()
             if self.feeder.has_begun(now):
                 self.feeder.lag[max(0, round(self.now() - tick * TICK, -2))] += count

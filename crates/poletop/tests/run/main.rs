@@ -7,3 +7,4 @@ mod machines;
 mod opendss;
 mod processes;
 mod trial;
+mod tutorial;

@@ -1,6 +1,6 @@
 """Plots the highest voltage and the inverters' output from the records of runs. It needs matplotlib.
 
-python3 benches/plot_voltage.py OUT.png "a label=RECORD"...
+python3 benches/j1/plot.py OUT.png "a label=RECORD"...
 """
 
 import csv
