@@ -85,6 +85,28 @@ fn loops_islands_and_bad_models_are_reported() {
 }
 
 #[test]
+fn behind_small_transformers_only_the_weighted_program_sheds_enough() {
+    let roof = |number| {
+        format!(
+            "New Transformer.r{number} buses=[orchard r{number}] kvs=[12.47 0.48] kvas=[25 25] xhl=2 %rs=[0.6 0.6]
+            New PVSystem.r{number} bus1=r{number} kv=0.48 kva=10 pmpp=10 irradiance=0\n"
+        )
+    };
+    let trial = Trial::empty();
+    succeeded(import(&trial, &((0..80).map(roof).collect::<String>() + "CalcVoltageBases"), &[]));
+    let peak_after_sunrise = |program: &str| {
+        let program = repository("examples/programs").join(program);
+        let text = format!("grid = 'grid'\nprogram = {program:?}\nseconds = 3\nsun = 0.5\n");
+        let events = "event = [{ at = 0, do = 'sun', to = 1.0 }, { at = 0, do = 'source', to = 1.045 }]";
+        fs::write(trial.path("scenario.toml"), text + events).unwrap();
+        let _ = fs::remove_dir_all(trial.path("record"));
+        peak_pu(&trial.conclude(&["sim", "scenario.toml"]), 3.0)
+    };
+    let [plain, weighted] = ["curtail.rules", "curtail-weighted.rules"].map(peak_after_sunrise);
+    assert!(plain > 1.05 && weighted <= 1.05, "{plain} and {weighted}");
+}
+
+#[test]
 fn what_the_plant_cannot_do_is_refused() {
     let trial = scenario("seconds = 1");
     let refusal = |command| complaint(trial.command(&[command, "scenario.toml"]).output().unwrap());

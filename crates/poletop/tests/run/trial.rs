@@ -21,10 +21,6 @@ pub fn repository(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
 }
 
-pub fn poletop() -> Command {
-    Command::new(env!("CARGO_BIN_EXE_poletop"))
-}
-
 #[track_caller]
 pub fn succeeded(output: Output) -> String {
     let [said, errors] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes).into_owned());
@@ -56,8 +52,14 @@ impl Trial {
     }
 
     pub fn command(&self, arguments: &[&str]) -> Command {
-        let mut command = poletop();
-        command.current_dir(self.0.path()).env("TMPDIR", self.0.path()).args(arguments);
+        let mut command = self.other_command(env!("CARGO_BIN_EXE_poletop"));
+        command.args(arguments);
+        command
+    }
+
+    pub fn other_command(&self, program: &str) -> Command {
+        let mut command = Command::new(program);
+        command.current_dir(self.0.path()).env("TMPDIR", self.0.path());
         command.env("POLETOP_CACHE", env!("CARGO_TARGET_TMPDIR"));
         command
     }

@@ -1,0 +1,74 @@
+# OpenDSS: importing, and a second plant
+
+All timings are from a 32-core machine that others had at a load of 60 to 150, with a development build.
+
+## Was the device link's page enough?
+
+The second gateway was written in Python from `docs/device-link.md`, without reading `crates/device/src`. The bytes and the
+rules were enough: once it could connect, its first run had a kill and a cut, and broke no promise. What fell short:
+
+- **It could not connect.** Python said `[SSL] PEM lib`, and `openssl pkey` could not read the key either. ring writes
+  Ed25519 keys in version 2 of PKCS #8, and OpenSSL 3.0 reads only version 1. No Rust test could have seen it. We could
+  have converted the key in Python, but every other gateway would have hit the same wall, so `poletop init` now writes
+  version 1.
+- The page did not say how devices and inputs are named, what to do with a number out of range, or how far behind is "too
+  far". It does now.
+
+The rule for late writes changed while this was being written. Both gateways are now tested against the page's examples.
+
+## What is Python, and what is Rust
+
+Python could have read the scenario and written the packed record itself. That would be a second scenario parser, with
+worse errors, and a copy of `Series`'s packing. So Rust checks the scenario and hands over plain JSON, and takes plain JSON
+back. The gateway, the physics and the timing of episodes are Python's own. The last is a true second copy, and has no test
+but that episodes appear.
+
+## One balanced base
+
+A branch becomes the three-phase line that would move the per-unit voltage as much for the same power. Then parallel phases
+merge by adding admittances, with no special case for regulator banks. Lines are read from their admittance matrices, so
+length units and line codes never matter.
+
+| model | buses | head | kV |
+| --- | --- | --- | --- |
+| IEEE 13 | 14 | `rg60` | 4.16 |
+| IEEE 123 | 131 | `150r` | 4.16 |
+| EPRI J1 | 3,433 | `ls_bus` | 12.47 |
+
+None has a loop, and `poletop check curtail.rules` accepts all three. As a check on the reduction: in OpenDSS, 5,814 kW of
+solar raises J1's highest voltage from 1.037 to 1.108, which is 1.9 ohms at 12.47 kV. The imported lines give 2.1.
+
+## J1 with 800 more inverters
+
+`benches/j1/run Master_withPV.dss OUT` makes [the plot](../docs/images/j1.png). The sun steps from 0.1 to 1 at 5 s. Readings
+are frozen from 33 s. There is one run, and so one episode, for each row.
+
+| program | peak, pu | at 33 s | kW at 33 s | bus-seconds over | reaction, ms | plant's lag at p99, ms |
+| --- | --- | --- | --- | --- | --- | --- |
+| none | 1.109 | 1.108 | 5,814 | 95,340 | | 9 |
+| `curtail.rules` | 1.071 | **1.054** | 1,684 | 22,655 | 201 | 327 |
+| `curtail-weighted.rules` | 1.067 | 1.047 | 1,181 | 343 | 115 | 1,470 |
+| the same, with faults | 1.070 | 1.047 | 1,047 | 324 | 177 | 901 |
+
+No promise was broken in any, though the checker left up to a fifth of the cuts unchecked. **The last three are void as
+timings**, since the plant was late. Two earlier runs reacted in 80 and 78 ms, and were void too. The faults were two poles
+killed at 4.9 s for 8 s, the head paused at 15 s for 5 s, and a pole cut from its devices at 22 s for 4 s. That run had 182
+inverter-seconds of fail-safe. We did not find out whether the faults or the late plant caused them.
+
+`curtail.rules` takes the inverters' mean resistance to the head as the feeder's sensitivity. On Lakeshore, which has no
+transformers, that serves. On J1 it is 146 ohms, nearly all in service transformers, so the gain is some seventy times too
+small. Its first cut catches the outputs on their way up, which is all that keeps it from 1.108.
+
+We could have left transformers out of the import, but then the grid would be wrong to flatter one program.
+`curtail-weighted.rules` instead weighs each line by the fleet beyond it, in seven static rules. `poletop check` takes 0.12 s
+with them on J1. It overshoots, down to 470 kW, and needs some 8 s to come back. We did not tune it.
+
+One `curtail.rules` run had a step of 0.004 pu with no step in output, and we suspected the plant. It seems to be OpenDSS's
+loads, which change their model at 1.05. A slow sweep of the sun had steps of up to 0.001, and with `vmaxpu=2` on every load
+none over 0.00004. We left the model alone.
+
+## Python's cost
+
+J1 is 21,000 readings and over 3,000 writes a second. A solve takes 3.5 to 5.5 ms, and there are twenty a second. The plant
+first took 79% of a core. py-spy put about a quarter of that in visiting connections that had nothing to send; skipping them
+left 52%. In that run it waited for a core for another 46% of the time, so its lag on a quiet machine is still unknown.
