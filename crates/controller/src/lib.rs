@@ -129,6 +129,7 @@ impl Controller {
                     self.stock.sources.hear_of_host(from);
                 }
             },
+            Message::Ping(_) => self.sites.values().for_each(|site| site.hear_ping(from, out)),
             Message::Have(theirs) => self.stock.hear_have(from, theirs, out),
             Message::Stocked { is_empty, newer } => self.stock.hear_stocked(from, is_empty, &newer, out),
             Message::Offers(offers) => self.stock.hear_offers(from, &offers, false, out),

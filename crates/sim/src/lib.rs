@@ -19,6 +19,8 @@ use poletop_scenario::Scenario;
 pub struct Options {
     /// Whether to note the host's time in each controller's code. Those figures differ from one run to the next.
     pub time_controllers: bool,
+    /// Standbys may not ask devices about a holder, as with SunSpec. The gateways still fence.
+    pub no_witnesses: bool,
 }
 
 /// Fails only if the grid or the first program is refused. All that goes wrong later is in the record.

@@ -51,7 +51,9 @@ impl World {
         let mut random = fastrand::Rng::with_seed(scenario.seed);
         let members = poletop_scenario::Roster::of(&scenario.grid);
         let ids: Vec<_> = roster.members.iter().map(|member| ControllerId::of(&member.name)).collect();
-        let mut boards: Vec<_> = (0..ids.len()).map(|row| Board::new(row, roster, scenario, &mut random)).collect();
+        let routes = crate::board::routes(scenario, options.no_witnesses);
+        let mut boards: Vec<_> =
+            (0..ids.len()).map(|row| Board::new(row, roster, scenario, &routes, &mut random)).collect();
         let mut around = Surroundings {
             agenda: Agenda::default(),
             transport: Transport::new(Network::new(&members, scenario.links, random.u64(..)), ids.len()),

@@ -152,6 +152,13 @@ impl Site {
         }
     }
 
+    /// A standby that has missed a heartbeat pings. With no device to ask, only another heartbeat will stop it.
+    pub fn hear_ping(&self, from: ControllerId, out: &mut Outside) {
+        if !self.devices.has_witness() && self.slice.label.hosts.contains(&from) {
+            self.send_heartbeats(false, out);
+        }
+    }
+
     pub fn hear_heartbeat(&mut self, from: ControllerId, epoch: Epoch, blind: bool, out: &mut Outside) {
         if !self.slice.label.hosts.contains(&from) {
             out.counters.forged += 1;

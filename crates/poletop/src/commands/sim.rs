@@ -31,7 +31,7 @@ impl Sim {
             tracing_subscriber::fmt().without_time().with_target(false).with_writer(std::io::stderr).init();
         }
         self.outputs.prepare()?;
-        let record = poletop_sim::simulate(&scenario, Options { time_controllers: self.cpu })?;
+        let record = poletop_sim::simulate(&scenario, Options { time_controllers: self.cpu, ..Options::default() })?;
         self.outputs.conclude(&record)
     }
 }

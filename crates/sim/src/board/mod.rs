@@ -10,10 +10,10 @@ use std::time::Duration;
 
 use clock::Clock;
 use disk::Disk;
-use poletop_controller::{Controller, LinkId, Routes};
+use poletop_controller::{Controller, LinkId, Route, Routes};
 use poletop_keeper::{Compiled, Keeper, Request, Role, Ticket};
 use poletop_node::init::Roster;
-use poletop_plan::{Contact, ControllerId};
+use poletop_plan::{Contact, ControllerId, DeviceName};
 use poletop_record::{Traces, Usage};
 use poletop_scenario::{DeviceLink, Scenario};
 use process::Process;
@@ -65,7 +65,7 @@ struct Settings {
     /// The first keepers.
     keepers: Vec<Contact>,
     may_keep: bool,
-    link_per_device: bool,
+    routes: Routes,
     trace: bool,
 }
 
@@ -74,8 +74,20 @@ fn seal(body: &[u8]) -> Vec<u8> {
     blake3::hash(body).as_bytes().to_vec()
 }
 
+/// Any row with an `id` may be a device.
+pub fn routes(scenario: &Scenario, no_witnesses: bool) -> Routes {
+    let tables = scenario.grid.sheets.iter().filter(|_| no_witnesses);
+    let devices =
+        tables.filter_map(|(table, sheet)| Some((table, sheet, sheet.column("id")?))).flat_map(|(table, sheet, id)| {
+            (0..sheet.row_count())
+                .map(move |row| DeviceName { table: table.as_str().into(), id: sheet.cell(row, id).into() })
+        });
+    let devices = devices.map(|device| (device, Route { gateway: 0, shared: false })).collect();
+    Routes { devices, link_per_device: scenario.devices.link == DeviceLink::PerDevice }
+}
+
 impl Board {
-    pub fn new(row: usize, roster: &Roster, scenario: &Scenario, random: &mut fastrand::Rng) -> Board {
+    pub fn new(row: usize, roster: &Roster, scenario: &Scenario, routes: &Routes, random: &mut fastrand::Rng) -> Board {
         let member = &roster.members[row];
         let contact = |name: &String| Contact { name: name.as_str().into(), address: "".into() };
         let keepers = roster.keepers.iter().map(contact);
@@ -85,7 +97,7 @@ impl Board {
             contacts: roster.contacts(member).map(|depot| contact(&depot.name)).collect(),
             keepers: keepers.collect(),
             may_keep,
-            link_per_device: scenario.devices.link == DeviceLink::PerDevice,
+            routes: routes.clone(),
             trace: scenario.trace,
         };
         Board {
@@ -102,8 +114,7 @@ impl Board {
     }
 
     pub fn start(&mut self, around: &mut Surroundings) {
-        let (time, Settings { name, contacts, keepers, may_keep, link_per_device, trace }) =
-            (around.agenda.now, &self.settings);
+        let (time, Settings { name, contacts, keepers, may_keep, routes, trace }) = (around.agenda.now, &self.settings);
         self.clock.restart(&mut around.random);
         let (now, id, boot) = (self.clock.monotonic(time), ControllerId::of(name), around.random.u64(..));
         let config = poletop_controller::Config {
@@ -111,7 +122,7 @@ impl Board {
             boot,
             contacts: contacts.clone(),
             keepers: keepers.clone(),
-            routes: Routes { link_per_device: *link_per_device, ..Routes::default() },
+            routes: routes.clone(),
             trace: *trace,
             check_seal: Box::new(|slice| *slice.seal == seal(&slice.body)),
         };

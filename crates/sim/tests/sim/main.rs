@@ -8,3 +8,4 @@ mod programs;
 mod rehoming;
 mod simulator;
 mod stage;
+mod unwitnessed;

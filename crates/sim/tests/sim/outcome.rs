@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use poletop_record::{Answer, Record, Source, Time, Write};
 use poletop_scenario::{Scenario, cells};
+use poletop_sim::Options;
 use poletop_verify::{Effort, Verdict};
 
 use crate::stage::name_of;
@@ -16,7 +17,11 @@ pub struct Outcome {
 impl Outcome {
     /// Fails unless every promise is kept, and was put to the test.
     pub fn of(scenario: &Scenario) -> Outcome {
-        let record = poletop_sim::simulate(scenario, poletop_sim::Options::default()).unwrap();
+        Outcome::with(scenario, Options::default())
+    }
+
+    pub fn with(scenario: &Scenario, options: Options) -> Outcome {
+        let record = poletop_sim::simulate(scenario, options).unwrap();
         let verdict = poletop_verify::verify_with(&record, Effort::Everything);
         assert!(verdict.promises_kept(), "seed {}:\n{verdict}", scenario.seed);
         assert!(verdict.checked.convergence > 0 && verdict.checked.lost_save > 0, "seed {}:\n{verdict}", scenario.seed);

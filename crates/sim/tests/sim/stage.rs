@@ -6,6 +6,7 @@ use std::time::Duration;
 use poletop_language::Grid;
 use poletop_plan::{ControllerId, Slice};
 use poletop_scenario::{Conditions, Disk, Fault, Happening, PlantEvent, ProgramText, Request, Roster, Scenario, Who};
+use poletop_sim::Options;
 
 use crate::outcome::Outcome;
 
@@ -92,11 +93,15 @@ impl Stage {
         hosts.into_iter().map(|host| name_of(&roster, host).to_owned()).collect()
     }
 
+    pub fn play(self) -> Outcome {
+        self.play_with(Options::default())
+    }
+
     /// Ends with a freeze, so that convergence is checked as well.
-    pub fn play(mut self) -> Outcome {
+    pub fn play_with(mut self, options: Options) -> Outcome {
         self.0.add(self.0.length, Happening::Plant(PlantEvent::Freeze { lasting: None }));
         self.0.length += seconds(7.0);
-        Outcome::of(&self.0)
+        Outcome::with(&self.0, options)
     }
 }
 
