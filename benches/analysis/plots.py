@@ -74,7 +74,8 @@ def timelines(by_label):
         down.step(times, timeline["down"], color="grey", where="post")
         failsafe.step(times, timeline["failsafe"], label=label, where="post")
         episodes = timeline["episodes"]
-        reaction.scatter([at for at, _ in episodes], [ms or UNANSWERED_MS for _, ms in episodes], s=5)
+        reactions_ms = [UNANSWERED_MS if ms is None else ms for _, ms in episodes]
+        reaction.scatter([at for at, _ in episodes], reactions_ms, s=5)
     down.set(ylabel="controllers\ndown", title="Through mass reboots")
     failsafe.set_ylabel("inverters in\nfail-safe")
     failsafe.legend()
@@ -91,7 +92,8 @@ def churn(runs):
     figure, [axis] = new_figure(1, 1, (7, 1 + 0.3 * len(bars)))
     rates = [statistics.median(run["total_bytes"] / run["seconds"] / 1000 for run in its) for _, its in bars]
     labels = [f"{_label(its[0])}: {name}" for name, its in bars]
-    axis.bar_label(axis.barh(labels, rates, color=["grey" if name == "held" else "C0" for name, _ in bars]), fmt=" %.0f")
+    colours = ["grey" if name == "held" else "C0" for name, _ in bars]
+    axis.bar_label(axis.barh(labels, rates, color=colours), fmt=" %.0f")
     axis.invert_yaxis()
     axis.set(xlabel="kB/s on all links", title="Held over the limit, and oscillating about it")
     return figure
@@ -113,7 +115,9 @@ def cost(runs):
             sizes = sorted(grouped([run for run in its if run[path] is not None], lambda run: run.size).items())
             medians = [statistics.median(run[path] for run in counting(same)) for _, same in sizes]
             axis.plot([size for size, _ in sizes], medians, marker="o", label=_label(counting(its)[0]))
-        axis.set(xscale="log", title=title, **dict(yscale="log") if "max" in path else dict(ylim=(0, None)))
+        ticks = sorted({run.size for run in healthy})
+        axis.set(xscale="log", title=title, xticks=ticks, xticklabels=ticks, ylim=(0, 1.1 * axis.get_ylim()[1]))
+        axis.minorticks_off()
     figure.supxlabel("controllers")
     axes[0].legend()
     return figure

@@ -91,7 +91,8 @@ def timeline(record):
         total = 0
         return [total := total + changes[index] for index in range(int(record.seconds / BIN_S))]
 
-    episodes = [(e["start"] / 1e6 - record.zero, e["end"] and (e["end"] - e["start"]) / 1000) for e in record.run["episodes"]]
+    spans = [(episode["start"], episode["end"]) for episode in record.run["episodes"]]
+    episodes = [(start / 1e6 - record.zero, end and (end - start) / 1000) for start, end in spans]
     return dict(down=running(down), failsafe=running(failing), episodes=episodes)
 
 
@@ -101,4 +102,5 @@ def largest_board(record):
     [(name, inverters)] = Counter(owners[inverter["bus"]] for inverter in record.sheet("inverter")).most_common(1)
     usage = record.run["run"]["usage"][name]
     rss_mb = max((resident / 1e6 for _, resident in usage["resident"]), default=None)
-    return dict(name=name, inverters=inverters, rss_mb=rss_mb, cpu_share=usage["cpu_s"] and usage["cpu_s"] / record.seconds)
+    cpu_share = usage["cpu_s"] and usage["cpu_s"] / record.seconds
+    return dict(name=name, inverters=inverters, rss_mb=rss_mb, cpu_share=cpu_share)

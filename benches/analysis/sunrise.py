@@ -24,7 +24,8 @@ def draw(record, path, until_s):
     top.set_ylabel("voltage, per unit")
     top.set_title("The sun comes out, and the far end of a feeder goes over its limit", loc="left")
 
-    by_rating = {float(row["rated_kw"]): row["id"] for row in record.sheet("inverter") if feeder_of[row["bus"]] == feeder}
+    inverters = [row for row in record.sheet("inverter") if feeder_of[row["bus"]] == feeder]
+    by_rating = {float(row["rated_kw"]): row["id"] for row in inverters}
     ratings = sorted(by_rating, reverse=True)
     for rated in ratings[:: -(-len(ratings) // INVERTERS_SHOWN)]:
         series = outputs[by_rating[rated]]

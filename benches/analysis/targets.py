@@ -8,6 +8,7 @@ from .results import PEERS, counting, grouped, number, ratio
 
 # `figure` takes a run and all the runs of its round. `most` is None where there is no target.
 Target = namedtuple("Target", "what scenario figure most", defaults=[None])
+LABELS = {"textbook": "textbook (an imitation, simulated)", "ideal": "ideal (simulated)"}
 PREDICTED = {
     "frames_in_per_s.max": "frames into the busiest",
     "bytes_per_s.max": "bytes of the busiest",
@@ -112,7 +113,7 @@ def table(runs):
 
 def _section(sim, size, runs):
     contenders = sorted(grouped(runs, lambda run: run.contender).items(), key=lambda pair: pair[0] in PEERS)
-    labels = [name + {"textbook": " (an imitation, simulated)", "ideal": " (simulated)"}.get(name, "") for name, _ in contenders]
+    labels = [LABELS.get(name, name) for name, _ in contenders]
     rows = [["scenario", "what", "at most", *labels], ["---"] * (3 + len(labels))]
     for target in TARGETS:
         cells = [_cell(target, its, runs) for _, its in contenders]

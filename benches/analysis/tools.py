@@ -15,7 +15,8 @@ def matplotlib():
     """Gives pyplot, set to draw without a display."""
     folder = TOOLS / "python"
     if not (folder / "matplotlib").exists():
-        subprocess.run([sys.executable, "-m", "pip", "install", "--quiet", "--target", folder, "matplotlib"], check=True)
+        install = [sys.executable, "-m", "pip", "install", "--quiet", "--target", folder, "matplotlib"]
+        subprocess.run(install, check=True)
     if str(folder) not in sys.path:
         sys.path.insert(0, str(folder))
     importlib.import_module("matplotlib").use("Agg")
