@@ -30,7 +30,7 @@ impl Devices {
     pub fn claim_all(&mut self, now: Instant, epoch: Epoch) {
         self.epoch = Some(epoch);
         self.by_channel.clear();
-        self.devices.iter_mut().for_each(|device| device.claim = Claim::None);
+        self.devices.iter_mut().for_each(|device| _ = device.claim.withdraw());
         for link in &mut self.links {
             link.heard = link.heard.max(now - TICK);
             link.ping(now);
@@ -42,7 +42,7 @@ impl Devices {
         self.epoch = None;
         self.by_channel.clear();
         for device in &mut self.devices {
-            if let Some(channel) = std::mem::replace(&mut device.claim, Claim::None).channel() {
+            if let Some(channel) = device.claim.withdraw() {
                 self.links[device.link].send(ToDevice::Release { channel });
             }
             device.inputs.iter_mut().for_each(|input| input.latest = None);
@@ -53,7 +53,7 @@ impl Devices {
         let Some(epoch) = self.epoch else { return };
         let mut asked = BTreeSet::new();
         for (at, device) in self.devices.iter_mut().enumerate() {
-            let is_due = device.claim == Claim::None || matches!(device.claim, Claim::Denied(again) if again <= now);
+            let is_due = device.claim == Claim::None || matches!(device.claim, Claim::Unknown(again) if again <= now);
             if is_due && self.links[device.link].is_open {
                 self.channels_used += 1;
                 let channel = self.channels_used;
@@ -76,7 +76,7 @@ impl Devices {
     /// Whether every claim that a part needs has been answered, one way or the other.
     pub fn has_claimed(&self, wiring: &Wiring) -> bool {
         let mut ports = wiring.inputs.iter().chain(&wiring.outputs);
-        ports.all(|port| matches!(self.devices[port.device].claim, Claim::Held(_) | Claim::Denied(_)))
+        ports.all(|port| !matches!(self.devices[port.device].claim, Claim::None | Claim::Asked(_)))
     }
 
     /// Whether a device could say if the site's holder is alive.
@@ -130,10 +130,10 @@ impl Devices {
                 }
             }
             FromDevice::Closed { channel, holder } => {
-                return device_on(channel).map_or(Event::None, |device| self.hear_closed(now, device, holder));
+                return device_on(channel).map_or(Event::None, |device| self.hear_closed(device, holder));
             }
             FromDevice::Unknown { channel } => match device_on(channel) {
-                Some(device) => return self.deny(now, device),
+                Some(device) => return self.deny(device, Claim::Unknown(now + ASK_AGAIN)),
                 None if self.peek == Some(channel) => self.try_another_witness(),
                 None => {}
             },
@@ -174,10 +174,10 @@ impl Devices {
         }
     }
 
-    fn hear_closed(&mut self, now: Instant, device: usize, holder: Holder) -> Event {
+    fn hear_closed(&mut self, device: usize, holder: Holder) -> Event {
         let Claimant { epoch, site, revision } = holder.claimant;
         if site != self.site && revision > self.devices[device].revision {
-            self.deny(now, device)
+            self.deny(device, Claim::Ceded)
         } else if site == self.site && Some(epoch) != self.epoch && is_alive(&holder) {
             Event::Displaced(epoch)
         } else {
@@ -185,8 +185,8 @@ impl Devices {
         }
     }
 
-    fn deny(&mut self, now: Instant, device: usize) -> Event {
-        let claim = std::mem::replace(&mut self.devices[device].claim, Claim::Denied(now + ASK_AGAIN));
+    fn deny(&mut self, device: usize, why: Claim) -> Event {
+        let claim = std::mem::replace(&mut self.devices[device].claim, why);
         claim.channel().and_then(|channel| self.by_channel.remove(&channel));
         Event::Progress
     }

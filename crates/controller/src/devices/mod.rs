@@ -56,8 +56,11 @@ enum Claim {
     None,
     Asked(Channel),
     Held(Channel),
-    /// It is unknown to the gateway, or has gone to another site. Ask again at this time.
-    Denied(Instant),
+    /// The gateway does not know it. Ask again at this time.
+    Unknown(Instant),
+    /// A later revision has given it to another site. The gateway would hand it back to a higher epoch, so it must
+    /// not be asked for again, unless a still later revision says so.
+    Ceded,
 }
 
 struct InputState {
@@ -139,7 +142,7 @@ impl Devices {
         self.by_link_id.retain(|_, &mut known| known != link);
         self.by_link_id.extend(self.links[link].id.map(|id| (id, link)));
         for device in self.devices.iter_mut().filter(|device| device.link == link) {
-            if let Some(channel) = std::mem::replace(&mut device.claim, Claim::None).channel() {
+            if let Some(channel) = device.claim.withdraw() {
                 self.by_channel.remove(&channel);
             }
         }
@@ -173,10 +176,19 @@ impl Devices {
 }
 
 impl Claim {
+    /// So that it is made afresh. Gives back the channel that it had.
+    fn withdraw(&mut self) -> Option<Channel> {
+        (*self != Claim::Ceded).then(|| std::mem::replace(self, Claim::None).channel())?
+    }
+
+    fn is_denied(self) -> bool {
+        matches!(self, Claim::Unknown(_) | Claim::Ceded)
+    }
+
     fn channel(self) -> Option<Channel> {
         match self {
             Claim::Asked(channel) | Claim::Held(channel) => Some(channel),
-            Claim::None | Claim::Denied(_) => None,
+            Claim::None | Claim::Unknown(_) | Claim::Ceded => None,
         }
     }
 }

@@ -85,7 +85,7 @@ impl Devices {
     pub fn relies_on(&self, port: Port, revision: Revision, handing_over: bool) -> bool {
         let device = &self.devices[port.device];
         let output = &device.outputs[port.index];
-        !matches!(device.claim, Claim::Denied(_))
+        !device.claim.is_denied()
             && (output.is_current || handing_over)
             && output.in_force.is_some_and(|held| held.setpoint.revision == revision)
     }

@@ -5,7 +5,7 @@ use poletop_language::Number;
 use poletop_plan::DeviceName;
 use smallvec::SmallVec;
 
-use super::{Claim, Devices, Port};
+use super::{Devices, Port};
 use crate::inspect::{Held, InputReadings, OutputSetpoints, Reading};
 use crate::timing::READING_LIFE;
 use crate::{Instant, LinkId};
@@ -35,7 +35,7 @@ impl Devices {
 
     /// A device that cannot be heard lapses all the same. One that has gone to another site is not ours to speak for.
     pub fn in_force(&self, now: Instant, port: Port) -> Option<InForce> {
-        let device = Some(&self.devices[port.device]).filter(|device| !matches!(device.claim, Claim::Denied(_)))?;
+        let device = Some(&self.devices[port.device]).filter(|device| !device.claim.is_denied())?;
         let InForce { setpoint, lapsed } = device.outputs[port.index].in_force?;
         let has_expired = self.links[device.link].device_time(now).is_none_or(|now| now >= setpoint.expires);
         Some(InForce { setpoint, lapsed: lapsed || has_expired })

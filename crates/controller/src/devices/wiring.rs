@@ -142,11 +142,11 @@ impl Table {
         let new = &mut self.devices[at];
         // Moving to the other connection takes a new epoch, which is not worth it only to be read less often.
         new.is_watched |= old.is_watched;
-        if new.inputs.iter().map(|input| &input.wanted).eq(old.inputs.iter().map(|input| &input.wanted))
-            && new.outputs.iter().map(|output| &output.name).eq(old.outputs.iter().map(|output| &output.name))
-            && new.is_watched == old.is_watched
-            && (new.revision <= old.revision || old.claim.channel().is_some())
-        {
+        let asks_the_same = new.is_watched == old.is_watched
+            && new.inputs.iter().map(|input| &input.wanted).eq(old.inputs.iter().map(|input| &input.wanted))
+            && new.outputs.iter().map(|output| &output.name).eq(old.outputs.iter().map(|output| &output.name));
+        let still_stands = if old.claim.is_denied() { new.revision <= old.revision } else { asks_the_same };
+        if still_stands {
             new.claim = old.claim;
         }
         for input in &mut new.inputs {
