@@ -30,6 +30,5 @@ On 1,000 controllers that gives 1,528 ms: late on harsh links, but computed.
 
 ## Standbys
 
-They depend on `controller.csv` alone, so no program or fact moves one. Controllers of one kind and area form threes that stand by for
-each other, a third of the area's list apart, because a three needs only two heartbeats from each. The rest borrow the least burdened.
-Adding a controller to an area deals its threes again, which changes that area's slices but no standby elsewhere.
+They depend on the grid alone, so no program or fact moves one. [rehoming.md](rehoming.md) says how they are chosen.
+Adding a controller to an area deals its pairs again, which changes that area's slices but no standby elsewhere.

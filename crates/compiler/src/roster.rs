@@ -15,6 +15,8 @@ pub struct Controller {
     pub id: ControllerId,
     pub area: usize,
     pub is_substation: bool,
+    /// Of a pole: the head of the first feeder that it has a bus on.
+    pub head: Option<Site>,
 }
 
 #[derive(Debug, Default)]
@@ -41,9 +43,27 @@ impl Roster {
                 contact,
                 area,
                 is_substation: kind == "substation",
+                head: None,
             });
         }
+        for (site, head) in roster.heads(grid).unwrap_or_default() {
+            let controller = &mut roster.controllers[site as usize];
+            controller.head = controller.head.or(Some(head).filter(|_| !controller.is_substation));
+        }
         roster
+    }
+
+    /// For each bus, its controller and its feeder's. `None` if the grid does not say.
+    fn heads(&self, grid: &Grid) -> Option<Vec<(Site, Site)>> {
+        let sites = self.sites_by_name();
+        let controllers = |file: &str, key: &str| {
+            let sheet = grid.sheets.get(file)?;
+            let (key, controller, sites) = (sheet.column(key)?, sheet.column("controller")?, &sites);
+            let row = move |row| Some((sheet.cell(row, key), *sites.get(sheet.cell(row, controller))?));
+            Some((0..sheet.row_count()).filter_map(row))
+        };
+        let heads: FxHashMap<&str, Site> = controllers("feeder", "id")?.collect();
+        Some(controllers("bus", "feeder")?.filter_map(|(feeder, site)| Some((site, *heads.get(feeder)?))).collect())
     }
 
     pub fn at(&self, site: Site) -> &Controller {

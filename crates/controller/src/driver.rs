@@ -106,8 +106,9 @@ pub enum Action {
 /// Totals since the start.
 #[derive(Clone, Copy, Debug, Default, serde::Serialize, serde::Deserialize)]
 pub struct Counters {
-    /// Every copy of every frame and heartbeat.
+    /// Every copy of every frame, and every packet of heartbeats that has no frame in it.
     pub frames_in: u64,
+    /// Every copy of every frame.
     pub frames_out: u64,
     pub readings: u64,
     pub writes: u64,

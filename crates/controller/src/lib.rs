@@ -107,14 +107,14 @@ impl Controller {
         self.stir(now);
         match self.out.peers.receive(now, from, bytes, &mut self.out.counters) {
             Received::Messages(messages) => {
-                self.out.counters.frames_in += messages.iter().filter(|message| message.is_frame()).count() as u64;
+                let frames = messages.iter().filter(|message| message.is_frame()).count();
+                let has_heartbeat = messages.iter().any(|message| matches!(message, Message::Heartbeat { .. }));
+                self.out.counters.frames_in += frames.max(has_heartbeat.into()) as u64;
                 messages.into_iter().for_each(|message| self.hear(from, message));
             }
             Received::NewSession => {
                 self.stock.hear_new_session(from, &mut self.out);
-                for site in self.sites.values().filter(|site| site.slice.label.hosts.contains(&from)) {
-                    site.send_heartbeats(false, &mut self.out);
-                }
+                self.sites.values().for_each(|site| site.send_heartbeat(from, false, &mut self.out));
             }
         }
     }
@@ -129,7 +129,11 @@ impl Controller {
                     self.stock.sources.hear_of_host(from);
                 }
             },
-            Message::Ping(_) => self.sites.values().for_each(|site| site.hear_ping(from, out)),
+            Message::Ping(stamp) => {
+                out.send(from, Message::Pong(stamp));
+                // It may be about to take a site from us for want of one heartbeat.
+                self.sites.values().for_each(|site| site.send_heartbeat(from, false, out));
+            }
             Message::Have(theirs) => self.stock.hear_have(from, theirs, out),
             Message::Stocked { is_empty, newer } => self.stock.hear_stocked(from, is_empty, &newer, out),
             Message::Offers(offers) => self.stock.hear_offers(from, &offers, false, out),

@@ -49,7 +49,7 @@ pub enum Message {
         epoch: Epoch,
         blind: bool,
     },
-    /// Answered at once by `Pong` with the same stamp.
+    /// Answered at once by `Pong` with the same stamp, and by any heartbeats that the sender is owed.
     Ping(Stamp),
     Pong(Stamp),
     /// The sender's clock in milliseconds, and the least that the receiver's can read as it is sent.
@@ -78,7 +78,7 @@ pub enum Message {
 
 impl Message {
     pub fn is_frame(&self) -> bool {
-        matches!(self, Message::Up(_) | Message::Down(..) | Message::Heartbeat { .. })
+        matches!(self, Message::Up(_) | Message::Down(..))
     }
 }
 

@@ -92,11 +92,13 @@ pub fn traffic(layout: &Layout) -> Vec<Traffic> {
             }
         }
     }
-    rounds.into_iter().for_each(|(pair, (frames, bytes))| send(pair, frames, bytes, TICKS_PER_S));
-    let co_hosts = layout.hosts.iter().flat_map(|hosts| hosts.iter().flat_map(|&a| hosts.iter().map(move |&b| (a, b))));
-    BTreeSet::from_iter(co_hosts.filter(|(a, b)| a != b))
-        .into_iter()
-        .for_each(|pair| send(pair, 1, 0, HEARTBEATS_PER_S));
+    rounds.iter().for_each(|(&pair, &(frames, bytes))| send(pair, frames, bytes, TICKS_PER_S));
+    // A heartbeat that rides with a frame costs next to nothing.
+    let busy: BTreeSet<Site> = layout.scopes.iter().flat_map(|scope| scope.tree.sites.iter().copied()).collect();
+    let heartbeats = busy.iter().flat_map(|&site| layout.hosts[site as usize].iter().map(move |&host| (site, host)));
+    for pair in heartbeats.filter(|pair| pair.0 != pair.1 && !rounds.contains_key(pair)) {
+        send(pair, 1, 0, HEARTBEATS_PER_S);
+    }
     traffic
 }
 

@@ -67,7 +67,7 @@ fn a_constant_ties_no_sites_together() {
 }
 
 #[test]
-fn each_site_has_two_standbys_in_its_area_and_nobody_has_many_duties() {
+fn each_site_has_two_standbys_in_its_area_and_no_pole_has_many_duties() {
     let grid = lakeshore(200);
     let (plan, sheet) = (plan(&example("voltvar"), &grid), &grid.sheets["controller"]);
     let area = |row| sheet.cell(row, sheet.column("substation").unwrap());
@@ -82,7 +82,13 @@ fn each_site_has_two_standbys_in_its_area_and_nobody_has_many_duties() {
         }
         label.hosts.iter().for_each(|&host| *hosted.entry(host).or_default() += 1);
     }
-    assert!(hosted.values().all(|&sites| sites <= 5));
+    let is_pole = |row: &usize| sheet.cell(*row, sheet.column("kind").unwrap()) == "pole";
+    let poles: BTreeSet<_> = (0..200).filter(is_pole).map(|row| ControllerId::of(sheet.cell(row, 0))).collect();
+    assert!(poles.iter().all(|pole| hosted[pole] <= 4));
+    // Neither a storm that takes every pole nor a fire that takes the substation leaves a site with no host.
+    for hosts in plan.slices.iter().map(|slice| &slice.label.hosts) {
+        assert!((1..=2).contains(&hosts.iter().filter(|host| poles.contains(host)).count()));
+    }
 }
 
 #[test]

@@ -151,10 +151,6 @@ impl Peers {
             let session = self.peers.get_mut(&from)?.session.as_mut()?;
             match message {
                 Message::Clock(theirs, ours) => session.hear_clock(now, theirs, ours),
-                Message::Ping(stamp) => {
-                    self.queue(now, from, Message::Pong(stamp), false);
-                    into.push(message);
-                }
                 Message::Pong(stamp) => session.answered = session.answered.max(Some(stamp.before(now))),
                 Message::Fragment { id, index, count, bytes } => {
                     if let Some(whole) = session.reassembly.add(id, index, count, bytes) {

@@ -142,20 +142,17 @@ impl Site {
         self.rewire(out);
     }
 
-    pub fn send_heartbeats(&self, twice: bool, out: &mut Outside) {
-        let Role::Holder(holding) = &self.role else { return };
-        let (label, me) = (&self.slice.label, out.me);
-        let site = Some(label.site).filter(|site| site.home() != me);
-        let blind = self.devices.is_blind(out.now);
-        for &host in label.hosts.iter().filter(|&&host| host != me) {
-            out.send_copies(host, Message::Heartbeat { site, epoch: holding.epoch, blind }, twice);
-        }
+    fn send_heartbeats(&self, twice: bool, out: &mut Outside) {
+        self.slice.label.hosts.iter().for_each(|&host| self.send_heartbeat(host, twice, out));
     }
 
-    /// A standby that has missed a heartbeat pings. With no device to ask, only another heartbeat will stop it.
-    pub fn hear_ping(&self, from: ControllerId, out: &mut Outside) {
-        if !self.devices.has_witness() && self.slice.label.hosts.contains(&from) {
-            self.send_heartbeats(false, out);
+    /// Only if this controller holds the site, and the peer is another of its hosts.
+    pub fn send_heartbeat(&self, to: ControllerId, twice: bool, out: &mut Outside) {
+        let (Role::Holder(holding), label) = (&self.role, &self.slice.label) else { return };
+        if to != out.me && label.hosts.contains(&to) {
+            let site = Some(label.site).filter(|site| site.home() != out.me);
+            let blind = self.devices.is_blind(out.now);
+            out.send_copies(to, Message::Heartbeat { site, epoch: holding.epoch, blind }, twice);
         }
     }
 

@@ -136,7 +136,7 @@ impl Node {
 
     /// How many of its neighbours are in touch, and how many it has.
     pub fn touch(&self, out: &mut Outside) -> (usize, usize) {
-        let parent = self.parent.iter().filter(|uplink| uplink.parent.is_heard(out)).count();
+        let parent = self.parent.iter().filter(|uplink| uplink.is_in_touch(out)).count();
         let children = self.children.iter().filter(|downlink| downlink.is_in_touch(out)).count();
         (parent + children, self.parent.iter().count() + self.children.len())
     }

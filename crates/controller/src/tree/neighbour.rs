@@ -66,7 +66,12 @@ impl Neighbour {
     }
 
     pub fn is_heard(&self, out: &mut Outside) -> bool {
+        self.is_recent(self.heard, out)
+    }
+
+    /// By the standards of this link.
+    pub fn is_recent(&self, moment: Instant, out: &mut Outside) -> bool {
         let likely = self.holder.map_or(self.site.home(), |(holder, _)| holder.controller);
-        !out.due(self.heard + patience(out.peers.round_trip(likely)))
+        !out.due(moment + patience(out.peers.round_trip(likely)))
     }
 }

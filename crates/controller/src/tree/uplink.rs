@@ -18,6 +18,8 @@ pub struct Uplink {
     pub urgent_frames: Bucket,
     /// When the parent last answered; at first, when the part started.
     pub answered: Instant,
+    /// When it last showed that it hears us. A parent that does not may still send news for an old choice.
+    confirmed: Instant,
     latest: Option<Outgoing>,
     /// Each choice's number and when it was first sent, oldest first.
     unanswered: VecDeque<(u64, Instant)>,
@@ -59,6 +61,7 @@ impl Uplink {
             channel,
             urgent_frames: Bucket::for_urgent_frames(),
             answered: now,
+            confirmed: now,
             latest: None,
             unanswered: VecDeque::new(),
             pressing: None,
@@ -67,6 +70,10 @@ impl Uplink {
             answer_time: AnswerTime::new(),
             acknowledged: now - TWIN,
         }
+    }
+
+    pub fn is_in_touch(&self, out: &mut Outside) -> bool {
+        self.parent.is_recent(self.confirmed, out)
     }
 
     pub fn is_news(&self, rows: &Rows) -> bool {
@@ -130,6 +137,7 @@ impl Uplink {
         self.answered = out.now;
         if let Some(&(_, sent)) = self.unanswered.iter().find(|&&(number, _)| number == choice) {
             self.answer_time.observe(out.now - sent);
+            self.confirmed = out.now;
         }
         self.unanswered.retain(|&(number, _)| number > choice);
         self.pressing = self.pressing.filter(|&number| number > choice);
@@ -157,7 +165,7 @@ impl Uplink {
     /// It has the frame, and will answer when it can.
     pub fn hear_not_ready(&mut self, from: poletop_plan::ControllerId, out: &mut Outside) {
         if self.parent.may_speak(from, out) {
-            self.parent.heard = out.now;
+            (self.parent.heard, self.confirmed) = (out.now, out.now);
             self.unanswered.clear();
             (self.pressing, self.resend_at) = (None, None);
         }

@@ -74,3 +74,22 @@ fn a_bus_moves_to_another_controller_while_its_old_one_is_paused() {
     let spells = outcome.spells("f1i1");
     assert!(matches!(spells[..], [("p2", _), .., ("p5", moved)] if moved < 5.9), "{spells:?}");
 }
+
+/// The old site's epoch is the higher after a restart, and the gateway compares nothing else.
+#[test]
+fn a_site_with_a_higher_epoch_does_not_take_back_a_bus_that_has_left_it() {
+    let mut stage = Stage::village("curtail", 24.0);
+    let (mut grid, program) = (stage.0.grid.clone(), stage.0.program.clone());
+    for (at, moves) in [
+        (8.0, [("f1b5,f1,p2", "f1b5,f1,p5"), ("f1b17,f1,p5", "f1b17,f1,p1")]),
+        (10.5, [("f1b6,f1,p2", "f1b6,f1,p1"), ("f1b3,f1,p1", "f1b3,f1,p2")]),
+    ] {
+        let text = moves.iter().fold(grid.sheets["bus"].text().to_owned(), |text, (from, to)| {
+            assert!(text.contains(from));
+            text.replacen(from, to, 1)
+        });
+        grid.sheets.extend(Grid::parse([("bus".to_owned(), text)]).unwrap().sheets);
+        stage = stage.ask(at, Request::Deploy { program: program.clone(), grid: Some(grid.clone()) });
+    }
+    stage.fault(1.0, Fault::Kill { disk: Disk::Keep }, named(&["p2"]), 1.0).play().assert_no_failsafe();
+}

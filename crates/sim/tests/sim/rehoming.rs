@@ -117,11 +117,14 @@ fn a_crash_loop() {
 fn with_all_its_hosts_dead_a_site_fails_safe_within_two_seconds_and_takes_only_its_own_feeders_along() {
     let stage = Stage::village("probe", 12.0);
     let hosts = stage.hosts("p3");
+    // Poles stand by for each other in pairs, so another site may lose all its hosts too. Every feeder that has no such
+    // site must go on, even if it is on one of the three. The fifth feeder has no inverters.
     let buses = poletop_scenario::cells(&stage.0.grid, "bus", ["feeder", "controller"]);
-    let is_touched = |feeder: &str| buses.iter().any(|[on, at]| *on == feeder && hosts.iter().any(|host| host == at));
-    // The fifth feeder has no inverters.
-    let untouched = ["f2", "f3", "f4"];
-    assert!(!untouched.into_iter().any(is_touched));
+    let is_lost =
+        |site: &str| hosts.iter().any(|host| host == site) && stage.hosts(site).iter().all(|host| hosts.contains(host));
+    let is_whole = |feeder: &&str| !buses.iter().any(|[on, at]| on == feeder && is_lost(at));
+    let untouched: Vec<_> = ["f2", "f3", "f4"].into_iter().filter(is_whole).collect();
+    assert!(untouched.len() >= 2);
     let outcome = stage.fault(2.0, SILENCE, named(&hosts), 5.0).play();
 
     for inverter in outcome.inverters("feeder", "f1") {
