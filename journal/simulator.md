@@ -36,3 +36,8 @@ for them to intercept. One test saves the record of a faulty run twice and compa
 1,040 episodes, reaction 50 ms at p50 and 58 at p99, median controller 1.85 kB/s, busiest 343 frames a second, no violation.
 The profile was flat, and led by look-ups that miss the cache: each reading went to a different board than the one before.
 After lazy links came to be read in batches, and with `trace = false`, 13 simulated seconds took 53 s of CPU and 0.6 GB.
+
+The same on 24,000 controllers and 380,000 inverters, with `seconds = 5` and `trace = false`: 537 s of CPU and 5.5 GB for 16.5 simulated
+seconds. Simulated figures: under control after 11.5 s, of which 9.2 s was the first save; 1,673 episodes, 50 ms at p50 and 59 at p99;
+median controller 2.11 kB/s; busiest 493 frames a second, which is over the target of 400. That run was marked void, by a mistake of
+the simulator: it gave the checks empty traces, so they called every setpoint a phantom. That is fixed, and the run was not repeated.

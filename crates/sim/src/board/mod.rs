@@ -50,7 +50,7 @@ pub struct Board {
     pub disk: Disk,
     settings: Settings,
     process: Option<Process>,
-    /// One for each start.
+    /// One for each start, if it traces.
     pub traces: Vec<Traces>,
     /// By the processes that have ended.
     frames_in: u64,
@@ -132,7 +132,7 @@ impl Board {
                 poletop_keeper::Config { name: name.clone(), boot, keepers: keepers.clone(), seal: Arc::new(seal) };
             Box::new(Keeper::new(now, self.clock.wall(time), config, self.disk.synced.records.clone()))
         });
-        self.traces.push(Traces::new(id, boot));
+        self.traces.extend(trace.then(|| Traces::new(id, boot)));
         self.process = Some(Process::new(controller, keeper));
         self.run(around);
     }

@@ -34,6 +34,13 @@ fn one_seed_gives_one_record_and_another_seed_another() {
 }
 
 #[test]
+fn without_traces_cuts_are_left_unchecked_and_not_called_phantoms() {
+    let mut stage = Stage::village("curtail", 1.0);
+    stage.0.trace = false;
+    assert_eq!(stage.play().verdict.checked.phantom, 0);
+}
+
+#[test]
 fn a_refused_first_program_is_an_error_with_the_reason() {
     let Stage(mut scenario) = Stage::village("curtail", 1.0);
     let text = scenario.program.text.replace("failsafe limit(I, min(Rated, 1.5))", "failsafe limit(I, Rated / 0)");
