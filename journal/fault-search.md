@@ -21,6 +21,7 @@ about *getting there in time*.
 | test: keepers down, empty disk | With its depots down too, a controller knew nobody to ask. | It asks whoever sends it heartbeats. |
 | test: a flapping cut | The home took its site back between any two cuts: six moves in twelve cuts. | It first needs 3 s of unbroken heartbeats. |
 | test: all hosts dead | Three poles, cut off together and from their devices, decided that their neighbours were dead. Their claims waited in the stalled links, landed at the healing, and put an *untouched* feeder into fail-safe. | With no word from the devices, a host bids too low to displace anyone. |
+| test: each level of a tree | A root that had been cut off heard pings answered before any heartbeat, took over a relay site that has no devices to ask, and answered it from its own stale root. | After long isolation a host waits for a heartbeat's time. |
 
 **Wrong guesses on 4802.** First, that an answer to an earlier choice came after the node had answered a later one alone. That can
 happen, and is now prevented, but the seed still failed. Second, that a controller should not shorten a lease on a silent link. It
@@ -40,7 +41,7 @@ on Lakeshore. Timing the ticks as a wave might win 200 ms; it was not tried.
 
 ## Still failing
 
-After these fixes, 3 of seeds 0 to 6,499 fail, and so does 8210. All are on harsh links, and all are late or broken convergence.
+Before the last of these fixes, 6 of seeds 0 to 12,499 failed; 20,000 have not been run on one commit. All are on harsh links, and all are late or broken convergence.
 Such seeds come and go with any change of timing, so they are not in the tests.
 
 - **6201 and 8210** (and 5336, until founding got shorter). A revision is saved, and the keepers lose their majority before its slices
@@ -51,4 +52,4 @@ Such seeds come and go with any change of timing, so they are not in the tests.
 - **3424**, which no longer fails only because timings moved. A restarted head took its site back while it had no connection to one
   child's host. Bursts then took 14 of their handshake packets, and the feeder was in fail-safe for 6 s. A hand-back asks only that
   half the neighbours answer, from any of their hosts. It should ask for each present holder.
-- **5731 and 5807** have not been diagnosed.
+- **5731, 5807, 8728 and 10480** have not been diagnosed.

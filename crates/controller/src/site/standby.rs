@@ -21,6 +21,9 @@ use crate::wire::Message;
 /// Of a site's neighbours, how many stand for the rest when a host asks whether it can reach the tree.
 const SAMPLE: usize = 7;
 
+/// A host that is in touch has had its pings answered well within this.
+const LONG_UNREACHED: Duration = Duration::from_secs(1);
+
 pub struct Standby {
     since: Instant,
     /// The latest heartbeat from a holder that can hear its devices, and from any holder.
@@ -40,6 +43,8 @@ struct Inquiry {
     seen: Option<(Option<Holder>, Instant)>,
     /// When this host began to find out whether it can reach the tree itself.
     canvassing: Option<Instant>,
+    /// The last moment at which it had long been unable to.
+    isolated: Option<Instant>,
 }
 
 impl Standby {
@@ -84,7 +89,13 @@ impl Standby {
             self.inquiry = None;
             return false;
         }
-        let inquiry = self.inquiry.get_or_insert(Inquiry { began: now, ask_at: now, seen: None, canvassing: None });
+        let inquiry = self.inquiry.get_or_insert(Inquiry {
+            began: now,
+            ask_at: now,
+            seen: None,
+            canvassing: None,
+            isolated: None,
+        });
         let is_settled = now >= self.settled_at;
         let nobody_came_first = is_first || self.heard_well.is_some() || out.due(self.since + HOME_FIRST);
 
@@ -157,7 +168,12 @@ impl Inquiry {
         let is_connected = others().next().is_none() || others().any(|peer| out.peers.has_answered(peer, since));
         let reaches = if slice.neighbours.is_empty() { is_connected } else { reached * 2 >= sample(slice).count() };
         let slowest = others().map(|peer| out.peers.round_trip(peer)).max().unwrap_or_default();
-        reaches && (!holder_is_silent || out.due(since + slowest * 3 / 2))
+        // To a host that was itself cut off every holder seems silent, until heartbeats have had time to come again.
+        if !reaches && out.now - self.began > LONG_UNREACHED {
+            self.isolated = Some(out.now);
+        }
+        let fair = (since + slowest * 3 / 2).max(self.isolated.map_or(since, |isolated| isolated + SUSPICION));
+        reaches && (!holder_is_silent || out.due(fair))
     }
 }
 
