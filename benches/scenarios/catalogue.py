@@ -157,11 +157,17 @@ def disks(scenario):
 
 
 @listed
-def leader_killed(scenario):
-    """The keepers' leader is killed, again and again, amid a stream of saves."""
+def saves(scenario):
+    """Episodes amid a stream of saves. On several machines, cut their power from outside."""
     add_episodes(scenario)
     for at in every(0.5, scenario, first=1.0):
         put_a_ceiling(scenario, at)
+
+
+@listed
+def leader_killed(scenario):
+    """The keepers' leader is killed, again and again, amid a stream of saves."""
+    saves(scenario)
     for turn, at in enumerate(every(10, scenario)):
         disk = ["keep", "old", "empty"][turn % 3]
         scenario.add(at + scenario.random.uniform(0, 0.5), "kill", 3.0, controllers="leader", disk=disk)
