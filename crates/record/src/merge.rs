@@ -36,6 +36,15 @@ impl Record {
         Ok(whole)
     }
 
+    /// The whole run in outline, with the devices of this one machine. It stays marked as that machine's share.
+    pub fn among(self, outlines: Vec<Record>) -> Result<Record> {
+        let share = self.run.share;
+        let others = outlines.into_iter().filter(|outline| outline.run.share != share);
+        let mut whole = Record::merge(others.chain([self]).collect())?;
+        whole.run.share = share;
+        Ok(whole)
+    }
+
     /// The operator's requests, and so the revisions, are the first machine's alone.
     fn take_in(&mut self, other: Record) {
         self.run.take_in(other.run);

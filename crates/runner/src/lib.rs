@@ -71,6 +71,8 @@ pub struct Share {
     pub machines: Vec<IpAddr>,
     /// This many machines, from the first, have the plant and no controllers. With 0, each has whole areas.
     pub plants: usize,
+    /// This many machines, from the last, have neither plant nor controllers.
+    pub spare: usize,
     /// The plant's time 0, in seconds since 1970. Second 0 is always 20 s later.
     pub start: u64,
     /// The `authority.key` of `poletop init`, the same on every machine.

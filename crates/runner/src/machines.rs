@@ -29,6 +29,6 @@ pub struct Machines {
 
 impl From<Machines> for Share {
     fn from(Machines { machine, of, start, authority, plants }: Machines) -> Share {
-        Share { machine, machines: of, plants: plants.unwrap_or(0), start: start.into(), authority }
+        Share { machine, machines: of, plants: plants.unwrap_or(0), spare: 0, start: start.into(), authority }
     }
 }

@@ -36,18 +36,30 @@ impl Placement {
     /// With `plants` of 0, each machine has whole areas and their plant. Otherwise the first `plants` machines have the
     /// plant alone, and the controllers of each area are dealt out over the rest.
     pub fn new(scenario: &Scenario, machines: Vec<IpAddr>, this: usize, plants: usize) -> Result<Placement> {
+        Placement::sparing(0, scenario, machines, this, plants)
+    }
+
+    /// The same, with nothing on the last `spare` machines.
+    pub fn sparing(
+        spare: usize,
+        scenario: &Scenario,
+        machines: Vec<IpAddr>,
+        this: usize,
+        plants: usize,
+    ) -> Result<Placement> {
+        let used = machines.len().saturating_sub(spare);
         let members = Roster::of(&scenario.grid).0;
         ensure!(this < machines.len(), "there is no machine {this}: the {} machines count from 0", machines.len());
         ensure!(machines.iter().all_unique(), "each machine needs an address of its own");
-        ensure!(plants < machines.len(), "with {plants} machines for the plant, none is left for the controllers");
-        let plant_machines = if plants == 0 { machines.len() } else { plants };
+        ensure!(plants < used, "with {plants} machines for the plant, none is left for the controllers");
+        let plant_machines = if plants == 0 { used } else { plants };
         let count = members.len().div_ceil(CONTROLLERS_IN_A_SHARD).next_multiple_of(plant_machines);
         let (mut hosts, mut shards, mut dealt) = (vec![0; members.len()], Vec::new(), 0);
         for (shard, areas) in poletop_plant::shards(scenario, count)?.into_iter().enumerate() {
             let machine = shard % plant_machines;
             for controller in areas.iter().flat_map(|area| members.iter().positions(move |member| member.area == *area))
             {
-                hosts[controller] = if plants == 0 { machine } else { plants + dealt % (machines.len() - plants) };
+                hosts[controller] = if plants == 0 { machine } else { plants + dealt % (used - plants) };
                 dealt += 1;
             }
             let address = SocketAddr::new(machines[machine], FIRST_SHARD_PORT + shard as u16);

@@ -63,7 +63,7 @@ pub fn place(scenario: &Scenario, options: &Options) -> Result<(Claim, Placement
         let placement = Placement::new(scenario, vec![claim.address], 0, 0)?;
         return Ok((claim, placement));
     };
-    let placement = Placement::new(scenario, share.machines.clone(), share.machine, share.plants)?;
+    let placement = Placement::sparing(share.spare, scenario, share.machines.clone(), share.machine, share.plants)?;
     Ok((Claim::of(placement.here())?, placement))
 }
 

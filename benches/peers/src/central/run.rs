@@ -35,7 +35,11 @@ pub struct Settings {
     /// Kill the centre and its broker at one second of the scenario, and start them again at another
     #[arg(long, num_args = 2, value_names = ["FROM", "TO"])]
     centre_down: Vec<u64>,
-    /// `benches/run --install` puts one here. Only the first machine needs it
+    /// Give the centre the last machine to itself, so that a real network can delay its links and not the plant's
+    /// [default: it is on the first]
+    #[arg(long, requires = "of")]
+    centre_apart: bool,
+    /// `benches/run --install` puts one here. Only the centre's machine needs it
     #[arg(long, value_name = "FILE", default_value = "target/tools/nats/usr/sbin/nats-server")]
     pub nats_server: PathBuf,
     /// Keep keys, configurations and logs in this new folder [default: a temporary one]
@@ -58,7 +62,7 @@ struct Run<'a> {
     fleet: Fleet,
     plant: Plant,
     proxy: Proxy,
-    /// On the first machine.
+    /// On the centre's machine.
     broker: Option<Broker>,
     record: Record,
 }
@@ -70,7 +74,7 @@ pub fn run(scenario: &Scenario, scenario_file: &Path, settings: &Settings) -> Re
         scenario_file: scenario_file.to_owned(),
         work: settings.work.clone(),
         relay: true,
-        share: settings.machines.clone().map(Share::from),
+        share: settings.machines.clone().map(|it| Share { spare: settings.centre_apart.into(), ..it.into() }),
         ..Options::default()
     };
     let (_claim, placement) = place(scenario, &options)?;
@@ -100,11 +104,13 @@ impl<'a> Run<'a> {
             let path = cluster.layout.config(cluster.name(site)).with_file_name(FORWARDER_FILE);
             std::fs::write(path, serde_json::to_vec(&config)?)?;
         }
-        let first = options.share.as_ref().map_or(placement.here(), |share| share.machines[0]);
-        let address = SocketAddr::new(first, BROKER_PORT);
+        let centre_of =
+            |share: &Share| share.machines[if settings.centre_apart { share.machines.len() - 1 } else { 0 }];
+        let centre = options.share.as_ref().map_or(placement.here(), centre_of);
+        let (address, is_here) = (SocketAddr::new(centre, BROKER_PORT), centre == placement.here());
         let mut run = Run {
             proxy: Proxy::start((&roster, scenario.links, scenario.seed), forwarders, address)?,
-            broker: placement.is_first().then(|| Broker::new(&model, cluster, address, settings)).transpose()?,
+            broker: is_here.then(|| Broker::new(&model, cluster, address, settings)).transpose()?,
             fleet: Fleet::new(options, scenario, cluster, placement)?,
             plant: Plant::start(scenario, cluster, placement, options)?,
             clock: Clock::of(options, cluster)?,

@@ -10,6 +10,10 @@ pub struct Merge {
     /// Each machine's record of one run
     #[arg(required = true, value_name = "RECORD")]
     records: Vec<PathBuf>,
+    /// Check only the devices in this one of them, for a run too long to check at once. The others need no readings,
+    /// writes or traces. Each machine must have had whole areas, and no rule may join two areas
+    #[arg(long, value_name = "RECORD", conflicts_with = "record")]
+    only: Option<PathBuf>,
     #[command(flatten)]
     outputs: Outputs,
 }
@@ -17,7 +21,11 @@ pub struct Merge {
 impl Merge {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         self.outputs.prepare()?;
-        let shares = self.records.iter().map(|folder| Record::load(folder)).collect::<anyhow::Result<_>>()?;
-        self.outputs.conclude(&Record::merge(shares)?)
+        let load = if self.only.is_some() { Record::load_outline } else { Record::load };
+        let shares = self.records.iter().map(|folder| load(folder)).collect::<anyhow::Result<_>>()?;
+        self.outputs.conclude(&match &self.only {
+            Some(folder) => Record::load(folder)?.among(shares)?,
+            None => Record::merge(shares)?,
+        })
     }
 }

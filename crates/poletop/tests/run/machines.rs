@@ -55,6 +55,15 @@ fn whole_areas_on_real_links_merge_into_one_checked_record() {
     assert_eq!((record.plant.clock_offsets.len(), record.revisions.len()), (3, 2));
     assert_eq!(machines.trial.figure("/checked/convergence"), 113.0);
 
+    let check_only = |record| {
+        let line = ["merge", "record0", "record1", "record2", "--only", record, "--report", "report.json"];
+        succeeded(machines.trial.command(&line).output().unwrap());
+        ["/checked/convergence", "/checked/stale"].map(|figure| machines.trial.figure(figure))
+    };
+    let at_once = [113.0, machines.trial.figure("/checked/stale")];
+    let by_machine = ["record0", "record1", "record2"].map(check_only);
+    assert_eq!([0, 1].map(|figure| by_machine.iter().map(|figures| figures[figure]).sum::<f64>()), at_once);
+
     let incomplete = machines.trial.command(&["merge", "record0", "record2"]).output().unwrap();
     assert!(String::from_utf8_lossy(&incomplete.stderr).contains("the run was on 3 machines"));
 }

@@ -18,28 +18,28 @@ use crate::{Answer, ByDevice, Fault, InputRecord, Operation, PlantRecord, Record
 
 impl Record {
     pub fn load(folder: &Path) -> Result<Record> {
+        let mut record = Record::load_outline(folder)?;
+        let inputs = files(&folder.join("readings"))?.into_iter();
+        record.plant.readings = inputs.map(|(name, path)| Ok((name, input(&path)?))).collect::<Result<_>>()?;
+        record.plant.writes = writes(&folder.join("writes.csv"))?;
+        let starts = files(&folder.join("traces"))?;
+        record.traces = starts.iter().map(|(name, path)| traces(name, path)).collect::<Result<_>>()?;
+        Ok(record)
+    }
+
+    /// All but the readings, the writes and the traces, which are nearly all of its size and need not be there.
+    pub fn load_outline(folder: &Path) -> Result<Record> {
         let path = folder.join("run.json");
         let file: RunFile =
             serde_json::from_str(&read(&path)?).with_context(|| format!("{} is damaged", path.display()))?;
         let RunFile { run, clock_offsets, episodes, totals, revisions, .. } = file;
-        let inputs = files(&folder.join("readings"))?.into_iter();
-        let readings = inputs.map(|(name, path)| Ok((name, input(&path)?))).collect::<Result<_>>()?;
         Ok(Record {
             run,
-            plant: PlantRecord {
-                readings,
-                writes: writes(&folder.join("writes.csv"))?,
-                clock_offsets,
-                episodes,
-                totals,
-            },
+            plant: PlantRecord { clock_offsets, episodes, totals, ..PlantRecord::default() },
             operator: operator(&folder.join("operator.csv"))?,
             faults: faults(&folder.join("faults.csv"))?,
             revisions: saved(&folder.join("revisions"), revisions)?,
-            traces: files(&folder.join("traces"))?
-                .iter()
-                .map(|(name, path)| traces(name, path))
-                .collect::<Result<_>>()?,
+            traces: Vec::new(),
         })
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A case is one output of one device in one lull, and it must be right from the deadline until the lull ends. The
 //! promise can be read as 3 s or as 5 s from the last change. After a change of readings this takes 3 s; after a fault
-//! or a save, 5 s.
+//! or a save, 5 s. In one machine's share of a run, the other machines' devices are unchecked.
 
 mod unrest;
 
@@ -78,6 +78,11 @@ impl<'a> Lulls<'a> {
         let mut tally = Tally::default();
         for expected in prepared.reference.evaluate(&readings).setpoints() {
             let history = History::of(self.record, expected.output, expected.device);
+            let is_elsewhere = self.record.run.share.is_some() && history.writes.is_empty();
+            if is_elsewhere {
+                tally.unchecked += 1;
+                continue;
+            }
             let right = |held: Option<&Write>| held.is_some_and(|held| agrees(held, &expected));
             let wrong = match links {
                 Links::Good => history.held(lull.deadline, lull.end).find(|&held| !right(held)),
