@@ -1,6 +1,7 @@
-import { useMemo } from "preact/hooks";
+import { useMemo, useState } from "preact/hooks";
 import { INVERTER_STATES, inverterState, type Live, voltageBand } from "../grid/live";
 import type { Feeder } from "../grid/topology";
+import { Panel } from "../parts/basics";
 import { number } from "../parts/format";
 import { layOut, type Place } from "./layout";
 
@@ -10,45 +11,59 @@ const MARGIN = 28;
 const ABREAST = 3;
 const PITCH = 12;
 
+/** A feeder of more columns is too small to read when it is shown whole. */
+const MOST_LEGIBLE = 20;
+
 type Props = { feeder: Feeder; live: Live; ceilingPu: number; selected?: string; select: (id: string) => void };
 
 export function Diagram({ feeder, ...props }: Props) {
   const { places, laneTops } = useMemo(() => measure(feeder), [feeder]);
+  const [isZoomed, zoom] = useState(false);
   const x = (place: Place) => MARGIN + place.column * COLUMN;
   const y = (place: Place) => laneTops[place.lane];
   const line = (to: Place) =>
     to.upstream && `M${x(to.upstream)} ${y(to.upstream)}H${x(to) - COLUMN / 2}V${y(to)}H${x(to)}`;
   const width = Math.max(0, ...places.map(x)) + MARGIN;
+  const actions = (
+    <span class="legend">
+      <Legend hasVoltage={!!props.live.pu} />
+      {width > MOST_LEGIBLE * COLUMN && (
+        <button onClick={() => zoom(!isZoomed)}>{isZoomed ? "Show it all" : "Zoom in"}</button>
+      )}
+    </span>
+  );
   return (
-    <div class="diagram scrolls">
-      <svg
-        viewBox={`0 0 ${width} ${laneTops.at(-1)! - 16}`}
-        style={{ minWidth: `${0.7 * width}px`, maxWidth: `${1.2 * width}px` }}
-      >
-        <path class="line" d={places.map(line).join("")} />
-        {places.map((place) => (
-          <g key={place.bus.id} transform={`translate(${x(place)} ${y(place)})`}>
-            <BusMark place={place} {...props} />
-          </g>
-        ))}
-      </svg>
-    </div>
+    <Panel title="Diagram" aside={actions}>
+      <div class="diagram scrolls">
+        <svg
+          viewBox={`0 0 ${width} ${laneTops.at(-1)! - 16}`}
+          style={isZoomed ? { width: `${width}px` } : { maxWidth: `${1.2 * width}px` }}
+        >
+          <path class="line" d={places.map(line).join("")} />
+          {places.map((place) => (
+            <g key={place.bus.id} transform={`translate(${x(place)} ${y(place)})`}>
+              <BusMark place={place} {...props} />
+            </g>
+          ))}
+        </svg>
+      </div>
+    </Panel>
   );
 }
 
-export function DiagramLegend({ hasVoltage }: { hasVoltage: boolean }) {
+function Legend({ hasVoltage }: { hasVoltage: boolean }) {
   const key = (shape: string, state: string, word: string) => (
     <span>
       <i class={`${shape} ${state}`} /> {word}
     </span>
   );
   return (
-    <span class="legend">
+    <>
       {hasVoltage && [key("bus", "normal", "bus"), key("bus", "over", "over limit")]}
       {Object.entries(INVERTER_STATES).map(([state, { word }]) =>
         key("inverter", state, state === "normal" ? "inverter" : word),
       )}
-    </span>
+    </>
   );
 }
 

@@ -17,7 +17,7 @@ import type { Feeder, Inverter, Topology } from "../grid/topology";
 import { Answered, Notice, Panel, Search, Tag } from "../parts/basics";
 import { DataTable, numberColumn, textColumn } from "../parts/DataTable";
 import { useRelations } from "../shell/context";
-import { Diagram, DiagramLegend } from "./Diagram";
+import { Diagram } from "./Diagram";
 import { Plot, type Trace } from "./Plot";
 import { WhyPanel } from "./WhyPanel";
 
@@ -69,9 +69,7 @@ function LiveFeeder({ summary, live }: { summary: Summary; live: Live }) {
         <div class="stack">
           <Figures summaries={[summary]} live={live} />
           <Plots summary={summary} live={live} />
-          <Panel title="Diagram" aside={<DiagramLegend hasVoltage={!!live.pu} />}>
-            <Diagram {...{ feeder, live, ceilingPu, selected, select }} />
-          </Panel>
+          <Diagram {...{ feeder, live, ceilingPu, selected, select }} />
           <Inverters {...{ feeder, live, selected, select }} />
         </div>
         <WhyPanel device={selected} />

@@ -95,7 +95,7 @@ function Derivation({ rule, variables, verdict }: { rule: Rule; variables: Varia
       <h3>
         Line {rule.line} {verdict}
       </h3>
-      <pre>{rule.text.replace(/\n +/g, "\n  ")}</pre>
+      <pre>{rule.text}</pre>
       <dl>
         {variables.map(({ name, value }) => (
           <div>

@@ -2,7 +2,7 @@ import type { ComponentChildren } from "preact";
 import { useMemo } from "preact/hooks";
 import type { Facts, GridModel } from "../api/types";
 import { useAnswer } from "../api/useAnswer";
-import { Answered } from "../parts/basics";
+import { Answered, Notice } from "../parts/basics";
 import { useCluster } from "../shell/context";
 import { ceilingsOf, feedersOf, type Topology } from "./topology";
 
@@ -10,8 +10,15 @@ import { ceilingsOf, feedersOf, type Topology } from "./topology";
 export function WithTopology({ children }: { children: (topology: Topology) => ComponentChildren }) {
   const { status } = useCluster();
   const model = useAnswer<GridModel>("/v1/model", { since: status.program?.revision });
-  const facts = useAnswer<Facts>("/v1/facts", { since: status.revision }).value;
+  const facts = useAnswer<Facts>("/v1/facts", { since: status.revision });
   const feeders = useMemo(() => model.value && feedersOf(model.value), [model.value]);
-  const topology = useMemo(() => feeders && { feeders, ceilingPu: ceilingsOf(facts) }, [feeders, facts]);
-  return <Answered answer={{ value: topology, error: model.error }}>{children}</Answered>;
+  const topology = useMemo(() => feeders && { feeders, ceilingPu: ceilingsOf(facts.value) }, [feeders, facts.value]);
+  return (
+    <>
+      {facts.error && (
+        <Notice tone="warning">The limits shown may be wrong, since the facts cannot be read: {facts.error}</Notice>
+      )}
+      <Answered answer={{ value: topology, error: model.error }}>{children}</Answered>
+    </>
+  );
 }
