@@ -27,3 +27,14 @@ matched once for each claim, and never for a reading.
 
 `scripts/fuzz device_link` decodes both directions, and feeds what decodes to a gateway over two connections. It checks
 that only the last claimant's writes are applied. Ten minutes, 18.4 million inputs, nothing found.
+
+## Revocation
+
+This was reasoned, not measured. A gateway could be shown a whole sealed slice, which already lists the revoked, but then every
+gateway would have to understand slices. So the list has a seal of its own. Lists only grow, so a gateway takes their union,
+and needs no order and no disk.
+
+Closing the thief's connections is not enough. It can leave the highest epoch in the fence, and the highest version in a
+lease that never ends, and then no honest controller can have the device again. So the gateway forgets those too. But most
+revocations will be of dead boards, whose last writes a standby has long been renewing, and those must not lapse. So a
+renewal makes a write the renewer's own.

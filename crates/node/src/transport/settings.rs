@@ -28,7 +28,8 @@ pub fn endpoint(credentials: &Credentials) -> Endpoint {
     let reset_key = hmac::Key::new(hmac::HMAC_SHA256, &credentials.derive_secret("poletop 1 stateless reset"));
     let mut config = EndpointConfig::new(Arc::new(reset_key));
     // Not the default generator: its ids are twice as long, and it ignores those of an earlier start.
-    config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(4)));
+    // With four bytes on a 32-bit board, quinn's count of the ids that are left overflows, and it finds none.
+    config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(if usize::BITS > 32 { 4 } else { 5 })));
     // The default, one in 20 ms for all peers together, would take a second to tell a large feeder. A reset is cheap,
     // and always shorter than the packet that drew it.
     config.min_reset_interval(Duration::ZERO);
