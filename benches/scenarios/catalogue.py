@@ -41,6 +41,12 @@ def faults_neighbours(scenario):
 
 
 @listed
+def faults_heads(scenario):
+    """The same, but they are all heads of feeders."""
+    storms.add_storms(scenario, storms.heads, storms.half_silent)
+
+
+@listed
 def harsh(scenario):
     """Reaction time on poor LTE."""
     scenario.links = dict(HARSH)

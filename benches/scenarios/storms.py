@@ -29,6 +29,13 @@ def neighbours(scenario):
     return (poles[start:] + poles[:start])[: _count(grid)]
 
 
+def heads(scenario):
+    """One substation controller in each of as many areas as it takes."""
+    grid = scenario.grid
+    by_area = {grid.area_of[feeder.head]: feeder.head for feeder in scenario.random.sample(grid.feeders, len(grid.feeders))}
+    return list(by_area.values())[: _count(grid)]
+
+
 def half_silent(scenario, at, victims):
     """Half are killed, which closes their sockets. The others are paused or cut off, which does not."""
     scenario.random.shuffle(victims)
