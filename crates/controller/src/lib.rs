@@ -17,6 +17,7 @@ mod time;
 mod timing;
 mod trace;
 mod tree;
+mod trial;
 mod wire;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

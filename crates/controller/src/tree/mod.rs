@@ -56,6 +56,7 @@ pub struct Node {
     stepped: bool,
     step_served: Instant,
     steps: Bucket,
+    wave_at: Instant,
     surprises: Vec<Surprise>,
     overlap: Overlap,
 }
@@ -96,6 +97,7 @@ impl Node {
             prompt_served: now - PROMPT_GAP,
             stepped: false,
             step_served: now,
+            wave_at: now,
             steps: Bucket::for_steps(),
             surprises: vec![Surprise::default(); part.inputs.len()],
             overlap: Overlap::default(),
@@ -172,6 +174,14 @@ impl Node {
         if step {
             (self.stepped, self.step_served) = (false, out.now);
             step = self.parent.is_none() && self.children.is_empty() || self.steps.take(out.now, 1);
+        }
+        if *crate::trial::PACING == 3 && self.parent.is_some() {
+            let tick = out.due(self.wave_at);
+            if tick {
+                self.wave_at = out.now + crate::timing::TICK;
+                out.due(self.wave_at);
+            }
+            return Occasion { tick, rows, step };
         }
         Occasion { tick: out.tick.is_some(), rows, step }
     }
