@@ -67,8 +67,7 @@ pub struct Plan {
 
 /// The same arguments give the same bytes, on any machine.
 pub fn compile(program: &Program, grid: &Grid, options: &Options) -> Result<Plan, Diagnostics> {
-    let fan_in = std::env::var("TRIAL_FAN_IN").ok().and_then(|text| text.parse().ok());
-    compile_with_fan_in(program, grid, options, fan_in.unwrap_or(FAN_IN))
+    compile_with_fan_in(program, grid, options, FAN_IN)
 }
 
 /// For measuring and testing deeper trees.

@@ -87,14 +87,6 @@ impl<'a> Forest<'a> {
     /// one scope seldom moves another.
     fn head(&self, members: &[Member], taken: &BTreeSet<Site>) -> Site {
         let count = members.len();
-        // A root that is to have a twin must have no devices, since only one controller can read them.
-        if count > 1 && std::env::var_os("TRIAL_TWIN_ROOT").is_some() {
-            let mut free =
-                self.roster.substations(self.roster.at(members[0].0).area).filter(|site| !taken.contains(site));
-            if let Some(relay) = free.next() {
-                return relay;
-            }
-        }
         // Even if that makes the tree deeper: a pole with every channel in use would fill a link of 256 kbit/s.
         let relayed = count >= WORTH_A_RELAY;
         let areas = self.by_area(members).filter(|_| relayed).map(|area| self.roster.at(area[0].0).area);

@@ -17,7 +17,6 @@ mod time;
 mod timing;
 mod trace;
 mod tree;
-mod trial;
 mod wire;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};

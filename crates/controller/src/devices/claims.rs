@@ -6,7 +6,7 @@ use std::time::Duration;
 use poletop_device::{Channel, Claimant, Epoch, FromDevice, Holder, InForce, Reading, ToDevice};
 
 use super::{Claim, Devices, Latest, Wiring};
-use crate::timing::TICK;
+use crate::timing::{QUIET, TICK};
 use crate::{Instant, LinkId};
 
 const ASK_AGAIN: Duration = Duration::from_secs(2);
@@ -193,5 +193,5 @@ impl Devices {
 }
 
 pub fn is_alive(holder: &Holder) -> bool {
-    holder.quiet_ms.is_some_and(|quiet| Duration::from_millis(quiet.into()) < *crate::trial::QUIET)
+    holder.quiet_ms.is_some_and(|quiet| Duration::from_millis(quiet.into()) < QUIET)
 }

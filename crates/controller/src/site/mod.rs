@@ -12,7 +12,7 @@ use standby::Standby;
 
 use crate::devices::{Devices, Event, User};
 use crate::outside::Outside;
-use crate::timing::{LONGEST_SETTLE, SETTLE};
+use crate::timing::{LONGEST_SETTLE, SETTLE, TICKS_PER_HEARTBEAT};
 use crate::tree::{Host, Node};
 use crate::wire::Message;
 use crate::{Instant, LinkId, Remote, Routes};
@@ -29,7 +29,6 @@ pub struct Site {
     highest_epoch: Epoch,
     /// How long to leave the next holder alone after losing the site.
     settle: Duration,
-    twins: Vec<Node>,
 }
 
 enum Role {
@@ -48,8 +47,7 @@ impl Site {
     pub fn new(slice: Slice, routes: Arc<Routes>, out: &mut Outside) -> Site {
         let role = Role::Standby(Standby::new(out.now, out.now));
         let devices = Devices::new(slice.label.site, routes);
-        let mut site =
-            Site { slice, devices, role, highest_epoch: Epoch(0), settle: Duration::ZERO, twins: Vec::new() };
+        let mut site = Site { slice, devices, role, highest_epoch: Epoch(0), settle: Duration::ZERO };
         site.follow_slice(false, out);
         site
     }
@@ -180,10 +178,7 @@ impl Site {
 
     /// Whether one of its nodes took the message.
     pub fn hear_neighbour(&mut self, from: Remote, message: &Message, out: &mut Outside) -> bool {
-        let Role::Holder(holding) = &mut self.role else {
-            let mut host = Host { epoch: Epoch(0), devices: &mut self.devices, out };
-            return self.twins.iter_mut().any(|node| node.receive(from, message, &mut host));
-        };
+        let Role::Holder(holding) = &mut self.role else { return false };
         let mut host = Host { epoch: holding.epoch, devices: &mut self.devices, out };
         holding.nodes.iter_mut().any(|node| node.receive(from, message, &mut host))
     }
@@ -233,23 +228,9 @@ impl Site {
             holding.nodes.iter_mut().for_each(|node| node.advance(&mut host));
             self.devices.set_standing(if holding.is_in_touch(out) { IN_TOUCH } else { OUT_OF_TOUCH });
         }
-        if *crate::trial::TWIN_ROOT && !self.is_held() && self.slice.label.hosts.get(1) == Some(&out.me) {
-            if self.twins.is_empty() {
-                let roots = self
-                    .slice
-                    .parts
-                    .iter()
-                    .filter(|it| it.parent.is_none() && it.inputs.is_empty() && it.outputs.is_empty());
-                self.twins = roots.map(|part| Node::start(part.clone(), &self.slice, out)).collect();
-            }
-            let mut host = Host { epoch: Epoch(0), devices: &mut self.devices, out };
-            self.twins.iter_mut().for_each(|node| node.advance(&mut host));
-        } else {
-            self.twins.clear();
-        }
         if let Some(tick) = out.tick {
             self.retire_finished_parts(out);
-            if tick % *crate::trial::TICKS_PER_HEARTBEAT == 0 {
+            if tick % TICKS_PER_HEARTBEAT == 0 {
                 self.send_heartbeats(false, out);
             }
         }

@@ -15,7 +15,7 @@ use crate::Instant;
 use crate::devices::{Devices, is_alive};
 use crate::outside::Outside;
 use crate::time::Stamp;
-use crate::timing::{HOME_FIRST, NO_WITNESS, RESEND, SETTLE, STAGGER, TICK};
+use crate::timing::{HOME_FIRST, NO_WITNESS, RESEND, SETTLE, STAGGER, SUSPICION, TICK};
 use crate::wire::Message;
 
 /// Of a site's neighbours, how many stand for the rest when a host asks whether it can reach the tree.
@@ -58,7 +58,7 @@ impl Standby {
     }
 
     pub fn hear_heartbeat(&mut self, now: Instant, from: ControllerId, blind: bool) {
-        if now - self.heard.map_or(self.since, |(_, at)| at) > *crate::trial::SUSPICION * 2 {
+        if now - self.heard.map_or(self.since, |(_, at)| at) > SUSPICION * 2 {
             self.unbroken_since = now;
         }
         self.heard = Some((from, now));
@@ -82,8 +82,7 @@ impl Standby {
         let is_first = hosts.first() == Some(&out.me);
         let holder = self.heard.map(|(holder, _)| holder);
         let ahead = hosts.iter().take_while(|&&host| host != out.me).filter(|&&host| Some(host) != holder).count();
-        let overdue =
-            self.heard_well.map_or(self.since, |heard| heard + *crate::trial::SUSPICION) + STAGGER * ahead as u32;
+        let overdue = self.heard_well.map_or(self.since, |heard| heard + SUSPICION) + STAGGER * ahead as u32;
         let is_silent = out.due(overdue);
         // A home whose link keeps breaking would only lose the site again.
         if !(is_silent || is_first && out.due(self.settled_at.max(self.unbroken_since + SETTLE))) {
@@ -112,7 +111,7 @@ impl Standby {
             }
             None if !is_silent => !devices.has_witness() && inquiry.reaches_tree(slice, false, out),
             None => {
-                let is_gone = self.heard.is_none_or(|(_, at)| out.due(at + *crate::trial::SUSPICION));
+                let is_gone = self.heard.is_none_or(|(_, at)| out.due(at + SUSPICION));
                 // A device's word is worth waiting for, and a link to it may only just be opening.
                 let wait = if devices.has_witness() { NO_WITNESS * 3 } else { NO_WITNESS };
                 let is_unopposed = is_first && self.heard.is_none() && !devices.has_witness();

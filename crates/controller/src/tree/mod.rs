@@ -56,7 +56,6 @@ pub struct Node {
     stepped: bool,
     step_served: Instant,
     steps: Bucket,
-    wave_at: Instant,
     surprises: Vec<Surprise>,
     overlap: Overlap,
 }
@@ -97,7 +96,6 @@ impl Node {
             prompt_served: now - PROMPT_GAP,
             stepped: false,
             step_served: now,
-            wave_at: now,
             steps: Bucket::for_steps(),
             surprises: vec![Surprise::default(); part.inputs.len()],
             overlap: Overlap::default(),
@@ -174,14 +172,6 @@ impl Node {
         if step {
             (self.stepped, self.step_served) = (false, out.now);
             step = self.parent.is_none() && self.children.is_empty() || self.steps.take(out.now, 1);
-        }
-        if *crate::trial::PACING == 3 && self.parent.is_some() {
-            let tick = out.due(self.wave_at);
-            if tick {
-                self.wave_at = out.now + crate::timing::TICK;
-                out.due(self.wave_at);
-            }
-            return Occasion { tick, rows, step };
         }
         Occasion { tick: out.tick.is_some(), rows, step }
     }

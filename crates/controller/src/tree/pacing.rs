@@ -31,9 +31,6 @@ impl Bucket {
     }
 
     pub fn holds(&self, now: Instant, tokens: u32) -> bool {
-        if self.capacity == 3 && *crate::trial::PACING >= 2 || self.capacity == 4 && *crate::trial::PACING >= 1 {
-            return false;
-        }
         self.full_at - now <= self.refill * self.capacity.saturating_sub(tokens)
     }
 

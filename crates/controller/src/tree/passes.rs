@@ -91,12 +91,6 @@ impl Node {
 
     /// At the root: answers each child whose frame has come, and everyone if that shows news.
     pub(super) fn decide(&mut self, occasion: Occasion, host: &mut Host) {
-        if *crate::trial::PACING == 3 && !self.children.is_empty() {
-            if !occasion.tick {
-                return;
-            }
-            self.children.iter_mut().for_each(|downlink| downlink.owed = downlink.frame.is_some());
-        }
         let own_turn = occasion.tick && !self.part.outputs.is_empty();
         let mut news = occasion.rows || occasion.step;
         if !(own_turn || news || self.children.iter().any(|downlink| downlink.owed)) {

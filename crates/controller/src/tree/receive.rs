@@ -66,8 +66,6 @@ impl Node {
             Message::Down(ref frame, choice) if frame.channel == uplink.channel => {
                 let sender = Remote { number: frame.number, ..from };
                 if uplink.hear_answer(sender, frame, choice, host.out) {
-                    let lead = host.out.peers.round_trip(from.controller) * 5 / 4 + crate::timing::TWIN;
-                    self.wave_at = host.out.now + crate::timing::TICK.saturating_sub(lead);
                     self.overlap.released = !frame.flags.contains(Flags::NEEDED);
                     self.answer_with(choice, sender, frame, host);
                 }

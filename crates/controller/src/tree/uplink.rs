@@ -104,10 +104,7 @@ impl Uplink {
         let is_heard = self.parent.is_heard(out);
         let holder =
             self.parent.holder.filter(|_| is_heard || copies == Copies::Again).map(|(holder, _)| holder.controller);
-        let is_twin = |host| *crate::trial::TWIN_ROOT && self.parent.hosts.iter().take(2).any(|&twin| twin == host);
-        for &host in
-            self.parent.hosts.iter().filter(|&&host| is_twin(host) || holder.is_none_or(|holder| holder == host))
-        {
+        for &host in self.parent.hosts.iter().filter(|&&host| holder.is_none_or(|holder| holder == host)) {
             let mut frame = latest.frame(self.channel, host, out);
             frame.flags.set(Flags::UNANSWERED, !is_heard);
             out.send_copies(host, Message::Up(frame), copies == Copies::Two);
@@ -128,9 +125,7 @@ impl Uplink {
 
     /// Whether the frame is to be acted on.
     pub fn hear_answer(&mut self, sender: Remote, frame: &Frame, choice: u64, out: &mut Outside) -> bool {
-        let is_other_twin = *crate::trial::TWIN_ROOT
-            && self.parent.holder.is_some_and(|(last, _)| last.controller != sender.controller);
-        let verdict = if is_other_twin { Verdict::New } else { self.parent.judge(sender, frame.epoch, out) };
+        let verdict = self.parent.judge(sender, frame.epoch, out);
         if verdict != Verdict::Ignored && frame.flags.contains(Flags::URGENT) && out.now - self.acknowledged >= TWIN {
             self.acknowledged = out.now;
             out.send(sender.controller, Message::Ack(self.channel, frame.number));
