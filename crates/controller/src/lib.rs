@@ -122,13 +122,15 @@ impl Controller {
     fn hear(&mut self, from: ControllerId, message: Message) {
         let out = &mut self.out;
         match message {
-            Message::Heartbeat { site, epoch, blind } => match self.sites.get_mut(&site.unwrap_or(from.home_site())) {
-                Some(site) => site.hear_heartbeat(from, epoch, blind, out),
-                None => {
-                    out.behind = true;
-                    self.stock.sources.hear_of_host(from);
+            Message::Heartbeat { site, epoch, blind, ticks } => {
+                match self.sites.get_mut(&site.unwrap_or(from.home_site())) {
+                    Some(site) => site.hear_heartbeat(from, epoch, blind, ticks, out),
+                    None => {
+                        out.behind = true;
+                        self.stock.sources.hear_of_host(from);
+                    }
                 }
-            },
+            }
             Message::Ping(stamp) => {
                 out.send(from, Message::Pong(stamp));
                 // It may be about to take a site from us for want of one heartbeat.

@@ -55,15 +55,18 @@ pub const STEP_GAP: Duration = ms(100);
 
 // Rehoming.
 
-pub const TICKS_PER_HEARTBEAT: u64 = 2;
-/// A heartbeat is overdue. This only makes a standby look, so it can be tight.
+/// A heartbeat goes at every tick if it rides with a frame or a whole tree depends on the site, and otherwise this often.
+pub const TICKS_PER_HEARTBEAT: u8 = 2;
+/// A heartbeat this late is overdue. That only makes a standby look, so it can be tight.
+pub const LATE: Duration = ms(50);
+/// Any heartbeat is overdue by now.
 pub const SUSPICION: Duration = ms(450);
 /// Each standby looks this much later than the one before it.
 pub const STAGGER: Duration = ms(60);
 /// A holder says something on each device link at least this often.
-pub const SIGN_OF_LIFE: Duration = ms(240);
+pub const SIGN_OF_LIFE: Duration = ms(230);
 /// A holder that its devices have not heard for this long is gone.
-pub const QUIET: Duration = ms(350);
+pub const QUIET: Duration = ms(310);
 /// With no device to ask, a standby pings a silent holder for this much longer.
 pub const NO_WITNESS: Duration = ms(200);
 /// A site that nobody has held yet is left to its home for this long.
@@ -80,5 +83,5 @@ pub const CATCH_UP: Duration = ms(1_000);
 
 /// How long a neighbour may be unheard before it is out of touch: a lost frame and its resends.
 pub fn patience(round_trip: Duration) -> Duration {
-    ms(300) + round_trip * 5 / 2
+    ms(220) + round_trip * 5 / 2
 }

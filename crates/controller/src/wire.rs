@@ -48,6 +48,8 @@ pub enum Message {
         site: Option<SiteId>,
         epoch: Epoch,
         blind: bool,
+        /// Until the next.
+        ticks: u8,
     },
     /// Answered at once by `Pong` with the same stamp, and by any heartbeats that the sender is owed.
     Ping(Stamp),

@@ -146,17 +146,24 @@ impl Site {
         self.slice.label.hosts.iter().for_each(|&host| self.send_heartbeat(host, twice, out));
     }
 
+    fn send_due_heartbeats(&self, tick: u64, out: &mut Outside) {
+        let Role::Holder(holding) = &self.role else { return };
+        let is_due = |host: &&ControllerId| tick.is_multiple_of(holding.ticks_per_heartbeat(**host).into());
+        self.slice.label.hosts.iter().filter(is_due).for_each(|&host| self.send_heartbeat(host, false, out));
+    }
+
     /// Only if this controller holds the site, and the peer is another of its hosts.
     pub fn send_heartbeat(&self, to: ControllerId, twice: bool, out: &mut Outside) {
         let (Role::Holder(holding), label) = (&self.role, &self.slice.label) else { return };
         if to != out.me && label.hosts.contains(&to) {
             let site = Some(label.site).filter(|site| site.home() != out.me);
             let blind = self.devices.is_blind(out.now);
-            out.send_copies(to, Message::Heartbeat { site, epoch: holding.epoch, blind }, twice);
+            let ticks = holding.ticks_per_heartbeat(to);
+            out.send_copies(to, Message::Heartbeat { site, epoch: holding.epoch, blind, ticks }, twice);
         }
     }
 
-    pub fn hear_heartbeat(&mut self, from: ControllerId, epoch: Epoch, blind: bool, out: &mut Outside) {
+    pub fn hear_heartbeat(&mut self, from: ControllerId, epoch: Epoch, blind: bool, ticks: u8, out: &mut Outside) {
         if !self.slice.label.hosts.contains(&from) {
             out.counters.forged += 1;
             return;
@@ -172,7 +179,7 @@ impl Site {
             }
         }
         if let Role::Standby(standby) = &mut self.role {
-            standby.hear_heartbeat(out.now, from, blind);
+            standby.hear_heartbeat(out.now, from, blind, ticks);
         }
     }
 
@@ -230,9 +237,7 @@ impl Site {
         }
         if let Some(tick) = out.tick {
             self.retire_finished_parts(out);
-            if tick % TICKS_PER_HEARTBEAT == 0 {
-                self.send_heartbeats(false, out);
-            }
+            self.send_due_heartbeats(tick, out);
         }
         self.devices.advance(out);
     }
@@ -260,6 +265,11 @@ impl Holding {
             node.follow(out.now, slice, same.map(|at| new.remove(at)).is_some());
         }
         self.nodes.extend(new.into_iter().map(|part| Node::start(part.clone(), slice, out)));
+    }
+
+    fn ticks_per_heartbeat(&self, to: ControllerId) -> u8 {
+        let is_worth_it = |node: &Node| !node.part.children.is_empty() || node.reports_to(to);
+        if self.nodes.iter().any(is_worth_it) { 1 } else { TICKS_PER_HEARTBEAT }
     }
 
     fn is_in_touch(&self, out: &mut Outside) -> bool {

@@ -15,7 +15,7 @@ use crate::Instant;
 use crate::devices::{Devices, is_alive};
 use crate::outside::Outside;
 use crate::time::Stamp;
-use crate::timing::{HOME_FIRST, NO_WITNESS, RESEND, SETTLE, STAGGER, SUSPICION, TICK};
+use crate::timing::{HOME_FIRST, LATE, NO_WITNESS, RESEND, SETTLE, STAGGER, SUSPICION, TICK};
 use crate::wire::Message;
 
 /// Of a site's neighbours, how many stand for the rest when a host asks whether it can reach the tree.
@@ -29,6 +29,8 @@ pub struct Standby {
     /// The latest heartbeat from a holder that can hear its devices, and from any holder.
     heard_well: Option<Instant>,
     heard: Option<(ControllerId, Instant)>,
+    /// How long after the latest the next is overdue.
+    overdue_after: Duration,
     /// Since when the holder's heartbeats have come without a break.
     unbroken_since: Instant,
     /// Before this, a live holder is left alone.
@@ -49,7 +51,15 @@ struct Inquiry {
 
 impl Standby {
     pub fn new(now: Instant, settled_at: Instant) -> Standby {
-        Standby { since: now, heard_well: None, heard: None, unbroken_since: now, settled_at, inquiry: None }
+        Standby {
+            since: now,
+            heard_well: None,
+            heard: None,
+            overdue_after: SUSPICION,
+            unbroken_since: now,
+            settled_at,
+            inquiry: None,
+        }
     }
 
     /// For a holder that has just given way.
@@ -57,7 +67,8 @@ impl Standby {
         Standby { heard_well: Some(now), ..Standby::new(now, settled_at) }
     }
 
-    pub fn hear_heartbeat(&mut self, now: Instant, from: ControllerId, blind: bool) {
+    pub fn hear_heartbeat(&mut self, now: Instant, from: ControllerId, blind: bool, ticks: u8) {
+        self.overdue_after = (TICK * ticks.into() + LATE).min(SUSPICION);
         if now - self.heard.map_or(self.since, |(_, at)| at) > SUSPICION * 2 {
             self.unbroken_since = now;
         }
@@ -82,7 +93,7 @@ impl Standby {
         let is_first = hosts.first() == Some(&out.me);
         let holder = self.heard.map(|(holder, _)| holder);
         let ahead = hosts.iter().take_while(|&&host| host != out.me).filter(|&&host| Some(host) != holder).count();
-        let overdue = self.heard_well.map_or(self.since, |heard| heard + SUSPICION) + STAGGER * ahead as u32;
+        let overdue = self.heard_well.map_or(self.since, |heard| heard + self.overdue_after) + STAGGER * ahead as u32;
         let is_silent = out.due(overdue);
         // A home whose link keeps breaking would only lose the site again.
         if !(is_silent || is_first && out.due(self.settled_at.max(self.unbroken_since + SETTLE))) {
@@ -115,9 +126,10 @@ impl Standby {
                 // A device's word is worth waiting for, and a link to it may only just be opening.
                 let wait = if devices.has_witness() { NO_WITNESS * 3 } else { NO_WITNESS };
                 let is_unopposed = is_first && self.heard.is_none() && !devices.has_witness();
-                let is_worth_asking = is_gone && nobody_came_first && out.due(inquiry.began + wait - NO_WITNESS);
+                let began = self.heard.map_or(inquiry.began, |(_, at)| inquiry.began.max(at + SUSPICION));
+                let is_worth_asking = is_gone && nobody_came_first && out.due(began + wait - NO_WITNESS);
                 is_unopposed && self.heard_well.is_none()
-                    || is_worth_asking && inquiry.reaches_tree(slice, true, out) && out.due(inquiry.began + wait)
+                    || is_worth_asking && inquiry.reaches_tree(slice, true, out) && out.due(began + wait)
             }
         };
         if !verdict {

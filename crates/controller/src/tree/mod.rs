@@ -24,7 +24,7 @@ use pacing::Bucket;
 use passes::{Chosen, Occasion};
 use poletop_device::{DeviceTime, Epoch};
 use poletop_engine::{Change, Evaluator};
-use poletop_plan::{Part, Slice};
+use poletop_plan::{ControllerId, Part, Slice};
 use surprise::Surprise;
 use uplink::Uplink;
 
@@ -132,6 +132,11 @@ impl Node {
         self.prompted |= self.evaluator.set_reading(input, Some(&reading.values)) == Change::Rows;
         self.stepped |= self.surprises[input].is_step(&reading.values);
         before != (self.prompted, self.stepped)
+    }
+
+    pub fn reports_to(&self, controller: ControllerId) -> bool {
+        let holder = self.parent.as_ref().and_then(|uplink| uplink.parent.holder);
+        holder.is_some_and(|(holder, _)| holder.controller == controller)
     }
 
     /// How many of its neighbours are in touch, and how many it has.
