@@ -150,3 +150,22 @@ fn show(rule: &Rule, expr: &Expr) -> String {
         Expr::Binary(op, left, right) => format!("{op:?}({}, {})", show(rule, left), show(rule, right)),
     }
 }
+
+#[test]
+fn a_list_of_errors_that_was_cut_short_says_so() {
+    let shown = |errors| check("test.rules", &"? . ".repeat(errors)).unwrap_err().to_string();
+    assert!(shown(30).ends_with("Checking stopped after 20 errors, so there may be more.\n"));
+    assert!(!shown(3).contains("may be more"));
+}
+
+#[test]
+fn a_table_is_a_type_if_its_ids_are_its_own() {
+    let program = |key: &str, rest: &str| {
+        let text = format!("table bus(id; controller) at controller. table t({key}; controller) at controller. {rest}");
+        check("test.rules", &text).map(drop).map_err(|errors| errors.to_string())
+    };
+    let typed = "input level(t; m: number) at t. high(T) if level(T, M), M > 1, t(T, _).";
+    assert_eq!(program("id: text", typed), Ok(()));
+    assert_eq!(program("id: text", "fact named(name: text) everywhere. both(T) if t(T, _), named(T)."), Ok(()));
+    assert!(program("id: bus", typed).unwrap_err().contains("type this column by `bus`"));
+}

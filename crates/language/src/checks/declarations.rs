@@ -114,6 +114,7 @@ impl<'a> Checker<'a> {
     fn column_type(&self, relation: RelationId, column: &tree::Column) -> Option<Type> {
         match (column.ty.unwrap_or(column.name).text, column.ty) {
             ("number", _) => Some(Type::Number),
+            ("text", _) if column.name.text == "id" && self.is_used_as_type(relation) => Some(Type::Id(relation)),
             ("text", _) => Some(Type::Text),
             ("id", None) if self.is_type(relation) => Some(Type::Id(relation)),
             // Nothing can name these rows, so their ids are only text.
@@ -126,6 +127,11 @@ impl<'a> Checker<'a> {
         self.kind(relation) == Kind::Table && self.declarations[relation].is_none_or(is_keyed_by_id)
     }
 
+    /// A key written `id: text` is any text, until some column is typed by its table.
+    fn is_used_as_type(&self, relation: RelationId) -> bool {
+        self.is_type(relation) && (relation == CONTROLLER || self.type_names.contains(self.name(relation)))
+    }
+
     fn unknown_type(&self, column: &tree::Column) -> Diagnostic {
         let name = column.ty.unwrap_or(column.name);
         let tables = (0..self.program.relations.len()).filter(|id| self.is_type(*id)).map(|id| self.name(id));
@@ -134,7 +140,12 @@ impl<'a> Checker<'a> {
         match self.names.get(name.text) {
             Some(&other) if column.ty.is_some() || self.kind(other).is_stored() => {
                 let error = self.error(format!("`{}` cannot be a type", name.text), name.span, "").help(help);
-                self.with_origin(error, other, "this is not a table whose whole key is a plain `id`")
+                match self.declarations[other].and_then(borrowed_id).filter(|_| self.kind(other) == Kind::Table) {
+                    Some(ty) => self
+                        .with_origin(error, other, format!("its key is typed by `{ty}`, so it has no ids of its own"))
+                        .help(format!("type this column by `{ty}`, or write the key as a plain `id`")),
+                    None => self.with_origin(error, other, "this is not a table whose whole key is a plain `id`"),
+                }
             }
             _ if column.ty.is_some() || suggestion.is_some() => self
                 .error(format!("there is no type called `{}`", name.text), name.span, "")
@@ -195,8 +206,14 @@ fn key_len(declaration: &Declaration) -> usize {
 }
 
 fn is_keyed_by_id(declaration: &Declaration) -> bool {
-    matches!(&declaration.columns[..key_len(declaration)],
-        [key] if key.name.text == "id" && key.ty.is_none_or(|ty| ty.text == declaration.name.text))
+    matches!(&declaration.columns[..key_len(declaration)], [key] if key.name.text == "id")
+        && borrowed_id(declaration).is_none()
+}
+
+/// The type of a key such as `id: bus`, whose values are not the table's own.
+fn borrowed_id<'a>(declaration: &Declaration<'a>) -> Option<&'a str> {
+    let [key] = &declaration.columns[..key_len(declaration)] else { return None };
+    Some(key.ty?.text).filter(|ty| key.name.text == "id" && !["text", declaration.name.text].contains(ty))
 }
 
 /// An undeclared view's columns are named after what its first rule puts in them.

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::syntax::tree::{self, Tree};
 use crate::{Diagnostic, Diagnostics, Kind, Program, RelationId, Source, Span, Type, syntax};
@@ -25,6 +25,8 @@ struct Checker<'a> {
     tree: &'a Tree<'a>,
     program: Program,
     names: FxHashMap<&'a str, RelationId>,
+    /// All that declared columns are typed by.
+    type_names: FxHashSet<&'a str>,
     /// For each relation, its declaration if it has one.
     declarations: Vec<Option<&'a tree::Declaration<'a>>>,
     /// For each column of each relation, the type that it was properly declared with.
@@ -37,10 +39,12 @@ struct Checker<'a> {
 pub fn check(source: &Arc<Source>) -> Result<Program, Diagnostics> {
     let mut errors = Diagnostics::default();
     let tree = syntax::parse(source, &mut errors);
+    let columns = tree.declarations.iter().flat_map(|declaration| &declaration.columns);
     let mut checker = Checker {
         tree: &tree,
         program: Program::empty(source.clone()),
         names: FxHashMap::default(),
+        type_names: columns.map(|column| column.ty.unwrap_or(column.name).text).collect(),
         declarations: Vec::new(),
         declared_types: Vec::new(),
         written: Vec::new(),

@@ -11,7 +11,11 @@ use crate::{Diagnostic, Diagnostics, Source, Span};
 const NEAR: usize = 1 << 16;
 
 pub(super) fn render(diagnostics: &Diagnostics, renderer: &Renderer) -> String {
-    let rendered: Vec<_> = diagnostics.0.iter().map(|diagnostic| renderer.render(&groups(diagnostic)) + "\n").collect();
+    let mut rendered: Vec<_> =
+        diagnostics.0.iter().map(|diagnostic| renderer.render(&groups(diagnostic)) + "\n").collect();
+    if diagnostics.is_full() {
+        rendered.push(format!("Checking stopped after {}, so there may be more.\n", diagnostics.tally()));
+    }
     rendered.join("\n")
 }
 
