@@ -105,7 +105,8 @@ pub struct Fault {
     pub controller: String,
 }
 
-/// Each `Kill`, `Pause`, `Cut` and `CutDevices` of a controller lasts until its own opposite. A kill also ends a pause.
+/// Each `Kill`, `Pause`, `Cut` and `CutDevices` of a controller lasts until its own opposite. A kill ends a pause, which
+/// is noted as a `Resume` at the same time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum FaultKind {
@@ -159,7 +160,11 @@ impl Record {
             _ => Vec::from_iter(action.controller()),
         };
         for controller in controllers {
-            self.faults.push(Fault { at, kind, controller: self.run.roster.0[controller].name.clone() });
+            let controller = self.run.roster.0[controller].name.clone();
+            if kind == FaultKind::Kill && self.is_paused(&controller) {
+                self.faults.push(Fault { at, kind: FaultKind::Resume, controller: controller.clone() });
+            }
+            self.faults.push(Fault { at, kind, controller });
         }
         if let Action::Network(_) = action {
             let worst = network.worst_conditions();
@@ -169,6 +174,12 @@ impl Record {
         }
     }
 
+    fn is_paused(&self, controller: &str) -> bool {
+        let mut kinds = self.faults.iter().rev().filter(|fault| fault.controller == controller).map(|fault| fault.kind);
+        kinds.find(|kind| matches!(kind, FaultKind::Pause | FaultKind::Resume | FaultKind::Kill))
+            == Some(FaultKind::Pause)
+    }
+
     /// When each controller was down, paused or cut off: each stretch from its start to its end, or to the run's.
     pub fn outages(&self) -> BTreeMap<&str, Vec<(Time, Time)>> {
         let mut outages: BTreeMap<&str, Vec<(Time, Time)>> = BTreeMap::new();
@@ -176,7 +187,7 @@ impl Record {
         for Fault { at, kind, controller } in &self.faults {
             let ends = match kind {
                 FaultKind::Restart => Some(FaultKind::Kill),
-                FaultKind::Resume | FaultKind::Kill => Some(FaultKind::Pause),
+                FaultKind::Resume => Some(FaultKind::Pause),
                 FaultKind::Heal => Some(FaultKind::Cut),
                 FaultKind::HealDevices => Some(FaultKind::CutDevices),
                 _ => None,

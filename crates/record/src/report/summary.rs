@@ -93,7 +93,13 @@ impl Report {
             row(f, &format!("  {}", name.replace('_', " ")), [checked, broken])?;
         }
         writeln!(f)?;
-        if self.violations.total() == 0 { writeln!(f, "No promise was broken.") } else { Ok(()) }
+        let untested = self.checked.named().into_iter().filter(|(_, checked)| *checked == 0);
+        let untested: Vec<_> = untested.map(|(name, _)| name.replace('_', " ")).collect();
+        match (self.violations.total(), &untested[..]) {
+            (0, []) => writeln!(f, "No promise was broken."),
+            (0, _) => writeln!(f, "No violation was found, but nothing was checked for: {}.", untested.join(", ")),
+            _ => Ok(()),
+        }
     }
 }
 
