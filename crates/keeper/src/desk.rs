@@ -1,7 +1,7 @@
 //! Operators' changes and reads, facts that end, and the plan that follows from it all.
 //!
 //! The leader takes one change at a time: it compiles it against the saved revision, logs the result, and answers when
-//! that is committed. The others compile only the newest revision.
+//! that is committed. The others compile only the newest revision, and rest in between.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -18,6 +18,10 @@ use crate::{Action, Answer, Change, Compiled, Job, Keeper, Record, Request, Seal
 const MAX_WAITING: usize = 64;
 /// While a fact has a lifetime, this much of it at most is forgotten when boards with no calendar all lose power.
 const MARK_EVERY: Duration = Duration::from_secs(60);
+/// After making a plan, a follower rests this many times as long as that took. A queue of changes then leaves its board
+/// mostly idle, and the leader hands out the revisions in between.
+const REST: u32 = 4;
+const LONGEST_REST: Duration = Duration::from_secs(3);
 const ALONE: &str = "there is only one keeper, and a change is saved only when it is on the disks of two controllers";
 
 pub struct Desk {
@@ -29,6 +33,8 @@ pub struct Desk {
     /// Those for which Raft is making sure that this keeper still leads, by a number that it never uses again.
     reads: BTreeMap<[u8; 8], Ticket>,
     job: Option<Purpose>,
+    job_began: Instant,
+    rests_until: Option<Instant>,
     pub compiled: Option<Compiled>,
     proposal: Option<Proposal>,
     marked_at: Option<Instant>,
@@ -68,6 +74,8 @@ impl Desk {
             waiting_reads: Vec::new(),
             reads: BTreeMap::new(),
             job: None,
+            job_began: Instant(0),
+            rests_until: None,
             compiled: None,
             proposal: None,
             marked_at: None,
@@ -88,9 +96,34 @@ impl Desk {
 impl Keeper {
     /// Asks for a change. [`Action::Answer`] says what became of it.
     pub fn submit(&mut self, ticket: Ticket, request: Request) {
-        match self.why_not(self.desk.waiting.len()) {
-            Some(unavailable) => self.answer(ticket, Answer::Unavailable(unavailable)),
+        let settled = self.settled(&request);
+        match settled.or_else(|| self.why_not(self.desk.waiting.len()).map(Answer::Unavailable)) {
+            Some(answer) => self.answer(ticket, answer),
             None => self.desk.waiting.push_back((ticket, request)),
+        }
+    }
+
+    /// A client that has waited a while asks again. That copy must not wait its turn once the first is settled.
+    fn settled(&self, request: &Request) -> Option<Answer> {
+        // A founder's ledger may hold what only its own disk has.
+        if !self.is_in_office() {
+            return None;
+        }
+        self.ledger().answer(&request.id, || request.change.statement(&request.id))
+    }
+
+    /// Only the first copy's answer has the warnings, and its client may have hung up.
+    fn answer_copies(&mut self, first: Option<&Answer>) {
+        for (ticket, request) in std::mem::take(&mut self.desk.waiting) {
+            match (self.settled(&request), first) {
+                (Some(Answer::Saved { revision, .. }), Some(first @ Answer::Saved { revision: same, .. }))
+                    if revision == *same =>
+                {
+                    self.answer(ticket, first.clone());
+                }
+                (Some(answer), _) => self.answer(ticket, answer),
+                (None, _) => self.desk.waiting.push_back((ticket, request)),
+            }
         }
     }
 
@@ -181,7 +214,8 @@ impl Keeper {
         let ledger = self.ledger();
         let planned = ledger.content.planned;
         let is_behind = ledger.loss.is_some() || self.seen > ledger.revision;
-        if is_behind || !self.is_committed() || planned == Revision(0) {
+        let is_resting = !self.is_leader() && self.desk.rests_until.is_some_and(|until| self.now < until);
+        if is_behind || is_resting || !self.is_committed() || planned == Revision(0) {
             return false;
         }
         if self.desk.planned != planned {
@@ -212,9 +246,7 @@ impl Keeper {
         let Some((ticket, request)) = self.desk.waiting.pop_front() else { return false };
         let Request { id, change, operator, signature } = request;
         let statement = change.statement(&id);
-        if let Some(answer) = self.ledger().answer(&id, &statement) {
-            self.answer(ticket, answer);
-        } else if self.ledger().seats.voters.len() < 2 {
+        if self.ledger().seats.voters.len() < 2 {
             self.answer(ticket, Answer::Refused { reason: ALONE.to_owned() });
         } else if let Some(loss) = self.ledger().loss.filter(|_| !mends_a_loss(&change)) {
             self.refuse(ticket, Refusal { id, statement, reason: loss.to_string() });
@@ -252,11 +284,13 @@ impl Keeper {
     fn start_job(&mut self, task: Task, purpose: Purpose) {
         let (content, revision) = (self.ledger().content.clone(), self.ledger().next_revision());
         let (seal, sealed) = (self.desk.seal.clone(), self.desk.sealed.clone());
-        self.desk.job = Some(purpose);
-        self.actions.push_back(Action::Compile(Job { task, content, revision, time: self.clock.time, seal, sealed }));
+        let (time, warned) = (self.clock.time, self.ledger().warned.clone());
+        (self.desk.job, self.desk.job_began) = (Some(purpose), self.now);
+        self.actions.push_back(Action::Compile(Job { task, content, revision, time, seal, sealed, warned }));
     }
 
     fn finish_job(&mut self, result: Result<Product, String>) {
+        self.desk.rests_until = Some(self.now + ((self.now - self.desk.job_began) * REST).min(LONGEST_REST));
         match (self.desk.job.take().unwrap_or(Purpose::Moot), result) {
             (Purpose::Moot, _) => {}
             (Purpose::Plan(revision), Ok(product)) => self.hand_out(revision, product.slices.unwrap_or_default()),
@@ -277,10 +311,10 @@ impl Keeper {
     }
 
     fn save(&mut self, request: Option<(Ticket, String)>, record: Record, product: Product) {
-        let Product { edit: Some(edit), lineage, keepers, slices, warnings } = product else { return };
+        let Product { edit: Some(edit), lineage, keepers, slices, warnings, warned } = product else { return };
         let (ticket, id) = request.unzip();
         let answer = ticket.map(|ticket| (ticket, Answer::Saved { revision: record.revision, warnings }));
-        self.propose_for(answer, &Step::Save(Box::new(Saving { id, record, edit, lineage, keepers })), slices);
+        self.propose_for(answer, &Step::Save(Box::new(Saving { id, record, edit, lineage, keepers, warned })), slices);
     }
 
     fn refuse(&mut self, ticket: Ticket, refusal: Refusal) {
@@ -305,7 +339,9 @@ impl Keeper {
     }
 
     pub(crate) fn note_applied(&mut self, index: u64) {
-        let Some(proposal) = self.desk.proposal.take_if(|proposal| proposal.index == index) else { return };
+        let proposal = self.desk.proposal.take_if(|proposal| proposal.index == index);
+        self.answer_copies(proposal.as_ref().and_then(|proposal| Some(&proposal.answer.as_ref()?.1)));
+        let Some(proposal) = proposal else { return };
         if let Some(slices) = proposal.slices {
             self.hand_out(self.ledger().revision, slices);
         }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use poletop_compiler::{Options, Plan};
 use poletop_language::{Diagnostic, Diagnostics, Grid, NamedRow};
 use poletop_plan::{Contact, Revision, Revocation, SealedSlice, Slice};
+use rayon::prelude::*;
 
 use crate::ledger::facts::{self, declared_facts, key_of};
 use crate::ledger::{Content, Edit, Fact, GridModel, LineageChange};
@@ -22,6 +23,8 @@ pub struct Job {
     pub(crate) seal: Seal,
     /// Of an earlier revision in the same log. Most will do again.
     pub(crate) sealed: Arc<[SealedSlice]>,
+    /// The titles of the warnings about what is in force.
+    pub(crate) warned: Vec<String>,
 }
 
 pub(crate) enum Task {
@@ -43,6 +46,8 @@ pub(crate) struct Product {
     /// `None` if the plan stays as it is.
     pub slices: Option<Arc<[SealedSlice]>>,
     pub warnings: String,
+    /// For a deploy, the titles of all its warnings, old and new.
+    pub warned: Vec<String>,
 }
 
 impl Job {
@@ -71,20 +76,22 @@ impl Job {
         if let Some(Edit::Shadow(shadow)) = &edit {
             // It is tried as if promoted, and the plan is thrown away.
             content.edit(Edit::Promote, self.revision);
-            let warnings = if shadow.is_some() { compile(&content)?.warnings.to_string() } else { String::new() };
-            return Ok(Product { edit, lineage: LineageChange::default(), keepers, slices: None, warnings });
+            let warnings = if shadow.is_some() { self.news(compile(&content)?.warnings) } else { String::new() };
+            let (lineage, warned) = Default::default();
+            return Ok(Product { edit, lineage, keepers, slices: None, warnings, warned });
         }
         let plan = compile(&content)?;
         let lineage = LineageChange::between(&content.lineage, &plan.lineage);
-        // The same warnings after each fact would only teach operators to ignore them.
         let warnings = if edit.as_ref().is_some_and(Edit::is_deploy) { plan.warnings } else { Diagnostics::default() };
-        Ok(Product {
-            edit,
-            lineage,
-            keepers,
-            slices: Some(self.seal_all(&plan.slices)),
-            warnings: warnings.to_string(),
-        })
+        let warned = warnings.0.iter().map(|warning| warning.title.clone()).collect();
+        let slices = Some(self.seal_all(&plan.slices));
+        Ok(Product { edit, lineage, keepers, slices, warnings: self.news(warnings), warned })
+    }
+
+    /// The same warnings after each change would only teach operators to ignore them.
+    fn news(&self, mut warnings: Diagnostics) -> String {
+        warnings.0.retain(|warning| !self.warned.contains(&warning.title));
+        warnings.to_string()
     }
 
     fn seal_all(&self, slices: &[Slice]) -> Arc<[SealedSlice]> {
@@ -97,7 +104,7 @@ impl Job {
             Some(&sealed) if sealed.label == slice.label => sealed.clone(),
             _ => Slice { revoked: revoked.clone(), ..slice.clone() }.seal(&*self.seal),
         };
-        slices.iter().map(seal).collect()
+        slices.par_iter().map(seal).collect::<Vec<_>>().into()
     }
 
     fn decide(&self, change: Change) -> Result<Edit, Diagnostics> {

@@ -33,6 +33,8 @@ pub struct Ledger {
     /// From when a loss is noticed until an operator deploys.
     pub loss: Option<Loss>,
     pub content: Arc<Content>,
+    /// The titles of the last deploy's warnings.
+    pub warned: Vec<String>,
     history: Vec<Arc<Line>>,
     /// Most changes are by a few operators, whose certificates would otherwise be most of the history.
     certificates: Vec<Arc<[u8]>>,
@@ -83,6 +85,8 @@ pub struct Saving {
     pub lineage: LineageChange,
     /// With their addresses in the grid model that is now in force.
     pub keepers: Vec<Contact>,
+    /// For a deploy, the titles of all its warnings.
+    pub warned: Vec<String>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -151,10 +155,10 @@ impl Ledger {
         }
     }
 
-    fn save(&mut self, Saving { id, record, edit, lineage, keepers }: Saving) {
+    fn save(&mut self, Saving { id, record, edit, lineage, keepers, warned }: Saving) {
         self.revision = Revision(record.revision);
         if edit.is_deploy() {
-            self.loss = None;
+            (self.loss, self.warned) = (None, warned);
         }
         let content = Arc::make_mut(&mut self.content);
         content.edit(edit, self.revision);
@@ -185,7 +189,7 @@ impl Ledger {
     }
 
     /// What became of a request, if its id has been here before.
-    pub fn answer(&self, id: &str, statement: &str) -> Option<Answer> {
+    pub fn answer(&self, id: &str, statement: impl FnOnce() -> String) -> Option<Answer> {
         let (earlier, answer) = match self.saved.get(id).and_then(|&line| self.history.get(line)) {
             Some(line) => {
                 (&line.record.statement, Answer::Saved { revision: line.record.revision, warnings: String::new() })
@@ -196,7 +200,7 @@ impl Ledger {
             }
         };
         let reused = || Answer::Refused { reason: format!("the request id {id} has been used for another change") };
-        Some(if earlier == statement { answer } else { reused() })
+        Some(if *earlier == statement() { answer } else { reused() })
     }
 }
 

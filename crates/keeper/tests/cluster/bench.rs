@@ -43,6 +43,7 @@ pub struct Board {
     pub calendar_ahead_s: i64,
     pub paused_until: Duration,
     pub published: Revision,
+    pub compiles: usize,
     writing: Option<(Vec<u8>, bool)>,
     boots: u64,
     wake_at: Option<Duration>,
@@ -63,6 +64,8 @@ pub struct Cluster {
     /// From whom to whom nothing gets through.
     pub cuts: Vec<(usize, usize)>,
     pub first_keepers: usize,
+    /// Added to each compile.
+    pub compile_time: Duration,
     /// Each revision's slices, and when the leader first pushed them.
     pub plans: BTreeMap<Revision, Vec<SealedSlice>>,
     pub pushes: Vec<(Duration, usize, Revision)>,
@@ -83,12 +86,12 @@ impl Cluster {
     /// The first `keepers` boards are keepers, and the others are dormant.
     pub fn boot(keepers: usize, links: Links, seed: u64) -> Cluster {
         let (now, cuts, plans, pushes, answers, reads) = Default::default();
-        let (requests, alarms, messages, bytes, events, scheduled, link_free_at) = Default::default();
+        let (requests, alarms, messages, bytes, events, scheduled, link_free_at, compile_time) = Default::default();
         let (random, boards) = (fastrand::Rng::with_seed(seed), NAMES.map(|_| Board::default()).into());
         #[rustfmt::skip]
         let mut cluster = Cluster {
             now, random, boards, links, cuts, first_keepers: keepers, plans, pushes, answers, reads, requests, alarms,
-            messages, bytes, events, scheduled, link_free_at,
+            messages, bytes, events, scheduled, link_free_at, compile_time,
         };
         cluster.start(0..NAMES.len());
         cluster
@@ -201,7 +204,10 @@ impl Cluster {
                 assert!(self.boards[at].writing.replace((record, replace)).is_none(), "two writes at once");
                 self.schedule(soon, at, boot, Event::Written);
             }
-            Action::Compile(job) => self.schedule(soon, at, boot, Event::Compile(job)),
+            Action::Compile(job) => {
+                self.boards[at].compiles += 1;
+                self.schedule(soon + self.compile_time, at, boot, Event::Compile(job));
+            }
             Action::Publish { revision, slices, push } => {
                 let first = self.plans.entry(revision).or_insert_with(|| slices.clone());
                 assert!(*first == slices, "two plans for revision {revision}");

@@ -219,3 +219,22 @@ fn the_log_is_compacted_and_the_history_is_not() {
     cluster.start(0..3);
     assert!(cluster.read().history().map(|record| record.revision).eq(1..=601));
 }
+
+#[test]
+fn a_warning_is_given_only_by_the_deploy_that_brings_it() {
+    let mut cluster = Cluster::of(3);
+    let warns = |cluster: &mut Cluster, change| match cluster.try_change(change) {
+        Some(Answer::Saved { warnings, .. }) => warnings.contains("falls silent"),
+        other => panic!("not saved: {other:?}"),
+    };
+    let fragile =
+        format!("{CURTAIL} worst(max V) if voltage(_, V). limit(I, 0) if worst(V), V > 2, inverter(I, _, _).");
+    assert!(warns(&mut cluster, deploy("fragile.rules", &fragile)));
+    cluster.crash(0..3);
+    cluster.start(0..3);
+    assert!(!warns(&mut cluster, Change::Shadow { program: program("again.rules", &fragile) }));
+    assert!(!warns(&mut cluster, Change::Promote));
+    assert!(!warns(&mut cluster, Change::Rollback { to: None }));
+    assert!(!warns(&mut cluster, deploy("curtail.rules", CURTAIL)));
+    assert!(warns(&mut cluster, Change::Rollback { to: None }));
+}

@@ -50,6 +50,23 @@ fn on_mesh_radio_keepers_begin_recover_and_keep_their_leader() {
 }
 
 #[test]
+fn saves_go_on_soon_after_slow_links_heal() {
+    let time = |seed| {
+        let mut cluster = Cluster::running(5, STANDARD, seed);
+        cluster.links = Links { delay_ms: 900, jitter_ms: 500, ..STANDARD };
+        cluster.run_for(seconds(7));
+        cluster.links = STANDARD;
+        let healed = cluster.now;
+        cluster.save(put(LOW));
+        cluster.now - healed
+    };
+    let mut times: Vec<Duration> = (0..40).map(time).collect();
+    times.sort();
+    println!("slow links healed: median {:?}, worst {:?}", times[20], times[39]);
+    assert!(times[39] < seconds(3));
+}
+
+#[test]
 fn an_idle_cluster_sends_only_heartbeats_and_keeps_its_leader_on_harsh_links() {
     let mut cluster = Cluster::running(5, HARSH, 1);
     let before = (cluster.messages, cluster.bytes, cluster.pushes.len(), cluster.boards[0].disk.clone());

@@ -6,4 +6,5 @@ mod faults;
 mod lifetimes;
 mod links;
 mod operator;
+mod queue;
 mod recovery;
