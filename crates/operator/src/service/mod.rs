@@ -1,9 +1,10 @@
 //! The keeper as a daemon runs it, away from the thread that controls devices.
 //!
-//! One thread drives the [`Keeper`](poletop_keeper::Keeper) and writes to its store. Each compile job gets a thread,
+//! One thread drives the [`Keeper`](poletop_keeper::Keeper) and writes to its store. Compiling has a few threads,
 //! and the API has one. On a controller that is not a keeper there is only the first, asleep, with no port or file.
 
 mod auth;
+mod compilers;
 mod console;
 mod inspect;
 mod routes;

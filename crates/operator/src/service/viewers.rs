@@ -14,7 +14,7 @@ use serde::Serialize;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::worker::COMPILER_STACK_BYTES;
+use super::compilers::COMPILER_STACK_BYTES;
 use crate::api::{Answer, Unavailable};
 
 /// They mostly wait for controllers.

@@ -13,14 +13,13 @@ use poletop_plan::{ControllerId, Revision};
 use poletop_trust::Purpose;
 use tokio::sync::oneshot;
 
+use super::compilers::Compilers;
 use super::server::Server;
 use super::store::Store;
 use super::viewers::Viewers;
 use super::{Output, ServiceConfig};
 
 const RETRY: Duration = Duration::from_secs(2);
-/// As much as the main thread of a command has, so that what compiles there compiles here.
-pub const COMPILER_STACK_BYTES: usize = 8 << 20;
 
 pub enum Input {
     Message { from: ControllerId, bytes: Vec<u8> },
@@ -41,6 +40,7 @@ struct Worker {
     viewers: Arc<Viewers>,
     keeper: Keeper,
     store: Store,
+    compilers: Compilers,
     server: Option<Server>,
     /// When the API's port was last found taken.
     refused_at: Option<time::Instant>,
@@ -67,10 +67,23 @@ pub fn run(
         seal: Arc::new(move |body| sealer.sign(Purpose::Seal, body)),
     };
     let keeper = Keeper::new(Instant(0), wall(), keeper_config, disk);
-    let (server, refused_at, tickets, changes, reads) = Default::default();
+    let (compilers, server, refused_at, tickets, changes, reads) = Default::default();
     let started = time::Instant::now();
-    let mut worker =
-        Worker { config, output, inputs, viewers, keeper, store, server, refused_at, started, tickets, changes, reads };
+    let mut worker = Worker {
+        config,
+        output,
+        inputs,
+        viewers,
+        keeper,
+        store,
+        compilers,
+        server,
+        refused_at,
+        started,
+        tickets,
+        changes,
+        reads,
+    };
     loop {
         let input = match worker.settle() {
             Some(wait) => queue.recv_timeout(wait).ok(),
@@ -157,8 +170,7 @@ impl Worker {
 
     fn compile(&self, job: Job) {
         let inputs = self.inputs.clone();
-        let compiler = thread::Builder::new().name("compiler".to_owned()).stack_size(COMPILER_STACK_BYTES);
-        compiler.spawn(move || drop(inputs.send(Input::Compiled(job.run())))).expect("a board has room for a thread");
+        self.compilers.run(move || drop(inputs.send(Input::Compiled(job.run()))));
     }
 
     fn open_api(&mut self) {
