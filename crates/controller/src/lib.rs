@@ -13,6 +13,8 @@ mod outside;
 mod peers;
 mod site;
 mod stock;
+#[cfg(test)]
+mod tests;
 mod time;
 mod timing;
 mod trace;
