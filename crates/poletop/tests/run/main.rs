@@ -6,5 +6,6 @@ mod inspect;
 mod machines;
 mod opendss;
 mod processes;
+mod remodel;
 mod trial;
 mod tutorial;

@@ -1,0 +1,39 @@
+//! The operator's commands against real controller processes.
+
+mod cluster;
+mod upkeep;
+
+use cluster::{Cluster, PROGRAM};
+use serde_json::json;
+
+#[test]
+fn an_operators_day() {
+    let mut cluster = Cluster::start(&[("a", "a"), ("b", "b"), ("c", "c")]);
+    cluster.write("second.rules", &PROGRAM.replace("0)", "1)"));
+    cluster.write("broken.rules", &PROGRAM.replace("if cap", "if cup"));
+    assert!(cluster.says("deploy first.rules --grid cluster/grid").starts_with("Saved as revision 1"));
+    cluster.assert_fails("deploy broken.rules", 1, "broken.rules:2");
+    cluster.assert_fails("deploy --grid nowhere", 1, "nowhere");
+    cluster.assert_fails("put cap pump=p2 kw=1", 1, "p2");
+    cluster.assert_fails("put cap p1 1", 2, "name the column");
+
+    assert_eq!(cluster.json("put cap pump=p1 kw=5"), json!({"outcome": "saved", "revision": 2, "warnings": ""}));
+    cluster.says("put cap pump=p1 kw=3 --for 2h");
+    assert!(cluster.says("facts").contains("revision 3, ends in 1h"));
+    cluster.says("delete cap pump=p1");
+    assert_eq!(cluster.json("facts"), json!({"revision": 4, "facts": []}));
+
+    cluster.says("deploy second.rules --shadow");
+    assert_eq!(cluster.json("status")["shadow"]["name"], "second.rules");
+    cluster.says("promote");
+    cluster.assert_fails("drop", 1, "no shadow");
+    cluster.says("rollback");
+    assert!(cluster.says("status").contains("first.rules, since revision 7"));
+    cluster.assert_fails("revoke a", 1, "is a keeper");
+    cluster.assert_fails("keeper replace a b", 1, "keeper already");
+    assert!(cluster.says("history -n 1").ends_with("roll back the last deploy\n"));
+
+    ["a", "b", "c"].into_iter().for_each(|name| cluster.kill(name));
+    cluster.assert_fails("put cap pump=p1 kw=1 --timeout 1s", 1, "no keeper is leading");
+    cluster.assert_fails("put cap pump=p1 kw=1 --timeout 1s --id again", 3, "--id again");
+}
