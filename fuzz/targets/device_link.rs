@@ -6,7 +6,9 @@
 
 use std::fmt::Debug;
 
-use poletop_device::{ConnectionId, Decoder, DeviceTime, Effect, Event, FromDevice, Gateway, Offered, ToDevice, encode};
+use poletop_device::{
+    ConnectionId, Decoder, DeviceTime, Effect, Event, FromDevice, Gateway, Offered, ToDevice, encode,
+};
 use poletop_language::Number;
 use poletop_plan::DeviceName;
 use serde::Serialize;
@@ -34,7 +36,8 @@ fn feed_gateway(mut bytes: &[u8]) {
     let device = gateway.add_device(DeviceName { table: "".into(), id: "".into() });
     let input = Offered::new("", &["", "a"]);
     let mut decoders = [Decoder::default(), Decoder::default()];
-    (0..2).for_each(|index| gateway.handle_opened(DeviceTime(0), ConnectionId(index), poletop_plan::ControllerId(index)));
+    (0..2)
+        .for_each(|index| gateway.handle_opened(DeviceTime(0), ConnectionId(index), poletop_plan::ControllerId(index)));
 
     let (mut now, mut holder) = (DeviceTime(0), None);
     while let Some((&lead, rest)) = bytes.split_first() {

@@ -1,7 +1,7 @@
 //! No bytes from a peer, and none on a disk, make a keeper panic.
 //!
 //! Random bytes would never name a live incarnation. So three keepers start up and save a change, and the input says
-//! which of their real messages to damage and how: five bytes for each blow.
+//! which of their real messages to damage and how.
 
 #![no_main]
 
@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_controller::Instant;
+use poletop_fuzz::damage;
 use poletop_keeper::{Action, Change, Config, Keeper, Request, Ticket};
 use poletop_plan::{Contact, ControllerId};
 
@@ -62,16 +63,3 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         }
     }
 });
-
-fn damage(message: &mut Vec<u8>, nth: u16, input: &[u8]) {
-    for &[low, high, place, byte, how] in input.as_chunks().0 {
-        if u16::from_le_bytes([low, high % 4]) == nth {
-            let place = usize::from(place) % message.len();
-            match how % 4 {
-                // Makes a number huge.
-                0 => drop(message.splice(place..place, vec![0xff; usize::from(byte % 10)])),
-                _ => message[place] = byte,
-            }
-        }
-    }
-}

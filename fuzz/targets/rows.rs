@@ -2,30 +2,9 @@
 
 #![no_main]
 
-use std::sync::LazyLock;
-
-use poletop_compiler::{Options, Plan, compile_with_fan_in};
 use poletop_engine::Evaluator;
-use poletop_language::{Grid, Number};
-
-/// Its frames have shares of every aggregate, cells of many rows, and an unread column.
-const PROGRAM: &str = "
-table bus(id; controller) at controller.
-input voltage(bus; pu: number) at bus optional.
-output excess(bus; pu: number) at bus.
-failsafe excess(B, 0) if bus(B, _).
-
-levels(V, sum V, avg V, min V, max V, count) if voltage(_, V).
-excess(B, S / A + V * N) if voltage(B, V), levels(V, S, A, _, _, N), not levels(_, V, _, _, _, 1).
-";
-
-static PLAN: LazyLock<Plan> = LazyLock::new(|| {
-    let buses: String = (0..60).map(|bus| format!("b{bus},c{}\n", bus % 5)).collect();
-    let files = [("controller", "id\nc0\nc1\nc2\nc3\nc4\n".to_owned()), ("bus", format!("id,controller\n{buses}"))];
-    let grid = Grid::parse(files.map(|(name, text)| (name.to_owned(), text))).unwrap();
-    let program = poletop_language::check("fuzz.rules", PROGRAM).unwrap();
-    compile_with_fan_in(&program, &grid, &Options::default(), 2).unwrap()
-});
+use poletop_fuzz::PLAN;
+use poletop_language::Number;
 
 libfuzzer_sys::fuzz_target!(|rows: &[u8]| {
     for part in PLAN.slices.iter().flat_map(|slice| &slice.parts) {

@@ -1,0 +1,20 @@
+//! No bytes make the check of a signature or its certificate panic, and no damage makes one pass as somebody else's.
+
+#![no_main]
+
+use std::sync::LazyLock;
+
+use poletop_fuzz::damaged;
+use poletop_trust::{Authority, Credentials, Identity, Purpose, Role};
+
+static POLE: LazyLock<Credentials> =
+    LazyLock::new(|| Authority::generate().unwrap().issue(&Identity::controller("p1", Role::Pole, "s1")).unwrap());
+static SIGNATURE: LazyLock<Vec<u8>> = LazyLock::new(|| POLE.sign(Purpose::Seal, b"body"));
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    for signature in [input, &damaged(&SIGNATURE, input)] {
+        let signer = POLE.trust().signer(Purpose::Seal, b"body", signature);
+        assert!(signer.is_err() || signer.is_ok_and(|signer| signer == *POLE.identity()));
+        assert!(POLE.trust().sealer(b"body", signature).is_none(), "a pole may not seal");
+    }
+});
