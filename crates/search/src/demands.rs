@@ -1,5 +1,7 @@
 //! What a trial must show beyond the promises: that it healed, and that gentle treatment left no mark.
 
+use std::collections::BTreeSet;
+
 use poletop_compiler::explain;
 use poletop_record::{Answer, Outcome, Record, Saved, Source};
 use poletop_scenario::Conditions;
@@ -24,15 +26,22 @@ pub fn unmet(trial: &Trial, record: &Record, verdict: &Verdict) -> Vec<String> {
     unmet
 }
 
-/// Whether the last plan has a second level on harsh links, and `poletop explain` would say that it can only fail safe.
-pub fn is_too_deep_for_its_links(trial: &Trial, record: &Record) -> bool {
-    let slowest = |saved: &Saved| {
+/// On harsh links, if `poletop explain` would say that the last plan can only fail safe: each output and device in a
+/// scope of that plan that has a second level.
+pub fn too_deep_for_their_links(trial: &Trial, record: &Record) -> BTreeSet<(String, String)> {
+    let too_deep = |saved: &Saved| {
         let program = poletop_language::check(&saved.program.name, &saved.program.text).ok()?;
         let plan = poletop_compiler::compile(&program, &saved.grid, &Default::default()).ok()?;
-        explain::Report::new(&program, &plan, None, explain::Links::HARSH).ok()?.slowest
+        let slowest = explain::Report::new(&program, &plan, None, explain::Links::HARSH).ok()?.slowest?;
+        let parts = || plan.slices.iter().flat_map(|slice| &slice.parts);
+        let inner = parts().filter(|part| part.parent.is_some() && !part.children.is_empty());
+        let deep: BTreeSet<_> = inner.map(|part| part.plan).collect();
+        let outputs = parts().filter(|part| deep.contains(&part.plan)).flat_map(|part| &part.outputs);
+        let subjects = outputs.map(|output| (output.name.to_string(), output.device.id.to_string()));
+        (slowest.delay.hops > 2 && slowest.verdict == explain::Verdict::FailsSafe).then(|| subjects.collect())
     };
     let last = record.revisions.values().next_back().filter(|_| trial.scenario.links == Conditions::HARSH);
-    last.and_then(slowest).is_some_and(|scope| scope.delay.hops > 2 && scope.verdict == explain::Verdict::FailsSafe)
+    last.and_then(too_deep).unwrap_or_default()
 }
 
 fn first_failsafe(record: &Record) -> Option<String> {

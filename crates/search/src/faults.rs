@@ -11,14 +11,15 @@ pub struct Faults {
     names: Vec<String>,
     /// The keepers whose disks are never harmed.
     spared: Vec<String>,
+    unlucky: String,
 }
 
 impl Faults {
     pub fn new(scenario: &Scenario, dice: &mut Dice) -> Faults {
         let roster = Roster::of(&scenario.grid);
         let mut spared = poletop_node::init::Roster::of(&scenario.grid).expect("the grid is valid").keepers;
-        spared.remove(dice.0.usize(..spared.len()));
-        Faults { names: roster.0.iter().map(|member| member.name.clone()).collect(), roster, spared }
+        let unlucky = spared.remove(dice.0.usize(..spared.len()));
+        Faults { names: roster.0.iter().map(|member| member.name.clone()).collect(), roster, spared, unlucky }
     }
 
     /// One fault, or the same one several times over: a crash loop, or a link that flaps.
@@ -38,6 +39,26 @@ impl Faults {
     pub fn add_full_disks(&self, at: Duration, scenario: &mut Scenario, dice: &mut Dice) {
         let (who, lasting) = (self.victims(dice), Some(dice.ms(1..6_000)));
         scenario.add(at, Happening::Fault { who, fault: Fault::FullDisk, lasting });
+    }
+
+    /// The worst that a save is promised to survive. A minority of the keepers misses what is saved in the next few
+    /// seconds. All lose power, and the first to return are that minority and a keeper with an empty disk.
+    pub fn add_worst_power_cut(&self, at: Duration, scenario: &mut Scenario) {
+        const SAVING: Duration = Duration::from_secs(6);
+        const SOON: Duration = Duration::from_secs(1);
+        /// Longer than keepers wait for one that is missing.
+        const LATE: Duration = Duration::from_secs(18);
+
+        let (minority, holders) = self.spared.split_at(self.spared.len() / 2);
+        let mut add = |at, names: &[String], fault, lasting| {
+            if !names.is_empty() {
+                scenario.add(at, Happening::Fault { who: Who::Named(names.to_vec()), fault, lasting: Some(lasting) });
+            }
+        };
+        add(at, minority, Fault::Cut { one_way: false, devices: false }, SAVING + SOON);
+        add(at + SAVING, minority, Fault::Kill { disk: Disk::Keep }, SOON);
+        add(at + SAVING, std::slice::from_ref(&self.unlucky), Fault::Kill { disk: Disk::Empty }, SOON);
+        add(at + SAVING, holders, Fault::Kill { disk: Disk::Keep }, LATE);
     }
 
     /// One controller fails outright, for long or for a moment, and so must go unnoticed at the devices.

@@ -54,14 +54,15 @@ impl Trial {
         };
         let verdict = poletop_verify::verify_with(&record, Effort::Everything);
         let mut failures = demands::unmet(self, &record, &verdict);
-        // Such a plan must break no other promise here, and must converge through the same faults on links that suit it.
-        let is_too_deep = demands::is_too_deep_for_its_links(self, &record);
-        if is_too_deep {
+        // Such devices must keep every other promise here, and converge through the same faults on links that suit them.
+        let too_deep = demands::too_deep_for_their_links(self, &record);
+        if !too_deep.is_empty() {
             let scenario = Scenario { links: Conditions::STANDARD, ..self.scenario.clone() };
             let again = Trial { scenario, temper: self.temper }.judge().failures;
             failures.extend(again.into_iter().map(|failure| format!("on standard links, {failure}")));
         }
-        let broken = verdict.examples.iter().find(|violation| !(is_too_deep && violation.check == "convergence"));
+        let is_excused = verdict.unconverged.is_subset(&too_deep);
+        let broken = verdict.examples.iter().find(|violation| !(is_excused && violation.check == "convergence"));
         failures.extend(broken.map(ToString::to_string));
         Outcome { seed, checked: verdict.checked, failures }
     }

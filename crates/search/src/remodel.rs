@@ -4,10 +4,11 @@ use std::sync::Arc;
 
 use poletop_language::{Grid, Sheet};
 
-pub fn move_bus(grid: &Grid, bus: &str, controller: &str) -> Grid {
-    edit(grid, "bus", |sheet, rows| {
+/// Gives a bus, or a feeder, to another controller.
+pub fn move_row(grid: &Grid, table: &str, key: &str, controller: &str) -> Grid {
+    edit(grid, table, |sheet, rows| {
         let (id, owner) = (sheet.column("id")?, sheet.column("controller")?);
-        rows.iter_mut().find(|row| row[id] == bus)?[owner] = controller.to_owned();
+        rows.iter_mut().find(|row| row[id] == key)?[owner] = controller.to_owned();
         Some(())
     })
 }

@@ -121,18 +121,35 @@ impl Subject {
 
     /// Moves a bus to another controller that can reach it, or adds an inverter.
     fn remodel(&mut self, dice: &mut Dice) -> Grid {
-        let roster = Roster::of(&self.grid).0;
         let [bus, owner] = dice.pick(&cells(&self.grid, "bus", ["id", "controller"]));
-        let area = roster.iter().find(|member| member.name == owner).map(|member| &member.area);
-        let near: Vec<_> = roster.iter().filter(|member| Some(&member.area) == area).collect();
         let inverters = self.ids("inverter");
         self.grid = match self.kind {
             Kind::Example(_) if dice.percent(30) => {
                 remodel::add_inverter(&self.grid, &format!("added{}", inverters.len()), &dice.pick(&inverters))
             }
-            _ => remodel::move_bus(&self.grid, bus, &dice.pick(&near).name),
+            _ => remodel::move_row(&self.grid, "bus", bus, &dice.pick(&self.near(owner))),
         };
         self.grid.clone()
+    }
+
+    /// Moves each of the first few buses and feeder heads, or leaves it. So a few calls move the same one to and fro.
+    pub fn shuffle(&mut self, dice: &mut Dice) -> Grid {
+        let before = self.grid.clone();
+        for table in ["bus", "feeder"] {
+            for [id, owner] in cells(&before, table, ["id", "controller"]).into_iter().take(4) {
+                if dice.percent(50) {
+                    self.grid = remodel::move_row(&self.grid, table, id, &dice.pick(&self.near(owner)));
+                }
+            }
+        }
+        self.grid.clone()
+    }
+
+    /// The controllers of its area.
+    fn near(&self, controller: &str) -> Vec<String> {
+        let roster = Roster::of(&self.grid).0;
+        let area = roster.iter().find(|member| member.name == controller).map(|member| &member.area);
+        roster.iter().filter(|member| Some(&member.area) == area).map(|member| member.name.clone()).collect()
     }
 
     fn ids(&self, table: &str) -> Vec<String> {

@@ -58,6 +58,12 @@ impl Trial {
             faults.add_full_disks(moment(&scenario, dice), &mut scenario, dice);
         }
         add_lull(&mut scenario);
+        // Chance alone almost never lines these up. They follow the lull, so all before is judged as it would have been.
+        match (temper, seed % 10) {
+            (Temper::Rough, 6) => add_quick_remodels(&mut scenario, &mut subject, &faults, dice),
+            (Temper::Rough, 8) => add_save_and_power_cut(&mut scenario, &mut subject, &faults, dice),
+            _ => {}
+        }
         Trial { scenario, temper }
     }
 }
@@ -92,6 +98,25 @@ fn add_requests(scenario: &mut Scenario, subject: &mut Subject, dice: &mut Dice)
         }
         scenario.add(at, Happening::Operator(request));
     }
+}
+
+fn add_quick_remodels(scenario: &mut Scenario, subject: &mut Subject, faults: &Faults, dice: &mut Dice) {
+    let (program, began) = (subject.program(dice), scenario.length);
+    for _ in 0..dice.0.u32(2..7) {
+        let request = Request::Deploy { program: program.clone(), grid: Some(subject.shuffle(dice)) };
+        scenario.add(scenario.length, Happening::Operator(request));
+        let within_ms = dice.pick(&[300, 4_000]);
+        scenario.length += dice.ms(1..within_ms);
+    }
+    faults.add_single(began + dice.before(scenario.length - began), scenario, dice);
+    add_lull(scenario);
+}
+
+fn add_save_and_power_cut(scenario: &mut Scenario, subject: &mut Subject, faults: &Faults, dice: &mut Dice) {
+    let (at, program) = (scenario.length, subject.program(dice));
+    faults.add_worst_power_cut(at, scenario);
+    scenario.add(at + dice.ms(1..500), Happening::Operator(Request::Deploy { program, grid: None }));
+    add_lull(scenario);
 }
 
 /// As often as not just after a fault or a request, since bugs live where two things overlap.

@@ -23,7 +23,8 @@ pub struct Options {
     pub no_witnesses: bool,
 }
 
-/// Fails only if the grid or the first program is refused. All that goes wrong later is in the record.
+/// Fails if the grid or the first program is refused, or if a save is acknowledged before it is on two disks. All else
+/// that goes wrong is in the record.
 pub fn simulate(scenario: &Scenario, options: Options) -> anyhow::Result<Record> {
     story::Story::new(scenario, options)?.play()
 }

@@ -35,6 +35,8 @@ pub struct Operator {
     pub history: Option<Vec<HistoryEntry>>,
     /// The keepers' reason, if they refused the very first deploy.
     pub first_refusal: Option<String>,
+    /// The first save that was acknowledged before it was on two disks. No record could show this.
+    pub unsynced: Option<(Time, Revision)>,
     calls: Vec<Call>,
     tickets: u64,
 }
@@ -53,8 +55,8 @@ struct Call {
 
 impl Operator {
     pub fn new(keepers: Vec<usize>) -> Operator {
-        let (operations, requests, history, first_refusal, calls) = Default::default();
-        Operator { keepers, likely: 0, operations, requests, history, first_refusal, calls, tickets: 0 }
+        let (operations, requests, history, first_refusal, unsynced, calls) = Default::default();
+        Operator { keepers, likely: 0, operations, requests, history, first_refusal, unsynced, calls, tickets: 0 }
     }
 
     pub fn keepers(&self) -> &[usize] {
@@ -117,7 +119,11 @@ impl Operator {
         (call.ticket, call.next_attempt) = (None, now + BETWEEN_ATTEMPTS);
         match reply {
             Reply::Answer(KeeperAnswer::Saved { revision, .. }) => {
-                return self.conclude(now, at, Answer::Saved(Revision(revision)));
+                let (revision, keepers) = (Revision(revision), self.keepers.iter());
+                if keepers.filter(|&&row| world.boards[row].has_synced(now, revision)).nth(1).is_none() {
+                    self.unsynced.get_or_insert((now, revision));
+                }
+                return self.conclude(now, at, Answer::Saved(revision));
             }
             Reply::Answer(KeeperAnswer::Refused { reason }) => {
                 if self.conclude(now, at, Answer::Refused) == Some(0) {

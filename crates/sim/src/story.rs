@@ -45,6 +45,9 @@ impl Story<'_> {
         self.play_events();
         self.end(before);
         self.hear_history();
+        if let Some((at, revision)) = self.operator.unsynced {
+            anyhow::bail!("revision {revision} was acknowledged at {at}, before it was synced to two disks");
+        }
         Ok(self.record)
     }
 

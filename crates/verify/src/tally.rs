@@ -1,5 +1,7 @@
 //! What each check has looked at and found.
 
+use std::collections::BTreeSet;
+
 use poletop_record::Time;
 
 use crate::history::History;
@@ -15,6 +17,8 @@ pub struct Tally {
     pub violations: u64,
     /// The earliest.
     pub examples: Vec<Finding>,
+    /// Each output and device that was wrong. Only convergence lists them.
+    pub subjects: BTreeSet<(String, String)>,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -58,6 +62,7 @@ impl Tally {
         self.checked += other.checked;
         self.unchecked += other.unchecked;
         self.violations += other.violations;
+        self.subjects.extend(other.subjects);
         self.keep(other.examples);
     }
 

@@ -1,5 +1,6 @@
 //! The outcome, with each violation told as the events that led to it.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
@@ -21,6 +22,8 @@ pub struct Verdict {
     pub unchecked: Promises,
     /// The earliest few of each check.
     pub examples: Vec<Violation>,
+    /// Each output and device that did not converge in some lull.
+    pub unconverged: BTreeSet<(String, String)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,10 +45,11 @@ impl Verdict {
         };
         let (violations, checked, unchecked) =
             (count(|it| it.violations), count(|it| it.checked), count(|it| it.unchecked));
+        let unconverged = std::mem::take(&mut tallies.convergence.subjects);
         let examples = violations.named().into_iter().zip(tallies.each()).flat_map(|((check, _), tally)| {
             tally.examples.drain(..).map(move |finding| Violation::new(record, check, finding))
         });
-        Verdict { violations, checked, unchecked, examples: examples.collect() }
+        Verdict { violations, checked, unchecked, examples: examples.collect(), unconverged }
     }
 
     pub fn promises_kept(&self) -> bool {

@@ -15,6 +15,8 @@ const SLICE_SYNC: Duration = Duration::from_secs(1);
 pub struct Disk {
     pub synced: Files,
     pub is_full: bool,
+    /// It may have lost what was synced.
+    pub was_harmed: bool,
     /// `None` removes a slice.
     cached_slices: VecDeque<(Time, SiteId, Option<SealedSlice>)>,
     /// The keeper's write in progress, and whether it replaces all the others.
@@ -79,6 +81,7 @@ impl Disk {
     }
 
     pub fn suffer(&mut self, fate: Fate, random: &mut fastrand::Rng) {
+        self.was_harmed |= fate != Fate::Keep;
         match fate {
             Fate::Keep => {}
             Fate::Empty => self.synced = Files::default(),

@@ -13,8 +13,8 @@ use disk::Disk;
 use poletop_controller::{Controller, LinkId, Route, Routes};
 use poletop_keeper::{Compiled, Keeper, Request, Role, Ticket};
 use poletop_node::init::Roster;
-use poletop_plan::{Contact, ControllerId, DeviceName};
-use poletop_record::{Traces, Usage};
+use poletop_plan::{Contact, ControllerId, DeviceName, Revision};
+use poletop_record::{Time, Traces, Usage};
 use poletop_scenario::{DeviceLink, Scenario};
 use process::Process;
 
@@ -127,14 +127,21 @@ impl Board {
             check_seal: Box::new(|slice| *slice.seal == seal(&slice.body)),
         };
         let controller = Controller::new(now, config, self.disk.synced.slices.values().cloned().collect());
-        let keeper = may_keep.then(|| {
-            let config =
-                poletop_keeper::Config { name: name.clone(), boot, keepers: keepers.clone(), seal: Arc::new(seal) };
-            Box::new(Keeper::new(now, self.clock.wall(time), config, self.disk.synced.records.clone()))
-        });
+        let keeper = may_keep.then(|| Box::new(self.keeper_from_disk(time, boot)));
         self.traces.extend(trace.then(|| Traces::new(id, boot)));
         self.process = Some(Process::new(controller, keeper));
         self.run(around);
+    }
+
+    fn keeper_from_disk(&self, time: Time, boot: u64) -> Keeper {
+        let (name, keepers) = (self.settings.name.clone(), self.settings.keepers.clone());
+        let config = poletop_keeper::Config { name, boot, keepers, seal: Arc::new(seal) };
+        Keeper::new(self.clock.monotonic(time), self.clock.wall(time), config, self.disk.synced.records.clone())
+    }
+
+    /// Whether its keeper would have this revision after a power cut now, or is excused by what its disk has suffered.
+    pub fn has_synced(&self, time: Time, revision: Revision) -> bool {
+        self.disk.was_harmed || self.keeper_from_disk(time, 0).status().revision >= revision.0
     }
 
     /// Its device links close, as the kernel would close them. Its peers are told nothing.

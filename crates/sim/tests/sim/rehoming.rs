@@ -115,8 +115,14 @@ fn a_crash_loop() {
 
 #[test]
 fn with_all_its_hosts_dead_a_site_fails_safe_within_two_seconds_and_takes_only_its_own_feeders_along() {
+    let untouched = ["p1", "p2", "p3", "p4", "p5", "p6"].map(lose_every_host_of);
+    assert!(untouched.iter().any(|feeders| feeders.contains(&"f4")), "no feeder of the same area was ever spared");
+}
+
+/// The site must be on `f1`. Gives the feeders that had to go on.
+fn lose_every_host_of(site: &str) -> Vec<&'static str> {
     let stage = Stage::village("probe", 12.0);
-    let hosts = stage.hosts("p3");
+    let hosts = stage.hosts(site);
     // Poles stand by for each other in pairs, so another site may lose all its hosts too. Every feeder that has no such
     // site must go on, even if it is on one of the three. The fifth feeder has no inverters.
     let buses = poletop_scenario::cells(&stage.0.grid, "bus", ["feeder", "controller"]);
@@ -132,6 +138,7 @@ fn with_all_its_hosts_dead_a_site_fails_safe_within_two_seconds_and_takes_only_i
         assert_ne!(held.unwrap().source, Source::Rule, "{inverter}");
     }
     for inverter in untouched.iter().flat_map(|feeder| outcome.inverters("feeder", feeder)) {
-        assert!(outcome.failsafes().iter().all(|(device, _)| *device != inverter), "{inverter}");
+        assert!(outcome.failsafes().iter().all(|(device, _)| *device != inverter), "{inverter} with {site} lost");
     }
+    untouched
 }

@@ -105,6 +105,7 @@ fn poor_links_excuse_a_later_failsafe_but_not_never_converging() {
     };
     breaks(&[], on_links(200.0, 9000));
     breaks(&["convergence"], on_links(200.0, 2000));
+    breaks(&["convergence"], on_links(200.0, 4500));
     assert_eq!(breaks(&[], on_links(600.0, 2000)).unchecked.convergence, 1);
 }
 

@@ -84,19 +84,26 @@ impl<'a> Lulls<'a> {
                 continue;
             }
             let right = |held: Option<&Write>| held.is_some_and(|held| agrees(held, &expected));
+            let is_ever_right = |from, to| history.held(from, to).any(right);
+            let first_wrong = |from, to| Some((from, history.held(from, to).find(|&held| !right(held))?));
             let wrong = match links {
-                Links::Good => history.held(lull.deadline, lull.end).find(|&held| !right(held)),
-                // Here a run of lost packets may cause a fail-safe at any moment, so being right once is enough.
-                Links::Harsh if history.held(lull.deadline - (WITHIN - STILL), lull.deadline).any(right) => None,
-                Links::Harsh => history.held(lull.deadline, lull.deadline).next(),
+                Links::Good => first_wrong(lull.deadline, lull.end),
+                // Here a run of lost packets may cause a fail-safe at any moment, so being right once is enough:
+                // just before the deadline, and again near the end.
+                Links::Harsh if !is_ever_right(lull.deadline - (WITHIN - STILL), lull.deadline) => {
+                    first_wrong(lull.deadline, lull.deadline)
+                }
+                Links::Harsh if !is_ever_right(lull.end - STILL - WITHIN, lull.end) => first_wrong(lull.end, lull.end),
+                Links::Harsh => None,
                 Links::Hopeless => {
                     tally.unchecked += 1;
                     continue;
                 }
             };
             tally.checked += 1;
-            if let Some(held) = wrong {
-                let at = held.map_or(lull.deadline, |held| held.at.max(lull.deadline));
+            if let Some((from, held)) = wrong {
+                let at = held.map_or(from, |held| held.at.max(from));
+                tally.subjects.insert((expected.output.into(), expected.device.into()));
                 tally.violated(at, || describe(at, lull, held, &expected));
             }
         }
