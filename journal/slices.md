@@ -15,6 +15,12 @@ keeper down.
 A slice is sealed by a keeper and only replaced by a newer one, so it can be taken from anyone in any order, and the repair
 needs no state.
 
+**What went wrong at first.** A source answered each request by sending the slices, at most once in 2 s. On a link of 256 kbit/s, with five
+sources taking turns, a large slice was sent faster than it could arrive: one pole was offered 200 kB/s, and 1,033 inverters never
+converged. Now a source only *offers*, and the receiver asks one source, and waits in proportion to the size. Slices are deflated too. On
+the same simulated scenario every device was under control after 6.2 s, where it had been over 20. Poles also used to ask the keepers at
+every start, which was a thousand handshakes on five boards; now they do so only if their depots are silent.
+
 ## Switching
 
 Old and new parts run side by side on the same device links. There is no switch-over protocol at a device: a part may write an
