@@ -1,7 +1,7 @@
 //! Operators' changes and reads, facts that end, and the plan that follows from it all.
 //!
-//! The leader takes one change at a time: it compiles it against the saved revision, logs the result, and answers when
-//! that is committed. The others compile only the newest revision, and rest in between.
+//! The leader takes one change at a time: it compiles it against the last that it logged, logs the result, and answers
+//! when that is committed. The others compile only the newest revision, and rest in between.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -12,7 +12,8 @@ use poletop_plan::{Revision, SealedSlice};
 
 use crate::change::spell;
 use crate::job::{Product, Task};
-use crate::ledger::{Refusal, Saving, Step};
+use crate::ledger::{Ledger, Refusal, Saving, Step};
+use crate::proposals::{Proposal, Proposals};
 use crate::{Action, Answer, Change, Compiled, Job, Keeper, Record, Request, Seal, Ticket, Unavailable};
 
 const MAX_WAITING: usize = 64;
@@ -36,7 +37,7 @@ pub struct Desk {
     job_began: Instant,
     rests_until: Option<Instant>,
     pub compiled: Option<Compiled>,
-    proposal: Option<Proposal>,
+    proposals: Proposals,
     marked_at: Option<Instant>,
     /// The revision at which the program could not do without the facts that should have ended.
     cannot_end_at: Option<Revision>,
@@ -59,12 +60,6 @@ enum Purpose {
     Moot,
 }
 
-struct Proposal {
-    index: u64,
-    answer: Option<(Ticket, Answer)>,
-    slices: Option<Arc<[SealedSlice]>>,
-}
-
 impl Desk {
     pub fn new(seal: Seal) -> Desk {
         Desk {
@@ -77,7 +72,7 @@ impl Desk {
             job_began: Instant(0),
             rests_until: None,
             compiled: None,
-            proposal: None,
+            proposals: Proposals::default(),
             marked_at: None,
             cannot_end_at: None,
             planned: Revision(0),
@@ -155,10 +150,7 @@ impl Keeper {
         }
         self.desk.pushed = false;
         self.peers.values_mut().for_each(|peer| peer.applicant = None);
-        if let Some((ticket, _)) = self.desk.proposal.take().and_then(|proposal| proposal.answer) {
-            let reason = format!("{} stopped leading before a majority had answered", self.name);
-            self.answer(ticket, Answer::Unknown { reason });
-        }
+        self.abandon_proposals(u64::MAX);
         let mut changes: Vec<Ticket> = self.desk.waiting.drain(..).map(|(ticket, _)| ticket).collect();
         if let Some(purpose) = self.desk.job.as_mut().filter(|purpose| !matches!(purpose, Purpose::Plan(_)))
             && let Purpose::Request { ticket, .. } = std::mem::replace(purpose, Purpose::Moot)
@@ -174,11 +166,22 @@ impl Keeper {
 
     /// Entries are sent only once they are written. So one that the disk had no room for is nowhere.
     pub(crate) fn withdraw_unwritten(&mut self) {
-        let written = self.raft.store().tip().index;
-        let unwritten = self.desk.proposal.take_if(|proposal| proposal.index > written);
-        if let Some((ticket, _)) = unwritten.and_then(|proposal| proposal.answer) {
-            self.answer(ticket, Answer::Unavailable(self.unavailable()));
+        self.abandon_proposals(self.raft.store().tip().index);
+    }
+
+    /// Those up to the index `written` may yet be committed by another leader.
+    fn abandon_proposals(&mut self, written: u64) {
+        for (index, ticket) in self.desk.proposals.abandon() {
+            let reason = format!("{} stopped leading before a majority had answered", self.name);
+            let answer =
+                if index > written { Answer::Unavailable(self.unavailable()) } else { Answer::Unknown { reason } };
+            self.answer(ticket, answer);
         }
+    }
+
+    /// As it will be once all that this leader has proposed is committed.
+    fn ahead(&self) -> &Ledger {
+        self.desk.proposals.ahead().unwrap_or(self.ledger())
     }
 
     /// Does one thing, if there is one to do.
@@ -190,7 +193,7 @@ impl Keeper {
         if self.begin_read() {
             return true;
         }
-        let is_idle = self.desk.job.is_none() && self.desk.proposal.is_none() && self.outside.is_none();
+        let is_idle = self.desk.job.is_none() && self.desk.proposals.has_room() && self.outside.is_none();
         is_idle && (self.publish() || (self.is_in_office() && self.take_next_change()))
     }
 
@@ -215,7 +218,8 @@ impl Keeper {
         let planned = ledger.content.planned;
         let is_behind = ledger.loss.is_some() || self.seen > ledger.revision;
         let is_resting = !self.is_leader() && self.desk.rests_until.is_some_and(|until| self.now < until);
-        if is_behind || is_resting || !self.is_committed() || planned == Revision(0) {
+        if is_behind || is_resting || !self.desk.proposals.is_empty() || !self.is_committed() || planned == Revision(0)
+        {
             return false;
         }
         if self.desk.planned != planned {
@@ -238,17 +242,20 @@ impl Keeper {
 
     fn take_next_change(&mut self) -> bool {
         if self.seen > self.ledger().revision {
-            return self.propose_for(None, &Step::Lose { seen: self.seen, unix_s: self.clock.wall.as_secs() }, None);
+            let step = Step::Lose { seen: self.seen, unix_s: self.clock.wall.as_secs() };
+            return self.desk.proposals.is_empty() && self.propose_for(None, step, None);
         }
         if self.end_facts() {
             return true;
         }
-        let Some((ticket, request)) = self.desk.waiting.pop_front() else { return false };
+        // A copy of a request that is being committed waits for that.
+        let next = self.desk.waiting.iter().position(|(_, request)| !self.ahead().knows(&request.id));
+        let Some((ticket, request)) = next.and_then(|next| self.desk.waiting.remove(next)) else { return false };
         let Request { id, change, operator, signature } = request;
         let statement = change.statement(&id);
         if self.ledger().seats.voters.len() < 2 {
             self.answer(ticket, Answer::Refused { reason: ALONE.to_owned() });
-        } else if let Some(loss) = self.ledger().loss.filter(|_| !mends_a_loss(&change)) {
+        } else if let Some(loss) = self.ahead().loss.filter(|_| !mends_a_loss(&change)) {
             self.refuse(ticket, Refusal { id, statement, reason: loss.to_string() });
         } else {
             let record = Record { operator, statement, signature, ..self.next_record(change.to_string()) };
@@ -258,7 +265,7 @@ impl Keeper {
     }
 
     fn end_facts(&mut self) -> bool {
-        let ledger = self.ledger();
+        let ledger = self.ahead();
         let mut mortal = ledger.content.facts.iter().filter_map(|fact| Some((fact.ends?, fact))).peekable();
         if mortal.peek().is_none() || ledger.loss.is_some() || self.desk.cannot_end_at == Some(ledger.revision) {
             return false;
@@ -274,17 +281,18 @@ impl Keeper {
         if self.is_within(self.desk.marked_at, MARK_EVERY) {
             return false;
         }
-        self.propose_for(None, &Step::Mark, None)
+        self.propose_for(None, Step::Mark, None)
     }
 
     fn next_record(&self, what: String) -> Record {
-        Record::by_keepers(self.ledger().next_revision(), self.clock.wall.as_secs(), what)
+        Record::by_keepers(self.ahead().next_revision(), self.clock.wall.as_secs(), what)
     }
 
     fn start_job(&mut self, task: Task, purpose: Purpose) {
-        let (content, revision) = (self.ledger().content.clone(), self.ledger().next_revision());
-        let (seal, sealed) = (self.desk.seal.clone(), self.desk.sealed.clone());
-        let (time, warned) = (self.clock.time, self.ledger().warned.clone());
+        let (content, revision) = (self.ahead().content.clone(), self.ahead().next_revision());
+        let (seal, sealed) =
+            (self.desk.seal.clone(), self.desk.proposals.newest_slices().unwrap_or(&self.desk.sealed).clone());
+        let (time, warned) = (self.clock.time, self.ahead().warned.clone());
         (self.desk.job, self.desk.job_began) = (Some(purpose), self.now);
         self.actions.push_back(Action::Compile(Job { task, content, revision, time, seal, sealed, warned }));
     }
@@ -304,7 +312,7 @@ impl Keeper {
             }
             (Purpose::End(record), Ok(product)) => self.save(None, record, product),
             (Purpose::End(record), Err(reason)) => {
-                self.desk.cannot_end_at = Some(self.ledger().revision);
+                self.desk.cannot_end_at = Some(self.ahead().revision);
                 self.alarm(format!("the {} is put off, because the program would be refused:\n{reason}", record.what));
             }
         }
@@ -314,32 +322,32 @@ impl Keeper {
         let Product { edit: Some(edit), lineage, keepers, slices, warnings, warned } = product else { return };
         let (ticket, id) = request.unzip();
         let answer = ticket.map(|ticket| (ticket, Answer::Saved { revision: record.revision, warnings }));
-        self.propose_for(answer, &Step::Save(Box::new(Saving { id, record, edit, lineage, keepers, warned })), slices);
+        self.propose_for(answer, Step::Save(Box::new(Saving { id, record, edit, lineage, keepers, warned })), slices);
     }
 
     fn refuse(&mut self, ticket: Ticket, refusal: Refusal) {
         let answer = Answer::Refused { reason: refusal.reason.clone() };
-        self.propose_for(Some((ticket, answer)), &Step::Refuse(refusal), None);
+        self.propose_for(Some((ticket, answer)), Step::Refuse(refusal), None);
     }
 
     /// The answer is given, and the slices are handed out, only once the step is committed.
     fn propose_for(
         &mut self,
         answer: Option<(Ticket, Answer)>,
-        step: &Step,
+        step: Step,
         slices: Option<Arc<[SealedSlice]>>,
     ) -> bool {
-        let Some(index) = self.propose(step) else {
+        let Some(index) = self.propose(&step) else {
             answer.into_iter().for_each(|(ticket, _)| self.answer(ticket, Answer::Unavailable(self.unavailable())));
             return false;
         };
         self.desk.marked_at = Some(self.now);
-        self.desk.proposal = Some(Proposal { index, answer, slices });
+        self.desk.proposals.push(&self.raft.store().ledger, step, Proposal { index, answer, slices });
         true
     }
 
     pub(crate) fn note_applied(&mut self, index: u64) {
-        let proposal = self.desk.proposal.take_if(|proposal| proposal.index == index);
+        let proposal = self.desk.proposals.take_committed(index);
         self.answer_copies(proposal.as_ref().and_then(|proposal| Some(&proposal.answer.as_ref()?.1)));
         let Some(proposal) = proposal else { return };
         if let Some(slices) = proposal.slices {

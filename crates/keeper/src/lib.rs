@@ -20,6 +20,7 @@ mod job;
 mod ledger;
 mod log;
 mod pace;
+mod proposals;
 mod seating;
 mod status;
 mod wire;

@@ -110,6 +110,17 @@ impl Ledger {
         Ledger { seats, content: Arc::new(Content::new(keepers)), ..Ledger::default() }
     }
 
+    /// Enough to judge a change by, and cheap however long the history is.
+    pub fn without_history(&self) -> Ledger {
+        let (seats, content, warned) = (self.seats.clone(), self.content.clone(), self.warned.clone());
+        Ledger { tip: self.tip, seats, revision: self.revision, loss: self.loss, content, warned, ..Ledger::default() }
+    }
+
+    /// Whether a request with this id was saved or refused.
+    pub fn knows(&self, id: &str) -> bool {
+        self.answer(id, String::new).is_some()
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a ledger always encodes")
     }

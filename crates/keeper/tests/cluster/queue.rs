@@ -5,8 +5,8 @@ use std::time::Duration;
 use poletop_keeper::{Answer, Change, Ticket};
 use poletop_plan::Revision;
 
-use crate::bench::{Cluster, seconds};
-use crate::operator::put;
+use crate::bench::{Cluster, Links, STANDARD, seconds};
+use crate::operator::{CURTAIL, deploy, put};
 
 fn ceiling(nth: usize) -> Option<Change> {
     Some(put(&format!("ceiling feeder=f1 pu=1.0{nth:02}")))
@@ -42,4 +42,22 @@ fn followers_skip_most_revisions_of_a_queue_and_plan_the_last() {
         let board = &cluster.boards[at];
         assert!(board.compiles <= 8 && board.published == Revision(21), "{} compiles", board.compiles);
     }
+}
+
+#[test]
+fn on_slow_links_changes_share_a_round_trip_and_each_is_judged_after_those_before_it() {
+    let mut cluster = Cluster::of(5);
+    let leader = cluster.settle(5);
+    cluster.links = Links { delay_ms: 500, loss: 0.0, ..STANDARD };
+    let inverse = deploy("inverse.rules", &format!("{CURTAIL} inverse(F, 1 / Pu) if ceiling(F, Pu)."));
+    let changes = [Some(inverse), Some(put("ceiling feeder=f1 pu=0")), ceiling(1), ceiling(1), ceiling(2)];
+    let ids = ["<a>", "<b>", "<c>", "<c>", "<d>"];
+    let tickets: Vec<_> = ids.into_iter().zip(changes).map(|(id, it)| cluster.send_to(leader, id, it)).collect();
+    cluster.run_for(seconds(3));
+    let revision = |ticket| match cluster.answers.get(ticket) {
+        Some(Answer::Saved { revision, .. }) => Some(*revision),
+        Some(Answer::Refused { .. }) => None,
+        other => panic!("{ticket:?} has {other:?}"),
+    };
+    assert_eq!(Vec::from_iter(tickets.iter().map(revision)), [Some(2), None, Some(3), Some(3), Some(4)]);
 }
