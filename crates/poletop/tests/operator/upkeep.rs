@@ -127,6 +127,23 @@ fn a_dead_keeper_is_replaced_and_its_successor_makes_the_majority() {
 }
 
 #[test]
+fn boards_are_restarted_in_turn_and_then_replaced_by_empty_ones() {
+    let mut station = Station::start();
+    let restarts = ["a", "b", "c", "d"].map(|name| (name, false));
+    for ((name, is_new), kw) in restarts.into_iter().chain([("a", true), ("d", true)]).zip(2..) {
+        station.cluster.kill(name);
+        if is_new {
+            fs::remove_dir_all(station.cluster.layout().data(name)).unwrap();
+        }
+        station.cluster.boot(name);
+        station.wait_for_keepers(&["a", "b", "c"]);
+        station.until("sites", |all| all["sites"][3]["state"] == "home");
+        station.set_cap(kw);
+    }
+    station.assert_caps(&[1.0, 2.0, 3.0, 4.0, 5.0, 6.0, 7.0]);
+}
+
+#[test]
 fn a_controller_is_added_and_another_retired() {
     let mut station = Station::start();
     station.cluster.add(&[("e", "s")]);

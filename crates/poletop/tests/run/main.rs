@@ -2,10 +2,10 @@
 
 mod cases;
 mod closed_loop;
+mod documents;
 mod inspect;
 mod machines;
 mod opendss;
 mod processes;
 mod remodel;
 mod trial;
-mod tutorial;

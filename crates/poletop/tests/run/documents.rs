@@ -1,4 +1,4 @@
-//! Follows `docs/tutorial.md`.
+//! Follows the examples in the documents.
 //!
 //! A block whose language is followed by a name is a file to save. In a `console` block each `$` line is run, and must
 //! print the lines under it in that order, among others. Words after `console` say more: it `fails`; its output
@@ -13,6 +13,7 @@ use std::{env, fs, thread};
 use crate::trial::{Trial, repository};
 
 const TUTORIAL: &str = include_str!("../../../../docs/tutorial.md");
+const OPERATIONS: &str = include_str!("../../../../docs/operations.md");
 const PATIENCE: Duration = Duration::from_secs(60);
 
 struct Background(Child);
@@ -51,18 +52,18 @@ fn follow(trial: &Trial, line: &str, shown: &str, words: &[&str]) {
             return;
         }
         let may_wait = Instant::now() < deadline && !printed.contains("WRONG");
-        assert!(may_wait, "$ {line}\n{printed}\n{}, and the tutorial shows:\n{shown}", output.status);
+        assert!(may_wait, "$ {line}\n{printed}\n{}, and the document shows:\n{shown}", output.status);
         thread::sleep(Duration::from_millis(200));
     }
 }
 
-#[test]
-fn every_step_does_what_it_says() {
+/// A late step of the document must leave `last_file`, to show that the steps were found.
+fn follow_all(document: &str, last_file: &str) {
     let trial = Trial::empty();
     fs::create_dir(trial.path("out")).unwrap();
     symlink(repository("examples"), trial.path("examples")).unwrap();
     let mut running = Vec::new();
-    for block in TUTORIAL.split("```").skip(1).step_by(2) {
+    for block in document.split("```").skip(1).step_by(2) {
         let (marking, text) = block.split_once('\n').unwrap();
         let words: Vec<_> = marking.split(' ').collect();
         for step in format!("\n{text}").split("\n$ ").skip(1) {
@@ -78,5 +79,15 @@ fn every_step_does_what_it_says() {
             fs::write(trial.path("out").join(name), text).unwrap();
         }
     }
-    assert!(trial.path("out/lower.rules").exists(), "the steps were not found");
+    assert!(trial.path("out").join(last_file).exists(), "the steps were not found");
+}
+
+#[test]
+fn every_step_of_the_tutorial_does_what_it_says() {
+    follow_all(TUTORIAL, "lower.rules");
+}
+
+#[test]
+fn every_example_of_operations_does_what_it_says() {
+    follow_all(OPERATIONS, "poletop.bash");
 }
