@@ -63,6 +63,9 @@ pub fn survey(grids: &[&Grid]) -> Result<Vec<Wiring>, Diagnostic> {
     for inverter in rows(grids, "inverter", &["id", "bus", "rated_kw"])?.values() {
         let (feeder, bus) = places[inverter.names(1, &buses, "bus")?.text(0)];
         let rated_kw = inverter.number(2)?;
+        if rated_kw.to_f64() < 0.0 {
+            return Err(inverter.refuse(2, "a rating cannot be below 0"));
+        }
         wirings[feeder].inverters.push(WiredInverter { name: inverter.text(0).into(), bus, rated_kw });
     }
     Ok(wirings)

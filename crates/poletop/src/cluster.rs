@@ -11,6 +11,9 @@ use poletop_operator::{Change, Client, Outcome, default_profile};
 use poletop_trust::Profile;
 use serde::Serialize;
 
+const NO_CLUSTER: &str = "no cluster is known here. Start one with `scripts/demo` or `poletop run --live --profile`, \
+                          or name one of `poletop init`'s profiles with --profile or POLETOP_PROFILE";
+
 /// Apart from 1, which is a refusal, and 2, which is a mistake on the command line.
 const UNKNOWN: u8 = 3;
 
@@ -59,8 +62,7 @@ struct Shown<'a, T> {
 impl Cluster {
     pub fn client(&self) -> anyhow::Result<Client> {
         let path = self.profile.clone().or_else(|| default_profile().filter(|path| path.exists()));
-        let path =
-            path.context("no cluster is known here: give --profile or set POLETOP_PROFILE (see `poletop init`)")?;
+        let path = path.context(NO_CLUSTER)?;
         Ok(Client::new(Profile::load(&path)?).with_patience(self.timeout))
     }
 

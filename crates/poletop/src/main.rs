@@ -7,6 +7,7 @@ use clap::Parser;
 mod cluster;
 mod columns;
 mod commands;
+mod scenario_file;
 mod terminal;
 
 /// One control program for a whole grid, run on the controllers beside the equipment.
@@ -14,11 +15,11 @@ mod terminal;
 #[command(name = "poletop", version)]
 struct Cli {
     #[command(subcommand)]
-    command: Option<commands::Command>,
+    command: commands::Command,
 }
 
 fn main() -> ExitCode {
-    match Cli::parse().command.map_or(Ok(ExitCode::SUCCESS), commands::Command::run) {
+    match Cli::parse().command.run() {
         Ok(code) => code,
         Err(error) => {
             terminal::show_error(&error);

@@ -1,4 +1,6 @@
 //! How refusals and warnings reach a person.
+//!
+//! Commands print their results with `anstream`'s macros, since the standard ones panic when piped into `head`.
 
 use std::io::Write;
 

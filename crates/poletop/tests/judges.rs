@@ -69,3 +69,33 @@ fn without_traces_convergence_is_judged_and_the_rest_is_called_unchecked() {
     let faults = fs::read_to_string(folder.path().join("record/faults.csv")).unwrap();
     assert_eq!((faults.matches(",pause,").count(), faults.matches(",resume,").count()), (1, 1), "{faults}");
 }
+
+#[test]
+fn what_would_be_ignored_is_warned_of_and_a_negative_rating_is_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    let folder = folder.path();
+    let (code, _, said) = poletop(folder, &format!("eval {CASE}/program.rules --grid {CASE}/grid --readings ."));
+    assert!(code == 0 && said.contains("has no voltage.csv"), "{said}");
+
+    poletop_language::Grid::load(&Path::new(CASE).join("grid")).unwrap().save(&folder.join("grid")).unwrap();
+    let scenario =
+        format!("grid = 'grid'\nprogram = '{CASE}/program.rules'\nseconds = 1\n[[event]]\nat = 5\ndo = 'freeze'");
+    fs::write(folder.join("short.toml"), scenario).unwrap();
+    let (code, _, said) = poletop(folder, "sim short.toml");
+    assert!(code == 0 && said.contains("events from 5 s on will not happen"), "{said}");
+
+    let inverters = fs::read_to_string(folder.join("grid/inverter.csv")).unwrap();
+    let (rest, last_rating) = inverters.rsplit_once(',').unwrap();
+    fs::write(folder.join("grid/inverter.csv"), format!("{rest},-{last_rating}")).unwrap();
+    let (code, _, said) = poletop(folder, "sim short.toml");
+    assert!(code == 1 && said.contains("cannot be below 0"), "{said}");
+}
+
+#[test]
+fn a_reader_that_has_gone_away_is_no_error() {
+    let (reader, writer) = std::io::pipe().unwrap();
+    drop(reader);
+    let mut command = Command::new(env!("CARGO_BIN_EXE_poletop"));
+    let output = command.args(["check", &format!("{CASE}/program.rules")]).stdout(writer).output().unwrap();
+    assert!(output.status.success(), "{output:?}");
+}

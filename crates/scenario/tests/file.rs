@@ -59,6 +59,7 @@ fn a_mistake_is_refused_with_its_line_and_a_suggestion() {
         (format!("{event}do = \"kil\""), 6, "did you mean `kill`?"),
         (format!("{event}do = \"kill\""), 4, "`controllers` is missing"),
         (format!("{event}do = \"pause\"\ncontrollers = [\"pole2\"]"), 7, "did you mean `pole1`?"),
+        (format!("{event}do = \"pause\"\ncontrollers = \"pole1\""), 7, "such as [\"pole1\"]"),
         (format!("{event}do = \"freeze\"\nfor = 1e300"), 7, "a number from 0 to"),
         (format!("{event}do = \"freeze\"\nto = 1"), 7, "`to` means nothing here"),
     ] {

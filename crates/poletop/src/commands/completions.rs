@@ -1,6 +1,6 @@
-use std::io::Write;
 use std::process::ExitCode;
 
+use anstream::print;
 use clap::CommandFactory;
 
 #[derive(clap::Args)]
@@ -13,7 +13,7 @@ impl Completions {
         // Not straight to standard output: the generator panics on a closed pipe.
         let mut script = Vec::new();
         clap_complete::generate(self.shell, &mut crate::Cli::command(), "poletop", &mut script);
-        std::io::stdout().write_all(&script)?;
+        print!("{}", String::from_utf8(script)?);
         Ok(ExitCode::SUCCESS)
     }
 }

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anstream::{print, println};
 use anyhow::Context;
 use poletop_record::{Record, Report};
 

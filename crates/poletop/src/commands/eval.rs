@@ -1,9 +1,9 @@
 //! `poletop eval`: the reference run.
 
-use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anstream::print;
 use poletop_language::{Grid, Model, Readings};
 use poletop_reference::Reference;
 
@@ -24,8 +24,18 @@ impl Args {
         let program = poletop_language::load(&self.program)?;
         let model = Model::bind(&program, &Grid::load(&self.grid)?)?;
         let reference = Reference::prepare(&program, &model)?;
-        let readings = Readings::bind(&program, &model, &Grid::load(&self.readings)?)?;
-        std::io::stdout().write_all(reference.evaluate(&readings).to_csv().as_bytes())?;
+        let files = Grid::load(&self.readings)?;
+        let readings = Readings::bind(&program, &model, &files)?;
+        for input in program.relations.iter().filter(|relation| relation.kind.is_input()) {
+            if !files.sheets.contains_key(&input.name) {
+                eprintln!(
+                    "warning: {} has no {}.csv, so all such readings are missing",
+                    self.readings.display(),
+                    input.name
+                );
+            }
+        }
+        print!("{}", reference.evaluate(&readings).to_csv());
         Ok(ExitCode::SUCCESS)
     }
 }

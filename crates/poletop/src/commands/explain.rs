@@ -1,9 +1,9 @@
 //! `poletop explain`
 
-use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anstream::print;
 use poletop_compiler::explain::{Links, Report};
 use poletop_compiler::{Options, compile};
 use poletop_language::{Diagnostics, Grid};
@@ -100,7 +100,7 @@ impl Explain {
             Format::Json => serde_json::to_string_pretty(&report)? + "\n",
             Format::Dot => report.to_dot(),
         };
-        std::io::stdout().write_all(text.as_bytes())?;
+        print!("{text}");
         Ok(ExitCode::SUCCESS)
     }
 }

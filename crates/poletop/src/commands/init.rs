@@ -1,6 +1,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anstream::println;
 use poletop_language::Grid;
 use poletop_node::config::Address;
 use poletop_node::init::{AddressBook, Layout, Options, init};

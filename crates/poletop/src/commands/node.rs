@@ -1,6 +1,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anstream::println;
 use poletop_node::Config;
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;

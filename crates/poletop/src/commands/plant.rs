@@ -4,6 +4,7 @@ use std::process::ExitCode;
 use std::sync::mpsc::{channel, sync_channel};
 use std::time::{Duration, SystemTime};
 
+use anstream::println;
 use poletop_plant::process::{Command, Server, serve_steered};
 use poletop_plant::{Plant, Progress};
 use poletop_record::Time;

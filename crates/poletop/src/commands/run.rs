@@ -4,22 +4,19 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use poletop_runner::{Interrupted, Machines, Options, Share};
-use poletop_scenario::Scenario;
 
 use super::conclude::Outputs;
+use crate::scenario_file::ScenarioFile;
 
 /// What a shell reports for a program ended by Ctrl-C.
 const INTERRUPTED: u8 = 130;
 
 #[derive(clap::Args)]
 pub struct Run {
-    /// A TOML file, as in examples/scenarios
-    scenario: PathBuf,
+    #[command(flatten)]
+    scenario: ScenarioFile,
     #[command(flatten)]
     outputs: Outputs,
-    /// In place of the scenario's own
-    #[arg(long)]
-    seed: Option<u64>,
     /// Show each feeder as it goes, and keep and check nothing, so that it can run for any time
     #[arg(long, conflicts_with_all = ["report", "record", "of"])]
     live: bool,
@@ -57,13 +54,12 @@ fn command_for(text: &str) -> Result<Commands, &'static str> {
 
 impl Run {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let mut scenario = Scenario::load(&self.scenario)?;
-        scenario.seed = self.seed.unwrap_or(scenario.seed);
+        let scenario = self.scenario.load()?;
         self.outputs.prepare()?;
         let options = Options {
             poletop: std::env::current_exe()?,
             commands: self.command_for.into_iter().flatten().collect(),
-            scenario_file: self.scenario,
+            scenario_file: self.scenario.path,
             work: self.work,
             disks: self.disks,
             profile: self.profile.and_then(|path| path.or_else(poletop_operator::default_profile)),

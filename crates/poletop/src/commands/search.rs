@@ -3,6 +3,7 @@ use std::ops::Range;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anstream::println;
 use anyhow::Context;
 use indicatif::ProgressBar;
 use poletop_record::Promises;

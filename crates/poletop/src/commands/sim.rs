@@ -1,20 +1,16 @@
-use std::path::PathBuf;
 use std::process::ExitCode;
 
-use poletop_scenario::Scenario;
 use poletop_sim::Options;
 
 use super::conclude::Outputs;
+use crate::scenario_file::ScenarioFile;
 
 #[derive(clap::Args)]
 pub struct Sim {
-    /// A TOML file, as in examples/scenarios
-    scenario: PathBuf,
+    #[command(flatten)]
+    scenario: ScenarioFile,
     #[command(flatten)]
     outputs: Outputs,
-    /// In place of the scenario's own
-    #[arg(long)]
-    seed: Option<u64>,
     /// Report this machine's time on each controller as its CPU. Those figures alone differ between runs of one seed
     #[arg(long)]
     cpu: bool,
@@ -25,8 +21,7 @@ pub struct Sim {
 
 impl Sim {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let mut scenario = Scenario::load(&self.scenario)?;
-        scenario.seed = self.seed.unwrap_or(scenario.seed);
+        let scenario = self.scenario.load()?;
         if self.log {
             tracing_subscriber::fmt().without_time().with_target(false).with_writer(std::io::stderr).init();
         }

@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use anstream::print;
 use poletop_record::Record;
 use poletop_verify::Effort;
 

@@ -120,9 +120,7 @@ impl Reader<'_> {
             fields.require(&["controllers"]);
         }
         let who = match fields.is_text("controllers") {
-            true => {
-                fields.choice("controllers", &[("keepers", Who::Keepers), ("leader", Who::Leader), ("all", Who::All)])
-            }
+            true => group(fields),
             false => self.ids(fields, "controllers", "controller").map(Who::Named),
         };
         let lasting = fields.seconds("for");
@@ -136,6 +134,19 @@ impl Reader<'_> {
             self.learn(grid, &["feeder", "bus", "inverter"]);
         }
         Some(Happening::Operator(Request::Deploy { program: self.files.program(fields)?, grid }))
+    }
+}
+
+fn group(fields: &mut Fields) -> Option<Who> {
+    match fields.text("controllers")? {
+        "keepers" => Some(Who::Keepers),
+        "leader" => Some(Who::Leader),
+        "all" => Some(Who::All),
+        other => {
+            let help = format!("write \"keepers\", \"leader\" or \"all\", or a list of ids such as [\"{other}\"]");
+            fields.complain("controllers", format!("`controllers` cannot be \"{other}\""), help);
+            None
+        }
     }
 }
 

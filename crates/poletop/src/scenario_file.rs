@@ -1,0 +1,29 @@
+//! The scenario that `run` and `sim` are given.
+
+use std::path::PathBuf;
+
+use poletop_language::Diagnostics;
+use poletop_scenario::Scenario;
+
+#[derive(clap::Args)]
+pub struct ScenarioFile {
+    /// A TOML file, as in examples/scenarios
+    #[arg(value_name = "SCENARIO")]
+    pub path: PathBuf,
+    /// In place of the scenario's own
+    #[arg(long)]
+    seed: Option<u64>,
+}
+
+impl ScenarioFile {
+    pub fn load(&self) -> Result<Scenario, Diagnostics> {
+        let mut scenario = Scenario::load(&self.path)?;
+        scenario.seed = self.seed.unwrap_or(scenario.seed);
+        // Not a refusal, since lowering `seconds` is the easy way to shorten a run.
+        if let Some(late) = scenario.events.iter().find(|event| event.at > scenario.length) {
+            let [end, at] = [scenario.length, late.at].map(|time| time.as_secs_f64());
+            eprintln!("warning: the run ends at {end} s, so the events from {at} s on will not happen");
+        }
+        Ok(scenario)
+    }
+}
