@@ -65,3 +65,7 @@ freed. These two calls are the only `unsafe` code. Another allocator would need 
 The check's storm, made again on 1,000 processes at a load of 240: answers came one by one, and a keeper's peak was 189 MB. But a revision
 still took 2 to 3 s, so the wait reached 21 s, with an election in it. The same program compiles in 0.35 s beside less work,
 and the busiest keeper used a third of a core, so it was probably short of CPU. It has not been run on a quiet machine.
+
+Seeds 5336, 8210, 6201 and 1143 of `poletop search` pass at 6e7d161, but nothing was aimed at them: timings moved, and 6201 still
+failed just before. Of seeds 0 to 3,999, 2368 fails in the same way. On harsh links, new slices come 4.5 s after the last keeper
+restarts, because nobody serves before an era is founded (`fault-search.md`). Seed 3530 also fails, and has not been diagnosed.
