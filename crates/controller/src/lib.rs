@@ -29,6 +29,7 @@ use inspect::{Capture, Inquiries};
 use outside::Outside;
 use peers::{Peers, Received};
 use poletop_device::FromDevice;
+use poletop_engine::is_sound;
 use poletop_plan::{Contact, ControllerId, Revision, Revocation, SealedSlice, SiteId, Slice};
 use site::Site;
 use stock::{Sources, Stock};
@@ -234,8 +235,11 @@ impl Controller {
             }
             if !sealed.label.hosts.contains(&me) {
                 self.leave(sealed.label.site);
-            } else if let Some(slice) = sealed.open() {
+            } else if let Some(slice) = sealed.open().filter(|slice| slice.parts.iter().all(|part| is_sound(part))) {
                 self.host(slice);
+            } else {
+                self.out.counters.malformed += 1;
+                self.out.notice(format!("a slice of revision {} is sealed, but cannot be run", sealed.label.revision));
             }
             self.stock.keep(sealed, is_fresh, &mut self.out);
         }

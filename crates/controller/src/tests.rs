@@ -135,3 +135,15 @@ fn a_slice_that_a_pole_sealed_or_relabelled_is_refused_and_counted() {
     assert_eq!(offer(relabelled), (old, 2));
     assert_eq!(offer(newer.seal(|_| b"keeper".into())), (Revision(9), 2), "a sealed slice may come from anyone");
 }
+
+#[test]
+fn a_sealed_slice_that_cannot_be_run_is_counted_and_the_old_one_goes_on() {
+    let mut victim = Victim::new(true);
+    let mut broken = victim.slice.clone();
+    broken.label.revision = Revision(9);
+    let part = Arc::make_mut(&mut broken.parts[0]);
+    (part.revision, part.circuit.setpoints[0]) = (Revision(9), 9_999);
+    victim.controller.handle_bulk(NOW, thief(), &encode(&vec![broken.seal(|_| b"keeper".into())]));
+    victim.controller.advance(NOW + TICK * 10);
+    assert_eq!((&victim.site().slice, victim.controller.counters().malformed), (&victim.slice, 1));
+}

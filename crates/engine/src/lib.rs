@@ -5,12 +5,14 @@ mod derive;
 mod frame;
 mod merge;
 mod pass;
+mod soundness;
 mod watch;
 
 use std::sync::Arc;
 
 use poletop_language::Number;
 use poletop_plan::{Cell, CellId, Part};
+pub use soundness::is_sound;
 
 pub use derive::bind;
 use derive::{Cells, Scratch};

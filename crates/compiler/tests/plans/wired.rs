@@ -35,6 +35,7 @@ impl Wired {
         let mut scopes = BTreeMap::<PlanName, BTreeMap<u32, Node>>::new();
         for slice in plan.slices.iter().map(|slice| slice.seal(|_| Vec::new()).open().unwrap()) {
             for part in slice.parts {
+                assert!(poletop_engine::is_sound(&part), "a controller would refuse this part");
                 let node = Node { site: slice.label.site, evaluator: Evaluator::new(part.clone()), part: part.clone() };
                 assert!(scopes.entry(part.plan).or_default().insert(part.position, node).is_none());
             }

@@ -1,0 +1,102 @@
+//! Whether a part can be run without a panic. A seal says who made a slice, not that they made it well.
+
+use poletop_plan::{Circuit, Derivation, Field, Formula, Part, Pattern, Step, Template};
+
+use crate::frame;
+
+/// Far more than any rule has.
+const MOST_VARIABLES: u32 = 1 << 16;
+
+/// The width of each cell's rows, or `None` for a constant that has no rows.
+type Widths = Vec<Option<usize>>;
+
+/// Every index is in range, and every row is as wide as its reader expects. It does not say that a cycle settles.
+pub fn is_sound(part: &Part) -> bool {
+    let circuit = &part.circuit;
+    let Some(widths) = widths(part) else { return false };
+    let up = &widths[..widths.len() - circuit.from_parent.len() - circuit.down.len()];
+    let are_in = |fields: &[Field], widths: &[_]| fields.iter().all(|field| (field.cell as usize) < widths.len());
+    let ends = (circuit.optional.len(), circuit.children.len(), circuit.setpoints.len());
+    ends == (part.inputs.len(), part.children.len(), part.outputs.len())
+        && is_sound_pass(circuit, &circuit.up, up)
+        && is_sound_pass(circuit, &circuit.down, &widths)
+        && are_in(&circuit.to_parent, up)
+        && circuit.children.iter().all(|child| are_in(&child.down, &widths))
+        && circuit.setpoints.iter().all(|&cell| has_width(&widths, cell, 1))
+        && circuit.views.iter().all(|view| (view.cell as usize) < widths.len())
+}
+
+/// `None` if the cells are not numbered as the circuit says that they are.
+fn widths(part: &Part) -> Option<Widths> {
+    let circuit = &part.circuit;
+    let mut widths: Widths = part.inputs.iter().map(|input| Some(input.columns.len())).collect();
+    for constant in &circuit.constants {
+        let is_backed = constant.count as usize <= constant.words.len().max(1);
+        widths.push(is_backed.then(|| constant.rows().next().map(<[_]>::len))?);
+    }
+    for child in &circuit.children {
+        frame::decode(&child.up, &child.silent, &mut Vec::new()).ok()?;
+        add_fields(&child.up, &mut widths)?;
+    }
+    add_steps(circuit, &circuit.up, &mut widths)?;
+    add_fields(&circuit.from_parent, &mut widths)?;
+    add_steps(circuit, &circuit.down, &mut widths)?;
+    Some(widths)
+}
+
+fn add_fields(fields: &[Field], widths: &mut Widths) -> Option<()> {
+    let add = |field: &Field| (field.cell as usize == widths.len()).then(|| widths.push(Some(field.width as usize)));
+    fields.iter().try_for_each(add)
+}
+
+fn add_steps(circuit: &Circuit, steps: &[Step], widths: &mut Widths) -> Option<()> {
+    for step in steps {
+        let folds = circuit.merges.get(step.merge as usize)?;
+        widths.push(Some(folds.iter().map(|fold| if step.whole { 1 } else { fold.share_width() }).sum()));
+    }
+    Some(())
+}
+
+fn has_width(widths: &[Option<usize>], cell: u32, wanted: usize) -> bool {
+    widths.get(cell as usize).is_some_and(|width| width.is_none_or(|width| width == wanted))
+}
+
+fn is_sound_pass(circuit: &Circuit, steps: &[Step], widths: &[Option<usize>]) -> bool {
+    steps.iter().enumerate().all(|(at, step)| {
+        let folds = &circuit.merges[step.merge as usize];
+        let share_width = folds.iter().map(|fold| fold.share_width()).sum();
+        let is_sound = |derivation: &Derivation| {
+            let template = circuit.templates.get(derivation.template as usize);
+            derivation.reads().all(|cell| (cell as usize) < widths.len())
+                && template.is_some_and(|template| template.head.len() == folds.len() && fits(template, derivation))
+        };
+        step.cycle as usize <= steps.len() - at
+            && step.shares.iter().all(|&share| has_width(widths, share, share_width))
+            && step.derivations.iter().all(is_sound)
+    })
+}
+
+fn fits(template: &Template, derivation: &Derivation) -> bool {
+    let patterns = template.atoms.iter().flatten().filter_map(|pattern| match *pattern {
+        Pattern::Any => None,
+        Pattern::Bind(register) | Pattern::Equal(register) => Some(register),
+    });
+    let negations = template.negations.iter().flat_map(|it| it.key.iter().chain(it.columns.iter().flatten()));
+    let assigned = template.assignments.iter().map(|(register, _)| register);
+    let tested = template.tests.iter().flat_map(|(left, _, right)| [left, right]);
+    let formulas = template.assignments.iter().map(|(_, formula)| formula).chain(tested).chain(&template.head);
+    let mut registers = patterns.chain(negations.chain(assigned).copied()).chain(formulas.filter_map(highest_register));
+    template.variables <= MOST_VARIABLES
+        && derivation.cells.len() == template.atoms.len()
+        && derivation.negated.iter().all(|negated| (negated.negation as usize) < template.negations.len())
+        && registers.all(|register| (register as usize) < template.variables as usize + derivation.constants.len())
+}
+
+fn highest_register(formula: &Formula) -> Option<u32> {
+    match formula {
+        Formula::Register(register) => Some(*register),
+        Formula::Literal(_) => None,
+        Formula::Unary(_, operand) => highest_register(operand),
+        Formula::Binary(_, left, right) => highest_register(left).max(highest_register(right)),
+    }
+}
