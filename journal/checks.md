@@ -22,7 +22,7 @@ of readings, and 5 s after a fault ends or a save is answered. A setpoint must t
 Only the columns that the program reads count as inputs.
 
 "Reachable" needs a line too. On harsh links the benchmark allows some fail-safe, so there a setpoint must be right at some
-moment in the last second before the deadline. On links worse than that the lull is unchecked. The limits are in
+moment in the last second before the deadline, and again in the lull's last 5 s. On links worse than that the lull is unchecked. The limits are in
 `convergence/unrest.rs`. While any controller is down the promise says nothing, and nor does the check.
 
 ## Cost
