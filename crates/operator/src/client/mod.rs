@@ -109,15 +109,12 @@ impl Client {
         self.call(&Call::get("/v1/programs"))
     }
 
-    /// The leader's. If there is none, that of any keeper that answers.
+    /// The leader's. If there is none, that of any keeper that answers, with the alarms of all.
     pub fn status(&self) -> Result<Status, Error> {
         block_on(async {
             let mut search = Search::default();
             search.run(&self.profile, Instant::now() + self.patience.min(STATUS_PATIENCE)).await;
-            search
-                .best()
-                .map(|(_, status)| status.clone())
-                .ok_or_else(|| Error { reason: search.why_no_leader(), in_doubt: false })
+            search.status().ok_or_else(|| Error { reason: search.why_no_leader(), in_doubt: false })
         })
     }
 

@@ -56,6 +56,19 @@ impl Search {
         answers.max_by_key(|(_, status)| (status.role == Role::Leader, status.role != Role::Dormant, status.revision))
     }
 
+    /// With no leader it has everyone's alarms, since the keeper that knows most may not be the one in trouble.
+    pub fn status(&self) -> Option<Status> {
+        let mut status = self.best()?.1.clone();
+        if status.role != Role::Leader {
+            for alarm in self.0.values().flatten().flat_map(|other| &other.alarms) {
+                if !status.alarms.contains(alarm) {
+                    status.alarms.push(alarm.clone());
+                }
+            }
+        }
+        Some(status)
+    }
+
     pub fn why_no_leader(&self) -> String {
         let lines = self.0.iter().filter_map(|(&place, heard)| match heard {
             Ok(status) => Some(format!("\n  {} is {}", status.name, status.role)),
@@ -68,4 +81,35 @@ impl Search {
 async fn ask(keeper: &KeeperApi, me: &Credentials) -> Result<Status, String> {
     let (code, body) = Call::get("/v1/status").make(keeper, me, ANSWER_WITHIN).await.map_err(|failed| failed.reason)?;
     serde_json::from_slice(&body).map_err(|_| format!("{}: {code}", keeper.name))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn heard(name: &str, role: Role, revision: u64, alarms: &[&str]) -> Result<Status, String> {
+        Ok(Status {
+            name: name.into(),
+            role,
+            leader: None,
+            revision,
+            program: None,
+            shadow: None,
+            keepers: Vec::new(),
+            revoked: Vec::new(),
+            alarms: alarms.iter().map(|&alarm| alarm.into()).collect(),
+        })
+    }
+
+    #[test]
+    fn with_no_leader_the_status_has_each_keepers_alarms_once() {
+        let answers = [
+            heard("a", Role::DiskFailed, 1, &["a is full", "a loss"]),
+            Err("b is silent".into()),
+            heard("c", Role::Electing, 2, &["a loss"]),
+        ];
+        let status = Search(answers.into_iter().enumerate().collect()).status().unwrap();
+        assert_eq!(status.name, "c");
+        assert_eq!(status.alarms, ["a loss", "a is full"]);
+    }
 }
