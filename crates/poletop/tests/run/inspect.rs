@@ -197,7 +197,8 @@ fn why_says_where_the_break_is_when_a_lease_lapses() {
 fn the_last_keeper_can_still_look() {
     let village = Village::start("");
     ["s1a", "s1b"].iter().for_each(|keeper| village.running.signal(keeper, Signal::SIGSTOP));
-    assert_eq!(village.site("s1a", SiteState::Rehomed).holder.unwrap(), "s1c");
+    // The standbys of s1a are s1b and the pole p1.
+    assert_eq!(village.site("s1a", SiteState::Rehomed).holder.unwrap(), "p1");
     village.why("f1i0", |reason| matches!(reason, Reason::Rule { .. }));
 }
 
