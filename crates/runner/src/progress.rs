@@ -4,9 +4,12 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use indicatif::{ProgressBar, ProgressStyle};
+use itertools::Itertools;
 use poletop_plant::{FeederState, Progress};
+use poletop_record::{Fault, FaultKind};
 
 const MOST_FEEDERS_SHOWN: usize = 12;
+const MOST_CONTROLLERS_NAMED: usize = 6;
 /// With no terminal to redraw, a line this often.
 const LINE_EVERY: Duration = Duration::from_secs(10);
 
@@ -66,6 +69,18 @@ impl Display {
         self.say(format!("{:6.1} s  {what}", elapsed.as_secs_f64()));
     }
 
+    /// One line for each kind of fault.
+    pub fn note_faults(&self, elapsed: Duration, faults: &[Fault]) {
+        for kind in faults.iter().map(|fault| fault.kind).sorted().dedup() {
+            let struck = faults.iter().filter(|fault| fault.kind == kind).map(|fault| &fault.controller).collect_vec();
+            let who = match struck.len() {
+                ..=MOST_CONTROLLERS_NAMED => struck.iter().join(", "),
+                many => format!("{many} controllers"),
+            };
+            self.note(elapsed, &format!("{who}: {}", what_befell(kind)));
+        }
+    }
+
     fn note_crossing(&mut self, elapsed: Duration, feeder: &FeederState) {
         let FeederState { name, peak_pu, ceiling_pu, .. } = feeder;
         if is_over(feeder) && !self.over_since.contains_key(name) {
@@ -89,6 +104,23 @@ impl Drop for Display {
 
 fn style(template: &str) -> ProgressStyle {
     ProgressStyle::with_template(template).expect("the templates are well formed")
+}
+
+fn what_befell(kind: FaultKind) -> &'static str {
+    match kind {
+        FaultKind::Kill => "killed",
+        FaultKind::Restart => "restarted",
+        FaultKind::Pause => "paused",
+        FaultKind::Resume => "resumed",
+        FaultKind::Cut => "cut off",
+        FaultKind::Heal => "no longer cut off",
+        FaultKind::CutDevices => "device links cut",
+        FaultKind::HealDevices => "device links restored",
+        FaultKind::FillDisk => "disk full",
+        FaultKind::FreeDisk => "disk no longer full",
+        FaultKind::Links => "links changed",
+        FaultKind::Clock => "clock stepped",
+    }
 }
 
 fn is_over(feeder: &FeederState) -> bool {

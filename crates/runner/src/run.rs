@@ -221,7 +221,7 @@ impl<'a> Run<'a> {
     }
 
     fn carry_out_due(&mut self, elapsed: Duration) -> Result<()> {
-        let mut requests = Vec::new();
+        let (mut requests, earlier_faults) = (Vec::new(), self.record.faults.len());
         for action in self.timeline.due(elapsed, |group| self.operator.members(group, &self.cluster.roster)) {
             let at = self.clock.now();
             self.fleet.carry_out(&action)?;
@@ -230,6 +230,7 @@ impl<'a> Run<'a> {
                 requests.extend(self.placement.is_first().then_some(request));
             }
         }
+        self.display.note_faults(elapsed, &self.record.faults[earlier_faults..]);
         self.operator.send(requests, self.cluster)
     }
 
