@@ -1,12 +1,13 @@
 //! One controller's configuration file. `docs/operations.md` describes each field.
 
 use std::collections::BTreeMap;
-use std::net::{Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use poletop_controller::{Route, Routes};
 use poletop_plan::{Contact, DeviceName};
+use poletop_roster::Address;
 use poletop_sunspec::{Device, Place};
 use poletop_trust::Credentials;
 use serde::{Deserialize, Serialize};
@@ -83,11 +84,6 @@ pub struct Peer {
     pub address: Address,
 }
 
-/// `host:port`, where the host is a name or an IP address.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "String")]
-pub struct Address(String);
-
 impl Config {
     /// With its paths made usable from the current folder.
     pub fn load(path: &Path) -> Result<Config> {
@@ -144,9 +140,9 @@ impl Config {
         let mut taken = BTreeMap::new();
         let devices = self.sunspec.iter().map(|SunSpec { device, address, unit, nominal_v }| {
             ensure!(nominal_v.is_none_or(|volts| volts >= 1.0), "the `nominal_v` of `{device}` is not in volts");
-            let (name, place) = (device_name(device)?, Place { address: address.0.clone(), unit: *unit });
+            let (name, place) = (device_name(device)?, Place { address: address.as_str().to_owned(), unit: *unit });
             if let Some(other) = taken.insert((name.table.clone(), place.clone()), device) {
-                bail!("`{other}` and `{device}` are both unit {unit} at {}", address.0);
+                bail!("`{other}` and `{device}` are both unit {unit} at {}", address.as_str());
             }
             Ok(Device { name, place, nominal_v: *nominal_v })
         });
@@ -176,55 +172,5 @@ impl Gateway {
 impl Peer {
     pub fn contact(&self) -> Contact {
         Contact { name: self.name.as_str().into(), address: self.address.as_str().into() }
-    }
-}
-
-impl Address {
-    pub fn as_str(&self) -> &str {
-        &self.0
-    }
-
-    pub fn host(&self) -> &str {
-        split(&self.0).expect("it was checked").0
-    }
-
-    pub fn port(&self) -> u16 {
-        split(&self.0).expect("it was checked").1
-    }
-}
-
-fn split(address: &str) -> Option<(&str, u16)> {
-    let (host, port) = address.rsplit_once(':')?;
-    let is_name =
-        |host: &&str| !host.is_empty() && host.chars().all(|c| c.is_ascii_alphanumeric() || ".-_".contains(c));
-    let host = match host.strip_prefix('[') {
-        Some(bracketed) => bracketed.strip_suffix(']').filter(|host| host.parse::<Ipv6Addr>().is_ok()),
-        None => Some(host).filter(is_name),
-    };
-    host.zip(port.parse().ok())
-}
-
-impl std::str::FromStr for Address {
-    type Err = anyhow::Error;
-
-    fn from_str(text: &str) -> Result<Address> {
-        let usable = split(text).is_some_and(|(_, port)| port != 0);
-        ensure!(usable, "`{text}` is not host:port, such as `10.1.2.3:7400` or `[fd00::7]:7400`");
-        Ok(Address(text.to_owned()))
-    }
-}
-
-impl TryFrom<String> for Address {
-    type Error = anyhow::Error;
-
-    fn try_from(text: String) -> Result<Address> {
-        text.parse()
-    }
-}
-
-impl From<SocketAddr> for Address {
-    fn from(address: SocketAddr) -> Address {
-        // Through `new`, which drops an IPv6 scope: it would mean nothing on another machine.
-        Address(SocketAddr::new(address.ip(), address.port()).to_string())
     }
 }

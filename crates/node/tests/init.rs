@@ -3,7 +3,8 @@ use std::os::unix::fs::PermissionsExt;
 use poletop_language::Grid;
 use poletop_node::Config;
 use poletop_node::config::Gateway;
-use poletop_node::init::{AddressBook, Deployment, Layout, Options, Roster, init};
+use poletop_node::init::{AddressBook, Deployment, Layout, Options, init};
+use poletop_roster::Roster;
 use poletop_trust::{Access, Credentials, Profile, Purpose, Role};
 
 fn grid(controllers: &str) -> Grid {

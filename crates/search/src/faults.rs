@@ -17,7 +17,7 @@ pub struct Faults {
 impl Faults {
     pub fn new(scenario: &Scenario, dice: &mut Dice) -> Faults {
         let roster = Roster::of(&scenario.grid);
-        let mut spared = poletop_node::init::Roster::of(&scenario.grid).expect("the grid is valid").keepers;
+        let mut spared = poletop_roster::Roster::of(&scenario.grid).expect("the grid is valid").keepers;
         let unlucky = spared.remove(dice.0.usize(..spared.len()));
         Faults { names: roster.0.iter().map(|member| member.name.clone()).collect(), roster, spared, unlucky }
     }

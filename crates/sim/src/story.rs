@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use poletop_node::init::Roster;
 use poletop_plant::{Facts, Outage};
 use poletop_record::{Record, Replay, Run, Time, Usage};
+use poletop_roster::Roster;
 use poletop_scenario::{Action, Group, Network, Request, START_LIMIT, Scenario, Timeline};
 
 use crate::Options;

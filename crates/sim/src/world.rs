@@ -3,10 +3,10 @@
 use std::time::Instant;
 
 use poletop_keeper::Ticket;
-use poletop_node::init::Roster;
 use poletop_plan::{Contact, ControllerId};
 use poletop_plant::Plant;
 use poletop_record::Time;
+use poletop_roster::Roster;
 use poletop_scenario::{Network, Scenario};
 use rustc_hash::FxHashMap;
 

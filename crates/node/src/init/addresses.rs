@@ -5,9 +5,10 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use anyhow::{Context, Result, bail};
 use poletop_language::Grid;
+use poletop_roster::{Address, Member, Roster};
 
-use super::{Layout, Member, Roster};
-use crate::config::{Address, Gateway};
+use super::Layout;
+use crate::config::Gateway;
 
 #[derive(Clone, Debug)]
 pub struct Addresses {

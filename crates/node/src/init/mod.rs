@@ -5,7 +5,6 @@
 
 mod addresses;
 mod layout;
-mod roster;
 mod sunspec;
 
 use std::collections::BTreeMap;
@@ -16,10 +15,10 @@ pub use addresses::{AddressBook, Addresses, Endpoint};
 use anyhow::{Context, Result, ensure};
 pub use layout::Layout;
 use poletop_language::{Grid, Sheet};
+use poletop_roster::{Address, Member, Roster, controller_sheet};
 use poletop_trust::{Access, Authority, Credentials, Identity, KeeperApi, Profile, Role};
-pub use roster::{Member, Roster};
 
-use crate::config::{Address, Config, Link, Peer};
+use crate::config::{Config, Link, Peer};
 
 /// For new configurations.
 #[derive(Clone, Debug, Default)]
@@ -191,7 +190,7 @@ impl Writer<'_> {
 
 /// The grid with these addresses in `controller.csv`, one for each row.
 pub fn with_addresses<'a>(grid: &'a Grid, addresses: impl Iterator<Item = &'a str>) -> Result<Grid> {
-    let sheet = roster::controller_sheet(grid)?;
+    let sheet = controller_sheet(grid)?;
     let old = sheet.column("address");
     let kept = move |(column, cell)| (Some(column) != old).then_some(cell);
     let header: Vec<_> = sheet.header().enumerate().filter_map(kept).chain(["address"]).collect();

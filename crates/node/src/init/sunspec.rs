@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use poletop_language::{Diagnostic, Diagnostics, Grid, Sheet};
+use poletop_roster::Roster;
 
-use super::Roster;
 use crate::config::SunSpec;
 
 /// By area, since any controller there may come to hold them. `None` if no table has the column.

@@ -3,8 +3,8 @@ use std::process::ExitCode;
 
 use anstream::println;
 use poletop_language::Grid;
-use poletop_node::config::Address;
 use poletop_node::init::{AddressBook, Layout, Options, init};
+use poletop_roster::Address;
 use poletop_trust::Access;
 
 #[derive(clap::Args)]

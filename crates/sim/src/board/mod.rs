@@ -12,9 +12,9 @@ use clock::Clock;
 use disk::Disk;
 use poletop_controller::{Controller, LinkId, Route, Routes};
 use poletop_keeper::{Compiled, Keeper, Request, Role, Ticket};
-use poletop_node::init::Roster;
 use poletop_plan::{Contact, ControllerId, DeviceName, Revision};
 use poletop_record::{Time, Traces, Usage};
+use poletop_roster::Roster;
 use poletop_scenario::{DeviceLink, Scenario};
 use process::Process;
 

@@ -83,7 +83,7 @@ impl Stage {
     }
 
     pub fn keepers(&self) -> Vec<String> {
-        poletop_node::init::Roster::of(&self.0.grid).unwrap().keepers
+        poletop_roster::Roster::of(&self.0.grid).unwrap().keepers
     }
 
     /// The site's home, and then its standbys.

@@ -1,13 +1,17 @@
-//! Who is in a grid, who its first keepers are, and whom each controller asks when it knows nothing. No I/O.
+//! Who is in a grid, who its first keepers are, and whom each controller asks when it knows nothing.
+//!
+//! `poletop init` and the simulator both start from it.
+
+mod address;
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use poletop_language::{Diagnostic, Diagnostics, Grid, Sheet};
 use poletop_plan::ControllerId;
 use poletop_trust::Role;
 
-use crate::config::Address;
+pub use crate::address::Address;
 
 /// A row of `controller.csv`.
 #[derive(Clone, Debug)]
@@ -34,7 +38,7 @@ impl Roster {
     }
 
     /// `keepers` are those of a grid that is already running: its first keepers never change.
-    pub(super) fn with_keepers(grid: &Grid, keepers: Option<Vec<String>>) -> Result<Roster> {
+    pub fn with_keepers(grid: &Grid, keepers: Option<Vec<String>>) -> Result<Roster> {
         let mut members = read_members(controller_sheet(grid)?)?;
         ensure!(!members.is_empty(), "controller.csv has no rows");
         let keepers = keepers.unwrap_or_else(|| choose_keepers(&members));
@@ -51,8 +55,8 @@ impl Roster {
     }
 }
 
-pub(super) fn controller_sheet(grid: &Grid) -> Result<&Sheet> {
-    Ok(grid.sheets.get("controller").ok_or_else(|| anyhow::anyhow!("the grid has no controller.csv"))?)
+pub fn controller_sheet(grid: &Grid) -> Result<&Sheet> {
+    Ok(grid.sheets.get("controller").context("the grid has no controller.csv")?)
 }
 
 /// Five substation controllers, or three if there are fewer than five, made up with poles if need be. No area gets a
