@@ -98,11 +98,6 @@ impl<'p> Run<'_, 'p> {
         rows
     }
 
-    /// Whether any rule faulted, even where no setpoint depends on it.
-    pub fn has_faults(&self) -> bool {
-        self.marks.iter().any(|mark| matches!(mark, Mark::Fault(_)))
-    }
-
     /// The setpoints as `poletop eval` prints them.
     pub fn to_csv(&self) -> String {
         const IN_MEMORY: &str = "text is written to memory";

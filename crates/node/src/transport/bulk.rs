@@ -20,9 +20,9 @@ pub struct Limits {
 
 impl Limits {
     /// Between substations, for the keepers' log and whole areas' slices.
-    pub const WIDE: Limits = Limits { window: 32 << 10, held: 64 << 20 };
+    const WIDE: Limits = Limits { window: 32 << 10, held: 64 << 20 };
     /// To or from a pole. The window is a quarter of a second at 256 kbit/s.
-    pub const NARROW: Limits = Limits { window: 8 << 10, held: 4 << 20 };
+    const NARROW: Limits = Limits { window: 8 << 10, held: 4 << 20 };
 
     pub fn between(ours: Role, theirs: Role) -> Limits {
         if ours == Role::Substation && theirs == Role::Substation { Limits::WIDE } else { Limits::NARROW }

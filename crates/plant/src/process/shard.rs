@@ -94,10 +94,6 @@ impl Shard {
         self.child.try_wait()?.filter(|status| !status.success()).map_or(Ok(()), |_| self.next_notice().map(drop))
     }
 
-    pub fn process_id(&self) -> u32 {
-        self.child.id()
-    }
-
     /// After [`Command::Stop`], waits for the end, and takes the record from its file. It is empty if none was kept.
     pub fn finish(mut self) -> Result<PlantRecord> {
         while !matches!(self.next_notice()?, Notice::Stopped) {}
