@@ -3,6 +3,8 @@
 //! It filters nothing but closed channels and expired writes. A write that repeats a version or goes back is applied:
 //! order and uniqueness are the controllers' job, and a gateway that hid their mistakes could not catch them out.
 
+mod device;
+mod leases;
 mod revoke;
 
 use std::collections::{BTreeSet, VecDeque};
@@ -13,9 +15,9 @@ use poletop_plan::{ControllerId, DeviceName};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use crate::lease::Lease;
-use crate::sensor::{Offered, Sensor};
-use crate::{Channel, Claimant, DeviceTime, FromDevice, Holder, Reading, Setpoint, ToDevice, Wanted};
+use self::device::{Claim, Device};
+use crate::sensor::Offered;
+use crate::{Channel, Claimant, DeviceTime, FromDevice, Setpoint, ToDevice, Wanted};
 
 /// The most inputs in a claim or peek, and the most outputs that one device can ever be given.
 pub const MAX_PORTS: usize = 256;
@@ -95,35 +97,6 @@ struct Connection {
     heard: DeviceTime,
     standing: u8,
     channels: FxHashMap<Channel, DeviceId>,
-}
-
-#[derive(Debug, Default)]
-struct Device {
-    sensors: SmallVec<[Sensor; 1]>,
-    outputs: SmallVec<[Output; 1]>,
-    /// The last claim to succeed. It is the fence, so it outlives its channel.
-    claim: Option<Claim>,
-}
-
-#[derive(Debug)]
-struct Output {
-    name: Arc<str>,
-    lease: Lease,
-    /// Who answers for the last write.
-    author: Option<ControllerId>,
-    alarm: Option<DeviceTime>,
-}
-
-#[derive(Debug)]
-struct Claim {
-    claimant: Claimant,
-    controller: ControllerId,
-    connection: ConnectionId,
-    /// `None` once it has closed.
-    channel: Option<Channel>,
-    inputs: Vec<Wanted>,
-    /// Indexes into the device's outputs.
-    outputs: SmallVec<[u8; 8]>,
 }
 
 impl Gateway {
@@ -216,31 +189,6 @@ impl Gateway {
         }
     }
 
-    /// Lapses every lease that has expired.
-    pub fn handle_timeout(&mut self, now: DeviceTime) {
-        while let Some(&(due, id, index)) = self.alarms.first().filter(|alarm| alarm.0 <= now) {
-            if self.devices[id.0 as usize].outputs[usize::from(index)].lease.expiry() == Some(due) {
-                self.lapse(due, id, index);
-            }
-            self.set_alarm(id, index);
-        }
-    }
-
-    fn lapse(&mut self, at: DeviceTime, id: DeviceId, index: u8) {
-        let device = &mut self.devices[id.0 as usize];
-        let output = &mut device.outputs[usize::from(index)];
-        if let Some(setpoint) = output.lease.end(at) {
-            let output = output.name.clone();
-            let lapse = Actuation { at, device: id, output, setpoint, effect: Effect::Lapsed, ends: Some(at) };
-            self.events.push_back(Event::Actuate(lapse));
-            self.events.extend(device.lapse_notice(index, setpoint.version));
-        }
-    }
-
-    pub fn poll_timeout(&self) -> Option<DeviceTime> {
-        self.alarms.first().map(|alarm| alarm.0)
-    }
-
     pub fn poll_event(&mut self) -> Option<Event> {
         self.events.pop_front()
     }
@@ -311,106 +259,5 @@ impl Gateway {
         let device = &self.devices[id.0 as usize];
         let holder = device.claim.as_ref().map(|claim| claim.holder(now, &self.connections));
         Ok(FromDevice::Seen { channel, holder, readings: device.latest(inputs)? })
-    }
-
-    /// Whether it came in time.
-    fn write(&mut self, now: DeviceTime, by: ConnectionId, device: DeviceId, index: u8, setpoint: Setpoint) -> bool {
-        let in_time = now < setpoint.expires;
-        if !in_time {
-            self.lapse(now, device, index);
-        }
-        let output = &mut self.devices[device.0 as usize].outputs[usize::from(index)];
-        let ends = output.lease.expiry();
-        output.lease.write(now, setpoint);
-        output.author = Some(self.connections[&by].controller);
-        let effect = if in_time { Effect::Applied { by } } else { Effect::Expired { by } };
-        let actuation = Actuation { at: now, device, output: output.name.clone(), setpoint, effect, ends };
-        self.events.push_back(Event::Actuate(actuation));
-        if in_time && output.alarm.is_none_or(|alarm| setpoint.expires < alarm) {
-            self.set_alarm(device, index);
-        }
-        in_time
-    }
-
-    fn set_alarm(&mut self, device: DeviceId, index: u8) {
-        let output = &mut self.devices[device.0 as usize].outputs[usize::from(index)];
-        if let Some(old) = std::mem::replace(&mut output.alarm, output.lease.expiry()) {
-            self.alarms.remove(&(old, device, index));
-        }
-        self.alarms.extend(output.alarm.map(|due| (due, device, index)));
-    }
-}
-
-impl Claim {
-    fn yields_to(&self, claimant: Claimant, from: ConnectionId) -> bool {
-        claimant.epoch > self.claimant.epoch || (claimant.epoch == self.claimant.epoch && from == self.connection)
-    }
-
-    fn holder(&self, now: DeviceTime, connections: &FxHashMap<ConnectionId, Connection>) -> Holder {
-        let connection = connections.get(&self.connection);
-        let quiet_ms = self.channel.and(connection).map(|open| now.0.saturating_sub(open.heard.0) / 1000);
-        Holder {
-            claimant: self.claimant,
-            quiet_ms: quiet_ms.map(|ms| ms.try_into().unwrap_or(u32::MAX)),
-            standing: connection.map_or(0, |open| open.standing),
-        }
-    }
-}
-
-impl Device {
-    fn close_channel(&mut self) {
-        if let Some(claim) = &mut self.claim {
-            claim.channel = None;
-        }
-    }
-
-    /// In place of any of the same name.
-    fn add_sensor(&mut self, input: &Arc<Offered>) -> usize {
-        self.sensors.retain(|sensor| sensor.offered.name != input.name);
-        let mut sensor =
-            Sensor { offered: input.clone(), taken: DeviceTime(0), values: SmallVec::new(), held: SmallVec::new() };
-        sensor.held = self.claim.as_ref().map(|claim| sensor.select(&claim.inputs)).unwrap_or_default();
-        self.sensors.push(sensor);
-        self.sensors.len() - 1
-    }
-
-    fn latest(&self, inputs: &[Wanted]) -> Result<Vec<Reading>, Violation> {
-        if inputs.len() > MAX_PORTS {
-            return Err(Violation::TooManyPorts);
-        }
-        let mut readings: Vec<_> = self
-            .sensors
-            .iter()
-            .flat_map(|sensor| sensor.select(inputs).into_iter().map(|chosen| sensor.reading(&chosen)))
-            .collect();
-        readings.sort_by_key(|reading| reading.input);
-        Ok(readings)
-    }
-
-    /// A device has whatever outputs it is asked for. Its driver ignores those that move nothing.
-    fn outputs_named(&mut self, names: &[Arc<str>]) -> Result<SmallVec<[u8; 8]>, Violation> {
-        let is_new = |name: &&Arc<str>| self.outputs.iter().all(|output| output.name != **name);
-        if names.len() > MAX_PORTS || self.outputs.len() + names.iter().filter(is_new).count() > MAX_PORTS {
-            return Err(Violation::TooManyPorts);
-        }
-        let index_of = |name: &Arc<str>| {
-            self.outputs.iter().position(|output| output.name == *name).unwrap_or_else(|| {
-                self.outputs.push(Output { name: name.clone(), lease: Lease::default(), author: None, alarm: None });
-                self.outputs.len() - 1
-            }) as u8
-        };
-        Ok(names.iter().map(index_of).collect())
-    }
-
-    fn claimed_output(&self, channel: Channel, output: u8) -> Result<u8, Violation> {
-        let index = self.claim.as_ref().and_then(|claim| claim.outputs.get(usize::from(output)));
-        index.copied().ok_or(Violation::NoSuchOutput(channel, output))
-    }
-
-    fn lapse_notice(&self, index: u8, version: u64) -> Option<Event> {
-        let claim = self.claim.as_ref()?;
-        let output = claim.outputs.iter().position(|&claimed| claimed == index)? as u8;
-        let message = FromDevice::Lapsed { channel: claim.channel?, output, version };
-        Some(Event::Send { connection: claim.connection, message })
     }
 }
