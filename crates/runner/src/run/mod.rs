@@ -1,17 +1,18 @@
 //! A run from its start to its record. One thread keeps the timeline, and waits for nothing but the clock.
 
-use std::collections::BTreeSet;
+mod closing;
+mod opening;
+
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use poletop_node::TraceFile;
 use poletop_plant::Outage;
 use poletop_plant::process::Command;
-use poletop_record::{Fault, FaultKind, Record, Time, Traces};
+use poletop_record::{Record, Time};
 use poletop_scenario::Fault::{Cut, FullDisk, Links};
-use poletop_scenario::{Action, Network, Request, START_LIMIT, Scenario, Timeline, Traffic};
+use poletop_scenario::{Action, Network, START_LIMIT, Scenario, Timeline, Traffic};
 
 use crate::clock::Clock;
 use crate::cluster::Cluster;
@@ -28,11 +29,7 @@ use crate::{Options, Share};
 /// The longest that the runner sleeps, and so how soon it notices the operator's answers, and an interrupt.
 const TICK: Duration = Duration::from_millis(10);
 const ROUNDS_EVERY: Duration = Duration::from_millis(100);
-/// Shards are told of second 0 this far ahead, so that all hear in time.
-const NOTICE: Duration = Duration::from_millis(100);
 const MEMORY_SAMPLES: u32 = 30;
-/// After its own last word with the keepers, a machine stays this long for the others to have theirs.
-const LINGER: Duration = Duration::from_secs(3);
 
 #[derive(Debug, thiserror::Error)]
 #[error("interrupted")]
@@ -139,65 +136,6 @@ impl<'a> Run<'a> {
         self.close()
     }
 
-    fn start(&mut self) -> Result<()> {
-        self.display.stage("waiting for the agreed start".to_owned());
-        while !self.clock.until(Time(0)).is_zero() {
-            self.sleep(Time(0))?;
-        }
-        self.display.stage("starting the controllers".to_owned());
-        if self.placement.is_first() {
-            let (program, grid) = (self.scenario.program.clone(), Some(self.scenario.grid.clone()));
-            self.operator.send(vec![Request::Deploy { program, grid }], self.cluster)?;
-        }
-        let left_down = self.catch_up()?;
-        self.fleet.start(&left_down)
-    }
-
-    /// A runner that starts after second 0 goes through what it has missed, and says which controllers are dead by now.
-    fn catch_up(&mut self) -> Result<Vec<usize>> {
-        let (zero, mut dead) = (self.record.run.zero, Vec::new());
-        while let Some(at) = self.timeline.next_at().filter(|at| zero + *at < self.clock.now()) {
-            for action in self.timeline.due(at, |_| Vec::new()) {
-                match action {
-                    Action::Kill(controller) => dead.push(controller),
-                    Action::Restart(controller, _) => dead.retain(|other| *other != controller),
-                    _ => self.fleet.carry_out(&action)?,
-                }
-                self.announce(zero + at, &action)?;
-            }
-        }
-        Ok(dead)
-    }
-
-    /// Settles second 0. Machines cannot tell each other that their devices are ready, so they wait out the limit.
-    fn await_control(&mut self) -> Result<()> {
-        while self.clock.now() + NOTICE < self.record.run.zero {
-            self.sleep(self.record.run.zero - NOTICE)?;
-            let Some(progress) = self.plant.progress()? else { continue };
-            self.display.stage(format!("{} of {} devices under control", progress.controlled, progress.driven));
-            self.record.run.all_controlled = progress.controlled == progress.driven;
-            if self.record.run.all_controlled && self.options.share.is_none() {
-                self.record.run.zero = self.clock.now() + NOTICE;
-            }
-        }
-        self.record.run.all_controlled |= !self.plant.is_here();
-        Ok(())
-    }
-
-    /// Returns each controller's traffic so far.
-    fn begin(&mut self) -> Result<Vec<Traffic>> {
-        let zero = self.record.run.zero;
-        self.record.run.end = zero + self.scenario.length;
-        self.plant.send(&Command::Begin { zero })?;
-        self.plant.send(&Command::Stop { end: self.record.run.end })?;
-        std::thread::sleep(self.clock.until(zero));
-        self.display.begin(self.scenario.length);
-        self.has_begun = true;
-        let traffic = self.traffic();
-        self.fleet.begin()?;
-        Ok(traffic)
-    }
-
     fn follow_timeline(&mut self) -> Result<()> {
         let (zero, end) = (self.record.run.zero, self.record.run.end);
         let sample_every = (self.scenario.length / MEMORY_SAMPLES).max(Duration::from_secs(1));
@@ -293,71 +231,5 @@ impl<'a> Run<'a> {
     fn traffic(&self) -> Vec<Traffic> {
         let network = self.relay.network();
         (0..self.placement.controllers()).map(|controller| network.traffic(controller)).collect()
-    }
-
-    /// The relay also counts for other machines' controllers, on the connections that they made to this one's.
-    fn measure(&mut self, traffic_at_zero: &[Traffic]) {
-        let traffic = self.traffic();
-        let mut usages = self.fleet.usage();
-        for (controller, (now, at_zero)) in traffic.into_iter().zip(traffic_at_zero).enumerate() {
-            let mut usage = usages.remove(&controller).unwrap_or_default();
-            usage.traffic = now - *at_zero;
-            self.record.run.usage.insert(self.cluster.name(controller).to_owned(), usage);
-        }
-        self.display.stage("collecting the record".to_owned());
-    }
-
-    /// Lifts every fault from the keepers, and asks them what they have saved.
-    fn hear_keepers(&mut self) -> Result<()> {
-        *self.relay.network() = Network::new(&self.cluster.roster, Default::default(), self.scenario.seed);
-        self.fleet.revive_keepers()?;
-        while !self.operator.is_idle() {
-            self.sleep(self.clock.now() + 2 * TICK)?;
-        }
-        let history = self.operator.ask_history();
-        while !history.is_finished() {
-            self.sleep(self.clock.now() + 2 * TICK)?;
-        }
-        self.record.run.history = history.join().expect("asking does not panic");
-        let leave = self.clock.now() + if self.options.share.is_some() { LINGER } else { Duration::ZERO };
-        while self.clock.now() < leave {
-            self.sleep(leave)?;
-        }
-        Ok(())
-    }
-
-    fn close(mut self) -> Result<Record> {
-        self.note_outages();
-        let Run { mut record, fleet, relay, operator, cluster, .. } = self;
-        drop(fleet);
-        record.run.relay_lag = relay.stop()?;
-        record.operator.sort_by_key(|operation| operation.sent);
-        record.replay(&operator.requests);
-        for file in cluster.traces().read_dir()? {
-            let TraceFile { controller, boot, bytes } =
-                TraceFile::read(&file?.path()).context("cannot read a trace")?;
-            record.traces.push(Traces { controller, boot, bytes });
-        }
-        Ok(record)
-    }
-
-    /// Keeps only this machine's faults, and adds the times when the machine itself was off.
-    fn note_outages(&mut self) {
-        let here = self.placement.controllers_here();
-        let names: BTreeSet<&str> = here.map(|controller| self.cluster.name(controller)).collect();
-        let faults = &mut self.record.faults;
-        faults.retain(|fault| names.contains(fault.controller.as_str()));
-        for &(off, on) in &self.pulse.outages {
-            for (at, kind) in [(off, FaultKind::Kill), (on, FaultKind::Restart)] {
-                faults.extend(names.iter().map(|name| Fault { at, kind, controller: (*name).to_owned() }));
-            }
-        }
-        faults.sort_by_key(|fault| fault.at);
-        if !self.pulse.outages.is_empty() && (self.plant.is_here() || self.placement.is_first()) {
-            self.record
-                .run
-                .errors
-                .push("a machine with the plant or the operator was restarted, and lost its record".into());
-        }
     }
 }
