@@ -38,10 +38,13 @@ async function draft(name, text) {
   await page.getByLabel("Name").fill(name);
 }
 
+function live(name) {
+  return serve("run", join(import.meta.dirname, `${name}.toml`), "--live", "--console", "--work", join(folder, name));
+}
+
 before(async () => {
-  const scenario = join(import.meta.dirname, "village.toml");
   browser = await launch();
-  demo = await serve("run", scenario, "--live", "--console", "--work", join(folder, "work"));
+  demo = await live("village");
 });
 
 afterEach(() => assert.deepEqual(errors.splice(0), []));
@@ -178,7 +181,7 @@ test("a rollback brings back the first program", async () => {
 });
 
 test("a viewer can look, and the keepers refuse the viewer's changes", async (t) => {
-  const served = await serve("console", "--no-open", "--profile", join(folder, "work/operators/view.toml"));
+  const served = await serve("console", "--no-open", "--profile", join(folder, "village/operators/view.toml"));
   t.after(served.stop);
   const viewer = await visit(browser, served.link, errors);
   await follow("Program", viewer);
@@ -220,7 +223,7 @@ test("Lakeshore's 520 feeders can be searched, and its largest is drawn whole", 
   await photograph(page, "lakeshore-feeder");
 });
 
-test("a killed controller's site is rehomed, though it led the keepers", async () => {
+async function killAPoleAndTheLeader() {
   await follow("Controllers");
   const leader = await page.locator(".title .tag", { hasText: "leader" }).locator("b").innerText();
   for (const name of ["p1", leader]) {
@@ -229,5 +232,18 @@ test("a killed controller's site is rehomed, though it led the keepers", async (
     await row(name).filter({ hasText: "rehomed" }).filter({ hasText: "silent" }).waitFor();
     assert.notEqual(await row(name).locator("td").nth(3).innerText(), name);
   }
+}
+
+test("a killed controller's site is rehomed, though it led the keepers", async () => {
+  await killAPoleAndTheLeader();
   await photograph(page, "controllers");
+});
+
+test("and so it is on quick links", async () => {
+  await page.close();
+  await demo.stop();
+  demo = await live("village-quick");
+  page = await visit(browser, demo.link, errors);
+  await seeInForce("curtail.rules");
+  await killAPoleAndTheLeader();
 });

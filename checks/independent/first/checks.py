@@ -64,9 +64,11 @@ def known_revision(record, case, notes):
 
 def lease(record, case, notes):
     """No lease reaches more than 2 s ahead, and nothing is held past its expiry."""
+    # A late write can end a lease as it begins.
+    late = {(*key, w.at) for key, writes in record.writes.items() for w in writes if w.outcome == "expired"}
     for output, device, w, until, _ in record.held():
         if w.source != "lapse":
-            alive = w.at < w.expires or w.at == w.expires == until  # a late write can end a lease as it begins
+            alive = w.at < w.expires or w.at == w.expires == until and (output, device, until) in late
             case(alive and w.expires <= until + FRESH + SLACK and until <= w.expires + SLACK, output, device, w, until)
 
 

@@ -13,6 +13,7 @@ import collections
 import json
 import logging
 import random
+import struct
 import sys
 import time
 
@@ -23,6 +24,7 @@ from sunspec2.device import Model
 from sunspec2.modbus.client import SunSpecModbusClientDeviceTCP
 
 BASE, HOST, NOMINAL_V, MAX_W = 40000, "127.0.0.1", 230, 5000
+READ_REGISTERS = 3
 PU_PER_W, RESPONSE_S, STEP_S = 0.3 / 160_000, 0.3, 0.02
 
 
@@ -91,7 +93,7 @@ class Device:
             for back in range(point.len)
         }
         self.has_timer = self.at["timer"] in self.writable
-        self.watts, self.written, self.started, self.reverts = 0, None, None, None
+        self.watts, self.known, self.started, self.reverts = 0, None, None, None
         self.mood, self.is_taken, self.counts = "well", False, collections.Counter()
 
     def __getitem__(self, role):
@@ -129,9 +131,9 @@ class Device:
         before, now = (self["on"], self["percent"]), time.monotonic()
         self.registers[span.start : span.stop] = values
         if self.at["percent"] in span:
-            # A fail-safe may cross with the device's own reversion to it, which no client can prevent.
-            self.counts["repeats" if before == (1, self["percent"]) == (1, self.written) else "writes"] += 1
-            self.written = self["percent"]
+            # A fail-safe may cross with a reversion to it that no controller has read yet, which none can prevent.
+            self.counts["repeats" if before == (1, self["percent"]) == (1, self.known) else "writes"] += 1
+            self.known = self["percent"]
         if self.has_timer and self.at["timer"] in span:
             self.counts["timers"] += 1
             gap_ms = round(1000 * (now - (self.started or now)))
@@ -156,6 +158,7 @@ class Device:
         try:
             while question := await questions.read(1024):
                 if self.mood == "well":
+                    self.note_read(question)
                     to_server.write(question)
                     answers.write(await from_server.read(1024))
                 elif self.mood == "babble":
@@ -166,6 +169,11 @@ class Device:
             self.is_taken = False
             answers.close()
             to_server.close()
+
+    def note_read(self, question):
+        function, address, count = struct.unpack_from(">BHH", question, 7)
+        if function == READ_REGISTERS and self.at["percent"] in range(address - BASE, address - BASE + count):
+            self.known = self["percent"]
 
     def read(self):
         client = SunSpecModbusClientDeviceTCP(slave_id=1, ipaddr=HOST, ipport=self.port, timeout=30)
