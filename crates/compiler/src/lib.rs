@@ -4,6 +4,8 @@
 //! graph of cells; `split` cuts it into scopes; `tree` gives each a tree of sites; `place` and `localize` give each
 //! node its work and its sends; `lower` writes them as parts; `slices` gathers those by site.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 pub mod explain;
 mod ground;
 mod layout;

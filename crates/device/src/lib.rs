@@ -1,5 +1,7 @@
 //! The device link: a stream between a controller and a gateway, which stands in front of one device or many.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod codec;
 mod gateway;
 mod lease;

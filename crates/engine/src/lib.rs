@@ -1,5 +1,7 @@
 //! Runs one site's part of a scope: one pass up and one pass down. It knows nothing of time, sockets or voltage.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 pub mod arithmetic;
 mod derive;
 mod frame;

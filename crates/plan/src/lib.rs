@@ -1,5 +1,7 @@
 //! The plan as data: all that a controller knows of the compiler.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod circuit;
 mod names;
 mod part;

@@ -3,6 +3,8 @@
 //! [`Plant`] has no I/O, clock or randomness of its own, so the simulator and `poletop plant` drive the same code. It
 //! keeps the part of the record that no controller may be trusted with: readings, writes and reaction times.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod devices;
 mod episodes;
 mod feeder;
@@ -12,6 +14,7 @@ mod inventory;
 mod links;
 mod news;
 mod plant;
+#[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it is the driver, with the sockets and clock")]
 pub mod process;
 mod wiring;
 mod writes;

@@ -3,6 +3,8 @@
 //! It follows the language's definition step by step, and shares no evaluation code with the compiler or the engine.
 //! [`Reference::prepare`] does all that needs no reading, and [`Reference::evaluate`] the rest.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod binding;
 mod clause;
 mod derive;

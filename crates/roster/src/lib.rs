@@ -2,6 +2,8 @@
 //!
 //! `poletop init` and the simulator both start from it.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod address;
 
 use std::collections::BTreeMap;

@@ -3,6 +3,8 @@
 //! There is one thread and one queue of events, and all chance comes from the scenario's seed. So one seed gives one
 //! record. Computing takes no simulated time, compiling apart: simulated latency is never to be quoted as measured.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod agenda;
 mod board;
 mod compiling;

@@ -120,6 +120,7 @@ impl World {
         }
     }
 
+    #[expect(clippy::disallowed_methods, reason = "it times the controller, and changes nothing in the run")]
     fn on_board<T>(&mut self, board: usize, work: impl FnOnce(&mut Board, &mut Surroundings) -> T) -> T {
         let (board, began) = (&mut self.boards[board], self.around.options.time_controllers.then(Instant::now));
         let result = work(board, &mut self.around);
