@@ -98,14 +98,13 @@ fn a_table_needs_its_file_but_a_fact_does_not() {
 }
 
 #[test]
-fn rows_and_devices_are_followed_to_their_controller() {
+fn devices_are_followed_to_their_controller() {
     let program = program();
     let model = Model::bind(&program, &grid()).unwrap();
-    let [power, ceiling] = ["power", "ceiling"].map(|name| program.relation_named(name).unwrap());
+    let power = program.relation_named("power").unwrap();
     let home = |device: &str| model.controller_of_device(&program, power, device).map(|id| id.to_string());
     assert_eq!(model.devices(&program, power).filter_map(|device| home(device)).collect::<Vec<_>>(), ["c1", "c2"]);
     assert_eq!(home("north"), None);
-    assert_eq!(&**model.controller_of_row(&program, ceiling, &model.rows[ceiling][0]).unwrap(), "c1");
 }
 
 #[test]

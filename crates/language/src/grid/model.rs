@@ -50,23 +50,14 @@ impl Model {
         table.into_iter().flat_map(|table| &self.rows[table]).filter_map(|row| row[0].as_text())
     }
 
-    /// The controller that a row of `table` lives at; none if there is no such id, or the table is `everywhere`.
-    pub fn controller_of(&self, program: &Program, table: RelationId, id: &str) -> Option<&Arc<str>> {
-        self.rows[CONTROLLER][self.controller_row(program, table, id)?][0].as_text()
-    }
-
     /// The controller that a device of an input or output lives at.
     pub fn controller_of_device(&self, program: &Program, relation: RelationId, device: &str) -> Option<&Arc<str>> {
-        self.controller_of(program, program.relations[relation].device_table()?, device)
+        let row = self.controller_row(program, program.relations[relation].device_table()?, device)?;
+        self.rows[CONTROLLER][row][0].as_text()
     }
 
-    /// The controller that any row of a relation with an `at` lives at.
-    pub fn controller_of_row(&self, program: &Program, relation: RelationId, row: &[Value]) -> Option<&Arc<str>> {
-        let (table, id) = host(&program.relations[relation], row)?;
-        self.controller_of(program, table, id)
-    }
-
-    /// As [`Model::controller_of`], but as an index in `rows[CONTROLLER]`.
+    /// The controller that a row of `table` lives at, as an index in `rows[CONTROLLER]`; none if there is no such id,
+    /// or the table is `everywhere`.
     pub fn controller_row(&self, program: &Program, mut table: RelationId, id: &str) -> Option<usize> {
         let mut row = self.row_of(table, id)?;
         while table != CONTROLLER {

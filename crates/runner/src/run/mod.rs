@@ -7,7 +7,6 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use anyhow::Result;
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use poletop_plant::Outage;
 use poletop_plant::process::Command;
 use poletop_record::{Record, Time};
@@ -41,8 +40,7 @@ pub fn run(scenario: &Scenario, options: &Options, interrupt: &AtomicBool) -> Re
     anyhow::ensure!(options.relay || !needs_relay, "this scenario has `cut` or `links` events, which need the relay");
     let fills = !victims(scenario, |fault| matches!(fault, FullDisk)).is_empty();
     anyhow::ensure!(!fills, "this scenario has `fill` events, which only `poletop sim` can carry out");
-    let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files)?;
+    rlimit::increase_nofile_limit(u64::MAX)?;
     let display = Display::new(options.live);
     display.stage("making keys and configurations".to_owned());
     let (_claim, placement) = place(scenario, options)?;
