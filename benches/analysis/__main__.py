@@ -30,6 +30,12 @@ def steps(record, scenario):
     return "\n".join([*map(str, found), records.tell_steps(found)])
 
 
+def readings(record):
+    """From a step in a reading to the last setpoint that it changes, for `thermal-readings` and `backstop-readings`."""
+    found = records.reading_steps(Record(record))
+    return f"{found['count']} steps, ms: p50 {number(found['p50'])}, p99 {number(found['p99'])}"
+
+
 def reboot(record, png):
     """Draws a timeline through a record's faults."""
     timeline = records.timeline(Record(record))
@@ -71,7 +77,7 @@ def sun(record, png):
 def main():
     parser = argparse.ArgumentParser(prog="benches/analysis", description=__doc__)
     commands = parser.add_subparsers(required=True)
-    for command in (table, draw, steps, reboot, board, churn, quality, explain, sun):
+    for command in (table, draw, steps, readings, reboot, board, churn, quality, explain, sun):
         its = commands.add_parser(command.__name__, help=command.__doc__, description=command.__doc__)
         its.set_defaults(command=command)
         for name in command.__code__.co_varnames[: command.__code__.co_argcount]:

@@ -3,6 +3,7 @@
 import bisect
 import csv
 import json
+import math
 import tomllib
 from collections import Counter, defaultdict
 
@@ -33,6 +34,14 @@ class Record:
             if outcome == "applied":
                 yield at, device, float(value), source
 
+    def changes(self):
+        """The setpoints that differ from the device's last."""
+        held = {}
+        for at, device, value, _ in self.applied():
+            if held.get(device) != value:
+                held[device] = value
+                yield at, device
+
     def sheet(self, table):
         first = str(self.run["revisions"][0]["revision"])
         with open(self.folder / "revisions" / first / f"{table}.csv", newline="") as file:
@@ -50,12 +59,11 @@ def steps(record):
     scenario = tomllib.loads(record.scenario.read_text())
     events = [event for event in scenario["event"] if event["do"] in ("sun", "freeze")]
     times = [event["at"] for event in events]
-    firsts, lasts, held = defaultdict(dict), {}, {}
-    for at, device, value, _ in record.applied():
-        if held.get(device) != value:
-            step = bisect.bisect(times, at) - 1
-            firsts[step].setdefault(device, at)
-            held[device], lasts[step] = value, at
+    firsts, lasts = defaultdict(dict), {}
+    for at, device in record.changes():
+        step = bisect.bisect(times, at) - 1
+        firsts[step].setdefault(device, at)
+        lasts[step] = at
     found, sun = [], scenario["sun"]
     for step, (event, following) in enumerate(zip(events, times[1:])):
         if step in lasts:
@@ -76,6 +84,29 @@ def tell_steps(found):
         return ", ".join(f"{key} {number(slowest(found, key + '_ms', rise))}" for key in ("first", "last"))
 
     return f"worst of {len(found)} steps, ms: falls {tell(False)}; rises {tell(True)}"
+
+
+def reading_steps(record):
+    """From each step in a played-back reading, as its device took it, to the last setpoint that it changes.
+
+    Nothing else moves, so every change until the next step is this one's. A step that changes nothing is infinite.
+    """
+    times, latest = [], {}
+    for at, device, *values in record.rows("readings/power"):
+        if latest.setdefault(device, values) != values:
+            latest[device] = values
+            times.append(at)
+    times.sort()
+    lasts = {}
+    for at, _ in record.changes():
+        step = bisect.bisect(times, at) - 1
+        lasts[step] = max(at, lasts.get(step, at))
+    delays = sorted(1000 * (lasts.get(step, math.inf) - at) for step, at in enumerate(times))
+
+    def percentile(share):
+        return delays[math.ceil(share * len(delays)) - 1] if delays else None
+
+    return dict(count=len(delays), p50=percentile(0.5), p99=percentile(0.99))
 
 
 def timeline(record):

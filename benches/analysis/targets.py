@@ -52,6 +52,8 @@ def step(key, rise):
 
 
 def _for_program(name):
+    for share in ("p50", "p99"):
+        yield Target(f"a reading to its last setpoint, {share}, ms", f"{name}-readings", read(f"reading_steps.{share}"))
     yield Target("sun falls: last setpoint changed, ms", name, step("last_ms", rise=False))
     yield Target("sun rises: last device first moved, ms", name, step("first_ms", rise=True))
     yield Target("sun rises: last setpoint changed, ms", name, step("last_ms", rise=True))

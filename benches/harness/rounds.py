@@ -16,6 +16,8 @@ from analysis.tools import ROOT
 FROM_RECORDS = {
     "thermal": ("steps", records.steps),
     "backstop": ("steps", records.steps),
+    "thermal-readings": ("reading_steps", records.reading_steps),
+    "backstop-readings": ("reading_steps", records.reading_steps),
     "kills-scattered": ("timeline", records.timeline),
     "held": ("largest_board", records.largest_board),
 }

@@ -107,22 +107,56 @@ def step_the_sun(scenario):
         scenario.add(at + scenario.random.uniform(0, 0.2), "sun", to=0.3 if turn % 2 else 0.9)
 
 
-@listed
-def thermal(scenario):
-    """thermal.rules, with steps in the sun. Each feeder's first line is rated for 60% of its solar."""
+def step_single_readings(scenario):
+    """Power is played back, so no setpoint feeds back into a reading. One inverter at a time steps, and stays."""
+    rated = {name: kw for feeder in scenario.grid.feeders for name, _, kw in feeder.inverters}
+    power = {name: 0.5 * kw for name, kw in rated.items()}
+    scenario.readings = scenario.playback("power", "inverter,kw", power.items())
+    for at in every(2, scenario):
+        name = scenario.random.choice([name for name, kw in rated.items() if power[name] == 0.5 * kw])
+        power[name] = scenario.random.choice([0.1, 0.9]) * rated[name]
+        folder = scenario.playback("power", "inverter,kw", power.items())
+        scenario.add(at + scenario.random.uniform(0, 0.2), "readings", **{"from": folder})
+
+
+def rate_the_lines(scenario):
     scenario.program = "thermal.rules"
     if not (scenario.grid.folder / "rating.csv").exists():
         rows = [(min(f.ohms, key=f.ohms.get), round(0.6 * f.fleet_kw, 1)) for f in scenario.grid.feeders]
         scenario.add_sheet("rating", "bus,kw", rows)
+
+
+def cap_the_grid(scenario):
+    scenario.program = "backstop.rules"
+    scenario.add_sheet("cap", "kw", [[round(0.6 * sum(feeder.fleet_kw for feeder in scenario.grid.feeders))]])
+
+
+@listed
+def thermal(scenario):
+    """thermal.rules, with steps in the sun. Each feeder's first line is rated for 60% of its solar."""
+    rate_the_lines(scenario)
     step_the_sun(scenario)
 
 
 @listed
 def backstop(scenario):
     """backstop.rules, with steps in the sun, under a cap of 60% of all solar."""
-    scenario.program = "backstop.rules"
-    scenario.add_sheet("cap", "kw", [[round(0.6 * sum(feeder.fleet_kw for feeder in scenario.grid.feeders))]])
+    cap_the_grid(scenario)
     step_the_sun(scenario)
+
+
+@listed
+def thermal_readings(scenario):
+    """As `thermal`, but single readings step, in an open loop."""
+    rate_the_lines(scenario)
+    step_single_readings(scenario)
+
+
+@listed
+def backstop_readings(scenario):
+    """As `backstop`, but single readings step, in an open loop."""
+    cap_the_grid(scenario)
+    step_single_readings(scenario)
 
 
 @listed

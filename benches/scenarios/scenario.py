@@ -28,7 +28,9 @@ class Scenario:
         self.sun = 0.3
         self.links = dict(STANDARD)
         self.devices = dict(noise_pu=0.0002, noise_kw=0.01)
+        self.readings = None
         self.events = []
+        self._playbacks = 0
 
     def add(self, at, do, lasting=None, **fields):
         if lasting is not None:
@@ -39,8 +41,15 @@ class Scenario:
         """Runs on a copy of the grid that has these first rows of a fact."""
         self.grid_folder = self.folder / f"{self.name}-grid"
         shutil.copytree(self.grid.folder, self.grid_folder, dirs_exist_ok=True)
-        lines = [header] + [",".join(map(str, row)) for row in rows]
-        (self.grid_folder / f"{table}.csv").write_text("\n".join(lines) + "\n")
+        _write_sheet(self.grid_folder / f"{table}.csv", header, rows)
+
+    def playback(self, input_name, header, rows):
+        """A new folder of readings to play back."""
+        self._playbacks += 1
+        name = f"{self.name}-played/{self._playbacks}"
+        (self.folder / name).mkdir(parents=True, exist_ok=True)
+        _write_sheet(self.folder / name / f"{input_name}.csv", header, [(key, round(value, 4)) for key, value in rows])
+        return name
 
     def edition(self, number):
         """A version of curtail.rules that changes the plan of every feeder."""
@@ -62,11 +71,17 @@ class Scenario:
             seed=self.seed,
             sun=self.sun,
         )
+        if self.readings:
+            top["readings"] = self.readings
         tables = [("", top), ("[links]\n", self.links), ("[devices]\n", self.devices)]
         tables += [("[[event]]\n", event) for event in sorted(self.events, key=lambda event: event["at"])]
         path = self.folder / f"{self.name}.toml"
         path.write_text("\n".join(header + _pairs(table, "\n") + "\n" for header, table in tables))
         return path
+
+
+def _write_sheet(path, header, rows):
+    path.write_text("\n".join([header] + [",".join(map(str, row)) for row in rows]) + "\n")
 
 
 def _pairs(table, separator):
