@@ -53,8 +53,8 @@ def steps(record):
 
     `first_ms`: until every device that moves has had a new setpoint. It may reflect only that device's own reading.
     `last_ms`: until the last change of any; None if they were still changing at the next step. Both count from the
-    step itself, so they include up to 200 ms before a device next reports. After a fall no limit binds, and `last_ms`
-    is the system's own delay. After a rise the limits feed back into the readings, and it is the control loop's.
+    step itself, so they include up to 200 ms before a device next reports. After a fall the readings soon stop moving, and
+    `last_ms` is mostly the system's delay. After a rise the limits feed back into them, and it is the control loop's.
     """
     scenario = tomllib.loads(record.scenario.read_text())
     events = [event for event in scenario["event"] if event["do"] in ("sun", "freeze")]

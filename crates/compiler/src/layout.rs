@@ -19,6 +19,10 @@ pub struct Layout {
     pub roster: Roster,
     /// By site.
     pub hosts: Vec<Vec<Site>>,
+    /// By area.
+    pub depots: Vec<Vec<Site>>,
+    /// By controller.
+    pub slices_kept: Vec<usize>,
     pub scopes: Vec<ScopeLayout>,
 }
 

@@ -47,7 +47,7 @@ pub struct Custody<'a> {
     /// By site.
     pub hosts: Vec<Vec<Site>>,
     /// By area.
-    depots: Vec<Vec<Site>>,
+    pub depots: Vec<Vec<Site>>,
     /// By controller.
     keeps: Vec<BTreeSet<Site>>,
     keepers: Vec<Site>,
@@ -71,6 +71,10 @@ impl<'a> Custody<'a> {
                 .for_each(|&holder| _ = keeps[holder as usize].insert(site));
         }
         Custody { roster, options, hosts, depots, keeps, keepers: sites(&options.keepers) }
+    }
+
+    pub fn slices_kept(&self) -> Vec<usize> {
+        self.keeps.iter().map(BTreeSet::len).collect()
     }
 
     pub fn slices(&self, layouts: &[ScopeLayout], plans: &[ScopePlan]) -> (Vec<Slice>, Lineage) {

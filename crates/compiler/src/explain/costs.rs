@@ -1,24 +1,14 @@
-//! Predicts traffic and delay from a plan's layout.
+//! Predicts delay from a plan's layout.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use poletop_language::RuleId;
 use serde::Serialize;
 
-use crate::layout::{Layout, ScopeLayout, Send};
-use crate::place::Pass;
-use crate::roster::Site;
+use super::traffic::{TICK_MS, Traffic};
+use crate::layout::{ScopeLayout, Send};
 
-// How controllers use the network.
-const TICK_MS: f64 = 200.0;
-const TICKS_PER_S: f64 = 1000.0 / TICK_MS;
-const HEARTBEATS_PER_S: f64 = 2.5;
 const RESEND_MS: f64 = 40.0;
-/// IP, UDP and QUIC.
-const TRANSPORT_HEADER_BYTES: usize = 62;
-const SESSION_HEADER_BYTES: usize = 8;
-const FRAME_HEADER_BYTES: usize = 12;
-const PACKET_PAYLOAD_BYTES: usize = 1_100;
 
 pub const DEADLINE_MS: f64 = 1_000.0;
 pub const OLDEST_INPUT_MS: f64 = 2_000.0;
@@ -43,63 +33,6 @@ impl Links {
         Links { delay_ms: 100.0, jitter_ms: 100.0, loss: 0.05, burst: 3.0, pole_kbit_s: Some(256.0) };
     pub const MESH: Links =
         Links { delay_ms: 300.0, jitter_ms: 300.0, loss: 0.05, burst: 1.0, pole_kbit_s: Some(50.0) };
-}
-
-/// What one controller sends and gets while all is well, heartbeats and headers included.
-#[derive(Clone, Debug, Default, Serialize)]
-pub struct Traffic {
-    pub site: String,
-    pub is_pole: bool,
-    pub frames_in_per_s: f64,
-    pub bytes_in_per_s: f64,
-    pub bytes_out_per_s: f64,
-}
-
-impl Traffic {
-    pub fn bytes_per_s(&self) -> f64 {
-        self.bytes_in_per_s + self.bytes_out_per_s
-    }
-
-    /// The share of its link that it fills, in the busier direction.
-    pub fn link_share(&self, links: Links) -> f64 {
-        let bytes_per_s = links.pole_kbit_s.filter(|_| self.is_pole).map(|kbit_s| kbit_s * 1000.0 / 8.0);
-        bytes_per_s.map_or(0.0, |capacity| self.bytes_in_per_s.max(self.bytes_out_per_s) / capacity)
-    }
-}
-
-/// By site.
-pub fn traffic(layout: &Layout) -> Vec<Traffic> {
-    let idle = |it: &crate::roster::Controller| Traffic {
-        site: it.contact.name.to_string(),
-        is_pole: !it.is_substation,
-        ..Traffic::default()
-    };
-    let mut traffic: Vec<Traffic> = layout.roster.controllers.iter().map(idle).collect();
-    let mut send = |(from, to): (Site, Site), frames: usize, row_bytes: usize, per_s: f64| {
-        let payload = frames * FRAME_HEADER_BYTES + row_bytes;
-        let headers = payload.div_ceil(PACKET_PAYLOAD_BYTES) * (TRANSPORT_HEADER_BYTES + SESSION_HEADER_BYTES);
-        traffic[from as usize].bytes_out_per_s += (headers + payload) as f64 * per_s;
-        traffic[to as usize].bytes_in_per_s += (headers + payload) as f64 * per_s;
-        traffic[to as usize].frames_in_per_s += frames as f64 * per_s;
-    };
-    let mut rounds = BTreeMap::<(Site, Site), (usize, usize)>::new();
-    for scope in &layout.scopes {
-        for (node, child, parent) in scope.tree.links() {
-            for (pair, pass) in [((child, parent), Pass::Up), ((parent, child), Pass::Down)] {
-                let (frames, bytes) = rounds.entry(pair).or_default();
-                *frames += 1;
-                *bytes += scope.nodes[node].frame_bytes(pass);
-            }
-        }
-    }
-    rounds.iter().for_each(|(&pair, &(frames, bytes))| send(pair, frames, bytes, TICKS_PER_S));
-    // A heartbeat that rides with a frame costs next to nothing.
-    let busy: BTreeSet<Site> = layout.scopes.iter().flat_map(|scope| scope.tree.sites.iter().copied()).collect();
-    let heartbeats = busy.iter().flat_map(|&site| layout.hosts[site as usize].iter().map(move |&host| (site, host)));
-    for pair in heartbeats.filter(|pair| pair.0 != pair.1 && !rounds.contains_key(pair)) {
-        send(pair, 1, 0, HEARTBEATS_PER_S);
-    }
-    traffic
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

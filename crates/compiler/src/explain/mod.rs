@@ -3,14 +3,16 @@
 mod costs;
 mod print;
 mod rules;
+mod traffic;
 
 use std::collections::BTreeSet;
 
 use poletop_language::{Diagnostic, Program, RuleId};
 use serde::Serialize;
 
-pub use costs::{DEADLINE_MS, Delay, Links, MOST_FRAMES_IN_PER_S, Traffic, Verdict};
+pub use costs::{DEADLINE_MS, Delay, Links, MOST_FRAMES_IN_PER_S, Verdict};
 pub use rules::{LocalRule, Role};
+pub use traffic::Traffic;
 
 use crate::Plan;
 use crate::layout::{Layout, ScopeLayout};
@@ -127,7 +129,7 @@ pub(crate) struct Outlook<'a> {
 impl<'a> Outlook<'a> {
     pub fn new(program: &'a Program, layout: &'a Layout, only: Option<Site>, links: Links) -> Self {
         let scopes = layout.scopes.iter().filter(|it| only.is_none_or(|site| it.tree.sites.contains(&site))).collect();
-        Outlook { program, only, links, scopes, traffic: costs::traffic(layout) }
+        Outlook { program, only, links, scopes, traffic: traffic::predict(layout) }
     }
 
     fn shows(&self, site: Site) -> bool {

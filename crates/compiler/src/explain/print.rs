@@ -34,7 +34,7 @@ impl Report {
     }
 
     fn write_traffic(&self, f: &mut Formatter) -> fmt::Result {
-        writeln!(f, "\nTraffic a second, with headers and heartbeats:")?;
+        writeln!(f, "\nTraffic a second, with headers and housekeeping:")?;
         let width = self.busiest.iter().map(|it| it.site.len()).max().unwrap_or(0).max("site".len());
         writeln!(f, "  {:width$}  frames in   bytes in  bytes out", "site")?;
         for it in &self.busiest {
