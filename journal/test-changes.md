@@ -46,4 +46,7 @@ On mesh radio nothing is checked, and the cases are counted as unchecked.
 **(f)** For a while the check was loosened to pass seed 4802, and a review accepted that. The device really was set to A
 while it held A. (d) is the fix, and the check is as it first was.
 
+**Not yet reviewed.** `full_disks_refuse_saves…` waited for an alarm in `status`. Alarms are each keeper's own, and once the one
+that answered had never tried to write, though it showed the other two as `disk_failed`. The test now waits for two in that state.
+
 **Seeds kept out of the tests.** `fault-search.md` lists seeds that fail and are "not in the tests". They are open bugs.

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::net::{SocketAddr, TcpListener};
+use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Output, Stdio};
+use std::sync::atomic::{AtomicU8, Ordering};
 
 use poletop_node::init::Layout;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
@@ -27,16 +28,20 @@ fn poletop(folder: &Path, args: &str) -> Command {
     command
 }
 
-fn free_port() -> TcpListener {
-    TcpListener::bind("127.0.0.1:0").unwrap()
+/// A loopback address that no other cluster has, so that fixed ports are free. A port that is found free and used later
+/// may be taken meanwhile.
+fn own_address() -> Ipv4Addr {
+    static CLUSTERS: AtomicU8 = AtomicU8::new(0);
+    let [.., high, low] = std::process::id().to_be_bytes();
+    Ipv4Addr::new(127, high | 0x80, low, 200 + CLUSTERS.fetch_add(1, Ordering::Relaxed))
 }
 
 impl Cluster {
     /// With each controller's name and area.
     pub fn start(controllers: &[(&str, &str)]) -> Cluster {
-        let gateway = free_port();
+        let gateway = SocketAddr::from((own_address(), 7399));
         let (nodes, folder) = (BTreeMap::new(), tempfile::tempdir().unwrap());
-        let mut cluster = Cluster { nodes, gateway: gateway.local_addr().unwrap(), folder };
+        let mut cluster = Cluster { nodes, gateway, folder };
         cluster.write("controller.csv", "id,substation,kind,address\n");
         cluster.write("pump.csv", &format!("id,controller\np1,{}\n", controllers[0].0));
         cluster.write("first.rules", PROGRAM);
@@ -50,10 +55,9 @@ impl Cluster {
     }
 
     pub fn add(&mut self, controllers: &[(&str, &str)]) {
-        let ports: Vec<_> = controllers.iter().map(|_| free_port()).collect();
         let mut rows = fs::read_to_string(self.path("controller.csv")).unwrap();
-        for ((name, area), port) in controllers.iter().zip(ports) {
-            rows += &format!("{name},{area},substation,{}\n", port.local_addr().unwrap());
+        for (name, area) in controllers {
+            rows += &format!("{name},{area},substation,{}:{}\n", self.gateway.ip(), 7400 + rows.lines().count());
         }
         self.write("controller.csv", &rows);
         self.init();
