@@ -125,9 +125,9 @@ impl Controller {
     fn hear(&mut self, from: ControllerId, message: Message) {
         let out = &mut self.out;
         match message {
-            Message::Heartbeat { site, epoch, blind, ticks } => {
+            Message::Heartbeat { site, epoch, health, ticks } => {
                 match self.sites.get_mut(&site.unwrap_or(from.home_site())) {
-                    Some(site) => site.hear_heartbeat(from, epoch, blind, ticks, out),
+                    Some(site) => site.hear_heartbeat(from, epoch, health, ticks, out),
                     None => {
                         out.behind = true;
                         self.stock.sources.hear_of_host(from);
@@ -139,6 +139,12 @@ impl Controller {
                 // It may be about to take a site from us for want of one heartbeat.
                 self.sites.values().for_each(|site| site.send_heartbeat(from, false, out));
             }
+            Message::Seek(site) => {
+                if self.sites.get(&site).is_some_and(Site::is_held) {
+                    out.send(from, Message::Found(site));
+                }
+            }
+            Message::Found(neighbour) => self.sites.values_mut().for_each(|site| site.hear_found(from, neighbour)),
             Message::Have(theirs) => self.stock.hear_have(from, theirs, out),
             Message::Stocked { is_empty, newer } => self.stock.hear_stocked(from, is_empty, &newer, out),
             Message::Offers(offers) => self.stock.hear_offers(from, &offers, false, out),

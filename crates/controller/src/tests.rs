@@ -6,7 +6,7 @@ use poletop_language::Grid;
 
 use super::*;
 use crate::time::Stamp;
-use crate::wire::{Channel, Flags, Frame, GREETING, Greeting, encode, tag};
+use crate::wire::{Channel, Flags, Frame, GREETING, Greeting, Health, encode, tag};
 
 const PROGRAM: &str = "table bus(id; controller) at controller.
     input voltage(bus; pu: number) at bus optional.
@@ -113,7 +113,7 @@ fn an_answer_for_anothers_parent_is_refused_and_counted() {
 fn a_heartbeat_for_anothers_site_is_refused_and_counted() {
     let mut victim = Victim::new(true);
     let (site, forged) = (victim.slice.label.site, victim.controller.counters().forged);
-    let message = Message::Heartbeat { site: Some(site), epoch: Epoch(99), blind: false, ticks: 1 };
+    let message = Message::Heartbeat { site: Some(site), epoch: Epoch(99), health: Health::Well, ticks: 1 };
     victim.say(NOW, thief(), &message);
     assert_eq!((victim.site().is_held(), victim.controller.counters().forged), (true, forged + 1));
     victim.say(NOW, victim.host_of(site), &message);

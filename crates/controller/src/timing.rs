@@ -69,6 +69,8 @@ pub const SIGN_OF_LIFE: Duration = ms(230);
 pub const QUIET: Duration = ms(310);
 /// With no device to ask, a standby pings a silent holder for this much longer.
 pub const NO_WITNESS: Duration = ms(200);
+/// A holder that has been out of touch this long asks to be relieved. A neighbour's takeover is over well before.
+pub const STRANDED: Duration = ms(1_000);
 /// A site that nobody has held yet is left to its home for this long.
 pub const HOME_FIRST: Duration = ms(2_000);
 /// How long a home must have been undisturbed to take its site back. Doubles each time that it soon loses it again.

@@ -47,7 +47,7 @@ pub enum Message {
     Heartbeat {
         site: Option<SiteId>,
         epoch: Epoch,
-        blind: bool,
+        health: Health,
         /// Until the next.
         ticks: u8,
     },
@@ -76,12 +76,26 @@ pub enum Message {
         count: u16,
         bytes: Vec<u8>,
     },
+
+    /// Answered by `Found`, and only by the site's holder.
+    Seek(SiteId),
+    Found(SiteId),
 }
 
 impl Message {
     pub fn is_frame(&self) -> bool {
         matches!(self, Message::Up(_) | Message::Down(..))
     }
+}
+
+/// What a holder says of itself.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Health {
+    Well,
+    /// It does not hear its devices.
+    Blind,
+    /// It hears its devices, but has long been out of touch with its tree.
+    Stranded,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

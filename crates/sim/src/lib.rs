@@ -14,6 +14,7 @@ mod story;
 mod transport;
 mod world;
 
+use poletop_plan::ControllerId;
 use poletop_record::Record;
 use poletop_scenario::Scenario;
 
@@ -23,6 +24,8 @@ pub struct Options {
     pub time_controllers: bool,
     /// Standbys may not ask devices about a holder, as with SunSpec. The gateways still fence.
     pub no_witnesses: bool,
+    /// Two controllers that never hear each other, though both hear everyone else. No scenario can say that.
+    pub dead_link: Option<[ControllerId; 2]>,
 }
 
 /// Fails if the grid or the first program is refused, or if a save is acknowledged before it is on two disks. All else

@@ -54,9 +54,11 @@ impl World {
         let routes = crate::board::routes(scenario, options.no_witnesses);
         let mut boards: Vec<_> =
             (0..ids.len()).map(|row| Board::new(row, roster, scenario, &routes, &mut random)).collect();
+        let dead_link = (0..ids.len()).filter(|&row| options.dead_link.is_some_and(|ends| ends.contains(&ids[row])));
+        let network = Network::new(&members, scenario.links, random.u64(..));
         let mut around = Surroundings {
             agenda: Agenda::default(),
-            transport: Transport::new(Network::new(&members, scenario.links, random.u64(..)), ids.len()),
+            transport: Transport::new(network, ids.len(), dead_link.collect()),
             random,
             field: Some(Field::new(Plant::new(scenario)?, members)),
             compiling: Compiling::new(scenario),

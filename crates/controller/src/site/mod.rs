@@ -1,5 +1,6 @@
 //! A site that this controller may host: held, with its parts running, or watched as a standby.
 
+mod inquiry;
 mod standby;
 mod survey;
 
@@ -7,14 +8,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_device::{Epoch, FromDevice};
-use poletop_plan::{ControllerId, Slice};
+use poletop_plan::{ControllerId, SiteId, Slice};
 use standby::Standby;
 
 use crate::devices::{Devices, Event, User};
 use crate::outside::Outside;
-use crate::timing::{LONGEST_SETTLE, SETTLE, TICKS_PER_HEARTBEAT};
+use crate::timing::{LONGEST_SETTLE, SETTLE, STRANDED, TICKS_PER_HEARTBEAT};
 use crate::tree::{Host, Node};
-use crate::wire::Message;
+use crate::wire::{Health, Message};
 use crate::{Instant, LinkId, Remote, Routes};
 
 /// The standings that a holder leaves with its devices, for standbys to see.
@@ -39,6 +40,7 @@ enum Role {
 struct Holding {
     epoch: Epoch,
     since: Instant,
+    last_in_touch: Instant,
     /// Older plans first.
     nodes: Vec<Node>,
 }
@@ -104,7 +106,7 @@ impl Site {
     /// A host that has had no word from the devices may be the one that is cut off, and its claims may land long
     /// after. So it bids too low to displace anyone, and raises its bid if they answer that the holder is gone.
     fn take_over(&mut self, is_guess: bool, out: &mut Outside) {
-        let mut holding = Holding { epoch: Epoch(0), since: out.now, nodes: Vec::new() };
+        let mut holding = Holding { epoch: Epoch(0), since: out.now, last_in_touch: out.now, nodes: Vec::new() };
         holding.run(&self.slice, out);
         self.role = Role::Holder(holding);
         out.counters.takeovers += u64::from(self.slice.label.site.home() != out.me);
@@ -157,13 +159,13 @@ impl Site {
         let (Role::Holder(holding), label) = (&self.role, &self.slice.label) else { return };
         if to != out.me && label.hosts.contains(&to) {
             let site = Some(label.site).filter(|site| site.home() != out.me);
-            let blind = self.devices.is_blind(out.now);
+            let health = holding.health(out.now, &self.devices);
             let ticks = holding.ticks_per_heartbeat(to);
-            out.send_copies(to, Message::Heartbeat { site, epoch: holding.epoch, blind, ticks }, twice);
+            out.send_copies(to, Message::Heartbeat { site, epoch: holding.epoch, health, ticks }, twice);
         }
     }
 
-    pub fn hear_heartbeat(&mut self, from: ControllerId, epoch: Epoch, blind: bool, ticks: u8, out: &mut Outside) {
+    pub fn hear_heartbeat(&mut self, from: ControllerId, epoch: Epoch, health: Health, ticks: u8, out: &mut Outside) {
         if !self.slice.label.hosts.contains(&from) {
             out.counters.forged += 1;
             return;
@@ -171,7 +173,7 @@ impl Site {
         self.highest_epoch = self.highest_epoch.max(epoch);
         if let Role::Holder(holding) = &self.role {
             // Of two holders, the one that hears its devices stays, and otherwise the one with the higher epoch.
-            let (ours, theirs) = ((!self.devices.is_blind(out.now), holding.epoch), (!blind, epoch));
+            let (ours, theirs) = ((!self.devices.is_blind(out.now), holding.epoch), (health != Health::Blind, epoch));
             if theirs > ours {
                 self.give_way(out);
             } else if epoch > holding.epoch {
@@ -179,7 +181,16 @@ impl Site {
             }
         }
         if let Role::Standby(standby) = &mut self.role {
-            standby.hear_heartbeat(out.now, from, blind, ticks);
+            standby.hear_heartbeat(out.now, from, health, ticks);
+        }
+    }
+
+    /// The sender says that it holds that site.
+    pub fn hear_found(&mut self, from: ControllerId, neighbour: SiteId) {
+        if let Role::Standby(standby) = &mut self.role
+            && self.slice.neighbours.get(&neighbour).is_some_and(|hosts| hosts.contains(&from))
+        {
+            standby.hear_found(neighbour);
         }
     }
 
@@ -233,7 +244,11 @@ impl Site {
         if let Role::Holder(holding) = &mut self.role {
             let mut host = Host { epoch: holding.epoch, devices: &mut self.devices, out };
             holding.nodes.iter_mut().for_each(|node| node.advance(&mut host));
-            self.devices.set_standing(if holding.is_in_touch(out) { IN_TOUCH } else { OUT_OF_TOUCH });
+            let is_in_touch = holding.is_in_touch(out);
+            if is_in_touch {
+                holding.last_in_touch = out.now;
+            }
+            self.devices.set_standing(if is_in_touch { IN_TOUCH } else { OUT_OF_TOUCH });
         }
         if let Some(tick) = out.tick {
             self.retire_finished_parts(out);
@@ -270,6 +285,16 @@ impl Holding {
     fn ticks_per_heartbeat(&self, to: ControllerId) -> u8 {
         let is_worth_it = |node: &Node| !node.part.children.is_empty() || node.reports_to(to);
         if self.nodes.iter().any(is_worth_it) { 1 } else { TICKS_PER_HEARTBEAT }
+    }
+
+    fn health(&self, now: Instant, devices: &Devices) -> Health {
+        if devices.is_blind(now) {
+            Health::Blind
+        } else if now - self.last_in_touch > STRANDED {
+            Health::Stranded
+        } else {
+            Health::Well
+        }
     }
 
     fn is_in_touch(&self, out: &mut Outside) -> bool {

@@ -8,21 +8,15 @@
 use std::time::Duration;
 
 use poletop_device::Holder;
-use poletop_plan::{ControllerId, Slice};
+use poletop_plan::{ControllerId, SiteId, Slice};
 
 use super::OUT_OF_TOUCH;
+use super::inquiry::{Inquiry, Share, Testimony};
 use crate::Instant;
-use crate::devices::{Devices, is_alive};
+use crate::devices::Devices;
 use crate::outside::Outside;
-use crate::time::Stamp;
-use crate::timing::{HOME_FIRST, LATE, NO_WITNESS, RESEND, SETTLE, STAGGER, SUSPICION, TICK};
-use crate::wire::Message;
-
-/// Of a site's neighbours, how many stand for the rest when a host asks whether it can reach the tree.
-const SAMPLE: usize = 7;
-
-/// A host that is in touch has had its pings answered well within this.
-const LONG_UNREACHED: Duration = Duration::from_secs(1);
+use crate::timing::{HOME_FIRST, LATE, NO_WITNESS, SETTLE, STAGGER, SUSPICION, TICK};
+use crate::wire::Health;
 
 pub struct Standby {
     since: Instant,
@@ -31,6 +25,7 @@ pub struct Standby {
     heard: Option<(ControllerId, Instant)>,
     /// How long after the latest the next is overdue.
     overdue_after: Duration,
+    is_holder_stranded: bool,
     /// Since when the holder's heartbeats have come without a break.
     unbroken_since: Instant,
     /// Before this, a live holder is left alone.
@@ -38,15 +33,14 @@ pub struct Standby {
     inquiry: Option<Inquiry>,
 }
 
-struct Inquiry {
-    began: Instant,
-    ask_at: Instant,
-    /// What a device last said of the holder, and when.
-    seen: Option<(Option<Holder>, Instant)>,
-    /// When this host began to find out whether it can reach the tree itself.
-    canvassing: Option<Instant>,
-    /// The last moment at which it had long been unable to.
-    isolated: Option<Instant>,
+/// Why a host looks into taking the site.
+enum Motive {
+    /// The holder's heartbeat is overdue.
+    Silence,
+    /// The holder says that it cannot reach its tree.
+    Rescue,
+    /// The holder is well, but this is the site's home.
+    Homecoming,
 }
 
 impl Standby {
@@ -56,6 +50,7 @@ impl Standby {
             heard_well: None,
             heard: None,
             overdue_after: SUSPICION,
+            is_holder_stranded: false,
             unbroken_since: now,
             settled_at,
             inquiry: None,
@@ -67,133 +62,103 @@ impl Standby {
         Standby { heard_well: Some(now), ..Standby::new(now, settled_at) }
     }
 
-    pub fn hear_heartbeat(&mut self, now: Instant, from: ControllerId, blind: bool, ticks: u8) {
+    pub fn hear_heartbeat(&mut self, now: Instant, from: ControllerId, health: Health, ticks: u8) {
         self.overdue_after = (TICK * ticks.into() + LATE).min(SUSPICION);
         if now - self.heard.map_or(self.since, |(_, at)| at) > SUSPICION * 2 {
             self.unbroken_since = now;
         }
         self.heard = Some((from, now));
-        if !blind {
+        self.is_holder_stranded = health == Health::Stranded;
+        if health != Health::Blind {
             self.heard_well = Some(now);
         }
     }
 
     pub fn hear_witness(&mut self, now: Instant, holder: Option<Holder>) {
-        if let Some(inquiry) = &mut self.inquiry {
-            inquiry.seen = Some((holder, now));
-        }
+        self.inquiry.iter_mut().for_each(|inquiry| inquiry.hear_witness(now, holder));
+    }
+
+    pub fn hear_found(&mut self, neighbour: SiteId) {
+        self.inquiry.iter_mut().for_each(|inquiry| inquiry.hear_found(neighbour));
     }
 
     pub fn has_witnessed(&self, now: Instant) -> bool {
-        self.inquiry.as_ref().is_some_and(|inquiry| inquiry.testimony(now).is_some())
+        self.inquiry.as_ref().is_some_and(|inquiry| !matches!(inquiry.testimony(now), Testimony::Nothing))
     }
 
     pub fn should_take_over(&mut self, slice: &Slice, devices: &mut Devices, out: &mut Outside) -> bool {
-        let (now, hosts) = (out.now, &slice.label.hosts);
-        let is_first = hosts.first() == Some(&out.me);
-        let holder = self.heard.map(|(holder, _)| holder);
-        let ahead = hosts.iter().take_while(|&&host| host != out.me).filter(|&&host| Some(host) != holder).count();
-        let overdue = self.heard_well.map_or(self.since, |heard| heard + self.overdue_after) + STAGGER * ahead as u32;
-        let is_silent = out.due(overdue);
-        // A home whose link keeps breaking would only lose the site again.
-        if !(is_silent || is_first && out.due(self.settled_at.max(self.unbroken_since + SETTLE))) {
-            self.inquiry = None;
-            return false;
+        let inquiry = self.inquiry.take();
+        let Some(motive) = self.motive(slice, out) else { return false };
+        let mut inquiry = inquiry.unwrap_or_else(|| Inquiry::new(out.now));
+        if let Testimony::Alive(holder) = inquiry.testimony(out.now) {
+            out.behind |= holder.claimant.revision > slice.label.revision;
         }
-        let inquiry = self.inquiry.get_or_insert(Inquiry {
-            began: now,
-            ask_at: now,
-            seen: None,
-            canvassing: None,
-            isolated: None,
-        });
-        let is_settled = now >= self.settled_at;
-        let nobody_came_first = is_first || self.heard_well.is_some() || out.due(self.since + HOME_FIRST);
-
-        let verdict = match inquiry.testimony(now) {
-            Some(Some(holder)) if !is_alive(&holder) => true,
-            Some(None) => is_silent && nobody_came_first,
-            // Handing back, or taking over from a holder that is cut off. Either needs a slice as new as the holder's.
-            Some(Some(holder)) => {
-                out.behind |= holder.claimant.revision > slice.label.revision;
-                let would_do_better = if is_silent { holder.standing == OUT_OF_TOUCH } else { is_first };
-                let is_up_to_date = is_silent || holder.claimant.revision <= slice.label.revision;
-                would_do_better && is_up_to_date && is_settled && inquiry.reaches_tree(slice, is_silent, out)
-            }
-            None if !is_silent => !devices.has_witness() && inquiry.reaches_tree(slice, false, out),
-            None => {
-                let is_gone = self.heard.is_none_or(|(_, at)| out.due(at + SUSPICION));
-                // A device's word is worth waiting for, and a link to it may only just be opening.
-                let wait = if devices.has_witness() { NO_WITNESS * 3 } else { NO_WITNESS };
-                let is_unopposed = is_first && self.heard.is_none() && !devices.has_witness();
-                let began = self.heard.map_or(inquiry.began, |(_, at)| inquiry.began.max(at + SUSPICION));
-                let is_worth_asking = is_gone && nobody_came_first && out.due(began + wait - NO_WITNESS);
-                is_unopposed && self.heard_well.is_none()
-                    || is_worth_asking && inquiry.reaches_tree(slice, true, out) && out.due(began + wait)
-            }
+        let verdict = match motive {
+            Motive::Silence => self.should_replace(&mut inquiry, slice, devices, out),
+            Motive::Rescue => should_relieve(&mut inquiry, Share::Half, slice, devices, out),
+            Motive::Homecoming => should_relieve(&mut inquiry, Share::All, slice, devices, out),
         };
         if !verdict {
             inquiry.ask(slice, devices, out);
         }
+        self.inquiry = Some(inquiry);
         verdict
     }
-}
 
-impl Inquiry {
-    /// What a device has just said of the holder.
-    fn testimony(&self, now: Instant) -> Option<Option<Holder>> {
-        self.seen.filter(|&(_, at)| now - at < TICK * 2).map(|(holder, _)| holder)
+    fn motive(&self, slice: &Slice, out: &mut Outside) -> Option<Motive> {
+        let holder = self.heard.map(|(holder, _)| holder);
+        let ahead = slice.label.hosts.iter().take_while(|&&host| host != out.me).filter(|&&host| Some(host) != holder);
+        let overdue =
+            self.heard_well.map_or(self.since, |heard| heard + self.overdue_after) + STAGGER * ahead.count() as u32;
+        if out.due(overdue) {
+            return Some(Motive::Silence);
+        }
+        if self.is_holder_stranded && out.due(self.settled_at) {
+            return Some(Motive::Rescue);
+        }
+        // A home whose link keeps breaking would only lose the site again.
+        let is_steady = is_first(slice, out) && out.due(self.settled_at.max(self.unbroken_since + SETTLE));
+        is_steady.then_some(Motive::Homecoming)
     }
 
-    /// Quickly while a failure may be fresh, and then at leisure.
-    fn ask(&mut self, slice: &Slice, devices: &mut Devices, out: &mut Outside) {
-        if !out.due(self.ask_at) {
-            return;
-        }
-        let elapsed = out.now - self.canvassing.unwrap_or(self.began);
-        self.ask_at = out.now + (elapsed / 4).clamp(RESEND, TICK);
-        out.due(self.ask_at);
-        devices.peek();
-        if let Some(since) = self.canvassing {
-            let unreached = sample(slice).filter(|hosts| !any_answered(hosts, since, out)).flatten();
-            let others = slice.label.hosts.iter().chain(&slice.label.depots);
-            let to_ping: Vec<_> =
-                unreached.chain(others).filter(|&&peer| !out.peers.has_answered(peer, since)).collect();
-            for &peer in to_ping {
-                out.send(peer, Message::Ping(Stamp::of(out.now)));
+    /// Of a holder whose heartbeats have stopped, or never came.
+    fn should_replace(&self, inquiry: &mut Inquiry, slice: &Slice, devices: &Devices, out: &mut Outside) -> bool {
+        let is_our_turn = is_first(slice, out) || self.heard_well.is_some() || out.due(self.since + HOME_FIRST);
+        match inquiry.testimony(out.now) {
+            Testimony::Gone => true,
+            Testimony::NeverHeld => is_our_turn,
+            Testimony::Alive(holder) => {
+                holder.standing == OUT_OF_TOUCH && out.now >= self.settled_at && inquiry.is_not_cut_off(slice, out)
+            }
+            // With no device to ask and no sign of another host, the home has nothing to wait for.
+            Testimony::Nothing if is_first(slice, out) && self.has_no_rival() && !devices.has_witness() => true,
+            Testimony::Nothing => {
+                // A device's word is worth waiting for, and a link to it may only just be opening.
+                let began = self.heard.map_or(inquiry.began, |(_, at)| inquiry.began.max(at + SUSPICION));
+                let canvass_at = began + NO_WITNESS * if devices.has_witness() { 2 } else { 0 };
+                let is_worth_asking = is_our_turn && out.due(canvass_at);
+                is_worth_asking && inquiry.is_not_cut_off(slice, out) && out.due(canvass_at + NO_WITNESS)
             }
         }
     }
 
-    /// Whether at least half the site's neighbours answer, or with none, anyone in its area. If the holder is silent,
-    /// a heartbeat that was only lost is first given time to be followed by another.
-    fn reaches_tree(&mut self, slice: &Slice, holder_is_silent: bool, out: &mut Outside) -> bool {
-        // Old answers say nothing of the links as they are now.
-        self.canvassing = self.canvassing.filter(|&since| out.now - since < Duration::from_secs(3));
-        let since = *self.canvassing.get_or_insert_with(|| {
-            self.ask_at = out.now;
-            out.now
-        });
-        let me = out.me;
-        let others = || slice.label.hosts.iter().chain(&slice.label.depots).copied().filter(move |&peer| peer != me);
-        let reached = sample(slice).filter(|hosts| any_answered(hosts, since, out)).count();
-        let is_connected = others().next().is_none() || others().any(|peer| out.peers.has_answered(peer, since));
-        let reaches = if slice.neighbours.is_empty() { is_connected } else { reached * 2 >= sample(slice).count() };
-        let slowest = others().map(|peer| out.peers.round_trip(peer)).max().unwrap_or_default();
-        // To a host that was itself cut off every holder seems silent, until heartbeats have had time to come again.
-        if !reaches && out.now - self.began > LONG_UNREACHED {
-            self.isolated = Some(out.now);
-        }
-        let fair = (since + slowest * 3 / 2).max(self.isolated.map_or(since, |isolated| isolated + SUSPICION));
-        reaches && (!holder_is_silent || out.due(fair))
+    fn has_no_rival(&self) -> bool {
+        self.heard.is_none() && self.heard_well.is_none()
     }
 }
 
-/// Sites are in the order of their hashes, so the first few are a fair sample.
-fn sample(slice: &Slice) -> impl Iterator<Item = &Vec<ControllerId>> {
-    slice.neighbours.values().take(SAMPLE)
+/// Of a holder that is still heard. That needs a slice as new as its own, and a way to the site's neighbours.
+fn should_relieve(inquiry: &mut Inquiry, needed: Share, slice: &Slice, devices: &Devices, out: &mut Outside) -> bool {
+    match inquiry.testimony(out.now) {
+        Testimony::Gone => true,
+        Testimony::NeverHeld => false,
+        Testimony::Alive(holder) => {
+            holder.claimant.revision <= slice.label.revision && inquiry.finds(needed, slice, out)
+        }
+        Testimony::Nothing => !devices.has_witness() && inquiry.finds(needed, slice, out),
+    }
 }
 
-fn any_answered(hosts: &[ControllerId], since: Instant, out: &Outside) -> bool {
-    hosts.iter().any(|&host| host != out.me && out.peers.has_answered(host, since))
+fn is_first(slice: &Slice, out: &Outside) -> bool {
+    slice.label.hosts.first() == Some(&out.me)
 }

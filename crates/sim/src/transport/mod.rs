@@ -25,6 +25,8 @@ const DIAL_AGAIN: Duration = Duration::from_millis(300);
 
 pub struct Transport {
     pub network: Network,
+    /// The two boards at its ends, if there is one.
+    dead_link: Vec<usize>,
     /// By board.
     endpoints: Vec<Endpoint>,
     transfers: BTreeMap<TransferId, Transfer>,
@@ -82,9 +84,9 @@ pub enum Message {
 }
 
 impl Transport {
-    pub fn new(network: Network, boards: usize) -> Transport {
+    pub fn new(network: Network, boards: usize, dead_link: Vec<usize>) -> Transport {
         let endpoints = (0..boards).map(|_| Endpoint::default()).collect();
-        Transport { network, endpoints, transfers: BTreeMap::new(), transfers_begun: 0 }
+        Transport { network, dead_link, endpoints, transfers: BTreeMap::new(), transfers_begun: 0 }
     }
 
     /// The board's process has ended, and its next will be this one.
@@ -124,6 +126,9 @@ impl Transport {
     }
 
     fn emit(&mut self, from: usize, to: Incarnation, length: usize, content: Content, agenda: &mut Agenda) {
+        if self.dead_link == [from.min(to.board), from.max(to.board)] {
+            return;
+        }
         let bytes = length + OVERHEAD - HEADER_BYTES;
         let packet =
             Packet { from: Incarnation { board: from, start: self.endpoints[from].start }, to, bytes, content };

@@ -2,6 +2,7 @@
 
 mod cases;
 mod changes;
+mod dead_link;
 mod keepers;
 mod outcome;
 mod programs;

@@ -1,0 +1,162 @@
+//! What a host finds out before it takes a site: what the devices say of the holder, and whom it can reach itself.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use poletop_device::Holder;
+use poletop_plan::{ControllerId, SiteId, Slice};
+
+use crate::Instant;
+use crate::devices::{Devices, is_alive};
+use crate::outside::Outside;
+use crate::time::Stamp;
+use crate::timing::{RESEND, SUSPICION, TICK};
+use crate::wire::Message;
+
+/// Of a site's neighbours, how many stand for the rest when a host asks whether it can reach the tree.
+const SAMPLE: usize = 7;
+/// A host that is in touch has had its pings answered well within this.
+const LONG_UNREACHED: Duration = Duration::from_secs(1);
+/// Older answers say nothing of the links as they are now.
+const CANVASS_LIFE: Duration = Duration::from_secs(3);
+/// A neighbour whose holder has not been found in this time may have none.
+const LONG_SOUGHT: Duration = Duration::from_secs(10);
+
+pub struct Inquiry {
+    pub began: Instant,
+    ask_at: Instant,
+    /// What a device last said of the holder, and when.
+    seen: Option<(Option<Holder>, Instant)>,
+    canvass: Option<Canvass>,
+    /// The last moment at which this host had long been unable to reach the tree.
+    isolated: Option<Instant>,
+}
+
+/// One attempt to find out whether this host can reach the tree.
+struct Canvass {
+    since: Instant,
+    /// The neighbours whose holders have answered, if they are being sought.
+    found: Option<BTreeSet<SiteId>>,
+}
+
+/// What a device has just said of the holder.
+pub enum Testimony {
+    Nothing,
+    NeverHeld,
+    Gone,
+    Alive(Holder),
+}
+
+/// Of a site's neighbours.
+pub enum Share {
+    /// More than a stranded holder reaches.
+    Half,
+    /// As many as a sound holder reaches. One child that goes unheard can put a whole scope into fail-safe.
+    All,
+}
+
+impl Inquiry {
+    pub fn new(now: Instant) -> Inquiry {
+        Inquiry { began: now, ask_at: now, seen: None, canvass: None, isolated: None }
+    }
+
+    pub fn hear_witness(&mut self, now: Instant, holder: Option<Holder>) {
+        self.seen = Some((holder, now));
+    }
+
+    pub fn hear_found(&mut self, neighbour: SiteId) {
+        if let Some(Canvass { found: Some(found), .. }) = &mut self.canvass {
+            found.insert(neighbour);
+        }
+    }
+
+    pub fn testimony(&self, now: Instant) -> Testimony {
+        match self.seen.filter(|&(_, at)| now - at < TICK * 2) {
+            None => Testimony::Nothing,
+            Some((None, _)) => Testimony::NeverHeld,
+            Some((Some(holder), _)) if is_alive(&holder) => Testimony::Alive(holder),
+            Some(_) => Testimony::Gone,
+        }
+    }
+
+    /// Quickly while a failure may be fresh, and then at leisure.
+    pub fn ask(&mut self, slice: &Slice, devices: &mut Devices, out: &mut Outside) {
+        if !out.due(self.ask_at) {
+            return;
+        }
+        let elapsed = out.now - self.canvass.as_ref().map_or(self.began, |canvass| canvass.since);
+        self.ask_at = out.now + (elapsed / 4).clamp(RESEND, TICK);
+        out.due(self.ask_at);
+        devices.peek();
+        self.canvass.iter().for_each(|canvass| canvass.ask(slice, out));
+    }
+
+    /// Whether this host reaches the tree, and a heartbeat that was only lost has had time to be followed by another.
+    pub fn is_not_cut_off(&mut self, slice: &Slice, out: &mut Outside) -> bool {
+        let canvass = self.canvass(out.now);
+        let (since, reaches) = (canvass.since, canvass.reaches_tree(slice, out));
+        // To a host that was itself cut off every holder seems silent, until heartbeats have had time to come again.
+        if !reaches && out.now - self.began > LONG_UNREACHED {
+            self.isolated = Some(out.now);
+        }
+        let slowest = others(slice, out.me).map(|peer| out.peers.round_trip(peer)).max().unwrap_or_default();
+        let fair = (since + slowest * 3 / 2).max(self.isolated.map_or(since, |isolated| isolated + SUSPICION));
+        reaches && out.due(fair)
+    }
+
+    /// Whether this host reaches the present holders of so many neighbours.
+    pub fn finds(&mut self, share: Share, slice: &Slice, out: &Outside) -> bool {
+        let neighbours = slice.neighbours.len();
+        let needed = match share {
+            Share::All if out.now - self.began < LONG_SOUGHT => neighbours,
+            Share::All | Share::Half => neighbours.div_ceil(2),
+        };
+        let canvass = self.canvass(out.now);
+        canvass.found.get_or_insert_default().len() >= needed && (neighbours > 0 || canvass.reaches_tree(slice, out))
+    }
+
+    fn canvass(&mut self, now: Instant) -> &mut Canvass {
+        self.canvass.take_if(|canvass| now - canvass.since >= CANVASS_LIFE);
+        self.canvass.get_or_insert_with(|| {
+            self.ask_at = now;
+            Canvass { since: now, found: None }
+        })
+    }
+}
+
+impl Canvass {
+    fn ask(&self, slice: &Slice, out: &mut Outside) {
+        let unreached = sample(slice).filter(|hosts| !self.has_reached(hosts, out)).flatten().copied();
+        let to_ping = unreached.chain(others(slice, out.me)).filter(|&peer| !out.peers.has_answered(peer, self.since));
+        for peer in to_ping.collect::<Vec<_>>() {
+            out.send(peer, Message::Ping(Stamp::of(out.now)));
+        }
+        let Some(found) = &self.found else { return };
+        for (&site, hosts) in slice.neighbours.iter().filter(|(site, _)| !found.contains(site)) {
+            hosts.iter().for_each(|&host| out.send(host, Message::Seek(site)));
+        }
+    }
+
+    /// Whether at least half the site's neighbours answer, from any host. With no neighbours, anyone in its area will do.
+    fn reaches_tree(&self, slice: &Slice, out: &Outside) -> bool {
+        if slice.neighbours.is_empty() {
+            let others: Vec<_> = others(slice, out.me).collect();
+            return others.is_empty() || self.has_reached(&others, out);
+        }
+        sample(slice).filter(|hosts| self.has_reached(hosts, out)).count() * 2 >= sample(slice).count()
+    }
+
+    fn has_reached(&self, any_of: &[ControllerId], out: &Outside) -> bool {
+        any_of.iter().any(|&peer| peer != out.me && out.peers.has_answered(peer, self.since))
+    }
+}
+
+/// Sites are in the order of their hashes, so the first few are a fair sample.
+fn sample(slice: &Slice) -> impl Iterator<Item = &Vec<ControllerId>> {
+    slice.neighbours.values().take(SAMPLE)
+}
+
+/// The site's other hosts, and its depots.
+fn others(slice: &Slice, me: ControllerId) -> impl Iterator<Item = ControllerId> {
+    slice.label.hosts.iter().chain(&slice.label.depots).copied().filter(move |&peer| peer != me)
+}

@@ -1,0 +1,38 @@
+//! One link is dead, and both its ends still reach everyone else. The root of f1's tree is p3, and p4 is a child.
+
+use poletop_plan::ControllerId;
+use poletop_sim::Options;
+
+use crate::outcome::Outcome;
+use crate::stage::{KILL, Stage, named};
+
+fn play(stage: Stage, dead_link: [&str; 2]) -> Outcome {
+    stage.play_with(Options { dead_link: Some(dead_link.map(ControllerId::of)), ..Options::default() })
+}
+
+#[test]
+fn a_root_does_not_take_its_site_back_while_it_cannot_reach_the_holder_of_one_child() {
+    let stage = Stage::village("probe", 14.0);
+    let hosts = stage.hosts("p4");
+    let stage = stage.fault(1.0, KILL, named(&["p3"]), 2.0).fault(2.5, KILL, named(&["p4"]), 5.0);
+    let outcome = play(stage, ["p3", &hosts[1]]);
+    outcome.assert_no_failsafe();
+    assert_eq!(outcome.writers(outcome.inverters("controller", "p3")[0]).last(), Some(&"p3"));
+}
+
+#[test]
+fn a_child_that_cannot_reach_its_root_loses_its_site_and_does_not_take_it_back() {
+    let outcome = play(Stage::village("probe", 30.0), ["p3", "p4"]);
+    outcome.assert_no_failsafe();
+    let spells = outcome.spells(outcome.inverters("controller", "p4")[0]);
+    assert!(matches!(spells[..], [(standby, _)] if standby != "p4"), "{spells:?}");
+}
+
+#[test]
+fn a_child_that_cannot_reach_the_standby_of_its_root_loses_its_site_until_the_root_is_back() {
+    let stage = Stage::village("probe", 20.0);
+    let hosts = stage.hosts("p3");
+    let outcome = play(stage.fault(2.0, KILL, named(&["p3"]), 10.0), [&hosts[1], "p4"]);
+    let spells = outcome.spells(outcome.inverters("controller", "p4")[0]);
+    assert!(matches!(spells[..], [("p4", _), (_, ..5.0), ("p4", 12.0..)]), "{spells:?}");
+}
