@@ -15,7 +15,7 @@ use crate::{Action, Keeper};
 
 const HEARTBEAT_TICKS: usize = 5;
 /// Long enough for a heartbeat to be lost and sent again twice on a link with a round trip of 400 ms.
-pub const ELECTION_TICKS: Range<usize> = 20..35;
+const ELECTION_TICKS: Range<usize> = 20..35;
 const SNAPSHOT_WAIT: Duration = Duration::from_secs(2);
 
 pub fn member(incarnation: Incarnation, log: Log) -> RawNode<Log> {
@@ -44,11 +44,7 @@ impl Keeper {
     }
 
     pub(crate) fn tick_raft(&mut self) {
-        // Raft draws its timeouts from the system, which would make a simulation unrepeatable.
-        if self.raft.raft.election_elapsed == 0 {
-            self.election_ticks = self.random.usize(ELECTION_TICKS);
-        }
-        self.raft.raft.set_randomized_election_timeout(self.election_ticks);
+        self.raft.raft.set_randomized_election_timeout(self.election_ticks());
         // Heartbeats keep their rate, and a silent leader is doubted as soon as ever: a pre-vote harms nothing.
         let is_following = !self.is_leader() && self.raft.raft.leader_id != raft::INVALID_ID;
         let elapsed = &mut self.raft.raft.election_elapsed;
@@ -60,6 +56,17 @@ impl Keeper {
             self.led_at = Some(self.now);
             self.retry_snapshots();
         }
+    }
+
+    /// Those who might stand take turns, as far apart as can be. On slow links, random timeouts often split the vote.
+    fn election_ticks(&self) -> usize {
+        let (me, leader) = (self.incarnation(), Incarnation(self.raft.raft.leader_id));
+        let seats = self.ledger().seats.voters.iter();
+        let rivals = seats.filter(|seat| ![me, leader].contains(&seat.holder) && !self.is_vacant(seat));
+        let turn = rivals.clone().filter(|rival| rival.holder < me).count();
+        // At the very first tick, the others may still be loyal to the leader.
+        let (first, last) = (ELECTION_TICKS.start + 1, ELECTION_TICKS.end - 1);
+        first + (last - first) * turn / rivals.count().max(1)
     }
 
     pub(crate) fn tick_courier(&mut self) {

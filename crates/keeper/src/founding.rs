@@ -42,6 +42,8 @@ impl Keeper {
         if let Some(founding) = &self.founding {
             if self.now - founding.began > PLEDGE_LASTS + self.stagger() {
                 self.step_out();
+            } else if self.has_lost_a_pledge() {
+                self.call_for_pledges();
             } else {
                 self.advance_founding();
             }
@@ -57,6 +59,11 @@ impl Keeper {
             return;
         }
         self.could_found_since = None;
+    }
+
+    /// A keeper that pledged and then restarted has used up this era's number, and can pledge only to a later one.
+    fn has_lost_a_pledge(&self) -> bool {
+        self.reports().any(|(_, report)| report.standing == Standing::Outside && report.promised >= self.promised)
     }
 
     /// How long to leave it to others, if this keeper could found an era now.

@@ -63,7 +63,6 @@ pub struct Keeper {
     clock: Clock,
     /// Its log is empty while `outside` is there.
     raft: RawNode<Log>,
-    election_ticks: usize,
     pace: Pace,
     /// There until this incarnation has a leader's snapshot, or founds an era.
     outside: Option<Outside>,
@@ -118,7 +117,6 @@ impl Keeper {
             clock: Clock::new(now, wall, found.mark),
             raft: consensus::member(Incarnation::draw(&mut random), Log::default()),
             random,
-            election_ticks: consensus::ELECTION_TICKS.start,
             pace: Pace::default(),
             outside: Some(Outside::new(found.remnant)),
             founding: None,

@@ -95,12 +95,22 @@ impl Keeper {
                 holder: ledger.seats.holder_of(towards),
             },
             _ if self.has_leader() => Standing::Following,
-            None => Standing::Electing { stuck: self.now - self.content_at >= STUCK_AFTER },
+            None => Standing::Electing { stuck: self.now - self.content_at >= STUCK_AFTER || !self.could_be_elected() },
             Some(Outside { offered_to: Some(founder), pledged_at: Some(_), .. }) => {
                 Standing::Pledged { founder: *founder }
             }
             Some(_) => Standing::Outside,
         }
+    }
+
+    /// By its own seats. Those of a keeper with a longer log may be newer, and promise an election that cannot happen.
+    fn could_be_elected(&self) -> bool {
+        self.ledger().seats.can_elect(|seat| !self.is_vacant(seat))
+    }
+
+    /// Whether the seat's keeper has been heard as another incarnation.
+    pub(crate) fn is_vacant(&self, seat: &Seat) -> bool {
+        self.reports().any(|(keeper, report)| keeper == seat.keeper.id() && report.incarnation != seat.holder)
     }
 
     pub(crate) fn report(&self, towards: ControllerId) -> Report {

@@ -58,3 +58,29 @@ fn the_planner_knows_that_four_harsh_hops_are_too_many() {
 fn keepers_do_not_wait_for_an_election_that_cannot_be_won() {
     pass(&[742, 2195]);
 }
+
+#[test]
+fn keepers_do_not_wait_for_an_election_that_only_the_dead_leader_thinks_possible() {
+    pass(&[15095]);
+}
+
+#[test]
+fn two_keepers_on_slow_links_do_not_split_the_vote() {
+    pass(&[1143]);
+}
+
+/// The kill must fall between the pledge and the founding, as it does for about one draw of the links in eight.
+#[test]
+fn a_founder_calls_again_when_a_pledged_keeper_restarts() {
+    for links in (1..=16).chain([7035]) {
+        let mut trial = Trial::new(7035);
+        trial.scenario.seed = links;
+        let failures = trial.judge().failures;
+        assert!(failures.is_empty(), "draw {links}: {}", failures.join("\n"));
+    }
+}
+
+#[test]
+fn seeds_that_once_converged_late_on_harsh_links() {
+    pass(&[3424, 5731, 5807, 8728, 10480]);
+}
