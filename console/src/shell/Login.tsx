@@ -11,7 +11,12 @@ export function Login() {
   const [standing, setStanding] = useState<Standing>({});
   const code = new URLSearchParams(useHash()).get("login");
   useEffect(() => {
-    if (code || !(standing.operator || standing.refusal)) enter(code).then(setStanding);
+    if (!code && (standing.operator || standing.refusal)) return;
+    enter(code).then((entered) => {
+      setStanding(entered);
+      // Any sooner, this would enter a second time with no code, and that answer could hide why the link was refused.
+      if (code) location.replace("#/grid");
+    });
   }, [code]);
   useEffect(() => {
     const leave = () => setStanding((last) => (last.operator ? { refusal: "You are logged out." } : last));
@@ -37,10 +42,7 @@ export function Login() {
 /** A used link does no harm in a browser that is logged in already. */
 async function enter(code: string | null): Promise<Standing> {
   let refusal: string | undefined;
-  if (code) {
-    await logIn(code).catch((error) => (refusal = error.message));
-    location.replace("#/grid");
-  }
+  if (code) await logIn(code).catch((error) => (refusal = error.message));
   return call<Operator>("GET", "/local/session").then(
     (operator) => ({ operator }),
     (error) => ({ refusal: refusal ?? error.message }),
