@@ -186,6 +186,7 @@ fn full_disks_refuse_saves_and_stop_neither_control_nor_a_takeover() {
     // The save that meets the full disk may be left in doubt, so it changes nothing. The next one is refused.
     assert!(!station.cluster.run("put cap pump=p1 kw=1 --timeout 5s").status.success());
     station.until("status", |status| status["keepers"].to_string().matches("disk_failed").count() >= 2);
+    station.until("status", |status| status["alarms"].to_string().contains("cannot be written"));
     station.cluster.assert_fails("put cap pump=p1 kw=9 --timeout 5s", 1, "disk");
 
     station.cluster.kill("d");
