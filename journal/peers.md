@@ -57,6 +57,7 @@ Central could be given standbys too, so that figure is about standbys and not ab
 Poletop's energy is within 0.3% of it. **Its bus-seconds over the limit are 1.7 to 2.5 times the ideal's, and the target is
 1.5** (three grids of 30 and 100 controllers). The cause is the links: simulated with no delay or loss it has 8.2, against 21.8
 on standard links. The program acts only once a bus is over, so each millisecond of the two hops is spent over the limit.
+[control-quality.md](control-quality.md) has what was tried.
 
 ## Textbook localization: an imitation
 
@@ -90,3 +91,4 @@ second, so it takes them every 200 ms and when `over` changes. Resends are free 
 "The last setpoint that a step changes" is clear only when the sun falls, so that no limit binds: 679 ms for `thermal` and
 943 ms for `backstop`, in simulation, with up to 200 ms of waiting for the reading. When it rises, limits feed back into the
 readings, and setpoints were still moving 4 s later. `benches/analysis steps` gives both, and when the last device first moved.
+[control-quality.md](control-quality.md) times single readings, in an open loop.

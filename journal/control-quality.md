@@ -1,0 +1,107 @@
+# Control quality, steps, and what `explain` predicts
+
+All figures are simulated, on Lakeshore at 100 controllers. Three figures in a cell are seeds 7, 8 and 9. The options
+that lost were throwaway patches, and are not in the repository. Bytes are from just before heartbeats began to go on
+every tick, unless stated.
+
+    benches/run --sim --size 100 --seed 7 --seconds 40 --with tree ideal clouds
+    benches/run --sim --size 100 --seed 7 --seconds 20 --with tree healthy held thermal backstop
+    benches/run --sim --size 100 --seed 7 thermal-readings backstop-readings
+
+## Bus-seconds over the limit: missed, because of the two hops
+
+The target is 1.5 times the ideal's. **We have 1.9, 1.7 and 1.8 times** (48.9, 40.1 and 42.1 bus-seconds). Energy is within 0.3%.
+
+First, is `ideal` fair? It has the same plant, seed and rules, and its devices report every 200 ms as ours do. It evaluates a
+feeder every 200 ms and at each crossing, and knows nothing that has not been reported. With no delay we equal it.
+
+| `clouds` | bus-seconds over the limit |
+| --- | --- |
+| `ideal` | 25.2, 23.8, 23.5 |
+| `ideal`, with its setpoints held back for 25 ms | 41.5, 28.9, 38.0 |
+| `ideal`, held back for 50 ms, the mean of two hops | 57.2, 34.2, 54.3 |
+| Poletop, with no delay or loss | 25.5, 20.8, 21.4 |
+| hops of 5 ms + 0 to 2, no loss | 27.1, 17.8, 25.3 |
+| hops of 10 ms + 0 to 5, no loss | 31.8, 29.4, 34.6 |
+| hops of 20 ms + 0 to 10, no loss | 51.1, 36.8, 41.1 |
+| standard links | 50.5, 38.6, 44.6 |
+
+So the ideal itself, given two hops and nothing else of ours, misses the target on two seeds of three, and over the three
+is no better than we are. The program acts only once a bus is over, and the voltage goes on rising until the cut arrives. We
+meet the target with hops of about 12 ms.
+
+**A guess that was mostly wrong:** that an answer is joined with a choice whose read-back limit is older than the last write,
+so that `not over` lets go of a whole cut. Ruling that out gains only 3 to 8%. Call such a write *blind*.
+
+| option | bus-seconds | and |
+| --- | --- | --- |
+| as it is | 50.5, 38.6, 44.6 | |
+| no blind write, unless it is news | 47.8, 39.7, 44.8 | |
+| the same, only just after news | 48.6, 39.1, 45.0 | |
+| no blind write that relaxes a `take min` | 46.7, 37.4, 42.4 | 0.5 to 0.9% less energy |
+| the same, only just after an urgent cut | 46.6, 37.5, 42.3 | 0.4 to 0.8% less energy |
+| a child chooses afresh after an urgent answer | 52.8, 39.2, 40.9 | |
+| no limit on urgent frames, or a burst of 8 | 50.5, 38.7, 44.6 | that budget does not bind |
+| a burst of 1 | 53.5, 39.5, 44.8 | p99 of 209 ms on one seed |
+| no step detector | 51.9, 41.2, 44.5 | 7 to 9% fewer bytes |
+| a burst of 8 steps | 51.5, 39.6, 46.4 | up to 8% more frames into the busiest |
+
+We kept none. The best still misses, and a skipped write leaves a lease 200 ms shorter, which a takeover may need. Aligning
+ticks was not tried: the ideal's are aligned, and with two hops it does no better. What could meet the target is a program
+that cuts before the limit is reached, and that would change the workload.
+
+## From a step in a reading to its last setpoint
+
+In `thermal-readings` and `backstop-readings` power is played back, so the loop is open. One inverter steps every 2 s, and
+`benches/analysis readings` counts from the moment that its device took the reading. With 28 steps a run, p99 is the slowest.
+Played readings have no noise, so the detector never misses one; a step lost in the noise waits for ticks.
+
+| | p50, ms | p99, ms | hops, at 25 ms each |
+| --- | --- | --- | --- |
+| `thermal` | 61, 68, 56 | 91, 94, 95 | 2 |
+| `backstop` | 120, 123, 116 | 150, 141, 238 | 4 |
+
+That is close to the links' own delay. A step in the **sun** is slower: it reaches 3,800 readings over 200 ms, each node
+passes it on every 100 ms, and the burst of 4 is spent before the last change has gone by. That one then waits for ticks.
+The table has the slower of two falls, from the sun to the last setpoint, in ms. *Calm* lowers the high sun from 0.9 to
+0.45, only to find the cause. The last three rows are from after the change to heartbeats.
+
+| | `thermal` | `backstop` | calm `thermal` | calm `backstop` | cost |
+| --- | --- | --- | --- | --- | --- |
+| as it is | 572, 557, 527 | 947, 1050, 816 | 567, 559, 526 | 725, 731, 838 | |
+| no detector | 699, 675, 648 | 904, 1130, 944 | 689, 675, 648 | 904, 884, 944 | 11% fewer bytes |
+| a burst of 8 | 613, 577, 547 | 965, 1050, 814 | 421, 394, 398 | 759, 834, 615 | fan-in up 4% in `healthy` |
+| no budget | 476, 577, 388 | 995, 1109, 1027 | 421, 394, 398 | 507, 834, 688 | no bound on churn |
+| gap of 25 ms above the leaves | 686, 568, 573 | 877, 946, 823 | 565, 529, 528 | 737, 827, 781 | |
+| both of those | 653, 569, 660 | 1089, 997, 1045 | 356, 368, 346 | 408, 435, 423 | `backstop`: 27% more bytes |
+| as it is | 507, 546, 527 | 816, 1208, 902 | 499, 549, 529 | 777, 847, 773 | |
+| gap of 150 ms above the leaves | 681, 399, 425 | 867, 942, 922 | 505, 454, 389 | 618, 559, 692 | a second step waits longer |
+| gap of 200 ms everywhere | 492, 533, 795 | 995, 937, 1006 | 501, 517, 481 | 787, 699, 703 | |
+
+Several options help from calm, and none clearly helps in the benchmark's own scenarios, so nothing was changed. There
+neither loop has settled when the sun falls: under `backstop`, readings were still swinging by up to 3 kW. The detector is
+built to stop being surprised by oscillation, which is probably why no budget helps. Why the loops do not settle with inverters
+that respond in 1 ms was not looked into; both programs hand out the whole error in each round.
+
+## `explain`
+
+It was up to 27% low. It counted frames and slow heartbeats, and nothing else. `compiler/src/explain/traffic.rs` now adds slice
+polls, clocks, keep-alives and fast heartbeats, from their periods and sizes. Frames out of turn depend on the readings, so one
+figure is assumed: half of the budget for steps. Resends are left out. The worst of three seeds, with today's heartbeats:
+
+| predicted against measured | frames into the busiest | bytes of the busiest | median pole |
+| --- | --- | --- | --- |
+| `healthy` | -2% | -11% | -6% |
+| `held` | +7% | 0% | +4% |
+| `thermal` | -4% | -11% | -6% |
+| `backstop` | -11% | -15% | -8% |
+
+The periods are written in both the compiler and the controller, which do not depend on each other. The benchmark's table
+shows it if they drift apart.
+
+## Half of Central's bytes: nothing cheap is left
+
+In `healthy` on seed 7, packets with a frame are 72% of the bytes, second copies 5%, lone heartbeats 14%, lone polls and their
+replies 8%, and keep-alives and acknowledgements 1% each. The mean packet has 89 bytes, of which 62 are IP, UDP and QUIC, so
+only fewer packets would matter. Polling half as often saved 0.9 to 1.4%, and would slow the repair of a missed slice; we did
+not keep it. Going from 58% to half needs about as much as all the lone heartbeats.
