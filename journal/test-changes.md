@@ -50,3 +50,37 @@ while it held A. (d) is the fix, and the check is as it first was.
 that answered had never tried to write, though it showed the other two as `disk_failed`. The test now waits for two in that state.
 
 **Seeds kept out of the tests.** `fault-search.md` lists seeds that fail and are "not in the tests". They are open bugs.
+
+## The SunSpec test, the browser test, and the independent checker
+
+| change | was the old test wrong? | was the new one as strict? |
+| --- | --- | --- |
+| (i) SunSpec: regulation must hold for 1.2 s | Yes | Stricter |
+| (j) SunSpec: a fail-safe that crosses a reversion is no repeat | Yes | **No**; narrowed |
+| (k) The browser's links went from 20 to 120 ms | Not the kill test | **Not the same test**; it now runs on both |
+| (l) `fence`: a restart ends a pause | Yes | Yes |
+| (m) `lease`: a lease may end as it begins | Yes | **No**; narrowed |
+
+All but (k) were made before their first commit, so they were checked against the code and their description, not as diffs.
+
+**(i)** One good look could be met by a limit that nobody was renewing. 1.2 s is longer than the device's timer.
+
+**(j)** The device can revert between a controller's read and its write, and no client can prevent that. But the new count excused
+the first fail-safe after a reversion however late it came, even from a controller that had read the reversion. It is now excused
+only until a controller reads the limit. Driven by hand, a device counts 0 repeats without that read and 1 with it. The test
+passed, in one run.
+
+**(k)** The delay was raised for another test, which must see a feeder over its limit. Slower links hardly make rehoming easier,
+but they change its races, and nothing was wrong with the kill test. It now also runs on a fresh cluster at 20 ms, and passed on both.
+
+That run failed elsewhere: a used login link did not say that it was used. The fault was the page's. It asked for its session a
+second time, and the later refusal replaced the first. With each answer held for 400 ms, the old page showed the wrong reason.
+The page was mended (1b19fed), and the test is unchanged.
+
+**(l)** The timeline forgets a pause at a kill, and sends no `resume`. The kill's own span covers the time until the restart, so no
+moment at which the controller could not write is let off.
+
+**(m)** `docs/device-link.md` says that a late write ends the running lease at once, and both can come in one microsecond. But the
+correction did not look for the late write, so it would also pass a write that was applied just as it expired. It now requires an
+`expired` write to that output at that instant. This was tried on two made-up records, with and without one. The real record was
+not found, so `checks/independent/first/result.md` still counts by the looser check, which let off one case.
