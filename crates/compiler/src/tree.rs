@@ -52,6 +52,8 @@ pub struct Forest<'a> {
     roster: &'a Roster,
     fan_in: usize,
     children: Vec<usize>,
+    /// How many poles each controller is the head of, and so hears heartbeats from.
+    wards: Vec<usize>,
 }
 
 /// A site, and how much of the scope lives there.
@@ -59,7 +61,9 @@ type Member = (Site, usize);
 
 impl<'a> Forest<'a> {
     pub fn new(roster: &'a Roster, fan_in: usize) -> Self {
-        Forest { roster, fan_in: fan_in.max(2), children: vec![0; roster.controllers.len()] }
+        let mut wards = vec![0; roster.controllers.len()];
+        roster.controllers.iter().filter_map(|pole| pole.head).for_each(|head| wards[head as usize] += 1);
+        Forest { roster, fan_in: fan_in.max(2), children: vec![0; wards.len()], wards }
     }
 
     pub fn grow(&mut self, sites: &BTreeMap<Site, usize>) -> Tree {
@@ -93,7 +97,7 @@ impl<'a> Forest<'a> {
         let relays = areas.flat_map(|area| self.roster.substations(area)).filter(|site| !taken.contains(site));
         let rank = |&(site, weight, channels): &(Site, usize, usize)| {
             let excess = (self.children[site as usize] + channels.min(self.fan_in)).saturating_sub(self.fan_in);
-            (excess, !self.roster.at(site).is_substation, Reverse(weight), site)
+            (excess, !self.roster.at(site).is_substation, Reverse(weight), self.wards[site as usize], site)
         };
         let own = members.iter().map(|&(site, weight)| (site, weight, count - 1));
         own.chain(relays.map(|site| (site, 0, count))).min_by_key(rank).expect("a scope has a site").0
