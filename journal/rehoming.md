@@ -57,7 +57,9 @@ feeder's head, and a head has another substation controller and a pole.
 
 - The independent check moved buses twice in 3 s, and half the grid stayed in fail-safe for 28 s. A site that had lost a device to a
   later revision asked for it again, the gateway compares only epochs, and the two sites outbid each other.
-  A ceded device is now never asked for again.
+  A ceded device is now never asked for again. The test for that later failed when the timing moved: two sites that *swap* buses each
+  raised their epoch to get the new one, claimed the old one again with it, and went on so for 4 s. A device that is leaving now keeps
+  the claim that it has, and gets no other.
 - It also found a one-way cut taking 1.05 s. The holder kept hearing its parent's news, and took that for being heard. Only an answer to a
   new choice counts now.
 - The fault search's finds are in [fault-search.md](fault-search.md).

@@ -29,8 +29,9 @@ impl Devices {
     /// All of them, again if need be, so that the whole site is fenced at one epoch.
     pub fn claim_all(&mut self, now: Instant, epoch: Epoch) {
         self.epoch = Some(epoch);
-        self.by_channel.clear();
-        self.devices.iter_mut().for_each(|device| _ = device.claim.withdraw());
+        for device in self.devices.iter_mut().filter(|device| !device.is_leaving) {
+            device.claim.withdraw().and_then(|channel| self.by_channel.remove(&channel));
+        }
         for link in &mut self.links {
             link.heard = link.heard.max(now - TICK);
             link.ping(now);
@@ -54,7 +55,9 @@ impl Devices {
         let mut asked = BTreeSet::new();
         for (at, device) in self.devices.iter_mut().enumerate() {
             let is_due = device.claim == Claim::None || matches!(device.claim, Claim::Unknown(again) if again <= now);
-            if is_due && self.links[device.link].is_open {
+            if is_due && device.is_leaving {
+                device.claim = Claim::Ceded;
+            } else if is_due && self.links[device.link].is_open {
                 self.channels_used += 1;
                 let channel = self.channels_used;
                 device.claim = Claim::Asked(channel);
@@ -176,7 +179,7 @@ impl Devices {
 
     fn hear_closed(&mut self, device: usize, holder: Holder) -> Event {
         let Claimant { epoch, site, revision } = holder.claimant;
-        if site != self.site && revision > self.devices[device].revision {
+        if site != self.site && (self.devices[device].is_leaving || revision > self.devices[device].revision) {
             self.deny(device, Claim::Ceded)
         } else if site == self.site && Some(epoch) != self.epoch && is_alive(&holder) {
             Event::Displaced(epoch)

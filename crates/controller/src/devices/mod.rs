@@ -44,6 +44,9 @@ struct Device {
     name: DeviceName,
     link: usize,
     is_watched: bool,
+    /// Only a superseded part uses it. It keeps the claim that it has, but gets no new one: two sites that were swapping
+    /// devices would each take back the other's whenever it raised its epoch.
+    is_leaving: bool,
     /// Of the newest slice or part that gives it to this site.
     revision: Revision,
     claim: Claim,

@@ -83,10 +83,9 @@ struct Table {
 
 impl Table {
     fn add(&mut self, node: u32, user: &User) -> Wiring {
-        let revision = user.current_in.unwrap_or(user.part.revision);
         let mut wiring = Wiring::default();
         for (number, (input, is_watched)) in user.part.inputs.iter().zip(watched_inputs(user.part)).enumerate() {
-            let device = self.device(&input.device, revision);
+            let device = self.device(&input.device, user);
             self.devices[device].is_watched |= is_watched;
             let wanted = Wanted { name: input.name.clone(), columns: input.columns.clone() };
             let inputs = &mut self.devices[device].inputs;
@@ -98,7 +97,7 @@ impl Table {
             wiring.inputs.push(Port { device, index });
         }
         for output in &user.part.outputs {
-            let device = self.device(&output.device, revision);
+            let device = self.device(&output.device, user);
             let outputs = &mut self.devices[device].outputs;
             let index = outputs.iter().position(|known| known.name == output.name).unwrap_or_else(|| {
                 outputs.push(OutputState {
@@ -115,7 +114,8 @@ impl Table {
         wiring
     }
 
-    fn device(&mut self, name: &DeviceName, revision: Revision) -> usize {
+    fn device(&mut self, name: &DeviceName, user: &User) -> usize {
+        let revision = user.current_in.unwrap_or(user.part.revision);
         let at = *self.by_name.entry(name.clone()).or_insert(self.devices.len());
         if at == self.devices.len() {
             let (inputs, outputs) = Default::default();
@@ -123,12 +123,14 @@ impl Table {
                 name: name.clone(),
                 link: 0,
                 is_watched: false,
+                is_leaving: true,
                 revision,
                 claim: Claim::None,
                 inputs,
                 outputs,
             });
         }
+        self.devices[at].is_leaving &= user.current_in.is_none();
         self.devices[at].revision = self.devices[at].revision.max(revision);
         at
     }
