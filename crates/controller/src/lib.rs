@@ -6,6 +6,8 @@
 //! A reading comes in through `devices`, is chosen and answered in `tree`, travels through `peers`, and goes back out
 //! through `devices` as a setpoint. `site` decides who does all that, and `stock` brings the slices that say how.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod devices;
 mod driver;
 pub mod inspect;

@@ -9,6 +9,8 @@
 //! puts in that seat (`seating`). When too few members are left to have a leader, the keepers begin a new Raft group,
 //! an *era*, from the best of their disks (`founding`). Nothing else reads the disk.
 
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
 mod change;
 mod clock;
 mod consensus;
