@@ -76,6 +76,8 @@ pub const HOME_FIRST: Duration = ms(2_000);
 /// How long a home must have been undisturbed to take its site back. Doubles each time that it soon loses it again.
 pub const SETTLE: Duration = ms(3_000);
 pub const LONGEST_SETTLE: Duration = ms(24_000);
+/// How much sooner it takes a large site back from a pole.
+pub const HASTE: Duration = ms(2_500);
 
 // Slices.
 

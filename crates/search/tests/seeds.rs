@@ -84,3 +84,8 @@ fn a_founder_calls_again_when_a_pledged_keeper_restarts() {
 fn seeds_that_once_converged_late_on_harsh_links() {
     pass(&[3424, 5731, 5807, 8728, 10480]);
 }
+
+#[test]
+fn a_head_soon_takes_its_site_back_from_a_pole_whose_link_it_overfills() {
+    pass(&[3530]);
+}

@@ -49,7 +49,7 @@ pub enum Testimony {
 
 /// Of a site's neighbours.
 pub enum Share {
-    /// More than a stranded holder reaches.
+    /// Enough to do better than a holder that is in trouble.
     Half,
     /// As many as a sound holder reaches. One child that goes unheard can put a whole scope into fail-safe.
     All,

@@ -15,8 +15,11 @@ use super::inquiry::{Inquiry, Share, Testimony};
 use crate::Instant;
 use crate::devices::Devices;
 use crate::outside::Outside;
-use crate::timing::{HOME_FIRST, LATE, NO_WITNESS, SETTLE, STAGGER, SUSPICION, TICK};
+use crate::timing::{HASTE, HOME_FIRST, LATE, NO_WITNESS, SETTLE, STAGGER, SUSPICION, TICK};
 use crate::wire::Health;
+
+/// Beyond this many neighbours, a site's traffic may be too much for a pole's link.
+const POLE_CARRIES: usize = 8;
 
 pub struct Standby {
     since: Instant,
@@ -37,7 +40,7 @@ pub struct Standby {
 enum Motive {
     /// The holder's heartbeat is overdue.
     Silence,
-    /// The holder says that it cannot reach its tree.
+    /// The holder cannot reach its tree, or may not be able to carry it.
     Rescue,
     /// The holder is well, but this is the site's home.
     Homecoming,
@@ -106,6 +109,9 @@ impl Standby {
     }
 
     fn motive(&self, slice: &Slice, out: &mut Outside) -> Option<Motive> {
+        if is_first(slice, out) && self.is_held_by_last_resort(slice, out.now) && out.due(self.settled_at - HASTE) {
+            return Some(Motive::Rescue);
+        }
         let holder = self.heard.map(|(holder, _)| holder);
         let ahead = slice.label.hosts.iter().take_while(|&&host| host != out.me).filter(|&&host| Some(host) != holder);
         let overdue =
@@ -119,6 +125,13 @@ impl Standby {
         // A home whose link keeps breaking would only lose the site again.
         let is_steady = is_first(slice, out) && out.due(self.settled_at.max(self.unbroken_since + SETTLE));
         is_steady.then_some(Motive::Homecoming)
+    }
+
+    /// A large site's home is a substation controller, and its second standby a pole. If that pole's link overflows, its
+    /// heartbeats are never steady, though it counts itself in touch.
+    fn is_held_by_last_resort(&self, slice: &Slice, now: Instant) -> bool {
+        let is_last_resort = |(holder, at)| slice.label.hosts.get(2) == Some(&holder) && now - at < SETTLE;
+        slice.neighbours.len() > POLE_CARRIES && self.heard.is_some_and(is_last_resort)
     }
 
     /// Of a holder whose heartbeats have stopped, or never came.
