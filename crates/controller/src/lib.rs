@@ -36,7 +36,7 @@ use poletop_plan::{Contact, ControllerId, Revision, Revocation, SealedSlice, Sit
 use site::Site;
 use stock::{Sources, Stock};
 pub use time::Instant;
-use timing::TICK;
+use timing::{TICK, USELESS_ROUND_TRIP};
 pub use trace::{Remote, Trace};
 use wire::Message;
 
@@ -141,12 +141,13 @@ impl Controller {
                 // It may be about to take a site from us for want of one heartbeat.
                 self.sites.values().for_each(|site| site.send_heartbeat(from, false, out));
             }
-            Message::Seek(site) => {
+            Message::Seek(site, stamp) => {
                 if self.sites.get(&site).is_some_and(Site::is_held) {
-                    out.send(from, Message::Found(site));
+                    out.send(from, Message::Found(site, stamp));
                 }
             }
-            Message::Found(neighbour) => self.sites.values_mut().for_each(|site| site.hear_found(from, neighbour)),
+            Message::Found(_, stamp) if out.now - stamp.before(out.now) > USELESS_ROUND_TRIP => {}
+            Message::Found(neighbour, _) => self.sites.values_mut().for_each(|site| site.hear_found(from, neighbour)),
             Message::Have(theirs) => self.stock.hear_have(from, theirs, out),
             Message::Stocked { is_empty, newer } => self.stock.hear_stocked(from, is_empty, &newer, out),
             Message::Offers(offers) => self.stock.hear_offers(from, &offers, false, out),

@@ -71,6 +71,8 @@ pub const QUIET: Duration = ms(310);
 pub const NO_WITNESS: Duration = ms(200);
 /// A holder that has been out of touch this long asks to be relieved. A neighbour's takeover is over well before.
 pub const STRANDED: Duration = ms(1_000);
+/// A host this far from a neighbour could not keep a lease alive, so nothing is gained by moving a site to it.
+pub const USELESS_ROUND_TRIP: Duration = ms(1_500);
 /// A site that nobody has held yet is left to its home for this long.
 pub const HOME_FIRST: Duration = ms(2_000);
 /// How long a home must have been undisturbed to take its site back. Doubles each time that it soon loses it again.

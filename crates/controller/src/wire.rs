@@ -77,9 +77,9 @@ pub enum Message {
         bytes: Vec<u8>,
     },
 
-    /// Answered by `Found`, and only by the site's holder.
-    Seek(SiteId),
-    Found(SiteId),
+    /// Answered by `Found` with the same stamp, and only by the site's holder.
+    Seek(SiteId, Stamp),
+    Found(SiteId, Stamp),
 }
 
 impl Message {

@@ -6,6 +6,7 @@ use std::time::Duration;
 use poletop_device::Holder;
 use poletop_plan::{ControllerId, SiteId, Slice};
 
+use super::OUT_OF_TOUCH;
 use crate::Instant;
 use crate::devices::{Devices, is_alive};
 use crate::outside::Outside;
@@ -21,12 +22,16 @@ const LONG_UNREACHED: Duration = Duration::from_secs(1);
 const CANVASS_LIFE: Duration = Duration::from_secs(3);
 /// A neighbour whose holder has not been found in this time may have none.
 const LONG_SOUGHT: Duration = Duration::from_secs(10);
+/// A holder that was out of touch only for a neighbour's takeover is back in touch within this.
+const NEIGHBOURS_TAKEOVER: Duration = Duration::from_millis(600);
 
 pub struct Inquiry {
     pub began: Instant,
     ask_at: Instant,
     /// What a device last said of the holder, and when.
     seen: Option<(Option<Holder>, Instant)>,
+    /// Since when it has said each time that the holder is out of touch.
+    out_of_touch_since: Option<Instant>,
     canvass: Option<Canvass>,
     /// The last moment at which this host had long been unable to reach the tree.
     isolated: Option<Instant>,
@@ -57,11 +62,13 @@ pub enum Share {
 
 impl Inquiry {
     pub fn new(now: Instant) -> Inquiry {
-        Inquiry { began: now, ask_at: now, seen: None, canvass: None, isolated: None }
+        Inquiry { began: now, ask_at: now, seen: None, out_of_touch_since: None, canvass: None, isolated: None }
     }
 
     pub fn hear_witness(&mut self, now: Instant, holder: Option<Holder>) {
         self.seen = Some((holder, now));
+        let is_out_of_touch = holder.is_some_and(|holder| holder.standing == OUT_OF_TOUCH);
+        self.out_of_touch_since = is_out_of_touch.then(|| self.out_of_touch_since.unwrap_or(now));
     }
 
     pub fn hear_found(&mut self, neighbour: SiteId) {
@@ -104,6 +111,16 @@ impl Inquiry {
         reaches && out.due(fair)
     }
 
+    /// Than a holder that is out of touch. A host that was cut off with its parent's old holder still hears that one, so
+    /// it must reach present holders, and half its area's depots. But not for ever: they may have failed too.
+    pub fn would_do_better(&mut self, slice: &Slice, out: &mut Outside) -> bool {
+        let has_waited = self.out_of_touch_since.is_some_and(|since| out.due(since + NEIGHBOURS_TAKEOVER));
+        let finds_holders = self.finds(Share::Half, slice, out);
+        let (since, depots) = (self.canvass(out.now).since, &slice.label.depots);
+        let reached = depots.iter().filter(|&&depot| out.peers.has_answered(depot, since)).count();
+        self.is_not_cut_off(slice, out) && (finds_holders && reached * 2 >= depots.len() || has_waited)
+    }
+
     /// Whether this host reaches the present holders of so many neighbours.
     pub fn finds(&mut self, share: Share, slice: &Slice, out: &Outside) -> bool {
         let neighbours = slice.neighbours.len();
@@ -133,7 +150,7 @@ impl Canvass {
         }
         let Some(found) = &self.found else { return };
         for (&site, hosts) in slice.neighbours.iter().filter(|(site, _)| !found.contains(site)) {
-            hosts.iter().for_each(|&host| out.send(host, Message::Seek(site)));
+            hosts.iter().for_each(|&host| out.send(host, Message::Seek(site, Stamp::of(out.now))));
         }
     }
 

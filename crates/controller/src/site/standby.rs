@@ -141,7 +141,7 @@ impl Standby {
             Testimony::Gone => true,
             Testimony::NeverHeld => is_our_turn,
             Testimony::Alive(holder) => {
-                holder.standing == OUT_OF_TOUCH && out.now >= self.settled_at && inquiry.is_not_cut_off(slice, out)
+                holder.standing == OUT_OF_TOUCH && out.now >= self.settled_at && inquiry.would_do_better(slice, out)
             }
             // With no device to ask and no sign of another host, the home has nothing to wait for.
             Testimony::Nothing if is_first(slice, out) && self.has_no_rival() && !devices.has_witness() => true,

@@ -142,3 +142,15 @@ fn lose_every_host_of(site: &str) -> Vec<&'static str> {
     }
     untouched
 }
+
+/// When the root goes, its children are out of touch for a moment, and the poles that went with it still hear it.
+#[test]
+fn a_standby_that_is_cut_off_with_the_old_root_leaves_a_sound_site_alone() {
+    for seed in 1..=8 {
+        let mut stage = Stage::village("probe", 10.0);
+        stage.0.seed = seed;
+        let standby = stage.hosts("p4").swap_remove(1);
+        let outcome = stage.fault(2.0, CUT, named(&["p3", &standby]), 4.0).play();
+        assert_eq!(outcome.writers(outcome.inverters("controller", "p4")[0]), ["p4"], "seed {seed}");
+    }
+}
