@@ -39,17 +39,42 @@ So the search was wrong to demand convergence there. Where `explain` says so of 
 every other promise on harsh links, and also pass in full on standard links. The limit itself stands, and it covers `backstop.rules`
 on Lakeshore. Timing the ticks as a wave might win 200 ms; it was not tried.
 
+## The second round
+
+After the standbys changed, 4 of seeds 0 to 19,999 failed (640ba5e): 1143, 6201, 7035 and 15095. The machine was shared and busy.
+A seed that fails once can be played with other draws of the links (`poletop sim --seed N`), which tells a flaw from bad luck.
+
+| found by | cause | fix |
+| --- | --- | --- |
+| 7035 | A keeper pledged to an era and was killed. Restarted, it could not pledge to that number again, and the founder waited 9 s for it. | The founder calls again at once. 5 of 40 draws failed before, none after. |
+| 15095 | The leader died just after ending a change of seats. By its seats the others could elect; by theirs they could not; only it had the log to found. All waited 20 s. | A keeper that cannot be elected by its own seats says so at once. |
+| 1143 | The leader died after a save, and on harsh links the other two needed a second round of voting: 6.4 s with no leader. | Keepers stand in turn, as far apart as the timeouts allow. One seed is all the evidence: 40 other draws passed before and after. |
+| 3530 | Every substation was paused, so a pole held a head with 29 children and its link overflowed. Its heartbeats were never steady, so the head took 4 to 10 s to take the site back. | A large site goes back from a pole at once: 1.2 s. 11 of 12 draws failed before, none after. |
+| 3424 | A head took its site back with no connection to one child's holder. | It must hear from every neighbour's present holder; after 10 s, from half. |
+| real machines | One link, from a pole to its head, was dead. The pole's heartbeats went on, so no standby looked. | A holder that has been out of touch for 1 s says so in its heartbeats. `Options::dead_link` tests it. |
+| real machines | A pole that was cut off with the old head still heard it, and took a site whose home was only waiting for the new head. | It must also reach half the depots, or wait 600 ms. With only two depots, one of them the old head, this does not help. |
+| test: links too slow | With the two fixes before, links of 1.1 s made every site move to its substation. | An answer that takes over 1.5 s does not count. |
+
+**Wrong guesses.** On 3530, that the overloaded pole would know: we had it report any neighbour that was long out of touch, and 11 of 12
+draws still failed, because its patience grows with the round trip. On the pole that was cut off with the head, that the old head
+could refuse to answer once out of touch: it finds that out later than its children do.
+
 ## Still failing
 
-Before the last of these fixes, 6 of seeds 0 to 12,499 failed; 20,000 have not been run on one commit. All are on harsh links, and all are late or broken convergence.
-Such seeds come and go with any change of timing, so they are not in the tests.
+With all but the last two of those fixes, 3 of seeds 0 to 19,999 failed, all in convergence. **The goal of none has not been met.**
+Those three pass at d2f5fb8, but nothing was aimed at them, so we take that for a shift in timing.
 
-- **6201 and 8210** (and 5336, until founding got shorter). A revision is saved, and the keepers lose their majority before its slices
-  have spread. Founding a new era takes over 3 s on those links, so devices get the revision more than 5 s after the restart. Until then
-  they hold setpoints of the revision before. A restarted leader now says at once what it has, which took seed 5336 from 5.49 s to
-  5.02 s. A fix would be for a keeper to hand out the last revision that it knows to be committed without waiting for a leader, which
-  needs the commit index on its disk.
-- **3424**, which no longer fails only because timings moved. A restarted head took its site back while it had no connection to one
-  child's host. Bursts then took 14 of their handshake packets, and the feeder was in fail-safe for 6 s. A hand-back asks only that
-  half the neighbours answer, from any of their hosts. It should ask for each present holder.
-- **5731, 5807, 8728 and 10480** have not been diagnosed.
+- **12796, 12873 and 13485.** Each has a very large feeder, and links that hold back one packet in five for up to 400 ms. In 13485 the tree has four hops,
+  and leases lapse long after the only fault. Standbys there also take sites from live holders, several times a run, as they did before
+  this round. We have not shown that this is what makes the leases lapse, and have not looked closely at the other two.
+- **6201** fails again at d2f5fb8; 8210 and 5336 are of its kind, and pass by timing. A revision is saved, and the keepers lose their majority before its slices have
+  spread. Founding a new era takes over 3 s on harsh links, of the 5 s allowed. A fix would be for a keeper to hand out the last
+  revision that it knows to be committed without waiting for a leader, which needs the commit index on its disk.
+- **5731, 5807, 8728 and 10480** stopped failing when the standbys changed, and were never diagnosed.
+
+## The busiest controller
+
+The 493 frames a second at 24,000 controllers cannot be keepers answering depots: polls are not counted as frames. `poletop explain`
+shows substations with 61 to 64 children, at 355 to 365 frames a second before any is sent out of turn. At 2,400 controllers it gave 358
+for `s41a`, and a simulation of 21 s gave 409 for the same board. Preferring a substation with under 48 children took the busiest from
+358 to 338 there, and left 365 at 24,000, so it was not kept. A lower bound on fan-in would do it, but makes trees deeper; see above.
