@@ -64,8 +64,8 @@ could refuse to answer once out of touch: it finds that out later than its child
 With all but the last two of those fixes, 3 of seeds 0 to 19,999 failed, all in convergence. **The goal of none has not been met.**
 Those three pass at d2f5fb8, but nothing was aimed at them, so we take that for a shift in timing.
 
-- **12796, 12873 and 13485.** Each has a very large feeder, and links that hold back one packet in five for up to 400 ms. In 13485 the tree has four hops,
-  and leases lapse long after the only fault. Standbys there also take sites from live holders, several times a run, as they did before
+- **314** (at d2f5fb8), **12796, 12873 and 13485.** Each has a very large feeder, and links that hold back one packet in five for up to 400 ms. In 314 and 13485 the tree has four hops,
+  and leases lapse long after the last fault. In 13485 standbys also take sites from live holders, several times a run, as they did before
   this round. We have not shown that this is what makes the leases lapse, and have not looked closely at the other two.
 - **6201** fails again at d2f5fb8; 8210 and 5336 are of its kind, and pass by timing. A revision is saved, and the keepers lose their majority before its slices have
   spread. Founding a new era takes over 3 s on harsh links, of the 5 s allowed. A fix would be for a keeper to hand out the last
