@@ -71,8 +71,8 @@ frames a second, and a keeper 116 MB. The whole, with its check, cost 1,125 CPU 
 A minute of Lakeshore is 14 million readings. As a time and a vector of values each, that would be about half a gigabyte,
 and 15 GB for half an hour (reckoned, not built). So each device's readings are stored as differences, in blocks of 16, and
 traces stay encoded. `poletop sim healthy.toml --record` peaked at 2.6 GB with its check, and wrote 451 MB of readings, 134
-MB of writes and 194 MB of traces. The record is whole in memory at the end. Half an hour has not been tried; writes and
-traces alone should come to about 10 GB, and `trace = false` removes most of it, with the checks that need traces.
+MB of writes and 194 MB of traces. The record is whole in memory at the end. For half an hour, see
+[the soak](soak.md).
 
 ## Smaller choices
 
