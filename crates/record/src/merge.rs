@@ -45,7 +45,8 @@ impl Record {
         Ok(whole)
     }
 
-    /// The operator's requests, and so the revisions, are the first machine's alone.
+    /// The operator's requests, and so the revisions, are the first machine's alone. So is the keepers' history:
+    /// another's could list requests that were never answered, from which no revision has been worked out.
     fn take_in(&mut self, other: Record) {
         self.run.take_in(other.run);
         self.plant.merge(other.plant);
@@ -58,7 +59,6 @@ impl Record {
 impl Run {
     fn take_in(&mut self, other: Run) {
         self.all_controlled &= other.all_controlled;
-        self.history = self.history.take().or(other.history);
         self.errors.extend(other.errors);
         self.relay_lag.merge(other.relay_lag);
         for (controller, theirs) in other.usage {
