@@ -27,7 +27,7 @@ second and each takes about 0.3 s, so the keepers were often in mid-save; the cu
 
 ## Every run, in order
 
-Reactions are in ms: p50 / p99 / max. The plant's lag was at most 1.4 ms at p99. All used seed 7.
+Reactions are in ms: p50 / p99 / max. The plant's lag was at most 1.6 ms at p99. All used seed 7.
 
 | run | commit | scenario and faults | healthy | fault-hit (episodes) | fail-safe, inverter-s | promises |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -43,13 +43,15 @@ Reactions are in ms: p50 / p99 / max. The plant's lag was at most 1.4 ms at p99.
 | 10 | 4148f6c | as 4 | 56 / 61 / 90 | 55 / 411 / 445 (221) | 2,030 | kept |
 | 11 | 4148f6c | `saves`, 4 power cuts and 4 silent ones | 56 / 64 / 442 | 56 / 223 / 347 (484) | 0 | kept |
 | 12 | 72a6349 | as 4, and one link left dead | 57 / 63 / 78 | 56 / 205 / 257 (220) | 2,066 | kept |
-@MORE@
+| 13 | 72a6349 | as 5 | 57 / 72 / 137 | 58 / 114 / 242 (114) | 0 | **void**: 137,619 mixed revision; saves fell behind |
+| 14 | d2f5fb8 | as 12 | 57 / 63 / 104 | 56 / 262 / 469 (221) | 0 | kept |
+| 15 | d2f5fb8 | `saves` for 20 s, no fault | 57 / 66 / 121 | | 0 | kept, but saves fell behind, and left no lull for convergence |
 
 - Episodes were not timed to meet these faults, so most fault-hit ones began after the takeover. Read their max, not their
   median.
 - *Clocks:* the controllers' machines were stepped by -10, -5, 0, +5 and +10 minutes, and later to the opposite. Two then
   lost power and came back with the wrong time.
-- Every `saves` run saved all 240 requests and lost none. The median took 0.2 to 0.5 s. The slowest took 3.6 to 6.9 s
+- Up to run 11, every `saves` run saved all 240 requests and lost none. The median took 0.2 to 0.5 s. The slowest took 3.6 to 6.9 s
   through single cuts, and 9.7 s in run 9.
 - In run 9 no episode went unanswered while the network was split in half; in run 8, 18 did. With all power cut, all 38,000
   inverters lapsed by themselves. When it returned, all but 53 had a computed setpoint within 1 s, and those within 2.5 s.
@@ -68,7 +70,20 @@ left dead on purpose, and kept out of `faults.csv`: the standby kept the site, a
 **A stranded standby took a site from a sound holder (runs 10 and 12).** The largest feeder's head and two of its poles were
 on one machine, and were cut off together. A pole elsewhere was out of touch for the moment, since its head had gone. Its
 standby, on the cut-off machine, got an answer from the old head, judged itself the better, and took the site for 3.5 s. All
-800 inverters fell back for 2.5 s. Run 4 escaped it. @FIX@
+800 inverters fell back for 2.5 s. Run 4 escaped it. d2f5fb8 leaves a site to a holder that is only
+waiting for its neighbour's takeover. In run 14, with the same faults, nothing fell back.
+
+**The keepers fell behind two saves a second (runs 13 and 15). This is not solved.** They managed about 1.3, from the
+start and with no fault. In run 13 their queue filled, and 143 of 239 facts got no answer in 30 s. In run 15 the median took
+5.3 s. Control was not disturbed. The leader shared 3 cores with another keeper and 38 more controllers, and the machines
+had grown busier since the first runs: the median controller's CPU went from 0.39% to 0.53%. Whether that is the cause, or a
+change between 4148f6c and 72a6349, I did not find out. Two a second was always near the limit here.
+
+**`merge` then blamed revisions that had been saved (run 13).** The other machines left while the first was still waiting for
+its answers, so it got no history, and knew only of the answered revisions. `merge` took another machine's history, and the
+check called the rest "never saved". But those histories had all of 1 to 156, the highest that any device got. Now
+only the first machine's history is used. Merged again, run 13 has no violation, but convergence and lost saves are
+unchecked, so it stays void. The other machines still leave too soon when requests outlast the run.
 
 **Run 8 was spoiled by run 7.** One machine of run 7 was still asking for the keepers' history when I began run 8. Its old
 controllers, with valid certificates, claimed devices of the new plant, and traced that in the old folder. The 2,142
