@@ -46,9 +46,6 @@ On mesh radio nothing is checked, and the cases are counted as unchecked.
 **(f)** For a while the check was loosened to pass seed 4802, and a review accepted that. The device really was set to A
 while it held A. (d) is the fix, and the check is as it first was.
 
-**Not yet reviewed.** `full_disks_refuse_saves…` waited for an alarm in `status`. Alarms are each keeper's own, and once the one
-that answered had never tried to write, though it showed the other two as `disk_failed`. The test now waits for two in that state.
-
 **Seeds kept out of the tests.** `fault-search.md` lists seeds that fail and are "not in the tests". They are open bugs.
 
 ## The SunSpec test, the browser test, and the independent checker
@@ -84,3 +81,33 @@ moment at which the controller could not write is let off.
 correction did not look for the late write, so it would also pass a write that was applied just as it expired. It now requires an
 `expired` write to that output at that instant. This was tried on two made-up records, with and without one. The real record was
 not found, so `checks/independent/first/result.md` still counts by the looser check, which let off one case.
+
+## The last keeper, full disks, and merged histories
+
+Checked by reading the diffs and the code around them.
+
+| change | was the old wrong? | is the new as strict? |
+| --- | --- | --- |
+| (n) `the_last_keeper_can_still_look` expects `p1`, not `s1c` | Yes, once standbys were chosen anew | Yes |
+| (o) `full_disks_refuse_saves…` waits for seats, not the alarm (eea8b7a) | **No** | **No**; restored, and now stricter (6105207) |
+| (p) `merge` takes only the first machine's history (4d6828f) | Yes | **No**; a lost history shows, but only in part |
+
+**(n)** Since abcba77 a substation's second standby is a pole, so `s1c` is no host of `s1a`. The test stops the same two keepers,
+still names one exact holder, and `s1c` is still the only keeper that can answer. It must now ask a pole about that site.
+
+**(o)** The old test was right: two disks were full and `status` showed no alarm, because the keeper that answered had never tried
+to write. eea8b7a stopped asking for the alarm, and so would have passed that bug. The system was mended (fd0c4a3: with no leader,
+`status` has every keeper's alarms). 6105207 restores the old condition word for word, after the new one. Each wait has its own
+90 s, so the alarm could now come later than before; nothing else is looser.
+
+**(p)** Revisions are worked out on the first machine, from its own history. With another's history beside them, saved revisions
+were called "never saved" (run 13 in `real-machines.md`). That was wrong. But the new code decides less. With no history:
+
+- `lost_save` counts every answered request as unchecked. `verify` prints that, and `run` and `merge` print the total. Before, it
+  was judged against the other machine's history, which was sound for that check.
+- `mixed_revision` skips its "never saved" test, yet still counts a traced write as **checked**. That is silent.
+- `convergence` leaves out the time from an unanswered request to the next answered save, and counts **nothing** as unchecked for it.
+- The exit status is still 0, and the JSON report has no unchecked counts.
+
+So a run with unchecked `lost_save` cases must be read as void, as run 13 is. No test covers this line of `merge`. Not done, and
+as strict as the old: work the revisions out again after merging, from whichever history there is, or make a missing one an error.
