@@ -111,3 +111,5 @@ were called "never saved" (run 13 in `real-machines.md`). That was wrong. But th
 
 So a run with unchecked `lost_save` cases must be read as void, as run 13 is. No test covers this line of `merge`. Not done, and
 as strict as the old: work the revisions out again after merging, from whichever history there is, or make a missing one an error.
+
+Since that review, `merge` calls a run void if a request went unanswered and there is no history. That has no test yet.

@@ -33,6 +33,10 @@ impl Record {
         }
         let is_complete = machines.iter().copied().eq(0..first.machines);
         ensure!(is_complete, "the run was on {} machines, but these are the records of {machines:?}", first.machines);
+        if whole.run.history.is_none() && whole.operator.iter().any(|sent| sent.answer == crate::Answer::Unknown) {
+            let why = "some requests were never answered and the keepers gave no history, so the revisions are unknown";
+            whole.run.errors.push(why.into());
+        }
         Ok(whole)
     }
 
