@@ -64,6 +64,10 @@ could refuse to answer once out of touch: it finds that out later than its child
 With all but the last two of those fixes, 3 of seeds 0 to 19,999 failed, all in convergence. **The goal of none has not been met.**
 Those three pass at d2f5fb8, but nothing was aimed at them, so we take that for a shift in timing.
 
+**At d2f5fb8, 6 of seeds 0 to 19,999 fail:** 314, 6116, 6201, 8242, 12245 and 14388, each first in convergence. The run checked 705,310 cases of
+convergence, 14.7 million of age, 11.4 million each of revision, order and duplicates, 96.6 million of phantoms and 81,156 saves.
+6116, 8242, 12245 and 14388 are new since the run before, and not diagnosed. In 6116 and 8242 the device held a *computed* value that was not the reference's.
+
 - **314** (at d2f5fb8), **12796, 12873 and 13485.** Each has a very large feeder, and links that hold back one packet in five for up to 400 ms. In 314 and 13485 the tree has four hops,
   and leases lapse long after the last fault. In 13485 standbys also take sites from live holders, several times a run, as they did before
   this round. We have not shown that this is what makes the leases lapse, and have not looked closely at the other two.
