@@ -8,7 +8,7 @@
 `poletop run` of the `healthy` scenario, Lakeshore seed 1, 1,000 processes and 38,000 inverters, on 32 cores that other work kept at
 a load of 100 to 290.
 
-**The first collapsed.** 37,841 of 38,000 inverters were in fail-safe at the end, and the plant ran 271 ms late. The kernel's
+**The first collapsed,** and a second was only profiled and then stopped. In the first, 37,841 of 38,000 inverters were in fail-safe at the end, and the plant ran 271 ms late. The kernel's
 counters showed 6.6 million UDP packets dropped at full sockets, and a profile showed the relay getting 5% of the CPU. It was a loop: the relay
 fell behind, answers were overdue, every child resent to all three hosts of its parent, and the relay fell further behind.
 We changed both sides. Controllers run at a lower priority than the relay and the plant, which stand for things that are never

@@ -32,7 +32,8 @@ Option 1 helps only programs with a threshold near the reading. `thermal.rules` 
 sun does. So each input also keeps the size of its usual change (`tree/surprise.rs`), and eight times that is a step, with a small
 budget of its own. It costs `curtail.rules` 13% more bytes in this scenario, where every feeder is cut and released each 7.5 s, and
 gains it nothing on standard links. We had not expected it to help on harsh ones, but in the runs just before and after it was added
-(scenario seed 1) the p99 went from 633 to 405 ms and fail-safe from 205 to 47 inverter-seconds. More packets get through a burst sooner.
+(scenario seed 1) the p99 went from 633 to 405 ms and fail-safe from 205 to 47 inverter-seconds. Those are single runs, and
+the same change touched how standbys ping. Our guess is that more packets get through a burst sooner.
 [control-quality.md](control-quality.md) goes on from here.
 
 ## Flat against deeper trees

@@ -2,10 +2,9 @@
 
 ## The problem
 
-The first working version's median controller used 1.16% of a core, against a target of 1%. A profile of forty of them showed no hot
-spot: the largest item was the scheduler, and the rest was spread thinly over everything. A pole's work for one reading takes about a
-microsecond, but with a thousand processes on the machine each wake-up starts with cold caches and costs 50 to 100. There were about
-240 readings a second, each on its own phase. So the number to lower was wake-ups, not instructions.
+The first working version's median controller used 1.16% of a core, against a target of 1%. It woke for each of
+about 240 readings a second, each on its own phase, and we guessed that waking was the cost. A profile of forty controllers, taken only after
+option 3 was built and on a busy machine, bears that out: no hot spot, the scheduler the largest item, and 98 µs of CPU for each wake-up.
 
 ## Options
 
