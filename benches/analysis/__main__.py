@@ -15,7 +15,7 @@ from analysis.results import Run, number, ratio  # noqa: E402
 def table(runs):
     """The targets, from folders of `benches/run`, or from reports named CONTENDER/SCENARIO.json."""
     runs = results.load(runs)
-    return f"{targets.table(runs)}\n{results.headline(runs)}"
+    return "\n".join([targets.table(runs), *results.pooled(runs), results.headline(runs)])
 
 
 def draw(out, runs):
@@ -32,8 +32,7 @@ def steps(record, scenario):
 
 def readings(record):
     """From a step in a reading to the last setpoint that it changes, for `thermal-readings` and `backstop-readings`."""
-    found = records.reading_steps(Record(record))
-    return f"{found['count']} steps, ms: p50 {number(found['p50'])}, p99 {number(found['p99'])}"
+    return results.tell_spread(records.reading_steps(Record(record)))
 
 
 def reboot(record, png):

@@ -7,7 +7,7 @@ import math
 import tomllib
 from collections import Counter, defaultdict
 
-from .results import number
+from .results import number, spread
 
 BIN_S = 0.2
 # A step whose setpoints were still changing this soon before the next has not settled.
@@ -41,6 +41,19 @@ class Record:
             if held.get(device) != value:
                 held[device] = value
                 yield at, device
+
+    def changed_readings(self, name):
+        """Those that differ from the device's last. There are ten million in a minute, so only these are parsed."""
+        latest = {}
+        with open(self.folder / "readings" / f"{name}.csv") as file:
+            for line in file:
+                at, device, values = line.split(",", 2)
+                if latest.setdefault(device, values) != values:
+                    latest[device] = values
+                    yield float(at) - self.zero, device
+
+    def has_sheet(self, table):
+        return table in self.run["revisions"][0]["sheets"]
 
     def sheet(self, table):
         first = str(self.run["revisions"][0]["revision"])
@@ -87,26 +100,21 @@ def tell_steps(found):
 
 
 def reading_steps(record):
-    """From each step in a played-back reading, as its device took it, to the last setpoint that it changes.
+    """From each step in a played-back reading, as its device took it, to the last setpoint that it changes, in ms.
 
-    Nothing else moves, so every change until the next step is this one's. A step that changes nothing is infinite.
+    Nothing else moves, so every change in its scope until the next step there is this one's. The scope is the feeder, or
+    under a cap the whole grid. A step that changes nothing is infinite.
     """
-    times, latest = [], {}
-    for at, device, *values in record.rows("readings/power"):
-        if latest.setdefault(device, values) != values:
-            latest[device] = values
-            times.append(at)
-    times.sort()
-    lasts = {}
-    for at, _ in record.changes():
-        step = bisect.bisect(times, at) - 1
-        lasts[step] = max(at, lasts.get(step, at))
-    delays = sorted(1000 * (lasts.get(step, math.inf) - at) for step, at in enumerate(times))
-
-    def percentile(share):
-        return delays[math.ceil(share * len(delays)) - 1] if delays else None
-
-    return dict(count=len(delays), p50=percentile(0.5), p99=percentile(0.99))
+    feeder_of = {bus["id"]: None if record.has_sheet("cap") else bus["feeder"] for bus in record.sheet("bus")}
+    scope_of = {inverter["id"]: feeder_of[inverter["bus"]] for inverter in record.sheet("inverter")}
+    times, lasts = defaultdict(list), {}
+    for at, device in record.changed_readings("power"):
+        times[scope_of[device]].append(at)
+    for at, device in record.changes():
+        scope = scope_of[device]
+        lasts[scope, bisect.bisect(times[scope], at) - 1] = at
+    starts = [((scope, step), at) for scope, its in times.items() for step, at in enumerate(its)]
+    return spread(round(1000 * (lasts.get(step, math.inf) - at), 1) for step, at in starts)
 
 
 def timeline(record):

@@ -68,6 +68,36 @@ def number(value):
     return f"{value:,.0f}" if abs(value) >= 100 else f"{value:.3g}"
 
 
+def spread(times):
+    """In the shape that a report gives to reaction times."""
+    times = sorted(times)
+    shares = dict(p50=0.5, p90=0.9, p99=0.99, max=1)
+    ranks = {name: times[math.ceil(share * len(times)) - 1] if times else None for name, share in shares.items()}
+    return dict(count=len(times), **ranks, all=times)
+
+
+def tell_spread(found):
+    ranks = ", ".join(f"{name} {number(found[name])}" for name in ("p50", "p90", "p99", "max"))
+    return f"{found['count']} timed, ms: {ranks}"
+
+
+def _own_times(run):
+    """What a scenario was made to time, where that is not the reaction of every feeder."""
+    if run.scenario.startswith("largest") and run["reaction_ms"]:
+        return run["reaction_ms.largest_feeder.all"] + [math.inf] * run["reaction_ms.largest_feeder.unanswered"]
+    return run["reading_steps.all"]
+
+
+def pooled(runs):
+    """A line for each such scenario and contender, over all its runs: one alone may have too few times for a p99."""
+    groups = grouped(filter(_own_times, runs), lambda run: (run.contender, run.scenario, run.size, run.sim))
+    return [
+        f"{contender} {scenario}, {size:,}{' simulated' * sim}, {len(its)} runs, {sum(run.void for run in its)} void: "
+        + tell_spread(spread(ms for run in counting(its) for ms in _own_times(run)))
+        for (contender, scenario, size, sim), its in groups.items()
+    ]
+
+
 def headline(runs):
     def median(its, path, unit=1):
         values = [run[path] / unit for run in its if run[path] is not None]
@@ -76,8 +106,10 @@ def headline(runs):
     def tell(its):
         scenario = "healthy" if any(run.scenario == "healthy" for run in its) else its[0].scenario
         chosen = counting([run for run in its if run.scenario == scenario])
+        times = [ms for run in chosen for ms in _own_times(run) or []]
+        reaction = tell_spread(spread(times)) if times else f"p99 {median(chosen, 'reaction_ms.healthy.p99')} ms"
         return (
-            f"{its[0].contender} {scenario}: p99 {median(chosen, 'reaction_ms.healthy.p99')} ms,"
+            f"{its[0].contender} {scenario}: {reaction},"
             f" busiest {median(chosen, 'controller.bytes_per_s.max', 1000)} kB/s,"
             f" {median(chosen, 'total_bytes', 1e6)} MB in all, {sum(run.void for run in its)} of {len(its)} void"
         )

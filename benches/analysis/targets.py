@@ -52,12 +52,19 @@ def step(key, rise):
 
 
 def _for_program(name):
+    yield Target("steps timed", f"{name}-readings", read("reading_steps.count"))
     for share in ("p50", "p99"):
         yield Target(f"a reading to its last setpoint, {share}, ms", f"{name}-readings", read(f"reading_steps.{share}"))
     yield Target("sun falls: last setpoint changed, ms", name, step("last_ms", rise=False))
     yield Target("sun rises: last device first moved, ms", name, step("first_ms", rise=True))
     yield Target("sun rises: last setpoint changed, ms", name, step("last_ms", rise=True))
     yield Target("frames a second into the busiest", name, read("controller.frames_in_per_s.max"), 400)
+
+
+def _for_largest(name, most):
+    yield Target("episodes of the largest feeder", name, read("reaction_ms.largest_feeder.count"))
+    yield Target("their p50, ms", name, read("reaction_ms.largest_feeder.p50"))
+    yield Target("their p99, ms", name, read("reaction_ms.largest_feeder.p99"), most)
 
 
 def _for_faults(name):
@@ -88,6 +95,8 @@ TARGETS = [
     Target("reaction p99, ms", "harsh", read("reaction_ms.healthy.p99"), 1000),
     Target("largest feeder p99, ms", "harsh", read("reaction_ms.largest_feeder.p99"), 1000),
     Target("% of inverter-seconds in fail-safe", "harsh", failsafe_percent, 0.1),
+    *_for_largest("largest", 150),
+    *_for_largest("largest-harsh", 1000),
     Target("bytes, times those of `held`", "churn", against("total_bytes", "held"), 1.25),
     Target("energy, % off `ideal`", "clouds", percent_off(against("energy_kwh", "clouds", "ideal")), 5),
     Target("bus-seconds over the limit", "clouds", read("over_limit_bus_s")),

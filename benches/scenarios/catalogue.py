@@ -1,10 +1,17 @@
 """The scenarios, by name. Each fills in a Scenario that starts as curtail.rules on standard links."""
 
+import math
+
+import copies
 import storms
-from episodes import add_episodes, hold, oscillate_about_the_limit
+from episodes import PERIOD_S, add_episodes, hold, oscillate_about_the_limit
+from grid import Grid
 from scenario import HARSH, MESH
 
 CATALOGUE = {}
+HARSH_PERIOD_S = 12.0
+# For 100 at least: a feeder that is not yet back at its ratings starts no episode.
+LARGEST_FEEDER_EPISODES = 120
 
 
 def listed(fill):
@@ -50,7 +57,29 @@ def faults_heads(scenario):
 def harsh(scenario):
     """Reaction time on poor LTE."""
     scenario.links = dict(HARSH)
-    add_episodes(scenario, period=12.0, step_s=1.0)
+    add_episodes(scenario, period=HARSH_PERIOD_S, step_s=1.0)
+
+
+def copy_the_largest_feeder(scenario, period):
+    """The report counts every copy as the largest feeder. The run is as long as it takes to have enough episodes."""
+    scenario.grid_folder = scenario.folder / f"{scenario.name}-grid"
+    count = copies.fill_with_largest_area(scenario.grid, scenario.grid_folder)
+    scenario.grid = Grid(scenario.grid_folder)
+    scenario.seconds = max(scenario.seconds, period * math.ceil(LARGEST_FEEDER_EPISODES / count))
+
+
+@listed
+def largest(scenario):
+    """As `healthy`, on as many copies of the largest feeder's area as there are controllers for."""
+    copy_the_largest_feeder(scenario, PERIOD_S)
+    add_episodes(scenario)
+
+
+@listed
+def largest_harsh(scenario):
+    """As `harsh`, on the same copies."""
+    copy_the_largest_feeder(scenario, HARSH_PERIOD_S)
+    harsh(scenario)
 
 
 @listed
@@ -107,14 +136,16 @@ def step_the_sun(scenario):
         scenario.add(at + scenario.random.uniform(0, 0.2), "sun", to=0.3 if turn % 2 else 0.9)
 
 
-def step_single_readings(scenario):
-    """Power is played back, so no setpoint feeds back into a reading. One inverter at a time steps, and stays."""
+def step_single_readings(scenario, gap, draws):
+    """Power is played back, so no setpoint feeds back into a reading. Drawn inverters step, one to a feeder, and stay."""
+    feeder_of = {name: feeder.id for feeder in scenario.grid.feeders for name, _, _ in feeder.inverters}
     rated = {name: kw for feeder in scenario.grid.feeders for name, _, kw in feeder.inverters}
     power = {name: 0.5 * kw for name, kw in rated.items()}
     scenario.readings = scenario.playback("power", "inverter,kw", power.items())
-    for at in every(2, scenario):
-        name = scenario.random.choice([name for name, kw in rated.items() if power[name] == 0.5 * kw])
-        power[name] = scenario.random.choice([0.1, 0.9]) * rated[name]
+    for at in every(gap, scenario):
+        drawn = scenario.random.choices([name for name, kw in rated.items() if power[name] == 0.5 * kw], k=draws)
+        for name in {feeder_of[name]: name for name in drawn}.values():
+            power[name] = scenario.random.choice([0.1, 0.9]) * rated[name]
         folder = scenario.playback("power", "inverter,kw", power.items())
         scenario.add(at + scenario.random.uniform(0, 0.2), "readings", **{"from": folder})
 
@@ -147,16 +178,16 @@ def backstop(scenario):
 
 @listed
 def thermal_readings(scenario):
-    """As `thermal`, but single readings step, in an open loop."""
+    """As `thermal`, but single readings step, in an open loop. Feeders share nothing, so a tenth step at once."""
     rate_the_lines(scenario)
-    step_single_readings(scenario)
+    step_single_readings(scenario, gap=2.0, draws=max(1, len(scenario.grid.feeders) // 10))
 
 
 @listed
 def backstop_readings(scenario):
-    """As `backstop`, but single readings step, in an open loop."""
+    """As `backstop`, but single readings step, in an open loop. Each changes every setpoint, so they take turns."""
     cap_the_grid(scenario)
-    step_single_readings(scenario)
+    step_single_readings(scenario, gap=1.5, draws=1)
 
 
 @listed

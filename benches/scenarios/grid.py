@@ -40,7 +40,7 @@ class Feeder:
 class Grid:
     def __init__(self, folder):
         self.folder = folder
-        controllers = self._rows("controller")
+        controllers = self.rows("controller")
         self.controllers = [row["id"] for row in controllers]
         self.poles = {row["id"] for row in controllers if row["kind"] == "pole"}
         self.area_of = {row["id"]: row["substation"] for row in controllers}
@@ -49,22 +49,22 @@ class Grid:
             self.areas[area].append(controller)
         self.feeders = [feeder for feeder in self._read_feeders() if feeder.inverters]
 
-    def _rows(self, table):
+    def rows(self, table):
         with open(self.folder / f"{table}.csv", newline="") as file:
             return list(csv.DictReader(file))
 
     def _read_feeders(self):
         feeders = {
             row["id"]: Feeder(row["id"], row["controller"], float(row["base_kv"]), float(row["source_pu"]))
-            for row in self._rows("feeder")
+            for row in self.rows("feeder")
         }
-        upstream = {row["to_bus"]: (row["from_bus"], float(row["r_ohm"])) for row in self._rows("line")}
+        upstream = {row["to_bus"]: (row["from_bus"], float(row["r_ohm"])) for row in self.rows("line")}
         feeder_of = {}
-        for row in self._rows("bus"):
+        for row in self.rows("bus"):
             feeder = feeder_of[row["id"]] = feeders[row["feeder"]]
             feeder.owners[row["id"]] = row["controller"]
             feeder.ohms[row["id"]] = _ohms_from_head(row["id"], upstream)
-        for row in self._rows("inverter"):
+        for row in self.rows("inverter"):
             feeder_of[row["bus"]].inverters.append((row["id"], row["bus"], float(row["rated_kw"])))
         return feeders.values()
 

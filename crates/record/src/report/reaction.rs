@@ -18,7 +18,7 @@ const DEADLINE: Duration = Duration::from_secs(1);
 pub struct Reactions {
     pub healthy: Reaction,
     pub fault_hit: Reaction,
-    /// Its healthy episodes, which also count in `healthy`.
+    /// Its healthy episodes, which also count in `healthy`. It has most inverters, and then most hosts; all that tie count.
     pub largest_feeder: Reaction,
 }
 
@@ -53,9 +53,15 @@ struct Feeder<'a> {
     hosts: BTreeSet<&'a str>,
 }
 
+impl Feeder<'_> {
+    fn size(&self) -> (usize, usize) {
+        (self.inverters, self.hosts.len())
+    }
+}
+
 pub fn reactions(record: &Record, grid: &Grid) -> (Reactions, Apart) {
     let (feeders, outages) = (feeders(grid), record.outages());
-    let largest = feeders.iter().max_by_key(|(_, feeder)| (feeder.inverters, feeder.hosts.len())).map(|(id, _)| *id);
+    let largest = feeders.values().map(Feeder::size).max();
     let (mut healthy, mut fault_hit, mut on_largest, mut apart) = (vec![], vec![], vec![], Apart::default());
     for episode in record.plant.episodes.iter().filter(|episode| episode.start >= record.run.zero) {
         apart.inverters_left_out += u64::from(episode.left_out);
@@ -72,13 +78,14 @@ pub fn reactions(record: &Record, grid: &Grid) -> (Reactions, Apart) {
             }
             None => f64::INFINITY,
         };
-        let hosts = feeders.get(episode.feeder.as_str()).into_iter().flat_map(|feeder| &feeder.hosts);
+        let feeder = feeders.get(episode.feeder.as_str());
+        let hosts = feeder.into_iter().flat_map(|feeder| &feeder.hosts);
         let mut outages = hosts.filter_map(|host| outages.get(host)).flatten();
         if outages.any(|(from, to)| *from <= until && *to >= episode.start - AFTERMATH) {
             fault_hit.push(ms);
         } else {
             healthy.push(ms);
-            on_largest.extend((largest == Some(&episode.feeder)).then_some(ms));
+            on_largest.extend(feeder.is_some_and(|feeder| Some(feeder.size()) == largest).then_some(ms));
         }
     }
     let [healthy, fault_hit, largest_feeder] = [healthy, fault_hit, on_largest].map(Reaction::of);
