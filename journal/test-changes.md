@@ -113,3 +113,9 @@ So a run with unchecked `lost_save` cases must be read as void, as run 13 is. No
 as strict as the old: work the revisions out again after merging, from whichever history there is, or make a missing one an error.
 
 Since that review, `merge` calls a run void if a request went unanswered and there is no history. That has no test yet.
+
+## After saves began to be confirmed
+
+**(q)** `four_of_five_come_back_from_a_power_cut_with_one_disk_old_empty_or_corrupt` made a disk old by dropping its last record.
+That record was the save. Now it is the save's confirmation, so the test would have passed with the save still there. It now drops
+every record from the save on. Seeds, limits and the rest are as they were. *Not yet reviewed.*

@@ -17,6 +17,8 @@ const HEARTBEAT_TICKS: usize = 5;
 /// Long enough for a heartbeat to be lost and sent again twice on a link with a round trip of 400 ms.
 const ELECTION_TICKS: Range<usize> = 20..35;
 const SNAPSHOT_WAIT: Duration = Duration::from_secs(2);
+/// About what one packet holds.
+const PACKET_BYTES: usize = 1_100;
 
 pub fn member(incarnation: Incarnation, log: Log) -> RawNode<Log> {
     let config = raft::Config {
@@ -177,8 +179,13 @@ impl Keeper {
         let Some(to) = self.address_of(Incarnation(message.to)) else { return };
         let is_snapshot = message.msg_type == MessageType::MsgSnapshot;
         let ledger = if is_snapshot { self.snapshot_for(to, Incarnation(message.to)) } else { Vec::new() };
-        let is_large =
-            message.entries.iter().map(|entry| entry.context.len()).sum::<usize>() + ledger.len() > PIECE_BYTES;
+        let bytes = message.entries.iter().map(|entry| entry.context.len()).sum::<usize>() + ledger.len();
+        // Raft sends what a follower needs next again and again, until it is acknowledged. What follows goes once.
+        let is_next = self.raft.raft.prs().get(message.to).is_some_and(|it| it.matched == message.index);
+        let is_large = bytes > if is_next { PACKET_BYTES } else { PIECE_BYTES };
+        if is_large {
+            self.tick_courier();
+        }
         if is_large && self.courier.is_carrying_to(to) {
             return;
         }

@@ -23,6 +23,8 @@ const MARK_EVERY: Duration = Duration::from_secs(60);
 /// mostly idle, and the leader hands out the revisions in between.
 const REST: u32 = 4;
 const LONGEST_REST: Duration = Duration::from_secs(3);
+/// Long enough to hear of a leader, if there is one.
+const LEADERLESS: Duration = Duration::from_secs(1);
 const ALONE: &str = "there is only one keeper, and a change is saved only when it is on the disks of two controllers";
 
 pub struct Desk {
@@ -30,6 +32,8 @@ pub struct Desk {
     /// The term in which this keeper leads.
     office: Option<u64>,
     waiting: VecDeque<(Ticket, Request)>,
+    /// Those whose changes are committed, which only this keeper is sure to know.
+    unconfirmed: Vec<(Ticket, Answer)>,
     waiting_reads: Vec<Ticket>,
     /// Those for which Raft is making sure that this keeper still leads, by a number that it never uses again.
     reads: BTreeMap<[u8; 8], Ticket>,
@@ -66,6 +70,7 @@ impl Desk {
             seal,
             office: None,
             waiting: VecDeque::new(),
+            unconfirmed: Vec::new(),
             waiting_reads: Vec::new(),
             reads: BTreeMap::new(),
             job: None,
@@ -104,21 +109,25 @@ impl Keeper {
         if !self.is_in_office() {
             return None;
         }
-        self.ledger().answer(&request.id, || request.change.statement(&request.id))
+        let answer = self.ledger().answer(&request.id, || request.change.statement(&request.id));
+        answer.filter(|answer| self.may_give(answer))
+    }
+
+    /// Otherwise the leader could die with its answer given, and the change would wait for an election to take effect.
+    fn may_give(&self, answer: &Answer) -> bool {
+        answer.revision().is_none_or(|revision| revision <= self.ledger().confirmed)
     }
 
     /// Only the first copy's answer has the warnings, and its client may have hung up.
-    fn answer_copies(&mut self, first: Option<&Answer>) {
+    fn answer_copies(&mut self, firsts: &[(Ticket, Answer)]) {
         for (ticket, request) in std::mem::take(&mut self.desk.waiting) {
-            match (self.settled(&request), first) {
-                (Some(Answer::Saved { revision, .. }), Some(first @ Answer::Saved { revision: same, .. }))
-                    if revision == *same =>
-                {
-                    self.answer(ticket, first.clone());
-                }
-                (Some(answer), _) => self.answer(ticket, answer),
-                (None, _) => self.desk.waiting.push_back((ticket, request)),
-            }
+            let Some(answer) = self.settled(&request) else {
+                self.desk.waiting.push_back((ticket, request));
+                continue;
+            };
+            let mut firsts = firsts.iter().map(|(_, first)| first);
+            let first = firsts.find(|first| first.revision().is_some() && first.revision() == answer.revision());
+            self.answer(ticket, first.cloned().unwrap_or(answer));
         }
     }
 
@@ -171,7 +180,8 @@ impl Keeper {
 
     /// Those up to the index `written` may yet be committed by another leader.
     fn abandon_proposals(&mut self, written: u64) {
-        for (index, ticket) in self.desk.proposals.abandon() {
+        let committed = std::mem::take(&mut self.desk.unconfirmed).into_iter().map(|(ticket, _)| (0, ticket));
+        for (index, ticket) in committed.chain(self.desk.proposals.abandon()) {
             let reason = format!("{} stopped leading before a majority had answered", self.name);
             let answer =
                 if index > written { Answer::Unavailable(self.unavailable()) } else { Answer::Unknown { reason } };
@@ -190,10 +200,10 @@ impl Keeper {
             self.finish_job(result);
             return true;
         }
-        if self.begin_read() {
+        if self.begin_read() || self.confirm() {
             return true;
         }
-        let is_idle = self.desk.job.is_none() && self.desk.proposals.has_room() && self.outside.is_none();
+        let is_idle = self.desk.job.is_none() && self.desk.proposals.has_room();
         is_idle && (self.publish() || (self.is_in_office() && self.take_next_change()))
     }
 
@@ -217,7 +227,15 @@ impl Keeper {
         let ledger = self.ledger();
         let planned = ledger.content.planned;
         let is_behind = ledger.loss.is_some() || self.seen > ledger.revision;
-        let is_resting = !self.is_leader() && self.desk.rests_until.is_some_and(|until| self.now < until);
+        let is_resting = match self.outside {
+            // Its disk may be old, so it serves only if nobody can bring it up to date.
+            Some(_) => {
+                self.knows_of_a_leader() || (self.reports().next().is_none() && self.now - self.content_at < LEADERLESS)
+            }
+            None => {
+                !self.is_leader() && self.has_leader() && self.desk.rests_until.is_some_and(|until| self.now < until)
+            }
+        };
         if is_behind || is_resting || !self.desk.proposals.is_empty() || !self.is_committed() || planned == Revision(0)
         {
             return false;
@@ -249,7 +267,8 @@ impl Keeper {
             return true;
         }
         // A copy of a request that is being committed waits for that.
-        let next = self.desk.waiting.iter().position(|(_, request)| !self.ahead().knows(&request.id));
+        let is_new = |id: &str| !self.ledger().knows(id) && !self.ahead().knows(id);
+        let next = self.desk.waiting.iter().position(|(_, request)| is_new(&request.id));
         let Some((ticket, request)) = next.and_then(|next| self.desk.waiting.remove(next)) else { return false };
         let Request { id, change, operator, signature } = request;
         let statement = change.statement(&id);
@@ -347,15 +366,24 @@ impl Keeper {
     }
 
     pub(crate) fn note_applied(&mut self, index: u64) {
-        let proposal = self.desk.proposals.take_committed(index);
-        self.answer_copies(proposal.as_ref().and_then(|proposal| Some(&proposal.answer.as_ref()?.1)));
-        let Some(proposal) = proposal else { return };
-        if let Some(slices) = proposal.slices {
-            self.hand_out(self.ledger().revision, slices);
+        if let Some(proposal) = self.desk.proposals.take_committed(index) {
+            self.desk.unconfirmed.extend(proposal.answer);
+            if let Some(slices) = proposal.slices {
+                self.hand_out(self.ledger().revision, slices);
+            }
         }
-        if let Some((ticket, answer)) = proposal.answer {
-            self.answer(ticket, answer);
-        }
+        let (due, later): (Vec<_>, _) =
+            std::mem::take(&mut self.desk.unconfirmed).into_iter().partition(|(_, answer)| self.may_give(answer));
+        self.desk.unconfirmed = later;
+        self.answer_copies(&due);
+        due.into_iter().for_each(|(ticket, answer)| self.answer(ticket, answer));
+    }
+
+    fn confirm(&mut self) -> bool {
+        let committed = self.ledger().revision;
+        self.is_in_office()
+            && self.ahead().confirmed < committed
+            && self.propose_for(None, Step::Confirm(committed), None)
     }
 }
 

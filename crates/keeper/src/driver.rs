@@ -58,6 +58,12 @@ pub enum Answer {
     Unknown { reason: String },
 }
 
+impl Answer {
+    pub(crate) fn revision(&self) -> Option<Revision> {
+        if let Answer::Saved { revision, .. } = *self { Some(Revision(revision)) } else { None }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Unavailable {
     pub reason: String,

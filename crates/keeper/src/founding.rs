@@ -12,7 +12,7 @@ use poletop_plan::ControllerId;
 
 use crate::clock::Source;
 use crate::disk::AfterWrite;
-use crate::ledger::{Incarnation, Ledger, Seat, Tip};
+use crate::ledger::{Incarnation, Seat, Tip};
 use crate::log::Log;
 use crate::wire::{Question, Report, Standing};
 use crate::{Keeper, consensus};
@@ -171,12 +171,10 @@ impl Keeper {
         }
     }
 
-    /// Whether this member's ledger is sure to last. An era's first is not, until a majority has it on disk.
+    /// Whether the ledger is sure to last. What a disk holds may not, nor may what an era begins with.
     pub(crate) fn is_committed(&self) -> bool {
-        let Ledger { tip, seats, .. } = self.ledger();
-        let progress = |seat: &Seat| self.raft.raft.prs().get(seat.holder.0);
-        let has_it = |seat: &Seat| progress(seat).is_some_and(|progress| progress.matched >= tip.index);
-        tip.term > FOUNDING_TERM || (self.is_leader() && seats.can_elect(has_it))
+        let ledger = self.ledger();
+        ledger.confirmed == ledger.revision || (self.outside.is_none() && ledger.tip.term > FOUNDING_TERM)
     }
 
     fn found(&mut self) {

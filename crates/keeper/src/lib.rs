@@ -240,7 +240,7 @@ impl Keeper {
         }
     }
 
-    /// The best that this keeper has. Only a member's is known to be committed.
+    /// The best that this keeper has. See `is_committed`.
     fn ledger(&self) -> &Ledger {
         self.outside.as_ref().map_or(&self.raft.store().ledger, |outside| &outside.remnant)
     }

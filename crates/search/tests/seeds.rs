@@ -10,6 +10,16 @@ fn pass(seeds: &[u64]) {
     }
 }
 
+/// With other draws of the links too, since a seed's own draw meets its flaw only until the timing shifts.
+fn pass_in_draws(seed: u64, draws: u64) {
+    for links in (1..=draws).chain([seed]) {
+        let mut trial = Trial::new(seed);
+        trial.scenario.seed = links;
+        let failures = trial.judge().failures;
+        assert!(failures.is_empty(), "seed {seed}, draw {links}: {}", failures.join("\n"));
+    }
+}
+
 #[test]
 fn the_first_hundred_seeds_pass() {
     let mut outcomes = Vec::new();
@@ -72,12 +82,24 @@ fn two_keepers_on_slow_links_do_not_split_the_vote() {
 /// The kill must fall between the pledge and the founding, as it does for about one draw of the links in eight.
 #[test]
 fn a_founder_calls_again_when_a_pledged_keeper_restarts() {
-    for links in (1..=16).chain([7035]) {
-        let mut trial = Trial::new(7035);
-        trial.scenario.seed = links;
-        let failures = trial.judge().failures;
-        assert!(failures.is_empty(), "draw {links}: {}", failures.join("\n"));
-    }
+    pass_in_draws(7035, 16);
+}
+
+#[test]
+fn a_saved_revision_spreads_while_the_keepers_have_no_leader() {
+    pass(&[6201, 5336, 8210]);
+    pass_in_draws(8242, 16);
+    pass_in_draws(14388, 8);
+}
+
+#[test]
+fn copies_of_an_entry_do_not_crowd_slices_off_a_leaders_link() {
+    pass(&[6116]);
+}
+
+#[test]
+fn a_device_that_was_lost_while_leaving_is_claimed_again_when_it_stays() {
+    pass_in_draws(12245, 4);
 }
 
 #[test]

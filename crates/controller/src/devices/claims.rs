@@ -184,6 +184,8 @@ impl Devices {
         } else if site == self.site && Some(epoch) != self.epoch && is_alive(&holder) {
             Event::Displaced(epoch)
         } else {
+            // Outbidding does not claim a device that is leaving, and a later slice may bring it back.
+            self.deny(device, Claim::None);
             Event::Outbid(epoch)
         }
     }

@@ -12,6 +12,8 @@ use crate::wire::{Message, Offer};
 
 /// How long a push has to announce itself, after word of it has come by another way.
 const PUSH_TIME: Duration = Duration::from_millis(300);
+/// A source says at once that a slice is coming. One that does not is asked this often, and then given up.
+const MOST_ASKS: u8 = 3;
 const LEAST_WAIT: Duration = Duration::from_millis(700);
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
 /// A low guess at what a link carries in one round trip.
@@ -34,7 +36,7 @@ struct Wait {
 
 #[derive(Clone, Copy)]
 enum State {
-    AskAt(Instant),
+    AskAt { at: Instant, asks: u8 },
     ComingUntil(Instant),
 }
 
@@ -42,7 +44,7 @@ impl Awaited {
     pub fn hear_offer(&mut self, from: ControllerId, offer: &Offer, was_asked: bool, out: &Outside) {
         let known = self.slices.get(&offer.site);
         let is_busy = known.is_some_and(|wait| match wait.state {
-            State::AskAt(_) => !offer.is_coming && wait.revision >= offer.revision,
+            State::AskAt { .. } => !offer.is_coming && wait.revision >= offer.revision,
             // A source that lied about a revision must not keep the true one away for ever, so this always ends.
             State::ComingUntil(until) => out.now < until && wait.revision >= offer.revision,
         });
@@ -50,7 +52,7 @@ impl Awaited {
             return;
         }
         let tries = known.filter(|wait| wait.revision == offer.revision).map_or(0, |wait| wait.tries);
-        let state = State::AskAt(if was_asked { out.now } else { out.now + PUSH_TIME });
+        let state = State::AskAt { at: if was_asked { out.now } else { out.now + PUSH_TIME }, asks: 0 };
         let mut wait = Wait { from, revision: offer.revision, bytes: offer.bytes, tries, state };
         if offer.is_coming {
             wait.begin(self.bytes_coming(out.now), out);
@@ -69,16 +71,17 @@ impl Awaited {
 
     pub fn ask(&mut self, out: &mut Outside) {
         let now = out.now;
-        self.slices.retain(|_, wait| !matches!(wait.state, State::ComingUntil(until) if now - until > LONGEST_WAIT));
-        let mut ahead = self.bytes_coming(now);
         let mut wants: BTreeMap<ControllerId, Vec<SiteId>> = BTreeMap::new();
-        for (&site, wait) in &mut self.slices {
-            if matches!(wait.state, State::AskAt(at) if out.due(at)) {
-                wait.begin(ahead, out);
-                ahead = ahead.saturating_add(wait.bytes);
+        self.slices.retain(|&site, wait| match wait.state {
+            State::ComingUntil(until) => now - until <= LONGEST_WAIT,
+            State::AskAt { at, .. } if !out.due(at) => true,
+            State::AskAt { asks: MOST_ASKS, .. } => false,
+            State::AskAt { asks, .. } => {
+                wait.state = State::AskAt { at: now + out.peers.round_trip(wait.from) + PUSH_TIME, asks: asks + 1 };
                 wants.entry(wait.from).or_default().push(site);
+                true
             }
-        }
+        });
         wants.into_iter().for_each(|(source, sites)| out.send(source, Message::Want(sites)));
     }
 

@@ -25,6 +25,7 @@ pub struct Stock {
     /// On a keeper's board: every slice, and whose each is.
     published: BTreeMap<SiteId, SealedSlice>,
     published_for: BTreeMap<ControllerId, Vec<SiteId>>,
+    is_pushing: bool,
     pub highest_revision: Revision,
     pub sources: Sources,
     awaited: Awaited,
@@ -46,6 +47,7 @@ impl Stock {
             kept: BTreeMap::new(),
             published: BTreeMap::new(),
             published_for: BTreeMap::new(),
+            is_pushing: false,
             highest_revision: Revision(0),
             sources,
             awaited: Awaited::default(),
@@ -91,16 +93,17 @@ impl Stock {
     /// Gives back those that this controller is to keep itself.
     pub fn publish(&mut self, slices: Vec<SealedSlice>, push: bool, out: &mut Outside) -> Vec<SealedSlice> {
         let before = std::mem::take(&mut self.published);
+        let was_pushing = std::mem::replace(&mut self.is_pushing, push);
         self.published_for.clear();
         for slice in slices {
             let label = &slice.label;
             self.highest_revision = self.highest_revision.max(label.revision);
             audience(label).for_each(|keeper| self.published_for.entry(keeper).or_default().push(label.site));
             let has_changed = before.get(&label.site).is_none_or(|old| old.label.revision < label.revision);
-            if push && before.is_empty() {
-                // A keeper that has only just started cannot tell what has changed, so it only says what it has.
-                let first = label.depots.get(..1).unwrap_or(&label.hosts);
-                first.iter().for_each(|&to| self.mention(to, &slice));
+            if before.is_empty() || (push && !was_pushing) {
+                // A keeper that has just started, or begun to lead, cannot tell what the depots have had. So it only says what it has.
+                let upstream = if label.depots.is_empty() { &label.hosts } else { &label.depots };
+                upstream.iter().for_each(|&to| self.mention(to, &slice));
             } else if push && has_changed {
                 match label.depots.split_first() {
                     Some((&first, others)) => {
@@ -169,11 +172,14 @@ impl Stock {
         let as_proof = |site| self.kept.get(site).filter(|_| self.sources.includes(from));
         let wanted: BTreeMap<_, _> =
             sites.iter().filter_map(|site| Some((site, ours.get(site).copied().or(as_proof(site))?.clone()))).collect();
-        self.outbox.entry(from).or_default().extend(wanted.into_values());
+        wanted.values().for_each(|slice| self.push(from, slice));
     }
 
     pub fn hear_new_session(&mut self, peer: ControllerId, out: &mut Outside) {
         self.awaited.give_up_on(peer);
+        // What was said of these as they were published went nowhere.
+        let published: Vec<_> = self.published_to(peer).cloned().collect();
+        published.iter().for_each(|slice| self.mention(peer, slice));
         if self.sources.is_worth_asking_at_once(peer) {
             self.poll(peer, out);
         }

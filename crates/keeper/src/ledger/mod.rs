@@ -30,6 +30,8 @@ pub struct Ledger {
     pub founder: Incarnation,
     pub seats: Seats,
     pub revision: Revision,
+    /// The log is committed at least up to this revision, even if this copy of it is only what a disk holds.
+    pub confirmed: Revision,
     /// From when a loss is noticed until an operator deploys.
     pub loss: Option<Loss>,
     pub content: Arc<Content>,
@@ -74,6 +76,8 @@ pub enum Step {
     Seat(Vec<Seat>),
     /// ...and from here only the new ones.
     Unseat,
+    /// This revision has been committed. Whoever has the step can plan it, with no leader to ask.
+    Confirm(Revision),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -113,7 +117,8 @@ impl Ledger {
     /// Enough to judge a change by, and cheap however long the history is.
     pub fn without_history(&self) -> Ledger {
         let (seats, content, warned) = (self.seats.clone(), self.content.clone(), self.warned.clone());
-        Ledger { tip: self.tip, seats, revision: self.revision, loss: self.loss, content, warned, ..Ledger::default() }
+        let Ledger { tip, revision, confirmed, loss, .. } = *self;
+        Ledger { tip, seats, revision, confirmed, loss, content, warned, ..Ledger::default() }
     }
 
     /// Whether a request with this id was saved or refused.
@@ -163,6 +168,7 @@ impl Ledger {
             Step::Lose { seen, unix_s } => self.lose(seen, unix_s),
             Step::Seat(voters) => self.seats.outgoing = std::mem::replace(&mut self.seats.voters, voters),
             Step::Unseat => self.seats.outgoing.clear(),
+            Step::Confirm(revision) => self.confirmed = revision,
         }
     }
 

@@ -25,7 +25,7 @@ fn measure(what: &str, links: Links, run: impl Fn(&mut Cluster)) -> Duration {
 }
 
 #[test]
-fn a_fact_is_saved_and_pushed_in_about_one_round_trip() {
+fn a_fact_is_saved_and_pushed_in_about_two_round_trips() {
     assert!(measure("put", STANDARD, |_| {}) < Duration::from_millis(200));
     assert!(measure("put", HARSH, |_| {}) < seconds(2));
 }

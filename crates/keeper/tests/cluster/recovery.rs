@@ -18,6 +18,42 @@ fn saved_at_a_bare_majority(seed: u64) -> (Cluster, [usize; 5]) {
     (cluster, order)
 }
 
+/// Takes a disk back to just before it had `LOW`.
+fn forget_low(disk: &mut Vec<Vec<u8>>) {
+    let has_low = |record: &Vec<u8>| record.windows(LOW.len()).any(|words| words == LOW.as_bytes());
+    disk.truncate(disk.iter().position(has_low).unwrap());
+}
+
+#[test]
+fn a_saved_change_is_published_by_a_keeper_that_is_left_alone_even_after_a_power_cut() {
+    for is_restarted in [false, true] {
+        let (mut cluster, [leader, second, left, ..]) = saved_at_a_bare_majority(1);
+        cluster.crash([leader, second]);
+        if is_restarted {
+            cluster.crash([left]);
+            cluster.boards[left].published = Revision(0);
+            cluster.start([left]);
+        }
+        assert!(cluster.run_until(seconds(2), |cluster| cluster.boards[left].published == Revision(2)));
+    }
+}
+
+#[test]
+fn a_change_that_is_on_too_few_disks_is_never_published() {
+    let mut cluster = Cluster::of(5);
+    let leader = cluster.settle(5);
+    let few = [leader, (leader + 1) % 5];
+    cluster.isolate(&few);
+    cluster.send_to(leader, "<doomed>", Some(put(LOW)));
+    cluster.run_for(seconds(1));
+    cluster.crash(few);
+    cluster.start(few);
+    cluster.run_for(seconds(10));
+    assert_eq!(cluster.plans.keys().next_back(), Some(&Revision(1)));
+    cluster.crash(few);
+    assert_eq!(cluster.save(put("exempt inverter=f1i0")), 2);
+}
+
 #[test]
 fn a_keeper_with_an_empty_disk_does_not_help_to_elect_those_who_missed_a_save() {
     let (mut cluster, [leader, second, wiped, ..]) = saved_at_a_bare_majority(1);
@@ -33,8 +69,7 @@ fn a_keeper_with_an_empty_disk_does_not_help_to_elect_those_who_missed_a_save() 
 
 #[test]
 fn four_of_five_come_back_from_a_power_cut_with_one_disk_old_empty_or_corrupt() {
-    let damages: [fn(&mut Vec<Vec<u8>>); 3] =
-        [|disk| disk.truncate(disk.len() - 1), Vec::clear, |disk| disk[0][40] ^= 1];
+    let damages: [fn(&mut Vec<Vec<u8>>); 3] = [forget_low, Vec::clear, |disk| disk[0][40] ^= 1];
     for (seed, damage) in (0..12).zip(damages.iter().cycle()) {
         let (mut cluster, order) = saved_at_a_bare_majority(seed);
         cluster.crash(0..5);
