@@ -18,41 +18,63 @@ macro_rules! modules {
 }
 
 const MODULES: &[(&str, &str)] = modules![
-    "__init__", "episodes", "events", "feeder", "gateway", "importer", "model", "network", "physics", "plant", "wire"
+    "__init__",
+    "certificates",
+    "episodes",
+    "events",
+    "feeder",
+    "gateway",
+    "importer",
+    "model",
+    "network",
+    "physics",
+    "plant",
+    "wire"
 ];
 
-/// Takes its options as one argument, in JSON.
-pub fn importer() -> Result<Command> {
-    module("importer")
-}
+/// The folder that holds the package and its virtual environment.
+pub struct Cache(PathBuf);
 
-/// Is steered through its standard input.
-pub fn plant() -> Result<Command> {
-    module("plant")
-}
+impl Cache {
+    /// `POLETOP_CACHE`, or else the user's own.
+    pub fn usual() -> Result<Cache> {
+        let named = |variable| env::var_os(variable).filter(|path| !path.is_empty()).map(PathBuf::from);
+        let own = || Some(named("XDG_CACHE_HOME").or_else(|| Some(named("HOME")?.join(".cache")))?.join("poletop"));
+        Cache::at(&named("POLETOP_CACHE").or_else(own).context("set POLETOP_CACHE to a folder for OpenDSS")?)
+    }
 
-fn module(name: &str) -> Result<Command> {
-    let cache = cache()?;
-    fs::create_dir_all(&cache).with_context(|| format!("cannot make {}; POLETOP_CACHE moves it", cache.display()))?;
-    let lock = File::create(cache.join("lock"))?;
-    lock.lock()?;
-    let python = match env::var_os("POLETOP_PYTHON") {
-        Some(python) => python.into(),
-        None => made_once(&cache, "venv", REQUIREMENTS, install)?.join("bin/python"),
-    };
-    let sources: String = MODULES.iter().map(|(_, text)| *text).collect();
-    let mut command = Command::new(python);
-    command.env("PYTHONPATH", made_once(&cache, "code", &sources, unpack)?).args(["-m", &format!("{PACKAGE}.{name}")]);
-    // Its matrices are tiny, and idle threads of numpy's would spin beside the controllers.
-    command.env("OPENBLAS_NUM_THREADS", "1");
-    Ok(command)
-}
+    pub fn at(folder: &Path) -> Result<Cache> {
+        let cache = std::path::absolute(folder)?.join("opendss");
+        fs::create_dir_all(&cache)
+            .with_context(|| format!("cannot make {}; POLETOP_CACHE moves it", cache.display()))?;
+        Ok(Cache(cache))
+    }
 
-fn cache() -> Result<PathBuf> {
-    let named = |variable| env::var_os(variable).filter(|path| !path.is_empty()).map(PathBuf::from);
-    let usual = || Some(named("XDG_CACHE_HOME").or_else(|| Some(named("HOME")?.join(".cache")))?.join("poletop"));
-    let cache = named("POLETOP_CACHE").or_else(usual).context("set POLETOP_CACHE to a folder for OpenDSS")?;
-    Ok(std::path::absolute(cache)?.join("opendss"))
+    /// Takes its options as one argument, in JSON.
+    pub fn importer(&self) -> Result<Command> {
+        self.module("importer")
+    }
+
+    /// Is steered through its standard input.
+    pub fn plant(&self) -> Result<Command> {
+        self.module("plant")
+    }
+
+    fn module(&self, name: &str) -> Result<Command> {
+        let lock = File::create(self.0.join("lock"))?;
+        lock.lock()?;
+        let python = match env::var_os("POLETOP_PYTHON") {
+            Some(python) => python.into(),
+            None => made_once(&self.0, "venv", REQUIREMENTS, install)?.join("bin/python"),
+        };
+        let sources: String = MODULES.iter().map(|(_, text)| *text).collect();
+        let mut command = Command::new(python);
+        command.env("PYTHONPATH", made_once(&self.0, "code", &sources, unpack)?);
+        command.args(["-m", &format!("{PACKAGE}.{name}")]);
+        // Its matrices are tiny, and idle threads of numpy's would spin beside the controllers.
+        command.env("OPENBLAS_NUM_THREADS", "1");
+        Ok(command)
+    }
 }
 
 /// A folder named for what it is made from, so that versions of poletop can share a cache.
@@ -69,7 +91,7 @@ fn made_once(cache: &Path, kind: &str, recipe: &str, make: fn(&Path) -> Result<(
 fn install(venv: &Path) -> Result<()> {
     eprintln!("Installing OpenDSSDirect.py into {}. This happens once.", venv.display());
     let help = "cannot install OpenDSSDirect.py: it needs Python 3.10 or later with venv and pip. \
-                If some Python has it already, set POLETOP_PYTHON to that";
+                If some Python has it already, with blake3 and cryptography, set POLETOP_PYTHON to that";
     succeed(Command::new("python3").args(["-m", "venv", "--clear"]).arg(venv)).context(help)?;
     let pip = ["-m", "pip", "install", "--quiet", "--disable-pip-version-check"];
     succeed(Command::new(venv.join("bin/python")).args(pip).args(REQUIREMENTS.lines())).context(help)

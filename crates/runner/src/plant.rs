@@ -25,7 +25,7 @@ impl Plant {
             };
             let Some(model) = &scenario.opendss else { return Shard::spawn(&options.poletop, &setup) };
             let briefing = Briefing::new(scenario, model)?;
-            Shard::spawn_foreign(poletop_opendss::plant()?, &setup, briefing)
+            Shard::spawn_foreign(poletop_opendss::Cache::usual()?.plant()?, &setup, briefing)
         };
         let mut shards: Vec<Shard> = placement.shards_here().map(spawn).collect::<Result<_>>()?;
         shards.iter_mut().try_for_each(|shard| shard.ready().map(drop))?;

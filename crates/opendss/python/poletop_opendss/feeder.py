@@ -20,7 +20,7 @@ INPUTS = {"bus": {"voltage": ["pu"]}, "inverter": {"power": ["kw", "limit_kw"], 
 
 
 class Feeder:
-    def __init__(self, briefing, keeps_record):
+    def __init__(self, briefing, sealer, keeps_record):
         grid, self.options, self.keeps_record = briefing["grid"], briefing["devices"], keeps_record
         (feeder,) = grid["feeder"]
         self.name, source_pu = feeder["id"], float(feeder["source_pu"])
@@ -32,7 +32,7 @@ class Feeder:
         self.areas = {row["id"]: row["substation"] for row in grid["controller"]}
         self.rows, self.turns = self._place_devices(grid)
         self.inverters = [device for device in self.rows if device.table == "inverter"]
-        self.gateway = Gateway(self.rows, self._actuate)
+        self.gateway = Gateway(self.rows, self._actuate, sealer)
         self.episodes = Episodes(self.name)
         self.learn(briefing["facts"])
 

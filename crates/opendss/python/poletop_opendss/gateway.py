@@ -7,6 +7,8 @@ from dataclasses import dataclass, field
 from . import wire
 
 MOST_IN_A_CLAIM = 256
+# A thief's write of a version from here on stays its own, whoever renews it.
+HONEST_VERSIONS = 2**63
 
 
 @dataclass(eq=False)
@@ -14,6 +16,8 @@ class Link:
     """One connection."""
 
     controller: str
+    # The controller, as a list of the revoked names it.
+    id: bytes
     area: str
     heard: int = 0
     standing: int = 0
@@ -29,6 +33,8 @@ class Lease:
     """A write. The watcher may keep it, and will see its expiry as renewed."""
 
     controller: str
+    # The id of whoever answers for it.
+    author: bytes
     setpoint: wire.Setpoint
     lapsed: bool
 
@@ -68,7 +74,7 @@ class Device:
                     self.claim.link.send(wire.READING, self.claim.channel, self.reading(*one))
 
     def is_claimed_for(self, output):
-        return self.claim.is_open() and output in self.claim.outputs
+        return self.claim and self.claim.is_open() and output in self.claim.outputs
 
 
 @dataclass(eq=False)
@@ -87,6 +93,11 @@ class Claim:
         quiet_ms = (now - self.link.heard) // 1000 if self.is_open() else None
         return wire.holder(self.claimant, quiet_ms, self.link.standing)
 
+    def end(self, now):
+        """Closes its channel, and tells it whose claim the device now has."""
+        del self.link.claims[self.channel]
+        self.link.send(wire.CLOSED, self.channel, self.device.claim.holder(now))
+
     def output(self, index):
         if index >= len(self.outputs):
             raise wire.Violation("an output that the claim did not list")
@@ -94,20 +105,30 @@ class Claim:
 
 
 class Gateway:
-    """`watcher(at, device, output, lease, effect)` hears of each write, "applied" or "expired", and each "lapse"."""
+    """
+    `watcher(at, device, output, lease, effect)` hears of each write, "applied" or "expired", and each "lapse".
+    `sealer(listed, seal)` gives the id of the substation controller that sealed a list, if one did.
+    """
 
-    def __init__(self, devices, watcher):
+    def __init__(self, devices, watcher, sealer):
         self.devices = {(device.table, device.id): device for device in devices}
-        self.watcher = watcher
+        self.watcher, self.sealer = watcher, sealer
+        self.revoked = set()
         self.expiries = []
         self.tie_breaker = itertools.count()
 
     def handle(self, now, link, message):
         """Raises `wire.Violation` if the link must be closed."""
         self.advance(now)
+        if self.bars(link):
+            raise wire.Violation("its controller is revoked")
         link.heard = now
         name, fields = wire.decode(message)
         getattr(self, f"_{name}")(now, link, *fields)
+
+    def bars(self, link):
+        """If so the link must be closed, even if it says nothing more."""
+        return link.id in self.revoked
 
     def close(self, link):
         link.claims.clear()
@@ -116,7 +137,7 @@ class Gateway:
     def advance(self, now):
         while self.expiries and self.expiries[0][0] <= now:
             at, _, device, name, lease = heapq.heappop(self.expiries)
-            if device.leases[name] is not lease:
+            if device.leases.get(name) is not lease:
                 continue
             if lease.setpoint.expires > at:
                 self._schedule(device, name, lease)
@@ -152,8 +173,7 @@ class Gateway:
             return
         device.claim = link.claims[channel] = Claim(link, channel, device, claimant, device.select(wanted), outputs)
         if fence and fence.is_open():
-            del fence.link.claims[fence.channel]
-            fence.link.send(wire.CLOSED, fence.channel, device.claim.holder(now))
+            fence.end(now)
         leases = [device.leases.get(output) for output in outputs]
         held = [wire.some(wire.in_force(lease.setpoint, lease.lapsed)) if lease else wire.NONE for lease in leases]
         link.send(wire.CLAIMED, channel, device.readings(device.claim.inputs) + wire.sequence(held))
@@ -170,7 +190,7 @@ class Gateway:
         if not (claim := link.claims.get(channel)):
             return
         name, earlier = claim.output(index)
-        claim.device.leases[name] = lease = Lease(link.controller, setpoint, lapsed=setpoint.expires <= now)
+        claim.device.leases[name] = lease = Lease(link.controller, link.id, setpoint, lapsed=setpoint.expires <= now)
         if lease.lapsed:
             if earlier and not earlier.lapsed:
                 self._lapse(now, claim.device, name, earlier)
@@ -185,8 +205,10 @@ class Gateway:
         _, lease = claim.output(index)
         if not lease or lease.lapsed or lease.setpoint.version != version:
             _say_lapsed(claim, index, version)
-        elif expires > lease.setpoint.expires:
-            lease.setpoint = lease.setpoint._replace(expires=expires)
+            return
+        lease.setpoint = lease.setpoint._replace(expires=max(expires, lease.setpoint.expires))
+        if version < HONEST_VERSIONS:
+            lease.author = link.id
 
     def _standing(self, _now, link, standing):
         link.standing = standing
@@ -197,8 +219,25 @@ class Gateway:
     def _idle(self, _now, _link):
         pass
 
-    def _revoke(self, _now, _link, _list):
-        """Ignored, since Python's own library cannot check the seal. A gateway to real devices must do better."""
+    def _revoke(self, now, _link, listed, seal):
+        ids = {listed[at : at + 8] for at in range(0, len(listed), 8)}
+        if ids <= self.revoked or self.sealer(listed, seal) in {None, *self.revoked}:
+            return
+        self.revoked |= ids
+        for device in self.devices.values():
+            self._undo_the_revoked(now, device)
+
+    def _undo_the_revoked(self, now, device):
+        if device.claim and self.bars(device.claim.link):
+            self.close(device.claim.link)
+            device.claim = None
+        tainted = [(name, lease) for name, lease in device.leases.items() if lease.author in self.revoked]
+        for name, lease in tainted:
+            if not lease.lapsed:
+                self._lapse(now, device, name, lease)
+            del device.leases[name]
+        if tainted and device.claim and device.claim.is_open():
+            device.claim.end(now)
 
 
 def _say_lapsed(claim, index, version):

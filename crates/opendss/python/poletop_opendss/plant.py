@@ -6,29 +6,14 @@ import itertools
 import json
 import os
 import socket
-import ssl
 import sys
 import time
 
-from . import model, wire
+from . import certificates, model, wire
 from .feeder import MILLION, TICK, Feeder
-from .gateway import Link
 
 TICKS_BETWEEN_NOTICES = 10
 MOST_UNSENT_BYTES = 4 << 20
-# OpenSSL's X509_V_FLAG_NO_CHECK_TIME, for which Python has no name.
-IGNORE_DATES = 0x200000
-
-
-def tls_context(credentials):
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
-    context.num_tickets = 0
-    context.load_cert_chain(credentials)
-    context.load_verify_locations(credentials)
-    context.verify_mode = ssl.CERT_REQUIRED
-    context.verify_flags |= IGNORE_DATES
-    return context
 
 
 class Connection(asyncio.Protocol):
@@ -38,11 +23,11 @@ class Connection(asyncio.Protocol):
         self.has_ended = False
 
     def connection_made(self, transport):
-        subject = dict(pair for part in transport.get_extra_info("peercert")["subject"] for pair in part)
-        if subject.get("organizationalUnitName") not in ("pole", "substation"):
+        link = certificates.link_for(transport.get_extra_info("ssl_object").getpeercert(binary_form=True))
+        if not link:
             transport.abort()
             return
-        self.transport, self.link = transport, Link(subject["commonName"], subject.get("localityName"))
+        self.transport, self.link = transport, link
         self.plant.connections.add(self)
 
     def data_received(self, data):
@@ -54,7 +39,7 @@ class Connection(asyncio.Protocol):
         self.serve()
 
     def has_work(self):
-        return self.link.unsent or self.received or self.has_ended
+        return self.link.unsent or self.received or self.has_ended or self.plant.feeder.gateway.bars(self.link)
 
     def serve(self):
         """While its controller is cut from its devices, everything waits, even the end of the connection."""
@@ -67,7 +52,7 @@ class Connection(asyncio.Protocol):
                     gateway.handle(now, self.link, message)
         except wire.Violation:
             self.has_ended = True
-        if self.has_ended or self.transport.get_write_buffer_size() > MOST_UNSENT_BYTES:
+        if self.has_ended or gateway.bars(self.link) or self.transport.get_write_buffer_size() > MOST_UNSENT_BYTES:
             self.transport.abort()
             gateway.close(self.link)
             self.plant.connections.remove(self)
@@ -145,14 +130,15 @@ async def main(tell):
     commands = asyncio.StreamReader(limit=1 << 30)
     await asyncio.get_running_loop().connect_read_pipe(lambda: asyncio.StreamReaderProtocol(commands), sys.stdin)
     setup, briefing = json.loads(await commands.readline()), json.loads(await commands.readline())
-    plant = Plant(Feeder(briefing, keeps_record=setup["record"] is not None), tell)
+    sealer = certificates.seal_check(setup["credentials"])
+    plant = Plant(Feeder(briefing, sealer, keeps_record=setup["record"] is not None), tell)
     if setup["record"]:
         # The record only grows, and searching it for garbage would stall the readings.
         gc.disable()
     addresses, listeners = listen(setup["listen"])
     tell({"ready": addresses})
 
-    serving = asyncio.create_task(plant.serve(listeners, tls_context(setup["credentials"])))
+    serving = asyncio.create_task(plant.serve(listeners, certificates.tls_context(setup["credentials"])))
     obeying = asyncio.create_task(plant.obey(commands))
     done, _ = await asyncio.wait([serving, obeying], return_when=asyncio.FIRST_COMPLETED)
     for task in done:

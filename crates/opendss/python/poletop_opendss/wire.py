@@ -126,8 +126,11 @@ class _Reader:
     def wanted(self):
         return [(self.text(), self.texts()) for _ in range(self.uint())]
 
-    def revocation(self):
-        return self.take(8 * self.uint()), self.take(self.uint())
+    def ids(self):
+        return self.take(8 * self.uint())
+
+    def seal(self):
+        return self.take(self.uint())
 
     def setpoint(self):
         setpoint = Setpoint(self.uint(), self.uint(), self.number(), self.byte(), self.number(), self.uint())
@@ -145,5 +148,5 @@ _TO_GATEWAY = [
     ("standing", [_Reader.byte]),
     ("ping", [_Reader.uint]),
     ("idle", []),
-    ("revoke", [_Reader.revocation]),
+    ("revoke", [_Reader.ids, _Reader.seal]),
 ]

@@ -40,7 +40,7 @@ impl Import {
         ensure!((0.001..=1e6).contains(&options.solar_kw), "--solar-kw must be from 0.001 to 1,000,000");
         let master = &options.master;
         options.master = master.canonicalize().with_context(|| format!("cannot read {}", master.display()))?;
-        let mut importer = poletop_opendss::importer()?;
+        let mut importer = poletop_opendss::Cache::usual()?.importer()?;
         let status = importer.arg(serde_json::to_string(&options)?).status().context("cannot start Python")?;
         Ok(if status.success() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }

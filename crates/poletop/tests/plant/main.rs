@@ -5,24 +5,29 @@ mod revocation;
 use std::collections::BTreeMap;
 use std::io::{BufRead, BufReader, Read, Write};
 use std::net::{SocketAddr, TcpStream};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
 use poletop_device::{Claimant, Decoder, DeviceTime, Epoch, FromDevice, Setpoint, Source, ToDevice, Wanted, encode};
-use poletop_language::Number;
+use poletop_language::{Grid, Number};
 use poletop_plan::{ControllerId, DeviceName, Revision};
-use poletop_plant::process::{Command, Setup, Shard};
+use poletop_plant::process::{Briefing, Command, Setup, Shard};
 use poletop_record::Time;
+use poletop_scenario::Scenario;
 use poletop_trust::{Access, Authority, Credentials, Identity, Role, server_name};
 use rustls::{ClientConnection, StreamOwned};
 
 const POLETOP: &str = env!("CARGO_BIN_EXE_poletop");
 const PATIENCE: Duration = Duration::from_secs(60);
 
+fn repository(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
+}
+
 /// Areas `s1` and `s2` of the curtailment case, but not `s3`.
 fn setup(folder: &Path, authority: &Authority) -> Setup {
-    let case = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../cases/curtail");
+    let case = repository("cases/curtail");
     let text =
         format!("grid = {:?}\nprogram = {:?}\nseconds = 1\nsun = 0.5\n", case.join("grid"), case.join("program.rules"));
     let (scenario, credentials) = (folder.join("scenario.toml"), folder.join("gateway.pem"));
@@ -42,7 +47,32 @@ struct Running {
 impl Running {
     fn start() -> Running {
         let (folder, authority) = (tempfile::tempdir().unwrap(), Authority::generate().unwrap());
-        let mut shard = Shard::spawn(POLETOP.as_ref(), &setup(folder.path(), &authority)).unwrap();
+        let shard = Shard::spawn(POLETOP.as_ref(), &setup(folder.path(), &authority)).unwrap();
+        Running::steer(shard, authority, folder)
+    }
+
+    /// The example feeder, in area `s1`, with an inverter `f1i1`.
+    fn with_opendss() -> Running {
+        let (folder, authority) = (tempfile::tempdir().unwrap(), Authority::generate().unwrap());
+        let (model, grid) = (folder.path().join("Master.dss"), folder.path().join("grid"));
+        let example = repository("examples/feeders/orchard-road/Master.dss");
+        let inverter = "New PVSystem.f1i1 bus1=school kv=12.47 kva=5 pmpp=5";
+        std::fs::write(&model, format!("redirect {example:?}\n{inverter}\n")).unwrap();
+        let cache = Path::new(env!("CARGO_TARGET_TMPDIR"));
+        let mut import = std::process::Command::new(POLETOP);
+        import.args(["import", "opendss"]).arg(&model).arg("--out").arg(&grid).env("POLETOP_CACHE", cache);
+        assert!(import.output().unwrap().status.success());
+
+        let mut setup = setup(folder.path(), &authority);
+        setup.listen.remove("s2");
+        let mut scenario = Scenario::load(&setup.scenario).unwrap();
+        scenario.grid = Grid::load(&grid).unwrap();
+        let briefing = Briefing::new(&scenario, &model).unwrap();
+        let shard = Shard::spawn_foreign(poletop_opendss::Cache::at(cache).unwrap().plant().unwrap(), &setup, briefing);
+        Running::steer(shard.unwrap(), authority, folder)
+    }
+
+    fn steer(mut shard: Shard, authority: Authority, folder: tempfile::TempDir) -> Running {
         let addresses = shard.ready().unwrap();
         shard.send(&Command::Start { origin: SystemTime::now() }).unwrap();
         shard.send(&Command::Begin { zero: Time(0) }).unwrap();

@@ -1,4 +1,4 @@
-//! A thief with a pole's key, against a gateway alone and against a whole running grid.
+//! A thief with a pole's key, against each plant's gateway alone and against a whole running grid.
 
 use std::time::Instant;
 
@@ -26,7 +26,15 @@ fn is_served(link: &mut Link) -> bool {
 
 #[test]
 fn only_a_list_that_a_keeper_in_good_standing_sealed_shuts_a_controller_out() {
-    let plant = Running::start();
+    only_sound_lists_are_obeyed(&Running::start());
+}
+
+#[test]
+fn the_opendss_plant_obeys_the_same_lists() {
+    only_sound_lists_are_obeyed(&Running::with_opendss());
+}
+
+fn only_sound_lists_are_obeyed(plant: &Running) {
     let list = |name: &str, authority: &Authority, sealer: &str, role: Role| {
         let (controllers, sealer) = (vec![ControllerId::of(name)], Identity::controller(sealer, role, "s1"));
         let seal = authority.issue(&sealer).unwrap().sign(Purpose::Seal, &Revocation::text(&controllers));
@@ -77,8 +85,7 @@ fn eventually<T>(mut look: impl FnMut() -> Option<T>) -> T {
 
 #[test]
 fn revoking_a_stolen_pole_gives_its_neighbours_inverter_back() {
-    let (folder, examples) =
-        (tempfile::tempdir().unwrap(), Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples"));
+    let (folder, examples) = (tempfile::tempdir().unwrap(), repository("examples"));
     let (grid, program) = (examples.join("grids/village"), examples.join("programs/curtail.rules"));
     let text = format!("grid = {grid:?}\nprogram = {program:?}\nseconds = 300\nsun = 0\n");
     std::fs::write(folder.path().join("scenario.toml"), text).unwrap();
