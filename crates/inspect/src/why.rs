@@ -36,7 +36,7 @@ impl Inspector {
         let mut subjects: Vec<_> =
             ports.map(|(port, &(site, plan))| Subject { world: &world, port, site, plan }).collect();
         if subjects.is_empty() {
-            return Err(Error::unknown("setpoint for a device called", device, world.outputs.keys().map(|it| &*it.1)));
+            return Err(no_setpoint(&world, device));
         }
         subjects.sort_by_key(|subject| subject.port);
         Ok(Why {
@@ -99,6 +99,20 @@ impl Inspector {
             Reply::Captured(served) => served.filter(|served| served.answer.controller == holder),
             _ => None,
         }
+    }
+}
+
+/// A feeder or a bus is a likelier thing to ask about than a slip in a device's name.
+fn no_setpoint(world: &World, id: &str) -> Error {
+    let (program, model) = (world.in_force.program(), world.in_force.model());
+    let has_it = |&table: &usize| program.is_type(table) && model.row_of(table, id).is_some();
+    let output = program.relations.iter().find(|relation| relation.kind.is_output());
+    match (0..program.relations.len()).find(has_it).zip(output) {
+        Some((table, output)) => Error::NotFound(format!(
+            "the {} `{id}` has no setpoint; `poletop watch {}` lists devices that have",
+            program.relations[table].name, output.name
+        )),
+        None => Error::unknown("setpoint for a device called", id, world.outputs.keys().map(|it| &*it.1)),
     }
 }
 
@@ -191,8 +205,8 @@ fn reason(program: &Program, explanation: Explanation, missing: &[Missing]) -> O
 }
 
 fn quote(program: &Program, rule: RuleId) -> Rule {
-    let (span, source) = (program.rules[rule].span, &program.source);
-    Rule { line: source.line_and_column(span.start).0, text: format!("{}.", &source.text[span.range()]) }
+    let (line, text) = program.quote(rule);
+    Rule { line, text }
 }
 
 fn variables(bound: Vec<(String, Value)>) -> Vec<Variable> {

@@ -13,7 +13,7 @@ mod program;
 mod source;
 mod syntax;
 
-pub use diagnostic::words::closest;
+pub use diagnostic::words::{closest, counted};
 pub use diagnostic::{Diagnostic, Diagnostics, Fix, Location, Report};
 pub use grid::{Grid, Model, NamedRow, Readings, Row, Sheet};
 pub use number::{Fault, Number};

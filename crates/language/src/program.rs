@@ -52,6 +52,12 @@ impl Program {
         *key_len == 1 && columns[0].name == "id" && columns[0].ty == Type::Id(relation)
     }
 
+    /// The line on which a rule starts, and its text with the full stop.
+    pub fn quote(&self, rule: RuleId) -> (usize, String) {
+        let span = self.rules[rule].span;
+        (self.source.line_and_column(span.start).0, format!("{}.", &self.source.text[span.range()]))
+    }
+
     pub fn relation_named(&self, name: &str) -> Option<RelationId> {
         self.relations.iter().position(|relation| relation.name == name)
     }

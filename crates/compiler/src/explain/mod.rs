@@ -78,12 +78,8 @@ pub struct Overload {
 
 impl Origin {
     fn of(program: &Program, rule: RuleId) -> Origin {
-        let (span, source) = (program.rules[rule].span, &program.source.text);
-        Origin {
-            rule,
-            line: source[..span.start].matches('\n').count() + 1,
-            text: format!("{}.", &source[span.start..span.end]),
-        }
+        let (line, text) = program.quote(rule);
+        Origin { rule, line, text }
     }
 }
 

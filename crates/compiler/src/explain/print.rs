@@ -2,6 +2,8 @@
 
 use std::fmt::{self, Display, Formatter};
 
+use poletop_language::counted;
+
 use super::{DEADLINE_MS, Links, LocalRule, MOST_FRAMES_IN_PER_S, Origin, Report, Role, Slowest, Verdict};
 
 const OVERLOADS_SHOWN: usize = 5;
@@ -56,10 +58,6 @@ impl Report {
             more => writeln!(f, "  So are {}.", counted(more, "other site")),
         }
     }
-}
-
-fn counted(count: usize, noun: &str) -> String {
-    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 
 impl Display for Report {

@@ -36,7 +36,7 @@ pub(crate) fn with_article(noun: &str) -> String {
 }
 
 /// "1 column", "2 columns".
-pub(crate) fn counted(count: usize, noun: &str) -> String {
+pub fn counted(count: usize, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }
 

@@ -110,7 +110,8 @@ fn unsupported(found: &str) -> Option<&'static str> {
     Some(match found {
         "||" | "|" | "or" | "else" => "for a choice, write one rule for each case",
         "'" | "“" | "”" => "text is written in plain double quotes, as in `\"f1\"`",
-        "#" | "%" => "a comment starts with `//`",
+        "#" => "a comment starts with `//`",
+        "%" => "write a percentage as a fraction, like 1.05; a comment starts with `//`",
         "^" => "there are no powers: write `X * X`, or `sqrt(X)`",
         _ => return None,
     })

@@ -2,7 +2,8 @@ use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
 use console::Term;
-use poletop_inspect::api::{Cell, Freshness, Rows};
+use poletop_inspect::api::{Cell, Freshness, Relation, Relations, Rows};
+use poletop_language::counted;
 
 use crate::cluster::Cluster;
 use crate::columns::{align, some_of};
@@ -11,9 +12,9 @@ const FASTEST: Duration = Duration::from_millis(500);
 
 #[derive(clap::Args)]
 pub struct Watch {
-    /// Any view, input, output, fact or table of the program in force
+    /// Any view, input, output, fact or table of the program in force. Left out, they are listed
     #[arg(value_name = "VIEW")]
-    relation: String,
+    relation: Option<String>,
     /// Only rows that begin with these cells. `_` matches anything
     #[arg(allow_negative_numbers = true)]
     key: Vec<String>,
@@ -28,8 +29,12 @@ impl Watch {
     /// A terminal is redrawn. Anything else gets one answer after another, until it stops reading.
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let (client, terminal) = (self.cluster.client()?, Term::stdout());
+        let Some(relation) = &self.relation else {
+            self.cluster.print(&client.relations()?, catalogue)?;
+            return Ok(ExitCode::SUCCESS);
+        };
         loop {
-            let (asked, rows) = (Instant::now(), client.rows(&self.relation, &self.key)?);
+            let (asked, rows) = (Instant::now(), client.rows(relation, &self.key)?);
             let is_read = if terminal.is_term() && !self.once && !self.cluster.json {
                 redraw(&terminal, &lines(&rows)).is_ok()
             } else {
@@ -52,8 +57,16 @@ fn redraw(terminal: &Term, lines: &[String]) -> std::io::Result<()> {
     terminal.write_line(&(shown.join("\n") + &more))
 }
 
+fn catalogue(answer: &Relations) -> Vec<String> {
+    let line = |Relation { name, kind, columns, .. }: &Relation| {
+        let columns: Vec<_> = columns.iter().map(|column| column.name.as_str()).collect();
+        vec![kind.clone(), format!("{name}({})", columns.join(", "))]
+    };
+    align(answer.relations.iter().map(line))
+}
+
 fn lines(Rows { revision, table, freshness }: &Rows) -> Vec<String> {
-    let count = if table.rows.len() == 1 { "1 row".to_owned() } else { format!("{} rows", table.rows.len()) };
+    let count = counted(table.rows.len(), "row");
     let mut lines = heading(format!("{}: {count} at revision {revision}", table.name), freshness);
     let rows = table.rows.iter().map(|row| row.iter().map(Cell::to_string).collect());
     lines.extend(align([table.columns.clone()].into_iter().chain(rows)));

@@ -116,12 +116,51 @@ fn watch_shows_views_readings_and_setpoints_as_one_database() {
     let rows: Vec<_> = feeder.readings.iter().chain(&feeder.setpoints).flat_map(|table| &table.rows).collect();
     assert!(!rows.is_empty() && rows.iter().all(|row| row[0].to_string().starts_with("f2")), "{rows:?}");
 
-    for (line, complaint) in
-        [("watch peek", "did you mean `peak`"), ("watch peak f9", "no feeder `f9`"), ("why x", "`x`")]
-    {
+    for (line, complaint) in [
+        ("watch peek", "did you mean `peak`"),
+        ("watch peak f9", "no feeder `f9`"),
+        ("why x", "`x`"),
+        ("why f1", "the feeder `f1` has no setpoint"),
+    ] {
         let output = village.output(line);
         assert!(!output.status.success() && String::from_utf8_lossy(&output.stderr).contains(complaint), "{output:?}");
     }
+}
+
+#[test]
+fn watch_alone_lists_the_relations() {
+    let listed = Village::start("").say("watch");
+    assert!(listed.lines().any(|line| line.split_whitespace().eq(["input", "voltage(bus,", "pu)"])), "{listed}");
+}
+
+#[test]
+fn each_command_that_asks_the_cluster_answers_in_json() {
+    let village = Village::start("");
+    village.write("flat.rules", "limit(I, 2) if inverter(I, _, _).");
+    for (line, key) in [
+        ("status", "keepers"),
+        ("sites", "sites"),
+        ("watch", "relations"),
+        ("watch peak --once", "freshness"),
+        ("why f1i0", "outputs"),
+        ("put exempt inverter=f1i0 --for 1h", "revision"),
+        ("facts", "facts"),
+        ("delete exempt inverter=f1i0", "revision"),
+        ("deploy --shadow flat.rules", "revision"),
+        ("shadow", "differences"),
+        ("drop", "revision"),
+        ("deploy flat.rules", "revision"),
+        ("rollback", "revision"),
+        ("deploy --shadow flat.rules", "revision"),
+        ("promote", "revision"),
+        ("revoke p9", "revision"),
+        ("history", "records"),
+    ] {
+        let answer: Value = village.json(line);
+        assert!(answer.get(key).is_some(), "`{line}` gives {answer}");
+    }
+    let refused = village.output("keeper replace s1a nobody --json");
+    assert_eq!(serde_json::from_slice::<Value>(&refused.stdout).unwrap()["outcome"], "refused");
 }
 
 #[test]
