@@ -101,6 +101,6 @@ impl Input {
     }
 }
 
-fn meter_of(name: &str, table: &str) -> Option<(Meter, &'static [&'static str])> {
+pub fn meter_of(name: &str, table: &str) -> Option<(Meter, &'static [&'static str])> {
     METERS.iter().find(|meter| (meter.1, meter.2) == (name, table)).map(|meter| (meter.0, meter.3))
 }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use petgraph::unionfind::UnionFind;
 use poletop_language::{Diagnostic, Diagnostics, Grid, Kind, Model, Program, Relation};
 use poletop_plan::DeviceName;
-use poletop_scenario::{PlantEvent, Roster, Scenario};
+use poletop_scenario::{Roster, Scenario};
 use rustc_hash::FxHashMap;
 
 use crate::inputs::{Declared, Input, Meter};
@@ -144,13 +144,10 @@ impl Found {
     }
 
     fn into_inventory(mut self, scenario: &Scenario, grids: &[&Grid]) -> Result<Inventory, Diagnostic> {
-        let later = scenario.plant_events().filter_map(|(_, event)| match event {
-            PlantEvent::Readings(files) => Some(files),
-            _ => None,
-        });
         let none = Grid::default();
         // Each is tried now, so that none fails in mid-run. The first comes last, and stays.
-        let playbacks: Vec<&Grid> = later.chain([scenario.readings.as_ref().unwrap_or(&none)]).collect();
+        let playbacks: Vec<&Grid> =
+            scenario.later_readings().chain([scenario.readings.as_ref().unwrap_or(&none)]).collect();
         let mut inputs = Input::all(self.declared, &playbacks);
         for files in playbacks {
             inputs.iter_mut().try_for_each(|input| input.play(files))?;

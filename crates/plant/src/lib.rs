@@ -16,6 +16,7 @@ mod news;
 mod plant;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it is the driver, with the sockets and clock")]
 pub mod process;
+mod unserved;
 mod wiring;
 mod writes;
 
@@ -26,6 +27,7 @@ pub use inventory::shards;
 pub use links::Output;
 pub use news::{Facts, FeederState, Outage, Progress};
 pub use plant::Plant;
+pub use unserved::unserved;
 
 /// Each thing has its own stream of chance, so that what it does is the same whichever others are in its shard.
 fn random_for(seed: u64, kind: &str, name: &str) -> Random {

@@ -115,7 +115,9 @@ pub fn rows<'a>(grids: &[&'a Grid], name: &str, columns: &[&str]) -> Result<Rows
             let row = || Row { sheet, index, columns: columns.clone() };
             let first = all.entry(sheet.cell(index, columns[0])).or_insert_with(row);
             if std::ptr::eq(first.sheet, &**sheet) && first.index != index {
-                return Err(row().refuse(0, "an earlier row has the same"));
+                let again = format!("a second row with this `{}`", sheet.header().nth(columns[0]).unwrap_or_default());
+                let earlier = sheet.cell_span(first.index, columns[0]);
+                return Err(row().refuse(0, again).at(sheet.source(), earlier, "the first"));
             }
         }
     }

@@ -19,13 +19,20 @@ const UNKNOWN: u8 = 3;
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Cluster")]
-pub struct Cluster {
+pub struct Reach {
     /// An operator's profile, from `poletop init` [default: ~/.config/poletop/profile.toml]
     #[arg(long, value_name = "FILE", env = "POLETOP_PROFILE")]
     profile: Option<PathBuf>,
     /// How long to go on trying
     #[arg(long, value_name = "TIME", default_value = "30s", value_parser = span)]
     timeout: Duration,
+}
+
+/// For the commands that print an answer.
+#[derive(clap::Args)]
+pub struct Cluster {
+    #[command(flatten)]
+    reach: Reach,
     /// Print the answer as JSON
     #[arg(long)]
     pub json: bool,
@@ -59,11 +66,17 @@ struct Shown<'a, T> {
     effect: Option<T>,
 }
 
-impl Cluster {
+impl Reach {
     pub fn client(&self) -> anyhow::Result<Client> {
         let path = self.profile.clone().or_else(|| default_profile().filter(|path| path.exists()));
         let path = path.context(NO_CLUSTER)?;
         Ok(Client::new(Profile::load(&path)?).with_patience(self.timeout))
+    }
+}
+
+impl Cluster {
+    pub fn client(&self) -> anyhow::Result<Client> {
+        self.reach.client()
     }
 
     /// Says whether anyone is still reading.

@@ -12,10 +12,14 @@ mod terminal;
 
 /// One control program for a whole grid, run on the controllers beside the equipment.
 #[derive(Parser)]
-#[command(name = "poletop", version)]
+#[command(name = "poletop", version, help_template = help_template())]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,
+}
+
+fn help_template() -> String {
+    format!("{{about}}\n\n{{usage-heading}} {{usage}}\n\n{}Options:\n{{options}}", commands::listing())
 }
 
 fn main() -> ExitCode {

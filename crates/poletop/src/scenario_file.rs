@@ -5,6 +5,8 @@ use std::path::PathBuf;
 use poletop_language::Diagnostics;
 use poletop_scenario::Scenario;
 
+use crate::terminal;
+
 #[derive(clap::Args)]
 pub struct ScenarioFile {
     /// A TOML file, as in examples/scenarios
@@ -24,6 +26,7 @@ impl ScenarioFile {
             let [end, at] = [scenario.length, late.at].map(|time| time.as_secs_f64());
             eprintln!("warning: the run ends at {end} s, so the events from {at} s on will not happen");
         }
+        terminal::show(&poletop_plant::unserved(&scenario));
         Ok(scenario)
     }
 }

@@ -98,6 +98,14 @@ impl Scenario {
         })
     }
 
+    /// The folder of each `readings` event.
+    pub fn later_readings(&self) -> impl Iterator<Item = &Grid> {
+        self.plant_events().filter_map(|(_, event)| match event {
+            PlantEvent::Readings(files) => Some(files),
+            _ => None,
+        })
+    }
+
     /// The first program and grid, then those of each `deploy`. A deploy that names no grid has the one before it.
     pub fn deployments(&self) -> Vec<(&ProgramText, &Grid)> {
         let mut all = vec![(&self.program, &self.grid)];

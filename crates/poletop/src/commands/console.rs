@@ -2,7 +2,7 @@ use std::process::ExitCode;
 
 use anyhow::Context;
 
-use crate::cluster::Cluster;
+use crate::cluster::Reach;
 
 #[derive(clap::Args)]
 pub struct Console {
@@ -13,7 +13,7 @@ pub struct Console {
     #[arg(long)]
     no_open: bool,
     #[command(flatten)]
-    cluster: Cluster,
+    cluster: Reach,
 }
 
 impl Console {

@@ -8,7 +8,7 @@ use poletop_language::{Grid, Model, Readings};
 use poletop_reference::Reference;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct Eval {
     /// The program, a `.rules` file
     program: PathBuf,
     /// The grid's folder of CSV files
@@ -19,7 +19,7 @@ pub struct Args {
     readings: PathBuf,
 }
 
-impl Args {
+impl Eval {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let program = poletop_language::load(&self.program)?;
         let model = Model::bind(&program, &Grid::load(&self.grid)?)?;

@@ -22,6 +22,9 @@ pub struct Explain {
     site: Option<String>,
     #[arg(long, value_enum, default_value_t = Format::Text)]
     format: Format,
+    /// Short for --format json
+    #[arg(long, conflicts_with = "format")]
+    json: bool,
     #[command(flatten)]
     links: LinkOptions,
 }
@@ -95,7 +98,7 @@ impl Explain {
         let report =
             Report::new(&program, &plan, self.site.as_deref(), self.links.links()).map_err(Diagnostics::from)?;
         terminal::show(&plan.warnings);
-        let text = match self.format {
+        let text = match if self.json { Format::Json } else { self.format } {
             Format::Text => report.to_string(),
             Format::Json => serde_json::to_string_pretty(&report)? + "\n",
             Format::Dot => report.to_dot(),

@@ -5,16 +5,18 @@ use std::sync::mpsc::{channel, sync_channel};
 use std::time::{Duration, SystemTime};
 
 use anstream::println;
+use poletop_plant::Progress;
 use poletop_plant::process::{Command, Server, serve_steered};
-use poletop_plant::{Plant, Progress};
 use poletop_record::Time;
 use poletop_scenario::{START_LIMIT, Scenario};
 use poletop_trust::Credentials;
 
+use crate::terminal;
+
 const SHOWN_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct Plant {
     /// Gives the grid, the devices and the weather. What it does to controllers, and its length, are ignored
     #[arg(required_unless_present = "steered")]
     scenario: Option<PathBuf>,
@@ -29,7 +31,7 @@ pub struct Args {
     steered: bool,
 }
 
-impl Args {
+impl Plant {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match &self.scenario {
             Some(scenario) => self.serve_alone(scenario).map(|()| ExitCode::SUCCESS),
@@ -42,7 +44,8 @@ impl Args {
         anyhow::ensure!(self.listen.port() != 0, "--listen needs a port that the controllers know");
         let scenario = Scenario::load(scenario)?;
         anyhow::ensure!(scenario.opendss.is_none(), "only `poletop run` starts the OpenDSS plant");
-        let plant = Plant::new(&scenario)?.without_record();
+        terminal::show(&poletop_plant::unserved(&scenario));
+        let plant = poletop_plant::Plant::new(&scenario)?.without_record();
         let listen = plant.areas().map(|area| (area.to_owned(), self.listen)).collect();
         let server = Server::bind(plant, &Credentials::load(&self.credentials)?, &listen)?;
         println!("the plant listens on {}; Ctrl-C stops it", self.listen);

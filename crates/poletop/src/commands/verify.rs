@@ -8,7 +8,7 @@ use poletop_record::Record;
 use poletop_verify::Effort;
 
 #[derive(clap::Args)]
-pub struct Args {
+pub struct Verify {
     /// The folder that `run` or `sim` wrote with --record
     record: PathBuf,
     /// Run the reference on every cut; by default a large grid gets an even sample
@@ -16,7 +16,7 @@ pub struct Args {
     everything: bool,
 }
 
-impl Args {
+impl Verify {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let effort = if self.everything { Effort::Everything } else { Effort::Bounded };
         let verdict = poletop_verify::verify_with(&Record::load(&self.record)?, effort);
