@@ -25,6 +25,17 @@ fn record() -> Record {
     Record { run, revisions: [(Revision(1), saved.clone()), (Revision(2), saved)].into(), ..Record::default() }
 }
 
+fn episode(feeder: &str, start: f64, took: Option<f64>, back: Option<f64>) -> Episode {
+    Episode {
+        feeder: feeder.into(),
+        start: at(start),
+        end: took.map(|took| at(start + took)),
+        back_within_limit: back.map(|back| at(start + back)),
+        inverters: 1,
+        left_out: 1,
+    }
+}
+
 fn samples() -> Vec<Sample> {
     let sample = |n: u64| Sample {
         at: Time(n * 200_000 + n % 3),
@@ -102,14 +113,6 @@ fn episodes_are_classed_by_the_faults_on_their_own_feeder() {
     let mut record = record();
     let fault = |seconds, kind| Fault { at: at(seconds), kind, controller: "q".into() };
     record.faults = vec![fault(10.0, FaultKind::Pause), fault(11.0, FaultKind::Resume)];
-    let episode = |feeder: &str, start: f64, took: Option<f64>, back: Option<f64>| Episode {
-        feeder: feeder.into(),
-        start: at(start),
-        end: took.map(|took| at(start + took)),
-        back_within_limit: back.map(|back| at(start + back)),
-        inverters: 1,
-        left_out: 1,
-    };
     record.plant.episodes = vec![
         episode("small", 5.0, Some(0.125), None),
         episode("big", 10.5, Some(0.25), None),
@@ -128,6 +131,35 @@ fn episodes_are_classed_by_the_faults_on_their_own_feeder() {
     assert_eq!(largest_feeder.all, [250.0]);
     assert_eq!(report.episodes_apart, Apart { passed_within_1s: 1, cut_short: 1, inverters_left_out: 6 });
     assert!(!report.void);
+}
+
+#[test]
+fn a_merged_run_is_void_if_nobody_knows_which_requests_were_saved() {
+    let is_void = |answer, histories: [Option<Vec<HistoryEntry>>; 2]| {
+        let mut shares = Vec::from_iter(histories.into_iter().enumerate().map(|(machine, history)| {
+            let mut share = record();
+            (share.run.share, share.run.history) = (Some(Share { machine, machines: 2, start: 1 }), history);
+            share
+        }));
+        let (verb, what, request) = ("put".into(), "cap kw=1".into(), "r1".into());
+        shares[0].operator.push(Operation { sent: at(2.0), answered: at(3.0), verb, what, request, answer });
+        shares.reverse();
+        Report::new(&Record::merge(shares).unwrap(), Promises::default(), Promises::default()).void
+    };
+    assert!(is_void(Answer::Unknown, [None, None]));
+    assert!(is_void(Answer::Unknown, [None, Some(Vec::new())]), "only the first machine works out the revisions");
+    assert!(!is_void(Answer::Unknown, [Some(Vec::new()), None]));
+    assert!(!is_void(Answer::Saved(Revision(2)), [None, None]));
+}
+
+#[test]
+fn all_feeders_that_tie_for_the_largest_count_as_it() {
+    let mut record = record();
+    let one_each = Grid::parse([("inverter".to_owned(), "id,bus\ni,b\nk,c\n".to_owned())]).unwrap();
+    record.revisions.values_mut().for_each(|saved| saved.grid.sheets.extend(one_each.sheets.clone()));
+    record.plant.episodes = vec![episode("big", 5.0, Some(0.125), None), episode("small", 5.0, Some(0.25), None)];
+    let report = Report::new(&record, Promises::default(), Promises::default());
+    assert_eq!(report.reaction_ms.largest_feeder.all, [125.0, 250.0]);
 }
 
 #[test]
