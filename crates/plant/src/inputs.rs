@@ -34,6 +34,7 @@ pub struct Declared {
     pub columns: Vec<String>,
 }
 
+#[derive(Clone)]
 pub struct Input {
     pub table: String,
     pub offered: Arc<Offered>,

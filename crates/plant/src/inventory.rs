@@ -30,34 +30,7 @@ pub struct Placed {
 /// Shares the areas among at most `count` plants, with about as many devices in each. Areas that a feeder runs
 /// through stay together.
 pub fn shards(scenario: &Scenario, count: usize) -> Result<Vec<Vec<String>>, Diagnostics> {
-    let inventory = Inventory::of(scenario)?;
-    let areas: Vec<_> = inventory.areas.iter().collect();
-    let index_of = |area: &Arc<str>| areas.partition_point(|other| *other < area);
-    let mut joined = UnionFind::new(areas.len());
-    for feeder in &inventory.feeders {
-        let crossed: Vec<_> = inventory.areas_of(feeder).map(index_of).collect();
-        for &area in &crossed {
-            joined.union(crossed[0], area);
-        }
-    }
-
-    let mut groups: BTreeMap<usize, (usize, Vec<String>)> = BTreeMap::new();
-    for (index, area) in areas.iter().enumerate() {
-        groups.entry(joined.find(index)).or_insert((1, Vec::new())).1.push(area.to_string());
-    }
-    for placed in inventory.devices.values() {
-        groups.entry(joined.find(index_of(&placed.area))).and_modify(|group| group.0 += 1);
-    }
-    let mut groups: Vec<_> = groups.into_values().collect();
-    groups.sort();
-
-    let mut shards = vec![(0, Vec::new()); count.min(groups.len()).max(1)];
-    for (devices, areas) in groups.into_iter().rev() {
-        let lightest = shards.iter_mut().min_by_key(|shard| shard.0).expect("there is a shard");
-        lightest.0 += devices;
-        lightest.1.extend(areas);
-    }
-    Ok(shards.into_iter().map(|shard| shard.1).collect())
+    Ok(Inventory::of(scenario)?.shards(count))
 }
 
 impl Inventory {
@@ -78,6 +51,58 @@ impl Inventory {
         }
         grids.dedup_by(|a, b| std::ptr::eq(*a, *b));
         found.into_inventory(scenario, &grids).map_err(|error| Diagnostics(vec![error]))
+    }
+
+    fn shards(&self, count: usize) -> Vec<Vec<String>> {
+        let areas: Vec<_> = self.areas.iter().collect();
+        let index_of = |area: &Arc<str>| areas.partition_point(|other| *other < area);
+        let mut joined = UnionFind::new(areas.len());
+        for feeder in &self.feeders {
+            let crossed: Vec<_> = self.areas_of(feeder).map(index_of).collect();
+            for &area in &crossed {
+                joined.union(crossed[0], area);
+            }
+        }
+
+        let mut groups: BTreeMap<usize, (usize, Vec<String>)> = BTreeMap::new();
+        for (index, area) in areas.iter().enumerate() {
+            groups.entry(joined.find(index)).or_insert((1, Vec::new())).1.push(area.to_string());
+        }
+        for placed in self.devices.values() {
+            groups.entry(joined.find(index_of(&placed.area))).and_modify(|group| group.0 += 1);
+        }
+        let mut groups: Vec<_> = groups.into_values().collect();
+        groups.sort();
+
+        let mut shards = vec![(0, Vec::new()); count.min(groups.len()).max(1)];
+        for (devices, areas) in groups.into_iter().rev() {
+            let lightest = shards.iter_mut().min_by_key(|shard| shard.0).expect("there is a shard");
+            lightest.0 += devices;
+            lightest.1.extend(areas);
+        }
+        shards.into_iter().map(|shard| shard.1).collect()
+    }
+
+    /// One for each of [`shards`].
+    pub fn divide(mut self, count: usize) -> Vec<Inventory> {
+        let empty = |areas: Vec<String>| Inventory {
+            areas: areas.into_iter().map(Arc::from).collect(),
+            devices: BTreeMap::new(),
+            feeders: Vec::new(),
+            inputs: self.inputs.clone(),
+            times_reactions: self.times_reactions,
+        };
+        let mut shares: Vec<_> = self.shards(count).into_iter().map(empty).collect();
+        let areas = shares.iter().zip(0..).flat_map(|(share, at)| share.areas.iter().map(move |it| (it.clone(), at)));
+        let share_of: FxHashMap<Arc<str>, usize> = areas.collect();
+        for feeder in std::mem::take(&mut self.feeders) {
+            let share = self.areas_of(&feeder).next().map_or(0, |area| share_of[area]);
+            shares[share].feeders.push(feeder);
+        }
+        for (name, placed) in self.devices {
+            shares[share_of[&placed.area]].devices.insert(name, placed);
+        }
+        shares
     }
 
     /// The area of each of a feeder's buses and inverters.

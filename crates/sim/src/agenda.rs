@@ -7,7 +7,7 @@ use std::time::Duration;
 use poletop_record::Time;
 
 use crate::board::{Incarnation, KeeperInput};
-use crate::transport::{Packet, TransferId};
+use crate::transport::{Arrival, Packet, TransferId};
 
 pub enum Event {
     /// A board's timer. It may have been set for another time since.
@@ -17,6 +17,8 @@ pub enum Event {
     Delivered(Packet),
     /// A bulk message's sender looks at what is still missing.
     Round(TransferId),
+    /// A bulk message from another region, whose last segment came in the window before.
+    Whole(Incarnation, Arrival),
     Keeper(Incarnation, Box<KeeperInput>),
 }
 

@@ -1,6 +1,7 @@
 //! The plant, and the device links to it: ordered streams with a small delay. The plant itself stalls those that are cut.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_controller::LinkId;
@@ -17,7 +18,7 @@ const DELAY: Duration = Duration::from_millis(1);
 
 pub struct Field {
     pub plant: Plant,
-    roster: Roster,
+    roster: Arc<Roster>,
     /// By `ConnectionId`.
     ends: Vec<(Incarnation, LinkId)>,
     inward: VecDeque<(Time, ConnectionId, Inward)>,
@@ -38,7 +39,7 @@ pub enum LinkNews {
 }
 
 impl Field {
-    pub fn new(plant: Plant, roster: Roster) -> Field {
+    pub fn new(plant: Plant, roster: Arc<Roster>) -> Field {
         let (ends, inward, outward, plant_due) = Default::default();
         Field { plant, roster, ends, inward, outward, plant_due }
     }

@@ -1,15 +1,17 @@
 //! The simulator: the same controllers, keepers and plant as a real run, on simulated clocks, links and disks.
 //!
-//! There is one thread and one queue of events, and all chance comes from the scenario's seed. So one seed gives one
-//! record. Computing takes no simulated time, compiling apart: simulated latency is never to be quoted as measured.
+//! All chance comes from the scenario's seed, so one seed gives one record, on any number of cores.
+//! Computing takes no simulated time, compiling apart: simulated latency is never to be quoted as measured.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod agenda;
 mod board;
 mod compiling;
+mod directory;
 mod field;
 mod operator;
+mod region;
 mod story;
 mod transport;
 mod world;
@@ -26,6 +28,8 @@ pub struct Options {
     pub no_witnesses: bool,
     /// Two controllers that never hear each other, though both hear everyone else. No scenario can say that.
     pub dead_link: Option<[ControllerId; 2]>,
+    /// At most how many parts of the grid run side by side. Left out, its size decides. Each count draws other chances.
+    pub regions: Option<usize>,
 }
 
 /// Fails if the grid or the first program is refused, or if a save is acknowledged before it is on two disks. All else

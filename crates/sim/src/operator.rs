@@ -98,13 +98,13 @@ impl Operator {
     /// Gives back the operations that have just been saved.
     pub fn advance(&mut self, world: &mut World) -> Vec<usize> {
         let now = world.now();
-        let replies = std::mem::take(&mut world.around.replies).into_iter();
-        let saved = replies.filter_map(|(ticket, reply)| self.hear(world, ticket, reply)).collect();
+        let replies = Vec::from_iter(world.regions.iter_mut().flat_map(|region| region.around.replies.drain(..)));
+        let saved = replies.into_iter().filter_map(|(ticket, reply)| self.hear(world, ticket, reply)).collect();
         while let Some(call) = self.calls.iter().position(|call| call.gives_up <= now) {
             self.conclude(now, call, Answer::Unknown);
         }
         for call in &mut self.calls {
-            let was_killed = call.ticket.is_some_and(|(_, asked)| world.boards[asked.board].me != asked);
+            let was_killed = call.ticket.is_some_and(|(_, asked)| world.board(asked.board).me != asked);
             if was_killed || call.next_attempt <= now {
                 self.tickets += 1;
                 call.attempt(Ticket(self.tickets), &self.keepers, world);
@@ -120,7 +120,7 @@ impl Operator {
         match reply {
             Reply::Answer(KeeperAnswer::Saved { revision, .. }) => {
                 let (revision, keepers) = (Revision(revision), self.keepers.iter());
-                if keepers.filter(|&&row| world.boards[row].has_synced(now, revision)).nth(1).is_none() {
+                if keepers.filter(|&&row| world.board(row).has_synced(now, revision)).nth(1).is_none() {
                     self.unsynced.get_or_insert((now, revision));
                 }
                 return self.conclude(now, at, Answer::Saved(revision));
@@ -135,7 +135,7 @@ impl Operator {
                 self.calls.remove(at);
             }
             Reply::Answer(KeeperAnswer::Unavailable(unavailable)) | Reply::Read(Err(unavailable)) => {
-                let leader = unavailable.leader.and_then(|name| world.around.row_of(&name));
+                let leader = unavailable.leader.and_then(|name| world.row_of(&name));
                 call.keeper = self.keepers.iter().position(|&row| Some(row) == leader).unwrap_or(call.keeper);
             }
             Reply::Answer(KeeperAnswer::Unknown { .. }) => {}
@@ -155,16 +155,16 @@ impl Operator {
 
 impl Call {
     fn attempt(&mut self, ticket: Ticket, keepers: &[usize], world: &mut World) {
-        let board = &world.boards[keepers[self.keeper % keepers.len()]];
+        let (board, around) = world.seat(keepers[self.keeper % keepers.len()]);
         self.keeper += 1;
         self.ticket = board.is_up().then_some((ticket, board.me));
-        self.next_attempt = world.now() + if board.is_up() { ATTEMPT } else { BETWEEN_ATTEMPTS };
+        self.next_attempt = around.agenda.now + if board.is_up() { ATTEMPT } else { BETWEEN_ATTEMPTS };
         let input = match &self.change {
             Some((_, request)) => KeeperInput::Submit(ticket, request.clone()),
             None => KeeperInput::Read(ticket),
         };
         if board.is_up() {
-            board.tell_keeper(WAY_THERE, input, &mut world.around);
+            board.tell_keeper(WAY_THERE, input, around);
         }
     }
 }

@@ -1,18 +1,15 @@
 //! A run from start to finish: switching on, second 0, the scenario's events, the end, and the keepers' last word.
 
-use std::time::Duration;
-
 use poletop_plant::{Facts, Outage};
 use poletop_record::{Record, Replay, Run, Time, Usage};
 use poletop_roster::Roster;
 use poletop_scenario::{Action, Group, Network, Request, START_LIMIT, Scenario, Timeline};
 
 use crate::Options;
+use crate::board::Board;
 use crate::operator::Operator;
+use crate::region::{Region, Surroundings};
 use crate::world::World;
-
-/// The operator's timers are looked at this often, at least.
-const GLANCE: Duration = Duration::from_millis(10);
 
 pub struct Story<'a> {
     scenario: &'a Scenario,
@@ -27,7 +24,7 @@ impl Story<'_> {
     pub fn new(scenario: &Scenario, options: Options) -> anyhow::Result<Story<'_>> {
         let roster = Roster::of(&scenario.grid)?;
         let world = World::new(scenario, &roster, options)?;
-        let keepers = roster.keepers.iter().filter_map(|name| world.around.row_of(name)).collect();
+        let keepers = roster.keepers.iter().filter_map(|name| world.row_of(name)).collect();
         let run = Run {
             seed: scenario.seed,
             simulated: true,
@@ -60,13 +57,13 @@ impl Story<'_> {
             if let Some(reason) = self.operator.first_refusal.take() {
                 anyhow::bail!("the keepers refused the program:\n{reason}");
             }
-            let is_controlled = self.world.around.field.as_ref().is_some_and(|field| field.plant.all_controlled());
+            let is_controlled = self.world.plants().all(|plant| plant.all_controlled());
             self.record.run.all_controlled = is_controlled && self.operator.is_idle();
         }
         let zero = self.world.now();
         (self.record.run.zero, self.record.run.end) = (zero, zero + self.scenario.length);
-        self.world.around.field.iter_mut().for_each(|field| field.plant.begin(zero));
-        self.world.boards.iter_mut().for_each(|board| board.disk.remember(zero));
+        self.world.plants().for_each(|plant| plant.begin(zero));
+        self.world.rows().for_each(|row| self.world.seat(row).0.disk.remember(zero));
         Ok(())
     }
 
@@ -80,12 +77,12 @@ impl Story<'_> {
     }
 
     fn step(&mut self, limit: Time) {
-        self.world.step(limit.min(self.world.now() + GLANCE));
+        self.world.step(limit);
         for saved in self.operator.advance(&mut self.world) {
             let in_force = self.replay.apply(&self.operator.requests[&self.operator.operations[saved].request]);
             let now = self.world.now();
-            if let Some((in_force, field)) = in_force.zip(self.world.around.field.as_mut()) {
-                field.plant.handle_facts(now, &Facts::of(&in_force.grid));
+            if let Some(facts) = in_force.map(|in_force| Facts::of(&in_force.grid)) {
+                self.world.plants().for_each(|plant| plant.handle_facts(now, &facts));
             }
         }
     }
@@ -94,34 +91,45 @@ impl Story<'_> {
         let keepers = self.operator.keepers().iter().copied();
         match group {
             Group::Keepers => keepers.collect(),
-            Group::Leader => keepers.filter(|&row| self.world.boards[row].is_leader()).take(1).collect(),
+            Group::Leader => keepers.filter(|&row| self.world.board(row).is_leader()).take(1).collect(),
         }
     }
 
     fn carry_out(&mut self, action: Action) {
-        let (now, World { boards, around, .. }) = (self.world.now(), &mut self.world);
-        if let Some((outage, field)) = Outage::of(&action).zip(around.field.as_mut()) {
-            field.plant.handle_outage(now, outage);
+        let now = self.world.now();
+        if let Some(outage) = Outage::of(&action) {
+            self.world.plants().for_each(|plant| plant.handle_outage(now, outage));
         }
-        match action {
-            Action::Kill(row) => boards[row].kill(around),
-            Action::Restart(row, fate) => {
-                boards[row].disk.suffer(fate, &mut around.random);
-                boards[row].start(around);
+        match (&action, action.controller()) {
+            (Action::Network(change), _) => {
+                self.world.regions.iter_mut().for_each(|region| region.around.transport.network.change(change));
             }
-            Action::Pause(row) => boards[row].pause(around),
-            Action::Resume(row) => boards[row].resume(around),
-            Action::Network(ref change) => around.transport.network.change(change),
-            Action::DiskFull(row, is_full) => boards[row].disk.is_full = is_full,
-            Action::StepClock { controller, offset_s } => boards[controller].clock.step_wall(offset_s),
-            Action::Operator(ref request) => self.operator.send(now, request.clone()),
-            Action::CutOff(..) | Action::DevicesCut(..) => {}
+            (Action::Operator(request), _) => self.operator.send(now, request.clone()),
+            (_, Some(row)) => self.befall(row, &action),
+            (_, None) => {}
         }
-        self.record.note(now, &action, &around.transport.network);
+        self.record.note(now, &action, &self.world.regions[0].around.transport.network);
     }
 
-    fn usage(&self) -> Vec<Usage> {
-        self.world.boards.iter().map(|board| board.usage(&self.world.around)).collect()
+    fn befall(&mut self, row: usize, action: &Action) {
+        let (board, around) = self.world.seat(row);
+        match *action {
+            Action::Kill(_) => board.kill(around),
+            Action::Restart(_, fate) => {
+                board.disk.suffer(fate, &mut around.random);
+                board.start(around);
+            }
+            Action::Pause(_) => board.pause(around),
+            Action::Resume(_) => board.resume(around),
+            Action::DiskFull(_, is_full) => board.disk.is_full = is_full,
+            Action::StepClock { offset_s, .. } => board.clock.step_wall(offset_s),
+            Action::CutOff(..) | Action::DevicesCut(..) | Action::Network(_) | Action::Operator(_) => {}
+        }
+    }
+
+    fn usage(&mut self) -> Vec<Usage> {
+        let usage = |(board, around): (&mut Board, &mut Surroundings)| board.usage(around);
+        self.world.rows().map(|row| usage(self.world.seat(row))).collect()
     }
 
     fn end(&mut self, before: Vec<Usage>) {
@@ -132,19 +140,23 @@ impl Story<'_> {
             cpu_s: now.cpu_s.zip(before.cpu_s).map(|(now, before)| now - before),
             resident: Vec::new(),
         };
-        let names = self.record.run.roster.0.iter().map(|member| member.name.clone());
-        self.record.run.usage = names.zip(self.usage().into_iter().zip(before).map(since)).collect();
-        let field = self.world.around.field.take().expect("a run ends once");
-        self.record.plant = field.plant.finish(self.record.run.end);
-        self.record.traces = self.world.boards.iter_mut().flat_map(|board| std::mem::take(&mut board.traces)).collect();
+        let usage = self.usage().into_iter().zip(before).map(since);
+        self.record.run.usage = self.record.run.roster.0.iter().map(|member| member.name.clone()).zip(usage).collect();
+        for field in self.world.regions.iter_mut().filter_map(|region| region.around.field.take()) {
+            self.record.plant.merge(field.plant.finish(self.record.run.end));
+        }
+        self.record.traces =
+            self.world.rows().flat_map(|row| std::mem::take(&mut self.world.seat(row).0.traces)).collect();
         self.operator.hang_up(self.record.run.end);
     }
 
     /// With every fault lifted from the keepers, and the other boards switched off, which have nothing more to show.
     fn hear_history(&mut self) {
-        let World { boards, around, .. } = &mut self.world;
-        around.transport.network = Network::new(&self.record.run.roster, Default::default(), around.random.u64(..));
-        for (row, board) in boards.iter_mut().enumerate() {
+        for Region { around, .. } in &mut self.world.regions {
+            around.transport.network = Network::new(&self.record.run.roster, Default::default(), around.random.u64(..));
+        }
+        for row in self.world.rows() {
+            let (board, around) = self.world.seat(row);
             board.disk.is_full = false;
             match (self.operator.keepers().contains(&row), board.is_up()) {
                 (true, true) => board.resume(around),

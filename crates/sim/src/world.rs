@@ -1,44 +1,37 @@
-//! The boards, all that lies between them, and the step that takes them to the next moment.
+//! All the regions, and the step that takes them on together.
+//!
+//! A small grid is one region. A large one is several, which run side by side for a window shorter than any link's
+//! delay, and then exchange what they sent. Each has its own stream of chance, so the threads' order changes nothing.
 
-use std::time::Instant;
+use std::sync::Arc;
+use std::time::Duration;
 
-use poletop_keeper::Ticket;
-use poletop_plan::{Contact, ControllerId};
+use poletop_plan::ControllerId;
 use poletop_plant::Plant;
 use poletop_record::Time;
 use poletop_roster::Roster;
-use poletop_scenario::{Network, Scenario};
-use rustc_hash::FxHashMap;
+use poletop_scenario::{Fault, Happening, Network, Scenario};
+use rayon::prelude::*;
 
 use crate::Options;
 use crate::agenda::{Agenda, Event};
-use crate::board::{Board, Incarnation, Input};
+use crate::board::Board;
 use crate::compiling::Compiling;
+use crate::directory::{Directory, Place};
 use crate::field::Field;
-use crate::operator::Reply;
-use crate::transport::{Addressee, Transport};
+use crate::region::{Region, Surroundings};
+use crate::transport::{Arrival, Crossing, Transport};
+
+/// The longest step. The operator's timers are looked at after each.
+const WINDOW: Duration = Duration::from_millis(10);
+const FEWEST_TO_DIVIDE: usize = 500;
+const BOARDS_IN_A_REGION: usize = 64;
+/// Each keeps a little for every board of the grid.
+const MOST_REGIONS: usize = 96;
 
 pub struct World {
-    /// By row of `controller.csv`.
-    pub boards: Vec<Board>,
-    pub around: Surroundings,
-    /// The boards that something has reached at this moment.
-    stirred: Vec<usize>,
-}
-
-/// All that a board can touch.
-pub struct Surroundings {
-    pub agenda: Agenda,
-    pub random: fastrand::Rng,
-    pub transport: Transport,
-    /// `None` after the end, while the keepers are asked for their history.
-    pub field: Option<Field>,
-    pub compiling: Compiling,
-    /// From keepers, for the operator.
-    pub replies: Vec<(Ticket, Reply)>,
-    pub options: Options,
-    pub ids: Vec<ControllerId>,
-    rows: FxHashMap<ControllerId, usize>,
+    pub regions: Vec<Region>,
+    directory: Arc<Directory>,
 }
 
 impl World {
@@ -48,112 +41,95 @@ impl World {
             scenario.opendss.is_none(),
             "OpenDSS cannot run in a simulation: use `poletop run`, or leave out [plant]"
         );
-        let mut random = fastrand::Rng::with_seed(scenario.seed);
-        let members = poletop_scenario::Roster::of(&scenario.grid);
-        let ids: Vec<_> = roster.members.iter().map(|member| ControllerId::of(&member.name)).collect();
+        let members = Arc::new(poletop_scenario::Roster::of(&scenario.grid));
+        let plants = Plant::divided(scenario, regions_for(scenario, members.0.len(), options))?;
+        let directory = Arc::new(Directory::new(&members, &plants));
         let routes = crate::board::routes(scenario, options.no_witnesses);
-        let mut boards: Vec<_> =
-            (0..ids.len()).map(|row| Board::new(row, roster, scenario, &routes, &mut random)).collect();
-        let dead_link = (0..ids.len()).filter(|&row| options.dead_link.is_some_and(|ends| ends.contains(&ids[row])));
-        let network = Network::new(&members, scenario.links, random.u64(..));
-        let mut around = Surroundings {
-            agenda: Agenda::default(),
-            transport: Transport::new(network, ids.len(), dead_link.collect()),
-            random,
-            field: Some(Field::new(Plant::new(scenario)?, members)),
-            compiling: Compiling::new(scenario),
-            replies: Vec::new(),
-            options,
-            rows: ids.iter().copied().zip(0..).collect(),
-            ids,
+        let dead_link = options.dead_link.into_iter().flatten().filter_map(|end| directory.row_of(end));
+        let dead_link: Vec<_> = dead_link.collect();
+        let mut seeds = fastrand::Rng::with_seed(scenario.seed);
+        let randoms = Vec::from_iter(std::iter::once(seeds.clone()).chain((1..plants.len()).map(|_| seeds.fork())));
+        let region = |(index, (plant, mut random))| {
+            let board = |row| Board::new(row, roster, scenario, &routes, &mut random);
+            let boards = directory.rows_in(index).map(board).collect();
+            let network = Network::new(&members, scenario.links, random.u64(..));
+            let around = Surroundings {
+                agenda: Agenda::default(),
+                transport: Transport::new(network, directory.clone(), index, dead_link.clone()),
+                random,
+                field: Some(Field::new(plant, members.clone())),
+                compiling: Compiling::new(scenario),
+                replies: Vec::new(),
+                options,
+                directory: directory.clone(),
+            };
+            Region::new(boards, around)
         };
-        boards.iter_mut().for_each(|board| board.start(&mut around));
-        Ok(World { boards, around, stirred: Vec::new() })
+        Ok(World { regions: plants.into_iter().zip(randoms).enumerate().map(region).collect(), directory })
     }
 
     pub fn now(&self) -> Time {
-        self.around.agenda.now
+        self.regions[0].around.agenda.now
     }
 
-    /// Goes to the next moment at which anything happens, or to `limit` if that is sooner, and does all of it.
+    /// Goes on in time, though not past `limit`. One region alone stops at each moment at which anything happens.
     pub fn step(&mut self, limit: Time) {
-        let Surroundings { agenda, field, .. } = &mut self.around;
-        let next = [agenda.next_time(), field.as_ref().map(Field::next_time)];
-        let now = next.into_iter().flatten().fold(limit, Time::min).max(agenda.now);
-        agenda.now = now;
-        field.iter_mut().for_each(|field| field.advance(now));
-        while let Some((to, link, news)) = self.around.field.as_mut().and_then(|field| field.pop_due(now)) {
-            self.deliver_to_start(to, Input::Link(link, news));
+        let limit = limit.min(self.now() + WINDOW);
+        if let [alone] = &mut self.regions[..] {
+            return alone.step(limit);
         }
-        while let Some(event) = self.around.agenda.pop_due() {
-            self.happen(event);
-        }
-        self.stirred.sort_unstable();
-        self.stirred.dedup();
-        while let Some(board) = self.stirred.pop() {
-            self.on_board(board, Board::run);
-        }
+        self.exchange();
+        self.regions.par_iter_mut().with_max_len(1).for_each(|region| region.run_until(limit));
     }
 
-    fn happen(&mut self, event: Event) {
-        let Surroundings { agenda, transport, .. } = &mut self.around;
-        match event {
-            Event::Wake(board) => self.stirred.push(board),
-            Event::Reached(packet) => {
-                if let Some(packet) = transport.pass_modem(packet, agenda) {
-                    self.happen(Event::Delivered(packet));
+    fn exchange(&mut self) {
+        for region in 0..self.regions.len() {
+            for crossing in std::mem::take(&mut self.regions[region].around.transport.outbox) {
+                match crossing {
+                    Crossing::Packet(at, packet) => self.seat(packet.to.board).1.agenda.at(at, Event::Reached(packet)),
+                    Crossing::Heard { from, to, segment } => {
+                        let now = self.now();
+                        if let Some(message) = self.seat(from).1.transport.note_arrival(segment, now) {
+                            let arrival = Arrival { from, has_connected: false, message: Some(message) };
+                            self.seat(to.board).1.agenda.at(now, Event::Whole(to, arrival));
+                        }
+                    }
                 }
             }
-            Event::Delivered(packet) => self.deliver(packet.to.board, Input::Packet(packet)),
-            Event::Round(transfer) => transport.next_round(transfer, agenda),
-            Event::Keeper(to, input) => self.deliver_to_start(to, Input::Keeper(input)),
         }
     }
 
-    fn deliver_to_start(&mut self, to: Incarnation, input: Input) {
-        if self.boards[to.board].me == to {
-            self.deliver(to.board, input);
-        }
+    pub fn row_of(&self, name: &str) -> Option<usize> {
+        self.directory.row_of(ControllerId::of(name))
     }
 
-    fn deliver(&mut self, board: usize, input: Input) {
-        if self.on_board(board, |board, around| board.receive(input, around)) {
-            self.stirred.push(board);
-        }
+    pub fn board(&self, row: usize) -> &Board {
+        let Place { region, seat, .. } = self.directory.places[row];
+        &self.regions[region].boards[seat]
     }
 
-    #[expect(clippy::disallowed_methods, reason = "it times the controller, and changes nothing in the run")]
-    fn on_board<T>(&mut self, board: usize, work: impl FnOnce(&mut Board, &mut Surroundings) -> T) -> T {
-        let (board, began) = (&mut self.boards[board], self.around.options.time_controllers.then(Instant::now));
-        let result = work(board, &mut self.around);
-        if let Some(began) = began {
-            board.host_time += began.elapsed();
-        }
-        result
+    pub fn seat(&mut self, row: usize) -> (&mut Board, &mut Surroundings) {
+        let Place { region, seat, .. } = self.directory.places[row];
+        let Region { boards, around, .. } = &mut self.regions[region];
+        (&mut boards[seat], around)
+    }
+
+    pub fn rows(&self) -> std::ops::Range<usize> {
+        0..self.directory.places.len()
+    }
+
+    pub fn plants(&mut self) -> impl Iterator<Item = &mut Plant> {
+        self.regions.iter_mut().filter_map(|region| Some(&mut region.around.field.as_mut()?.plant))
     }
 }
 
-/// A grid model that is deployed later may name controllers that have no board. What is sent to them goes nowhere.
-impl Surroundings {
-    pub fn row_of(&self, name: &str) -> Option<usize> {
-        self.rows.get(&ControllerId::of(name)).copied()
-    }
-
-    pub fn introduce(&mut self, board: usize, contact: &Contact) {
-        if let Some(contact) = self.row_of(&contact.name) {
-            self.transport.introduce(board, contact);
-        }
-    }
-
-    pub fn send_datagram(&mut self, from: usize, to: ControllerId, bytes: Vec<u8>) {
-        if let Some(&to) = self.rows.get(&to) {
-            self.transport.send_datagram(from, to, bytes, &mut self.agenda);
-        }
-    }
-
-    pub fn send_bulk(&mut self, from: usize, to: ControllerId, addressee: Addressee, bytes: Vec<u8>) {
-        if let Some(&to) = self.rows.get(&to) {
-            self.transport.send_bulk(from, to, addressee, bytes, &mut self.agenda);
-        }
-    }
+/// It never depends on the machine, so that a seed gives the same record everywhere.
+fn regions_for(scenario: &Scenario, boards: usize, options: Options) -> usize {
+    let later = scenario.events.iter().filter_map(|event| match &event.happening {
+        Happening::Fault { fault: Fault::Links(change), .. } => change.delay_ms,
+        _ => None,
+    });
+    let can_divide = later.chain([scenario.links.delay_ms]).all(|delay_ms| delay_ms >= WINDOW.as_millis() as f64);
+    let by_size = if boards < FEWEST_TO_DIVIDE { 1 } else { MOST_REGIONS.min(boards / BOARDS_IN_A_REGION) };
+    if can_divide { options.regions.unwrap_or(by_size) } else { 1 }
 }

@@ -32,6 +32,15 @@ impl Plant {
     pub fn shard(scenario: &Scenario, serves: impl Fn(&str) -> bool) -> Result<Plant, Diagnostics> {
         let mut inventory = Inventory::of(scenario)?;
         inventory.areas.retain(|area| serves(area));
+        Plant::of(scenario, inventory)
+    }
+
+    /// Every one of [`shards`](crate::shards).
+    pub fn divided(scenario: &Scenario, count: usize) -> Result<Vec<Plant>, Diagnostics> {
+        Inventory::of(scenario)?.divide(count).into_iter().map(|share| Plant::of(scenario, share)).collect()
+    }
+
+    fn of(scenario: &Scenario, mut inventory: Inventory) -> Result<Plant, Diagnostics> {
         let wirings = feeders_within(&mut inventory).map_err(|error| Diagnostics(vec![error]))?;
         let mut plant = Plant::empty(scenario, &inventory);
 

@@ -17,6 +17,9 @@ pub struct Sim {
     /// Print what the controllers would log, such as each takeover
     #[arg(long)]
     log: bool,
+    /// Run this many parts of the grid side by side. Each count draws other chances from the seed [default: by its size]
+    #[arg(long, value_name = "N")]
+    regions: Option<usize>,
 }
 
 impl Sim {
@@ -26,7 +29,7 @@ impl Sim {
             tracing_subscriber::fmt().without_time().with_target(false).with_writer(std::io::stderr).init();
         }
         self.outputs.prepare()?;
-        let record = poletop_sim::simulate(&scenario, Options { time_controllers: self.cpu, ..Options::default() })?;
-        self.outputs.conclude(&record)
+        let options = Options { time_controllers: self.cpu, regions: self.regions, ..Options::default() };
+        self.outputs.conclude(&poletop_sim::simulate(&scenario, options)?)
     }
 }

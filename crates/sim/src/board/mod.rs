@@ -20,8 +20,8 @@ use process::Process;
 
 use crate::agenda::Event;
 use crate::field::LinkNews;
-use crate::transport::Packet;
-use crate::world::Surroundings;
+use crate::region::Surroundings;
+use crate::transport::{Arrival, Packet};
 
 /// One start of one board, which is known by its row in `controller.csv`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -32,6 +32,7 @@ pub struct Incarnation {
 
 pub enum Input {
     Packet(Packet),
+    Whole(Arrival),
     Link(LinkId, LinkNews),
     Keeper(Box<KeeperInput>),
 }

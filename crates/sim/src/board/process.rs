@@ -10,8 +10,8 @@ use super::links::{LONGEST_UNREAD, Links};
 use super::{Board, Input, KeeperInput};
 use crate::agenda::Event;
 use crate::operator::Reply;
+use crate::region::Surroundings;
 use crate::transport::{Addressee, Arrival, Message};
-use crate::world::Surroundings;
 
 /// What a paused process's socket holds.
 const SOCKET_PACKETS: usize = 256;
@@ -63,6 +63,7 @@ impl Board {
                 let arrival = around.transport.receive(packet, &mut around.agenda);
                 self.hear_peer(arrival, around);
             }
+            Input::Whole(arrival) => self.hear_peer(arrival, around),
             Input::Link(link, news) => {
                 let had_unread = process.links.has_unread();
                 let wakes = process.links.receive(now, link, news, &mut process.controller);
@@ -86,7 +87,7 @@ impl Board {
 
     fn hear_peer(&mut self, arrival: Arrival, around: &Surroundings) {
         let Some(Process { controller, keeper, .. }) = &mut self.process else { return };
-        let (now, from) = (self.clock.monotonic(around.agenda.now), around.ids[arrival.from]);
+        let (now, from) = (self.clock.monotonic(around.agenda.now), around.directory.places[arrival.from].id);
         if arrival.has_connected {
             controller.handle_peer_connected(now, from);
         }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use poletop_record::Time;
 
-use super::{Content, Message, Transport};
+use super::{Content, Crossing, Message, Transport};
 use crate::agenda::{Agenda, Event};
 use crate::board::Incarnation;
 
@@ -19,6 +19,12 @@ const GIVE_UP: Duration = Duration::from_secs(5);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TransferId(u64);
+
+#[derive(Clone, Copy)]
+pub struct Segment {
+    transfer: TransferId,
+    index: usize,
+}
 
 #[derive(Clone, Copy)]
 pub enum Addressee {
@@ -90,7 +96,7 @@ impl Transport {
                 return;
             }
             for (index, length) in transfer.next_window() {
-                self.emit(from, receiver, length, Content::Segment(id, index), agenda);
+                self.emit(from, receiver, length, Content::Segment(Segment { transfer: id, index }), agenda);
             }
         }
         let link = self.network.conditions(from, to);
@@ -103,18 +109,27 @@ impl Transport {
         &mut self,
         board: usize,
         from: Incarnation,
-        id: TransferId,
-        index: usize,
+        segment: Segment,
         agenda: &mut Agenda,
     ) -> Option<Message> {
-        if index.is_multiple_of(2) {
+        if segment.index.is_multiple_of(2) {
             self.emit(board, from, 0, Content::Ack, agenda);
         }
+        if self.is_here(from.board) {
+            return self.note_arrival(segment, agenda.now);
+        }
+        let to = Incarnation { board, start: self.endpoints[board].start };
+        self.outbox.push(Crossing::Heard { from: from.board, to, segment });
+        None
+    }
+
+    /// At the sender. Gives the message if that was the last of it.
+    pub fn note_arrival(&mut self, Segment { transfer: id, index }: Segment, now: Time) -> Option<Message> {
         let transfer = self.transfers.get_mut(&id).filter(|transfer| !transfer.arrived[index])?;
         transfer.arrived[index] = true;
         transfer.missing -= 1;
         transfer.in_flight = transfer.in_flight.saturating_sub(1);
-        transfer.progressed = agenda.now;
+        transfer.progressed = now;
         if transfer.missing > 0 {
             return None;
         }

@@ -4,16 +4,18 @@
 mod bulk;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
-use bulk::Transfer;
 pub use bulk::{Addressee, TransferId};
+use bulk::{Segment, Transfer};
 use poletop_record::Time;
 use poletop_scenario::{HEADER_BYTES, Network};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::agenda::{Agenda, Event};
 use crate::board::Incarnation;
+use crate::directory::Directory;
 
 /// What IP, UDP and QUIC add to each packet.
 const OVERHEAD: usize = 62;
@@ -23,14 +25,26 @@ const HANDSHAKE_BYTES: usize = 1_200;
 const FINISHED_BYTES: usize = 600;
 const DIAL_AGAIN: Duration = Duration::from_millis(300);
 
+/// One region's. It sends for that region's boards and receives for them.
 pub struct Transport {
     pub network: Network,
+    pub outbox: Vec<Crossing>,
+    directory: Arc<Directory>,
+    region: usize,
     /// The two boards at its ends, if there is one.
     dead_link: Vec<usize>,
     /// By board.
     endpoints: Vec<Endpoint>,
     transfers: BTreeMap<TransferId, Transfer>,
     transfers_begun: u64,
+}
+
+/// For another region.
+pub enum Crossing {
+    /// With the time at which it gets there.
+    Packet(Time, Packet),
+    /// Its sender, which is there, keeps count of what has arrived.
+    Heard { from: usize, to: Incarnation, segment: Segment },
 }
 
 /// All that one start of one board knows of the others.
@@ -67,7 +81,7 @@ enum Content {
     /// The receiver's connection is with an earlier start.
     Reset,
     Datagram(Vec<u8>),
-    Segment(TransferId, usize),
+    Segment(Segment),
     Ack,
 }
 
@@ -84,9 +98,14 @@ pub enum Message {
 }
 
 impl Transport {
-    pub fn new(network: Network, boards: usize, dead_link: Vec<usize>) -> Transport {
-        let endpoints = (0..boards).map(|_| Endpoint::default()).collect();
-        Transport { network, dead_link, endpoints, transfers: BTreeMap::new(), transfers_begun: 0 }
+    pub fn new(network: Network, directory: Arc<Directory>, region: usize, dead_link: Vec<usize>) -> Transport {
+        let endpoints = directory.places.iter().map(|_| Endpoint::default()).collect();
+        let (outbox, transfers) = Default::default();
+        Transport { network, outbox, directory, region, dead_link, endpoints, transfers, transfers_begun: 0 }
+    }
+
+    fn is_here(&self, board: usize) -> bool {
+        self.directory.places[board].region == self.region
     }
 
     /// The board's process has ended, and its next will be this one.
@@ -126,7 +145,7 @@ impl Transport {
     }
 
     fn emit(&mut self, from: usize, to: Incarnation, length: usize, content: Content, agenda: &mut Agenda) {
-        if self.dead_link == [from.min(to.board), from.max(to.board)] {
+        if self.dead_link == [from, to.board] || self.dead_link == [to.board, from] {
             return;
         }
         let bytes = length + OVERHEAD - HEADER_BYTES;
@@ -134,8 +153,15 @@ impl Transport {
             Packet { from: Incarnation { board: from, start: self.endpoints[from].start }, to, bytes, content };
         let mut arrivals = self.network.send(agenda.elapsed(), from, to.board, bytes).map(Time::from);
         let Some(first) = arrivals.next() else { return };
-        arrivals.for_each(|again| agenda.at(again, Event::Reached(packet.clone())));
-        agenda.at(first, Event::Reached(packet));
+        arrivals.for_each(|again| self.carry(again, packet.clone(), agenda));
+        self.carry(first, packet, agenda);
+    }
+
+    fn carry(&mut self, until: Time, packet: Packet, agenda: &mut Agenda) {
+        match self.is_here(packet.to.board) {
+            true => agenda.at(until, Event::Reached(packet)),
+            false => self.outbox.push(Crossing::Packet(until, packet)),
+        }
     }
 
     /// Gives the packet back if it need not queue.
@@ -176,7 +202,7 @@ impl Transport {
     fn open(&mut self, board: usize, from: Incarnation, content: Content, agenda: &mut Agenda) -> Option<Message> {
         match content {
             Content::Datagram(bytes) => return Some(Message::Datagram(bytes)),
-            Content::Segment(transfer, index) => return self.hear_segment(board, from, transfer, index, agenda),
+            Content::Segment(segment) => return self.hear_segment(board, from, segment, agenda),
             Content::Welcome => self.emit(board, from, FINISHED_BYTES, Content::Finished, agenda),
             Content::Hello | Content::Finished | Content::Reset | Content::Ack => {}
         }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
+use poletop_record::Record;
 use poletop_scenario::{Conditions, Disk, Fault, ProgramText, Scenario, Who};
 use poletop_sim::{Options, simulate};
 
@@ -13,24 +14,46 @@ fn files_in(folder: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     files.map(|file| (file.path().strip_prefix(folder).unwrap().into(), std::fs::read(file.path()).unwrap())).collect()
 }
 
-fn record_of(scenario: &Scenario) -> BTreeMap<PathBuf, Vec<u8>> {
+fn files_of(record: &Record) -> BTreeMap<PathBuf, Vec<u8>> {
     let folder = tempfile::tempdir().unwrap();
-    simulate(scenario, Options::default()).unwrap().save(folder.path()).unwrap();
+    record.save(folder.path()).unwrap();
     files_in(folder.path())
 }
 
-#[test]
-fn one_seed_gives_one_record_and_another_seed_another() {
+fn record_of(scenario: &Scenario) -> BTreeMap<PathBuf, Vec<u8>> {
+    files_of(&simulate(scenario, Options::default()).unwrap())
+}
+
+fn eventful() -> Stage {
     let Stage(mut scenario) = Stage::village("curtail", 10.0)
         .put_ceiling(1.0, 1.04)
         .fault(1.02, Fault::Kill { disk: Disk::Corrupt }, Who::Leader, 1.0)
         .fault(2.0, Fault::Pause, named(&["p2", "p3"]), 1.5)
         .put_ceiling(2.5, 1.03);
     (scenario.links, scenario.devices.noise_pu) = (UNRELIABLE, 0.001);
+    Stage(scenario)
+}
+
+#[test]
+fn one_seed_gives_one_record_and_another_seed_another() {
+    let Stage(mut scenario) = eventful();
     let first = record_of(&scenario);
     assert!(first == record_of(&scenario));
     scenario.seed += 1;
     assert!(first[Path::new("writes.csv")] != record_of(&scenario)[Path::new("writes.csv")]);
+}
+
+#[test]
+fn regions_side_by_side_keep_the_promises_and_give_one_record_on_any_number_of_threads() {
+    let play = |regions, threads| {
+        let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().unwrap();
+        let outcome = pool.install(|| eventful().play_with(Options { regions: Some(regions), ..Options::default() }));
+        outcome.assert_all_saved();
+        files_of(&outcome.record)
+    };
+    let divided = play(3, 1);
+    assert!(divided == play(3, 3));
+    assert!(divided != play(1, 1), "the grid was not divided");
 }
 
 #[test]

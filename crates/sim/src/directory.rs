@@ -1,0 +1,43 @@
+//! Where each board is. A board is known by its row in `controller.csv`.
+
+use poletop_plan::ControllerId;
+use poletop_plant::Plant;
+use poletop_scenario::Roster;
+use rustc_hash::FxHashMap;
+
+pub struct Directory {
+    /// By row.
+    pub places: Vec<Place>,
+    rows: FxHashMap<ControllerId, usize>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Place {
+    pub id: ControllerId,
+    pub region: usize,
+    /// Among that region's boards.
+    pub seat: usize,
+}
+
+impl Directory {
+    /// There is a region for each plant, and a board is in the one that has its area's devices.
+    pub fn new(roster: &Roster, plants: &[Plant]) -> Directory {
+        let areas = plants.iter().zip(0..).flat_map(|(plant, region)| plant.areas().map(move |area| (area, region)));
+        let regions: FxHashMap<&str, usize> = areas.collect();
+        let (mut places, mut seated) = (Vec::new(), vec![0; plants.len()]);
+        for member in &roster.0 {
+            let region = regions[&*member.area];
+            places.push(Place { id: ControllerId::of(&member.name), region, seat: seated[region] });
+            seated[region] += 1;
+        }
+        Directory { rows: places.iter().map(|place| place.id).zip(0..).collect(), places }
+    }
+
+    pub fn row_of(&self, id: ControllerId) -> Option<usize> {
+        self.rows.get(&id).copied()
+    }
+
+    pub fn rows_in(&self, region: usize) -> impl Iterator<Item = usize> {
+        (0..self.places.len()).filter(move |&row| self.places[row].region == region)
+    }
+}

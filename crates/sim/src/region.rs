@@ -1,0 +1,133 @@
+//! Some whole areas: their boards and their plant, under one queue of events.
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use poletop_keeper::Ticket;
+use poletop_plan::{Contact, ControllerId};
+use poletop_record::Time;
+
+use crate::Options;
+use crate::agenda::{Agenda, Event};
+use crate::board::{Board, Incarnation, Input};
+use crate::compiling::Compiling;
+use crate::directory::Directory;
+use crate::field::Field;
+use crate::operator::Reply;
+use crate::transport::{Addressee, Transport};
+
+pub struct Region {
+    /// In order of row.
+    pub boards: Vec<Board>,
+    pub around: Surroundings,
+    /// The boards that something has reached at this moment.
+    stirred: Vec<usize>,
+}
+
+/// All that a board can touch.
+pub struct Surroundings {
+    pub agenda: Agenda,
+    pub random: fastrand::Rng,
+    pub transport: Transport,
+    /// `None` after the end, while the keepers are asked for their history.
+    pub field: Option<Field>,
+    pub compiling: Compiling,
+    /// From keepers, for the operator.
+    pub replies: Vec<(Ticket, Reply)>,
+    pub options: Options,
+    pub directory: Arc<Directory>,
+}
+
+impl Region {
+    /// Switches every board on.
+    pub fn new(mut boards: Vec<Board>, mut around: Surroundings) -> Region {
+        boards.iter_mut().for_each(|board| board.start(&mut around));
+        Region { boards, around, stirred: Vec::new() }
+    }
+
+    /// Goes to the next moment at which anything happens, or to `limit` if that is sooner, and does all of it.
+    pub fn step(&mut self, limit: Time) {
+        let Surroundings { agenda, field, .. } = &mut self.around;
+        let next = [agenda.next_time(), field.as_ref().map(Field::next_time)];
+        let now = next.into_iter().flatten().fold(limit, Time::min).max(agenda.now);
+        agenda.now = now;
+        field.iter_mut().for_each(|field| field.advance(now));
+        while let Some((to, link, news)) = self.around.field.as_mut().and_then(|field| field.pop_due(now)) {
+            self.deliver_to_start(to, Input::Link(link, news));
+        }
+        while let Some(event) = self.around.agenda.pop_due() {
+            self.happen(event);
+        }
+        self.stirred.sort_unstable();
+        self.stirred.dedup();
+        while let Some(board) = self.stirred.pop() {
+            self.on_board(board, Board::run);
+        }
+    }
+
+    pub fn run_until(&mut self, limit: Time) {
+        while self.around.agenda.now < limit {
+            self.step(limit);
+        }
+    }
+
+    fn happen(&mut self, event: Event) {
+        let Surroundings { agenda, transport, .. } = &mut self.around;
+        match event {
+            Event::Wake(board) => self.stirred.push(board),
+            Event::Reached(packet) => {
+                if let Some(packet) = transport.pass_modem(packet, agenda) {
+                    self.happen(Event::Delivered(packet));
+                }
+            }
+            Event::Delivered(packet) => self.deliver(packet.to.board, Input::Packet(packet)),
+            Event::Round(transfer) => transport.next_round(transfer, agenda),
+            Event::Whole(to, arrival) => self.deliver_to_start(to, Input::Whole(arrival)),
+            Event::Keeper(to, input) => self.deliver_to_start(to, Input::Keeper(input)),
+        }
+    }
+
+    fn deliver_to_start(&mut self, to: Incarnation, input: Input) {
+        if self.boards[self.around.directory.places[to.board].seat].me == to {
+            self.deliver(to.board, input);
+        }
+    }
+
+    fn deliver(&mut self, board: usize, input: Input) {
+        if self.on_board(board, |board, around| board.receive(input, around)) {
+            self.stirred.push(board);
+        }
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "it times the controller, and changes nothing in the run")]
+    fn on_board<T>(&mut self, board: usize, work: impl FnOnce(&mut Board, &mut Surroundings) -> T) -> T {
+        let board = &mut self.boards[self.around.directory.places[board].seat];
+        let began = self.around.options.time_controllers.then(Instant::now);
+        let result = work(board, &mut self.around);
+        if let Some(began) = began {
+            board.host_time += began.elapsed();
+        }
+        result
+    }
+}
+
+/// A grid model that is deployed later may name controllers that have no board. What is sent to them goes nowhere.
+impl Surroundings {
+    pub fn introduce(&mut self, board: usize, contact: &Contact) {
+        if let Some(contact) = self.directory.row_of(ControllerId::of(&contact.name)) {
+            self.transport.introduce(board, contact);
+        }
+    }
+
+    pub fn send_datagram(&mut self, from: usize, to: ControllerId, bytes: Vec<u8>) {
+        if let Some(to) = self.directory.row_of(to) {
+            self.transport.send_datagram(from, to, bytes, &mut self.agenda);
+        }
+    }
+
+    pub fn send_bulk(&mut self, from: usize, to: ControllerId, addressee: Addressee, bytes: Vec<u8>) {
+        if let Some(to) = self.directory.row_of(to) {
+            self.transport.send_bulk(from, to, addressee, bytes, &mut self.agenda);
+        }
+    }
+}
