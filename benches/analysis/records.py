@@ -40,7 +40,7 @@ class Record:
         for at, device, value, _ in self.applied():
             if held.get(device) != value:
                 held[device] = value
-                yield at, device
+                yield at, device, value
 
     def changed_readings(self, name):
         """Those that differ from the device's last. There are ten million in a minute, so only these are parsed."""
@@ -68,13 +68,16 @@ def steps(record):
     `last_ms`: until the last change of any; None if they were still changing at the next step. Both count from the
     step itself, so they include up to 200 ms before a device next reports. After a fall the readings soon stop moving, and
     `last_ms` is mostly the system's delay. After a rise the limits feed back into them, and it is the control loop's.
+    `swing_kw`: the most that one setpoint moved in the last second in which it could still have settled.
     """
     scenario = tomllib.loads(record.scenario.read_text())
     events = [event for event in scenario["event"] if event["do"] in ("sun", "freeze")]
     times = [event["at"] for event in events]
-    firsts, lasts = defaultdict(dict), {}
-    for at, device in record.changes():
+    firsts, lasts, closing = defaultdict(dict), {}, defaultdict(lambda: defaultdict(list))
+    for at, device, value in record.changes():
         step = bisect.bisect(times, at) - 1
+        if step + 1 < len(times) and -1 <= at - (times[step + 1] - QUIET_S) < 0:
+            closing[step][device].append(value)
         firsts[step].setdefault(device, at)
         lasts[step] = at
     found, sun = [], scenario["sun"]
@@ -82,7 +85,9 @@ def steps(record):
         if step in lasts:
             first_ms, last_ms = (1000 * (at - event["at"]) for at in (max(firsts[step].values()), lasts[step]))
             last_ms = last_ms if lasts[step] < following - QUIET_S else None
-            found.append(dict(rise=event["to"] > sun, devices=len(firsts[step]), first_ms=first_ms, last_ms=last_ms))
+            swing_kw = max((max(values) - min(values) for values in closing[step].values()), default=0)
+            times_ms = dict(first_ms=first_ms, last_ms=last_ms)
+            found.append(dict(rise=event["to"] > sun, devices=len(firsts[step]), swing_kw=swing_kw, **times_ms))
         sun = event["to"]
     return found
 
@@ -110,7 +115,7 @@ def reading_steps(record):
     times, lasts = defaultdict(list), {}
     for at, device in record.changed_readings("power"):
         times[scope_of[device]].append(at)
-    for at, device in record.changes():
+    for at, device, _ in record.changes():
         scope = scope_of[device]
         lasts[scope, bisect.bisect(times[scope], at) - 1] = at
     starts = [((scope, step), at) for scope, its in times.items() for step, at in enumerate(its)]

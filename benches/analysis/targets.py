@@ -58,6 +58,7 @@ def _for_program(name):
     yield Target("sun falls: last setpoint changed, ms", name, step("last_ms", rise=False))
     yield Target("sun rises: last device first moved, ms", name, step("first_ms", rise=True))
     yield Target("sun rises: last setpoint changed, ms", name, step("last_ms", rise=True))
+    yield Target("sun rises: widest swing 3 s later, kW", name, step("swing_kw", rise=True))
     yield Target("frames a second into the busiest", name, read("controller.frames_in_per_s.max"), 400)
 
 
@@ -89,6 +90,9 @@ TARGETS = [
     Target("busiest node, % of a core", "healthy", read("controller.cpu_share.max", 0.01)),
     Target("compile and plan, s", "healthy", read("plan_s"), 1),
     Target("start to every device controlled, s", "healthy", read("startup_s"), 20),
+    Target("reaction p99, ms", "per-device", read("reaction_ms.healthy.p99"), 100),
+    Target("median controller, MB resident", "per-device", read("controller.rss_mb.median"), 15),
+    Target("median controller, % of a core", "per-device", read("controller.cpu_share.median", 0.01), 1),
     Target("board with most inverters, MB resident", "held", read("largest_board.rss_mb"), 64),
     Target("board with most inverters, % of a core", "held", read("largest_board.cpu_share", 0.01), 25),
     *(target for name in ("faults-scattered", "faults-neighbours", "kills-scattered") for target in _for_faults(name)),

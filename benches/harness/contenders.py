@@ -1,6 +1,7 @@
 """What can run a scenario: a build of Poletop, or a peer."""
 
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -8,20 +9,22 @@ from pathlib import Path
 from analysis.results import PEERS
 from analysis.tools import ROOT, TARGET, nats_server
 
+BUILDS = TARGET / "builds"
+
 
 class Contender:
     def __init__(self, name, options):
         self.name, self.is_peer = name, name in PEERS
         self.verb = [name if self.is_peer else "sim" if options.sim else "run"]
         if self.is_peer:
-            self.binary = options.peers.resolve() if options.peers else _build(ROOT, "poletop-peers")
+            self.binary = options.peers.resolve() if options.peers else _build("poletop-peers")
             self.verb += ["--nats-server", nats_server()] if name == "central" else []
         elif name == "tree":
-            self.binary = _build(ROOT, "poletop")
+            self.binary = _build("poletop")
         elif Path(name).is_file():
             self.name, self.binary = Path(name).name, Path(name).resolve()
         else:
-            self.binary = _build(_check_out(name), "poletop")
+            self.binary = build_commit(name)
 
     def can_run(self, name, text):
         """Peers have only curtail.rules, and no operator."""
@@ -32,19 +35,24 @@ class Contender:
         return is_plain or not self.is_peer
 
 
-def _build(folder, package):
-    environment = os.environ | {"CARGO_TARGET_DIR": str(folder / "target")}
+def _build(package, folder=ROOT, target=TARGET):
+    environment = os.environ | {"CARGO_TARGET_DIR": str(target)}
     subprocess.run(["cargo", "build", "--release", "--package", package], cwd=folder, env=environment, check=True)
-    return folder / "target" / "release" / package
+    return target / "release" / package
 
 
-def _check_out(revision):
+def build_commit(revision, mend=lambda folder: None):
+    """Gives its binary, which is kept. `mend` may change the sources first."""
     found = subprocess.run(["git", "rev-parse", "--verify", f"{revision}^{{commit}}"], cwd=ROOT, capture_output=True)
     if found.returncode:
         sys.exit(f"{revision} is not a commit, a file, `tree` or a peer")
-    folder = TARGET / "builds" / found.stdout.decode().strip()
-    if not folder.exists():
+    binary, folder = BUILDS / found.stdout.decode().strip(), BUILDS / "sources"
+    if not binary.exists():
         archive = subprocess.run(["git", "archive", revision], cwd=ROOT, capture_output=True, check=True).stdout
+        shutil.rmtree(folder, ignore_errors=True)
         folder.mkdir(parents=True)
-        subprocess.run(["tar", "--extract"], input=archive, cwd=folder, check=True)
-    return folder
+        # Commits share their build of the libraries. Cargo goes by dates, so the sources must be newer than it.
+        subprocess.run(["tar", "--extract", "--touch"], input=archive, cwd=folder, check=True)
+        mend(folder)
+        shutil.copy(_build("poletop", folder, BUILDS / "target"), binary)
+    return binary

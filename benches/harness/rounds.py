@@ -19,6 +19,7 @@ FROM_RECORDS = {
     "thermal-readings": ("reading_steps", records.reading_steps),
     "backstop-readings": ("reading_steps", records.reading_steps),
     "kills-scattered": ("timeline", records.timeline),
+    "per-device": ("largest_board", records.largest_board),
     "held": ("largest_board", records.largest_board),
 }
 # Where the traffic is steady enough to be compared with `poletop explain`.
@@ -26,18 +27,19 @@ PREDICTED = ("healthy", "held", "thermal", "backstop")
 
 
 class Round:
-    def __init__(self, poletop, size, seed, options):
-        self.size, self.seed, self.options = size, seed, options
+    def __init__(self, poletop, size, seed, scenarios, options):
+        self.size, self.seed, self.scenarios, self.options = size, seed, scenarios, options
         self.folder = options.out.resolve() / f"{size}-{seed}"
         grid, drawn = self.folder / "grid", ["--seed", str(seed)]
         if not grid.exists():
             _quietly(poletop, "generate", "lakeshore", "--controllers", str(size), *drawn, "--out", grid)
         where = ["--grid", grid, "--out", self.folder, "--seconds", str(options.seconds)]
-        _quietly(sys.executable, ROOT / "benches" / "scenarios", *drawn, *where, *options.scenarios)
+        where += ["--no-traces"] * options.no_traces
+        _quietly(sys.executable, ROOT / "benches" / "scenarios", *drawn, *where, *scenarios)
 
     def play(self, contenders):
         runs = []
-        for name, contender in itertools.product(self.options.scenarios, contenders):
+        for name, contender in itertools.product(self.scenarios, contenders):
             scenario = self.folder / f"{name}.toml"
             if contender.can_run(name, scenario.read_text()):
                 runs.append(self._run(contender, scenario))

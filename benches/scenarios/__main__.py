@@ -22,6 +22,7 @@ def main():
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--out", type=Path, required=True, help="the folder for NAME.toml and what it needs")
     parser.add_argument("--seconds", type=float, default=60, help="of work, before the closing freeze")
+    parser.add_argument("--no-traces", action="store_true", help="controllers do not say what lay behind a setpoint")
     parser.add_argument("names", nargs="*", metavar="NAME", help="left out: all")
     args = parser.parse_args()
     for name in set(args.names) - set(CATALOGUE):
@@ -34,6 +35,7 @@ def main():
     args.out.mkdir(parents=True, exist_ok=True)
     for name in args.names or CATALOGUE:
         scenario = Scenario(name, grid, args.seed, args.seconds, args.out)
+        scenario.traces = not args.no_traces
         CATALOGUE[name](scenario)
         print(scenario.save())
 

@@ -36,6 +36,13 @@ def healthy(scenario):
 
 
 @listed
+def per_device(scenario):
+    """As `healthy`, with a connection for each device."""
+    scenario.devices["link"] = "per-device"
+    add_episodes(scenario)
+
+
+@listed
 def faults_scattered(scenario):
     """Reaction time while 3% of the controllers fail at once, half of them silently."""
     storms.add_storms(scenario, storms.scattered, storms.half_silent)

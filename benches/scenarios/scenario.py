@@ -29,6 +29,7 @@ class Scenario:
         self.links = dict(STANDARD)
         self.devices = dict(noise_pu=0.0002, noise_kw=0.01)
         self.readings = None
+        self.traces = True
         self.events = []
         self._playbacks = 0
 
@@ -70,6 +71,7 @@ class Scenario:
             seconds=still + FREEZE_S,
             seed=self.seed,
             sun=self.sun,
+            trace=self.traces,
         )
         if self.readings:
             top["readings"] = self.readings
