@@ -12,6 +12,7 @@ mod devices;
 mod driver;
 pub mod inspect;
 mod outside;
+mod pace;
 mod peers;
 mod site;
 mod stock;
@@ -29,6 +30,7 @@ use std::sync::Arc;
 pub use driver::{Action, Config, Counters, LinkId, MAX_PACKET, Route, Routes, SealCheck};
 use inspect::{Capture, Inquiries};
 use outside::Outside;
+use pace::Pace;
 use peers::{Peers, Received};
 use poletop_device::FromDevice;
 use poletop_engine::is_sound;
@@ -61,6 +63,7 @@ impl Controller {
                 me,
                 now,
                 tick: None,
+                pace: Pace::USUAL,
                 wake: now,
                 peers: Peers::new(me, config.boot),
                 actions: VecDeque::new(),
@@ -127,9 +130,9 @@ impl Controller {
     fn hear(&mut self, from: ControllerId, message: Message) {
         let out = &mut self.out;
         match message {
-            Message::Heartbeat { site, epoch, health, ticks } => {
+            Message::Heartbeat { site, epoch, health, next_in } => {
                 match self.sites.get_mut(&site.unwrap_or(from.home_site())) {
-                    Some(site) => site.hear_heartbeat(from, epoch, health, ticks, out),
+                    Some(site) => site.hear_heartbeat(from, epoch, health, next_in.duration(), out),
                     None => {
                         out.behind = true;
                         self.stock.sources.hear_of_host(from);
@@ -149,6 +152,7 @@ impl Controller {
             Message::Found(_, stamp) if out.now - stamp.before(out.now) > USELESS_ROUND_TRIP => {}
             Message::Found(neighbour, _) => self.sites.values_mut().for_each(|site| site.hear_found(from, neighbour)),
             Message::Have(theirs) => self.stock.hear_have(from, theirs, out),
+            Message::HaveStill { digest, newest } => self.stock.hear_have_still(from, digest, newest, out),
             Message::Stocked { is_empty, newer } => self.stock.hear_stocked(from, is_empty, &newer, out),
             Message::Offers(offers) => self.stock.hear_offers(from, &offers, false, out),
             Message::Want(sites) => self.stock.hear_want(from, &sites),
@@ -314,8 +318,10 @@ impl Controller {
         }
         self.out.now = now;
         if now >= self.next_tick {
-            let missed = (now - self.next_tick).as_micros() / TICK.as_micros();
-            self.next_tick = self.next_tick + TICK * (missed as u32 + 1);
+            self.out.pace = Pace::of(self.sites.values().flat_map(Site::nodes).map(|node| node.demand(now)));
+            let period = self.out.pace.period;
+            let missed = (now - self.next_tick).as_micros() / period.as_micros();
+            self.next_tick = self.next_tick + period * (missed as u32 + 1);
             self.ticks += 1;
             self.out.tick = Some(self.ticks);
             self.out.peers.tick(now);

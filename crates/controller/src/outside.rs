@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use poletop_plan::{ControllerId, Revocation};
 
 use crate::inspect::Capture;
+use crate::pace::Pace;
 use crate::peers::Peers;
 use crate::wire::Message;
 use crate::{Action, Counters, Instant, Trace};
@@ -14,6 +15,7 @@ pub struct Outside {
     pub now: Instant,
     /// Counts ticks; set only in the pass that a tick begins.
     pub tick: Option<u64>,
+    pub pace: Pace,
     /// The earliest deadline that this pass has met.
     pub wake: Instant,
     pub peers: Peers,

@@ -113,7 +113,8 @@ fn an_answer_for_anothers_parent_is_refused_and_counted() {
 fn a_heartbeat_for_anothers_site_is_refused_and_counted() {
     let mut victim = Victim::new(true);
     let (site, forged) = (victim.slice.label.site, victim.controller.counters().forged);
-    let message = Message::Heartbeat { site: Some(site), epoch: Epoch(99), health: Health::Well, ticks: 1 };
+    let next_in = crate::wire::Hundredths::at_least(crate::timing::TICK);
+    let message = Message::Heartbeat { site: Some(site), epoch: Epoch(99), health: Health::Well, next_in };
     victim.say(NOW, thief(), &message);
     assert_eq!((victim.site().is_held(), victim.controller.counters().forged), (true, forged + 1));
     victim.say(NOW, victim.host_of(site), &message);

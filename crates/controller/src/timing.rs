@@ -11,6 +11,10 @@ const fn ms(millis: u64) -> Duration {
 
 /// How often a channel sends a frame when nothing is pressing.
 pub const TICK: Duration = ms(200);
+/// The tick of a crowded parent's children. It takes twice the difference off what is left of their leases.
+pub const EASY_TICK: Duration = ms(280);
+/// An answer whose oldest reading is younger than this leaves room for that, and for a takeover.
+pub const YOUNG: Duration = ms(750);
 
 // Ages.
 
@@ -88,6 +92,6 @@ pub const TICKS_PER_POLL: u64 = 6;
 pub const CATCH_UP: Duration = ms(1_000);
 
 /// How long a neighbour may be unheard before it is out of touch: a lost frame and its resends.
-pub fn patience(round_trip: Duration) -> Duration {
-    ms(220) + round_trip * 5 / 2
+pub fn patience(between_frames: Duration, round_trip: Duration) -> Duration {
+    between_frames + ms(20) + round_trip * 5 / 2
 }

@@ -1,6 +1,7 @@
 //! What controllers say to each other. A packet is a greeting, or a session's tag and then any number of messages.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use poletop_device::Epoch;
 use poletop_plan::{PlanName, Revision, SiteId};
@@ -48,8 +49,7 @@ pub enum Message {
         site: Option<SiteId>,
         epoch: Epoch,
         health: Health,
-        /// Until the next.
-        ticks: u8,
+        next_in: Hundredths,
     },
     /// Answered at once by `Pong` with the same stamp, and by any heartbeats that the sender is owed.
     Ping(Stamp),
@@ -80,11 +80,31 @@ pub enum Message {
     /// Answered by `Found` with the same stamp, and only by the site's holder.
     Seek(SiteId, Stamp),
     Found(SiteId, Stamp),
+
+    /// `Have` in short, for when nothing is thought to be amiss. Answered only if the receiver's slices differ.
+    HaveStill {
+        digest: [u8; 4],
+        newest: (SiteId, Revision),
+    },
 }
 
 impl Message {
     pub fn is_frame(&self) -> bool {
         matches!(self, Message::Up(_) | Message::Down(..))
+    }
+}
+
+/// A short time, in one byte.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Hundredths(u8);
+
+impl Hundredths {
+    pub fn at_least(time: Duration) -> Hundredths {
+        Hundredths(time.as_millis().div_ceil(10).try_into().unwrap_or(u8::MAX))
+    }
+
+    pub fn duration(self) -> Duration {
+        Duration::from_millis(10) * self.0.into()
     }
 }
 
@@ -141,6 +161,8 @@ bitflags::bitflags! {
         const PARTIAL = 8;
         /// A reading behind it has stepped: pass it on soon. Unlike an urgent frame it is not acknowledged.
         const STEP = 16;
+        /// Going down: the parent has many children, and asks for fewer frames if the leases allow.
+        const CROWDED = 32;
     }
 }
 

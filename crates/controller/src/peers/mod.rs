@@ -71,6 +71,10 @@ impl Peers {
         self.session(peer).and_then(|session| session.round_trip).unwrap_or(USUAL_ROUND_TRIP)
     }
 
+    pub fn heard(&self, peer: ControllerId) -> Option<Instant> {
+        self.session(peer).map(|session| session.heard)
+    }
+
     /// Whether the peer has answered a ping sent at or after `since`, which proves both directions.
     pub fn has_answered(&self, peer: ControllerId, since: Instant) -> bool {
         let since = Stamp::of(since).before(since);
@@ -149,6 +153,7 @@ impl Peers {
             let message;
             (message, bytes) = postcard::take_from_bytes(bytes).ok()?;
             let session = self.peers.get_mut(&from)?.session.as_mut()?;
+            session.heard = now;
             match message {
                 Message::Clock(theirs, ours) => session.hear_clock(now, theirs, ours),
                 Message::Pong(stamp) => session.answered = session.answered.max(Some(stamp.before(now))),

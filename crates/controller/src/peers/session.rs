@@ -16,6 +16,7 @@ const FIRST_CLOCKS: u32 = 5;
 pub struct Session {
     pub boot: u64,
     pub round_trip: Option<Duration>,
+    pub heard: Instant,
     /// When the latest ping that it has answered was sent.
     pub answered: Option<Instant>,
     pub reassembly: Reassembly,
@@ -29,6 +30,7 @@ impl Session {
         Session {
             boot: greeting.boot,
             round_trip: None,
+            heard: now,
             answered: None,
             reassembly: Reassembly::default(),
             clock: Floor::new(now.0, greeting.clock),

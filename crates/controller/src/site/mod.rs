@@ -13,9 +13,10 @@ use standby::Standby;
 
 use crate::devices::{Devices, Event, User};
 use crate::outside::Outside;
-use crate::timing::{LONGEST_SETTLE, SETTLE, STRANDED, TICKS_PER_HEARTBEAT};
+use crate::pace::Pace;
+use crate::timing::{LONGEST_SETTLE, SETTLE, STRANDED, TICK, TICKS_PER_HEARTBEAT};
 use crate::tree::{Host, Node};
-use crate::wire::{Health, Message};
+use crate::wire::{Health, Hundredths, Message};
 use crate::{Instant, LinkId, Remote, Routes};
 
 /// The standings that a holder leaves with its devices, for standbys to see.
@@ -56,6 +57,14 @@ impl Site {
 
     pub fn is_held(&self) -> bool {
         matches!(self.role, Role::Holder(_))
+    }
+
+    /// Its running parts.
+    pub fn nodes(&self) -> &[Node] {
+        match &self.role {
+            Role::Holder(holding) => &holding.nodes,
+            Role::Standby(_) => &[],
+        }
     }
 
     pub fn update(&mut self, slice: Slice, out: &mut Outside) {
@@ -150,7 +159,8 @@ impl Site {
 
     fn send_due_heartbeats(&self, tick: u64, out: &mut Outside) {
         let Role::Holder(holding) = &self.role else { return };
-        let is_due = |host: &&ControllerId| tick.is_multiple_of(holding.ticks_per_heartbeat(**host).into());
+        let pace = out.pace;
+        let is_due = |host: &&ControllerId| tick.is_multiple_of(holding.ticks_per_heartbeat(**host, pace).into());
         self.slice.label.hosts.iter().filter(is_due).for_each(|&host| self.send_heartbeat(host, false, out));
     }
 
@@ -160,12 +170,19 @@ impl Site {
         if to != out.me && label.hosts.contains(&to) {
             let site = Some(label.site).filter(|site| site.home() != out.me);
             let health = holding.health(out.now, &self.devices);
-            let ticks = holding.ticks_per_heartbeat(to);
-            out.send_copies(to, Message::Heartbeat { site, epoch: holding.epoch, health, ticks }, twice);
+            let next_in = Hundredths::at_least(out.pace.period * holding.ticks_per_heartbeat(to, out.pace).into());
+            out.send_copies(to, Message::Heartbeat { site, epoch: holding.epoch, health, next_in }, twice);
         }
     }
 
-    pub fn hear_heartbeat(&mut self, from: ControllerId, epoch: Epoch, health: Health, ticks: u8, out: &mut Outside) {
+    pub fn hear_heartbeat(
+        &mut self,
+        from: ControllerId,
+        epoch: Epoch,
+        health: Health,
+        next_in: Duration,
+        out: &mut Outside,
+    ) {
         if !self.slice.label.hosts.contains(&from) {
             out.counters.forged += 1;
             return;
@@ -181,7 +198,7 @@ impl Site {
             }
         }
         if let Role::Standby(standby) = &mut self.role {
-            standby.hear_heartbeat(out.now, from, health, ticks);
+            standby.hear_heartbeat(out.now, from, health, next_in);
         }
     }
 
@@ -282,9 +299,9 @@ impl Holding {
         self.nodes.extend(new.into_iter().map(|part| Node::start(part.clone(), slice, out)));
     }
 
-    fn ticks_per_heartbeat(&self, to: ControllerId) -> u8 {
+    fn ticks_per_heartbeat(&self, to: ControllerId, pace: Pace) -> u8 {
         let is_worth_it = |node: &Node| !node.part.children.is_empty() || node.reports_to(to);
-        if self.nodes.iter().any(is_worth_it) { 1 } else { TICKS_PER_HEARTBEAT }
+        if pace.period > TICK || self.nodes.iter().any(is_worth_it) { 1 } else { TICKS_PER_HEARTBEAT }
     }
 
     fn health(&self, now: Instant, devices: &Devices) -> Health {

@@ -15,7 +15,7 @@ use super::inquiry::{Inquiry, Share, Testimony};
 use crate::Instant;
 use crate::devices::Devices;
 use crate::outside::Outside;
-use crate::timing::{HASTE, HOME_FIRST, LATE, NO_WITNESS, SETTLE, STAGGER, SUSPICION, TICK};
+use crate::timing::{HASTE, HOME_FIRST, LATE, NO_WITNESS, SETTLE, STAGGER, SUSPICION};
 use crate::wire::Health;
 
 /// Beyond this many neighbours, a site's traffic may be too much for a pole's link.
@@ -65,8 +65,8 @@ impl Standby {
         Standby { heard_well: Some(now), ..Standby::new(now, settled_at) }
     }
 
-    pub fn hear_heartbeat(&mut self, now: Instant, from: ControllerId, health: Health, ticks: u8) {
-        self.overdue_after = (TICK * ticks.into() + LATE).min(SUSPICION);
+    pub fn hear_heartbeat(&mut self, now: Instant, from: ControllerId, health: Health, next_in: Duration) {
+        self.overdue_after = (next_in + LATE).min(SUSPICION);
         if now - self.heard.map_or(self.since, |(_, at)| at) > SUSPICION * 2 {
             self.unbroken_since = now;
         }

@@ -10,6 +10,7 @@ use std::collections::BTreeMap;
 
 use awaited::Awaited;
 use poletop_plan::{ControllerId, Label, Revision, SealedSlice, SiteId, Slice};
+use sources::Poll;
 pub use sources::Sources;
 
 use crate::Action;
@@ -39,6 +40,16 @@ fn audience(label: &Label) -> impl Iterator<Item = ControllerId> + '_ {
 
 fn offer(slice: &SealedSlice, is_coming: bool) -> Offer {
     Offer { site: slice.label.site, revision: slice.label.revision, bytes: slice.body.len() as u32, is_coming }
+}
+
+fn version(slice: &SealedSlice) -> (SiteId, Revision) {
+    (slice.label.site, slice.label.revision)
+}
+
+/// Of slices in the order of their sites.
+fn digest<'a>(slices: impl Iterator<Item = &'a SealedSlice>) -> [u8; 4] {
+    let versions: Vec<_> = slices.map(version).collect();
+    *blake3::hash(&wire::encode(&versions)).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
 impl Stock {
@@ -140,11 +151,9 @@ impl Stock {
         self.offers.entry(to).or_default().push(offer(slice, false));
     }
 
-    pub fn hear_have(&mut self, from: ControllerId, theirs: Vec<(SiteId, Revision)>, out: &mut Outside) {
-        // Keepers that have lost their log must not use a revision again, but must not take a pole's word for one.
-        let newest = theirs.iter().max_by_key(|had| had.1).filter(|had| had.1 > self.highest_revision);
-        if let Some(&(site, _)) = newest.filter(|_| self.kept.is_empty() || !self.published.is_empty()) {
-            out.send(from, Message::Want(vec![site]));
+    pub fn hear_have(&self, from: ControllerId, theirs: Vec<(SiteId, Revision)>, out: &mut Outside) {
+        if let Some(&newest) = theirs.iter().max_by_key(|had| had.1) {
+            self.ask_for_proof(from, newest, out);
         }
         let theirs: BTreeMap<_, _> = theirs.into_iter().collect();
         let ours = self.meant_for(from);
@@ -152,6 +161,23 @@ impl Stock {
             ours.values().filter(|ours| theirs.get(&ours.label.site).is_none_or(|&had| had < ours.label.revision));
         let newer = newer.map(|slice| offer(slice, false)).collect();
         out.send(from, Message::Stocked { is_empty: ours.is_empty(), newer });
+    }
+
+    /// A digest does not say which slices differ, so all are offered, and the peer asks for those that it lacks.
+    pub fn hear_have_still(&self, from: ControllerId, theirs: [u8; 4], newest: (SiteId, Revision), out: &mut Outside) {
+        self.ask_for_proof(from, newest, out);
+        let ours = self.meant_for(from);
+        if !ours.is_empty() && digest(ours.values().copied()) != theirs {
+            let newer = ours.values().map(|slice| offer(slice, false)).collect();
+            out.send(from, Message::Stocked { is_empty: false, newer });
+        }
+    }
+
+    /// Keepers that have lost their log must not use a revision again, but must not take a pole's word for one.
+    fn ask_for_proof(&self, from: ControllerId, (site, revision): (SiteId, Revision), out: &mut Outside) {
+        if revision > self.highest_revision && (self.kept.is_empty() || !self.published.is_empty()) {
+            out.send(from, Message::Want(vec![site]));
+        }
     }
 
     pub fn hear_stocked(&mut self, from: ControllerId, is_empty: bool, newer: &[Offer], out: &mut Outside) {
@@ -187,7 +213,11 @@ impl Stock {
 
     pub fn advance(&mut self, out: &mut Outside) {
         self.awaited.ask(out);
-        self.sources.due(out).into_iter().flatten().for_each(|source| self.poll(source, out));
+        match self.sources.due(out) {
+            Poll::None => {}
+            Poll::Routine(source) => self.poll_briefly(source, out),
+            Poll::Earnest(sources) => sources.into_iter().flatten().for_each(|source| self.poll(source, out)),
+        }
         self.offers.remove(&out.me);
         self.outbox.remove(&out.me);
         while let Some((to, offers)) = self.offers.pop_first() {
@@ -206,6 +236,12 @@ impl Stock {
     }
 
     fn poll(&self, peer: ControllerId, out: &mut Outside) {
-        out.send(peer, Message::Have(self.kept.values().map(|kept| (kept.label.site, kept.label.revision)).collect()));
+        out.send(peer, Message::Have(self.kept.values().map(version).collect()));
+    }
+
+    fn poll_briefly(&self, peer: ControllerId, out: &mut Outside) {
+        if let Some(newest) = self.kept.values().map(version).max_by_key(|&(_, revision)| revision) {
+            out.send(peer, Message::HaveStill { digest: digest(self.kept.values()), newest });
+        }
     }
 }

@@ -24,6 +24,13 @@ pub struct Sources {
     caught_up: bool,
 }
 
+pub enum Poll {
+    None,
+    /// Nothing suggests that there is a newer slice.
+    Routine(ControllerId),
+    Earnest([Option<ControllerId>; 2]),
+}
+
 impl Sources {
     /// `first_turn` spreads the controllers over their sources.
     pub fn new(now: Instant, usual: Vec<ControllerId>, keepers: Vec<ControllerId>, first_turn: usize) -> Sources {
@@ -78,15 +85,20 @@ impl Sources {
         self.caught_up || out.due(self.started + CATCH_UP)
     }
 
-    pub fn due(&mut self, out: &mut Outside) -> [Option<ControllerId>; 2] {
-        let Some(tick) = out.tick else { return [None; 2] };
+    pub fn due(&mut self, out: &mut Outside) -> Poll {
+        let Some(tick) = out.tick else { return Poll::None };
         let is_eager = std::mem::take(&mut out.behind) || !self.caught_up || !self.has_own_slice;
         if !(tick % TICKS_PER_POLL == 0 || is_eager && out.now - self.polled > TICK * 3 / 2) {
-            return [None; 2];
+            return Poll::None;
         }
         (self.polled, self.turn) = (out.now, self.turn.wrapping_add(1));
-        let is_forsaken = out.now - self.replied > FORSAKEN;
+        // A routine poll draws no reply, so any packet will do as a sign of life.
+        let heard = self.usual.iter().filter_map(|&source| out.peers.heard(source)).fold(self.replied, Instant::max);
+        let is_forsaken = out.now - heard > FORSAKEN;
         let next_of = |peers: &[ControllerId]| peers.get(self.turn % peers.len().max(1)).copied();
-        [next_of(&self.usual), next_of(&self.keepers).filter(|_| is_forsaken)]
+        match next_of(&self.usual) {
+            Some(source) if !is_eager && !is_forsaken => Poll::Routine(source),
+            source => Poll::Earnest([source, next_of(&self.keepers).filter(|_| is_forsaken)]),
+        }
     }
 }

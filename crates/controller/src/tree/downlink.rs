@@ -25,6 +25,7 @@ pub struct Downlink {
     pressing: Option<(u64, Instant)>,
     urgent_frames: Bucket,
     resends: Bucket,
+    twins: Bucket,
     calls: u32,
     call_at: Instant,
 }
@@ -48,6 +49,7 @@ impl Downlink {
             pressing: None,
             urgent_frames: Bucket::for_urgent_frames(),
             resends: Bucket::for_resends(),
+            twins: Bucket::for_twins(),
             calls: 0,
             call_at: now,
         }
@@ -90,14 +92,16 @@ impl Downlink {
     pub fn offer(&mut self, mut answer: Outgoing, to: Remote, in_turn: bool, out: &mut Outside) {
         let urgent = self.is_news(answer.rows.shape) && self.urgent_frames.take(out.now, 1);
         let differs = self.latest.as_ref().is_none_or(|(latest, _)| latest.rows != answer.rows);
-        let twice = urgent || differs && answer.flags.contains(Flags::STEP);
-        if !twice && !in_turn {
+        let is_step = differs && answer.flags.contains(Flags::STEP);
+        if !(urgent || is_step || in_turn) {
             return;
         }
+        let twice = urgent || is_step && self.twins.take(out.now, 1);
         if urgent {
             self.pressing = Some((answer.number, out.now + FIRST_URGENT_RESEND));
         }
         answer.flags.set(Flags::URGENT, self.pressing.is_some());
+        answer.flags.set(Flags::CROWDED, out.pace.is_crowded);
         self.owed = false;
         self.latest = Some((answer, to));
         self.transmit(twice, out);

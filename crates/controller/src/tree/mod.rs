@@ -30,6 +30,7 @@ use uplink::Uplink;
 
 use crate::devices::{Devices, Latest, Wiring};
 use crate::outside::Outside;
+use crate::pace::Demand;
 use crate::timing::{ORPHANED, PROMPT_GAP, ROLLOUT_GRACE, START_GRACE, STEP_GAP};
 use crate::wire::Channel;
 use crate::{Instant, Trace};
@@ -137,6 +138,11 @@ impl Node {
     pub fn reports_to(&self, controller: ControllerId) -> bool {
         let holder = self.parent.as_ref().and_then(|uplink| uplink.parent.holder);
         holder.is_some_and(|(holder, _)| holder.controller == controller)
+    }
+
+    pub fn demand(&self, now: Instant) -> Demand {
+        let may_ease = self.children.is_empty() && self.parent.as_ref().is_some_and(|uplink| uplink.may_ease(now));
+        Demand { children: self.children.len(), may_ease }
     }
 
     /// How many of its neighbours are in touch, and how many it has.

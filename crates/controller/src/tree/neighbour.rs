@@ -72,6 +72,6 @@ impl Neighbour {
     /// By the standards of this link.
     pub fn is_recent(&self, moment: Instant, out: &mut Outside) -> bool {
         let likely = self.holder.map_or(self.site.home(), |(holder, _)| holder.controller);
-        !out.due(moment + patience(out.peers.round_trip(likely)))
+        !out.due(moment + patience(out.pace.between_frames(), out.peers.round_trip(likely)))
     }
 }

@@ -25,6 +25,11 @@ impl Bucket {
         Bucket { full_at: Instant(i64::MIN), refill: Duration::from_millis(1_250), capacity: 4 }
     }
 
+    /// Second copies of steps. Only the first of a run needs one: each of the others is soon followed by the next.
+    pub fn for_twins() -> Bucket {
+        Bucket { full_at: Instant(i64::MIN), refill: Duration::from_millis(1_250), capacity: 1 }
+    }
+
     /// Enough to outlast a long burst of loss, and then to ask a dead peer now and again.
     pub fn for_resends() -> Bucket {
         Bucket { full_at: Instant(i64::MIN), refill: TICK, capacity: 30 }

@@ -8,7 +8,7 @@ use poletop_engine::Rows;
 use super::neighbour::{Neighbour, Verdict};
 use super::pacing::{AnswerTime, Bucket};
 use crate::outside::Outside;
-use crate::timing::{FIRST_URGENT_RESEND, LEASE, RESEND, TWIN};
+use crate::timing::{EASY_TICK, FIRST_URGENT_RESEND, LEASE, RESEND, TWIN, YOUNG};
 use crate::wire::{Channel, Flags, Frame, Message};
 use crate::{Instant, Remote};
 
@@ -20,6 +20,8 @@ pub struct Uplink {
     pub answered: Instant,
     /// When it last showed that it hears us. A parent that does not may still send news for an old choice.
     confirmed: Instant,
+    /// Its latest answer was young, and asked for fewer frames.
+    is_asked_to_ease: bool,
     latest: Option<Outgoing>,
     /// Each choice's number and when it was first sent, oldest first.
     unanswered: VecDeque<(u64, Instant)>,
@@ -27,6 +29,7 @@ pub struct Uplink {
     pressing: Option<u64>,
     resend_at: Option<Instant>,
     resends: Bucket,
+    twins: Bucket,
     answer_time: AnswerTime,
     acknowledged: Instant,
 }
@@ -62,11 +65,13 @@ impl Uplink {
             urgent_frames: Bucket::for_urgent_frames(),
             answered: now,
             confirmed: now,
+            is_asked_to_ease: false,
             latest: None,
             unanswered: VecDeque::new(),
             pressing: None,
             resend_at: None,
             resends: Bucket::for_resends(),
+            twins: Bucket::for_twins(),
             answer_time: AnswerTime::new(),
             acknowledged: now - TWIN,
         }
@@ -76,13 +81,17 @@ impl Uplink {
         self.parent.is_recent(self.confirmed, out)
     }
 
+    pub fn may_ease(&self, now: Instant) -> bool {
+        self.is_asked_to_ease && now - self.answered < EASY_TICK
+    }
+
     pub fn is_news(&self, rows: &Rows) -> bool {
         self.latest.as_ref().is_none_or(|latest| latest.rows.shape != rows.shape)
     }
 
     pub fn send(&mut self, mut frame: Outgoing, out: &mut Outside) {
         let urgent = frame.flags.contains(Flags::URGENT);
-        let twice = urgent || frame.flags.contains(Flags::STEP);
+        let twice = urgent || frame.flags.contains(Flags::STEP) && self.twins.take(out.now, 1);
         let mut wait = self.answer_time.overdue_after();
         if urgent {
             self.pressing = Some(frame.number);
@@ -135,6 +144,7 @@ impl Uplink {
         }
         self.parent.take(out.now, sender, frame.epoch);
         self.answered = out.now;
+        self.is_asked_to_ease = frame.flags.contains(Flags::CROWDED) && out.now - frame.oldest.before(out.now) < YOUNG;
         if let Some(&(_, sent)) = self.unanswered.iter().find(|&&(number, _)| number == choice) {
             self.answer_time.observe(out.now - sent);
             self.confirmed = out.now;
