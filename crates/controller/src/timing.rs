@@ -56,6 +56,8 @@ pub const PROMPT_GAP: Duration = ms(10);
 /// The least time between two passes for steps in values. A step in the weather reaches a site's devices over a whole
 /// tick, and must not spend the budget on its first few readings.
 pub const STEP_GAP: Duration = ms(100);
+/// For this long after rows have come or gone, the devices are answering their new setpoints, and a step is no surprise.
+pub const AFTERMATH: Duration = ms(1_000);
 
 // Rehoming.
 

@@ -16,7 +16,7 @@ use crate::{Action, Counters, Instant, MAX_PACKET};
 
 const GREETING_GAP: Duration = Duration::from_millis(80);
 /// A link that a takeover would need is kept up, so that the takeover waits for no handshake.
-const KEEP_WARM: Duration = Duration::from_secs(10);
+const KEEP_WARM: Duration = Duration::from_secs(20);
 const REWARM: Duration = Duration::from_secs(2);
 const FORGET: Duration = Duration::from_secs(30);
 
@@ -69,6 +69,11 @@ impl Peers {
 
     pub fn round_trip(&self, peer: ControllerId) -> Duration {
         self.session(peer).and_then(|session| session.round_trip).unwrap_or(USUAL_ROUND_TRIP)
+    }
+
+    /// Whether a message for the peer would cost no packet of its own.
+    pub fn has_packet_for(&self, peer: ControllerId) -> bool {
+        self.waiting.contains(&peer)
     }
 
     pub fn heard(&self, peer: ControllerId) -> Option<Instant> {

@@ -12,8 +12,13 @@ use crate::timing::{CATCH_UP, TICK, TICKS_PER_POLL};
 /// thousand handshakes would land on five boards.
 const FORSAKEN: Duration = Duration::from_secs(4);
 
+/// A depot that is well may still be cut off from the keepers, so now and then the others are asked too.
+const TURNS_PER_DETOUR: usize = 5;
+
 pub struct Sources {
     usual: Vec<ControllerId>,
+    /// Those of the usual sources that are this area's depots.
+    depots: Vec<ControllerId>,
     keepers: Vec<ControllerId>,
     has_own_slice: bool,
     turn: usize,
@@ -36,6 +41,7 @@ impl Sources {
     pub fn new(now: Instant, usual: Vec<ControllerId>, keepers: Vec<ControllerId>, first_turn: usize) -> Sources {
         Sources {
             usual: if usual.is_empty() { keepers.clone() } else { usual },
+            depots: Vec::new(),
             keepers,
             has_own_slice: false,
             turn: first_turn,
@@ -51,7 +57,8 @@ impl Sources {
         let depots = &own.label.depots;
         self.has_own_slice = true;
         self.keepers = others(&own.keepers);
-        self.usual = if depots.is_empty() || depots.contains(&me) { self.keepers.clone() } else { others(depots) };
+        self.depots = if depots.contains(&me) { Vec::new() } else { depots.clone() };
+        self.usual = if self.depots.is_empty() { &self.keepers } else { &self.depots }.clone();
         // Between those, the other hosts: they may have had a slice from a source that is gone.
         for (turn, host) in others(&own.label.hosts).into_iter().enumerate() {
             self.usual.insert((turn * 3 + 1).min(self.usual.len()), host);
@@ -85,6 +92,15 @@ impl Sources {
         self.caught_up || out.due(self.started + CATCH_UP)
     }
 
+    /// One depot is as good as another, so a pole asks the one that its frames go to, as long as that one answers them.
+    fn cheaper_than(&self, source: ControllerId, out: &Outside) -> ControllerId {
+        let is_handy = |&depot: &ControllerId| {
+            out.peers.has_packet_for(depot) && out.peers.heard(depot).is_some_and(|at| out.now - at < TICK * 2)
+        };
+        let handy = self.depots.iter().copied().find(is_handy);
+        handy.filter(|_| self.depots.contains(&source) && !self.turn.is_multiple_of(TURNS_PER_DETOUR)).unwrap_or(source)
+    }
+
     pub fn due(&mut self, out: &mut Outside) -> Poll {
         let Some(tick) = out.tick else { return Poll::None };
         let is_eager = std::mem::take(&mut out.behind) || !self.caught_up || !self.has_own_slice;
@@ -97,7 +113,7 @@ impl Sources {
         let is_forsaken = out.now - heard > FORSAKEN;
         let next_of = |peers: &[ControllerId]| peers.get(self.turn % peers.len().max(1)).copied();
         match next_of(&self.usual) {
-            Some(source) if !is_eager && !is_forsaken => Poll::Routine(source),
+            Some(source) if !is_eager && !is_forsaken => Poll::Routine(self.cheaper_than(source, out)),
             source => Poll::Earnest([source, next_of(&self.keepers).filter(|_| is_forsaken)]),
         }
     }

@@ -31,7 +31,7 @@ use uplink::Uplink;
 use crate::devices::{Devices, Latest, Wiring};
 use crate::outside::Outside;
 use crate::pace::Demand;
-use crate::timing::{ORPHANED, PROMPT_GAP, ROLLOUT_GRACE, START_GRACE, STEP_GAP};
+use crate::timing::{AFTERMATH, ORPHANED, PROMPT_GAP, ROLLOUT_GRACE, START_GRACE, STEP_GAP};
 use crate::wire::Channel;
 use crate::{Instant, Trace};
 
@@ -57,6 +57,8 @@ pub struct Node {
     stepped: bool,
     step_served: Instant,
     steps: Bucket,
+    /// When rows last came or went in an answer.
+    had_news: Instant,
     surprises: Vec<Surprise>,
     overlap: Overlap,
 }
@@ -98,6 +100,7 @@ impl Node {
             stepped: false,
             step_served: now,
             steps: Bucket::for_steps(),
+            had_news: now - AFTERMATH,
             surprises: vec![Surprise::default(); part.inputs.len()],
             overlap: Overlap::default(),
             part,
@@ -131,7 +134,7 @@ impl Node {
         self.taken[input] = Some((reading.taken, reading.on_device));
         let before = (self.prompted, self.stepped);
         self.prompted |= self.evaluator.set_reading(input, Some(&reading.values)) == Change::Rows;
-        self.stepped |= self.surprises[input].is_step(&reading.values);
+        self.stepped |= self.surprises[input].is_step(&reading.values) && reading.taken - self.had_news >= AFTERMATH;
         before != (self.prompted, self.stepped)
     }
 

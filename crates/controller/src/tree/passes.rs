@@ -113,6 +113,9 @@ impl Node {
         if news || own_turn {
             answered.serve(&self.part, &self.wiring, host);
         }
+        if occasion.rows {
+            self.had_news = host.out.now;
+        }
     }
 
     /// Joins the parent's frame with the choice that it answers.

@@ -67,6 +67,9 @@ impl Node {
                 let sender = Remote { number: frame.number, ..from };
                 if uplink.hear_answer(sender, frame, choice, host.out) {
                     self.overlap.released = !frame.flags.contains(Flags::NEEDED);
+                    if frame.flags.contains(Flags::URGENT) {
+                        self.had_news = host.out.now;
+                    }
                     self.answer_with(choice, sender, frame, host);
                 }
             }

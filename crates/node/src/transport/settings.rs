@@ -18,8 +18,8 @@ use ring::hmac;
 pub const PROTOCOL: &[u8] = b"poletop/1";
 /// What fits an IPv6 packet of 1,280 bytes. We send 1,200 at most.
 pub const MAX_UDP: u16 = 1_232;
-/// The controller pings an idle peer every 10 s, so QUIC needs no keep-alives of its own.
-const IDLE_TIMEOUT_MS: u32 = 30_000;
+/// The controller pings an idle peer every 20 s, so QUIC needs no keep-alives of its own.
+const IDLE_TIMEOUT_MS: u32 = 65_000;
 /// Until it has a measurement, QUIC sends a handshake packet again after three times this.
 pub const BRISK_RTT: Duration = Duration::from_millis(100);
 
@@ -27,9 +27,9 @@ pub fn endpoint(credentials: &Credentials) -> Endpoint {
     // The same key at every start, so that a peer believes us when we say that its connection has gone.
     let reset_key = hmac::Key::new(hmac::HMAC_SHA256, &credentials.derive_secret("poletop 1 stateless reset"));
     let mut config = EndpointConfig::new(Arc::new(reset_key));
-    // Not the default generator: its ids are twice as long, and it ignores those of an earlier start.
-    // With four bytes on a 32-bit board, quinn's count of the ids that are left overflows, and it finds none.
-    config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(if usize::BITS > 32 { 4 } else { 5 })));
+    // Not the default generator: its ids are eight bytes long, and it ignores those of an earlier start.
+    // Three bytes are enough, since it never gives out one that is in use. Four overflow its count on a 32-bit board.
+    config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(3)));
     // The default, one in 20 ms for all peers together, would take a second to tell a large feeder. A reset is cheap,
     // and always shorter than the packet that drew it.
     config.min_reset_interval(Duration::ZERO);
