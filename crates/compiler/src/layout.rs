@@ -21,8 +21,6 @@ pub struct Layout {
     pub hosts: Vec<Vec<Site>>,
     /// By area.
     pub depots: Vec<Vec<Site>>,
-    /// By controller.
-    pub slices_kept: Vec<usize>,
     pub scopes: Vec<ScopeLayout>,
 }
 

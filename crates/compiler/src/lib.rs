@@ -100,8 +100,7 @@ pub fn compile_with_fan_in(
     let (plans, scopes): (Vec<ScopePlan>, Vec<ScopeLayout>) = scopes.into_par_iter().zip(trees).map(plan).unzip();
     let custody = Custody::new(&roster, options);
     let (slices, lineage) = custody.slices(&scopes, &plans);
-    let layout =
-        Layout { slices_kept: custody.slices_kept(), hosts: custody.hosts, depots: custody.depots, roster, scopes };
+    let layout = Layout { hosts: custody.hosts, depots: custody.depots, roster, scopes };
     warnings.0.extend(warnings::costs(program, &layout));
     Ok(Plan { slices, lineage, warnings, layout })
 }

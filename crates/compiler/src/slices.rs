@@ -73,10 +73,6 @@ impl<'a> Custody<'a> {
         Custody { roster, options, hosts, depots, keeps, keepers: sites(&options.keepers) }
     }
 
-    pub fn slices_kept(&self) -> Vec<usize> {
-        self.keeps.iter().map(BTreeSet::len).collect()
-    }
-
     pub fn slices(&self, layouts: &[ScopeLayout], plans: &[ScopePlan]) -> (Vec<Slice>, Lineage) {
         let mut parts = vec![Vec::new(); self.hosts.len()];
         let mut neighbours = vec![BTreeSet::new(); self.hosts.len()];

@@ -8,6 +8,10 @@ use crate::roster::{Roster, Site};
 /// This many sites are worth heading with a substation controller that has nothing else in their scope.
 const WORTH_A_RELAY: usize = 8;
 
+/// So few sites are headed by the one with most devices, even if it is a pole. What the head reads reaches its own
+/// setpoints with no hop at all, and the others' with one.
+const FEW: usize = 3;
+
 /// A position in a tree. The root is 0, and a parent comes before its children.
 pub type Node = usize;
 
@@ -97,7 +101,8 @@ impl<'a> Forest<'a> {
         let relays = areas.flat_map(|area| self.roster.substations(area)).filter(|site| !taken.contains(site));
         let rank = |&(site, weight, channels): &(Site, usize, usize)| {
             let excess = (self.children[site as usize] + channels.min(self.fan_in)).saturating_sub(self.fan_in);
-            (excess, !self.roster.at(site).is_substation, Reverse(weight), self.wards[site as usize], site)
+            let is_pole = !self.roster.at(site).is_substation;
+            (excess, is_pole && count > FEW, Reverse(weight), is_pole, self.wards[site as usize], site)
         };
         let own = members.iter().map(|&(site, weight)| (site, weight, count - 1));
         own.chain(relays.map(|site| (site, 0, count))).min_by_key(rank).expect("a scope has a site").0

@@ -1,4 +1,4 @@
-//! Every period and time limit, in one place, because each is chosen against the others.
+//! The periods and time limits that the promises rest on, in one place, because each is chosen against the others.
 //!
 //! On standard links the oldest reading behind an answer is about 500 ms old when it arrives, and the next answer comes
 //! 200 ms later. So a lease has at least 1.3 s left when a host fails, and a takeover must fit in that.
@@ -61,7 +61,7 @@ pub const AFTERMATH: Duration = ms(1_000);
 
 // Rehoming.
 
-/// A heartbeat goes at every tick if it rides with a frame or a whole tree depends on the site, and otherwise this often.
+/// Of the slowest heartbeats; see `site/rhythm.rs`.
 pub const TICKS_PER_HEARTBEAT: u8 = 2;
 /// A heartbeat this late is overdue. That only makes a standby look, so it can be tight.
 pub const LATE: Duration = ms(50);

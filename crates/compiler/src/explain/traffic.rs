@@ -12,21 +12,23 @@ use crate::roster::{Controller, Site};
 // How controllers use the network.
 pub const TICK_MS: f64 = 200.0;
 const TICKS_PER_S: f64 = 1000.0 / TICK_MS;
-/// How much is news depends on the readings, which a plan does not know. The budget for steps allows 0.8 frames a
-/// second, each sent twice, and this is half of it: within 16% of a calm channel and of one that steps without end.
-const OUT_OF_TURN_PER_S: f64 = 0.8;
+/// The children of a controller that has more than `CROWD` tick this often, if they are two hops from their setpoints.
+const EASY_TICKS_PER_S: f64 = 1000.0 / 280.0;
+const CROWD: usize = 36;
+/// How much is news depends on the readings, which a plan does not know. This is midway between a calm channel and
+/// one that steps without end.
+const OUT_OF_TURN_PER_S: f64 = 0.4;
 const SLOW_HEARTBEATS_PER_S: f64 = TICKS_PER_S / 2.0;
 const POLLS_PER_S: f64 = TICKS_PER_S / 6.0;
 const CLOCKS_PER_S: f64 = 1.0 / 1.5;
-const KEEP_ALIVES_PER_S: f64 = 0.1;
+const KEEP_ALIVES_PER_S: f64 = 0.05;
 
 /// IP, UDP and QUIC, and the session's tag.
-const PACKET_HEADER_BYTES: f64 = 62.0 + 4.0;
+const PACKET_HEADER_BYTES: f64 = 61.0 + 4.0;
 const PACKET_PAYLOAD_BYTES: usize = 1_100;
 const FRAME_HEADER_BYTES: usize = 14;
 const HEARTBEAT_BYTES: f64 = 5.0;
-const POLL_BYTES_PER_SLICE: f64 = 9.0;
-const POLL_REPLY_BYTES: f64 = 3.0;
+const POLL_BYTES: f64 = 14.0;
 const CLOCK_BYTES: f64 = 10.0;
 
 /// What one controller sends and gets while all is well, housekeeping and headers included.
@@ -76,8 +78,9 @@ type Flows = BTreeMap<(Site, Site), Flow>;
 
 /// By site.
 pub fn predict(layout: &Layout) -> Vec<Traffic> {
-    let mut flows = frames(layout);
-    add_heartbeats(layout, &mut flows);
+    let paces = paces(layout);
+    let mut flows = frames(layout, &paces);
+    add_heartbeats(layout, &paces, &mut flows);
     add_polls(layout, &mut flows);
     add_keep_alives(layout, &mut flows);
 
@@ -100,34 +103,52 @@ fn edges(layout: &Layout) -> BTreeSet<(Site, Site)> {
     layout.scopes.iter().flat_map(|scope| scope.tree.links()).map(|(_, child, parent)| (child, parent)).collect()
 }
 
-fn frames(layout: &Layout) -> Flows {
-    let mut rounds = BTreeMap::<(Site, Site), (usize, usize)>::new();
+/// How often each site ticks on standard links. Slower links bring everyone back to the usual pace.
+fn paces(layout: &Layout) -> Vec<f64> {
+    let mut children = vec![0; layout.hosts.len()];
+    layout.scopes.iter().flat_map(|scope| scope.tree.links()).for_each(|(.., parent)| children[parent as usize] += 1);
+    let mut may_ease = vec![None; children.len()];
+    for tree in layout.scopes.iter().map(|scope| &scope.tree) {
+        let is_crowded = tree.height() == 1 && children[tree.sites[0] as usize] > CROWD;
+        for (node, &site) in tree.sites.iter().enumerate() {
+            *may_ease[site as usize].get_or_insert(true) &= is_crowded && node > 0;
+        }
+    }
+    may_ease.into_iter().map(|it| if it == Some(true) { EASY_TICKS_PER_S } else { TICKS_PER_S }).collect()
+}
+
+fn frames(layout: &Layout, paces: &[f64]) -> Flows {
+    let mut rounds = BTreeMap::<(Site, Site), (usize, usize, f64)>::new();
     for scope in &layout.scopes {
         for (node, child, parent) in scope.tree.links() {
             for (pair, pass) in [((child, parent), Pass::Up), ((parent, child), Pass::Down)] {
-                let (frames, bytes) = rounds.entry(pair).or_default();
+                let (frames, bytes, per_s) = rounds.entry(pair).or_default();
                 *frames += 1;
                 *bytes += FRAME_HEADER_BYTES + scope.nodes[node].frame_bytes(pass);
+                *per_s = paces[child as usize] + OUT_OF_TURN_PER_S;
             }
         }
     }
-    let each_s = |count: usize| count as f64 * (TICKS_PER_S + OUT_OF_TURN_PER_S);
-    let flow = |(frames, bytes): (usize, usize)| Flow {
-        packets: each_s(bytes.div_ceil(PACKET_PAYLOAD_BYTES)),
-        frames: each_s(frames),
-        payload_bytes: each_s(bytes),
+    let flow = |(frames, bytes, per_s): (usize, usize, f64)| Flow {
+        packets: per_s * bytes.div_ceil(PACKET_PAYLOAD_BYTES) as f64,
+        frames: per_s * frames as f64,
+        payload_bytes: per_s * bytes as f64,
     };
     rounds.into_iter().map(|(pair, round)| (pair, flow(round))).collect()
 }
 
-/// They go on every tick from a site that has children, and where they can ride with a frame.
-fn add_heartbeats(layout: &Layout, flows: &mut Flows) {
+/// They ride with frames where they can. The rest go at every tick if other sites depend on this one, or to its first
+/// standby if none rides.
+fn add_heartbeats(layout: &Layout, paces: &[f64], flows: &mut Flows) {
     let edges = edges(layout);
-    let parents: BTreeSet<Site> = edges.iter().map(|&(_, parent)| parent).collect();
-    for (hosts, site) in layout.hosts.iter().zip(0..) {
+    let is_host = |site: Site, host| layout.hosts[site as usize].contains(&host);
+    let depended_on: BTreeSet<Site> = edges.iter().filter(|it| !is_host(it.1, it.0)).map(|it| it.1).collect();
+    for ((hosts, &pace), site) in layout.hosts.iter().zip(paces).zip(0..) {
+        let rides = |host: Site| edges.contains(&(site, host)) || edges.contains(&(host, site));
+        let lookout = hosts.get(1).filter(|_| !hosts.iter().any(|&host| rides(host)));
         for &host in hosts {
-            let is_fast = parents.contains(&site) || edges.contains(&(site, host));
-            let per_s = if is_fast { TICKS_PER_S } else { SLOW_HEARTBEATS_PER_S };
+            let is_fast = rides(host) || depended_on.contains(&site) || lookout == Some(&host) || pace < TICKS_PER_S;
+            let per_s = if is_fast { pace } else { SLOW_HEARTBEATS_PER_S };
             let flow = flows.entry((site, host)).or_default();
             flow.add_on_ticks(per_s, HEARTBEAT_BYTES);
             // One that goes alone counts as a frame.
@@ -136,25 +157,15 @@ fn add_heartbeats(layout: &Layout, flows: &mut Flows) {
     }
 }
 
-/// Each controller lists its slices to its depots and its standbys in turn. The few depots ask the keepers instead of
-/// each other, which costs them the same.
+/// Each controller sends a digest of its slices to its depots and its standbys in turn, and gets no reply. The few
+/// depots ask the keepers instead of each other, which costs them the same.
 fn add_polls(layout: &Layout, flows: &mut Flows) {
-    let mut replies = Vec::new();
     for (controller, site) in layout.roster.controllers.iter().zip(0..) {
         let sources = layout.depots[controller.area].iter().chain(&layout.hosts[site as usize]);
         let sources: Vec<Site> = sources.copied().filter(|&source| source != site).collect();
-        let per_s = POLLS_PER_S / sources.len() as f64;
-        let bytes = layout.slices_kept[site as usize] as f64 * POLL_BYTES_PER_SLICE;
-        for source in sources {
-            flows.entry((site, source)).or_default().add_on_ticks(per_s, bytes);
-            replies.push(((source, site), per_s));
+        for &source in &sources {
+            flows.entry((site, source)).or_default().add_on_ticks(POLLS_PER_S / sources.len() as f64, POLL_BYTES);
         }
-    }
-    // A reply does not wait for a tick.
-    for (pair, per_s) in replies {
-        let flow = flows.entry(pair).or_default();
-        flow.packets += per_s;
-        flow.payload_bytes += per_s * POLL_REPLY_BYTES;
     }
 }
 

@@ -1,6 +1,7 @@
 //! A site that this controller may host: held, with its parts running, or watched as a standby.
 
 mod inquiry;
+mod rhythm;
 mod standby;
 mod survey;
 
@@ -13,8 +14,7 @@ use standby::Standby;
 
 use crate::devices::{Devices, Event, User};
 use crate::outside::Outside;
-use crate::pace::Pace;
-use crate::timing::{LONGEST_SETTLE, SETTLE, STRANDED, TICK, TICKS_PER_HEARTBEAT};
+use crate::timing::{LONGEST_SETTLE, SETTLE, STRANDED};
 use crate::tree::{Host, Node};
 use crate::wire::{Health, Hundredths, Message};
 use crate::{Instant, LinkId, Remote, Routes};
@@ -157,11 +157,14 @@ impl Site {
         self.slice.label.hosts.iter().for_each(|&host| self.send_heartbeat(host, twice, out));
     }
 
-    fn send_due_heartbeats(&self, tick: u64, out: &mut Outside) {
+    fn send_due_heartbeats(&self, out: &mut Outside) {
         let Role::Holder(holding) = &self.role else { return };
-        let pace = out.pace;
-        let is_due = |host: &&ControllerId| tick.is_multiple_of(holding.ticks_per_heartbeat(**host, pace).into());
-        self.slice.label.hosts.iter().filter(is_due).for_each(|&host| self.send_heartbeat(host, false, out));
+        for &host in &self.slice.label.hosts {
+            let may_be_due = out.tick.is_some() || out.peers.has_packet_for(host);
+            if may_be_due && holding.rhythm(host, &self.slice, out).is_due(host, out) {
+                self.send_heartbeat(host, false, out);
+            }
+        }
     }
 
     /// Only if this controller holds the site, and the peer is another of its hosts.
@@ -170,7 +173,7 @@ impl Site {
         if to != out.me && label.hosts.contains(&to) {
             let site = Some(label.site).filter(|site| site.home() != out.me);
             let health = holding.health(out.now, &self.devices);
-            let next_in = Hundredths::at_least(out.pace.period * holding.ticks_per_heartbeat(to, out.pace).into());
+            let next_in = Hundredths::at_least(holding.rhythm(to, &self.slice, out).gap(out.pace));
             out.send_copies(to, Message::Heartbeat { site, epoch: holding.epoch, health, next_in }, twice);
         }
     }
@@ -267,10 +270,10 @@ impl Site {
             }
             self.devices.set_standing(if is_in_touch { IN_TOUCH } else { OUT_OF_TOUCH });
         }
-        if let Some(tick) = out.tick {
+        if out.tick.is_some() {
             self.retire_finished_parts(out);
-            self.send_due_heartbeats(tick, out);
         }
+        self.send_due_heartbeats(out);
         self.devices.advance(out);
     }
 
@@ -297,11 +300,6 @@ impl Holding {
             node.follow(out.now, slice, same.map(|at| new.remove(at)).is_some());
         }
         self.nodes.extend(new.into_iter().map(|part| Node::start(part.clone(), slice, out)));
-    }
-
-    fn ticks_per_heartbeat(&self, to: ControllerId, pace: Pace) -> u8 {
-        let is_worth_it = |node: &Node| !node.part.children.is_empty() || node.reports_to(to);
-        if pace.period > TICK || self.nodes.iter().any(is_worth_it) { 1 } else { TICKS_PER_HEARTBEAT }
     }
 
     fn health(&self, now: Instant, devices: &Devices) -> Health {

@@ -31,7 +31,7 @@ use uplink::Uplink;
 use crate::devices::{Devices, Latest, Wiring};
 use crate::outside::Outside;
 use crate::pace::Demand;
-use crate::timing::{AFTERMATH, ORPHANED, PROMPT_GAP, ROLLOUT_GRACE, START_GRACE, STEP_GAP};
+use crate::timing::{AFTERMATH, LATE, ORPHANED, PROMPT_GAP, ROLLOUT_GRACE, START_GRACE, STEP_GAP};
 use crate::wire::Channel;
 use crate::{Instant, Trace};
 
@@ -139,8 +139,13 @@ impl Node {
     }
 
     pub fn reports_to(&self, controller: ControllerId) -> bool {
-        let holder = self.parent.as_ref().and_then(|uplink| uplink.parent.holder);
-        holder.is_some_and(|(holder, _)| holder.controller == controller)
+        self.parent.as_ref().is_some_and(|uplink| uplink.parent.is_held_by(controller))
+    }
+
+    /// Whether a child's frames are coming from there, and so answers are going.
+    pub fn answers(&self, controller: ControllerId, out: &Outside) -> bool {
+        let is_recent = |heard| out.now - heard < out.pace.between_frames() + LATE;
+        self.children.iter().any(|downlink| downlink.child.is_held_by(controller) && is_recent(downlink.child.heard))
     }
 
     pub fn demand(&self, now: Instant) -> Demand {

@@ -1,5 +1,7 @@
 //! The site at the other end of a channel, and which of its hosts to believe.
 
+use std::time::Duration;
+
 use poletop_device::Epoch;
 use poletop_plan::{ControllerId, SiteId, Slice};
 
@@ -65,13 +67,20 @@ impl Neighbour {
         self.heard = now;
     }
 
+    pub fn is_held_by(&self, controller: ControllerId) -> bool {
+        self.holder.is_some_and(|(holder, _)| holder.controller == controller)
+    }
+
     pub fn is_heard(&self, out: &mut Outside) -> bool {
         self.is_recent(self.heard, out)
     }
 
     /// By the standards of this link.
     pub fn is_recent(&self, moment: Instant, out: &mut Outside) -> bool {
-        let likely = self.holder.map_or(self.site.home(), |(holder, _)| holder.controller);
-        !out.due(moment + patience(out.pace.between_frames(), out.peers.round_trip(likely)))
+        !out.due(moment + patience(out.pace.between_frames(), self.round_trip(out)))
+    }
+
+    pub fn round_trip(&self, out: &Outside) -> Duration {
+        out.peers.round_trip(self.holder.map_or(self.site.home(), |(holder, _)| holder.controller))
     }
 }

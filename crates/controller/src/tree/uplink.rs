@@ -125,7 +125,10 @@ impl Uplink {
         if !out.due(at) {
             return;
         }
-        self.resend_at = self.resends.take_for(out.now, &latest.rows.bytes).then_some(out.now + RESEND);
+        // On a quick link it pays to wait for the resend's answer. On a slow one only many copies outlast a burst.
+        let is_quick = self.pressing.is_none() && self.parent.round_trip(out) < FIRST_URGENT_RESEND;
+        let gap = if is_quick { FIRST_URGENT_RESEND } else { RESEND };
+        self.resend_at = self.resends.take_for(out.now, &latest.rows.bytes).then_some(out.now + gap);
         if let Some(next) = self.resend_at {
             self.transmit(Copies::Again, out);
             out.due(next);
