@@ -18,11 +18,11 @@ top(max V) if levels(V, _, _).
 excess(B, Top - V + N) if voltage(B, V), top(Top), over(N).
 ";
 
-/// A root with one bus, and its child with two.
+/// A root and its child, with two buses each.
 fn root_and_child() -> [Evaluator; 2] {
     let files = [
         ("controller", "id,kind\nroot,substation\nchild,pole\n"),
-        ("bus", "id,controller\na,root\nb,child\nc,child\n"),
+        ("bus", "id,controller\na,root\nb,child\nc,child\nd,root\n"),
     ];
     let grid = Grid::parse(files.map(|(name, text)| (name.to_owned(), text.to_owned()))).unwrap();
     let plan = plan(&check("test.rules", PROGRAM).unwrap(), &grid);
@@ -83,7 +83,7 @@ fn a_damaged_frame_is_refused_whole_or_does_no_harm() {
     };
     root.set_child(0, Some(&good)).unwrap();
     let before = setpoints(&mut root);
-    assert_eq!(before, ["2.2".parse().ok()]);
+    assert_eq!(before, ["2.2".parse().ok(), None]);
 
     for damaged in (0..good.len()).map(|len| good[..len].to_vec()).chain([[&good[..], &[0]].concat()]) {
         assert_eq!(root.set_child(0, Some(&damaged)), Err(Malformed));

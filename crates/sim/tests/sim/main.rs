@@ -5,6 +5,7 @@ mod changes;
 mod dead_link;
 mod keepers;
 mod outcome;
+mod pace;
 mod programs;
 mod rehoming;
 mod simulator;

@@ -62,6 +62,21 @@ fn a_feeder_head() {
     }
 }
 
+/// Under `curtail.rules`, f3 is p9 and its head, and f4 is p10, p11 and theirs.
+#[test]
+fn each_site_of_a_small_feeder_that_a_pole_heads() {
+    let stage = Stage::village("curtail", 0.0);
+    let (slices, roster) = (stage.slices(), Roster::of(&stage.0.grid));
+    for root in ["p9", "p10"] {
+        assert!(slices[roster.index_of(root).unwrap()].parts.iter().all(|part| part.parent.is_none()), "{root}");
+    }
+    for site in ["p9", "s3a", "p10", "p11"] {
+        for fault in [KILL, SILENCE, CUT, ONE_WAY_CUT, Fault::Pause] {
+            Stage::village("curtail", 12.0).fault(2.0, fault, named(&[site]), 4.0).play().assert_no_failsafe();
+        }
+    }
+}
+
 #[test]
 fn each_level_of_a_tree() {
     let size = Size { controllers: 90, inverters: Some(150), feeders: Some(30), largest: None };

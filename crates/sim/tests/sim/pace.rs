@@ -1,0 +1,47 @@
+//! What keeps the busiest board's load down must not cost a lease.
+
+use poletop_lakeshore::Size;
+use poletop_plan::Slice;
+use poletop_record::Report;
+use poletop_scenario::{Conditions, Fault, Roster};
+
+use crate::outcome::Outcome;
+use crate::stage::{CUT, KILL, SILENCE, Stage, example, named};
+
+/// Its largest feeder has over forty poles.
+fn crowded(length: f64) -> Stage {
+    let size = Size { controllers: 100, inverters: None, feeders: None, largest: None };
+    Stage::on(poletop_lakeshore::generate(size, 1).unwrap(), example("curtail"), length)
+}
+
+fn children(slice: &Slice) -> usize {
+    slice.parts.iter().map(|part| part.children.len()).sum()
+}
+
+fn most_frames_per_child(stage: Stage) -> f64 {
+    let most_children = stage.slices().iter().map(children).max().unwrap();
+    let Outcome { record, verdict } = stage.play();
+    Report::new(&record, verdict.violations, verdict.checked).controller.frames_in_per_s.max.unwrap()
+        / most_children as f64
+}
+
+#[test]
+fn a_crowded_parent_gets_fewer_frames_unless_the_links_are_slow() {
+    assert!(most_frames_per_child(crowded(4.0)) < 4.7);
+    let mut slow = crowded(4.0);
+    slow.0.links = Conditions { delay_ms: 100.0, loss: 0.0, ..Conditions::STANDARD };
+    assert!(most_frames_per_child(slow) >= 5.0);
+}
+
+#[test]
+fn the_easy_pace_leaves_time_to_take_over_the_parent_or_a_child() {
+    for fault in [KILL, SILENCE, CUT, Fault::Pause] {
+        let stage = crowded(13.0);
+        let (slices, roster) = (stage.slices(), Roster::of(&stage.0.grid));
+        let head = slices.iter().max_by_key(|slice| children(slice)).unwrap();
+        let child = head.parts.iter().max_by_key(|part| part.children.len()).unwrap().children[0].site;
+        let [head, child] = [head.label.site, child].map(|site| crate::stage::name_of(&roster, site.home()));
+        let stage = stage.fault(2.0, fault, named(&[child]), 2.0).fault(8.0, fault, named(&[head]), 2.0);
+        stage.play().assert_no_failsafe();
+    }
+}
