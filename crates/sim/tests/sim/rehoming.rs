@@ -67,7 +67,7 @@ fn a_feeder_head() {
 fn each_site_of_a_small_feeder_that_a_pole_heads() {
     let stage = Stage::village("curtail", 0.0);
     let (slices, roster) = (stage.slices(), Roster::of(&stage.0.grid));
-    for root in ["p9", "p10"] {
+    for root in ["p9", "p11"] {
         assert!(slices[roster.index_of(root).unwrap()].parts.iter().all(|part| part.parent.is_none()), "{root}");
     }
     for site in ["p9", "s3a", "p10", "p11"] {
