@@ -74,6 +74,10 @@ impl Change {
         Change::Deploy { program, grid: grid.map(files) }
     }
 
+    pub(crate) fn is_of_a_fact(&self) -> bool {
+        matches!(self, Change::Put { .. } | Change::Delete { .. })
+    }
+
     /// What the operator signs: the id and the change as compact JSON, with each file's BLAKE3 hash in place of its
     /// text. So the history can be checked long after the files are gone.
     pub fn statement(&self, id: &str) -> String {

@@ -156,7 +156,7 @@ impl Keeper {
         }
         self.raft.advance_apply();
         self.raft.mut_store().trim();
-        reads.iter().for_each(|read| self.confirm_read(&read.request_ctx));
+        reads.iter().for_each(|read| self.finish_read(&read.request_ctx));
     }
 
     /// False if the entry leaves this incarnation without a seat.

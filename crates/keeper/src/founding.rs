@@ -89,11 +89,10 @@ impl Keeper {
         }
         let is_all = seats.all().all(|seat| is_free(seat.keeper.id()));
         let is_best = reports.iter().all(|(&id, report)| !is_free(id) || (report.tip, id) <= (own.tip, self.me));
-        // A missing keeper may have the only copy of what the controllers have seen.
-        let has_lost = self.seen > self.ledger().revision;
         Some(match (is_best, is_all) {
             (true, true) => Duration::ZERO,
-            (true, false) if !has_lost => COURTESY,
+            // A missing keeper may have the only copy of what the controllers have seen.
+            (true, false) if !self.lacks_what_was_seen() => COURTESY,
             _ => PATIENCE + self.stagger(),
         })
     }

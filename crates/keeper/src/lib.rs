@@ -7,7 +7,7 @@
 //! Raft is safe only if no member forgets anything, and a keeper cannot tell that its disk is old. So no member ever
 //! restarts. A keeper has a *seat*, and each start is a new *incarnation* with a Raft id of its own, which the leader
 //! puts in that seat (`seating`). When too few members are left to have a leader, the keepers begin a new Raft group,
-//! an *era*, from the best of their disks (`founding`). Nothing else reads the disk.
+//! an *era*, from the best of their disks (`founding`). Until then it may publish what its disk shows to be committed.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -22,7 +22,6 @@ mod job;
 mod ledger;
 mod log;
 mod pace;
-mod proposals;
 mod seating;
 mod status;
 mod wire;
@@ -251,6 +250,11 @@ impl Keeper {
 
     fn is_within(&self, moment: Option<Instant>, span: Duration) -> bool {
         moment.is_some_and(|moment| self.now - moment < span)
+    }
+
+    /// Whether a controller has seen a revision that is not in the ledger.
+    fn lacks_what_was_seen(&self) -> bool {
+        self.seen > self.ledger().revision
     }
 
     fn note_seen(&mut self, seen: Revision) {

@@ -85,7 +85,7 @@ impl Content {
     }
 
     pub fn edit(&mut self, edit: Edit, revision: Revision) {
-        if !matches!(edit, Edit::Shadow(_)) {
+        if edit.changes_the_plan() {
             self.planned = revision;
         }
         let model_in_force = self.deploys.last().map(|deploy| deploy.model).unwrap_or_default();
@@ -172,6 +172,19 @@ impl GridModel {
 }
 
 impl Edit {
+    pub fn changes_the_plan(&self) -> bool {
+        !matches!(self, Edit::Shadow(_))
+    }
+
+    /// The relation and key of the one row that it is about.
+    pub fn key(&self) -> Option<(&str, &NamedRow)> {
+        match self {
+            Edit::Fact(fact) => Some((&fact.relation, &fact.key)),
+            Edit::Forget { relation, key } => Some((relation, key)),
+            _ => None,
+        }
+    }
+
     pub fn is_deploy(&self) -> bool {
         matches!(self, Edit::Deploy { .. } | Edit::Restore(_) | Edit::Promote)
     }

@@ -80,17 +80,23 @@ pub enum Step {
     Confirm(Revision),
 }
 
+/// Changes that were compiled together. Being one step, they are only ever planned together.
 #[derive(Serialize, Deserialize)]
 pub struct Saving {
-    /// `None` when a fact's lifetime ends.
-    pub id: Option<String>,
-    pub record: Record,
-    pub edit: Edit,
+    pub changes: Vec<Saved>,
     pub lineage: LineageChange,
     /// With their addresses in the grid model that is now in force.
     pub keepers: Vec<Contact>,
     /// For a deploy, the titles of all its warnings.
     pub warned: Vec<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Saved {
+    /// `None` when a fact's lifetime ends.
+    pub id: Option<String>,
+    pub record: Record,
+    pub edit: Edit,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -172,17 +178,19 @@ impl Ledger {
         }
     }
 
-    fn save(&mut self, Saving { id, record, edit, lineage, keepers, warned }: Saving) {
-        self.revision = Revision(record.revision);
-        if edit.is_deploy() {
+    fn save(&mut self, Saving { changes, lineage, keepers, warned }: Saving) {
+        if changes.iter().any(|change| change.edit.is_deploy()) {
             (self.loss, self.warned) = (None, warned);
         }
+        for Saved { id, record, edit } in changes {
+            self.revision = Revision(record.revision);
+            Arc::make_mut(&mut self.content).edit(edit, self.revision);
+            self.saved.extend(id.map(|id| (id, self.history.len())));
+            self.record(record);
+        }
         let content = Arc::make_mut(&mut self.content);
-        content.edit(edit, self.revision);
         content.keepers = keepers;
         lineage.apply(Arc::make_mut(&mut content.lineage));
-        self.saved.extend(id.map(|id| (id, self.history.len())));
-        self.record(record);
     }
 
     fn lose(&mut self, seen: Revision, unix_s: u64) {

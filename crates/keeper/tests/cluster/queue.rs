@@ -61,3 +61,52 @@ fn on_slow_links_changes_share_a_round_trip_and_each_is_judged_after_those_befor
     };
     assert_eq!(Vec::from_iter(tickets.iter().map(revision)), [Some(2), None, Some(3), Some(3), Some(4)]);
 }
+
+/// The revision of each change that was saved, and how many compiles the leader made.
+fn send_at_once(cluster: &mut Cluster, changes: Vec<Change>) -> (Vec<Option<u64>>, usize) {
+    let leader = cluster.settle(5);
+    cluster.compile_time = Duration::from_millis(500);
+    let before = cluster.boards[leader].compiles;
+    let send = |(nth, change)| cluster.send_to(leader, &format!("<{nth}>"), Some(change));
+    let tickets: Vec<_> = changes.into_iter().enumerate().map(send).collect();
+    assert!(cluster.run_until(seconds(30), |cluster| tickets.iter().all(|it| cluster.answers.contains_key(it))));
+    let revision = |ticket| match &cluster.answers[ticket] {
+        Answer::Saved { revision, .. } => Some(*revision),
+        Answer::Refused { .. } => None,
+        other => panic!("{ticket:?} has {other:?}"),
+    };
+    (tickets.iter().map(revision).collect(), cluster.boards[leader].compiles - before)
+}
+
+fn exempt(nth: usize) -> Change {
+    put(&format!("exempt inverter=f1i{nth}"))
+}
+
+#[test]
+fn facts_that_queue_up_share_a_compile_and_only_the_last_is_planned() {
+    let mut cluster = Cluster::of(5);
+    let (revisions, compiles) = send_at_once(&mut cluster, (0..12).map(exempt).collect());
+    assert_eq!((revisions, compiles), ((2..14).map(Some).collect(), 2));
+    cluster.settle(5);
+    assert_eq!(Vec::from_iter(cluster.plans.keys().map(|revision| revision.0)), [1, 2, 13]);
+    assert!((0..12).all(|nth| cluster.has(&format!("exempt inverter=f1i{nth}"))));
+    assert_eq!(cluster.read().history().count(), 13);
+}
+
+#[test]
+fn a_bad_fact_in_a_queue_is_refused_alone() {
+    let mut cluster = Cluster::of(5);
+    cluster.save(deploy("inverse.rules", &format!("{CURTAIL} inverse(F, 1 / Pu) if ceiling(F, Pu).")));
+    let (misspelt, impossible) = (put("exempt inverter=nobody"), put("ceiling feeder=f1 pu=0"));
+    let changes = vec![exempt(0), exempt(1), misspelt, exempt(2), exempt(3), impossible, exempt(4), exempt(5)];
+    let (revisions, _) = send_at_once(&mut cluster, changes);
+    assert_eq!(revisions, [Some(3), Some(4), None, Some(5), Some(6), None, Some(7), Some(8)]);
+}
+
+#[test]
+fn a_bad_fact_is_refused_though_the_next_would_replace_it() {
+    let mut cluster = Cluster::of(5);
+    cluster.save(deploy("inverse.rules", &format!("{CURTAIL} inverse(F, 1 / Pu) if ceiling(F, Pu).")));
+    let changes = vec![exempt(0), put("ceiling feeder=f1 pu=0"), put("ceiling feeder=f1 pu=1.04")];
+    assert_eq!(send_at_once(&mut cluster, changes).0, [Some(3), None, Some(4)]);
+}

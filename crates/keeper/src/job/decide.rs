@@ -1,114 +1,26 @@
-//! The slow work, done off the keeper's thread: judging a change, compiling, and sealing.
+//! From what an operator asked for to an edit with nothing left to decide, or to a refusal that needs no compile.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_compiler::{Options, Plan};
 use poletop_language::{Diagnostic, Diagnostics, Grid, NamedRow};
-use poletop_plan::{Contact, Revision, Revocation, SealedSlice, Slice};
-use rayon::prelude::*;
+use poletop_plan::{Contact, Revision};
 
-use crate::ledger::facts::{self, declared_facts, key_of};
-use crate::ledger::{Content, Edit, Fact, GridModel, LineageChange};
-use crate::{Change, Seal};
+use crate::Change;
+use crate::ledger::facts::{declared_facts, key_of};
+use crate::ledger::{Content, Edit, Fact, GridModel};
 
-pub struct Job {
-    pub(crate) task: Task,
-    pub(crate) content: Arc<Content>,
-    /// What a change would be saved as.
-    pub(crate) revision: Revision,
+pub struct Judge<'a> {
+    pub content: &'a Content,
+    /// What the change would be saved as.
+    pub revision: Revision,
     /// On the keepers' clock.
-    pub(crate) time: Duration,
-    pub(crate) seal: Seal,
-    /// Of an earlier revision in the same log. Most will do again.
-    pub(crate) sealed: Arc<[SealedSlice]>,
-    /// The titles of the warnings about what is in force.
-    pub(crate) warned: Vec<String>,
+    pub time: Duration,
 }
 
-pub(crate) enum Task {
-    /// Makes the plan of what is saved already.
-    Plan,
-    Change(Change),
-    /// Of the facts with these revisions.
-    End(Vec<Revision>),
-}
-
-#[derive(Clone)]
-pub struct Compiled(pub(crate) Result<Product, String>);
-
-#[derive(Clone)]
-pub(crate) struct Product {
-    pub edit: Option<Edit>,
-    pub lineage: LineageChange,
-    pub keepers: Vec<Contact>,
-    /// `None` if the plan stays as it is.
-    pub slices: Option<Arc<[SealedSlice]>>,
-    pub warnings: String,
-    /// For a deploy, the titles of all its warnings, old and new.
-    pub warned: Vec<String>,
-}
-
-impl Job {
-    /// The same for all keepers that are to plan the same saved revision; `None` for a job that judges a change.
-    pub fn fingerprint(&self) -> Option<blake3::Hash> {
-        let content = matches!(self.task, Task::Plan).then(|| postcard::to_stdvec(&self.content))?;
-        Some(blake3::hash(&content.ok()?))
-    }
-
-    /// The same job always gives the same result.
-    pub fn run(mut self) -> Compiled {
-        let edit = match std::mem::replace(&mut self.task, Task::Plan) {
-            Task::Plan => Ok(None),
-            Task::Change(change) => self.decide(change).map(Some),
-            Task::End(facts) => Ok(Some(Edit::End(facts))),
-        };
-        Compiled(edit.and_then(|edit| self.produce(edit)).map_err(|refusal| refusal.to_string()))
-    }
-
-    fn produce(&self, edit: Option<Edit>) -> Result<Product, Diagnostics> {
-        let mut content = (*self.content).clone();
-        if let Some(edit) = &edit {
-            content.edit(edit.clone(), self.revision);
-        }
-        let keepers = locate_keepers(&content)?;
-        if let Some(Edit::Shadow(shadow)) = &edit {
-            // It is tried as if promoted, and the plan is thrown away.
-            content.edit(Edit::Promote, self.revision);
-            let warnings = if shadow.is_some() { self.news(compile(&content)?.warnings) } else { String::new() };
-            let (lineage, warned) = Default::default();
-            return Ok(Product { edit, lineage, keepers, slices: None, warnings, warned });
-        }
-        let plan = compile(&content)?;
-        let lineage = LineageChange::between(&content.lineage, &plan.lineage);
-        let warnings = if edit.as_ref().is_some_and(Edit::is_deploy) { plan.warnings } else { Diagnostics::default() };
-        let warned = warnings.0.iter().map(|warning| warning.title.clone()).collect();
-        let slices = Some(self.seal_all(&plan.slices));
-        Ok(Product { edit, lineage, keepers, slices, warnings: self.news(warnings), warned })
-    }
-
-    /// The same warnings after each change would only teach operators to ignore them.
-    fn news(&self, mut warnings: Diagnostics) -> String {
-        warnings.0.retain(|warning| !self.warned.contains(&warning.title));
-        warnings.to_string()
-    }
-
-    fn seal_all(&self, slices: &[Slice]) -> Arc<[SealedSlice]> {
-        let before: BTreeMap<_, _> = self.sealed.iter().map(|sealed| (sealed.label.site, sealed)).collect();
-        let mut revoked = slices.first().map(|slice| slice.revoked.clone()).unwrap_or_default();
-        if !revoked.controllers.is_empty() {
-            revoked.seal = (self.seal)(&Revocation::text(&revoked.controllers));
-        }
-        let seal = |slice: &Slice| match before.get(&slice.label.site) {
-            Some(&sealed) if sealed.label == slice.label => sealed.clone(),
-            _ => Slice { revoked: revoked.clone(), ..slice.clone() }.seal(&*self.seal),
-        };
-        slices.par_iter().map(seal).collect::<Vec<_>>().into()
-    }
-
-    fn decide(&self, change: Change) -> Result<Edit, Diagnostics> {
-        let content = &self.content;
+impl Judge<'_> {
+    pub fn decide(&self, change: Change) -> Result<Edit, Diagnostics> {
+        let content = self.content;
         match change {
             Change::Deploy { program: None, grid: None } => refuse("a deploy needs a program, a grid model, or both"),
             Change::Deploy { program, grid } => {
@@ -201,7 +113,7 @@ impl Job {
 }
 
 /// The keepers at their addresses in the grid model, which must not strand any of them.
-fn locate_keepers(content: &Content) -> Result<Vec<Contact>, Diagnostics> {
+pub fn locate_keepers(content: &Content) -> Result<Vec<Contact>, Diagnostics> {
     let (_, model) = content.open()?;
     let locate = |Contact { name, address: before }: &Contact| {
         if controller_cell(&model, name, "id").is_none() || content.revoked.iter().any(|revoked| **revoked == **name) {
@@ -216,17 +128,6 @@ fn locate_keepers(content: &Content) -> Result<Vec<Contact>, Diagnostics> {
         Ok(Contact { name: name.clone(), address: address.into() })
     };
     content.keepers.iter().map(locate).collect()
-}
-
-pub(crate) fn compile(content: &Content) -> Result<Plan, Diagnostics> {
-    let (program, model) = content.open()?;
-    let options = Options {
-        revision: content.planned,
-        lineage: (*content.lineage).clone(),
-        keepers: content.keepers.iter().map(|keeper| keeper.name.to_string()).collect(),
-        revoked: content.revoked.clone(),
-    };
-    poletop_compiler::compile(&program, &facts::apply(&program, model, &content.facts)?, &options)
 }
 
 fn controller_cell<'a>(model: &'a Grid, controller: &str, column: &str) -> Option<&'a str> {

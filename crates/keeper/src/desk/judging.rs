@@ -1,0 +1,98 @@
+//! The leader judges changes in turn. Facts that have queued up share one compile, so a queue costs little more than one.
+
+use poletop_plan::Revision;
+
+use super::Purpose;
+use super::requests::Asked;
+use crate::job::{Product, Task};
+use crate::ledger::{Refusal, Saved, Saving, Step};
+use crate::{Answer, Change, Keeper, Record, Request, Ticket};
+
+const ALONE: &str = "there is only one keeper, and a change is saved only when it is on the disks of two controllers";
+
+impl Keeper {
+    pub(super) fn judge_next(&mut self) -> bool {
+        if !self.is_in_office() {
+            return false;
+        }
+        if self.lacks_what_was_seen() {
+            let step = Step::Lose { seen: self.seen, unix_s: self.clock.wall.as_secs() };
+            return self.desk.proposals.is_empty() && self.propose_for(Vec::new(), step, None);
+        }
+        if self.end_facts() {
+            return true;
+        }
+        let Some((ticket, request)) = self.take_request(&[], |_, _| true) else { return false };
+        if self.ledger().seats.voters.len() < 2 {
+            self.answer(ticket, Answer::Refused { reason: ALONE.to_owned() });
+        } else if let Some(reason) = self.objection(&request) {
+            self.refuse((ticket, request), reason);
+        } else {
+            let batch = self.gather((ticket, request));
+            let changes = batch.iter().map(|(_, request)| request.change.clone()).collect();
+            self.start_job(Task::Changes(changes), Purpose::Judge(batch));
+        }
+        true
+    }
+
+    /// A reason to refuse it that needs no compile.
+    fn objection(&self, request: &Request) -> Option<String> {
+        // Anything else would quietly put an old program and old facts back in force.
+        let mends_a_loss = matches!(request.change, Change::Deploy { .. } | Change::Rollback { .. });
+        self.ahead().loss.filter(|_| !mends_a_loss).map(|loss| loss.to_string())
+    }
+
+    fn gather(&mut self, first: Asked) -> Vec<Asked> {
+        let (is_open, mut batch) = (first.1.change.is_of_a_fact(), vec![first]);
+        let fits = |keeper: &Keeper, next: &Request| next.change.is_of_a_fact() && keeper.objection(next).is_none();
+        while is_open && let Some(next) = self.take_request(&batch, fits) {
+            batch.push(next);
+        }
+        batch
+    }
+
+    /// The job has accepted the first few of the batch, or refused the very first.
+    pub(super) fn finish_judging(&mut self, mut batch: Vec<Asked>, result: Result<Product, String>) {
+        let judged = result.as_ref().map_or(1, |product| product.edits.len());
+        self.desk.requests.put_back(batch.split_off(judged));
+        match result {
+            Ok(product) => {
+                let each = batch.into_iter().map(|(ticket, request)| self.entry_for(ticket, request));
+                self.save(each.collect(), product);
+            }
+            Err(reason) => self.refuse(batch.remove(0), reason),
+        }
+    }
+
+    fn entry_for(&self, ticket: Ticket, request: Request) -> (Option<(Ticket, String)>, Record) {
+        let Request { id, change, operator, signature } = request;
+        let record =
+            Record { operator, signature, statement: change.statement(&id), ..self.record(change.to_string()) };
+        (Some((ticket, id)), record)
+    }
+
+    /// It gets its revision when it is saved.
+    pub(super) fn record(&self, what: String) -> Record {
+        Record::by_keepers(Revision(0), self.clock.wall.as_secs(), what)
+    }
+
+    /// For each of the product's edits: who asked for it, with which id, and its line in the history.
+    pub(super) fn save(&mut self, entries: Vec<(Option<(Ticket, String)>, Record)>, product: Product) {
+        let Product { edits, lineage, keepers, slices, warnings, warned } = product;
+        let (mut answers, mut changes) = (Vec::new(), Vec::new());
+        for (((request, record), edit), revision) in
+            entries.into_iter().zip(edits).zip(self.ahead().next_revision().0..)
+        {
+            let (ticket, id) = request.unzip();
+            answers.extend(ticket.map(|ticket| (ticket, Answer::Saved { revision, warnings: warnings.clone() })));
+            changes.push(Saved { id, record: Record { revision, ..record }, edit });
+        }
+        self.propose_for(answers, Step::Save(Box::new(Saving { changes, lineage, keepers, warned })), slices);
+    }
+
+    fn refuse(&mut self, (ticket, Request { id, change, .. }): Asked, reason: String) {
+        let answer = Answer::Refused { reason: reason.clone() };
+        let refusal = Refusal { statement: change.statement(&id), id, reason };
+        self.propose_for(vec![(ticket, answer)], Step::Refuse(refusal), None);
+    }
+}

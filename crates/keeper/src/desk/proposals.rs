@@ -1,0 +1,112 @@
+//! The steps that a leader has logged, until they are answered.
+//!
+//! They are committed in order or not at all, so the next change can be judged as if they were saved. A save's slices go
+//! out when it is committed. Its answer waits until it is *confirmed*: until a majority has written down that it is
+//! committed. Otherwise the leader could die with the answer given, and the change would wait for an election.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use poletop_controller::Instant;
+use poletop_plan::SealedSlice;
+
+use crate::ledger::{Ledger, Step};
+use crate::{Answer, Keeper, Ticket};
+
+/// Each may hold its slices, and is in doubt if the leader falls.
+const MOST: usize = 8;
+
+type Answers = Vec<(Ticket, Answer)>;
+
+struct Proposal {
+    index: u64,
+    answers: Answers,
+    slices: Option<Arc<[SealedSlice]>>,
+}
+
+#[derive(Default)]
+pub struct Proposals {
+    uncommitted: VecDeque<Proposal>,
+    /// What they lead to, while there are any. Its history is of no use.
+    ahead: Option<Ledger>,
+    unconfirmed: Answers,
+    pub latest_at: Option<Instant>,
+}
+
+impl Proposals {
+    pub fn is_empty(&self) -> bool {
+        self.uncommitted.is_empty()
+    }
+
+    pub fn has_room(&self) -> bool {
+        self.uncommitted.len() < MOST
+    }
+
+    pub fn newest_slices(&self) -> Option<&Arc<[SealedSlice]>> {
+        self.uncommitted.iter().rev().find_map(|proposal| proposal.slices.as_ref())
+    }
+}
+
+impl Keeper {
+    /// The ledger as it will be once all that this leader has proposed is committed.
+    pub(super) fn ahead(&self) -> &Ledger {
+        self.desk.proposals.ahead.as_ref().unwrap_or(self.ledger())
+    }
+
+    /// False if Raft did not take the step.
+    pub(super) fn propose_for(&mut self, answers: Answers, step: Step, slices: Option<Arc<[SealedSlice]>>) -> bool {
+        let Some(index) = self.propose(&step) else {
+            answers.into_iter().for_each(|(ticket, _)| self.answer(ticket, Answer::Unavailable(self.unavailable())));
+            return false;
+        };
+        let proposals = &mut self.desk.proposals;
+        let ahead = proposals.ahead.get_or_insert_with(|| self.raft.store().ledger.without_history());
+        ahead.apply(ahead.tip.term, index, step);
+        proposals.uncommitted.push_back(Proposal { index, answers, slices });
+        proposals.latest_at = Some(self.now);
+        true
+    }
+
+    pub(super) fn confirm(&mut self) -> bool {
+        let committed = self.ledger().revision;
+        let is_due = self.is_in_office() && self.ahead().confirmed < committed;
+        is_due && self.propose_for(Vec::new(), Step::Confirm(committed), None)
+    }
+
+    pub(super) fn may_give(&self, answer: &Answer) -> bool {
+        answer.revision().is_none_or(|revision| revision <= self.ledger().confirmed)
+    }
+
+    pub(crate) fn note_applied(&mut self, index: u64) {
+        let proposals = &mut self.desk.proposals;
+        let mut answers = std::mem::take(&mut proposals.unconfirmed);
+        if let Some(proposal) = proposals.uncommitted.pop_front_if(|proposal| proposal.index == index) {
+            proposals.ahead.take_if(|_| proposals.uncommitted.is_empty());
+            answers.extend(proposal.answers);
+            if let Some(slices) = proposal.slices {
+                self.hand_out(self.ledger().revision, slices);
+            }
+        }
+        let (due, later): (Answers, Answers) = answers.into_iter().partition(|(_, answer)| self.may_give(answer));
+        self.desk.proposals.unconfirmed = later;
+        self.answer_copies(&due);
+        due.into_iter().for_each(|(ticket, answer)| self.answer(ticket, answer));
+    }
+
+    /// Entries are sent only once they are written. So one that the disk had no room for is nowhere.
+    pub(crate) fn withdraw_unwritten(&mut self) {
+        self.abandon_proposals(self.raft.store().tip().index);
+    }
+
+    /// Those up to the index `written` may yet be committed by another leader.
+    pub(super) fn abandon_proposals(&mut self, written: u64) {
+        let Proposals { uncommitted, unconfirmed, .. } = std::mem::take(&mut self.desk.proposals);
+        let unknown =
+            Answer::Unknown { reason: format!("{} stopped leading before a majority had answered", self.name) };
+        unconfirmed.into_iter().for_each(|(ticket, _)| self.answer(ticket, unknown.clone()));
+        for Proposal { index, answers, .. } in uncommitted {
+            let answer = if index > written { Answer::Unavailable(self.unavailable()) } else { unknown.clone() };
+            answers.into_iter().for_each(|(ticket, _)| self.answer(ticket, answer.clone()));
+        }
+    }
+}

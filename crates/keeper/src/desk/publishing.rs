@@ -1,0 +1,81 @@
+//! Every keeper plans the newest revision that it knows to be committed, and gives the slices to its board's controller.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_controller::Instant;
+use poletop_plan::{Revision, SealedSlice};
+
+use super::Purpose;
+use crate::job::{Product, Task};
+use crate::{Action, Keeper};
+
+/// After making a plan, a follower rests this many times as long as that took. A stream of changes then leaves its board
+/// mostly idle, and the leader hands out the revisions in between.
+const REST: u32 = 4;
+const LONGEST_REST: Duration = Duration::from_secs(3);
+/// Long enough to hear from the other keepers, if any can be heard.
+const LISTEN: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Publishing {
+    /// The revision whose plan was made last, and its slices.
+    planned: Revision,
+    pub sealed: Arc<[SealedSlice]>,
+    pub is_pushed: bool,
+    rests_until: Option<Instant>,
+}
+
+impl Publishing {
+    pub fn forget(&mut self) {
+        (self.planned, self.sealed) = Default::default();
+    }
+
+    pub fn rest_after(&mut self, job_began: Instant, now: Instant) {
+        self.rests_until = Some(now + ((now - job_began) * REST).min(LONGEST_REST));
+    }
+}
+
+impl Keeper {
+    pub(super) fn publish(&mut self) -> bool {
+        let planned = self.ledger().content.planned;
+        let is_sound = self.is_committed() && self.ledger().loss.is_none() && !self.lacks_what_was_seen();
+        if !is_sound || planned == Revision(0) || self.leaves_it_to_the_leader() || !self.desk.proposals.is_empty() {
+            return false;
+        }
+        if self.desk.publishing.planned != planned {
+            self.start_job(Task::Plan, Purpose::Plan(planned));
+        } else if self.is_leader() && !self.desk.publishing.is_pushed {
+            self.hand_out(planned, self.desk.publishing.sealed.clone());
+        } else {
+            return false;
+        }
+        true
+    }
+
+    fn leaves_it_to_the_leader(&self) -> bool {
+        if self.outside.is_some() {
+            // Its disk may be old, so it serves only if nobody can bring it up to date.
+            let is_listening = self.reports().next().is_none() && self.now - self.content_at < LISTEN;
+            return is_listening || self.knows_of_a_leader();
+        }
+        let is_resting = self.desk.publishing.rests_until.is_some_and(|until| self.now < until);
+        is_resting && self.has_leader() && !self.is_leader()
+    }
+
+    pub(super) fn finish_plan(&mut self, revision: Revision, result: Result<Product, String>) {
+        if let Err(reason) = &result {
+            self.alarm(format!("it cannot compile the saved revision {revision}:\n{reason}"));
+        }
+        self.hand_out(revision, result.ok().and_then(|product| product.slices).unwrap_or_default());
+    }
+
+    pub(super) fn hand_out(&mut self, revision: Revision, sealed: Arc<[SealedSlice]>) {
+        let push = self.is_leader();
+        if !sealed.is_empty() {
+            self.actions.push_back(Action::Publish { revision, slices: sealed.to_vec(), push });
+        }
+        let publishing = &mut self.desk.publishing;
+        (publishing.planned, publishing.sealed, publishing.is_pushed) = (revision, sealed, push);
+    }
+}

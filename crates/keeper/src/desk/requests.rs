@@ -1,0 +1,72 @@
+//! Requests that wait their turn, and the copies that a client sends when it has waited a while.
+
+use std::collections::VecDeque;
+
+use crate::{Action, Answer, Keeper, Request, Ticket};
+
+pub type Asked = (Ticket, Request);
+
+#[derive(Default)]
+pub struct Requests {
+    waiting: VecDeque<Asked>,
+}
+
+impl Requests {
+    /// They go before all that have come since.
+    pub fn put_back(&mut self, batch: Vec<Asked>) {
+        batch.into_iter().rev().for_each(|asked| self.waiting.push_front(asked));
+    }
+}
+
+impl Keeper {
+    /// Asks for a change. [`Action::Answer`] says what became of it.
+    pub fn submit(&mut self, ticket: Ticket, request: Request) {
+        let settled = self.settled(&request);
+        match settled.or_else(|| self.why_not(self.desk.requests.waiting.len()).map(Answer::Unavailable)) {
+            Some(answer) => self.answer(ticket, answer),
+            None => self.desk.requests.waiting.push_back((ticket, request)),
+        }
+    }
+
+    fn settled(&self, request: &Request) -> Option<Answer> {
+        // A founder's ledger may hold what only its own disk has.
+        if !self.is_in_office() {
+            return None;
+        }
+        let answer = self.ledger().answer(&request.id, || request.change.statement(&request.id));
+        answer.filter(|answer| self.may_give(answer))
+    }
+
+    /// The next request in turn, if it `fits`. A copy of one that is in the `batch` or in the log waits for that.
+    pub(super) fn take_request(&mut self, batch: &[Asked], fits: impl Fn(&Keeper, &Request) -> bool) -> Option<Asked> {
+        let is_copy = |id: &str| {
+            self.ledger().knows(id) || self.ahead().knows(id) || batch.iter().any(|(_, first)| first.id == id)
+        };
+        let waiting = &self.desk.requests.waiting;
+        let next = waiting.iter().position(|(_, it)| !is_copy(&it.id)).filter(|&at| fits(self, &waiting[at].1))?;
+        self.desk.requests.waiting.remove(next)
+    }
+
+    /// Only the first copy's answer has the warnings, and its client may have hung up.
+    pub(super) fn answer_copies(&mut self, firsts: &[(Ticket, Answer)]) {
+        for (ticket, request) in std::mem::take(&mut self.desk.requests.waiting) {
+            let Some(answer) = self.settled(&request) else {
+                self.desk.requests.waiting.push_back((ticket, request));
+                continue;
+            };
+            let mut firsts = firsts.iter().map(|(_, first)| first);
+            let first = firsts.find(|first| first.revision().is_some() && first.revision() == answer.revision());
+            self.answer(ticket, first.cloned().unwrap_or(answer));
+        }
+    }
+
+    pub(super) fn turn_requests_away(&mut self) {
+        for (ticket, _) in std::mem::take(&mut self.desk.requests.waiting) {
+            self.answer(ticket, Answer::Unavailable(self.unavailable()));
+        }
+    }
+
+    pub(super) fn answer(&mut self, ticket: Ticket, answer: Answer) {
+        self.actions.push_back(Action::Answer { ticket, answer });
+    }
+}

@@ -1,0 +1,156 @@
+//! The slow work, done off the keeper's thread: judging a change, compiling, and sealing.
+
+mod decide;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_compiler::{Options, Plan};
+use poletop_language::Diagnostics;
+use poletop_plan::{Contact, Revision, Revocation, SealedSlice, Slice};
+use rayon::prelude::*;
+
+use self::decide::{Judge, locate_keepers};
+use crate::ledger::{Content, Edit, LineageChange, facts};
+use crate::{Change, Seal};
+
+pub struct Job {
+    pub(crate) task: Task,
+    pub(crate) content: Arc<Content>,
+    /// What the first change would be saved as.
+    pub(crate) revision: Revision,
+    /// On the keepers' clock.
+    pub(crate) time: Duration,
+    pub(crate) seal: Seal,
+    /// Of an earlier revision in the same log. Most will do again.
+    pub(crate) sealed: Arc<[SealedSlice]>,
+    /// The titles of the warnings about what is in force.
+    pub(crate) warned: Vec<String>,
+}
+
+pub(crate) enum Task {
+    /// Makes the plan of what is saved already.
+    Plan,
+    /// Accepts the first few, or refuses the very first. If there are several, all are of facts.
+    Changes(Vec<Change>),
+    /// Of the facts with these revisions.
+    End(Vec<Revision>),
+}
+
+#[derive(Clone)]
+pub struct Compiled(pub(crate) Result<Product, String>);
+
+#[derive(Clone, Default)]
+pub(crate) struct Product {
+    pub edits: Vec<Edit>,
+    pub lineage: LineageChange,
+    pub keepers: Vec<Contact>,
+    /// `None` if the plan stays as it is.
+    pub slices: Option<Arc<[SealedSlice]>>,
+    pub warnings: String,
+    /// For a deploy, the titles of all its warnings, old and new.
+    pub warned: Vec<String>,
+}
+
+impl Job {
+    /// The same for all keepers that are to plan the same saved revision; `None` for a job that judges a change.
+    pub fn fingerprint(&self) -> Option<blake3::Hash> {
+        let content = matches!(self.task, Task::Plan).then(|| postcard::to_stdvec(&self.content))?;
+        Some(blake3::hash(&content.ok()?))
+    }
+
+    /// The same job always gives the same result.
+    pub fn run(mut self) -> Compiled {
+        let product = match std::mem::replace(&mut self.task, Task::Plan) {
+            Task::Plan => self.produce(&[]),
+            Task::Changes(changes) => self.decide(changes).and_then(|edits| self.produce_most(&edits)),
+            Task::End(facts) => self.produce(&[Edit::End(facts)]),
+        };
+        Compiled(product.map_err(|refusal| refusal.to_string()))
+    }
+
+    /// As many as can share a compile. One that is refused, or that would hide an earlier one from the compiler, ends them.
+    fn decide(&self, changes: Vec<Change>) -> Result<Vec<Edit>, Diagnostics> {
+        let mut edits: Vec<Edit> = Vec::new();
+        for (change, revision) in changes.into_iter().zip(self.revisions()) {
+            match (Judge { content: &self.after(&edits), revision, time: self.time }).decide(change) {
+                Ok(edit) if edits.iter().all(|earlier| earlier.key() != edit.key()) => edits.push(edit),
+                Err(refusal) if edits.is_empty() => return Err(refusal),
+                _ => break,
+            }
+        }
+        Ok(edits)
+    }
+
+    /// The compiler does not say which of them it refuses, so they are halved until it takes them or only one is left.
+    fn produce_most(&self, edits: &[Edit]) -> Result<Product, Diagnostics> {
+        match self.produce(edits) {
+            Err(_) if edits.len() > 1 => self.produce_most(&edits[..edits.len() / 2]),
+            result => result,
+        }
+    }
+
+    fn revisions(&self) -> impl Iterator<Item = Revision> {
+        (self.revision.0..).map(Revision)
+    }
+
+    fn after(&self, edits: &[Edit]) -> Content {
+        let mut content = (*self.content).clone();
+        edits.iter().zip(self.revisions()).for_each(|(edit, revision)| content.edit(edit.clone(), revision));
+        content
+    }
+
+    fn produce(&self, edits: &[Edit]) -> Result<Product, Diagnostics> {
+        let mut content = self.after(edits);
+        let mut product = Product { edits: edits.to_vec(), keepers: locate_keepers(&content)?, ..Product::default() };
+        match edits {
+            [Edit::Shadow(Some(_))] => {
+                // It is tried as if promoted, and the plan is thrown away.
+                content.edit(Edit::Promote, self.revision);
+                product.warnings = self.news(compile(&content)?.warnings);
+            }
+            [edit] if !edit.changes_the_plan() => {}
+            _ => {
+                let plan = compile(&content)?;
+                product.lineage = LineageChange::between(&content.lineage, &plan.lineage);
+                product.slices = Some(self.seal_all(&plan.slices));
+                if edits.iter().any(Edit::is_deploy) {
+                    product.warned = plan.warnings.0.iter().map(|warning| warning.title.clone()).collect();
+                    product.warnings = self.news(plan.warnings);
+                }
+            }
+        }
+        Ok(product)
+    }
+
+    /// The same warnings after each change would only teach operators to ignore them.
+    fn news(&self, mut warnings: Diagnostics) -> String {
+        warnings.0.retain(|warning| !self.warned.contains(&warning.title));
+        warnings.to_string()
+    }
+
+    fn seal_all(&self, slices: &[Slice]) -> Arc<[SealedSlice]> {
+        let before: BTreeMap<_, _> = self.sealed.iter().map(|sealed| (sealed.label.site, sealed)).collect();
+        let mut revoked = slices.first().map(|slice| slice.revoked.clone()).unwrap_or_default();
+        if !revoked.controllers.is_empty() {
+            revoked.seal = (self.seal)(&Revocation::text(&revoked.controllers));
+        }
+        let seal = |slice: &Slice| match before.get(&slice.label.site) {
+            Some(&sealed) if sealed.label == slice.label => sealed.clone(),
+            _ => Slice { revoked: revoked.clone(), ..slice.clone() }.seal(&*self.seal),
+        };
+        slices.par_iter().map(seal).collect::<Vec<_>>().into()
+    }
+}
+
+pub(crate) fn compile(content: &Content) -> Result<Plan, Diagnostics> {
+    let (program, model) = content.open()?;
+    let options = Options {
+        revision: content.planned,
+        lineage: (*content.lineage).clone(),
+        keepers: content.keepers.iter().map(|keeper| keeper.name.to_string()).collect(),
+        revoked: content.revoked.clone(),
+    };
+    poletop_compiler::compile(&program, &facts::apply(&program, model, &content.facts)?, &options)
+}
