@@ -59,6 +59,21 @@ A seed that fails once can be played with other draws of the links (`poletop sim
 draws still failed, because its patience grows with the round trip. On the pole that was cut off with the head, that the old head
 could refuse to answer once out of touch: it finds that out later than its children do.
 
+## The third round
+
+Failures in other draws of the links: `poletop sim out/SEED/scenario.toml --seed N`, for N from 1.
+
+| found by | cause | fix | before (b838533) | after |
+| --- | --- | --- | --- | --- |
+| 6201, 8242 | The leader died or was wiped just after a save, and nobody else knew it was committed. | A save is confirmed before it is answered (`keeper-recovery.md`). | 9 and 33 of 200 | 0 and 0 |
+| 14388 | After a power cut, the one keeper with the save had to found an era first. | It publishes from its disk. | 66 of 200 | 3 of 200 |
+| 14388 | One lost request for a slice cost 1.4 s or more; and word of a new plan went nowhere if there was no session yet. | The source says that it is coming, or is asked again after a round trip. A new session is told. | 6 of 400, after the fix above | 1 of 400 |
+| 6116 | The leader was a pole. Raft sent a 5 kB entry again at each heartbeat, some ten times, and the slices queued behind the copies. | An entry of more than a packet goes by the courier, once. | 4 of 200 | 0 |
+| 12245 | A device that was leaving a site was taken by a dead rival's stalled claim. The holder outbid it only on the other devices. When a later revision kept the device, its writes went to a closed channel for ever. | A closed claim is forgotten at once. | 29 of 40 | 0 |
+
+The *computed* values of 6116 and 8242 were right for the older revision that those devices still had. **A wrong guess:** that the
+keepers were slow to *found an era* in 6201. Two of its three could still elect, and the election was what took too long.
+
 ## Still failing
 
 With all but the last two of those fixes, 3 of seeds 0 to 19,999 failed, all in convergence. **The goal of none has not been met.**
@@ -66,14 +81,13 @@ Those three pass at d2f5fb8, but nothing was aimed at them, so we take that for 
 
 **At d2f5fb8, 6 of seeds 0 to 19,999 fail:** 314, 6116, 6201, 8242, 12245 and 14388, each first in convergence. The run checked 705,310 cases of
 convergence, 14.7 million of age, 11.4 million each of revision, order and duplicates, 96.6 million of phantoms and 81,156 saves.
-6116, 8242, 12245 and 14388 are new since the run before, and not diagnosed. In 6116 and 8242 the device held a *computed* value that was not the reference's.
+All but 314 were fixed in the third round.
 
 - **314** (at d2f5fb8), **12796, 12873 and 13485.** Each has a very large feeder, and links that hold back one packet in five for up to 400 ms. In 314 and 13485 the tree has four hops,
   and leases lapse long after the last fault. In 13485 standbys also take sites from live holders, several times a run, as they did before
   this round. We have not shown that this is what makes the leases lapse, and have not looked closely at the other two.
-- **6201** fails again at d2f5fb8; 8210 and 5336 are of its kind, and pass by timing. A revision is saved, and the keepers lose their majority before its slices have
-  spread. Founding a new era takes over 3 s on harsh links, of the 5 s allowed. A fix would be for a keeper to hand out the last
-  revision that it knows to be committed without waiting for a leader, which needs the commit index on its disk.
+- **5548** was the only one of seeds 0 to 19,999 to fail with the third round's fixes (4f3a341), and fails in 1 of 40 draws with or without them. On
+  harsh links a head takes its site back, and the feeder's leases lapse a second later. No keeper is involved.
 - **5731, 5807, 8728 and 10480** stopped failing when the standbys changed, and were never diagnosed.
 
 ## The busiest controller

@@ -59,6 +59,20 @@ Bugs planted in the real code, and taken out again:
 
 The fuzz target damages real messages between three keepers. It is slow: 8,465 runs in two minutes, with no panic.
 
+## Publishing with no leader
+
+A leader could acknowledge a save and die before anyone else knew that it was committed. The change was safe, but took effect only after
+an election or a founding: 5 s on harsh links (seeds 6201, 8242, 14388). Weighed on paper:
+
+1. **A follower of three knows**, since it and the leader are a majority. It does nothing for five keepers, or after a restart.
+2. **Leaderless keepers compare logs.** That is most of an election, with Raft's subtlest case to get right again.
+3. **The commit index on disk, beside the log.** A restarted keeper would need two ledgers, and the leader may still die before telling anyone.
+4. **Log a step that says "revision r is committed", and answer once that is committed too.** Built. The step is proof wherever it is
+   found, even uncommitted on an old disk, so a restarted keeper publishes if its disk ends with one.
+
+It costs an answer one more round trip and sync. Slices leave as early as before. A restarted keeper whose disk ends in an unconfirmed change
+still publishes nothing. The model does not cover this step; `recovery.rs` tests that a lone keeper publishes what was saved, and nothing else.
+
 ## When more is lost
 
 Putting the keepers' old revision back in force under a higher number would undo operators' facts unasked. So they

@@ -23,8 +23,29 @@ a queue its slices are up to 3 s older than the leader's.
 
 Slices are now sealed in parallel. A put still takes about 0.4 s here, nearly all of it the compile.
 
-One compile for a batch of changes was not built. Each change must be refused if the program would be refused after it, and the
-passes that can refuse are two thirds of a compile (`compile-speed.md`). It would save a third, and hold back the first answer.
+## One compile for a queue
+
+On real machines the keepers fell behind two saves a second (`real-machines.md`, run 13), where an earlier commit had kept up.
+We suspected a regression, and found none: 4148f6c is no faster than b838533 here.
+One compile for each fact leaves no margin. `benches/saves`, at a load of 180 to 270:
+
+| | one after another, ms | last of twenty at once | last of fifty at five a second | leader's CPU in all |
+| --- | --- | --- | --- | --- |
+| 4148f6c | 380-600 | 9.5 s | 12.6 s, and growing | 59 s |
+| b838533 | 230-410 | 7.2 s | 6.9 s, and growing | 45 s |
+| facts share a compile | 390-480 | 0.73 s | 0.82 s; all took 0.40 to 0.85 s | 28 s |
+
+The first column follows the machine's load. At first we had ruled batches out, because "each change must be refused if the program
+would be refused after it". That asks too much: a state that is never planned need not compile. So the facts that are waiting are applied
+together, compiled once, and logged as one entry, so that no keeper can plan a revision inside it.
+
+- If the compiler refuses them, they are halved until it takes them, or one is left to be refused.
+- A second change to the same row waits for the next batch. Otherwise a bad row would be called saved.
+- The first fact is never held back to wait for company.
+
+A fact now waits for two compiles at most, however many come. **That is under 1 s only while a compile takes under about 0.4 s.** On run 13's
+leader one took about 0.75 s, going by its 1.3 saves a second. Compiling only the scopes that a fact reaches would mend that, and is not built. We looked for something cheaper with
+`perf`: 93% of a keeper's time is the compiler's, and no function has over 6% of it.
 
 ## Slow links
 
@@ -64,8 +85,4 @@ freed. These two calls are the only `unsafe` code. Another allocator would need 
 
 The check's storm, made again on 1,000 processes at a load of 240: answers came one by one, and a keeper's peak was 189 MB. But a revision
 still took 2 to 3 s, so the wait reached 21 s, with an election in it. The same program compiles in 0.35 s beside less work,
-and the busiest keeper used a third of a core, so it was probably short of CPU. It has not been run on a quiet machine.
-
-Seeds 5336, 8210, 6201 and 1143 of `poletop search` pass at 6e7d161, but nothing was aimed at them: timings moved, and 6201 still
-failed just before. Of seeds 0 to 3,999, 2368 fails in the same way. On harsh links, new slices come 4.5 s after the last keeper
-restarts, because nobody serves before an era is founded (`fault-search.md`). Seed 3530 also fails, and has not been diagnosed.
+and the busiest keeper used a third of a core, so it was probably short of CPU. That was before facts shared a compile.

@@ -49,6 +49,8 @@ pub enum Change {
     ReplaceKeeper { old: String, new: String },
     /// Shuts a controller out for good. Its site moves to its standbys.
     Revoke { controller: String },
+    /// Shuts an operator out for good, by the name in their certificate. What they have saved stays.
+    RevokeOperator { operator: String },
 }
 
 #[derive(Clone, Debug)]
@@ -111,6 +113,7 @@ impl fmt::Display for Change {
             Change::Drop => write!(f, "drop the shadow program"),
             Change::ReplaceKeeper { old, new } => write!(f, "replace keeper {old} with {new}"),
             Change::Revoke { controller } => write!(f, "revoke {controller}"),
+            Change::RevokeOperator { operator } => write!(f, "revoke the operator {operator}"),
         }
     }
 }

@@ -23,6 +23,7 @@ pub struct Status {
     pub shadow: Option<Deployed>,
     pub keepers: Vec<SeatStatus>,
     pub revoked: Vec<String>,
+    pub revoked_operators: Vec<String>,
     /// What has gone wrong since this keeper started, and any loss that no operator has answered.
     pub alarms: Vec<String>,
 }
@@ -107,6 +108,7 @@ impl Keeper {
             shadow: content.shadow.as_ref().map(|(revision, program)| deployed(*revision, program)),
             keepers: ledger.everyone().filter(|keeper| listed.insert(&keeper.name)).map(seat).collect(),
             revoked: content.revoked.clone(),
+            revoked_operators: content.revoked_operators.clone(),
             alarms: self.alarms.iter().cloned().chain(ledger.loss.map(|loss| loss.to_string())).collect(),
         }
     }
@@ -114,6 +116,11 @@ impl Keeper {
     /// What this keeper has, with no check that it is the newest. It is for looking at a grid that has no leader.
     pub fn snapshot(&self) -> Snapshot {
         self.ledger().snapshot(self.clock.time)
+    }
+
+    /// Why this operator is to be shown nothing, as far as this keeper knows.
+    pub fn bars(&self, operator: &str) -> Option<String> {
+        self.ledger().content.bars(operator)
     }
 
     fn role_of(&self, keeper: &Contact) -> Option<Role> {

@@ -63,6 +63,7 @@ pub fn access_needed(change: &Change) -> Access {
         | Change::Rollback { .. }
         | Change::Promote
         | Change::ReplaceKeeper { .. }
-        | Change::Revoke { .. } => Access::Administer,
+        | Change::Revoke { .. }
+        | Change::RevokeOperator { .. } => Access::Administer,
     }
 }

@@ -163,6 +163,34 @@ fn controllers_forgeries_and_nonsense_are_refused() {
 }
 
 #[test]
+fn a_revoked_operator_can_neither_change_nor_read_even_after_a_restart() {
+    let cluster = Cluster::running();
+    let (administrator, thief) = (cluster.client(Access::Administer), cluster.client(Access::Operate));
+    let revoke = |name: &str| Change::RevokeOperator { operator: name.into() };
+    let is_refused = |outcome, words| matches!(outcome, Outcome::Refused { reason } if reason.contains(words));
+    assert!(matches!(thief.change_as("early".into(), exempt("f1i0")), Outcome::Saved { .. }));
+    assert!(is_refused(thief.change(revoke("administer")), "needs the role"));
+    assert!(is_refused(administrator.change(revoke("administer")), "themselves"));
+    assert!(
+        matches!(administrator.change(revoke("opreate")), Outcome::Saved { warnings, .. } if warnings.contains("spelling"))
+    );
+    assert_eq!(administrator.change(revoke("operate")), Outcome::Saved { revision: 4, warnings: String::new() });
+
+    for _ in 0..2 {
+        assert!(is_refused(thief.change(exempt("f1i1")), "is revoked"));
+        assert!(matches!(thief.change_as("early".into(), exempt("f1i0")), Outcome::Unknown { .. }));
+        assert!(thief.facts().unwrap_err().to_string().contains("is revoked"));
+        eventually(|| TcpStream::connect(cluster.addresses[0]).is_ok());
+        eventually(|| {
+            cluster.exchange(&cluster.operator(Access::Operate), "GET /v1/model", "").starts_with("HTTP/1.1 401")
+        });
+        (0..3).for_each(|at| cluster.stop(at));
+        (0..3).for_each(|at| cluster.start(at));
+        assert_eq!(administrator.facts().unwrap().revision, 4);
+    }
+}
+
+#[test]
 fn saves_outlast_a_restart_of_all_with_one_store_corrupt() {
     let cluster = Cluster::running();
     let client = cluster.client(Access::Operate);

@@ -172,3 +172,23 @@ fn a_late_plant_or_a_broken_promise_voids_the_run() {
     record.plant.totals.lag.add(Duration::from_millis(21), 1);
     assert!(Report::new(&record, Promises::default(), Promises::default()).void);
 }
+
+#[test]
+fn a_fact_is_in_force_with_the_last_of_those_that_waited_with_it() {
+    let mut record = record();
+    let put = |revision, sent, answered| Operation {
+        sent: at(sent),
+        answered: at(answered),
+        verb: "put".into(),
+        what: String::new(),
+        request: String::new(),
+        answer: Answer::Saved(Revision(revision)),
+    };
+    record.operator = vec![put(2, 1.0, 1.5), put(3, 2.0, 3.0), put(4, 2.5, 3.0)];
+    let (controller, value, source, outcome) = (ControllerId::of("p"), Number::ZERO, Source::Rule, Outcome::Applied);
+    let write =
+        Write { at: at(3.25), controller, revision: Revision(4), version: 1, value, source, outcome, expires: at(5.0) };
+    record.plant.writes.insert("limit".into(), [("i".into(), vec![write])].into());
+    let changes = Report::new(&record, Promises::default(), Promises::default()).changes;
+    assert_eq!(Vec::from_iter(changes.iter().map(|it| it.in_force_ms)), [None, Some(1250.0), Some(750.0)]);
+}

@@ -37,9 +37,16 @@ impl Keeper {
 
     /// A reason to refuse it that needs no compile.
     fn objection(&self, request: &Request) -> Option<String> {
-        // Anything else would quietly put an old program and old facts back in force.
-        let mends_a_loss = matches!(request.change, Change::Deploy { .. } | Change::Rollback { .. });
-        self.ahead().loss.filter(|_| !mends_a_loss).map(|loss| loss.to_string())
+        let ahead = self.ahead();
+        ahead.content.bars(&request.operator).or_else(|| match &request.change {
+            // So that someone is always left to administer.
+            Change::RevokeOperator { operator } if *operator == request.operator => {
+                Some("an operator cannot revoke themselves: use another administrator's profile".to_owned())
+            }
+            Change::RevokeOperator { .. } | Change::Deploy { .. } | Change::Rollback { .. } => None,
+            // After a loss, these would quietly put an old program and old facts back in force.
+            _ => ahead.loss.map(|loss| loss.to_string()),
+        })
     }
 
     fn gather(&mut self, first: Asked) -> Vec<Asked> {
@@ -56,12 +63,20 @@ impl Keeper {
         let judged = result.as_ref().map_or(1, |product| product.edits.len());
         self.desk.requests.put_back(batch.split_off(judged));
         match result {
-            Ok(product) => {
+            Ok(mut product) => {
+                product.warnings.extend(batch.iter().filter_map(|(_, request)| self.doubt(&request.change)));
                 let each = batch.into_iter().map(|(ticket, request)| self.entry_for(ticket, request));
                 self.save(each.collect(), product);
             }
             Err(reason) => self.refuse(batch.remove(0), reason),
         }
+    }
+
+    /// The keepers do not know whom the authority has certified, so they cannot refuse a misspelt name.
+    fn doubt(&self, change: &Change) -> Option<String> {
+        let Change::RevokeOperator { operator } = change else { return None };
+        let warning = || format!("warning: nobody named {operator} has ever saved a change. Check the spelling.\n");
+        (!self.ledger().has_a_change_by(operator)).then(warning)
     }
 
     fn entry_for(&self, ticket: Ticket, request: Request) -> (Option<(Ticket, String)>, Record) {

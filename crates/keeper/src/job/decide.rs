@@ -38,6 +38,10 @@ impl Judge<'_> {
             Change::Drop => Ok(Edit::Shadow(None)),
             Change::ReplaceKeeper { old, new } => self.replace_keeper(&old, &new),
             Change::Revoke { controller } => self.revoke(controller),
+            Change::RevokeOperator { operator } => match content.bars(&operator) {
+                Some(reason) => refuse(reason + " already"),
+                None => Ok(Edit::RevokeOperator(operator)),
+            },
         }
     }
 

@@ -26,6 +26,7 @@ pub struct Content {
     /// As operators have named them. The seats follow.
     pub keepers: Vec<Contact>,
     pub revoked: Vec<String>,
+    pub revoked_operators: Vec<String>,
     /// The last revision that could change the plan.
     pub planned: Revision,
     pub lineage: Arc<Lineage>,
@@ -70,6 +71,7 @@ pub enum Edit {
     End(Vec<Revision>),
     Keepers(Vec<Contact>),
     Revoke(String),
+    RevokeOperator(String),
 }
 
 /// The few scopes and slices that one revision touches, out of thousands.
@@ -115,6 +117,7 @@ impl Content {
             Edit::End(ended) => self.facts.retain(|fact| !ended.contains(&fact.revision)),
             Edit::Keepers(keepers) => self.keepers = keepers,
             Edit::Revoke(controller) => self.revoked.push(controller),
+            Edit::RevokeOperator(operator) => self.revoked_operators.push(operator),
         }
     }
 
@@ -126,6 +129,11 @@ impl Content {
         }
         let used = models(&self.deploys);
         self.models.retain(|hash, _| used.contains(hash));
+    }
+
+    /// Why this operator may do nothing, if so.
+    pub fn bars(&self, operator: &str) -> Option<String> {
+        self.revoked_operators.iter().any(|it| it == operator).then(|| format!("the operator {operator} is revoked"))
     }
 
     pub fn model_hashes(&self) -> Vec<ModelHash> {
@@ -173,7 +181,7 @@ impl GridModel {
 
 impl Edit {
     pub fn changes_the_plan(&self) -> bool {
-        !matches!(self, Edit::Shadow(_))
+        !matches!(self, Edit::Shadow(_) | Edit::RevokeOperator(_))
     }
 
     /// The relation and key of the one row that it is about.

@@ -132,6 +132,10 @@ impl Ledger {
         self.answer(id, String::new).is_some()
     }
 
+    pub fn has_a_change_by(&self, operator: &str) -> bool {
+        self.history.iter().any(|line| line.record.operator == operator)
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a ledger always encodes")
     }

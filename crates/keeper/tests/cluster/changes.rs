@@ -1,7 +1,7 @@
 //! What each kind of change does on a healthy cluster.
 
 use poletop_compiler::{Options, compile};
-use poletop_keeper::{Answer, Change, Role};
+use poletop_keeper::{Answer, Change, Request, Role, Ticket};
 use poletop_plan::{ControllerId, Revision};
 
 use crate::bench::{Cluster, NAMES, STANDARD, seconds};
@@ -139,6 +139,33 @@ fn a_revocation_reaches_every_slice_and_outlasts_retirement() {
             .iter()
             .all(|slice| slice.open().unwrap().revoked.controllers == [ControllerId::of("p99")])
     );
+}
+
+#[test]
+fn what_a_revoked_operator_has_in_the_queue_is_refused() {
+    let mut cluster = Cluster::of(3);
+    let leader = cluster.settle(3);
+    let revoke = |name: &str| Change::RevokeOperator { operator: name.into() };
+    let asked = [
+        ("ann", revoke("bob")),
+        ("ann", put("exempt inverter=f1i0")),
+        ("bob", put("exempt inverter=f1i1")),
+        ("bob", revoke("ann")),
+    ];
+    let tickets = asked.map(|(operator, change)| {
+        let request = Request::unsigned(format!("<{operator}: {change}>"), change);
+        let ticket = Ticket(cluster.requests.len() as u64);
+        cluster.requests.push(request.id.clone());
+        cluster.boards[leader]
+            .keeper
+            .as_mut()
+            .unwrap()
+            .submit(ticket, Request { operator: operator.into(), ..request });
+        ticket
+    });
+    cluster.run_for(seconds(3));
+    let is_saved = tickets.map(|ticket| matches!(cluster.answers[&ticket], Answer::Saved { .. }));
+    assert_eq!(is_saved, [true, true, false, false]);
 }
 
 #[test]

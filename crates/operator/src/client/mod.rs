@@ -125,7 +125,10 @@ impl Client {
             while let Some(place) = self.find_leader(deadline, &mut error).await {
                 let (keeper, began) = (&self.profile.keepers[place], Instant::now());
                 match call.clone().make(keeper, &self.profile.credentials, wait.min(deadline - began)).await {
-                    Ok((code, body)) if code.is_server_error() => error.note_answer(code, &body),
+                    // Being revoked says nothing of an earlier attempt.
+                    Ok((code, body)) if code.is_server_error() || code == StatusCode::UNAUTHORIZED => {
+                        error.note_answer(code, &body)
+                    }
                     Ok((code, body)) => {
                         let reason = || format!("{} answered {code}: {}", keeper.name, String::from_utf8_lossy(&body));
                         let in_doubt = error.in_doubt || code.is_success();
@@ -170,6 +173,7 @@ impl Error {
     fn note_answer(&mut self, code: StatusCode, body: &[u8]) {
         match serde_json::from_slice(body) {
             Ok(Answer::Unavailable(unavailable)) => self.note(unavailable.reason, false),
+            Ok(Answer::Refused { reason }) => self.note(reason, false),
             Ok(Answer::Unknown { reason }) => self.note(reason, true),
             _ => self.note(format!("a keeper answered {code}"), true),
         }

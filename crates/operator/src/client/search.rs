@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use poletop_keeper::{Role, Status};
+use poletop_keeper::{Answer, Role, Status};
 use poletop_trust::{Credentials, KeeperApi, Profile};
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -17,9 +17,15 @@ const ASK_LIKELY_EVERY: Duration = Duration::from_millis(150);
 const ASK_OTHERS_EVERY: Duration = Duration::from_secs(1);
 const ANSWER_WITHIN: Duration = Duration::from_secs(3);
 
-/// What each keeper last said, or why it said nothing, by its place in the profile.
+/// What each keeper last said, by its place in the profile.
 #[derive(Default)]
-pub struct Search(BTreeMap<usize, Result<Status, String>>);
+pub struct Search(BTreeMap<usize, Result<Status, NoStatus>>);
+
+enum NoStatus {
+    Failed(String),
+    /// The caller is revoked, so it is no use asking again.
+    Barred(String),
+}
 
 impl Search {
     /// Asks them all at once and again and again, so that a silent one delays nothing. Returns the leader's place.
@@ -43,9 +49,10 @@ impl Search {
         loop {
             let (place, status) = timeout_at(deadline, heard.recv()).await.ok()??;
             let leads = status.as_ref().is_ok_and(|status| status.role == Role::Leader);
+            let is_barred = matches!(status, Err(NoStatus::Barred(_)));
             self.0.insert(place, status);
-            if leads {
-                return Some(place);
+            if leads || is_barred {
+                return leads.then_some(place);
             }
         }
     }
@@ -70,24 +77,33 @@ impl Search {
     }
 
     pub fn why_no_leader(&self) -> String {
-        let lines = self.0.iter().filter_map(|(&place, heard)| match heard {
-            Ok(status) => Some(format!("\n  {} is {}", status.name, status.role)),
-            Err(reason) => (place < LIKELY).then(|| format!("\n  {reason}")),
-        });
-        lines.fold("no keeper is leading".to_owned(), |text, line| text + &line)
+        let mut text = "no keeper is leading".to_owned();
+        for (&place, heard) in &self.0 {
+            match heard {
+                Ok(status) => text += &format!("\n  {} is {}", status.name, status.role),
+                Err(NoStatus::Failed(reason)) if place < LIKELY => text += &format!("\n  {reason}"),
+                Err(NoStatus::Failed(_)) => {}
+                Err(NoStatus::Barred(reason)) => return reason.clone(),
+            }
+        }
+        text
     }
 }
 
-async fn ask(keeper: &KeeperApi, me: &Credentials) -> Result<Status, String> {
-    let (code, body) = Call::get("/v1/status").make(keeper, me, ANSWER_WITHIN).await.map_err(|failed| failed.reason)?;
-    serde_json::from_slice(&body).map_err(|_| format!("{}: {code}", keeper.name))
+async fn ask(keeper: &KeeperApi, me: &Credentials) -> Result<Status, NoStatus> {
+    let answer = Call::get("/v1/status").make(keeper, me, ANSWER_WITHIN).await;
+    let (code, body) = answer.map_err(|failed| NoStatus::Failed(failed.reason))?;
+    serde_json::from_slice(&body).map_err(|_| match serde_json::from_slice(&body) {
+        Ok(Answer::Refused { reason }) => NoStatus::Barred(reason),
+        _ => NoStatus::Failed(format!("{}: {code}", keeper.name)),
+    })
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn heard(name: &str, role: Role, revision: u64, alarms: &[&str]) -> Result<Status, String> {
+    fn heard(name: &str, role: Role, revision: u64, alarms: &[&str]) -> Result<Status, NoStatus> {
         Ok(Status {
             name: name.into(),
             role,
@@ -97,6 +113,7 @@ mod tests {
             shadow: None,
             keepers: Vec::new(),
             revoked: Vec::new(),
+            revoked_operators: Vec::new(),
             alarms: alarms.iter().map(|&alarm| alarm.into()).collect(),
         })
     }
@@ -105,7 +122,7 @@ mod tests {
     fn with_no_leader_the_status_has_each_keepers_alarms_once() {
         let answers = [
             heard("a", Role::DiskFailed, 1, &["a is full", "a loss"]),
-            Err("b is silent".into()),
+            Err(NoStatus::Failed("b is silent".into())),
             heard("c", Role::Electing, 2, &["a loss"]),
         ];
         let status = Search(answers.into_iter().enumerate().collect()).status().unwrap();

@@ -8,11 +8,13 @@ use poletop_keeper::Request;
 use poletop_trust::{Access, Credentials, Identity, Purpose, Trust};
 use tokio_rustls::rustls::{ServerConfig, ServerConnection};
 
+use super::routes::Api;
+use super::worker::Input;
 use crate::api::{Answer, SignedChange, access_needed};
 
 pub type Refusal = (StatusCode, Json<Answer>);
 
-/// An operator. A handler that takes one is for operators only.
+/// An operator who is not revoked. A handler that takes one is for operators only.
 #[derive(Clone)]
 pub struct Caller {
     name: String,
@@ -61,20 +63,25 @@ impl Changer {
     }
 }
 
-impl<S: Sync> FromRequestParts<S> for Caller {
+/// At each request, since a connection may be older than the revocation.
+impl FromRequestParts<Api> for Caller {
     type Rejection = Refusal;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Caller, Refusal> {
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Caller, Refusal> {
         let caller = parts.extensions.get::<Option<Caller>>().cloned().flatten();
-        caller.ok_or_else(|| refusal(StatusCode::UNAUTHORIZED, "this needs an operator's certificate"))
+        let caller = caller.ok_or_else(|| refusal(StatusCode::UNAUTHORIZED, "this needs an operator's certificate"))?;
+        match api.ask(|reply| Input::Bars(caller.name.clone(), reply)).await? {
+            Some(reason) => Err(refusal(StatusCode::UNAUTHORIZED, reason)),
+            None => Ok(caller),
+        }
     }
 }
 
-impl<S: Sync> FromRequestParts<S> for Changer {
+impl FromRequestParts<Api> for Changer {
     type Rejection = Refusal;
 
-    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Changer, Refusal> {
-        let caller = Caller::from_request_parts(parts, state).await?;
+    async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Changer, Refusal> {
+        let caller = Caller::from_request_parts(parts, api).await?;
         caller.require(Access::Operate)?;
         Ok(Changer(caller))
     }

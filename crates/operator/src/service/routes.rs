@@ -58,6 +58,7 @@ pub fn router(keeper: SyncSender<Input>, trust: Trust, viewers: Arc<Viewers>) ->
 #[utoipa::path(post, path = "/v1/changes", request_body = SignedChange, responses(
     (status = 200, body = Answer, description = "Saved"),
     (status = 400, body = Answer, description = "Refused: not a well-formed change"),
+    (status = 401, body = Answer, description = "The caller is revoked. An earlier attempt may have been saved"),
     (status = 403, body = Answer, description = "Refused: the role or the signature"),
     (status = 422, body = Answer, description = "Refused, with the compiler's message"),
     (status = 503, body = Answer, description = "No effect: ask the leader, or try later"),

@@ -22,11 +22,19 @@ use super::{Output, ServiceConfig};
 const RETRY: Duration = Duration::from_secs(2);
 
 pub enum Input {
-    Message { from: ControllerId, bytes: Vec<u8> },
-    Controller { seen: Revision, keepers: Vec<ControllerId> },
+    Message {
+        from: ControllerId,
+        bytes: Vec<u8>,
+    },
+    Controller {
+        seen: Revision,
+        keepers: Vec<ControllerId>,
+    },
     Compiled(Compiled),
     Change(Box<Request>, oneshot::Sender<Answer>),
     Read(oneshot::Sender<Result<Snapshot, Unavailable>>),
+    /// Why this operator is to be turned away, if so.
+    Bars(String, oneshot::Sender<Option<String>>),
     Status(oneshot::Sender<Status>),
     Snapshot(oneshot::Sender<Snapshot>),
     Errands(Vec<Errand>),
@@ -130,6 +138,7 @@ impl Worker {
                 self.reads.insert(ticket, reply);
                 self.keeper.read(ticket);
             }
+            Input::Bars(operator, reply) => drop(reply.send(self.keeper.bars(&operator))),
             Input::Status(reply) => drop(reply.send(self.keeper.status())),
             Input::Snapshot(reply) => drop(reply.send(self.keeper.snapshot())),
             Input::Errands(errands) => errands.into_iter().map(Output::Inquire).for_each(&self.output),

@@ -124,7 +124,7 @@ commands! {
         /// Change which controllers are keepers
         #[command(subcommand)]
         Keeper(keeper::Keeper),
-        /// Shut a stolen or broken controller out for good
+        /// Shut a stolen or broken controller, or an operator, out for good
         Revoke(revoke::Revoke),
         /// Print a script that completes poletop's commands in a shell
         Completions(completions::Completions),

@@ -6,14 +6,22 @@ use crate::cluster::Saving;
 
 #[derive(clap::Args)]
 pub struct Revoke {
-    /// Its id in controller.csv. Its site moves to its standbys
-    controller: String,
+    /// A controller's id in controller.csv. Its site moves to its standbys
+    name: String,
+    /// The name is an operator's, as `poletop history` shows it
+    #[arg(long)]
+    operator: bool,
     #[command(flatten)]
     saving: Saving,
 }
 
 impl Revoke {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        self.saving.save(Change::Revoke { controller: self.controller })
+        let Revoke { name, operator, saving } = self;
+        saving.save(if operator {
+            Change::RevokeOperator { operator: name }
+        } else {
+            Change::Revoke { controller: name }
+        })
     }
 }

@@ -48,6 +48,7 @@ fn lines(Shown { status, sites }: &Shown) -> Vec<String> {
     lines.extend(status.keepers.iter().map(|keeper| format!("keeper    {}", seat(keeper))));
     lines.extend(sites.iter().map(|sites| format!("sites     {sites}")));
     lines.extend(status.revoked.iter().map(|controller| format!("revoked   {controller}")));
+    lines.extend(status.revoked_operators.iter().map(|operator| format!("revoked   the operator {operator}")));
     lines.extend(status.alarms.iter().map(|alarm| format!("ALARM     {alarm}")));
     lines
 }

@@ -12,7 +12,7 @@ use poletop_scenario::{Traffic, cells};
 pub use reaction::{Apart, Reaction, Reactions};
 use serde::Serialize;
 
-use crate::{Answer, Outcome, Record, Source, Time, Write};
+use crate::{Answer, Operation, Outcome, Record, Source, Time, Write};
 
 /// A plant later than this with its readings was too busy to time anything.
 const MOST_LAG_MS: f64 = 20.0;
@@ -91,7 +91,8 @@ pub struct Change {
     pub what: String,
     pub outcome: &'static str,
     pub answered_ms: f64,
-    /// Until the last device that got a setpoint of its revision first did; `None` if none did.
+    /// Until the last device that got a setpoint of its revision, or of a later one that it may have been planned with,
+    /// first did; `None` if none did.
     pub in_force_ms: Option<f64>,
 }
 
@@ -175,6 +176,13 @@ fn changes(record: &Record) -> Vec<Change> {
             }
         }
     }
+    // Facts that wait together are planned together, under the last one's revision.
+    let saved =
+        |it| if let &Operation { answer: Answer::Saved(revision), .. } = it { Some((revision, it)) } else { None };
+    let saved: BTreeMap<Revision, &Operation> = record.operator.iter().filter_map(saved).collect();
+    let in_force = |revision: Revision, answered: Time| {
+        saved.range(revision..).take_while(|(_, later)| later.sent <= answered).find_map(|(it, _)| in_force.get(it))
+    };
     let changes = record.operator.iter().map(|operation| Change {
         at_s: operation.sent.seconds() - record.run.zero.seconds(),
         verb: operation.verb.clone(),
@@ -182,7 +190,9 @@ fn changes(record: &Record) -> Vec<Change> {
         outcome: operation.answer.word(),
         answered_ms: milliseconds(operation.sent, operation.answered),
         in_force_ms: match operation.answer {
-            Answer::Saved(revision) => in_force.get(&revision).map(|at| milliseconds(operation.sent, *at)),
+            Answer::Saved(revision) => {
+                in_force(revision, operation.answered).map(|at| milliseconds(operation.sent, *at))
+            }
             _ => None,
         },
     });
