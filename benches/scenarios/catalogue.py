@@ -10,8 +10,6 @@ from scenario import HARSH, MESH
 
 CATALOGUE = {}
 HARSH_PERIOD_S = 12.0
-# For 100 at least: a feeder that is not yet back at its ratings starts no episode.
-LARGEST_FEEDER_EPISODES = 120
 
 
 def listed(fill):
@@ -67,25 +65,26 @@ def harsh(scenario):
     add_episodes(scenario, period=HARSH_PERIOD_S, step_s=1.0)
 
 
-def copy_the_largest_feeder(scenario, period):
-    """The report counts every copy as the largest feeder. The run is as long as it takes to have enough episodes."""
+def copy_the_largest_feeder(scenario, period, holds):
+    """The report counts every copy as the largest feeder. The run is long enough to hold them over the limit so often."""
     scenario.grid_folder = scenario.folder / f"{scenario.name}-grid"
     count = copies.fill_with_largest_area(scenario.grid, scenario.grid_folder)
     scenario.grid = Grid(scenario.grid_folder)
-    scenario.seconds = max(scenario.seconds, period * math.ceil(LARGEST_FEEDER_EPISODES / count))
+    scenario.seconds = max(scenario.seconds, period * math.ceil(holds / count))
 
 
 @listed
 def largest(scenario):
     """As `healthy`, on as many copies of the largest feeder's area as there are controllers for."""
-    copy_the_largest_feeder(scenario, PERIOD_S)
+    copy_the_largest_feeder(scenario, PERIOD_S, holds=120)
     add_episodes(scenario)
 
 
 @listed
 def largest_harsh(scenario):
     """As `harsh`, on the same copies."""
-    copy_the_largest_feeder(scenario, HARSH_PERIOD_S)
+    # Four holds in five start no episode: some inverter of the 800 is still climbing back from a lapse.
+    copy_the_largest_feeder(scenario, HARSH_PERIOD_S, holds=700)
     harsh(scenario)
 
 

@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
-use poletop_scenario::{Roster, Scenario};
+use poletop_scenario::{DeviceLink, Roster, Scenario};
 
 /// All ports are fixed, and below those that the kernel hands out, so a killed controller gets its own back.
 const FIRST_PORT: u16 = 11_000;
@@ -14,6 +14,8 @@ const MOST_CONTROLLERS: usize = 2_000;
 const MOST_ON_A_MACHINE: usize = 1_000;
 /// A shard is one thread. This keeps it well under a core, and its connections within the limit on open files.
 const CONTROLLERS_IN_A_SHARD: usize = 64;
+/// With a link for each device, each reading is a system call, and the plant does twice the work.
+const CONTROLLERS_IN_A_BUSY_SHARD: usize = 32;
 
 #[derive(Clone, Debug)]
 pub struct Placement {
@@ -53,7 +55,11 @@ impl Placement {
         ensure!(machines.iter().all_unique(), "each machine needs an address of its own");
         ensure!(plants < used, "with {plants} machines for the plant, none is left for the controllers");
         let plant_machines = if plants == 0 { used } else { plants };
-        let count = members.len().div_ceil(CONTROLLERS_IN_A_SHARD).next_multiple_of(plant_machines);
+        let in_a_shard = match scenario.devices.link {
+            DeviceLink::PerSite => CONTROLLERS_IN_A_SHARD,
+            DeviceLink::PerDevice => CONTROLLERS_IN_A_BUSY_SHARD,
+        };
+        let count = members.len().div_ceil(in_a_shard).next_multiple_of(plant_machines);
         let (mut hosts, mut shards, mut dealt) = (vec![0; members.len()], Vec::new(), 0);
         for (shard, areas) in poletop_plant::shards(scenario, count)?.into_iter().enumerate() {
             let machine = shard % plant_machines;

@@ -2,6 +2,7 @@
 
 mod load;
 mod save;
+mod spans;
 
 use std::collections::BTreeMap;
 

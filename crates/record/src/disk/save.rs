@@ -5,11 +5,11 @@ use std::fs::{self, File};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use itertools::Itertools;
 use poletop_plan::{ControllerId, Revision};
 
+use super::spans::Extent;
 use super::{FAULTS, FaultRow, OPERATOR, OperatorRow, RevisionFiles, RunFile, WRITES, WriteRow};
-use crate::{Answer, InputRecord, Record, Source};
+use crate::{Answer, InputRecord, Record, Source, Write};
 
 const FOLDERS: [&str; 3] = ["readings", "revisions", "traces"];
 
@@ -42,13 +42,10 @@ impl Record {
             let name = format!("{:016x}-{:016x}.trace", traces.controller.0, traces.boot);
             fs::write(folder.join("traces").join(name), &traces.bytes)?;
         }
-        std::thread::scope(|scope| {
-            let save =
-                |(name, input)| scope.spawn(move || save_input(&folder.join(format!("readings/{name}.csv")), input));
-            let inputs: Vec<_> = self.plant.readings.iter().map(save).collect();
-            self.save_writes(folder)?;
-            inputs.into_iter().try_for_each(|input| input.join().expect("saving does not panic"))
-        })
+        for (name, input) in &self.plant.readings {
+            save_input(&folder.join(format!("readings/{name}.csv")), input)?;
+        }
+        self.save_writes(folder)
     }
 
     fn save_run(&self, folder: &Path) -> Result<()> {
@@ -86,28 +83,25 @@ impl Record {
         let members = self.run.roster.0.iter();
         let names: BTreeMap<_, _> =
             members.map(|member| (ControllerId::of(&member.name), member.name.as_str())).collect();
-        let by_device = self.plant.writes.iter().flat_map(|(output, devices)| {
-            devices.iter().map(move |(device, writes)| writes.iter().map(move |write| (output, device, write)))
-        });
-        let mut file = create(&folder.join("writes.csv"), WRITES)?;
-        for (output, device, write) in by_device.kmerge_by(|a, b| a.2.at < b.2.at) {
-            let (at, value, expires) = (write.at.to_string(), write.value.to_string(), write.expires.to_string());
-            let by = names.get(&write.controller).copied().unwrap_or_default();
-            let (source, outcome) = (write.source, write.outcome);
-            file.serialize::<WriteRow>((
-                &at,
-                output,
-                device,
-                by,
-                write.revision,
-                write.version,
-                &value,
-                source,
-                outcome,
-                &expires,
-            ))?;
-        }
-        Ok(file.flush()?)
+        let logs = self.plant.writes.iter().flat_map(|(output, devices)| devices.iter().map(move |log| (output, log)));
+        let logs = Vec::from_iter(logs.map(|(output, (device, writes))| (output, device, writes)));
+        let extent = Extent::of(logs.iter().map(|(.., writes)| (writes.len(), writes.last().map(|write| write.at))));
+        extent.save(create(&folder.join("writes.csv"), WRITES)?, |span, file| {
+            let mut rows = Vec::new();
+            for &(output, device, writes) in &logs {
+                let later = writes[writes.partition_point(|write| write.at < *span.start())..].iter();
+                rows.extend(later.take_while(|write| write.at <= *span.end()).map(|write| (output, device, *write)));
+            }
+            rows.sort_by_key(|(.., write)| write.at);
+            rows.into_iter().try_for_each(|(output, device, write)| {
+                let Write { at, controller, revision, version, value, source, outcome, expires } = write;
+                let (at, value, expires) = (at.to_string(), value.to_string(), expires.to_string());
+                let by = names.get(&controller).copied().unwrap_or_default();
+                file.serialize::<WriteRow>((
+                    &at, output, device, by, revision, version, &value, source, outcome, &expires,
+                ))
+            })
+        })
     }
 
     fn save_operator(&self, folder: &Path) -> Result<()> {
@@ -148,15 +142,20 @@ impl Record {
 }
 
 fn save_input(path: &Path, input: &InputRecord) -> Result<()> {
-    let mut file = create(path, ["at_s", &input.key].into_iter().chain(input.columns.iter().map(String::as_str)))?;
-    let by_device = input.devices.iter().map(|(device, series)| series.iter().map(move |sample| (device, sample)));
-    // Boxed, since the merge moves its iterators about for each row.
-    for (device, sample) in by_device.map(Box::new).kmerge_by(|a, b| a.1.at < b.1.at) {
-        file.write_field(sample.at.to_string())?;
-        file.write_field(&**device)?;
-        file.write_record(sample.values.iter().map(ToString::to_string))?;
-    }
-    Ok(file.flush()?)
+    let file = create(path, ["at_s", &input.key].into_iter().chain(input.columns.iter().map(String::as_str)))?;
+    Extent::of(input.devices.values().map(|series| (series.len(), series.last_at()))).save(file, |span, file| {
+        let mut rows = Vec::new();
+        for (device, series) in &input.devices {
+            let samples = series.since(*span.start()).take_while(|sample| sample.at <= *span.end());
+            rows.extend(samples.map(|sample| (device, sample)));
+        }
+        rows.sort_by_key(|(_, sample)| sample.at);
+        rows.into_iter().try_for_each(|(device, sample)| {
+            file.write_field(sample.at.to_string())?;
+            file.write_field(&**device)?;
+            file.write_record(sample.values.iter().map(ToString::to_string))
+        })
+    })
 }
 
 fn create<'a>(path: &Path, header: impl IntoIterator<Item = &'a str>) -> Result<csv::Writer<File>> {
