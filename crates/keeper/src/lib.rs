@@ -23,6 +23,7 @@ mod ledger;
 mod log;
 mod pace;
 mod seating;
+mod standing;
 mod status;
 mod wire;
 
@@ -199,7 +200,7 @@ impl Keeper {
         self.tick_courier();
         self.tick_disk();
         if !self.disk.is_busy() {
-            self.tick_seating();
+            self.tick_asking();
             self.tick_founding();
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use poletop_keeper::{Answer, Role};
 
 use crate::bench::{Cluster, HARSH, Links, MESH, STANDARD, seconds};
-use crate::operator::{grid_with, put};
+use crate::operator::{CURTAIL, deploy, grid_with, put};
 
 const LOW: &str = "ceiling feeder=f1 pu=1.03";
 
@@ -76,6 +76,18 @@ fn an_idle_cluster_sends_only_heartbeats_and_keeps_its_leader_on_harsh_links() {
     assert!(messages <= 16);
     assert!(cluster.pushes.len() == before.2 && cluster.boards[0].disk == before.3);
     assert!(cluster.role(5) == Some(Role::Dormant) && cluster.boards[5].disk.is_empty());
+}
+
+#[test]
+fn an_entry_of_a_few_packets_is_not_sent_again_at_each_heartbeat() {
+    let mut cluster = Cluster::of(3);
+    cluster.links = Links { loss: 0.0, bytes_per_ms: 1, ..STANDARD };
+    let text = CURTAIL.repeat(2).lines().map(|line| format!("// {line}\n")).collect::<String>() + CURTAIL;
+    let sent = cluster.bytes;
+    cluster.save(deploy("long.rules", &text));
+    cluster.settle(3);
+    println!("{} bytes sent for a program of {}", cluster.bytes - sent, text.len());
+    assert!(cluster.bytes - sent < 2 * 2 * text.len() as u64, "over two copies for each follower");
 }
 
 /// Deploys a grid model with this many more rows, checks that it was not sent many times over, and returns the leader.
