@@ -119,3 +119,7 @@ Since that review, `merge` calls a run void if a request went unanswered and the
 **(q)** `four_of_five_come_back_from_a_power_cut_with_one_disk_old_empty_or_corrupt` made a disk old by dropping its last record.
 That record was the save. Now it is the save's confirmation, so the test would have passed with the save still there. It now drops
 every record from the save on. Seeds, limits and the rest are as they were. *Not yet reviewed.*
+
+**(r)** The planted bug `acknowledging-before-the-sync` escaped 400 seeds, because it no longer did what its name says: a keeper writes one
+record at a time, so by the time a save is confirmed it is synced, even with that bug. The patch now also answers without waiting for the
+confirmation. The search and its checks are unchanged. *Not yet reviewed.*
