@@ -10,7 +10,7 @@ const WORTH_A_RELAY: usize = 8;
 
 /// So few sites are headed by the one with most devices, even if it is a pole. What the head reads reaches its own
 /// setpoints with no hop at all, and the others' with one.
-const FEW: usize = 3;
+const FEW: usize = 5;
 
 /// A position in a tree. The root is 0, and a parent comes before its children.
 pub type Node = usize;
