@@ -10,6 +10,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Random programs that exercise something](random-programs.md)
 - [Localization: ground the program, then place it](localization.md)
 - [Trees and standbys](trees.md)
+- [Small feeders are headed by a pole](small-feeders.md)
 - [Compile speed, and the size of slices](compile-speed.md)
 - [Evaluating afresh, or incrementally](afresh-or-incremental.md)
 
@@ -18,6 +19,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Frames and cuts: the root answers each child at once](frames-and-cuts.md)
 - [Pacing: a wave, against sending news at once](pacing.md)
 - [Control quality, steps, and what `explain` predicts](control-quality.md)
+- [The busiest board, and half of Central's bytes](busiest-board.md)
 - [What a reading costs: waking up](wake-ups.md)
 - [Rehoming: the device is the witness](rehoming.md)
 - [How slices spread, and how a plan replaces another](slices.md)

@@ -10,6 +10,8 @@ every tick, unless stated.
 
 ## Bus-seconds over the limit: missed, because of the two hops
 
+*Later we took the hops out of small feeders: [small-feeders.md](small-feeders.md).*
+
 The target is 1.5 times the ideal's. **We have 1.9, 1.7 and 1.8 times** (48.9, 40.1 and 42.1 bus-seconds). Energy is within 0.3%.
 
 First, is `ideal` fair? It has the same plant, seed and rules, and its devices report every 200 ms as ours do. It evaluates a
@@ -100,6 +102,8 @@ The periods are written in both the compiler and the controller, which do not de
 shows it if they drift apart.
 
 ## Half of Central's bytes: nothing cheap is left
+
+*That was wrong: [busiest-board.md](busiest-board.md).*
 
 In `healthy` on seed 7, packets with a frame are 72% of the bytes, second copies 5%, lone heartbeats 14%, lone polls and their
 replies 8%, and keep-alives and acknowledgements 1% each. The mean packet has 89 bytes, of which 62 are IP, UDP and QUIC, so

@@ -5,7 +5,7 @@ No board may get more than 400 frames a second. At 5 a channel, with room for he
 grouped by substation area beyond.
 
 The head of a tree or branch is, of those with room: a substation controller among its sites; else, for eight sites or more, one
-of the area that has nothing in the scope; else the site with most devices. Load decides only when the favourite is full. Always
+of the area that has nothing in the scope; else the site with most devices. ([Later](small-feeders.md), up to five sites went to the one with most devices.) Load decides only when the favourite is full. Always
 taking the least loaded would let one fact move the roots of other feeders.
 
 The figures are predictions by `poletop explain PROGRAM --grid DIR`, not measurements. The grids are from
