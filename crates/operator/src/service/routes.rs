@@ -12,6 +12,7 @@ use poletop_keeper::Snapshot;
 use poletop_trust::Trust;
 use tokio::sync::oneshot;
 use utoipa::OpenApi;
+use utoipa::openapi::RefOr;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -45,7 +46,17 @@ fn paths() -> OpenApiRouter<Api> {
 
 /// The document that is served at `/openapi.json`.
 pub fn openapi() -> utoipa::openapi::OpenApi {
-    paths().into_openapi()
+    let mut document = paths().into_openapi();
+    let operations = document.paths.paths.values_mut().flat_map(|path| path.get.iter_mut().chain(&mut path.post));
+    // A document is invalid unless each response is described. Most need only the name of their status.
+    for (status, response) in operations.flat_map(|operation| &mut operation.responses.responses) {
+        if let RefOr::T(response) = response
+            && response.description.is_empty()
+        {
+            response.description = status.parse().map_or_else(|_| status.clone(), |it: StatusCode| it.to_string());
+        }
+    }
+    document
 }
 
 pub fn router(keeper: SyncSender<Input>, trust: Trust, viewers: Arc<Viewers>) -> Router {
