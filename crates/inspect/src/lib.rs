@@ -10,9 +10,11 @@ mod drafts;
 mod post;
 mod readings;
 mod rows;
+mod selection;
 mod shadow;
 mod sites;
 mod survey;
+mod tables;
 mod why;
 mod world;
 

@@ -2,7 +2,7 @@ use std::process::ExitCode;
 
 use poletop_operator::Change;
 
-use crate::cluster::{FactRow, Saving};
+use crate::saving::{FactRow, Saving};
 
 #[derive(clap::Args)]
 pub struct Delete {

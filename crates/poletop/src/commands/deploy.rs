@@ -6,7 +6,7 @@ use poletop_language::{Diagnostics, Grid, MAX_PROGRAM_BYTES, Source};
 use poletop_operator::{Change, Client, ProgramText};
 
 use super::shadow;
-use crate::cluster::Saving;
+use crate::saving::Saving;
 
 #[derive(clap::Args)]
 pub struct Deploy {

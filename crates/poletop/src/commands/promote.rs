@@ -2,7 +2,7 @@ use std::process::ExitCode;
 
 use poletop_operator::Change;
 
-use crate::cluster::Saving;
+use crate::saving::Saving;
 
 #[derive(clap::Args)]
 pub struct Promote {

@@ -3,7 +3,8 @@ use std::time::Duration;
 
 use poletop_operator::Change;
 
-use crate::cluster::{FactRow, Saving, span};
+use crate::cluster::span;
+use crate::saving::{FactRow, Saving};
 
 #[derive(clap::Args)]
 pub struct Put {

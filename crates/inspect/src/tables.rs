@@ -1,0 +1,95 @@
+//! Relations, sheets, readings and setpoints as the API's tables.
+
+use poletop_controller::inspect::Reading;
+use poletop_device::InForce;
+use poletop_language::{Number, Program, Readings, Relation, RelationId, Sheet, Type, Value};
+use rustc_hash::FxHashMap;
+
+use crate::api::{self, Cell, Setpoint, Source, Table};
+use crate::readings::Device;
+use crate::survey::Picture;
+use crate::world::Prepared;
+
+pub fn describe(program: &Program, relation: &Relation) -> api::Relation {
+    let column = |column: &poletop_language::Column| {
+        let ty = match column.ty {
+            Type::Number => "number",
+            Type::Text => "text",
+            Type::Id(table) => &program.relations[table].name,
+        };
+        api::Column { name: column.name.clone(), ty: ty.to_owned() }
+    };
+    api::Relation {
+        name: relation.name.clone(),
+        kind: relation.kind.noun().to_owned(),
+        live: relation.live,
+        columns: relation.columns.iter().map(column).collect(),
+        key_len: relation.key_len,
+    }
+}
+
+pub fn column_names(relation: &Relation, extra: Option<&str>) -> Vec<String> {
+    relation.columns.iter().map(|column| column.name.clone()).chain(extra.map(str::to_owned)).collect()
+}
+
+pub fn sheet_table(name: &str, sheet: &Sheet) -> Table {
+    let rows = (0..sheet.row_count()).map(|row| sheet.row(row).map(|cell| Cell::Text(cell.to_owned())).collect());
+    Table { name: name.to_owned(), columns: sheet.header().map(str::to_owned).collect(), rows: rows.collect() }
+}
+
+pub fn evaluated_table(prepared: &Prepared, id: RelationId, readings: &Readings) -> Table {
+    let relation = &prepared.program().relations[id];
+    let rows = prepared.with_reference(|reference| reference.evaluate(readings).rows(id));
+    let rows = rows.iter().map(|row| row.iter().map(Cell::from).collect()).collect();
+    Table { name: relation.name.clone(), columns: column_names(relation, None), rows }
+}
+
+pub fn readings_table(input: &Relation, readings: Option<&Vec<Reading>>) -> Table {
+    let row = |reading: &Reading| {
+        let values = reading.values.iter().map(|&value| value.into()).chain([Cell::Number(reading.age_ms.into())]);
+        [Cell::Text(reading.device.to_string())].into_iter().chain(values).collect()
+    };
+    let rows = readings.into_iter().flatten().map(row).collect();
+    Table { name: input.name.clone(), columns: column_names(input, Some("age_ms")), rows }
+}
+
+pub fn setpoints_table(program: &Program, id: RelationId, picture: &Picture, devices: &[Device]) -> Table {
+    let (output, mut in_force) = (&program.relations[id], FxHashMap::default());
+    for (site, holder) in picture.sites.iter().filter_map(|&site| Some((site, picture.holder(site)?))) {
+        let setpoints =
+            holder.held.setpoints.iter().filter(|it| *it.output == output.name).flat_map(|it| &it.setpoints);
+        in_force.extend(setpoints.map(|(device, setpoint)| ((site, device), *setpoint)));
+    }
+    let row = |device: &Device| {
+        let Setpoint { value, source, .. } = (*in_force.get(&(device.site, device.id))?).into();
+        Some(vec![Cell::Text(device.id.to_string()), Cell::Number(value), Cell::Text(source.to_string())])
+    };
+    let rows = devices.iter().filter(|device| device.relation == id).filter_map(row).collect();
+    Table { name: output.name.clone(), columns: column_names(output, Some("source")), rows }
+}
+
+impl From<InForce> for Setpoint {
+    fn from(InForce { setpoint, lapsed }: InForce) -> Setpoint {
+        let (value, source) = match setpoint.source {
+            _ if lapsed => (setpoint.failsafe, Source::Lapsed),
+            poletop_device::Source::Rule => (setpoint.value, Source::Rule),
+            poletop_device::Source::Failsafe => (setpoint.value, Source::Failsafe),
+        };
+        Setpoint { value: value.to_f64(), source, version: setpoint.version, revision: setpoint.revision.0 }
+    }
+}
+
+impl From<Number> for Cell {
+    fn from(number: Number) -> Cell {
+        Cell::Number(number.to_f64())
+    }
+}
+
+impl From<&Value> for Cell {
+    fn from(value: &Value) -> Cell {
+        match value {
+            Value::Number(number) => Cell::from(*number),
+            Value::Text(text) => Cell::Text(text.to_string()),
+        }
+    }
+}

@@ -1,0 +1,97 @@
+//! What the commands that change something share: sending the change, and saying what became of it.
+
+use std::process::ExitCode;
+
+use anyhow::bail;
+use poletop_language::NamedRow;
+use poletop_operator::{Change, Client, Outcome};
+use serde::Serialize;
+
+use crate::cluster::Cluster;
+
+/// Apart from 1, which is a refusal, and 2, which is a mistake on the command line.
+const UNKNOWN: u8 = 3;
+
+#[derive(clap::Args)]
+pub struct Saving {
+    #[command(flatten)]
+    cluster: Cluster,
+    /// Send it under this request id. The keepers apply one id once, so this is how to repeat an unknown outcome
+    #[arg(long, value_name = "ID")]
+    id: Option<String>,
+}
+
+#[derive(clap::Args)]
+pub struct FactRow {
+    /// A fact of the program in force
+    #[arg(value_name = "FACT")]
+    relation: String,
+    /// As in feeder=f1
+    #[arg(value_name = "COLUMN=VALUE", value_parser = cell)]
+    cells: Vec<(String, String)>,
+}
+
+#[derive(Serialize)]
+struct Shown<'a, T> {
+    #[serde(flatten)]
+    outcome: &'a Outcome,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    effect: Option<T>,
+}
+
+impl Saving {
+    pub fn save(self, change: Change) -> anyhow::Result<ExitCode> {
+        self.save_and_show(change, |_| None::<()>, |()| Vec::new())
+    }
+
+    /// Once it is saved, also prints what `look` finds. In JSON that is the outcome's `effect`.
+    pub fn save_and_show<T: Serialize>(
+        self,
+        change: Change,
+        look: impl FnOnce(&Client) -> Option<T>,
+        lines: impl Fn(&T) -> Vec<String>,
+    ) -> anyhow::Result<ExitCode> {
+        let (client, what) = (self.cluster.client()?, change.to_string());
+        let outcome = match self.id {
+            Some(id) => client.change_as(id, change),
+            None => client.change(change),
+        };
+        let effect = matches!(outcome, Outcome::Saved { .. }).then(|| look(&client)).flatten();
+        self.cluster.print(&Shown { outcome: &outcome, effect }, |Shown { outcome, effect }| {
+            let (news, remarks) = match outcome {
+                Outcome::Saved { revision, warnings } => {
+                    (Some(format!("Saved as revision {revision}: {what}")), warnings)
+                }
+                Outcome::Refused { reason } => (None, &format!("Refused, and nothing has changed: {what}\n{reason}")),
+                Outcome::Unknown { id, reason } => (
+                    None,
+                    &format!("Unknown: this may yet take effect. To find out, repeat it with --id {id}\n{reason}"),
+                ),
+            };
+            remarks.lines().for_each(|line| eprintln!("{line}"));
+            news.into_iter().chain(effect.iter().flat_map(lines)).collect()
+        })?;
+        Ok(match outcome {
+            Outcome::Saved { .. } => ExitCode::SUCCESS,
+            Outcome::Refused { .. } => ExitCode::FAILURE,
+            Outcome::Unknown { .. } => ExitCode::from(UNKNOWN),
+        })
+    }
+}
+
+impl FactRow {
+    pub fn into_parts(self) -> anyhow::Result<(String, NamedRow)> {
+        let mut row = NamedRow::new();
+        for (column, value) in self.cells {
+            if row.insert(column.clone(), value).is_some() {
+                bail!("`{column}` is given twice");
+            }
+        }
+        Ok((self.relation, row))
+    }
+}
+
+fn cell(text: &str) -> Result<(String, String), &'static str> {
+    let (column, value) = text.split_once('=').ok_or("name the column, as in feeder=f1")?;
+    Ok((column.to_owned(), value.to_owned()))
+}
