@@ -98,6 +98,8 @@ test("a curtailed inverter says why", async () => {
   await see("Line 36 also offered", why);
   await see("voltage(f1b", why);
   await photograph(page, "feeder");
+  await page.reload();
+  await see("Line 36 also offered", why);
   await follow("Grid");
   await see("curtailing", row("f1"));
   await photograph(page, "grid");
@@ -214,7 +216,9 @@ test("Lakeshore's 520 feeders can be searched, and its largest is drawn whole", 
   await photograph(page, "lakeshore");
   await page.getByRole("searchbox").fill("f519");
   await row("f519").waitFor();
-  await page.getByTitle(/^f1:/).click();
+  await page.getByRole("searchbox").fill("f7i3");
+  assert.equal(await page.getByRole("link", { name: "f7i3 is on feeder f7" }).getAttribute("href"), "#/grid/f7/f7i3");
+  await page.getByTitle(/^f1: curtailing, 30% withheld/).click();
   await see("of 800 inverters");
   const marks = await page
     .locator(".diagram .inverter")

@@ -100,6 +100,8 @@ const KILL: Column<Site> = {
     site.home_answers && <DemoButton asks={{ do: "kill", controller: site.name }}>Kill for 20 s</DemoButton>,
 };
 
+/** Within a state, those with something wrong come first. */
 function severity(site: Site) {
-  return STATES[site.state].severity;
+  const isTroubled = site.failsafes + site.missing_readings + site.silent_neighbours.length > 0;
+  return STATES[site.state].severity + (isTroubled ? 0.5 : 0);
 }

@@ -13,7 +13,7 @@ import {
   type Summary,
   total,
 } from "../grid/live";
-import type { Feeder, Inverter, Topology } from "../grid/topology";
+import { type Feeder, feederLink, type Inverter, type Topology } from "../grid/topology";
 import { Answered, Notice, Panel, Search, Tag } from "../parts/basics";
 import { DataTable, numberColumn, textColumn } from "../parts/DataTable";
 import { useRelations } from "../shell/context";
@@ -23,13 +23,13 @@ import { WhyPanel } from "./WhyPanel";
 
 const every = ({ freshness }: Devices) => freshness.refresh_ms;
 
-export function FeederView({ name, topology }: { name: string; topology: Topology }) {
+export function FeederView({ name, ...props }: { name: string; topology: Topology; selected?: string }) {
   const relations = useRelations();
-  const feeder = topology.feeders.get(name);
+  const feeder = props.topology.feeders.get(name);
   if (!feeder) return <Notice tone="warning">The grid model has no feeder {name}.</Notice>;
   return (
     <Answered answer={relations}>
-      {({ relations }) => <Watcher feeder={feeder} topology={topology} isNamed={relations.some(namesFeeders)} />}
+      {({ relations }) => <Watcher feeder={feeder} isNamed={relations.some(namesFeeders)} {...props} />}
     </Answered>
   );
 }
@@ -39,20 +39,21 @@ function namesFeeders({ name, columns }: Relation) {
   return name === "bus" && columns.some((column) => column.type === "feeder");
 }
 
-function Watcher({ feeder, topology, isNamed }: { feeder: Feeder; topology: Topology; isNamed: boolean }) {
+function Watcher(props: { feeder: Feeder; topology: Topology; isNamed: boolean; selected?: string }) {
+  const { feeder, topology, isNamed, selected } = props;
   const query = isNamed ? `?of=${encodeURIComponent(`feeder:${feeder.id}`)}` : "";
   const devices = useAnswer<Devices>(`/v1/devices${query}`, { every });
   const live = useMemo(() => devices.value && liveOf(devices.value), [devices.value]);
   return (
     <Answered answer={{ value: live, error: devices.error }}>
-      {(live) => <LiveFeeder summary={summarize(feeder, topology, live)} live={live} />}
+      {(live) => <LiveFeeder summary={summarize(feeder, topology, live)} live={live} selected={selected} />}
     </Answered>
   );
 }
 
-function LiveFeeder({ summary, live }: { summary: Summary; live: Live }) {
-  const [selected, select] = useState<string>();
+function LiveFeeder({ summary, live, selected }: { summary: Summary; live: Live; selected?: string }) {
   const { feeder, ceilingPu } = summary;
+  const select = (inverter: string) => location.replace(feederLink(feeder.id, inverter));
   const state = feederState(summary);
   return (
     <>

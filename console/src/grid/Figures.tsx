@@ -6,11 +6,11 @@ import { type Live, type Summary, total, voltageBand } from "./live";
 /** The totals of one feeder, or of many. */
 export function Figures({ summaries, live }: { summaries: Summary[]; live: Live }) {
   const sum = (of: (summary: Summary) => number | undefined) => total(summaries.map(of));
-  const peaks = summaries.flatMap((it) => it.highestPu ?? []);
+  const [highest] = summaries.toSorted((a, b) => (b.highestPu ?? 0) - (a.highestPu ?? 0));
   const over = summaries.filter((it) => voltageBand(it.highestPu, it.ceilingPu) === "over").length;
   const [curtailed, failsafes] = [sum((it) => it.curtailed), sum((it) => it.failsafes)];
   const ofInverters = `of ${count(sum((it) => it.feeder.inverters.length) ?? 0, "inverter")}`;
-  const limit = summaries.length === 1 ? `, limit ${number(summaries[0].ceilingPu, 3)}` : "";
+  const place = summaries.length === 1 ? `at ${highest.highestBus}` : `on ${highest.feeder.id}`;
   return (
     <div class="figures">
       {live.pu && summaries.length > 1 && (
@@ -19,8 +19,8 @@ export function Figures({ summaries, live }: { summaries: Summary[]; live: Live 
         </Figure>
       )}
       {live.pu && (
-        <Figure label="Highest voltage" unit={`pu${limit}`} tone={over > 0 && "alarm"}>
-          {number(peaks.length > 0 ? Math.max(...peaks) : undefined, 3)}
+        <Figure label="Highest voltage" unit={highest.highestPu ? `pu ${place}` : "pu"} tone={over > 0 && "alarm"}>
+          {number(highest.highestPu, 3)}
         </Figure>
       )}
       {live.kw && (

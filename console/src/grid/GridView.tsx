@@ -6,7 +6,7 @@ import { type Column, DataTable, numberColumn, textColumn } from "../parts/DataT
 import { number } from "../parts/format";
 import { Figures } from "./Figures";
 import { FEEDER_STATES, feederState, type Live, liveOf, summarize, type Summary } from "./live";
-import type { Topology } from "./topology";
+import { type Feeder, feederLink, type Topology } from "./topology";
 
 /** The whole grid is the dearest thing to ask for, so it is asked for less often than the keepers would allow. */
 const every = ({ freshness }: Devices) => Math.max(1000, 2.5 * freshness.refresh_ms);
@@ -26,29 +26,40 @@ function Feeders({ topology, devices }: { topology: Topology; devices: Devices }
     () => [...topology.feeders.values()].map((it) => summarize(it, topology, live)),
     [topology, live],
   );
-  const matches = (it: Summary) => `${it.feeder.id} ${it.feeder.controller} ${feederState(it).word}`.includes(search);
-  const rows = all.filter(matches).sort((a, b) => severity(b) - severity(a));
+  const isInverter = (feeder: Feeder) => feeder.inverters.some(({ id }) => id === search);
+  const owner = all.find(({ feeder }) => isInverter(feeder) || feeder.buses.some(({ id }) => id === search))?.feeder;
+  const matches = (it: Summary) =>
+    it.feeder === owner || `${it.feeder.id} ${it.feeder.controller} ${feederState(it).word}`.includes(search);
+  const rows = all.filter(matches).sort((a, b) => severity(b) - severity(a) || depth(b) - depth(a));
   const isLarge = all.length <= MOST_LARGE_TILES;
   return (
     <>
       <Figures summaries={all} live={live} />
-      <Panel title="Every feeder" aside={<Legend />}>
+      <Panel title="Every feeder" aside={<Legend hasLimits={!!live.limitKw} />}>
         <div class={isLarge ? "tiles large" : "tiles"}>
           {all.map((summary) => (
             <Tile key={summary.feeder.id} summary={summary} isLarge={isLarge} />
           ))}
         </div>
       </Panel>
-      <Panel title="Worst first" aside={<Search label="Feeder, controller or state" onInput={setSearch} />}>
+      <Panel title="Worst first" aside={<Search label="Feeder, inverter, bus or state" onInput={setSearch} />}>
+        {owner && (
+          <p class="padded">
+            <a href={feederLink(owner.id, isInverter(owner) ? search : undefined)}>
+              {search} is on feeder {owner.id}
+            </a>
+          </p>
+        )}
         <DataTable rows={rows} columns={columns(live)} id={(it) => it.feeder.id} />
       </Panel>
     </>
   );
 }
 
-function Legend() {
+function Legend({ hasLimits }: { hasLimits: boolean }) {
   return (
     <span class="legend">
+      {hasLimits && "Each shows its highest voltage, over a bar for the share of its rating that is withheld."}
       {FEEDER_STATES.map((state) => (
         <Tag tone={state.tone}>{state.word}</Tag>
       ))}
@@ -59,17 +70,26 @@ function Legend() {
 function Tile({ summary, isLarge }: { summary: Summary; isLarge: boolean }) {
   const { word, tone = "" } = feederState(summary);
   return (
-    <a class={`tile ${tone}`} href={link(summary)} title={`${summary.feeder.id}: ${word}`}>
+    <a
+      class={`tile ${tone}`}
+      href={feederLink(summary.feeder.id)}
+      title={`${summary.feeder.id}: ${word}, ${number(100 * summary.withheld)}% withheld`}
+    >
       <span>{summary.feeder.id}</span>
       <b>{number(summary.highestPu, 3)}</b>
       {isLarge && <span>{word}</span>}
+      <i style={{ width: `${100 * summary.withheld}%` }} />
     </a>
   );
 }
 
 function columns(live: Live): (Column<Summary> | false)[] {
   return [
-    { title: "Feeder", show: (it) => <a href={link(it)}>{it.feeder.id}</a>, sort: (it) => it.feeder.id },
+    {
+      title: "Feeder",
+      show: (it) => <a href={feederLink(it.feeder.id)}>{it.feeder.id}</a>,
+      sort: (it) => it.feeder.id,
+    },
     { title: "State", show: (it) => <Tag tone={feederState(it).tone}>{feederState(it).word}</Tag>, sort: severity },
     textColumn("Controller", (it) => it.feeder.controller),
     !!live.pu && { title: `Voltage, ${GAUGE_PU.from} to ${GAUGE_PU.to} pu`, show: (it) => <Gauge summary={it} /> },
@@ -78,6 +98,7 @@ function columns(live: Live): (Column<Summary> | false)[] {
     !!live.kw && numberColumn("Output kW", (it) => it.outputKw),
     !!live.limitKw && numberColumn("Allowed kW", (it) => it.allowedKw),
     numberColumn("Rated kW", (it) => it.ratedKw),
+    !!live.limitKw && numberColumn("Withheld %", (it) => 100 * it.withheld),
     numberColumn("Inverters", (it) => it.feeder.inverters.length),
     !!live.limitKw && numberColumn("Curtailed", (it) => it.curtailed),
     numberColumn("Fail-safe", (it) => it.failsafes),
@@ -101,6 +122,7 @@ function severity(summary: Summary) {
   return -FEEDER_STATES.indexOf(feederState(summary));
 }
 
-function link({ feeder }: Summary) {
-  return `#/grid/${encodeURIComponent(feeder.id)}`;
+/** In coarse steps, so that noise does not shuffle the rows under the pointer. */
+function depth({ withheld }: Summary) {
+  return Math.round(10 * withheld);
 }

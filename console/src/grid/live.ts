@@ -21,10 +21,13 @@ export type Summary = {
   feeder: Feeder;
   ceilingPu: number;
   highestPu?: number;
+  highestBus?: string;
   lowestPu?: number;
   outputKw?: number;
   allowedKw?: number;
   ratedKw?: number;
+  /** How much of its inverters' rating their limits withhold, from 0 to 1. */
+  withheld: number;
   curtailed: number;
   failsafes: number;
   /** Buses with no voltage, and inverters with no setpoint. */
@@ -83,14 +86,19 @@ export function summarize(feeder: Feeder, topology: Topology, live: Live): Summa
   const states = feeder.inverters.map((inverter) => inverterState(inverter, live));
   const inState = (wanted: string) => states.filter((state) => state === wanted).length;
   const sum = (of: (inverter: Inverter) => number | undefined) => total(feeder.inverters.map(of));
+  const highestPu = volts.length > 0 ? Math.max(...volts) : undefined;
+  const ratedKw = sum(({ ratedKw }) => ratedKw);
+  const withheldKw = sum(({ id, ratedKw = 0 }) => Math.max(0, ratedKw - (live.limitKw?.get(id) ?? ratedKw)));
   return {
     feeder,
     ceilingPu: topology.ceilingPu(feeder.id),
-    highestPu: volts.length > 0 ? Math.max(...volts) : undefined,
+    highestPu,
+    highestBus: feeder.buses.find((bus) => live.pu?.get(bus.id) === highestPu)?.id,
     lowestPu: volts.length > 0 ? Math.min(...volts) : undefined,
     outputKw: sum(({ id }) => live.kw?.get(id)),
     allowedKw: sum(({ id }) => live.limitKw?.get(id)),
-    ratedKw: sum(({ ratedKw }) => ratedKw),
+    ratedKw,
+    withheld: ratedKw ? withheldKw! / ratedKw : 0,
     curtailed: inState("curtailed"),
     failsafes: inState("failsafe"),
     unheard: inState("unheard") + (live.pu ? feeder.buses.length - volts.length : 0),

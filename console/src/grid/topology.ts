@@ -35,6 +35,11 @@ export function ceilingsOf(facts: Facts | undefined): Topology["ceilingPu"] {
   return (feeder) => ceilings.get(feeder) || USUAL_CEILING_PU;
 }
 
+/** With an inverter, the page opens on its "why". */
+export function feederLink(feeder: string, inverter?: string) {
+  return `#/grid/${[feeder, inverter ?? []].flat().map(encodeURIComponent).join("/")}`;
+}
+
 function records<T extends Cell>(table: Table | undefined): Record<string, T>[] {
   return table?.rows.map((row) => Object.fromEntries(table.columns.map((name, at) => [name, row[at] as T]))) ?? [];
 }

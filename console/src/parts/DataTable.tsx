@@ -46,7 +46,7 @@ export function DataTable<Row>({ rows, id, empty, selected, ...props }: Props<Ro
     </th>
   );
   return (
-    <div class="scrolls">
+    <div class="rows scrolls">
       <table>
         <thead>
           <tr>{columns.map(heading)}</tr>

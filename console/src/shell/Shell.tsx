@@ -17,7 +17,7 @@ const STATUS_EVERY_MS = 2000;
 const TABS = ["Grid", "Controllers", "Program", "Facts"];
 
 export function Shell({ operator }: { operator: Operator }) {
-  const [, view = "grid", feeder] = useHash().split("/");
+  const [, view = "grid", ...path] = useHash().split("/");
   const [receipt, setReceipt] = useState<Receipt>();
   const status = useAnswer<Status>("/v1/status", { every: () => STATUS_EVERY_MS, since: receipt?.outcome });
 
@@ -54,7 +54,7 @@ export function Shell({ operator }: { operator: Operator }) {
         ))}
         {status.value && (
           <ClusterContext.Provider value={{ operator, status: status.value, save }}>
-            <View view={view} feeder={feeder} isDeployed={status.value.program !== null} />
+            <View view={view} path={path} isDeployed={status.value.program !== null} />
           </ClusterContext.Provider>
         )}
       </main>
@@ -63,7 +63,7 @@ export function Shell({ operator }: { operator: Operator }) {
   );
 }
 
-function View({ view, feeder, isDeployed }: { view: string; feeder?: string; isDeployed: boolean }) {
+function View({ view, path, isDeployed }: { view: string; path: string[]; isDeployed: boolean }) {
   if (!isDeployed) {
     return (
       <Notice>
@@ -74,11 +74,12 @@ function View({ view, feeder, isDeployed }: { view: string; feeder?: string; isD
   if (view === "controllers") return <ControllersView />;
   if (view === "program") return <ProgramView />;
   if (view === "facts") return <FactsView />;
+  const [feeder, inverter] = path.map(decodeURIComponent);
   return (
     <WithTopology>
       {(topology) =>
         feeder ? (
-          <FeederView key={feeder} name={decodeURIComponent(feeder)} topology={topology} />
+          <FeederView key={feeder} name={feeder} selected={inverter} topology={topology} />
         ) : (
           <GridView topology={topology} />
         )
