@@ -38,6 +38,13 @@ async function draft(name, text) {
   await page.getByLabel("Name").fill(name);
 }
 
+/** Until the test ends, the page is given this grid in place of the village. */
+async function pretend(t, model, devices) {
+  await page.route("**/v1/model", (route) => route.fulfill({ json: model }));
+  await page.route("**/v1/devices*", (route) => route.fulfill({ json: devices }));
+  t.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+}
+
 function live(name) {
   return serve("run", join(import.meta.dirname, `${name}.toml`), "--live", "--console", "--work", join(folder, name));
 }
@@ -206,9 +213,7 @@ test("a viewer can look, and the keepers refuse the viewer's changes", async (t)
 
 test("Lakeshore's 520 feeders can be searched, and its largest is drawn whole", async (t) => {
   const { model, devices } = lakeshore(join(folder, "lakeshore"), "f300");
-  await page.route("**/v1/model", (route) => route.fulfill({ json: model }));
-  await page.route("**/v1/devices*", (route) => route.fulfill({ json: devices }));
-  t.after(() => page.unrouteAll({ behavior: "ignoreErrors" }));
+  await pretend(t, model, devices);
   await follow("Grid");
   await see("of 520 feeders");
   assert.equal(await page.locator(".tile").count(), 520);
@@ -225,6 +230,42 @@ test("Lakeshore's 520 feeders can be searched, and its largest is drawn whole", 
     .evaluateAll((all) => all.map((it) => it.getBoundingClientRect()));
   assert.equal(new Set(marks.map(({ x, y }) => `${x} ${y}`)).size, 800);
   await photograph(page, "lakeshore-feeder");
+});
+
+test("a feeder of thousands of buses is drawn as stretches, with every inverter and the one bus that is over", async (t) => {
+  const numbers = Array.from({ length: 3000 }, (_, at) => at);
+  const table = (name, columns, rows) => ({ name, columns, rows });
+  const tables = [
+    table("feeder", ["id", "controller"], [["f1", "s1a"]]),
+    table(
+      "bus",
+      ["id", "feeder", "controller"],
+      numbers.map((at) => [`b${at}`, "f1", "p1"]),
+    ),
+    table(
+      "line",
+      ["to_bus", "from_bus"],
+      numbers.slice(1).map((at) => [`b${at}`, `b${at % 12 ? at - 1 : at - 12}`]),
+    ),
+    table(
+      "inverter",
+      ["id", "bus"],
+      numbers.slice(0, 600).map((at) => [`i${at}`, `b${5 * at}`]),
+    ),
+  ];
+  const voltage = table(
+    "voltage",
+    ["bus", "pu"],
+    numbers.map((at) => [`b${at}`, at === 1234 ? 1.061 : 1.02]),
+  );
+  const devices = { readings: [voltage], setpoints: [], freshness: { oldest_ms: 1, unheard: [], refresh_ms: 2000 } };
+  await pretend(t, { tables }, devices);
+  await page.reload();
+  await see("Its 3,000 buses are drawn as");
+  assert.ok((await page.locator(".diagram .bus").count()) <= 101);
+  assert.equal(await page.locator(".diagram .inverter").count(), 600);
+  assert.deepEqual(await page.locator(".diagram text.over").allTextContents(), ["1.061"]);
+  await see("pu at b1234");
 });
 
 async function killAPoleAndTheLeader() {

@@ -23,7 +23,7 @@ async function stop(name, reach) {
 await stop("grid", () => page.locator(".tile").first().waitFor());
 await stop("sun", () => press("Bring out the sun").then(() => page.locator(".tile.held").first().waitFor()));
 await stop("settled", () => page.waitForTimeout(6000));
-await stop("table", () => page.locator("tbody tr").nth(15).scrollIntoViewIfNeeded());
+await stop("table", () => page.locator("tbody tr").last().scrollIntoViewIfNeeded());
 await stop("feeder", () =>
   page
     .getByTitle(/^f1:/)
@@ -52,7 +52,7 @@ await stop("shadow", async () => {
   await press("Run as shadow");
   await see(/^[\d,]+ of [\d,]+$/);
 });
-await stop("facts", () => follow("Facts").then(() => see("shadow curtail.rules").then(() => see("There are none."))));
+await stop("facts", () => follow("Facts").then(() => see("There are none.")));
 
 await browser.close();
 errors.forEach((error) => console.error(error));

@@ -1,9 +1,10 @@
 import { useMemo, useState } from "preact/hooks";
-import { INVERTER_STATES, inverterState, type Live, voltageBand } from "../grid/live";
+import { INVERTER_STATES, inverterState, type Live } from "../grid/live";
 import type { Feeder } from "../grid/topology";
 import { Panel } from "../parts/basics";
 import { number } from "../parts/format";
 import { layOut, type Place } from "./layout";
+import { stretchesOf } from "./stretches";
 
 const COLUMN = 58;
 const MARGIN = 28;
@@ -34,6 +35,11 @@ export function Diagram({ feeder, ...props }: Props) {
   );
   return (
     <Panel title="Diagram" aside={actions}>
+      {places.some((place) => place.stretch.buses.length > 1) && (
+        <p class="quiet padded">
+          Its {number(feeder.buses.length)} buses are drawn as {places.length} stretches, each with its highest voltage.
+        </p>
+      )}
       <div class="diagram scrolls">
         <svg
           viewBox={`0 0 ${width} ${laneTops.at(-1)! - 16}`}
@@ -41,8 +47,8 @@ export function Diagram({ feeder, ...props }: Props) {
         >
           <path class="line" d={places.map(line).join("")} />
           {places.map((place) => (
-            <g key={place.bus.id} transform={`translate(${x(place)} ${y(place)})`}>
-              <BusMark place={place} {...props} />
+            <g key={place.stretch.id} transform={`translate(${x(place)} ${y(place)})`}>
+              <StretchMark place={place} {...props} />
             </g>
           ))}
         </svg>
@@ -67,21 +73,24 @@ function Legend({ hasVoltage }: { hasVoltage: boolean }) {
   );
 }
 
-function BusMark({ place, live, ceilingPu, selected, select }: Omit<Props, "feeder"> & { place: Place }) {
-  const { bus, upstream } = place;
-  const pu = live.pu?.get(bus.id);
-  const band = live.pu ? voltageBand(pu, ceilingPu) : "normal";
-  const abreast = Math.min(ABREAST, bus.inverters.length);
+function StretchMark({ place, live, ceilingPu, selected, select }: Omit<Props, "feeder"> & { place: Place }) {
+  const { stretch, upstream } = place;
+  const heard = stretch.buses.flatMap((bus) => live.pu?.get(bus.id) ?? []);
+  const pu = heard.length > 0 ? Math.max(...heard) : undefined;
+  const isWhole = !live.pu || heard.length === stretch.buses.length;
+  const band = pu !== undefined && pu > ceilingPu ? "over" : isWhole ? "normal" : "unheard";
+  const others = stretch.buses.length > 1 ? `, and ${stretch.buses.length - 1} beyond it` : "";
+  const abreast = Math.min(ABREAST, stretch.inverters.length);
   return (
     <>
       {!upstream && <path class="head" d="M-14 -11v22M-14 0H0" />}
       <circle class={`bus ${band}`} r={5}>
-        <title>{`Bus ${bus.id}, at controller ${bus.controller}`}</title>
+        <title>{`Bus ${stretch.id}, at controller ${stretch.controller}${others}`}</title>
       </circle>
       <text class={band} y={upstream ? -10 : -15}>
-        {live.pu ? number(pu, 3) : bus.id}
+        {live.pu ? number(pu, 3) : stretch.id}
       </text>
-      {bus.inverters.map((inverter, at) => (
+      {stretch.inverters.map((inverter, at) => (
         <rect
           class={`inverter ${inverterState(inverter, live)} ${inverter.id === selected ? "selected" : ""}`}
           x={((at % ABREAST) - abreast / 2) * PITCH + 1}
@@ -100,10 +109,10 @@ function BusMark({ place, live, ceilingPu, selected, select }: Omit<Props, "feed
 
 /** Each lane is as deep as its fullest bus. The last of `laneTops` is the bottom. */
 function measure(feeder: Feeder) {
-  const places = layOut(feeder.buses);
+  const places = layOut(stretchesOf(feeder.buses));
   const depths: number[] = [];
-  for (const { bus, lane } of places) {
-    depths[lane] = Math.max(depths[lane] ?? 0, 36 + PITCH * Math.ceil(bus.inverters.length / ABREAST));
+  for (const { stretch, lane } of places) {
+    depths[lane] = Math.max(depths[lane] ?? 0, 36 + PITCH * Math.ceil(stretch.inverters.length / ABREAST));
   }
   return { places, laneTops: depths.reduce((tops, depth) => [...tops, tops.at(-1)! + depth], [MARGIN + 4]) };
 }
