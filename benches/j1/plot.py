@@ -39,7 +39,7 @@ def main(out, *runs):
     voltage.axhline(LIMIT_PU, color="black", linestyle=":", linewidth=1, label="the limit")
     voltage.set(ylabel="highest bus voltage, per unit")
     output.set(xlabel="seconds", ylabel="solar output, kW", ylim=0)
-    figure.legend(loc="outside upper center", ncols=len(runs) + 1, frameon=False)
+    figure.legend(loc="outside upper center", ncols=3, frameon=False)
     figure.savefig(out, dpi=90)
 
 

@@ -22,7 +22,7 @@ FEWEST_POLES = 2
 Element = namedtuple("Element", "name bus kw kvar connection")
 
 
-def main(master, out, feeder, controllers, solar, solar_kw, seed):
+def main(master, out, feeder, controllers, solar, solar_kw, solar_on_primary, seed):
     model.load(master)
     loads = [_element(dss.Loads.kW(), dss.Loads.kvar()) for _ in model.each(dss.Loads)]
     existing = [_element(min(dss.PVsystems.Pmpp(), dss.PVsystems.kVARated()), 0) for _ in model.each(dss.PVsystems)]
@@ -30,6 +30,8 @@ def main(master, out, feeder, controllers, solar, solar_kw, seed):
     buses = set(radial.buses)
     loads, existing = ([element for element in kind if element.bus in buses] for kind in (loads, existing))
     customers = [load for load in loads if load.bus != radial.head]
+    if solar_on_primary:
+        customers = [_on_the_primary(customer, radial) for customer in customers]
     inverters = existing + _rooftops(customers, solar, solar_kw, seed, {inverter.name for inverter in existing})
     poles, owners = _place_controllers(radial, inverters, controllers)
 
@@ -66,6 +68,14 @@ def _element(kw, kvar):
     kv, conn = dss.Properties.Value("kv"), dss.Properties.Value("conn").strip()
     connection = f"bus1={terminal} phases={dss.CktElement.NumPhases()} kv={kv} conn={conn}"
     return Element(name, model.bus_of(terminal), kw, kvar, connection)
+
+
+def _on_the_primary(customer, radial):
+    """At the nearest bus upstream that has the feeder's own voltage, on all of that bus's phases."""
+    bus = customer.bus
+    while not math.isclose(model.base_kv(bus), radial.base_kv, rel_tol=0.1):
+        bus, _ = radial.lines[bus]
+    return customer._replace(bus=bus, connection="")
 
 
 def _rooftops(customers, count, kw, seed, taken):

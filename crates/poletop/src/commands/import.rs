@@ -29,6 +29,9 @@ pub struct Opendss {
     /// The rating of each
     #[arg(long, value_name = "KW", default_value_t = 5.0)]
     solar_kw: f64,
+    /// Connect them on the primary side of their service transformers, as a model with no secondaries would
+    #[arg(long)]
+    solar_on_primary: bool,
     /// One seed gives one placement
     #[arg(long, default_value_t = 1)]
     seed: u64,

@@ -75,6 +75,18 @@ fn a_seed_places_the_solar() {
 }
 
 #[test]
+fn solar_on_the_primary_is_behind_no_transformer() {
+    let trial = Trial::empty();
+    let is_behind_one = |options: &[&str]| {
+        succeeded(import(&trial, "", options));
+        let grid = Grid::load(&trial.path("grid")).unwrap();
+        let inverters = cells(&grid, "inverter", ["id", "bus"]);
+        inverters.iter().any(|[id, bus]| id.starts_with("pv") && ["farm", "packhouse"].contains(bus))
+    };
+    assert!(is_behind_one(&["--solar", "14"]) && !is_behind_one(&["--solar", "14", "--solar-on-primary"]));
+}
+
+#[test]
 fn loops_islands_and_bad_models_are_reported() {
     let trial = Trial::empty();
     let output = import(&trial, "Close Line.tie 1\nOpen Line.s1 1", &[]);
