@@ -44,8 +44,21 @@ At 200 controllers, with three seeds on harsh links:
 | 40 ms | 419 | 371 to 379 | 178, 213, 216 |
 | 70 ms | 394 | 351 to 353 | 557, 884, 486 |
 
-So it is 70 where the round trip is shorter than that, and 40 elsewhere.
+So it is 70 on quick links, and shorter on slow ones.
 
 **A wrong guess.** We thought that the fail-safes on harsh links were leases that lapse while answers are lost. Sending *every* answer twice
 cost a third more bytes at the head and left them as they were: 146, 176 and 83 inverter-seconds against 90, 159 and 239. They are more likely
 a burst of loss on the way *up*, which ages the whole feeder. Only more frames into the head would help that.
+
+That was so. On that feeder alone (`harsh`, 300 s, three seeds), by the gaps between resends:
+
+| gaps, ms | inverter-seconds in fail-safe, of 240,000 | frames/s |
+| --- | --- | --- |
+| 40 | 734, 797, 693 | 333 |
+| 40, with three times the budget | 680, 627, 766 | 333 |
+| 40, overdue at one deviation in place of three | 878, 381, 398 | 385 |
+| **six of 16, then 40** (kept) | 213, 296, 278 | 358 |
+| twelve of 16, then 40: the budget runs out | 984, 254, 375 | 380 |
+| twelve of 8, with twice the budget | 322, 151, 111 | 408 |
+
+The code as kept, which differs only in when it reads the round trip, gave 501, 257 and 278. The links here lose a run of *packets*. Against a fade of fixed *length* a volley would gain nothing, and lose little.

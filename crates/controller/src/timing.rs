@@ -51,6 +51,10 @@ pub const RESEND: Duration = ms(40);
 pub const FIRST_URGENT_RESEND: Duration = ms(70);
 /// The second copy of a frame comes within this of the first, and is not a request to answer again.
 pub const TWIN: Duration = ms(15);
+pub const SLOW_ROUND_TRIP: Duration = ms(170);
+/// On a slow link, so many resends go this close together: just far enough apart that each is answered.
+pub const VOLLEY: u8 = 6;
+pub const VOLLEY_GAP: Duration = ms(16);
 /// The least time between two unscheduled passes over one part.
 pub const PROMPT_GAP: Duration = ms(10);
 /// The least time between two passes for steps in values. A step in the weather reaches a site's devices over a whole

@@ -81,7 +81,7 @@ impl Node {
             inputs: part.inputs.clone(),
             outputs: part.outputs.clone(),
         });
-        let neighbour = |site| Neighbour::new(now, site, slice);
+        let neighbour = |site| Neighbour::new(site, slice, out);
         let downlink = |child: &poletop_plan::Neighbour| {
             Downlink::new(now, neighbour(child.site), Channel { plan, child: child.position })
         };

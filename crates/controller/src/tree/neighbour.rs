@@ -18,6 +18,8 @@ pub struct Neighbour {
     pub holder: Option<(Remote, Epoch)>,
     /// At first, when the part started.
     pub heard: Instant,
+    /// To the holder when it was last heard; at first, to the home.
+    pub round_trip: Duration,
 }
 
 #[derive(PartialEq, Eq)]
@@ -29,8 +31,9 @@ pub enum Verdict {
 }
 
 impl Neighbour {
-    pub fn new(now: Instant, site: SiteId, slice: &Slice) -> Neighbour {
-        let mut neighbour = Neighbour { site, hosts: Vec::new(), holder: None, heard: now };
+    pub fn new(site: SiteId, slice: &Slice, out: &Outside) -> Neighbour {
+        let round_trip = out.peers.round_trip(site.home());
+        let mut neighbour = Neighbour { site, hosts: Vec::new(), holder: None, heard: out.now, round_trip };
         neighbour.follow(slice);
         neighbour
     }
@@ -62,9 +65,9 @@ impl Neighbour {
         }
     }
 
-    pub fn take(&mut self, now: Instant, sender: Remote, epoch: Epoch) {
+    pub fn take(&mut self, sender: Remote, epoch: Epoch, out: &Outside) {
         self.holder = Some((sender, epoch));
-        self.heard = now;
+        (self.heard, self.round_trip) = (out.now, out.peers.round_trip(sender.controller));
     }
 
     pub fn is_held_by(&self, controller: ControllerId) -> bool {
@@ -77,10 +80,6 @@ impl Neighbour {
 
     /// By the standards of this link.
     pub fn is_recent(&self, moment: Instant, out: &mut Outside) -> bool {
-        !out.due(moment + patience(out.pace.between_frames(), self.round_trip(out)))
-    }
-
-    pub fn round_trip(&self, out: &Outside) -> Duration {
-        out.peers.round_trip(self.holder.map_or(self.site.home(), |(holder, _)| holder.controller))
+        !out.due(moment + patience(out.pace.between_frames(), self.round_trip))
     }
 }

@@ -50,7 +50,7 @@ impl Node {
                 };
                 self.prompted |= change == Change::Rows || frame.flags.contains(Flags::URGENT);
                 self.stepped |= frame.flags.contains(Flags::STEP);
-                downlink.child.take(now, choice, frame.epoch);
+                downlink.child.take(choice, frame.epoch, host.out);
                 downlink.frame = Some(Incoming { choice, oldest, flags: frame.flags });
                 downlink.owed = true;
             }

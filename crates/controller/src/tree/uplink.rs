@@ -1,6 +1,7 @@
 //! A node's channel to its parent.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use poletop_device::Epoch;
 use poletop_engine::Rows;
@@ -8,7 +9,7 @@ use poletop_engine::Rows;
 use super::neighbour::{Neighbour, Verdict};
 use super::pacing::{AnswerTime, Bucket};
 use crate::outside::Outside;
-use crate::timing::{EASY_TICK, FIRST_URGENT_RESEND, LEASE, RESEND, TWIN, YOUNG};
+use crate::timing::{EASY_TICK, FIRST_URGENT_RESEND, LEASE, RESEND, SLOW_ROUND_TRIP, TWIN, VOLLEY, VOLLEY_GAP, YOUNG};
 use crate::wire::{Channel, Flags, Frame, Message};
 use crate::{Instant, Remote};
 
@@ -28,6 +29,8 @@ pub struct Uplink {
     /// The urgent choice that is not answered yet.
     pressing: Option<u64>,
     resend_at: Option<Instant>,
+    /// Since the last answer.
+    resent: u8,
     resends: Bucket,
     twins: Bucket,
     answer_time: AnswerTime,
@@ -70,6 +73,7 @@ impl Uplink {
             unanswered: VecDeque::new(),
             pressing: None,
             resend_at: None,
+            resent: 0,
             resends: Bucket::for_resends(),
             twins: Bucket::for_twins(),
             answer_time: AnswerTime::new(),
@@ -125,13 +129,22 @@ impl Uplink {
         if !out.due(at) {
             return;
         }
-        // On a quick link it pays to wait for the resend's answer. On a slow one only many copies outlast a burst.
-        let is_quick = self.pressing.is_none() && self.parent.round_trip(out) < FIRST_URGENT_RESEND;
-        let gap = if is_quick { FIRST_URGENT_RESEND } else { RESEND };
-        self.resend_at = self.resends.take_for(out.now, &latest.rows.bytes).then_some(out.now + gap);
+        self.resent = self.resent.saturating_add(1);
+        let next = out.now + self.resend_gap();
+        self.resend_at = self.resends.take_for(out.now, &latest.rows.bytes).then_some(next);
         if let Some(next) = self.resend_at {
             self.transmit(Copies::Again, out);
             out.due(next);
+        }
+    }
+
+    /// On a quick link it pays to wait for the resend's answer. On a slow one there is no time for that, and only many
+    /// copies get through a burst of loss before the whole tree's leases run out.
+    fn resend_gap(&self) -> Duration {
+        match self.pressing {
+            None if self.parent.round_trip < SLOW_ROUND_TRIP => FIRST_URGENT_RESEND,
+            None if self.resent <= VOLLEY => VOLLEY_GAP,
+            _ => RESEND,
         }
     }
 
@@ -145,8 +158,8 @@ impl Uplink {
         if verdict != Verdict::New {
             return false;
         }
-        self.parent.take(out.now, sender, frame.epoch);
-        self.answered = out.now;
+        self.parent.take(sender, frame.epoch, out);
+        (self.answered, self.resent) = (out.now, 0);
         self.is_asked_to_ease = frame.flags.contains(Flags::CROWDED) && out.now - frame.oldest.before(out.now) < YOUNG;
         if let Some(&(_, sent)) = self.unanswered.iter().find(|&&(number, _)| number == choice) {
             self.answer_time.observe(out.now - sent);
@@ -168,7 +181,7 @@ impl Uplink {
             .is_some_and(|(last, _)| (last.controller, last.boot) == (caller.controller, caller.boot));
         if is_holder || self.parent.judge(caller, epoch, out) == Verdict::New {
             if !is_holder {
-                self.parent.take(out.now, caller, epoch);
+                self.parent.take(caller, epoch, out);
             }
             self.transmit(Copies::Again, out);
         }
