@@ -20,6 +20,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Pacing: a wave, against sending news at once](pacing.md)
 - [Control quality, steps, and what `explain` predicts](control-quality.md)
 - [The busiest board, and half of Central's bytes](busiest-board.md)
+- [Why two programs do not settle](settling.md)
 - [What a reading costs: waking up](wake-ups.md)
 - [Rehoming: the device is the witness](rehoming.md)
 - [How slices spread, and how a plan replaces another](slices.md)
@@ -55,6 +56,8 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Running on real processes](runner.md)
 - [The first working version](first-working.md)
 - [The peers, and how fair they are](peers.md)
+- [Timing other programs, and the largest feeder](timing-steps.md)
+- [The trade-offs again, on three new seeds](trade-offs.md)
 - [Lakeshore on real machines](real-machines.md)
 - [Half an hour at full load](soak.md)
 

@@ -56,6 +56,7 @@ that cuts before the limit is reached, and that would change the workload.
 
 In `thermal-readings` and `backstop-readings` power is played back, so the loop is open. One inverter steps every 2 s, and
 `benches/analysis readings` counts from the moment that its device took the reading. With 28 steps a run, p99 is the slowest.
+(These scenarios have since been given [more steps](timing-steps.md).)
 Played readings have no noise, so the detector never misses one; a step lost in the noise waits for ticks.
 
 | | p50, ms | p99, ms | hops, at 25 ms each |
@@ -82,8 +83,8 @@ The table has the slower of two falls, from the sun to the last setpoint, in ms.
 
 Several options help from calm, and none clearly helps in the benchmark's own scenarios, so nothing was changed. There
 neither loop has settled when the sun falls: under `backstop`, readings were still swinging by up to 3 kW. The detector is
-built to stop being surprised by oscillation, which is probably why no budget helps. Why the loops do not settle with inverters
-that respond in 1 ms was not looked into; both programs hand out the whole error in each round.
+built to stop being surprised by oscillation, which is probably why no budget helps. That the loops do not settle with inverters
+that respond in 1 ms is the programs' own doing: see [settling](settling.md).
 
 ## `explain`
 
