@@ -8,7 +8,9 @@ from .results import counting, grouped
 
 # Two one-way delays on standard links, at p99.
 TWO_HOPS_MS = 58
+DEADLINE_MS = 1000
 UNANSWERED_MS = 3000
+QUICKEST_MS = 0.5
 
 
 def new_figure(rows, columns, size, **options):
@@ -28,6 +30,24 @@ def draw_all(runs, folder):
     return drawn
 
 
+def _plain_numbers(*scales):
+    """Not powers of ten."""
+    for scale in scales:
+        scale.set_major_formatter(lambda value, _: f"{value:,g}")
+
+
+def _mark(axis, text, x=None, y=None):
+    """A dotted line, with its name on it."""
+    style = dict(color="grey", linestyle=":", linewidth=1)
+    words = dict(color="grey", fontsize=7, ha="right", textcoords="offset points")
+    if y is None:
+        axis.axvline(x, **style)
+        axis.annotate(text, (x, 0), (-2, 4), ("data", "axes fraction"), rotation=90, va="bottom", **words)
+    else:
+        axis.axhline(y, **style)
+        axis.annotate(text, (1, y), (0, 2), ("axes fraction", "data"), va="bottom", **words)
+
+
 def _label(run):
     return run.contender + " (simulated)" * run["simulated"] + " (void)" * run.void
 
@@ -40,24 +60,29 @@ def _by_contender(runs, scenario):
 
 
 def reactions(runs):
-    wanted = [("healthy", "healthy"), ("faults-scattered", "fault_hit"), ("harsh", "healthy")]
-    panels = [(name, kind, groups) for name, kind in wanted if (groups := _by_contender(runs, name))]
+    wanted = [
+        ("No failure", "healthy", "healthy"),
+        ("Feeders hit as 3% fail", "faults-scattered", "fault_hit"),
+        ("Harsh links", "harsh", "healthy"),
+    ]
+    panels = [(title, kind, groups) for title, name, kind in wanted if (groups := _by_contender(runs, name))]
     if not panels:
         return None
     figure, axes = new_figure(1, len(panels), (4.2 * len(panels), 4), sharey=True)
-    for axis, (name, kind, groups) in zip(axes, panels):
+    for axis, (title, kind, groups) in zip(axes, panels):
         for its in groups:
             times = sorted(ms for run in its for ms in run[f"reaction_ms.{kind}.all"])
             count = sum(run[f"reaction_ms.{kind}.count"] for run in its)
             # Unanswered episodes keep the line up, out to the right edge.
             shares = [100 * (count - index) / max(count, 1) for index in range(len(times) + 1)]
-            axis.step(times + [UNANSWERED_MS], shares, label=f"{_label(its[0])}, {count:,} episodes")
-        for ms in (TWO_HOPS_MS, 1000):
-            axis.axvline(ms, color="grey", linestyle=":", linewidth=1)
-        title = f"{name}, {groups[0][0].size:,} controllers"
-        axis.set(xscale="log", yscale="log", xlim=(20, UNANSWERED_MS), title=title)
-        axis.set_xlabel("reaction, ms (dotted: two hops; the deadline)")
-        axis.legend(fontsize=7, loc="upper center", bbox_to_anchor=(0.5, -0.2))
+            label = f"{_label(its[0])}, {count:,} episodes"
+            axis.step([0, *times, UNANSWERED_MS], [100, *shares], label=label)
+        title = f"{title}, {groups[0][0].size:,} controllers"
+        axis.set(xscale="log", yscale="log", xlim=(QUICKEST_MS, UNANSWERED_MS), title=title, xlabel="reaction, ms")
+        _mark(axis, "two standard hops", x=TWO_HOPS_MS)
+        _mark(axis, "the deadline", x=DEADLINE_MS)
+        _plain_numbers(axis.xaxis, axis.yaxis)
+        axis.legend(fontsize=8, loc="upper center", bbox_to_anchor=(0.5, -0.15))
     axes[0].set_ylabel("% of episodes at least this slow")
     return figure
 
@@ -74,13 +99,17 @@ def timelines(by_label):
         down.step(times, timeline["down"], color="grey", where="post")
         failsafe.step(times, timeline["failsafe"], label=label, where="post")
         episodes = timeline["episodes"]
-        reactions_ms = [UNANSWERED_MS if ms is None else ms for _, ms in episodes]
-        reaction.scatter([at for at, _ in episodes], reactions_ms, s=5)
+        reactions_ms = [UNANSWERED_MS if ms is None else max(ms, QUICKEST_MS) for _, ms in episodes]
+        reaction.scatter([at for at, _ in episodes], reactions_ms, s=7, alpha=0.7, linewidths=0)
     down.set(ylabel="controllers\ndown", title="Through mass reboots")
-    failsafe.set_ylabel("inverters in\nfail-safe")
-    failsafe.legend()
-    reaction.axhline(1000, color="grey", linestyle=":", linewidth=1)
-    reaction.set(ylabel="reaction, ms\n(3,000: unanswered)", yscale="log", xlabel="seconds", xlim=(0, None))
+    failsafe.set(ylabel="inverters in\nfail-safe", ylim=(-0.5, max(10, failsafe.get_ylim()[1])))
+    failsafe.locator_params("y", integer=True)
+    failsafe.legend(loc="upper right")
+    reaction.set(ylabel="reaction, ms", yscale="log", ylim=(0.8 * QUICKEST_MS, 1.5 * UNANSWERED_MS))
+    reaction.set(xlabel="seconds (an unanswered episode is drawn at 3,000 ms)", xlim=(0, None))
+    _mark(reaction, "the deadline", y=DEADLINE_MS)
+    _plain_numbers(reaction.yaxis)
+    figure.align_ylabels()
     return figure
 
 
@@ -89,13 +118,21 @@ def churn(runs):
     if not bars:
         return None
     bars.sort(key=lambda bar: bar[1][0].contender)
-    figure, [axis] = new_figure(1, 1, (7, 1 + 0.3 * len(bars)))
+    figure, [axis] = new_figure(1, 1, (8, 1.2 + 0.4 * len(bars)))
     rates = [statistics.median(run["total_bytes"] / run["seconds"] / 1000 for run in its) for _, its in bars]
+    held = {its[0].contender: rate for (name, its), rate in zip(bars, rates) if name == "held"}
+
+    def amount(name, its, rate):
+        base = name != "held" and held.get(its[0].contender)
+        return f" {rate:,.0f}" + (f": {rate / base:.2f} times" if base else "")
+
     labels = [f"{_label(its[0])}: {name}" for name, its in bars]
     colours = ["grey" if name == "held" else "C0" for name, _ in bars]
-    axis.bar_label(axis.barh(labels, rates, color=colours), fmt=" %.0f")
+    amounts = [amount(*bar, rate) for bar, rate in zip(bars, rates)]
+    axis.bar_label(axis.barh(labels, rates, color=colours), amounts)
+    axis.margins(x=0.25)
     axis.invert_yaxis()
-    axis.set(xlabel="kB/s on all links", title="Held over the limit, and oscillating about it")
+    axis.set(xlabel="kB/s on all links", title="Every feeder held over its limit, and oscillating about it")
     return figure
 
 
@@ -103,21 +140,34 @@ def cost(runs):
     healthy = [run for run in runs if run.scenario == "healthy"]
     if len({run.size for run in healthy}) < 2:
         return None
+    # Each figure's title, unit and target.
     panels = {
-        "reaction_ms.healthy.p99": "reaction p99, ms",
-        "controller.pole_bytes_per_s.median": "median pole, bytes/s",
-        "controller.bytes_per_s.max": "busiest node, bytes/s",
-        "controller.frames_in_per_s.max": "busiest node, frames/s",
+        "reaction_ms.healthy.p99": ("reaction p99, ms", 1, 100),
+        "controller.frames_in_per_s.max": ("busiest node, frames/s", 1, 400),
+        "controller.bytes_per_s.max": ("busiest node, kB/s", 1000, None),
+        "controller.pole_bytes_per_s.median": ("median pole, kB/s", 1000, 3),
+        "controller.cpu_share.median": ("median controller, % of a core", 0.01, 1),
+        "controller.rss_mb.median": ("median controller, MB", 1, 15),
     }
-    figure, axes = new_figure(2, 2, (8, 5.5), sharex=True)
-    for axis, (path, title) in zip(axes, panels.items()):
-        for its in grouped(healthy, lambda run: (run.contender, run.sim)).values():
-            sizes = sorted(grouped([run for run in its if run[path] is not None], lambda run: run.size).items())
-            medians = [statistics.median(run[path] for run in counting(same)) for _, same in sizes]
-            axis.plot([size for size, _ in sizes], medians, marker="o", label=_label(counting(its)[0]))
-        ticks = sorted({run.size for run in healthy})
-        axis.set(xscale="log", title=title, xticks=ticks, xticklabels=ticks, ylim=(0, 1.1 * axis.get_ylim()[1]))
+    figure, axes = new_figure(2, 3, (11, 5.5), sharex=True)
+    ticks = sorted({run.size for run in healthy})
+    for axis, (path, (title, unit, target)) in zip(axes, panels.items()):
+        for colour, its in enumerate(grouped(healthy, lambda run: (run.contender, run.sim)).values()):
+            _plot_by_size(axis, its, path, unit, f"C{colour}")
+        if target:
+            _mark(axis, "target", y=target)
+        axis.set(xscale="log", title=title, xticks=ticks, ylim=(0, 1.15 * max(axis.get_ylim()[1], target or 0)))
+        _plain_numbers(axis.xaxis)
         axis.minorticks_off()
-    figure.supxlabel("controllers")
-    axes[0].legend()
+    figure.supxlabel("controllers" + " (hollow: void)" * any(run.void for run in healthy), fontsize=9)
+    figure.legend(*axes[0].get_legend_handles_labels(), loc="outside upper center", ncols=4)
     return figure
+
+
+def _plot_by_size(axis, runs, path, unit, colour):
+    by_size = grouped([run for run in runs if run[path] is not None], lambda run: run.size)
+    sizes = sorted(by_size)
+    medians = [statistics.median(run[path] / unit for run in counting(by_size[size])) for size in sizes]
+    axis.plot(sizes, medians, color=colour, label=_label(counting(runs)[0]))
+    fills = ["white" if counting(by_size[size])[0].void else colour for size in sizes]
+    axis.scatter(sizes, medians, facecolors=fills, edgecolors=colour, zorder=3)

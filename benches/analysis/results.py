@@ -105,11 +105,12 @@ def headline(runs):
 
     def tell(its):
         scenario = "healthy" if any(run.scenario == "healthy" for run in its) else its[0].scenario
-        chosen = counting([run for run in its if run.scenario == scenario])
+        size = max(run.size for run in its if run.scenario == scenario)
+        chosen = counting([run for run in its if (run.scenario, run.size) == (scenario, size)])
         times = [ms for run in chosen for ms in _own_times(run) or []]
         reaction = tell_spread(spread(times)) if times else f"p99 {median(chosen, 'reaction_ms.healthy.p99')} ms"
         return (
-            f"{its[0].contender} {scenario}: {reaction},"
+            f"{its[0].contender} {scenario}, {size:,}: {reaction},"
             f" busiest {median(chosen, 'controller.bytes_per_s.max', 1000)} kB/s,"
             f" {median(chosen, 'total_bytes', 1e6)} MB in all, {sum(run.void for run in its)} of {len(its)} void"
         )

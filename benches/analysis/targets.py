@@ -120,8 +120,8 @@ TARGETS = [
 
 
 def table(runs):
-    """In Markdown, with a section for each size."""
-    settings = sorted(grouped(runs, lambda run: (run.sim, run.size)).items())
+    """In Markdown, with a section for each size, the largest first."""
+    settings = sorted(grouped(runs, lambda run: (run.sim, run.size)).items(), key=lambda it: (it[0][0], -it[0][1]))
     key = "Each figure is the median run, with the highest in brackets. **Bold** misses its target in some run."
     return "\n\n".join([key] + [_section(sim, size, its) for (sim, size), its in settings]) + "\n"
 
