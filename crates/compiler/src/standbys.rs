@@ -2,12 +2,15 @@
 //!
 //! A storm takes a run of poles, or all of them, and a fire takes a substation. So the first standby is of the site's
 //! own kind, and can carry its traffic, and the second is of the other kind.
+//!
+//! Three failures can still take a pole, its partner and its head. So a pole has a last host, the *reserve*: the
+//! substation controller that would take its head's own site, and then takes up the head's watch as well.
 
 use crate::roster::{Roster, Site};
 
-const STANDBYS: usize = 2;
+pub const STANDBYS: usize = 2;
 
-/// For each site: its home, then its standbys.
+/// For each site: its home, then its standbys, then any reserve.
 pub fn hosts(roster: &Roster) -> Vec<Vec<Site>> {
     let mut hosts: Vec<Vec<Site>> = (0..roster.controllers.len() as Site).map(|site| vec![site]).collect();
     let mut duties = vec![0; hosts.len()];
@@ -30,6 +33,12 @@ pub fn hosts(roster: &Roster) -> Vec<Vec<Site>> {
                     duties[standby as usize] += 1;
                 }
             }
+        }
+        for &pole in &poles {
+            let own = &hosts[pole as usize];
+            let reserve = own.get(STANDBYS).and_then(|&last| hosts[last as usize].get(1)).copied();
+            let reserve = reserve.filter(|reserve| substations.contains(reserve) && !own.contains(reserve));
+            hosts[pole as usize].extend(reserve);
         }
     }
     hosts

@@ -70,6 +70,8 @@ impl Controller {
                 counters: Counters::default(),
                 tracing: config.trace,
                 behind: false,
+                shaken_until: now,
+                away: BTreeSet::new(),
                 numbered: 0,
                 revoked: Revocation::default(),
                 capture: Capture::new(me, config.boot),
@@ -142,15 +144,17 @@ impl Controller {
             Message::Ping(stamp) => {
                 out.send(from, Message::Pong(stamp));
                 // It may be about to take a site from us for want of one heartbeat.
-                self.sites.values().for_each(|site| site.send_heartbeat(from, false, out));
+                self.sites.values().for_each(|site| site.send_heartbeat(from, true, out));
             }
             Message::Seek(site, stamp) => {
-                if self.sites.get(&site).is_some_and(Site::is_held) {
-                    out.send(from, Message::Found(site, stamp));
+                if let Some(is_staying) = self.sites.get(&site).and_then(|site| site.is_staying(out)) {
+                    out.send(from, Message::Found { site, stamp, is_staying });
                 }
             }
-            Message::Found(_, stamp) if out.now - stamp.before(out.now) > USELESS_ROUND_TRIP => {}
-            Message::Found(neighbour, _) => self.sites.values_mut().for_each(|site| site.hear_found(from, neighbour)),
+            Message::Found { stamp, .. } if out.now - stamp.before(out.now) > USELESS_ROUND_TRIP => {}
+            Message::Found { site: neighbour, is_staying, .. } => {
+                self.sites.values_mut().for_each(|site| site.hear_found(from, neighbour, is_staying));
+            }
             Message::Have(theirs) => self.stock.hear_have(from, theirs, out),
             Message::HaveStill { digest, newest } => self.stock.hear_have_still(from, digest, newest, out),
             Message::Stocked { is_empty, newer } => self.stock.hear_stocked(from, is_empty, &newer, out),
@@ -318,6 +322,7 @@ impl Controller {
         }
         self.out.now = now;
         if now >= self.next_tick {
+            self.out.note_lateness(now - self.next_tick);
             self.out.pace = Pace::of(self.sites.values().flat_map(Site::nodes).map(|node| node.demand(now)));
             let period = self.out.pace.period;
             let missed = (now - self.next_tick).as_micros() / period.as_micros();

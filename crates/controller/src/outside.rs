@@ -1,12 +1,14 @@
 //! All that the pieces of a controller share: the time, the peers, and what is to be done.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
+use std::time::Duration;
 
 use poletop_plan::{ControllerId, Revocation};
 
 use crate::inspect::Capture;
 use crate::pace::Pace;
 use crate::peers::Peers;
+use crate::timing::{QUIET, SIGN_OF_LIFE};
 use crate::wire::Message;
 use crate::{Action, Counters, Instant, Trace};
 
@@ -24,6 +26,10 @@ pub struct Outside {
     pub tracing: bool,
     /// There are signs that a newer slice exists.
     pub behind: bool,
+    /// This controller was lately held up, and until then does not hold silence against others.
+    pub shaken_until: Instant,
+    /// Of the controllers whose sites this one may host, those that do not hold their own.
+    pub away: BTreeSet<ControllerId>,
     pub numbered: u64,
     /// By the newest slice.
     pub revoked: Revocation,
@@ -37,6 +43,13 @@ impl Outside {
             self.wake = self.wake.min(deadline);
         }
         deadline <= self.now
+    }
+
+    /// A holder that was as late would have seemed gone to its devices.
+    pub fn note_lateness(&mut self, late: Duration) {
+        if late > QUIET - SIGN_OF_LIFE {
+            self.shaken_until = self.now + QUIET;
+        }
     }
 
     /// One counter serves the whole boot, so a site that leaves and comes back never repeats a number.

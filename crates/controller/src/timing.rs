@@ -77,10 +77,15 @@ pub const STAGGER: Duration = ms(60);
 pub const SIGN_OF_LIFE: Duration = ms(230);
 /// A holder that its devices have not heard for this long is gone.
 pub const QUIET: Duration = ms(310);
+/// Each late heartbeat makes a standby wait this much longer for a live holder. It pings for the second half of that.
+pub const DOUBT: Duration = ms(90);
+pub const LONGEST_DOUBT: Duration = ms(350);
+/// A standby that is itself running late waits no longer than this for a holder that its devices do not hear.
+pub const LONGEST_SHAKEN: Duration = ms(1_000);
 /// With no device to ask, a standby pings a silent holder for this much longer.
 pub const NO_WITNESS: Duration = ms(200);
-/// A holder that has been out of touch this long asks to be relieved. A neighbour's takeover is over well before.
-pub const STRANDED: Duration = ms(1_000);
+/// A holder that has been out of touch this long asks to be relieved. A neighbour's takeover is over by then.
+pub const STRANDED: Duration = ms(700);
 /// A host this far from a neighbour could not keep a lease alive, so nothing is gained by moving a site to it.
 pub const USELESS_ROUND_TRIP: Duration = ms(1_500);
 /// A site that nobody has held yet is left to its home for this long.

@@ -79,7 +79,12 @@ pub enum Message {
 
     /// Answered by `Found` with the same stamp, and only by the site's holder.
     Seek(SiteId, Stamp),
-    Found(SiteId, Stamp),
+    Found {
+        site: SiteId,
+        stamp: Stamp,
+        /// It is not about to lose the site, so its neighbours may move to be with it.
+        is_staying: bool,
+    },
 
     /// `Have` in short, for when nothing is thought to be amiss. Answered only if the receiver's slices differ.
     HaveStill {

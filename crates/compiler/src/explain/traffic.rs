@@ -8,6 +8,7 @@ use super::costs::Links;
 use crate::layout::Layout;
 use crate::place::Pass;
 use crate::roster::{Controller, Site};
+use crate::standbys::STANDBYS;
 
 // How controllers use the network.
 pub const TICK_MS: f64 = 200.0;
@@ -138,7 +139,7 @@ fn frames(layout: &Layout, paces: &[f64]) -> Flows {
 }
 
 /// They ride with frames where they can. The rest go at every tick if other sites depend on this one, or to its first
-/// standby if none rides.
+/// standby if none rides. A reserve gets only those that ride.
 fn add_heartbeats(layout: &Layout, paces: &[f64], flows: &mut Flows) {
     let edges = edges(layout);
     let is_host = |site: Site, host| layout.hosts[site as usize].contains(&host);
@@ -146,7 +147,7 @@ fn add_heartbeats(layout: &Layout, paces: &[f64], flows: &mut Flows) {
     for ((hosts, &pace), site) in layout.hosts.iter().zip(paces).zip(0..) {
         let rides = |host: Site| edges.contains(&(site, host)) || edges.contains(&(host, site));
         let lookout = hosts.get(1).filter(|_| !hosts.iter().any(|&host| rides(host)));
-        for &host in hosts {
+        for (_, &host) in hosts.iter().enumerate().filter(|&(rank, &host)| rank <= STANDBYS || rides(host)) {
             let is_fast = rides(host) || depended_on.contains(&site) || lookout == Some(&host) || pace < TICKS_PER_S;
             let per_s = if is_fast { pace } else { SLOW_HEARTBEATS_PER_S };
             let flow = flows.entry((site, host)).or_default();

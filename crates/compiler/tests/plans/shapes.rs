@@ -74,7 +74,7 @@ fn each_site_has_two_standbys_in_its_area_and_no_pole_has_many_duties() {
     let areas: BTreeMap<_, _> = (0..200).map(|row| (ControllerId::of(sheet.cell(row, 0)), area(row))).collect();
     let mut hosted = BTreeMap::<ControllerId, usize>::new();
     for label in plan.slices.iter().map(|slice| &slice.label) {
-        assert_eq!((label.hosts[0], BTreeSet::from_iter(&label.hosts).len()), (label.site.home(), 3));
+        assert_eq!((label.hosts[0], BTreeSet::from_iter(&label.hosts).len()), (label.site.home(), label.hosts.len()));
         assert!((1..=3).contains(&label.depots.len()));
         for holder in label.hosts.iter().chain(&label.depots) {
             assert_eq!(areas[holder], areas[&label.site.home()]);
@@ -88,6 +88,7 @@ fn each_site_has_two_standbys_in_its_area_and_no_pole_has_many_duties() {
     // Neither a storm that takes every pole nor a fire that takes the substation leaves a site with no host.
     for hosts in plan.slices.iter().map(|slice| &slice.label.hosts) {
         assert!((1..=2).contains(&hosts.iter().filter(|host| poles.contains(host)).count()));
+        assert_eq!(hosts.len(), if poles.contains(&hosts[0]) { 4 } else { 3 }, "a pole also has a reserve");
     }
 }
 

@@ -32,8 +32,12 @@ impl Devices {
         for device in self.devices.iter_mut().filter(|device| !device.is_leaving) {
             device.claim.withdraw().and_then(|channel| self.by_channel.remove(&channel));
         }
+        // With no witness there has been no link to hear. With one, a host that has not heard it is blind, and must say so.
+        let is_excused = !self.has_witness();
         for link in &mut self.links {
-            link.heard = link.heard.max(now - TICK);
+            if is_excused {
+                link.heard = link.heard.max(now - TICK);
+            }
             link.ping(now);
         }
         self.has_unclaimed = true;

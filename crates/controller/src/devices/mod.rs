@@ -152,7 +152,7 @@ impl Devices {
     }
 
     /// Opens, claims and sends. The last thing in a pass, so that each link is written once.
-    pub fn advance(&mut self, out: &mut Outside) {
+    pub fn advance(&mut self, is_on_watch: bool, out: &mut Outside) {
         if std::mem::take(&mut self.has_unclaimed) || out.tick.is_some() {
             self.claim_the_unclaimed(out.now);
         }
@@ -164,7 +164,7 @@ impl Devices {
             let reserve = destination.route.shared && (destination.device.is_none() || witness == Some(link));
             let usage = match self.epoch {
                 Some(_) => Use::Holding,
-                None if reserve => Use::Reserve,
+                None if reserve && is_on_watch => Use::Reserve,
                 None => Use::None,
             };
             if self.links[link].advance(usage, out) {

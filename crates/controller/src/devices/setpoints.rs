@@ -6,7 +6,7 @@ use poletop_device::{DeviceTime, InForce, Setpoint, Source, ToDevice};
 use poletop_language::Number;
 use poletop_plan::{Output, Revision};
 
-use super::{Claim, Device, Devices, Port};
+use super::{Claim, Device, Devices, OutputState, Port};
 use crate::outside::Outside;
 use crate::timing::{LEASE, RESEND, SHORTEST_NEW_LEASE};
 use crate::{Instant, Trace};
@@ -52,12 +52,13 @@ impl Devices {
         let mut served: Vec<(DeviceTime, (u32, u64, Number))> = Vec::new();
         for (index, ((output, &port), value)) in outputs.iter().zip(ports).zip(values).enumerate() {
             let (revision, failsafe) = (lease.revision, output.failsafe);
-            let latest = &mut self.devices[port.device].outputs[port.index].served;
+            let OutputState { served: latest, is_current, .. } = &mut self.devices[port.device].outputs[port.index];
             let wish = match *value {
                 // The node answered a later choice alone, and this output needed nothing from above.
                 _ if (revision, lease.choice) < *latest => continue,
                 Some(value) => Wish { revision, value, source: Source::Rule, failsafe, expires: lease.expires },
-                None if lease.partial => continue,
+                // The root may come back, or a new plan take over. An output that has left the site can expect neither.
+                None if lease.partial && *is_current => continue,
                 None => Wish::failsafe(revision, failsafe, out.now),
             };
             *latest = (revision, lease.choice);

@@ -1,17 +1,18 @@
 //! What a host finds out before it takes a site: what the devices say of the holder, and whom it can reach itself.
 
-use std::collections::BTreeSet;
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use poletop_device::Holder;
 use poletop_plan::{ControllerId, SiteId, Slice};
 
-use super::OUT_OF_TOUCH;
+use super::standing::{ALONE, IN_TOUCH, is_anchor};
 use crate::Instant;
 use crate::devices::{Devices, is_alive};
 use crate::outside::Outside;
 use crate::time::Stamp;
-use crate::timing::{RESEND, SUSPICION, TICK};
+use crate::timing::{LONGEST_SHAKEN, QUIET, RESEND, SUSPICION, TICK};
 use crate::wire::Message;
 
 /// Of a site's neighbours, how many stand for the rest when a host asks whether it can reach the tree.
@@ -35,20 +36,27 @@ pub struct Inquiry {
     canvass: Option<Canvass>,
     /// The last moment at which this host had long been unable to reach the tree.
     isolated: Option<Instant>,
+    /// When this host first reached half the neighbours of a stranded holder.
+    outdone_since: Option<Instant>,
+    /// When it would first have taken the site, had it not been running late.
+    withheld_since: Option<Instant>,
 }
 
 /// One attempt to find out whether this host can reach the tree.
 struct Canvass {
     since: Instant,
-    /// The neighbours whose holders have answered, if they are being sought.
-    found: Option<BTreeSet<SiteId>>,
+    /// The neighbours whose holders have answered, if they are being sought, and whether each is staying.
+    found: Option<BTreeMap<SiteId, bool>>,
 }
 
 /// What a device has just said of the holder.
 pub enum Testimony {
     Nothing,
     NeverHeld,
+    /// It has closed its connection, or let the device go.
     Gone,
+    /// Its connection is open, but it has stopped talking.
+    Quiet,
     Alive(Holder),
 }
 
@@ -62,18 +70,19 @@ pub enum Share {
 
 impl Inquiry {
     pub fn new(now: Instant) -> Inquiry {
-        Inquiry { began: now, ask_at: now, seen: None, out_of_touch_since: None, canvass: None, isolated: None }
+        let (seen, out_of_touch_since, canvass, isolated, outdone_since, withheld_since) = Default::default();
+        Inquiry { began: now, ask_at: now, seen, out_of_touch_since, canvass, isolated, outdone_since, withheld_since }
     }
 
     pub fn hear_witness(&mut self, now: Instant, holder: Option<Holder>) {
         self.seen = Some((holder, now));
-        let is_out_of_touch = holder.is_some_and(|holder| holder.standing == OUT_OF_TOUCH);
+        let is_out_of_touch = holder.is_some_and(|holder| holder.standing != IN_TOUCH);
         self.out_of_touch_since = is_out_of_touch.then(|| self.out_of_touch_since.unwrap_or(now));
     }
 
-    pub fn hear_found(&mut self, neighbour: SiteId) {
+    pub fn hear_found(&mut self, neighbour: SiteId, is_staying: bool) {
         if let Some(Canvass { found: Some(found), .. }) = &mut self.canvass {
-            found.insert(neighbour);
+            found.insert(neighbour, is_staying);
         }
     }
 
@@ -82,6 +91,7 @@ impl Inquiry {
             None => Testimony::Nothing,
             Some((None, _)) => Testimony::NeverHeld,
             Some((Some(holder), _)) if is_alive(&holder) => Testimony::Alive(holder),
+            Some((Some(Holder { quiet_ms: Some(_), .. }), _)) => Testimony::Quiet,
             Some(_) => Testimony::Gone,
         }
     }
@@ -98,10 +108,18 @@ impl Inquiry {
         self.canvass.iter().for_each(|canvass| canvass.ask(slice, out));
     }
 
+    /// What held this host up may have held up the holder too. But a host that is always late must still replace one that
+    /// stays silent.
+    pub fn is_sure(&mut self, out: &mut Outside) -> bool {
+        let since = *self.withheld_since.get_or_insert(out.now);
+        let is_vacant = matches!(self.testimony(out.now), Testimony::Gone | Testimony::NeverHeld);
+        is_vacant || out.due(out.shaken_until.min(since + LONGEST_SHAKEN))
+    }
+
     /// Whether this host reaches the tree, and a heartbeat that was only lost has had time to be followed by another.
     pub fn is_not_cut_off(&mut self, slice: &Slice, out: &mut Outside) -> bool {
         let canvass = self.canvass(out.now);
-        let (since, reaches) = (canvass.since, canvass.reaches_tree(slice, out));
+        let (since, reaches) = (canvass.since, canvass.reaches_tree(slice, out) || canvass.has_anchor(slice));
         // To a host that was itself cut off every holder seems silent, until heartbeats have had time to come again.
         if !reaches && out.now - self.began > LONG_UNREACHED {
             self.isolated = Some(out.now);
@@ -111,25 +129,42 @@ impl Inquiry {
         reaches && out.due(fair)
     }
 
-    /// Than a holder that is out of touch. A host that was cut off with its parent's old holder still hears that one, so
-    /// it must reach present holders, and half its area's depots. But not for ever: they may have failed too.
-    pub fn would_do_better(&mut self, slice: &Slice, out: &mut Outside) -> bool {
+    /// Than a holder that is out of touch. If the area has split, each side might take the other's sites and leave every
+    /// tree in two pieces, so a host needs a reason to think that its side is the one. But not for ever: the others may
+    /// have failed.
+    pub fn would_do_better(&mut self, holder: &Holder, slice: &Slice, out: &mut Outside) -> bool {
         let has_waited = self.out_of_touch_since.is_some_and(|since| out.due(since + NEIGHBOURS_TAKEOVER));
         let finds_holders = self.finds(Share::Half, slice, out);
-        let (since, depots) = (self.canvass(out.now).since, &slice.label.depots);
-        let reached = depots.iter().filter(|&&depot| out.peers.has_answered(depot, since)).count();
-        self.is_not_cut_off(slice, out) && (finds_holders && reached * 2 >= depots.len() || has_waited)
+        let (canvass, depots) = (self.canvass(out.now), &slice.label.depots);
+        let reached = depots.iter().filter(|&&depot| out.peers.has_answered(depot, canvass.since)).count();
+        let is_the_side = match (reached * 2).cmp(&depots.len()) {
+            // Between them they can host every site of the area.
+            Ordering::Greater => true,
+            Ordering::Equal => holder.standing == ALONE || canvass.finds_staying(slice),
+            Ordering::Less => canvass.has_anchor(slice),
+        };
+        self.is_not_cut_off(slice, out) && (finds_holders && is_the_side || has_waited)
+    }
+
+    /// Whether this host has reached the neighbours for so long that a holder with a way to them would have too. They may
+    /// only just have come back.
+    pub fn has_long_outdone(&mut self, doubt: Duration, slice: &Slice, out: &mut Outside) -> bool {
+        let finds = self.finds(Share::Half, slice, out);
+        let is_back = matches!(self.testimony(out.now), Testimony::Alive(holder) if holder.standing == IN_TOUCH);
+        self.outdone_since = (finds && !is_back).then(|| self.outdone_since.unwrap_or(out.now));
+        self.outdone_since.is_some_and(|since| out.due(since + QUIET + doubt))
     }
 
     /// Whether this host reaches the present holders of so many neighbours.
     pub fn finds(&mut self, share: Share, slice: &Slice, out: &Outside) -> bool {
-        let neighbours = slice.neighbours.len();
-        let needed = match share {
-            Share::All if out.now - self.began < LONG_SOUGHT => neighbours,
-            Share::All | Share::Half => neighbours.div_ceil(2),
-        };
+        let needs_all = matches!(share, Share::All) && out.now - self.began < LONG_SOUGHT;
         let canvass = self.canvass(out.now);
-        canvass.found.get_or_insert_default().len() >= needed && (neighbours > 0 || canvass.reaches_tree(slice, out))
+        let found = canvass.found.get_or_insert_default();
+        match that_count(slice).count() {
+            0 => canvass.reaches_tree(slice, out),
+            _ if needs_all => found.len() >= slice.neighbours.len(),
+            count => that_count(slice).filter(|site| found.contains_key(site)).count() * 2 >= count,
+        }
     }
 
     fn canvass(&mut self, now: Instant) -> &mut Canvass {
@@ -144,12 +179,14 @@ impl Inquiry {
 impl Canvass {
     fn ask(&self, slice: &Slice, out: &mut Outside) {
         let unreached = sample(slice).filter(|hosts| !self.has_reached(hosts, out)).flatten().copied();
-        let to_ping = unreached.chain(others(slice, out.me)).filter(|&peer| !out.peers.has_answered(peer, self.since));
-        for peer in to_ping.collect::<Vec<_>>() {
-            out.send(peer, Message::Ping(Stamp::of(out.now)));
+        for peer in unreached.chain(others(slice, out.me)).collect::<BTreeSet<_>>() {
+            if !out.peers.has_answered(peer, self.since) {
+                // One heartbeat from the holder would end the matter, so it gets two chances.
+                out.send_copies(peer, Message::Ping(Stamp::of(out.now)), slice.label.hosts.contains(&peer));
+            }
         }
         let Some(found) = &self.found else { return };
-        for (&site, hosts) in slice.neighbours.iter().filter(|(site, _)| !found.contains(site)) {
+        for (&site, hosts) in slice.neighbours.iter().filter(|(site, _)| found.get(site) != Some(&true)) {
             hosts.iter().for_each(|&host| out.send(host, Message::Seek(site, Stamp::of(out.now))));
         }
     }
@@ -163,9 +200,25 @@ impl Canvass {
         sample(slice).filter(|hosts| self.has_reached(hosts, out)).count() * 2 >= sample(slice).count()
     }
 
+    fn finds_staying(&self, slice: &Slice) -> bool {
+        let is_staying = |site: &SiteId| self.found.as_ref().is_some_and(|found| found.get(site) == Some(&true));
+        that_count(slice).filter(is_staying).count() * 2 >= that_count(slice).count()
+    }
+
+    /// Whether the site follows others, and they are staying on this side.
+    fn has_anchor(&self, slice: &Slice) -> bool {
+        slice.neighbours.keys().any(|&site| is_anchor(site, slice)) && self.finds_staying(slice)
+    }
+
     fn has_reached(&self, any_of: &[ControllerId], out: &Outside) -> bool {
         any_of.iter().any(|&peer| peer != out.me && out.peers.has_answered(peer, self.since))
     }
+}
+
+/// The neighbours that the site follows, or if there are none, all.
+fn that_count(slice: &Slice) -> impl Iterator<Item = SiteId> {
+    let follows = slice.neighbours.keys().any(|&site| is_anchor(site, slice));
+    slice.neighbours.keys().copied().filter(move |&site| !follows || is_anchor(site, slice))
 }
 
 /// Sites are in the order of their hashes, so the first few are a fair sample.
@@ -174,6 +227,6 @@ fn sample(slice: &Slice) -> impl Iterator<Item = &Vec<ControllerId>> {
 }
 
 /// The site's other hosts, and its depots.
-fn others(slice: &Slice, me: ControllerId) -> impl Iterator<Item = ControllerId> {
+pub fn others(slice: &Slice, me: ControllerId) -> impl Iterator<Item = ControllerId> {
     slice.label.hosts.iter().chain(&slice.label.depots).copied().filter(move |&peer| peer != me)
 }

@@ -3,25 +3,27 @@
 mod inquiry;
 mod rhythm;
 mod standby;
+mod standing;
 mod survey;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_device::{Epoch, FromDevice};
 use poletop_plan::{ControllerId, SiteId, Slice};
-use standby::Standby;
+use standby::{Grounds, Standby};
+use standing::{IN_TOUCH, Standing, Touch};
 
 use crate::devices::{Devices, Event, User};
 use crate::outside::Outside;
-use crate::timing::{LONGEST_SETTLE, SETTLE, STRANDED};
+use crate::timing::{HANDOVER, LONGEST_SETTLE, SETTLE, STRANDED};
 use crate::tree::{Host, Node};
 use crate::wire::{Health, Hundredths, Message};
 use crate::{Instant, LinkId, Remote, Routes};
 
-/// The standings that a holder leaves with its devices, for standbys to see.
-const OUT_OF_TOUCH: u8 = 0;
-const IN_TOUCH: u8 = 1;
+/// The place among a site's hosts of the one that watches only while the one before it has lost its own site.
+const RESERVE: usize = 3;
 
 pub struct Site {
     pub slice: Slice,
@@ -29,6 +31,8 @@ pub struct Site {
     role: Role,
     /// The highest that any heartbeat or device has reported.
     highest_epoch: Epoch,
+    /// Slices that were replaced while it stood by, and when.
+    superseded: Vec<(Slice, Instant)>,
     /// How long to leave the next holder alone after losing the site.
     settle: Duration,
 }
@@ -41,7 +45,7 @@ enum Role {
 struct Holding {
     epoch: Epoch,
     since: Instant,
-    last_in_touch: Instant,
+    standing: Standing,
     /// Older plans first.
     nodes: Vec<Node>,
 }
@@ -50,13 +54,19 @@ impl Site {
     pub fn new(slice: Slice, routes: Arc<Routes>, out: &mut Outside) -> Site {
         let role = Role::Standby(Standby::new(out.now, out.now));
         let devices = Devices::new(slice.label.site, routes);
-        let mut site = Site { slice, devices, role, highest_epoch: Epoch(0), settle: Duration::ZERO };
+        let (highest_epoch, superseded, settle) = Default::default();
+        let mut site = Site { slice, devices, role, highest_epoch, superseded, settle };
         site.follow_slice(false, out);
         site
     }
 
     pub fn is_held(&self) -> bool {
         matches!(self.role, Role::Holder(_))
+    }
+
+    /// `None` if it is not held here.
+    pub fn is_staying(&self, out: &Outside) -> Option<bool> {
+        self.is_held().then(|| standing::is_staying(self.nodes(), &self.slice, out))
     }
 
     /// Its running parts.
@@ -70,7 +80,10 @@ impl Site {
     pub fn update(&mut self, slice: Slice, out: &mut Outside) {
         let was_active = !self.slice.parts.is_empty();
         out.notice(format!("site {} has revision {}", slice.name(), slice.label.revision));
-        self.slice = slice;
+        let old = std::mem::replace(&mut self.slice, slice);
+        if matches!(&self.role, Role::Standby(standby) if standby.has_heard_a_holder()) {
+            self.superseded.push((old, out.now));
+        }
         self.follow_slice(was_active, out);
     }
 
@@ -114,16 +127,21 @@ impl Site {
 
     /// A host that has had no word from the devices may be the one that is cut off, and its claims may land long
     /// after. So it bids too low to displace anyone, and raises its bid if they answer that the holder is gone.
-    fn take_over(&mut self, is_guess: bool, out: &mut Outside) {
-        let mut holding = Holding { epoch: Epoch(0), since: out.now, last_in_touch: out.now, nodes: Vec::new() };
+    fn take_over(&mut self, Grounds { reason, is_guess }: Grounds, out: &mut Outside) {
+        let mut holding =
+            Holding { epoch: Epoch(0), since: out.now, standing: Standing::new(out.now), nodes: Vec::new() };
+        for (old, _) in std::mem::take(&mut self.superseded) {
+            holding.run(&still_relied_on(old, &self.slice), out);
+        }
         holding.run(&self.slice, out);
         self.role = Role::Holder(holding);
+        self.note_holder(out.me, out);
         out.counters.takeovers += u64::from(self.slice.label.site.home() != out.me);
         self.devices.set_standing(IN_TOUCH);
         self.rewire(out);
         let epoch = if is_guess { self.lowest_epoch(out.me) } else { self.next_epoch(out.me) };
         self.bid(epoch, out);
-        out.notice(format!("holding site {} at epoch {}", self.slice.name(), epoch.0));
+        out.notice(format!("holding site {} at epoch {}: {reason}", self.slice.name(), epoch.0));
     }
 
     fn raise_epoch(&mut self, out: &mut Outside) {
@@ -141,16 +159,31 @@ impl Site {
     fn give_way(&mut self, out: &mut Outside) {
         let Role::Holder(holding) = &self.role else { return };
         // A standby that hands the site back has not failed, and must be ready if the home fails again at once.
-        let has_failed = self.slice.label.hosts.first() == Some(&out.me) || !holding.is_in_touch(out);
+        let has_failed =
+            self.slice.label.hosts.first() == Some(&out.me) || !Touch::of(&holding.nodes, &self.slice, out).is_enough();
         self.settle = match out.now - holding.since < self.settle * 2 {
             _ if !has_failed => Duration::ZERO,
             true => (self.settle * 2).min(LONGEST_SETTLE),
             false => SETTLE,
         };
         out.notice(format!("giving up site {} to epoch {}", self.slice.name(), self.highest_epoch.0));
-        self.role = Role::Standby(Standby::behind_a_holder(out.now, out.now + self.settle));
-        self.devices.release_all();
+        self.let_go(Standby::behind_a_holder(out.now, out.now + self.settle), out);
         self.rewire(out);
+    }
+
+    fn let_go(&mut self, standby: Standby, out: &mut Outside) {
+        self.role = Role::Standby(standby);
+        self.note_holder(self.slice.label.site.home(), out);
+        self.devices.release_all();
+    }
+
+    fn note_holder(&self, holder: ControllerId, out: &mut Outside) {
+        let home = self.slice.label.site.home();
+        if holder == home {
+            out.away.remove(&home)
+        } else {
+            out.away.insert(home)
+        };
     }
 
     fn send_heartbeats(&self, twice: bool, out: &mut Outside) {
@@ -202,15 +235,16 @@ impl Site {
         }
         if let Role::Standby(standby) = &mut self.role {
             standby.hear_heartbeat(out.now, from, health, next_in);
+            self.note_holder(from, out);
         }
     }
 
     /// The sender says that it holds that site.
-    pub fn hear_found(&mut self, from: ControllerId, neighbour: SiteId) {
+    pub fn hear_found(&mut self, from: ControllerId, neighbour: SiteId, is_staying: bool) {
         if let Role::Standby(standby) = &mut self.role
             && self.slice.neighbours.get(&neighbour).is_some_and(|hosts| hosts.contains(&from))
         {
-            standby.hear_found(neighbour);
+            standby.hear_found(neighbour, is_staying);
         }
     }
 
@@ -253,28 +287,33 @@ impl Site {
 
     /// `may_act` is false while a restarted controller has yet to hear whether its slices are the newest.
     pub fn advance(&mut self, may_act: bool, out: &mut Outside) {
-        if let Role::Standby(standby) = &mut self.role
-            && may_act
-            && !self.slice.parts.is_empty()
-            && standby.should_take_over(&self.slice, &mut self.devices, out)
-        {
-            let is_guess = self.devices.has_witness() && !standby.has_witnessed(out.now);
-            self.take_over(is_guess, out);
+        let is_on_watch = self.is_on_watch(out);
+        if let Role::Standby(standby) = &mut self.role {
+            if !is_on_watch {
+                standby.rest();
+            } else if may_act
+                && !self.slice.parts.is_empty()
+                && let Some(grounds) = standby.grounds_to_take_over(&self.slice, &mut self.devices, out)
+            {
+                self.take_over(grounds, out);
+            }
         }
         if let Role::Holder(holding) = &mut self.role {
             let mut host = Host { epoch: holding.epoch, devices: &mut self.devices, out };
             holding.nodes.iter_mut().for_each(|node| node.advance(&mut host));
-            let is_in_touch = holding.is_in_touch(out);
-            if is_in_touch {
-                holding.last_in_touch = out.now;
-            }
-            self.devices.set_standing(if is_in_touch { IN_TOUCH } else { OUT_OF_TOUCH });
+            self.devices.set_standing(holding.standing.review(&holding.nodes, &self.slice, out));
         }
         if out.tick.is_some() {
+            self.superseded.retain(|&(_, at)| out.now - at < HANDOVER);
             self.retire_finished_parts(out);
         }
         self.send_due_heartbeats(out);
-        self.devices.advance(out);
+        self.devices.advance(is_on_watch, out);
+    }
+
+    fn is_on_watch(&self, out: &Outside) -> bool {
+        let hosts = &self.slice.label.hosts;
+        hosts.get(RESERVE) != Some(&out.me) || out.away.contains(&hosts[RESERVE - 1])
     }
 
     fn retire_finished_parts(&mut self, out: &mut Outside) {
@@ -284,11 +323,19 @@ impl Site {
             return;
         }
         if holding.nodes.is_empty() {
-            self.role = Role::Standby(Standby::new(out.now, out.now));
-            self.devices.release_all();
+            self.let_go(Standby::new(out.now, out.now), out);
         }
         self.rewire(out);
     }
+}
+
+/// The parts of an old slice that a new holder must run too, because their neighbours may not have the new plan yet.
+/// One that has lost a sensor to the new slice could only tell them to fail safe.
+fn still_relied_on(mut old: Slice, new: &Slice) -> Slice {
+    let kept: BTreeSet<_> = new.parts.iter().flat_map(|part| &part.inputs).map(|input| &input.device).collect();
+    old.parts.retain(|part| part.parent.is_some() || !part.children.is_empty());
+    old.parts.retain(|part| part.inputs.iter().all(|input| kept.contains(&input.device)));
+    old
 }
 
 impl Holding {
@@ -305,16 +352,10 @@ impl Holding {
     fn health(&self, now: Instant, devices: &Devices) -> Health {
         if devices.is_blind(now) {
             Health::Blind
-        } else if now - self.last_in_touch > STRANDED {
+        } else if now - self.standing.last_in_touch > STRANDED {
             Health::Stranded
         } else {
             Health::Well
         }
-    }
-
-    fn is_in_touch(&self, out: &mut Outside) -> bool {
-        let touches = self.nodes.iter().map(|node| node.touch(out));
-        let (in_touch, neighbours) = touches.fold((0, 0), |sum, touch| (sum.0 + touch.0, sum.1 + touch.1));
-        in_touch * 2 >= neighbours
     }
 }

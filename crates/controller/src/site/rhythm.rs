@@ -7,16 +7,18 @@ use std::time::Duration;
 
 use poletop_plan::{ControllerId, Slice};
 
-use super::Holding;
+use super::{Holding, RESERVE};
 use crate::outside::Outside;
 use crate::pace::Pace;
-use crate::timing::{TICK, TICKS_PER_HEARTBEAT};
+use crate::timing::{SUSPICION, TICK, TICKS_PER_HEARTBEAT};
 
 #[derive(Clone, Copy)]
 pub enum Rhythm {
     /// The host holds a child, and so is answered at each of its own ticks.
     WithAnswers,
     Ticks(u8),
+    /// The host is the reserve, and gets one only if it asks.
+    Never,
 }
 
 impl Holding {
@@ -25,6 +27,9 @@ impl Holding {
             return rhythm;
         }
         let hosts = &slice.label.hosts;
+        if hosts.get(RESERVE) == Some(&host) {
+            return Rhythm::Never;
+        }
         let mut children = self.nodes.iter().flat_map(|node| &node.part.children);
         let has_dependants = children.any(|child| !hosts.contains(&child.site.home()));
         // Somebody must always be quick to miss the holder.
@@ -49,6 +54,7 @@ impl Rhythm {
         match self {
             Rhythm::WithAnswers => out.peers.has_packet_for(host),
             Rhythm::Ticks(ticks) => out.tick.is_some_and(|tick| tick.is_multiple_of(ticks.into())),
+            Rhythm::Never => false,
         }
     }
 
@@ -57,6 +63,7 @@ impl Rhythm {
         match self {
             Rhythm::WithAnswers => pace.between_frames(),
             Rhythm::Ticks(ticks) => pace.period * ticks.into(),
+            Rhythm::Never => SUSPICION,
         }
     }
 }

@@ -10,12 +10,12 @@ use std::time::Duration;
 use poletop_device::Holder;
 use poletop_plan::{ControllerId, SiteId, Slice};
 
-use super::OUT_OF_TOUCH;
 use super::inquiry::{Inquiry, Share, Testimony};
+use super::standing::IN_TOUCH;
 use crate::Instant;
 use crate::devices::Devices;
 use crate::outside::Outside;
-use crate::timing::{HASTE, HOME_FIRST, LATE, NO_WITNESS, SETTLE, STAGGER, SUSPICION};
+use crate::timing::{DOUBT, HASTE, HOME_FIRST, LATE, LONGEST_DOUBT, NO_WITNESS, SETTLE, STAGGER, SUSPICION};
 use crate::wire::Health;
 
 /// Beyond this many neighbours, a site's traffic may be too much for a pole's link.
@@ -33,17 +33,47 @@ pub struct Standby {
     unbroken_since: Instant,
     /// Before this, a live holder is left alone.
     pub settled_at: Instant,
-    inquiry: Option<Inquiry>,
+    /// Into the holder's silence, and into relieving one that is heard. The second goes on through a lost heartbeat, but
+    /// what it found before must not condemn the holder for that.
+    inquiries: [Option<Box<Inquiry>>; 2],
+    /// How much longer a live holder is given to be heard. It grows with the share of heartbeats that come late.
+    doubt: Duration,
+    /// It is a reserve that is not on watch.
+    is_resting: bool,
+}
+
+/// For taking a site now.
+pub struct Grounds {
+    pub reason: &'static str,
+    /// The devices could have settled it, but have not answered.
+    pub is_guess: bool,
 }
 
 /// Why a host looks into taking the site.
 enum Motive {
     /// The holder's heartbeat is overdue.
     Silence,
-    /// The holder cannot reach its tree, or may not be able to carry it.
-    Rescue,
+    /// The holder cannot reach its tree.
+    Stranded,
+    /// The holder may not be able to carry its tree.
+    Overloaded,
     /// The holder is well, but this is the site's home.
     Homecoming,
+}
+
+impl Motive {
+    fn reason(&self, testimony: &Testimony) -> &'static str {
+        match (self, testimony) {
+            (_, Testimony::NeverHeld) => "nobody has held it",
+            (_, Testimony::Gone) => "its holder has gone",
+            (_, Testimony::Quiet) => "its devices do not hear its holder",
+            (Motive::Silence, Testimony::Nothing) => "no holder is heard",
+            (Motive::Silence, Testimony::Alive(_)) => "its holder is cut off",
+            (Motive::Stranded, _) => "its holder cannot reach its tree",
+            (Motive::Overloaded, _) => "it is too large for a pole",
+            (Motive::Homecoming, _) => "this is its home",
+        }
+    }
 }
 
 impl Standby {
@@ -56,7 +86,9 @@ impl Standby {
             is_holder_stranded: false,
             unbroken_since: now,
             settled_at,
-            inquiry: None,
+            inquiries: [None, None],
+            doubt: Duration::ZERO,
+            is_resting: false,
         }
     }
 
@@ -66,6 +98,8 @@ impl Standby {
     }
 
     pub fn hear_heartbeat(&mut self, now: Instant, from: ControllerId, health: Health, next_in: Duration) {
+        let is_late = self.heard.is_some_and(|(holder, at)| holder == from && now - at > self.overdue_after);
+        self.doubt = (self.doubt * 31 / 32 + DOUBT * is_late.into()).min(LONGEST_DOUBT);
         self.overdue_after = (next_in + LATE).min(SUSPICION);
         if now - self.heard.map_or(self.since, |(_, at)| at) > SUSPICION * 2 {
             self.unbroken_since = now;
@@ -78,39 +112,58 @@ impl Standby {
     }
 
     pub fn hear_witness(&mut self, now: Instant, holder: Option<Holder>) {
-        self.inquiry.iter_mut().for_each(|inquiry| inquiry.hear_witness(now, holder));
+        self.inquiries.iter_mut().flatten().for_each(|inquiry| inquiry.hear_witness(now, holder));
     }
 
-    pub fn hear_found(&mut self, neighbour: SiteId) {
-        self.inquiry.iter_mut().for_each(|inquiry| inquiry.hear_found(neighbour));
+    pub fn hear_found(&mut self, neighbour: SiteId, is_staying: bool) {
+        self.inquiries.iter_mut().flatten().for_each(|inquiry| inquiry.hear_found(neighbour, is_staying));
     }
 
-    pub fn has_witnessed(&self, now: Instant) -> bool {
-        self.inquiry.as_ref().is_some_and(|inquiry| !matches!(inquiry.testimony(now), Testimony::Nothing))
+    pub fn has_heard_a_holder(&self) -> bool {
+        self.heard.is_some()
     }
 
-    pub fn should_take_over(&mut self, slice: &Slice, devices: &mut Devices, out: &mut Outside) -> bool {
-        let inquiry = self.inquiry.take();
-        let Some(motive) = self.motive(slice, out) else { return false };
-        let mut inquiry = inquiry.unwrap_or_else(|| Inquiry::new(out.now));
-        if let Testimony::Alive(holder) = inquiry.testimony(out.now) {
+    pub fn rest(&mut self) {
+        self.is_resting = true;
+    }
+
+    pub fn grounds_to_take_over(&mut self, slice: &Slice, devices: &mut Devices, out: &mut Outside) -> Option<Grounds> {
+        if self.is_resting {
+            *self = Standby::new(out.now, self.settled_at);
+        }
+        let Some(motive) = self.motive(slice, out) else {
+            self.inquiries = Default::default();
+            return None;
+        };
+        let [silence, relief] = &mut self.inquiries;
+        let is_silent = matches!(motive, Motive::Silence);
+        let inquiry = silence.take().filter(|_| is_silent).or_else(|| relief.take_if(|_| !is_silent));
+        let mut inquiry = inquiry.unwrap_or_else(|| Box::new(Inquiry::new(out.now)));
+        let testimony = inquiry.testimony(out.now);
+        if let Testimony::Alive(holder) = testimony {
             out.behind |= holder.claimant.revision > slice.label.revision;
         }
         let verdict = match motive {
-            Motive::Silence => self.should_replace(&mut inquiry, slice, devices, out),
-            Motive::Rescue => should_relieve(&mut inquiry, Share::Half, slice, devices, out),
+            Motive::Silence => self.should_replace(&mut inquiry, slice, devices, out) && inquiry.is_sure(out),
+            // A host that is short of time does not look for more work.
+            _ if !out.due(out.shaken_until) => false,
+            Motive::Stranded if !inquiry.has_long_outdone(self.doubt, slice, out) => false,
+            Motive::Stranded | Motive::Overloaded => should_relieve(&mut inquiry, Share::Half, slice, devices, out),
             Motive::Homecoming => should_relieve(&mut inquiry, Share::All, slice, devices, out),
         };
         if !verdict {
             inquiry.ask(slice, devices, out);
         }
-        self.inquiry = Some(inquiry);
-        verdict
+        self.inquiries[usize::from(!is_silent)] = Some(inquiry);
+        verdict.then(|| Grounds {
+            reason: motive.reason(&testimony),
+            is_guess: devices.has_witness() && matches!(testimony, Testimony::Nothing),
+        })
     }
 
     fn motive(&self, slice: &Slice, out: &mut Outside) -> Option<Motive> {
         if is_first(slice, out) && self.is_held_by_last_resort(slice, out.now) && out.due(self.settled_at - HASTE) {
-            return Some(Motive::Rescue);
+            return Some(Motive::Overloaded);
         }
         let holder = self.heard.map(|(holder, _)| holder);
         let ahead = slice.label.hosts.iter().take_while(|&&host| host != out.me).filter(|&&host| Some(host) != holder);
@@ -120,7 +173,7 @@ impl Standby {
             return Some(Motive::Silence);
         }
         if self.is_holder_stranded && out.due(self.settled_at) {
-            return Some(Motive::Rescue);
+            return Some(Motive::Stranded);
         }
         // A home whose link keeps breaking would only lose the site again.
         let is_steady = is_first(slice, out) && out.due(self.settled_at.max(self.unbroken_since + SETTLE));
@@ -138,10 +191,15 @@ impl Standby {
     fn should_replace(&self, inquiry: &mut Inquiry, slice: &Slice, devices: &Devices, out: &mut Outside) -> bool {
         let is_our_turn = is_first(slice, out) || self.heard_well.is_some() || out.due(self.since + HOME_FIRST);
         match inquiry.testimony(out.now) {
-            Testimony::Gone => true,
+            Testimony::Gone | Testimony::Quiet => true,
             Testimony::NeverHeld => is_our_turn,
             Testimony::Alive(holder) => {
-                holder.standing == OUT_OF_TOUCH && out.now >= self.settled_at && inquiry.would_do_better(slice, out)
+                // A first wrong move is undone at once, since leases are running out.
+                holder.standing != IN_TOUCH
+                    && out.now >= self.settled_at - SETTLE
+                    && out.due(inquiry.began + self.doubt / 2)
+                    && inquiry.would_do_better(&holder, slice, out)
+                    && out.due(inquiry.began + self.doubt)
             }
             // With no device to ask and no sign of another host, the home has nothing to wait for.
             Testimony::Nothing if is_first(slice, out) && self.has_no_rival() && !devices.has_witness() => true,
@@ -163,7 +221,7 @@ impl Standby {
 /// Of a holder that is still heard. That needs a slice as new as its own, and a way to the site's neighbours.
 fn should_relieve(inquiry: &mut Inquiry, needed: Share, slice: &Slice, devices: &Devices, out: &mut Outside) -> bool {
     match inquiry.testimony(out.now) {
-        Testimony::Gone => true,
+        Testimony::Gone | Testimony::Quiet => true,
         Testimony::NeverHeld => false,
         Testimony::Alive(holder) => {
             holder.claimant.revision <= slice.label.revision && inquiry.finds(needed, slice, out)

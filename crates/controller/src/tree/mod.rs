@@ -24,7 +24,7 @@ use pacing::Bucket;
 use passes::{Chosen, Occasion};
 use poletop_device::{DeviceTime, Epoch};
 use poletop_engine::{Change, Evaluator};
-use poletop_plan::{ControllerId, Part, Slice};
+use poletop_plan::{ControllerId, Part, SiteId, Slice};
 use surprise::Surprise;
 use uplink::Uplink;
 
@@ -153,11 +153,18 @@ impl Node {
         Demand { children: self.children.len(), may_ease }
     }
 
-    /// How many of its neighbours are in touch, and how many it has.
-    pub fn touch(&self, out: &mut Outside) -> (usize, usize) {
-        let parent = self.parent.iter().filter(|uplink| uplink.is_in_touch(out)).count();
-        let children = self.children.iter().filter(|downlink| downlink.is_in_touch(out)).count();
-        (parent + children, self.parent.iter().count() + self.children.len())
+    /// Tells `count` of each neighbour, and whether it is in touch.
+    pub fn touch(&self, out: &mut Outside, mut count: impl FnMut(SiteId, bool)) {
+        self.parent.iter().for_each(|uplink| count(uplink.parent.site, uplink.is_in_touch(out)));
+        self.children.iter().for_each(|downlink| count(downlink.child.site, downlink.is_in_touch(out)));
+    }
+
+    /// When each neighbour was last heard.
+    pub fn heard(&self) -> impl Iterator<Item = Instant> {
+        self.parent
+            .iter()
+            .map(|uplink| uplink.parent.heard)
+            .chain(self.children.iter().map(|downlink| downlink.child.heard))
     }
 
     pub fn advance(&mut self, host: &mut Host) {

@@ -4,7 +4,7 @@ use poletop_language::Grid;
 use poletop_record::{Answer, Source};
 use poletop_scenario::{Disk, Fault, ProgramText, Request};
 
-use crate::stage::{SILENCE, Stage, example, named, second_probe};
+use crate::stage::{KILL, SILENCE, Stage, example, named, second_probe};
 
 /// Deploys the grid model with one piece of one sheet's text replaced.
 fn remodel(stage: Stage, sheet: &str, from: &str, to: &str) -> Stage {
@@ -58,6 +58,31 @@ fn an_inverter_is_added() {
     let outcome = remodel(Stage::village("probe", 6.0), "inverter", "f1i0,", "new,f1b5,5\nf1i0,").play();
     outcome.assert_no_failsafe();
     assert!(outcome.writes("drift", "new").any(|write| write.source == Source::Rule));
+}
+
+/// A retired inverter is served by the old plan alone, so it shows how long that plan runs.
+fn retire_f1i1() -> Stage {
+    let stage = Stage::village("probe", 8.0);
+    let row = stage.0.grid.sheets["inverter"].text().lines().find(|row| row.starts_with("f1i1,")).unwrap().to_owned();
+    remodel(stage, "inverter", &format!("{row}\n"), "")
+}
+
+#[test]
+fn the_old_plan_outlives_a_root_or_a_leaf_that_fails_just_after_a_deploy() {
+    for site in ["p3", "p4"] {
+        let outcome = retire_f1i1().fault(2.6, KILL, named(&[site]), 4.0).play();
+        let computed = outcome.writes("oldest", "f1i1").filter(|write| write.source == Source::Rule);
+        assert!(outcome.seconds(computed.last().unwrap().at) > 4.5, "{site}");
+    }
+}
+
+#[test]
+fn a_retired_inverter_whose_plan_has_died_is_not_left_to_lapse() {
+    let stage = retire_f1i1();
+    let hosts = stage.hosts("p3");
+    let outcome = stage.fault(2.6, KILL, named(&hosts), 4.0).play();
+    let last = outcome.writes("oldest", "f1i1").find(|write| write.source != Source::Rule).unwrap();
+    assert!(last.source == Source::Failsafe && outcome.seconds(last.at) < 3.6, "{last:?}");
 }
 
 #[test]

@@ -3,11 +3,13 @@
 mod cases;
 mod changes;
 mod dead_link;
+mod false_alarms;
 mod keepers;
 mod outcome;
 mod pace;
 mod programs;
 mod rehoming;
 mod simulator;
+mod splits;
 mod stage;
 mod unwitnessed;

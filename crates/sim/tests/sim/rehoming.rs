@@ -106,6 +106,16 @@ fn a_site_whose_standby_is_down_too() {
     }
 }
 
+#[test]
+fn a_pole_that_fails_with_both_its_standbys_goes_to_its_reserve() {
+    for (fault, head_fails_at) in [(KILL, 2.0), (SILENCE, 2.0), (KILL, 2.3), (SILENCE, 4.0)] {
+        let stage = Stage::village("curtail", 12.0);
+        let hosts = stage.hosts("p4");
+        let stage = stage.fault(2.0, fault, named(&hosts[..2]), 6.0);
+        stage.fault(head_fails_at, fault, named(&hosts[2..3]), 8.0 - head_fails_at).play().assert_no_failsafe();
+    }
+}
+
 /// The fault comes and goes twelve times.
 fn settles_though_it_keeps_coming_back(fault: Fault) {
     let again = |stage: Stage, turn| stage.fault(2.0 + 1.5 * f64::from(turn), fault, named(&["p3"]), 0.9);

@@ -1,0 +1,125 @@
+//! What a holder leaves with its devices for standbys to see, and how it finds that out.
+//!
+//! When an area splits, a tree is whole only if all its sites end up on one side. So not all neighbours count alike. A
+//! substation controller's site, which many trees share, goes where most of its neighbours are, and they follow it.
+
+use std::time::Duration;
+
+use poletop_plan::{SiteId, Slice};
+
+use super::inquiry::others;
+use crate::Instant;
+use crate::outside::Outside;
+use crate::time::Stamp;
+use crate::timing::{LATE, SUSPICION};
+use crate::tree::Node;
+use crate::wire::Message;
+
+/// It reaches nobody, so any standby that reaches somebody would do better.
+pub const ALONE: u8 = 0;
+pub const IN_TOUCH: u8 = 1;
+/// It is out of touch with its tree, but reaches others: a neighbour is being taken over, or the area has split.
+pub const APART: u8 = 2;
+
+/// A pole's site with more neighbours than this is followed as a substation controller's is.
+const FEW: usize = 3;
+/// On links that hold packets back a holder is out of touch every second or so, and must not call each time.
+const CALL_LIFE: Duration = Duration::from_secs(10);
+
+/// Of the neighbours that count.
+#[derive(Clone, Copy, Default)]
+pub struct Touch {
+    in_touch: usize,
+    neighbours: usize,
+}
+
+impl Touch {
+    /// Old plans that everyone else has dropped do not count against it.
+    pub fn of(nodes: &[Node], slice: &Slice, out: &mut Outside) -> Touch {
+        match Touch::count(nodes.iter(), slice, out) {
+            touch if touch.is_enough() => touch,
+            _ => Touch::count(nodes.iter().filter(|node| node.is_current()), slice, out),
+        }
+    }
+
+    fn count<'a>(nodes: impl Iterator<Item = &'a Node>, slice: &Slice, out: &mut Outside) -> Touch {
+        let (mut all, mut anchors) = (Touch::default(), Touch::default());
+        for node in nodes {
+            node.touch(out, |site, is_in_touch| {
+                let touch = if is_anchor(site, slice) { &mut anchors } else { &mut all };
+                touch.in_touch += usize::from(is_in_touch);
+                touch.neighbours += 1;
+            });
+        }
+        if anchors.neighbours > 0 { anchors } else { all }
+    }
+
+    pub fn is_enough(self) -> bool {
+        self.in_touch * 2 >= self.neighbours
+    }
+}
+
+/// Whether the site follows that neighbour. If it follows any, no others count.
+pub fn is_anchor(neighbour: SiteId, slice: &Slice) -> bool {
+    slice.label.depots.contains(&neighbour.home()) && !is_hub(slice)
+}
+
+fn is_hub(slice: &Slice) -> bool {
+    slice.label.depots.contains(&slice.label.site.home()) || slice.neighbours.len() > FEW
+}
+
+/// A hub must know that it is cut off before its neighbours' standbys ask, so it allows for no lost frame here.
+pub fn is_staying(nodes: &[Node], slice: &Slice, out: &Outside) -> bool {
+    let heard = || nodes.iter().flat_map(Node::heard);
+    let fresh = heard().filter(|&at| out.now - at < out.pace.between_frames() + LATE);
+    !is_hub(slice) || fresh.count() * 2 >= heard().count()
+}
+
+pub struct Standing {
+    held_since: Instant,
+    pub last_in_touch: Instant,
+    /// When it began to ask whether anyone hears it.
+    calling_since: Option<Instant>,
+}
+
+impl Standing {
+    pub fn new(now: Instant) -> Standing {
+        Standing { held_since: now, last_in_touch: now, calling_since: None }
+    }
+
+    pub fn review(&mut self, nodes: &[Node], slice: &Slice, out: &mut Outside) -> u8 {
+        let touch @ Touch { in_touch, neighbours } = Touch::of(nodes, slice, out);
+        let seems_in_touch = touch.is_enough();
+        if seems_in_touch {
+            self.last_in_touch = out.now;
+        }
+        // A standby may have been cut off by what felled the holder, and its new parts are slow to miss their neighbours.
+        let is_untried = neighbours > 0 && slice.label.site.home() != out.me && out.now - self.held_since < SUSPICION;
+        if seems_in_touch && !is_untried {
+            self.calling_since.take_if(|since| out.now - *since > CALL_LIFE);
+            return IN_TOUCH;
+        }
+        let is_heard = self.call(slice, out);
+        if seems_in_touch {
+            let slowest = others(slice, out.me).map(|peer| out.peers.round_trip(peer)).max().unwrap_or_default();
+            if is_heard || !out.due(self.held_since + slowest * 2) { IN_TOUCH } else { ALONE }
+        } else if is_heard || in_touch > 0 {
+            APART
+        } else {
+            ALONE
+        }
+    }
+
+    /// Whether any of the site's other hosts or depots has answered.
+    fn call(&mut self, slice: &Slice, out: &mut Outside) -> bool {
+        let is_due = self.calling_since.is_none() || out.tick.is_some();
+        let since = *self.calling_since.get_or_insert(out.now);
+        let is_heard = others(slice, out.me).any(|peer| out.peers.has_answered(peer, since));
+        if is_due && !is_heard {
+            for peer in others(slice, out.me) {
+                out.send(peer, Message::Ping(Stamp::of(out.now)));
+            }
+        }
+        is_heard
+    }
+}

@@ -1,0 +1,24 @@
+//! An area splits in two, and both sides still reach every device. All of a scope's sites must end up on one side.
+
+use crate::stage::{CUT, Stage, named};
+
+/// Each side could take every site from the other.
+#[test]
+fn a_substation_that_is_cut_off_from_its_poles() {
+    for seed in 1..=6 {
+        let mut stage = Stage::village("probe", 10.0);
+        stage.0.seed = seed;
+        stage.fault(2.0, CUT, named(&["s1a", "s1b"]), 5.0).play().assert_no_failsafe();
+    }
+}
+
+/// The standby hears the old root and half the depots, and its site's holder hears neither.
+#[test]
+fn a_standby_that_is_cut_off_with_the_old_root_and_half_the_substation() {
+    for seed in 1..=6 {
+        let mut stage = Stage::village("probe", 10.0);
+        stage.0.seed = seed;
+        let standby = stage.hosts("p4").swap_remove(1);
+        stage.fault(2.0, CUT, named(&["p3", "s1a", &standby]), 5.0).play().assert_no_failsafe();
+    }
+}
