@@ -1,5 +1,7 @@
 # Evaluating afresh, or incrementally
 
+The comparisons here were later [repeated on three new seeds](trade-offs.md).
+
 A board with 800 inverters gets 5,000 readings a second, its buses' included. A root with 60 children runs a pass for each frame,
 300 times a second. Running every step each time looked wasteful, so both ways were built.
 

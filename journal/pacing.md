@@ -1,5 +1,7 @@
 # Pacing: a wave, against sending news at once
 
+The comparisons here were later [repeated on three new seeds](trade-offs.md).
+
 ## The problem
 
 A frame each 200 ms bounds the traffic, but a reading that just misses one waits at every site on its way. The target is 100 ms.

@@ -45,9 +45,22 @@ and 766 ms with one for each device. All eight at once got only a fifth of a cor
 for each device they gave 0.6 to 1.7 s, and two of the eight loads were hung up on, probably for handshakes of over 10 s.
 
 So a link for each site is near the bound with 8 shards even here, and inside it with 16. **A link for each device misses
-it here, and has not been shown to meet it anywhere.** By `perf`, 60% of that shard's time is in `writev`, at about 30 µs a
+it here.** By `perf`, 60% of that shard's time is in `writev`, at about 30 µs a
 call: on loopback the sender also pays for the receiver's half of TCP. No function of ours is over 5%. Sending every few
 milliseconds would save calls on a site's link, but not on a device's, and would blur the phases. It was not built.
+
+**With real controllers, it keeps time on a fifth of Lakeshore,** which has as many devices to each controller. The plant then takes 1.6 cores
+where a link for each site takes 0.9, so it now gets twice the shards. Seeds 41 to 43, at `2bc9174`, at a load of about 70; none was void:
+
+    benches/run --size 200 --seed 41 --runs 3 --seconds 8 healthy per-device
+
+| links | plant's lag at p99, ms | reaction p99, ms | median controller, % of a core | its MB | the board with 800 inverters |
+| --- | --- | --- | --- | --- | --- |
+| for each site | 2.4, 4.6, 5.3 | 55, 60, 62 | 0.70, 0.67, 0.62 | 12.6 | |
+| for each device | 5.4, 7.8, 9.2 | 65, 72, 57 | 0.96, 0.93, 0.91 | 13.1 | 14%, 13%, 14% of a core; 24 MB |
+
+Two tries at full size, with 16 shards and then 32, collapsed: the plant was 0.9 s late, and convergence failed. Other work had the machine at a
+load of 135 and of 60 before they began, so they do not show what an idle one would do.
 
 **A wrong guess:** that a fixed half millisecond of reading between sends is fair. Short of CPU, each send grew and the
 reading did not. The starved shards above took in as few as 31,000 writes of 700,000, though their loads were starved too.

@@ -1,5 +1,7 @@
 # Rehoming: the device is the witness
 
+The comparisons here were later [repeated on three new seeds](trade-offs.md).
+
 ## The problem
 
 A takeover must fit in what is left of a lease, about 1.3 s, and a reaction through a failure in 1 s. But heartbeats cross links that

@@ -72,7 +72,11 @@ A minute of Lakeshore is 14 million readings. As a time and a vector of values e
 and 15 GB for half an hour (reckoned, not built). So each device's readings are stored as differences, in blocks of 16, and
 traces stay encoded. `poletop sim healthy.toml --record` peaked at 2.6 GB with its check, and wrote 451 MB of readings, 134
 MB of writes and 194 MB of traces. The record is whole in memory at the end. For half an hour, see
-[the soak](soak.md).
+[the soak](soak.md). Saving merged 38,000 devices' rows on one core; sorting spans of time on all of them took a 16 s
+run's saving from 8.8 s to 2.7.
+
+**A full disk looks like a broken promise.** When the disk filled during one run, controllers went on without traces, as they should, and the
+check called 900,000 setpoints phantoms. The runner does not yet notice this.
 
 ## Smaller choices
 

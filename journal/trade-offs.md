@@ -61,3 +61,16 @@ is well inside the deadline, has no fail-safe, and sends a third less.
 
 ## Afresh against incrementally ([afresh-or-incremental](afresh-or-incremental.md))
 
+`engine_load` at `b614f20` and `be12b8f`, with the seed of its grid changed by hand, and both builds running side by side. Microseconds of
+CPU a second, when every reading changes. The machine was at a load of about 250. This is the second of two tries: the first was
+noisier still, and the builds differed in it by up to 60%.
+
+| part | afresh | incremental |
+| --- | --- | --- |
+| curtail, 800 inverters | 1,563, 1,563, 1,613 | 1,570, 1,556, 2,533 |
+| curtail, 51 to 55 children | 1,410, 1,225, 1,333 | 1,219, 1,041, 1,140 |
+| thermal, 800 inverters | 2,040, 2,102, 2,091 | 2,033, 2,098, 2,132 |
+| thermal, 51 to 55 children | 1,720, 1,619, 1,937 | 1,579, 1,561, 1,729 |
+
+We take the 2,533 for noise. Tracking gains nothing on the large board. At the root it gains 4 to 15%, more than the "under 10%" of the
+first run, but that is 0.02% of a core.
