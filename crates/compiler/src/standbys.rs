@@ -9,6 +9,8 @@
 use crate::roster::{Roster, Site};
 
 pub const STANDBYS: usize = 2;
+/// Each site costs its standbys its heartbeats. Past this many, the poles of one head have a second pole in its place.
+const MOST_DUTIES: usize = 64;
 
 /// For each site: its home, then its standbys, then any reserve.
 pub fn hosts(roster: &Roster) -> Vec<Vec<Site>> {
@@ -22,7 +24,10 @@ pub fn hosts(roster: &Roster) -> Vec<Vec<Site>> {
                 let own = &mut hosts[site as usize];
                 own.extend(partner(at, kind.len()).map(|partner| kind[partner]));
                 // A pole's frames go to its feeder's head, and a heartbeat that goes with them costs no packet.
-                own.extend(roster.at(site).head.filter(|head| other_kind.contains(head)));
+                let head = roster.at(site).head.filter(|head| other_kind.contains(head));
+                let is_crowded_out = head.is_some_and(|head| duties[head as usize] >= MOST_DUTIES);
+                // Away from both the pole and its partner.
+                own.extend(if is_crowded_out { Some(kind[(at + kind.len() / 4) % kind.len()]) } else { head });
                 own[1..].iter().for_each(|&standby| duties[standby as usize] += 1);
                 while own.len() <= STANDBYS {
                     let free = |from: &[Site]| {

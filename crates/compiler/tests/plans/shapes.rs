@@ -93,6 +93,18 @@ fn each_site_has_two_standbys_in_its_area_and_no_pole_has_many_duties() {
 }
 
 #[test]
+fn no_controller_hears_the_heartbeats_of_hundreds_of_poles() {
+    let size =
+        poletop_lakeshore::Size { controllers: 600, inverters: Some(5_000), feeders: Some(20), largest: Some(4_000) };
+    let plan = plan(&example("voltvar"), &poletop_lakeshore::generate(size, 1).unwrap());
+    let mut duties = BTreeMap::<ControllerId, usize>::new();
+    for slice in &plan.slices {
+        slice.label.hosts[1..3].iter().for_each(|&standby| *duties.entry(standby).or_default() += 1);
+    }
+    assert_eq!(duties.into_values().max(), Some(64));
+}
+
+#[test]
 fn a_revoked_controller_holds_nothing_and_its_site_lives_on() {
     let options = Options { revoked: vec!["s1a".into()], ..Options::default() };
     let plan = compile(&example("curtail"), &case_grid("curtail"), &options).unwrap();
