@@ -95,6 +95,8 @@ pub const SETTLE: Duration = ms(3_000);
 pub const LONGEST_SETTLE: Duration = ms(24_000);
 /// How much sooner it takes a large site back from a pole.
 pub const HASTE: Duration = ms(2_500);
+/// However often it has lost the site. A pole that is swamped controls nothing.
+pub const LONGEST_BURDEN: Duration = ms(1_500);
 
 // Slices.
 

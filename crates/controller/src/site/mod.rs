@@ -338,6 +338,11 @@ fn still_relied_on(mut old: Slice, new: &Slice) -> Slice {
     old
 }
 
+/// The place among its site's hosts of the one that chose this epoch.
+fn rank_of(epoch: Epoch) -> usize {
+    3 - (epoch.0 & 3) as usize
+}
+
 impl Holding {
     /// Starts the slice's new parts beside those that it supersedes.
     fn run(&mut self, slice: &Slice, out: &mut Outside) {

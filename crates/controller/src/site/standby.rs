@@ -7,25 +7,31 @@
 
 use std::time::Duration;
 
-use poletop_device::Holder;
+use poletop_device::{Epoch, Holder};
 use poletop_plan::{ControllerId, SiteId, Slice};
 
 use super::inquiry::{Inquiry, Share, Testimony};
 use super::standing::IN_TOUCH;
 use crate::Instant;
-use crate::devices::Devices;
+use crate::devices::{Devices, is_alive};
 use crate::outside::Outside;
-use crate::timing::{DOUBT, HASTE, HOME_FIRST, LATE, LONGEST_DOUBT, NO_WITNESS, SETTLE, STAGGER, SUSPICION};
+use crate::timing::{
+    DOUBT, HASTE, HOME_FIRST, LATE, LONGEST_BURDEN, LONGEST_DOUBT, NO_WITNESS, SETTLE, STAGGER, SUSPICION,
+};
 use crate::wire::Health;
 
 /// Beyond this many neighbours, a site's traffic may be too much for a pole's link.
 const POLE_CARRIES: usize = 8;
+/// That pole's place among the site's hosts.
+const LAST_RESORT: usize = 2;
 
 pub struct Standby {
     since: Instant,
     /// The latest heartbeat from a holder that can hear its devices, and from any holder.
     heard_well: Option<Instant>,
     heard: Option<(ControllerId, Instant)>,
+    /// The epoch of a live holder that a device has spoken of since.
+    witnessed: Option<Epoch>,
     /// How long after the latest the next is overdue.
     overdue_after: Duration,
     is_holder_stranded: bool,
@@ -82,6 +88,7 @@ impl Standby {
             since: now,
             heard_well: None,
             heard: None,
+            witnessed: None,
             overdue_after: SUSPICION,
             is_holder_stranded: false,
             unbroken_since: now,
@@ -104,7 +111,7 @@ impl Standby {
         if now - self.heard.map_or(self.since, |(_, at)| at) > SUSPICION * 2 {
             self.unbroken_since = now;
         }
-        self.heard = Some((from, now));
+        (self.heard, self.witnessed) = (Some((from, now)), None);
         self.is_holder_stranded = health == Health::Stranded;
         if health != Health::Blind {
             self.heard_well = Some(now);
@@ -112,6 +119,7 @@ impl Standby {
     }
 
     pub fn hear_witness(&mut self, now: Instant, holder: Option<Holder>) {
+        self.witnessed = holder.filter(is_alive).map(|holder| holder.claimant.epoch);
         self.inquiries.iter_mut().flatten().for_each(|inquiry| inquiry.hear_witness(now, holder));
     }
 
@@ -145,10 +153,13 @@ impl Standby {
         }
         let verdict = match motive {
             Motive::Silence => self.should_replace(&mut inquiry, slice, devices, out) && inquiry.is_sure(out),
+            Motive::Overloaded => {
+                should_relieve(&mut inquiry, Share::Half, slice, devices, out) && inquiry.is_sure(out)
+            }
             // A host that is short of time does not look for more work.
             _ if !out.due(out.shaken_until) => false,
             Motive::Stranded if !inquiry.has_long_outdone(self.doubt, slice, out) => false,
-            Motive::Stranded | Motive::Overloaded => should_relieve(&mut inquiry, Share::Half, slice, devices, out),
+            Motive::Stranded => should_relieve(&mut inquiry, Share::Half, slice, devices, out),
             Motive::Homecoming => should_relieve(&mut inquiry, Share::All, slice, devices, out),
         };
         if !verdict {
@@ -162,7 +173,7 @@ impl Standby {
     }
 
     fn motive(&self, slice: &Slice, out: &mut Outside) -> Option<Motive> {
-        if is_first(slice, out) && self.is_held_by_last_resort(slice, out.now) && out.due(self.settled_at - HASTE) {
+        if self.should_spare_a_pole(slice, out) {
             return Some(Motive::Overloaded);
         }
         let holder = self.heard.map(|(holder, _)| holder);
@@ -180,11 +191,14 @@ impl Standby {
         is_steady.then_some(Motive::Homecoming)
     }
 
-    /// A large site's home is a substation controller, and its second standby a pole. If that pole's link overflows, its
-    /// heartbeats are never steady, though it counts itself in touch.
-    fn is_held_by_last_resort(&self, slice: &Slice, now: Instant) -> bool {
-        let is_last_resort = |(holder, at)| slice.label.hosts.get(2) == Some(&holder) && now - at < SETTLE;
-        slice.neighbours.len() > POLE_CARRIES && self.heard.is_some_and(is_last_resort)
+    /// A large site's home and first standby are substation controllers, and its second standby a pole. If that pole's link
+    /// overflows it still counts itself in touch, and its heartbeats may never get out. Then only its epoch gives it away.
+    fn should_spare_a_pole(&self, slice: &Slice, out: &mut Outside) -> bool {
+        let Some(pole) = slice.label.hosts.get(LAST_RESORT).filter(|&&pole| pole != out.me) else { return false };
+        let is_heard = self.heard.is_some_and(|(holder, at)| holder == *pole && out.now - at < SETTLE);
+        let is_seen = self.witnessed.is_some_and(|epoch| super::rank_of(epoch) == LAST_RESORT);
+        let is_large = slice.neighbours.len() > POLE_CARRIES && !slice.label.depots.contains(pole);
+        is_large && (is_heard || is_seen) && out.due((self.settled_at - HASTE).min(self.since + LONGEST_BURDEN))
     }
 
     /// Of a holder whose heartbeats have stopped, or never came.

@@ -133,6 +133,20 @@ fn a_flapping_cut() {
     settles_though_it_keeps_coming_back(SILENCE);
 }
 
+/// A home that keeps losing its site waits longer each time, but the pole that has this one cannot carry it.
+#[test]
+fn a_large_site_leaves_a_swamped_pole_at_once_however_often_its_substation_has_stalled() {
+    let size = Size { controllers: 60, inverters: Some(600), feeders: Some(12), largest: Some(400) };
+    let mut stage = Stage::on(poletop_lakeshore::generate(size, 7).unwrap(), example("curtail"), 28.0);
+    stage.0.links.pole_kbit_s = Some(64.0);
+    let stall = |stage: Stage, at| stage.fault(at, Fault::Pause, named(&["s1a", "s1b"]), 1.5);
+    let scenario = [2.0, 5.0, 11.0, 23.0].into_iter().fold(stage, stall).0;
+    let record = poletop_sim::simulate(&scenario, Default::default()).unwrap();
+    for (inverter, writes) in &record.plant.writes["limit"] {
+        assert_eq!(writes.last().unwrap().source, Source::Rule, "{inverter}, 3.5 s after the last stall");
+    }
+}
+
 #[test]
 fn a_crash_loop() {
     settles_though_it_keeps_coming_back(KILL);
