@@ -67,3 +67,26 @@ did that. No promise was broken, and no call failed. In the last pair the busies
 
 The grid view fetches every device: 230 kB an answer here, and so about 2.3 MB on Lakeshore, each 5 s. Sums by feeder
 on the keeper would make that small. They are not built.
+
+## At full size, and on a real feeder
+
+The grid's page had seen 520 feeders only with made-up readings. `console/tests/tour.js` was run against 1,000 processes and
+38,000 inverters twice, and against J1, on a shared machine.
+
+| page, ms until drawn | Lakeshore, load 180 to 270 | Lakeshore, load up to 400 | J1 |
+| --- | --- | --- | --- |
+| The grid, from logging in | 3,200 | 7,200 | 1,400 |
+| The feeder of 800 inverters | 1,000 | 3,500 | 600 |
+| Why | 2,100 | 8,100 | 1,600 |
+| Controllers | 1,000 | 3,700 | 300 |
+| The plan | 900 | 3,000 | 900 |
+| A shadow, saved and compared | 4,900 | 12,100 | 2,400 |
+
+In the second run the controller that the tour killed was a keeper, and the grid's page then took 15 s to come back. We did
+not find how much of that was the load.
+
+Made-up readings had hidden the worst fault. A controlled feeder sits at its target, so half of the tiles said 1.047 in the
+same blue, and "worst first" was in order of name. Tiles now have a bar for what is withheld, and the table is sorted by it.
+There was also no way from a customer's inverter to its feeder, and a table's heading scrolled out of sight.
+
+J1's diagram was a grey comb of 3,433 buses, with no inverter to be seen or clicked. Neighbouring buses are now drawn as one, which gives 85 stretches.

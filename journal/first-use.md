@@ -33,7 +33,7 @@ again: 76 s and 0.5 GB. They now use the tests' binary.
 A wrong guess: that the tests which start clusters would need a lock to pass on two cores. Rust's test runner follows the
 affinity mask and runs two at once there, which was few enough.
 
-The step that installs Chromium was read but not run, since the machine had it. So were those for rustfmt and clippy.
+The steps that install rustfmt and clippy were read but not run, since the machine had them.
 
 ## As a new user
 
@@ -52,5 +52,37 @@ The step that installs Chromium was read but not run, since the machine had it. 
 | With no cluster, `status` spoke only of `poletop init` | It names the demo too |
 | `docs/operations.md` had nothing on upgrading or on a dead board, and no test ran its examples | Both are added |
 
-Left as they are: an empty program is "well formed"; `poletop --help` lists 30 commands with no groups; and the four lines
-that install the systemd unit have never been run.
+Left as it is: an empty program is "well formed".
+
+## A second new user
+
+Again a fresh clone on a busy machine: the two commands, the tutorial on two cores, and then an export limit on a hand-written
+grid of five buses, with 17 mistakes between them.
+
+| on two cores that others also used | |
+| --- | --- |
+| The demo's build, from nothing | 7 min |
+| `scripts/test`, from nothing | 29 min, and passed: lints 7.5, building 13, Rust tests 8, console 1 |
+| The tutorial's steps | 13 s to install OpenDSS, 17 s for its run of 15, and the rest under 1 s each |
+
+Each mistake in the program's text or in a CSV file's cells was named, most with a fix. These were not:
+
+| what happened | now |
+| --- | --- |
+| The input was called `volts`. The run waited 20 s, held every inverter at its fail-safe, and exited with 0 and no reason | A warning, at the declaration, of any input that the plant never reports or output that it ignores |
+| A line written backwards gave "an earlier row has the same" | It names the column, and shows both rows |
+| `V >= 105%` was told how to write a comment | It is told to write 1.05 |
+| `poletop watch` wanted a name, and nothing listed them | It lists them |
+| `poletop why f1b3`, a bus, was asked "did you mean `f1i3`?" | It says that a bus has no setpoint, and what lists those that have |
+| `poletop --help` had 30 commands in no order | Five groups |
+| `explain` alone had no `--json`, and `console` took one and ignored it | Both are put right |
+| Nothing showed how to call the API | A `curl` line in `docs/keepers.md` |
+
+## What had never been run
+
+| | how | result |
+| --- | --- | --- |
+| The systemd unit | `checks/systemd`: the guide's four lines on a fresh Debian 12 under QEMU | It verifies, runs in its sandbox, comes back after SIGKILL and stops cleanly |
+| Installing Chromium | `scripts/test-console` in a minimal Debian 12 chroot, given Node, `node_modules` and the binary | It installed, and 14 of 14 tests passed |
+| The OpenAPI document | `openapi-spec-validator`; then 17 live answers against its schemas | **Invalid:** most responses had no description. Fixed; the answers all fit |
+| The alerts | `promtool check rules`, and Prometheus 2.42 scraping a controller | All nine evaluate, and each metric that they name is there. Only `ControllerDown` was provoked, as far as pending |

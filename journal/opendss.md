@@ -67,6 +67,34 @@ One `curtail.rules` run had a step of 0.004 pu with no step in output, and we su
 loads, which change their model at 1.05. A slow sweep of the sun had steps of up to 0.001, and with `vmaxpu=2` on every load
 none over 0.00004. We left the model alone.
 
+## Is it the program, the placement or us?
+
+Those runs ended 28 s after sunrise, and we wrote that `curtail.rules` does not clear J1. That was wrong: we had stopped too
+soon. An output follows its limit in 0.3 s, so a gain seventy times too small should close the gap with a time constant of
+some 20 s. `benches/j1/run` now lasts 80 s, and the plot is from it. It adds two runs. `central.py` closes the loop with
+`poletop eval` and the same physics, with no controllers, links or noise. And `--solar-on-primary` puts the same 800 rooftops
+upstream of their transformers, where their mean resistance is 4.9 ohms. One run of each:
+
+| program | peak, pu | last reading over, s after sunrise | pu at 72 s | reaction, ms | plant's lag at p99, ms |
+| --- | --- | --- | --- | --- | --- |
+| `curtail.rules` | 1.067 | 47.7 | 1.0496 | 94; 88 | 120; 23 |
+| the same, centrally | 1.073 | 57.6 | 1.0498 | | |
+| the same, on the primary | 1.071 | 1.3 | 1.047 | 102; **82** | 104; 14 |
+| `curtail-weighted.rules` | 1.069 | 0.4 | 1.047 | 89; **85** | 88; 12 |
+
+So it is the program's arithmetic. The central loop is slower still, because it first looks 200 ms after sunrise, when the
+outputs have risen further. No promise was broken in the three 80 s runs on the cluster.
+
+The second figures are from one more run of each, of 15 s, made when no larger run was on the machine. Only the two in bold
+are not void. A fourth short run, under a profiler, reacted in 85 ms with a lag of 48. There the plant used 50% of a core and
+waited for one for 10%, and a solve took 3 ms.
+
+## Revocation
+
+The Python gateway first ignored `Revoke`, since Python's own library can check neither Ed25519 nor BLAKE3. A second gateway
+that skips a rule does not test that rule's page, so it now uses `cryptography` and `blake3`. The thief of
+`crates/poletop/tests/plant/revocation.rs` is played against both plants, and the Python one passed at the first try.
+
 ## Python's cost
 
 J1 is 21,000 readings and over 3,000 writes a second. A solve takes 3.5 to 5.5 ms, and there are twenty a second. The plant
