@@ -23,6 +23,8 @@ pub struct Status {
     pub shadow: Option<Deployed>,
     pub keepers: Vec<SeatStatus>,
     pub revoked: Vec<String>,
+    /// Absent from an older build's answer, as during an upgrade.
+    #[serde(default)]
     pub revoked_operators: Vec<String>,
     /// What has gone wrong since this keeper started, and any loss that no operator has answered.
     pub alarms: Vec<String>,
