@@ -91,3 +91,14 @@ fn every_step_of_the_tutorial_does_what_it_says() {
 fn every_example_of_operations_does_what_it_says() {
     follow_all(OPERATIONS, "poletop.bash");
 }
+
+#[test]
+fn the_readmes_rules_are_those_of_the_program_that_it_names() {
+    let [readme, program] =
+        ["README.md", "examples/programs/curtail.rules"].map(|name| fs::read_to_string(repository(name)).unwrap());
+    let shown = readme.split("```").nth(1).unwrap();
+    assert!(shown.contains("failsafe"));
+    for line in shown.lines() {
+        assert!(line.is_empty() || program.lines().any(|other| other == line), "{line}");
+    }
+}
