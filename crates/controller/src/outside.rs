@@ -10,7 +10,7 @@ use crate::pace::Pace;
 use crate::peers::Peers;
 use crate::timing::{QUIET, SIGN_OF_LIFE};
 use crate::wire::Message;
-use crate::{Action, Counters, Instant, Trace};
+use crate::{Action, Config, Counters, Instant, Trace};
 
 pub struct Outside {
     pub me: ControllerId,
@@ -37,12 +37,41 @@ pub struct Outside {
 }
 
 impl Outside {
+    pub fn new(now: Instant, config: &Config) -> Outside {
+        Outside {
+            me: config.id,
+            now,
+            tick: None,
+            pace: Pace::USUAL,
+            wake: now,
+            peers: Peers::new(config.id, config.boot),
+            actions: VecDeque::new(),
+            counters: Counters::default(),
+            tracing: config.trace,
+            behind: false,
+            shaken_until: now,
+            away: BTreeSet::new(),
+            numbered: 0,
+            revoked: Revocation::default(),
+            capture: Capture::new(config.id, config.boot),
+        }
+    }
+
     /// Whether the deadline has come; if not, there will be a pass when it does. This is the only kind of timer.
     pub fn due(&mut self, deadline: Instant) -> bool {
         if deadline > self.now {
             self.wake = self.wake.min(deadline);
         }
         deadline <= self.now
+    }
+
+    /// Of those that `work` meets. They count for the whole pass as well.
+    pub fn earliest_deadline_of(&mut self, work: impl FnOnce(&mut Outside)) -> Instant {
+        let others = std::mem::replace(&mut self.wake, Instant(i64::MAX));
+        work(self);
+        let earliest = self.wake;
+        self.wake = earliest.min(others);
+        earliest
     }
 
     /// A holder that was as late would have seemed gone to its devices.

@@ -3,10 +3,11 @@
 use poletop_compiler::{Options, compile};
 use poletop_device::Epoch;
 use poletop_language::Grid;
+use poletop_plan::{ControllerId, Revision, SiteId, Slice};
 
 use super::*;
 use crate::time::Stamp;
-use crate::wire::{Channel, Flags, Frame, GREETING, Greeting, Health, encode, tag};
+use crate::wire::{Channel, Flags, Frame, GREETING, Greeting, Health, Message, encode, tag};
 
 const PROGRAM: &str = "table bus(id; controller) at controller.
     input voltage(bus; pu: number) at bus optional.
@@ -68,7 +69,7 @@ impl Victim {
     }
 
     fn site(&self) -> &Site {
-        &self.controller.sites[&self.slice.label.site]
+        self.controller.sites.get(self.slice.label.site).unwrap()
     }
 
     /// A host of that site, other than the victim.

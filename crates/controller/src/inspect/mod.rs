@@ -104,7 +104,7 @@ impl Controller {
     /// A depot only passes on what a keeper has asked.
     fn may_ask(&self, asker: ControllerId, or_depot: bool) -> bool {
         asker == self.out.me
-            || match self.sites.get(&self.out.me.home_site()) {
+            || match self.sites.get(self.out.me.home_site()) {
                 Some(Site { slice, .. }) => {
                     slice.keepers.contains(&asker) || or_depot && slice.label.depots.contains(&asker)
                 }
@@ -123,7 +123,7 @@ impl Controller {
     fn hear_question(&mut self, asker: ControllerId, id: u64, question: Question) {
         let out = &mut self.out;
         let reply = match question {
-            Question::Survey => Reply::Surveyed(self.sites.values().map(|site| site.survey(out)).collect()),
+            Question::Survey => Reply::Surveyed(self.sites.iter().map(|site| site.survey(out)).collect()),
             Question::Peek(wanted) => return self.start_peek(asker, id, wanted),
             Question::Capture(plan, output) => {
                 out.capture.start(out.now, plan);
@@ -137,7 +137,7 @@ impl Controller {
     /// Any site's link will do, since a gateway shows each of its devices to the whole area.
     fn start_peek(&mut self, asker: ControllerId, id: u64, wanted: Vec<(DeviceName, Wanted)>) {
         let sent = wanted.into_iter().filter_map(|(device, input)| {
-            let sent = self.sites.values_mut().find_map(|site| site.devices.peek_at(&device, &input))?;
+            let sent = self.sites.iter_mut().find_map(|site| site.devices.peek_at(&device, &input))?;
             Some((sent, (device, input)))
         });
         let (awaited, deadline) = (sent.collect(), self.out.now + PEEK_WITHIN);
@@ -152,7 +152,7 @@ impl Controller {
         };
         for peek in &mut self.inquiries.peeks {
             let Some((device, input)) = peek.awaited.remove(&(link, channel)) else { continue };
-            let fresh = |reading| self.sites.values().find_map(|site| site.devices.fresh(now, link, &device, reading));
+            let fresh = |reading| self.sites.iter().find_map(|site| site.devices.fresh(now, link, &device, reading));
             if let Some(reading) = reading.and_then(fresh) {
                 InputReadings::add(&mut peek.seen, &input, reading);
             }

@@ -285,7 +285,10 @@ impl Site {
         true
     }
 
-    /// `may_act` is false while a restarted controller has yet to hear whether its slices are the newest.
+    pub fn may_doze(&self) -> bool {
+        matches!(&self.role, Role::Standby(standby) if !standby.is_inquiring())
+    }
+
     pub fn advance(&mut self, may_act: bool, out: &mut Outside) {
         let is_on_watch = self.is_on_watch(out);
         if let Role::Standby(standby) = &mut self.role {

@@ -131,6 +131,10 @@ impl Standby {
         self.heard.is_some()
     }
 
+    pub fn is_inquiring(&self) -> bool {
+        !self.is_resting && self.inquiries.iter().any(Option::is_some)
+    }
+
     pub fn rest(&mut self) {
         self.is_resting = true;
     }
