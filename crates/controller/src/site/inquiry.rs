@@ -7,7 +7,7 @@ use std::time::Duration;
 use poletop_device::Holder;
 use poletop_plan::{ControllerId, SiteId, Slice};
 
-use super::standing::{ALONE, IN_TOUCH, is_anchor};
+use super::standing::{ALONE, IN_TOUCH, follows_any, is_anchor, stands_still};
 use crate::Instant;
 use crate::devices::{Devices, is_alive};
 use crate::outside::Outside;
@@ -45,6 +45,9 @@ pub struct Inquiry {
 /// One attempt to find out whether this host can reach the tree.
 struct Canvass {
     since: Instant,
+    ask_at: Instant,
+    /// Whether it matters who answers, and not only whose holders do.
+    is_pinging: bool,
     /// The neighbours whose holders have answered, if they are being sought, and whether each is staying.
     found: Option<BTreeMap<SiteId, bool>>,
 }
@@ -98,6 +101,7 @@ impl Inquiry {
 
     /// Quickly while a failure may be fresh, and then at leisure.
     pub fn ask(&mut self, slice: &Slice, devices: &mut Devices, out: &mut Outside) {
+        self.canvass.iter_mut().for_each(|canvass| canvass.ask_if_due(self.began, slice, out));
         if !out.due(self.ask_at) {
             return;
         }
@@ -105,7 +109,6 @@ impl Inquiry {
         self.ask_at = out.now + (elapsed / 4).clamp(RESEND, TICK);
         out.due(self.ask_at);
         devices.peek();
-        self.canvass.iter().for_each(|canvass| canvass.ask(slice, out));
     }
 
     /// What held this host up may have held up the holder too. But a host that is always late must still replace one that
@@ -119,12 +122,13 @@ impl Inquiry {
     /// Whether this host reaches the tree, and a heartbeat that was only lost has had time to be followed by another.
     pub fn is_not_cut_off(&mut self, slice: &Slice, out: &mut Outside) -> bool {
         let canvass = self.canvass(out.now);
+        canvass.is_pinging = true;
         let (since, reaches) = (canvass.since, canvass.reaches_tree(slice, out) || canvass.has_anchor(slice));
         // To a host that was itself cut off every holder seems silent, until heartbeats have had time to come again.
         if !reaches && out.now - self.began > LONG_UNREACHED {
             self.isolated = Some(out.now);
         }
-        let slowest = others(slice, out.me).map(|peer| out.peers.round_trip(peer)).max().unwrap_or_default();
+        let slowest = slowest_round_trip(slice, out);
         let fair = (since + slowest * 3 / 2).max(self.isolated.map_or(since, |isolated| isolated + SUSPICION));
         reaches && out.due(fair)
     }
@@ -140,7 +144,7 @@ impl Inquiry {
         let is_the_side = match (reached * 2).cmp(&depots.len()) {
             // Between them they can host every site of the area.
             Ordering::Greater => true,
-            Ordering::Equal => holder.standing == ALONE || canvass.finds_staying(slice),
+            Ordering::Equal => holder.standing == ALONE || canvass.finds_staying(slice) && !stands_still(slice),
             Ordering::Less => canvass.has_anchor(slice),
         };
         self.is_not_cut_off(slice, out) && (finds_holders && is_the_side || has_waited)
@@ -159,6 +163,7 @@ impl Inquiry {
     pub fn finds(&mut self, share: Share, slice: &Slice, out: &Outside) -> bool {
         let needs_all = matches!(share, Share::All) && out.now - self.began < LONG_SOUGHT;
         let canvass = self.canvass(out.now);
+        canvass.is_pinging |= slice.neighbours.is_empty();
         let found = canvass.found.get_or_insert_default();
         match that_count(slice).count() {
             0 => canvass.reaches_tree(slice, out),
@@ -171,20 +176,40 @@ impl Inquiry {
         self.canvass.take_if(|canvass| now - canvass.since >= CANVASS_LIFE);
         self.canvass.get_or_insert_with(|| {
             self.ask_at = now;
-            Canvass { since: now, found: None }
+            Canvass { since: now, ask_at: now, is_pinging: false, found: None }
         })
     }
 }
 
 impl Canvass {
-    fn ask(&self, slice: &Slice, out: &mut Outside) {
+    /// Ever more seldom, and never much faster than answers could come. The silence may be an overloaded network, and then
+    /// every standby in it is asking.
+    fn ask_if_due(&mut self, inquiry_began: Instant, slice: &Slice, out: &mut Outside) {
+        if !out.due(self.ask_at) {
+            return;
+        }
+        let is_renewed = self.since - inquiry_began >= CANVASS_LIFE;
+        let least = if is_renewed { SUSPICION } else { RESEND };
+        self.ask_at = out.now + least.max((out.now - self.since) / 2).max(slowest_round_trip(slice, out) / 2);
+        out.due(self.ask_at);
+        if self.is_pinging {
+            self.ping(out.now - inquiry_began < SUSPICION, slice, out);
+        }
+        self.seek(slice, out);
+    }
+
+    fn ping(&self, is_fresh: bool, slice: &Slice, out: &mut Outside) {
         let unreached = sample(slice).filter(|hosts| !self.has_reached(hosts, out)).flatten().copied();
         for peer in unreached.chain(others(slice, out.me)).collect::<BTreeSet<_>>() {
             if !out.peers.has_answered(peer, self.since) {
                 // One heartbeat from the holder would end the matter, so it gets two chances.
-                out.send_copies(peer, Message::Ping(Stamp::of(out.now)), slice.label.hosts.contains(&peer));
+                let twice = is_fresh && peer == slice.label.site.home();
+                out.send_copies(peer, Message::Ping(Stamp::of(out.now)), twice);
             }
         }
+    }
+
+    fn seek(&self, slice: &Slice, out: &mut Outside) {
         let Some(found) = &self.found else { return };
         for (&site, hosts) in slice.neighbours.iter().filter(|(site, _)| found.get(site) != Some(&true)) {
             hosts.iter().for_each(|&host| out.send(host, Message::Seek(site, Stamp::of(out.now))));
@@ -207,7 +232,7 @@ impl Canvass {
 
     /// Whether the site follows others, and they are staying on this side.
     fn has_anchor(&self, slice: &Slice) -> bool {
-        slice.neighbours.keys().any(|&site| is_anchor(site, slice)) && self.finds_staying(slice)
+        follows_any(slice) && self.finds_staying(slice)
     }
 
     fn has_reached(&self, any_of: &[ControllerId], out: &Outside) -> bool {
@@ -217,13 +242,17 @@ impl Canvass {
 
 /// The neighbours that the site follows, or if there are none, all.
 fn that_count(slice: &Slice) -> impl Iterator<Item = SiteId> {
-    let follows = slice.neighbours.keys().any(|&site| is_anchor(site, slice));
+    let follows = follows_any(slice);
     slice.neighbours.keys().copied().filter(move |&site| !follows || is_anchor(site, slice))
 }
 
 /// Sites are in the order of their hashes, so the first few are a fair sample.
 fn sample(slice: &Slice) -> impl Iterator<Item = &Vec<ControllerId>> {
     slice.neighbours.values().take(SAMPLE)
+}
+
+pub fn slowest_round_trip(slice: &Slice, out: &Outside) -> Duration {
+    others(slice, out.me).map(|peer| out.peers.round_trip(peer)).max().unwrap_or_default()
 }
 
 /// The site's other hosts, and its depots.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use poletop_plan::{SiteId, Slice};
 
-use super::inquiry::others;
+use super::inquiry::{others, slowest_round_trip};
 use crate::Instant;
 use crate::outside::Outside;
 use crate::time::Stamp;
@@ -25,6 +25,7 @@ pub const APART: u8 = 2;
 const FEW: usize = 3;
 /// On links that hold packets back a holder is out of touch every second or so, and must not call each time.
 const CALL_LIFE: Duration = Duration::from_secs(10);
+const TICKS_PER_CALL: u64 = 5;
 
 /// Of the neighbours that count.
 #[derive(Clone, Copy, Default)]
@@ -64,6 +65,15 @@ pub fn is_anchor(neighbour: SiteId, slice: &Slice) -> bool {
     slice.label.depots.contains(&neighbour.home()) && !is_hub(slice)
 }
 
+pub fn follows_any(slice: &Slice) -> bool {
+    slice.neighbours.keys().any(|&site| is_anchor(site, slice))
+}
+
+/// Among a few poles with nobody to follow, the root waits for its children to come. If both moved they would swap sides.
+pub fn stands_still(slice: &Slice) -> bool {
+    !is_hub(slice) && !follows_any(slice) && slice.parts.iter().all(|part| part.parent.is_none())
+}
+
 fn is_hub(slice: &Slice) -> bool {
     slice.label.depots.contains(&slice.label.site.home()) || slice.neighbours.len() > FEW
 }
@@ -101,7 +111,7 @@ impl Standing {
         }
         let is_heard = self.call(slice, out);
         if seems_in_touch {
-            let slowest = others(slice, out.me).map(|peer| out.peers.round_trip(peer)).max().unwrap_or_default();
+            let slowest = slowest_round_trip(slice, out);
             if is_heard || !out.due(self.held_since + slowest * 2) { IN_TOUCH } else { ALONE }
         } else if is_heard || in_touch > 0 {
             APART
@@ -112,7 +122,7 @@ impl Standing {
 
     /// Whether any of the site's other hosts or depots has answered.
     fn call(&mut self, slice: &Slice, out: &mut Outside) -> bool {
-        let is_due = self.calling_since.is_none() || out.tick.is_some();
+        let is_due = self.calling_since.is_none() || out.tick.is_some_and(|tick| tick.is_multiple_of(TICKS_PER_CALL));
         let since = *self.calling_since.get_or_insert(out.now);
         let is_heard = others(slice, out.me).any(|peer| out.peers.has_answered(peer, since));
         if is_due && !is_heard {

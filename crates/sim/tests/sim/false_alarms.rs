@@ -1,6 +1,6 @@
 //! A site stays with a holder that is alive and could not be bettered.
 
-use poletop_scenario::{Conditions, Fault, Who};
+use poletop_scenario::{Conditions, ConditionsChange, Fault, Who};
 
 use crate::outcome::Outcome;
 use crate::stage::{KILL, Stage, named};
@@ -43,4 +43,18 @@ fn a_root_that_comes_back_after_a_long_absence_moves_none_of_its_children() {
         let stage = stage.fault(1.0, KILL, named(&hosts[1..]), 8.0).fault(2.0, KILL, named(&["p3"]), 3.0);
         assert_eq!(usurpers(&stage.play(), &children), [], "seed {seed}");
     }
+}
+
+/// Links may be slow because they are overloaded, and then every holder is out of touch and every standby looks into it.
+#[test]
+fn links_that_are_too_slow_do_not_multiply_traffic() {
+    let packets = |links| {
+        let change =
+            ConditionsChange { delay_ms: links, jitter_ms: links.map(|delay| delay / 2.0), ..Default::default() };
+        let stage = Stage::village("curtail", 20.0).fault(1.0, Fault::Links(change), Who::All, 19.0);
+        let record = poletop_sim::simulate(&stage.0, Default::default()).unwrap();
+        record.run.usage.values().map(|usage| usage.traffic.packets_out).sum::<u64>()
+    };
+    let (usual, slow) = (packets(None), packets(Some(400.0)));
+    assert!(slow < usual * 5 / 2, "{slow} packets, against {usual}");
 }
