@@ -112,7 +112,7 @@ impl Stock {
             audience(label).for_each(|keeper| self.published_for.entry(keeper).or_default().push(label.site));
             let has_changed = before.get(&label.site).is_none_or(|old| old.label.revision < label.revision);
             if before.is_empty() || (push && !was_pushing) {
-                // A keeper that has just started, or begun to lead, cannot tell what the depots have had. So it only says what it has.
+                // A keeper that has just started, or begun to lead, cannot tell what the depots lack.
                 let upstream = if label.depots.is_empty() { &label.hosts } else { &label.depots };
                 upstream.iter().for_each(|&to| self.mention(to, &slice));
             } else if push && has_changed {
