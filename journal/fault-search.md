@@ -74,6 +74,11 @@ Failures in other draws of the links: `poletop sim out/SEED/scenario.toml --seed
 The *computed* values of 6116 and 8242 were right for the older revision that those devices still had. **A wrong guess:** that the
 keepers were slow to *found an era* in 6201. Two of its three could still elect, and the election was what took too long.
 
+**Those fixes made seed 9358 worse:** 30 of 400 draws failed, against 10 before. Its keeper is a pole whose link is full of handshakes when it
+restarts. Asking again for a slice now brought second copies, and publishing from its own disk made the controller think that it had caught up.
+A source now sends a slice once however often it is asked in 2 s, and publishing counts for nothing. That gave 25 of 800, against 32 without
+(other changes had landed meanwhile), which is within the noise. Asking for offered slices 300 ms sooner on a new session gained only 90 ms, and was not kept.
+
 ## Still failing
 
 With all but the last two of those fixes, 3 of seeds 0 to 19,999 failed, all in convergence. **The goal of none has not been met.**
@@ -88,6 +93,10 @@ All but 314 were fixed in the third round.
   this round. We have not shown that this is what makes the leases lapse, and have not looked closely at the other two.
 - **5548** was the only one of seeds 0 to 19,999 to fail with the third round's fixes (4f3a341), and fails in 1 of 40 draws with or without them. On
   harsh links a head takes its site back, and the feeder's leases lapse a second later. No keeper is involved.
+- **19378 and 9358** each failed alone in one later run of all 20,000, and 14388 is of their kind. On harsh links, after a power cut, the only keeper
+  with the last save is a pole that returns last. It takes about 2.7 s to reach a depot through the handshakes on its link. Until then hosts with different revisions
+  take sites from each other, and they need 1 to 3 s more to settle. They fail in 2 of 600, 25 of 800 and 1 of 1,000 draws; at b838533 in 9 of 100, 10 of 400 and 66 of 200.
+- With all of these fixes, 2 of the 20,000 failed: 12796, and 13148, which looks like it: 81 controllers, reordering, and a lapse long after the last event.
 - **5731, 5807, 8728 and 10480** stopped failing when the standbys changed, and were never diagnosed.
 
 ## The busiest controller

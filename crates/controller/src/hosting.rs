@@ -11,7 +11,6 @@ impl Controller {
     pub fn publish(&mut self, now: Instant, slices: Vec<SealedSlice>, push: bool) {
         self.stir(now);
         let own = self.stock.publish(slices, push, &mut self.out);
-        self.stock.sources.hear_reply(now, true);
         self.accept(own, true);
     }
 

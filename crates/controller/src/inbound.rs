@@ -71,7 +71,7 @@ impl Controller {
             Message::HaveStill { digest, newest } => self.stock.hear_have_still(from, digest, newest, out),
             Message::Stocked { is_empty, newer } => self.stock.hear_stocked(from, is_empty, &newer, out),
             Message::Offers(offers) => self.stock.hear_offers(from, &offers, false, out),
-            Message::Want(sites) => self.stock.hear_want(from, &sites),
+            Message::Want(sites) => self.stock.hear_want(out.now, from, &sites),
             message => self.hear_neighbour(from, &message),
         }
     }

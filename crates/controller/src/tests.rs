@@ -149,3 +149,15 @@ fn a_sealed_slice_that_cannot_be_run_is_counted_and_the_old_one_goes_on() {
     victim.controller.advance(NOW + TICK * 10);
     assert_eq!((&victim.site().slice, victim.controller.counters().malformed), (&victim.slice, 1));
 }
+
+#[test]
+fn a_host_that_asks_again_and_again_for_a_slice_is_sent_it_only_now_and_then() {
+    let mut victim = Victim::new(true);
+    let site = victim.slice.label.site;
+    let mut copies = |now| {
+        victim.say(now, victim.host_of(site), &Message::Want(vec![site]));
+        victim.controller.advance(now);
+        std::iter::from_fn(|| victim.controller.poll_action()).filter(|it| matches!(it, Action::Bulk { .. })).count()
+    };
+    assert_eq!([NOW, NOW + TICK * 3, NOW + TICK * 15].map(&mut copies), [1, 0, 1]);
+}

@@ -7,18 +7,22 @@ mod awaited;
 mod sources;
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::time::Duration;
 
 use awaited::Awaited;
 use poletop_plan::{ControllerId, Label, Revision, SealedSlice, SiteId, Slice};
 use sources::Poll;
 pub use sources::Sources;
 
-use crate::Action;
 use crate::outside::Outside;
 use crate::wire::{self, Message, Offer};
+use crate::{Action, Instant};
 
 /// Slices are sent in batches of about this size, so that a small one does not wait for a large one.
 const BATCH_BYTES: usize = 8_000;
+/// A peer that asks again this soon has only not heard that the slice is coming. Its link is probably full.
+const SAME_WANT: Duration = Duration::from_secs(2);
 
 pub struct Stock {
     /// Those that this controller hosts or is a depot for.
@@ -30,6 +34,8 @@ pub struct Stock {
     pub highest_revision: Revision,
     pub sources: Sources,
     awaited: Awaited,
+    /// When each slice that was lately asked for was sent, and to whom.
+    granted: BTreeMap<(ControllerId, (SiteId, Revision)), Instant>,
     offers: BTreeMap<ControllerId, Vec<Offer>>,
     outbox: BTreeMap<ControllerId, Vec<SealedSlice>>,
 }
@@ -62,6 +68,7 @@ impl Stock {
             highest_revision: Revision(0),
             sources,
             awaited: Awaited::default(),
+            granted: BTreeMap::new(),
             offers: BTreeMap::new(),
             outbox: BTreeMap::new(),
         }
@@ -193,16 +200,26 @@ impl Stock {
         }
     }
 
-    pub fn hear_want(&mut self, from: ControllerId, sites: &[SiteId]) {
+    pub fn hear_want(&mut self, now: Instant, from: ControllerId, sites: &[SiteId]) {
         let ours = self.meant_for(from);
         let as_proof = |site| self.kept.get(site).filter(|_| self.sources.includes(from));
         let wanted: BTreeMap<_, _> =
             sites.iter().filter_map(|site| Some((site, ours.get(site).copied().or(as_proof(site))?.clone()))).collect();
-        wanted.values().for_each(|slice| self.push(from, slice));
+        self.granted.retain(|_, at| now - *at < SAME_WANT);
+        for slice in wanted.values() {
+            match self.granted.entry((from, version(slice))) {
+                Entry::Occupied(_) => self.offers.entry(from).or_default().push(offer(slice, true)),
+                Entry::Vacant(grant) => {
+                    grant.insert(now);
+                    self.push(from, slice);
+                }
+            }
+        }
     }
 
     pub fn hear_new_session(&mut self, peer: ControllerId, out: &mut Outside) {
         self.awaited.give_up_on(peer);
+        self.granted.retain(|(to, _), _| *to != peer);
         // What was said of these as they were published went nowhere.
         let published: Vec<_> = self.published_to(peer).cloned().collect();
         published.iter().for_each(|slice| self.mention(peer, slice));
