@@ -11,7 +11,7 @@ use poletop_device::{Epoch, Holder};
 use poletop_plan::{ControllerId, SiteId, Slice};
 
 use super::inquiry::{Inquiry, Share, Testimony};
-use super::standing::IN_TOUCH;
+use super::standing::{ALONE, IN_TOUCH};
 use crate::Instant;
 use crate::devices::{Devices, is_alive};
 use crate::outside::Outside;
@@ -155,7 +155,9 @@ impl Standby {
         if let Testimony::Alive(holder) = testimony {
             out.behind |= holder.claimant.revision > slice.label.revision;
         }
+        let is_unfit = matches!(&testimony, Testimony::Alive(holder) if would_do_worse(holder, slice, out));
         let verdict = match motive {
+            _ if is_unfit => false,
             Motive::Silence => self.should_replace(&mut inquiry, slice, devices, out) && inquiry.is_sure(out),
             Motive::Overloaded => {
                 should_relieve(&mut inquiry, Share::Half, slice, devices, out) && inquiry.is_sure(out)
@@ -236,14 +238,20 @@ impl Standby {
     }
 }
 
-/// Of a holder that is still heard. That needs a slice as new as its own, and a way to the site's neighbours.
+/// Than a live holder, whatever the links are like. With an older slice it could write nothing. And a substation
+/// controller that reaches anybody can draw all its poles' sites to its side of a split, as a pole cannot.
+fn would_do_worse(holder: &Holder, slice: &Slice, out: &Outside) -> bool {
+    let depots = &slice.label.depots;
+    let is_last_resort = depots.contains(&slice.label.site.home()) && !depots.contains(&out.me);
+    holder.claimant.revision > slice.label.revision || is_last_resort && holder.standing != ALONE
+}
+
+/// Of a holder that is still heard. That needs a way to the site's neighbours.
 fn should_relieve(inquiry: &mut Inquiry, needed: Share, slice: &Slice, devices: &Devices, out: &mut Outside) -> bool {
     match inquiry.testimony(out.now) {
         Testimony::Gone | Testimony::Quiet => true,
         Testimony::NeverHeld => false,
-        Testimony::Alive(holder) => {
-            holder.claimant.revision <= slice.label.revision && inquiry.finds(needed, slice, out)
-        }
+        Testimony::Alive(_) => inquiry.finds(needed, slice, out),
         Testimony::Nothing => !devices.has_witness() && inquiry.finds(needed, slice, out),
     }
 }

@@ -2,6 +2,8 @@
 //!
 //! When an area splits, a tree is whole only if all its sites end up on one side. So not all neighbours count alike. A
 //! substation controller's site, which many trees share, goes where most of its neighbours are, and they follow it.
+//! But a failure must not reach a feeder that it has not touched, so a site stays while one tree is whole on its side,
+//! unless that is the side that has been cut off from the keepers.
 
 use std::time::Duration;
 
@@ -45,8 +47,13 @@ impl Touch {
 
     fn count<'a>(nodes: impl Iterator<Item = &'a Node>, slice: &Slice, out: &mut Outside) -> Touch {
         let (mut all, mut anchors) = (Touch::default(), Touch::default());
+        let own_site = Some(out.me.home_site()).filter(|&own| own != slice.label.site && is_hub(slice));
         for node in nodes {
             node.touch(out, |site, is_in_touch| {
+                // A standby that is cut off still hears its own site, which says nothing of its links.
+                if is_in_touch && Some(site) == own_site {
+                    return;
+                }
                 let touch = if is_anchor(site, slice) { &mut anchors } else { &mut all };
                 touch.in_touch += usize::from(is_in_touch);
                 touch.neighbours += 1;
@@ -74,6 +81,10 @@ pub fn stands_still(slice: &Slice) -> bool {
     !is_hub(slice) && !follows_any(slice) && slice.parts.iter().all(|part| part.parent.is_none())
 }
 
+fn is_home(slice: &Slice, out: &Outside) -> bool {
+    slice.label.site.home() == out.me
+}
+
 fn is_hub(slice: &Slice) -> bool {
     slice.label.depots.contains(&slice.label.site.home()) || slice.neighbours.len() > FEW
 }
@@ -90,21 +101,25 @@ pub struct Standing {
     pub last_in_touch: Instant,
     /// When it began to ask whether anyone hears it.
     calling_since: Option<Instant>,
+    asking_keepers_since: Option<Instant>,
 }
 
 impl Standing {
     pub fn new(now: Instant) -> Standing {
-        Standing { held_since: now, last_in_touch: now, calling_since: None }
+        Standing { held_since: now, last_in_touch: now, calling_since: None, asking_keepers_since: None }
     }
 
     pub fn review(&mut self, nodes: &[Node], slice: &Slice, out: &mut Outside) -> u8 {
         let touch @ Touch { in_touch, neighbours } = Touch::of(nodes, slice, out);
-        let seems_in_touch = touch.is_enough();
+        let seems_in_touch = touch.is_enough() || self.keeps_a_tree_whole(nodes, slice, out);
+        if touch.is_enough() {
+            self.asking_keepers_since = None;
+        }
         if seems_in_touch {
             self.last_in_touch = out.now;
         }
         // A standby may have been cut off by what felled the holder, and its new parts are slow to miss their neighbours.
-        let is_untried = neighbours > 0 && slice.label.site.home() != out.me && out.now - self.held_since < SUSPICION;
+        let is_untried = neighbours > 0 && !is_home(slice, out) && out.now - self.held_since < SUSPICION;
         if seems_in_touch && !is_untried {
             self.calling_since.take_if(|since| out.now - *since > CALL_LIFE);
             return IN_TOUCH;
@@ -118,6 +133,28 @@ impl Standing {
         } else {
             ALONE
         }
+    }
+
+    /// A pole need not ask which side it is on: if it is the wrong one its head goes, and the tree is no longer whole.
+    fn keeps_a_tree_whole(&mut self, nodes: &[Node], slice: &Slice, out: &mut Outside) -> bool {
+        is_home(slice, out)
+            && nodes.iter().any(|node| node.is_current() && node.is_untouched(out))
+            && (!slice.label.depots.contains(&out.me) || self.may_reach_most_keepers(slice, out))
+    }
+
+    /// True until they have had time to answer.
+    fn may_reach_most_keepers(&mut self, slice: &Slice, out: &mut Outside) -> bool {
+        if self.asking_keepers_since.is_none() || out.tick.is_some() {
+            let me = out.me;
+            for &keeper in slice.keepers.iter().filter(|&&keeper| keeper != me) {
+                out.send_copies(keeper, Message::Ping(Stamp::of(out.now)), true);
+            }
+        }
+        let began = *self.asking_keepers_since.get_or_insert(out.now);
+        let slowest = slice.keepers.iter().map(|&keeper| out.peers.round_trip(keeper)).max().unwrap_or_default();
+        let since = began.max(out.now - SUSPICION - slowest);
+        let reached = slice.keepers.iter().filter(|&&keeper| out.peers.has_answered(keeper, since)).count();
+        reached * 2 > slice.keepers.len() || !out.due(began + slowest + LATE)
     }
 
     /// Whether any of the site's other hosts or depots has answered.

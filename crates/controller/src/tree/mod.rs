@@ -159,6 +159,14 @@ impl Node {
         self.children.iter().for_each(|downlink| count(downlink.child.site, downlink.is_in_touch(out)));
     }
 
+    /// It has neighbours, and every one is in touch from its own home: no failure has touched this tree.
+    pub fn is_untouched(&self, out: &mut Outside) -> bool {
+        let is_home = |neighbour: &Neighbour| neighbour.is_held_by(neighbour.site.home());
+        (self.parent.is_some() || !self.children.is_empty())
+            && self.parent.iter().all(|uplink| is_home(&uplink.parent) && uplink.is_in_touch(out))
+            && self.children.iter().all(|downlink| is_home(&downlink.child) && downlink.is_in_touch(out))
+    }
+
     /// When each neighbour was last heard.
     pub fn heard(&self) -> impl Iterator<Item = Instant> {
         self.parent

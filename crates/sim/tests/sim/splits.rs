@@ -22,3 +22,15 @@ fn a_standby_that_is_cut_off_with_the_old_root_and_half_the_substation() {
         stage.fault(2.0, CUT, named(&["p3", "s1a", &standby]), 5.0).play().assert_no_failsafe();
     }
 }
+
+/// The head of f1 and f4 loses all six poles of f1, and the other substation controller with them.
+#[test]
+fn a_head_stays_with_a_feeder_that_is_whole_on_its_side() {
+    for seed in 1..=6 {
+        let mut stage = Stage::village("curtail", 10.0);
+        stage.0.seed = seed;
+        let outcome = stage.fault(2.0, CUT, named(&["s1b", "p1", "p2", "p3", "p4", "p5", "p6"]), 5.0).play();
+        let (failsafes, untouched) = (outcome.failsafes(), outcome.inverters("feeder", "f4"));
+        assert!(failsafes.iter().all(|(device, _)| !untouched.contains(device)), "seed {seed}: {failsafes:?}");
+    }
+}
