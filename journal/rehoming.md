@@ -65,3 +65,23 @@ feeder's head, and a head has another substation controller and a pole.
 - It also found a one-way cut taking 1.05 s. The holder kept hearing its parent's news, and took that for being heard. Only an answer to a
   new choice counts now.
 - The fault search's finds are in [fault-search.md](fault-search.md).
+
+## Splits that the third independent check found
+
+It cut a random third of the controllers off, on a grid where a pole serves two feeders with different heads. A head went to the side that had
+most of its neighbours, and a feeder that lay wholly on the other side failed safe. Sometimes two heads took each other's sites at once.
+Of 40 of its cases (`substations:twigs` and `neighbours:twigs`), simulated, those in which:
+
+| | an untouched feeder failed safe | a feeder that the fault touched missed 1 s |
+| --- | --- | --- |
+| before | 3 | 9 |
+| a pole never displaces a live head that reaches anybody; a standby does not count its own site as a neighbour | 3 | 5 |
+| and a head stays while one of its trees is whole | 1 | 11 |
+| and so does a pole; but a head only if it reaches most keepers | 1 | 6 |
+| **a head, if it reaches over a third of them** (kept) | 0 | 7 |
+
+The third row was our first fix, and its flaw is common: a head that is cut off *with* one pole has a whole tree, and held every other
+tree hostage. Asking the keepers tells which side is the grid. With none alive, a head goes with most of its neighbours, as before.
+
+Six of the seven that remain are splits. In the four that we read, each side has a whole feeder and a third straddles them. Sites move whole, so one must
+suffer, and the design says that it is not an untouched one. The seventh is a save 90 ms before all keepers died ([promises](../docs/promises.md)).

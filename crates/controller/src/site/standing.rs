@@ -139,11 +139,11 @@ impl Standing {
     fn keeps_a_tree_whole(&mut self, nodes: &[Node], slice: &Slice, out: &mut Outside) -> bool {
         is_home(slice, out)
             && nodes.iter().any(|node| node.is_current() && node.is_untouched(out))
-            && (!slice.label.depots.contains(&out.me) || self.may_reach_most_keepers(slice, out))
+            && (!slice.label.depots.contains(&out.me) || self.may_reach_keepers(slice, out))
     }
 
-    /// True until they have had time to answer.
-    fn may_reach_most_keepers(&mut self, slice: &Slice, out: &mut Outside) -> bool {
+    /// True until they have had time to answer. In an even split both sides do, and neither moves.
+    fn may_reach_keepers(&mut self, slice: &Slice, out: &mut Outside) -> bool {
         if self.asking_keepers_since.is_none() || out.tick.is_some() {
             let me = out.me;
             for &keeper in slice.keepers.iter().filter(|&&keeper| keeper != me) {
@@ -154,7 +154,7 @@ impl Standing {
         let slowest = slice.keepers.iter().map(|&keeper| out.peers.round_trip(keeper)).max().unwrap_or_default();
         let since = began.max(out.now - SUSPICION - slowest);
         let reached = slice.keepers.iter().filter(|&&keeper| out.peers.has_answered(keeper, since)).count();
-        reached * 2 > slice.keepers.len() || !out.due(began + slowest + LATE)
+        reached * 3 > slice.keepers.len() || !out.due(began + slowest + LATE)
     }
 
     /// Whether any of the site's other hosts or depots has answered.
