@@ -23,7 +23,7 @@ pub const IN_TOUCH: u8 = 1;
 /// It is out of touch with its tree, but reaches others: a neighbour is being taken over, or the area has split.
 pub const APART: u8 = 2;
 
-/// A pole's site with more neighbours than this is followed as a substation controller's is.
+/// A pole's site with more neighbours than this and none to follow, is itself followed.
 const FEW: usize = 3;
 /// On links that hold packets back a holder is out of touch every second or so, and must not call each time.
 const CALL_LIFE: Duration = Duration::from_secs(10);
@@ -69,7 +69,7 @@ impl Touch {
 
 /// Whether the site follows that neighbour. If it follows any, no others count.
 pub fn is_anchor(neighbour: SiteId, slice: &Slice) -> bool {
-    slice.label.depots.contains(&neighbour.home()) && !is_hub(slice)
+    slice.label.depots.contains(&neighbour.home()) && !slice.label.depots.contains(&slice.label.site.home())
 }
 
 pub fn follows_any(slice: &Slice) -> bool {
@@ -86,7 +86,7 @@ fn is_home(slice: &Slice, out: &Outside) -> bool {
 }
 
 fn is_hub(slice: &Slice) -> bool {
-    slice.label.depots.contains(&slice.label.site.home()) || slice.neighbours.len() > FEW
+    slice.label.depots.contains(&slice.label.site.home()) || slice.neighbours.len() > FEW && !follows_any(slice)
 }
 
 /// A hub must know that it is cut off before its neighbours' standbys ask, so it allows for no lost frame here.

@@ -1,6 +1,9 @@
 //! An area splits in two, and both sides still reach every device. All of a scope's sites must end up on one side.
 
-use crate::stage::{CUT, Stage, named};
+use poletop_lakeshore::Size;
+use poletop_scenario::Roster;
+
+use crate::stage::{CUT, Stage, example, named};
 
 /// Each side could take every site from the other.
 #[test]
@@ -10,6 +13,16 @@ fn a_substation_that_is_cut_off_from_its_poles() {
         stage.0.seed = seed;
         stage.fault(2.0, CUT, named(&["s1a", "s1b"]), 5.0).play().assert_no_failsafe();
     }
+}
+
+/// A pole that heads a small feeder still hears most of its neighbours, but the feeder's first sensor is at the substation.
+#[test]
+fn substations_that_are_cut_off_from_the_poles_that_head_their_small_feeders() {
+    let size = Size { controllers: 100, inverters: Some(600), feeders: Some(40), largest: Some(40) };
+    let stage = Stage::on(poletop_lakeshore::generate(size, 1).unwrap(), example("curtail"), 8.0);
+    let roster = Roster::of(&stage.0.grid).0;
+    let substations: Vec<_> = roster.iter().filter(|member| !member.is_pole).map(|member| &member.name).collect();
+    stage.fault(2.0, CUT, named(&substations), 5.0).play().assert_no_failsafe();
 }
 
 /// The standby hears the old root and half the depots, and its site's holder hears neither.
