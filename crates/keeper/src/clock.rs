@@ -9,6 +9,9 @@ use std::time::Duration;
 use poletop_controller::Instant;
 use serde::{Deserialize, Serialize};
 
+/// A calendar that has gained or lost more than this since the last mark has been stepped.
+const STEP: Duration = Duration::from_millis(500);
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Source {
     /// Nothing to go by.
@@ -18,7 +21,7 @@ pub enum Source {
     Leader,
 }
 
-/// Both clocks at the moment of a write.
+/// A time that has surely come, and what the calendar would have read then.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Mark {
     time: Duration,
@@ -32,6 +35,8 @@ pub struct Clock {
     /// The time is surely no earlier.
     floor: Duration,
     read_at: Instant,
+    /// The last mark to go to the disk.
+    written: Option<Mark>,
 }
 
 impl Clock {
@@ -39,16 +44,31 @@ impl Clock {
         let floor = mark.map_or(Duration::ZERO, |mark| mark.time);
         let off = mark.map_or(Duration::ZERO, |mark| wall.saturating_sub(mark.wall));
         let source = if mark.is_some() { Source::Calendar } else { Source::Unset };
-        Clock { time: floor.saturating_add(off), source, wall, floor, read_at: now }
+        Clock { time: floor.saturating_add(off), source, wall, floor, read_at: now, written: mark }
     }
 
     pub fn advance(&mut self, now: Instant, wall: Duration) {
         self.time = self.time.saturating_add(now - self.read_at);
+        self.floor = self.floor.saturating_add(now - self.read_at);
         (self.read_at, self.wall) = (now, wall);
     }
 
-    pub fn mark(&self) -> Option<Mark> {
-        (self.source != Source::Unset).then_some(Mark { time: self.time, wall: self.wall })
+    /// What the calendar added at the start stays a guess, which the others can still outvote after another restart.
+    fn mark(&self) -> Option<Mark> {
+        let wall = self.wall.saturating_sub(self.time.saturating_sub(self.floor));
+        (self.source != Source::Unset).then_some(Mark { time: self.floor, wall })
+    }
+
+    pub fn mark_to_write(&mut self) -> Option<Mark> {
+        self.written = self.mark();
+        self.written
+    }
+
+    /// Whether a restart would take a step of the calendar for time spent switched off.
+    pub fn needs_new_mark(&self) -> bool {
+        self.written.zip(self.mark()).is_some_and(|(old, new)| {
+            old.time.saturating_add(new.wall).abs_diff(new.time.saturating_add(old.wall)) > STEP
+        })
     }
 
     pub fn set(&mut self, time: Duration) {

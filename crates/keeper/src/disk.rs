@@ -119,7 +119,7 @@ impl Keeper {
 
     fn write(&mut self, ledger: Option<Vec<u8>>, entries: Vec<Entry>, after: AfterWrite) {
         let replace = ledger.is_some();
-        let record = DiskRecord { promised: self.promised, mark: self.clock.mark(), ledger, entries }.encode();
+        let record = DiskRecord { promised: self.promised, mark: self.clock.mark_to_write(), ledger, entries }.encode();
         self.disk.room =
             if replace { record.len().max(MIN_LOG_BYTES) } else { self.disk.room.saturating_sub(record.len()) };
         self.disk.waiting = Some(after);
@@ -155,8 +155,14 @@ impl Keeper {
     }
 
     pub(crate) fn tick_disk(&mut self) {
-        if self.disk.failure.as_ref().is_some_and(|(_, retry_at)| self.now >= *retry_at) {
+        let is_due = match &self.disk.failure {
+            Some((_, retry_at)) => self.now >= *retry_at,
+            None => self.clock.needs_new_mark(),
+        };
+        if is_due && self.outside.is_some() {
             self.write_remnant(AfterWrite::Nothing);
+        } else if is_due {
+            self.write(None, Vec::new(), AfterWrite::Nothing);
         }
     }
 }

@@ -50,6 +50,22 @@ fn a_fact_ends_through_a_power_cut_in_which_two_calendars_jump() {
 }
 
 #[test]
+fn calendars_that_are_stepped_while_the_keepers_run_count_for_nothing_in_a_later_power_cut() {
+    for (step_s, is_leaderless) in [(86_400, false), (30, false), (-86_400, false), (86_400, true)] {
+        assert_ends_on_time(Duration::ZERO, |cluster| {
+            if is_leaderless {
+                cluster.crash(0..5);
+                cluster.start(0..3);
+            }
+            cluster.run_for(seconds(1));
+            cluster.boards.iter_mut().for_each(|board| board.calendar_ahead_s = step_s);
+            cluster.run_for(seconds(1));
+            power_cut(cluster, |_| {});
+        });
+    }
+}
+
+#[test]
 fn boards_that_forget_the_date_lose_only_the_outage_and_a_minute() {
     assert_ends_on_time(seconds(50 + 60), |cluster| {
         power_cut(cluster, |cluster| cluster.boards.iter_mut().for_each(|board| board.calendar_ahead_s = -1 << 40));
