@@ -59,6 +59,12 @@ def faults_heads(scenario):
 
 
 @listed
+def faults_roots(scenario):
+    """The same, but they are all poles at the root of a small feeder's tree."""
+    storms.add_storms(scenario, storms.roots, storms.half_silent)
+
+
+@listed
 def harsh(scenario):
     """Reaction time on poor LTE."""
     scenario.links = dict(HARSH)

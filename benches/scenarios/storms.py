@@ -1,6 +1,6 @@
 """Controllers failing together, with episodes timed to be hit."""
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 
 from episodes import PERIOD_S, add_episodes
 
@@ -10,6 +10,8 @@ DOWN_S = 4.0
 # The benchmark asks for 100. A feeder that is still in fail-safe from the last storm starts no episode.
 ENOUGH_HITS = 130
 MOST_STORMS = 20
+# The compiler roots a scope of so few sites at the one with most devices, and not at the feeder's head.
+FEW_SITES = 5
 
 
 def _count(grid):
@@ -34,6 +36,17 @@ def heads(scenario):
     grid = scenario.grid
     by_area = {grid.area_of[feeder.head]: feeder.head for feeder in scenario.random.sample(grid.feeders, len(grid.feeders))}
     return list(by_area.values())[: _count(grid)]
+
+
+def roots(scenario):
+    """Poles that are the roots of small feeders."""
+    grid, busiest = scenario.grid, set()
+    for feeder in grid.feeders:
+        devices = Counter(feeder.owners.values()) + Counter(feeder.owners[bus] for _, bus, _ in feeder.inverters)
+        if 1 < len(devices) <= FEW_SITES:
+            busiest.add(devices.most_common(1)[0][0])
+    poles = sorted(busiest & grid.poles)
+    return scenario.random.sample(poles, min(len(poles), _count(grid)))
 
 
 def half_silent(scenario, at, victims):
