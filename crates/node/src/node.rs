@@ -251,7 +251,9 @@ impl Node {
             actions.iter().filter_map(|action| if let Action::Trace(trace) = action { Some(trace) } else { None });
         if let Some(Err(error)) = self.traces.as_mut().map(|writer| writer.write(traces)) {
             tracing::error!(%error, "cannot write traces; control goes on without them");
-            self.traces = None;
+            if let Some(Err(error)) = self.traces.take().map(TraceWriter::abandon) {
+                tracing::error!(%error, "cannot mark the traces as incomplete");
+            }
         }
     }
 

@@ -1,7 +1,8 @@
 //! The file of one start's traces: postcard `Trace`s back to back, named for the controller and its boot.
 
-use std::fs::File;
+use std::fs::{File, Permissions};
 use std::io::{self, Write};
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use poletop_controller::Trace;
@@ -12,6 +13,8 @@ pub struct TraceFile {
     pub boot: u64,
     /// A kill may have cut the last trace short.
     pub bytes: Vec<u8>,
+    /// The controller could not write to it, and went on without.
+    pub is_abandoned: bool,
 }
 
 impl TraceFile {
@@ -21,7 +24,8 @@ impl TraceFile {
             u64::from_str_radix(controller, 16).ok().zip(u64::from_str_radix(boot, 16).ok())
         };
         let (controller, boot) = names().ok_or_else(|| io::Error::other("not named as a trace file is"))?;
-        Ok(TraceFile { controller: ControllerId(controller), boot, bytes: std::fs::read(path)? })
+        let is_abandoned = path.metadata()?.permissions().readonly();
+        Ok(TraceFile { controller: ControllerId(controller), boot, bytes: std::fs::read(path)?, is_abandoned })
     }
 }
 
@@ -45,5 +49,10 @@ impl TraceWriter {
             postcard::to_io(trace, &mut self.buffer).map_err(io::Error::other)?;
         }
         self.file.write_all(&self.buffer)
+    }
+
+    /// Marks the file as incomplete by making it read-only, which takes no room on a full disk and outlasts a kill.
+    pub fn abandon(self) -> io::Result<()> {
+        self.file.set_permissions(Permissions::from_mode(0o444))
     }
 }

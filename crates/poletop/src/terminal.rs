@@ -4,6 +4,7 @@
 
 use std::io::Write;
 
+use anstream::eprintln;
 use poletop_language::Diagnostics;
 
 /// Writes to standard error, in colour only if that is a terminal.

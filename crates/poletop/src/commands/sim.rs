@@ -26,7 +26,9 @@ impl Sim {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let scenario = self.scenario.load()?;
         if self.log {
-            tracing_subscriber::fmt().without_time().with_target(false).with_writer(std::io::stderr).init();
+            // Its complaint about a closed pipe would go to that same pipe, and panic.
+            let log = tracing_subscriber::fmt().without_time().with_target(false).log_internal_errors(false);
+            log.with_writer(std::io::stderr).init();
         }
         self.outputs.prepare()?;
         let options = Options { time_controllers: self.cpu, regions: self.regions, ..Options::default() };

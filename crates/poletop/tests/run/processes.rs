@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{BufRead, BufReader, Read};
+use std::os::unix::fs::PermissionsExt;
 use std::process::{Child, ChildStderr, Stdio};
 use std::time::{Duration, Instant};
 
@@ -118,4 +119,25 @@ fn a_controller_that_dies_unasked_fails_the_run() {
     running.errors.read_to_string(&mut errors).unwrap();
     assert!(errors.contains("controller p7 died unasked"), "{errors}");
     assert_eq!(running.runner.wait().unwrap().code(), Some(1));
+}
+
+#[test]
+fn a_controller_with_no_room_for_its_traces_makes_the_run_void() {
+    let trial = Trial::village("curtail.rules", "seconds = 5");
+    let (script, poletop) = (trial.path("cramped"), env!("CARGO_BIN_EXE_poletop"));
+    fs::write(&script, format!("#!/bin/sh\ntrap '' XFSZ\nulimit -f 1\nexec {poletop:?} \"$@\"\n")).unwrap();
+    fs::set_permissions(&script, fs::Permissions::from_mode(0o755)).unwrap();
+    let cramped = format!("p3={}", script.display());
+    let output = trial.command(&["run", "scenario.toml", "--command-for", &cramped]).output().unwrap();
+    let said = String::from_utf8_lossy(&output.stdout);
+    assert!(said.contains("void: 1 of the controllers could not write their traces"), "{output:?}");
+    assert_eq!(output.status.code(), Some(1));
+}
+
+#[test]
+fn a_simulation_whose_log_nobody_reads_ends_quietly() {
+    let trial = Trial::village("curtail.rules", &PAUSED_FOR_GOOD.replace("120", "3"));
+    let (_, closed) = std::io::pipe().unwrap();
+    let mut sim = trial.command(&["sim", "scenario.toml", "--log"]);
+    assert_eq!(sim.stdout(closed.try_clone().unwrap()).stderr(closed).status().unwrap().code(), Some(0));
 }

@@ -52,10 +52,18 @@ impl Run<'_> {
         record.run.relay_lag = relay.stop()?;
         record.operator.sort_by_key(|operation| operation.sent);
         record.replay(&operator.requests);
+        let mut abandoned = BTreeSet::new();
         for file in cluster.traces().read_dir()? {
-            let TraceFile { controller, boot, bytes } =
+            let TraceFile { controller, boot, bytes, is_abandoned } =
                 TraceFile::read(&file?.path()).context("cannot read a trace")?;
             record.traces.push(Traces { controller, boot, bytes });
+            abandoned.extend(is_abandoned.then_some(controller));
+        }
+        if !abandoned.is_empty() {
+            record.run.errors.push(format!(
+                "{} of the controllers could not write their traces (is the disk full?), so phantoms may be false",
+                abandoned.len()
+            ));
         }
         Ok(record)
     }
