@@ -78,3 +78,11 @@ still publishes nothing. The model does not cover this step; `recovery.rs` tests
 Putting the keepers' old revision back in force under a higher number would undo operators' facts unasked. So they
 publish nothing until someone deploys. Revisions then leap to the next million, since the keepers hear only of what
 some controllers have seen.
+
+## A calendar that is stepped while the keepers run
+
+A check from outside stepped every calendar by a day, killed all keepers 4 s later, and saw a fact of 36 s end after 18.5. The mark that pairs
+the keepers' clock with the calendar was written only with the log, so a step since then looked like time off. Now each keeper compares the
+two at each tick, and writes a new mark by itself if they have parted by over 0.5 s. That needs no leader. A keeper that has not yet heard
+one writes only the time that it is sure of, so that its calendar's guess can still be outvoted. A step in the last tick before a power cut
+cannot be told from an outage. `calendars_that_are_stepped_while_the_keepers_run…` failed before the change.

@@ -118,8 +118,33 @@ Since that review, `merge` calls a run void if a request went unanswered and the
 
 **(q)** `four_of_five_come_back_from_a_power_cut_with_one_disk_old_empty_or_corrupt` made a disk old by dropping its last record.
 That record was the save. Now it is the save's confirmation, so the test would have passed with the save still there. It now drops
-every record from the save on. Seeds, limits and the rest are as they were. *Not yet reviewed.*
+every record from the save on. Seeds, limits and the rest are as they were. Reviewed below.
 
 **(r)** The planted bug `acknowledging-before-the-sync` escaped 400 seeds, because it no longer did what its name says: a keeper writes one
 record at a time, so by the time a save is confirmed it is synced, even with that bug. The patch now also answers without waiting for the
-confirmation. The search and its checks are unchanged. *Not yet reviewed.*
+confirmation. The search and its checks are unchanged. Reviewed below.
+
+### Review of (q), (r) and all else since `b838533`
+
+By someone who wrote none of it. No limit, seed or check was loosened. One benchmark had lost part of its point.
+
+- **(q): as strict.** The disk again lacks the save itself, and the test panics if the save is not found on it.
+- **(r): sound.** The risk was that the search now catches the added half, and not the missing sync. `poletop search --seeds 0..40` fails
+  0 seeds with no bug, 0 with the added half alone, and 11 with both. Those read say "acknowledged before it was synced to two disks".
+- **`in_force_ms`: faithful.** It runs from the fact's own sending, and borrows only from a later revision, which holds the fact, that was
+  asked for before the fact was answered. A gap: the record does not say which facts were batched. So one that reached no device at all
+  gets a time, and not infinity, if such a later change reached some.
+- **`largest_feeder`: faithful.** A tie needs the same inverters and the same number of hosts. Lakeshore has none (1,000 controllers,
+  seeds 1 to 3: the next has 17 hosts against 52 to 60), so only the copies in `largest` are pooled. That grid is not the benchmark's, and
+  its figures should say so. In `largest-harsh` four holds in five start no episode, so it times only feeders that had recovered.
+- **The limit on starved controllers: accepted.** No check changed, and those runs still fail. Their plant was some 400 ms late, so the
+  benchmark calls them void anyway. It excuses no run whose plant kept time.
+- **Small scopes rooted at a pole.** The tests that fail a root use `probe.rules`, whose root was already `p3`, or the village's `f1`,
+  which has seven sites. `each_site_of_a_small_feeder_that_a_pole_heads` covers the new shape, and `root_and_child` got a bus so that its
+  root stays the root. But **`faults-heads` no longer hits the root of most feeders**: its fault-hit p50 is 2 ms. The new `faults-roots` does.
+  Simulated, seed 8, p50 / p99: 150 / 466 ms in 156 episodes at 1,000 controllers. At 200 it has 180 / 515 in only 87, too few to count.
+  *That scenario is the reviewer's own, and nobody else has checked it.*
+- **`backstop-readings`** steps every 1.5 s, not 2. A setpoint later than the next step is charged to that one, so figures over about
+  1.1 s are not to be trusted. That is still beyond the deadline. `thermal-readings` only became heavier.
+- **`--no-traces`** is off by default. A run with it has not been checked for phantoms.
+- The rest add cases, rename, or move code: `pass_in_draws` keeps seed 7035's draws, and the count of hosts is still exact.
