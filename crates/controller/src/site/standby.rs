@@ -214,8 +214,11 @@ impl Standby {
             Testimony::Gone | Testimony::Quiet => true,
             Testimony::NeverHeld => is_our_turn,
             Testimony::Alive(holder) => {
+                // A holder is slow to miss a parent that has just moved to this side of a split, and there may be a chain.
+                let mut parents = slice.parts.iter().filter_map(|part| part.parent);
+                let is_in_doubt = holder.standing != IN_TOUCH || parents.any(|it| out.away.contains(&it.site.home()));
                 // A first wrong move is undone at once, since leases are running out.
-                holder.standing != IN_TOUCH
+                is_in_doubt
                     && out.now >= self.settled_at - SETTLE
                     && out.due(inquiry.began + self.doubt / 2)
                     && inquiry.would_do_better(&holder, slice, out)

@@ -1,9 +1,9 @@
 //! An area splits in two, and both sides still reach every device. All of a scope's sites must end up on one side.
 
 use poletop_lakeshore::Size;
-use poletop_scenario::Roster;
+use poletop_scenario::{Happening, PlantEvent, Roster, cells};
 
-use crate::stage::{CUT, Stage, example, named};
+use crate::stage::{CUT, Stage, example, named, seconds};
 
 /// Each side could take every site from the other.
 #[test]
@@ -22,7 +22,18 @@ fn substations_that_are_cut_off_from_the_poles_that_head_their_small_feeders() {
     let stage = Stage::on(poletop_lakeshore::generate(size, 1).unwrap(), example("curtail"), 8.0);
     let roster = Roster::of(&stage.0.grid).0;
     let substations: Vec<_> = roster.iter().filter(|member| !member.is_pole).map(|member| &member.name).collect();
-    stage.fault(2.0, CUT, named(&substations), 5.0).play().assert_no_failsafe();
+    let mut stage = stage.fault(2.0, CUT, named(&substations), 5.0);
+    // Every feeder goes over its limit just after the cut, and its last inverter shows when it was whole again.
+    let buses = cells(&stage.0.grid, "bus", ["id"]).into_iter().map(|[bus]| bus.to_owned()).collect();
+    let (period, lasting) = (seconds(1.0), Some(seconds(3.0)));
+    let surge = PlantEvent::Oscillate { buses, centre_pu: 1.06, amplitude_pu: 0.0, period, lasting };
+    stage.0.sun = 0.1;
+    stage.0.add(seconds(2.0), Happening::Plant(surge));
+    let outcome = stage.play();
+    outcome.assert_no_failsafe();
+    let slowest = outcome.record.plant.episodes.iter().map(|episode| outcome.seconds(episode.end.unwrap()));
+    let slowest = slowest.reduce(f64::max).unwrap();
+    assert!(slowest < 3.0, "a reaction ended at {slowest} s");
 }
 
 /// The standby hears the old root and half the depots, and its site's holder hears neither.
