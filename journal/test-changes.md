@@ -148,3 +148,8 @@ By someone who wrote none of it. No limit, seed or check was loosened. One bench
   1.1 s are not to be trusted. That is still beyond the deadline. `thermal-readings` only became heavier.
 - **`--no-traces`** is off by default. A run with it has not been checked for phantoms.
 - The rest add cases, rename, or move code: `pass_in_draws` keeps seed 7035's draws, and the count of hosts is still exact.
+
+## After poles were given a reserve
+
+`each_site_has_two_standbys_in_its_area_and_no_pole_has_many_duties` asked for three distinct hosts. It now asks for distinct hosts, four
+for a pole and three for a substation controller. The tests that stop "every host" of a site are unchanged, and so now stop four. *Not yet reviewed.*

@@ -1,0 +1,103 @@
+# Takeovers, again: splits, triple failures, false alarms and overload
+
+It follows [rehoming.md](rehoming.md). All is simulated unless it says otherwise. The machine was shared and very busy, so real runs
+show behaviour and not speed. "Before" is fa52bfb, the first code with pole-headed feeders, unless another commit is named.
+
+## A substation cut off
+
+`substation-cut` had 4 of 15 fault-hit episodes over 1 s and 3,005 inverter-seconds of fail-safe. **None of it is inherent**: both sides
+of the cut reach every device. That run was of b1a79c7, whose simulation shows the cause. The substation took the poles' sites in the same
+moment as a pole took the substation's, so each tree was in two pieces again, and they went on swapping. A rule made for another
+bug (d2f5fb8: reach half the depots, or wait) had already ended that, unnoticed. Then feeders headed by a pole broke it anew: such a root
+still hears most of its neighbours, so it stayed, and lost the sensor at the substation.
+
+| inverter-seconds of fail-safe | seed 303, full size | 150 controllers, `--seconds 100`, seeds 1 to 6 |
+| --- | --- | --- |
+| b1a79c7 | 2,105 | 524 to 2,786, with 19 episodes unanswered |
+| b838533 | 0 (and 0 on real processes) | 0 |
+| 4000bc1, with pole heads | 516 (real: 533) | 0 to 322 |
+| a pole follows its substation (0bfb6a0) | 0 (real: 9.8) | 0, slowest reaction 738 ms |
+| children follow their parent at once | 0 in six seeds; not run on real processes | 0, slowest reaction 427 ms |
+
+At 0bfb6a0 each link of a chain (substation, root, child, that child's own child) took 450 ms to miss its parent, and the last site moved
+1.2 to 1.8 s after the cut. We take that for the 9.8, but kept no record. Now a standby that knows the parent to have moved does not wait
+for the holder to notice, and the last moves after 0.5 to 0.7 s.
+
+## Any split
+
+We cut a random part of one area off for 6 s: each substation controller with a chance of a half, and a tenth to a half of the poles. There
+were 200 seeds on three small grids.
+
+| who may take a live holder's site | runs with a fail-safe | inverter-seconds |
+| --- | --- | --- |
+| *with substation heads only:* whoever reaches half the depots (b838533) | 50 | 11,585 |
+| the side with most depots, or on a tie most of the site's own contacts | 41 | 7,688 |
+| the side with most depots, or on a tie the first depot | 54 | 9,158 |
+| *with pole heads:* whoever reaches half the depots | 68 | 13,305 |
+| **poles follow their substation's site, which goes where most of them are** | 24 | 3,673 |
+
+**Wrong guess:** that what mattered was for all sites to agree on a side. The first depot gives that, but its side is often two boards
+that do not act, while the larger side waits. What is kept is in `site/standing.rs`. A wrong first move may also be undone at once, where it
+used to wait 3 s.
+
+**Not solved:** the 24. In those we looked at, a pole served feeders of two heads that stayed on different sides, or, under `probe.rules`,
+a site had no host on its root's side. The affected feeders fail safe until the cut heals.
+
+## Reactions over 1 s in the second independent check
+
+| seed | cause | fix |
+| --- | --- | --- |
+| `reboots:37`, `39` | A pole, its partner and its head were all dead, beside a live substation controller. | A fourth host, the *reserve*. |
+| `reboots:31`, `33` | An inverter had just been retired, so only the old plan served it, and a takeover lost that plan. | A new holder also runs plans replaced in the last 3 s. If the old plan dies anyway, the inverter gets its fail-safe without waiting to lapse. |
+| `splits:22` | A pole cut off with a head took a sound site. Later, a new holder had only the new plan and its root only the old. | The rules above, and the old plans again. |
+
+`MODE=sim checks/independent/second/run BINARY reboots:{1..60} splits:{1..60}`: 112 passed before, and 120 now. On the way `splits:28` and `43`
+failed at 1.2 s, and then passed by a shift in timing. They have two cuts, a deploy and reordering within 1.5 s, so **such a miss can
+still happen**.
+
+The reserve is the head's first standby. It gets no heartbeats and opens no device link until the head has lost its own site, so the
+median pole's bytes did not move (1,695 to 1,706 before, 1,701 to 1,703 after). So it does not help where the head's site runs nothing, as under
+`probe.rules` or `voltvar.rules`. A head's own site still has three hosts.
+
+## False takeovers
+
+A standby took a site if one heartbeat was late, the holder said it was out of touch, and 90 ms of pings went unanswered. Where one packet
+in five is held back, each of those is common. On harsh links it was never a problem once started: none in three runs of 49 s at 300 controllers.
+
+| at b838533 | seed 13485's grid, 3 × 100 s | median pole, B/s | busiest, frames/s |
+| --- | --- | --- | --- |
+| as it was | 43 | 2,270 | 454 |
+| ping the holder at every late heartbeat | 1 | 2,690 | 540 |
+| wait longer the more heartbeats have been late | 14 | 2,280 | 456 |
+| that, with pings and replies sent twice | 1 | 2,460 | 535 |
+| **that, but pinging only late in the wait** | 0 | 2,230 | 450 |
+
+On the village with three packets in ten held back (24 × 200 s) they fell from 151 to 2. On standard links the wait is under 100 ms and
+overlaps the holder's own. The log now says why each site was taken, which showed a second cause: when a long-absent root came back, standbys
+heard it before the holders did. They now leave the holder 310 ms to hear it too.
+
+## Why a starved cluster did not recover
+
+We starved 180 real processes for 20 to 35 s: on one core beside 150 busy loops, and with `SIGSTOP` in pulses. **That never stuck.** In
+all seven ways that we tried, the fail-safes ended within about 2 s of the CPU's return. (In one later run, with the machine at a load of 800, the largest
+feeder failed safe again 10 s after; we kept no log.) But there were three loops.
+
+1. **Everyone who woke found everyone else silent.** A controller that is itself late now holds no silence against others for 310 ms.
+   With 20 s of 0.6 s stops, sites moved 2,483 times before and 4 times after. On the one core they moved about 40 times a second, and now 12.
+2. **A swamped pole kept a large site.** This one needs a capped link, and was seen in a starved run of `harsh`. When both substation
+   controllers stall, a pole takes the head's site and cannot carry it. Each loss doubles the home's wait, up to 24 s. After four
+   stalls the site came back in 21.8 s, and now in 0.3 to 0.4 (six seeds). Either substation controller takes it, within 1.5 s, and knows the
+   pole by its epoch if no heartbeat gets out.
+3. **Slow links made every standby ask, every 40 ms.** Our own copies of pings made that worse, and a full-size run at a load of 500 then
+   never got going. With 15 s of 400 ms links, 100 controllers sent 48,000 packets when calm, 121,000 at b838533 and 207,000 with the copies. With
+   questions that back off they send 107,000. That is still twice the calm traffic.
+
+## The rest
+
+- A substation controller stands by for at most 64 sites. With one feeder of 8,000 inverters, `explain` gave the busiest 1,508 frames a second,
+  and now 387. Giving the other poles to the other substation controllers gave 522. They have a second pole instead, so a storm that takes
+  every pole leaves them no host.
+- **The slowest fault-hit reactions did not improve**: 450 to 580 ms in `faults-scattered` and `faults-neighbours` (300 controllers, three seeds
+  each), against 410 to 610. Starting the canvass earlier gained nothing. The two slowest that we traced were a standby that had been cut off
+  itself taking a dead holder's site. Such a holder now says after two round trips that nobody hears it.
+- A takeover on harsh links can still lapse a large feeder, since the new root answers nobody until it has heard every child (seed 5548).
