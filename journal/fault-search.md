@@ -79,7 +79,13 @@ restarts. Asking again for a slice now brought second copies, and publishing fro
 A source now sends a slice once however often it is asked in 2 s, and publishing counts for nothing. That gave 25 of 800, against 32 without
 (other changes had landed meanwhile), which is within the noise. Asking for offered slices 300 ms sooner on a new session gained only 90 ms, and was not kept.
 
-## Still failing
+## The last searches
+
+After the changes to rehoming and resends, none of seeds 0 to 19,999 failed, and none of 20,000 to 39,999, which had never been run (`e7aa140`).
+The seeds with a very large feeder and reordering had been lapses after *false takeovers* ([rehoming.md](rehoming.md)). 314, 12796 and 13148 now
+pass in 24 other draws each. The tail on harsh links that is described above remains.
+
+## Still failing after the second round
 
 With all but the last two of those fixes, 3 of seeds 0 to 19,999 failed, all in convergence. **The goal of none has not been met.**
 Those three pass at d2f5fb8, but nothing was aimed at them, so we take that for a shift in timing.

@@ -143,7 +143,7 @@ By someone who wrote none of it. No limit, seed or check was loosened. One bench
   which has seven sites. `each_site_of_a_small_feeder_that_a_pole_heads` covers the new shape, and `root_and_child` got a bus so that its
   root stays the root. But **`faults-heads` no longer hits the root of most feeders**: its fault-hit p50 is 2 ms. The new `faults-roots` does.
   Simulated, seed 8, p50 / p99: 150 / 466 ms in 156 episodes at 1,000 controllers. At 200 it has 180 / 515 in only 87, too few to count.
-  *That scenario is the reviewer's own, and nobody else has checked it.*
+  That scenario is the reviewer's own. Someone else has read it: it counts devices as the compiler does, but may break a tie otherwise.
 - **`backstop-readings`** steps every 1.5 s, not 2. A setpoint later than the next step is charged to that one, so figures over about
   1.1 s are not to be trusted. That is still beyond the deadline. `thermal-readings` only became heavier.
 - **`--no-traces`** is off by default. A run with it has not been checked for phantoms.

@@ -95,7 +95,11 @@ TARGETS = [
     Target("median controller, % of a core", "per-device", read("controller.cpu_share.median", 0.01), 1),
     Target("board with most inverters, MB resident", "held", read("largest_board.rss_mb"), 64),
     Target("board with most inverters, % of a core", "held", read("largest_board.cpu_share", 0.01), 25),
-    *(target for name in ("faults-scattered", "faults-neighbours", "kills-scattered") for target in _for_faults(name)),
+    *(
+        target
+        for name in ("faults-scattered", "faults-neighbours", "faults-roots", "kills-scattered")
+        for target in _for_faults(name)
+    ),
     Target("reaction p99, ms", "harsh", read("reaction_ms.healthy.p99"), 1000),
     Target("largest feeder p99, ms", "harsh", read("reaction_ms.largest_feeder.p99"), 1000),
     Target("% of inverter-seconds in fail-safe", "harsh", failsafe_percent, 0.1),

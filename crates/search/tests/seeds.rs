@@ -111,3 +111,8 @@ fn seeds_that_once_converged_late_on_harsh_links() {
 fn a_head_soon_takes_its_site_back_from_a_pole_whose_link_it_overfills() {
     pass(&[3530]);
 }
+
+#[test]
+fn links_that_hold_packets_back_do_not_lapse_a_deep_trees_leases() {
+    pass(&[314, 12796, 13148]);
+}
