@@ -82,8 +82,8 @@ A source now sends a slice once however often it is asked in 2 s, and publishing
 ## The last searches
 
 After the changes to rehoming and resends, none of seeds 0 to 19,999 failed, and none of 20,000 to 39,999, which had never been run (`e7aa140`).
-The seeds with a very large feeder and reordering had been lapses after *false takeovers* ([rehoming.md](rehoming.md)). 314, 12796 and 13148 now
-pass in 24 other draws each. The tail on harsh links that is described above remains.
+The seeds with a very large feeder and reordering had been lapses after [false takeovers](takeovers.md), and [a lack of slack](#deep-trees-on-links-that-hold-packets-back).
+The tail on harsh links that is described above remains.
 
 ## Still failing after the second round
 
@@ -111,3 +111,21 @@ The 493 frames a second at 24,000 controllers cannot be keepers answering depots
 shows substations with 61 to 64 children, at 355 to 365 frames a second before any is sent out of turn. At 2,400 controllers it gave 358
 for `s41a`, and a simulation of 21 s gave 409 for the same board. Preferring a substation with under 48 children took the busiest from
 358 to 338 there, and left 365 at 24,000, so it was not kept. A lower bound on fan-in would do it, but makes trees deeper; see above.
+
+## Deep trees on links that hold packets back
+
+We had taken 314, 12796 and 13148 for false takeovers alone, since they passed in 24 other draws each once those were rare. **That was too few draws.**
+Made into a test, 12796 failed one commit later. With 12042, they failed in 8 of 400 draws. Four hops have some 700 ms of slack, and each can take 400.
+
+To see the tail without thousands of runs we shortened the lease by 300 ms, and played 12796's grid and links with no faults for 200 s, three times:
+
+| a frame goes twice if it is older than, going up / down | inverter-seconds in fail-safe |
+| --- | --- |
+| never | 8, 8, 24 |
+| 700 / 1,100 ms | 13, 10, 21 |
+| 600 / 900 | 7, 1, 2 |
+| 500 / 800 | 0, 0, 0 |
+| 450 / 750, and only on a quick link whose frames have lately been late (kept) | 0, 1, 1 |
+
+Age alone would double the answers of every deep tree on sound links. As kept, `backstop.rules` costs the same on standard links, and 28% more at the
+busiest board under reordering. The four seeds now fail in none of 400 draws.

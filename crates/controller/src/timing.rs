@@ -51,6 +51,9 @@ pub const RESEND: Duration = ms(40);
 pub const FIRST_URGENT_RESEND: Duration = ms(70);
 /// The second copy of a frame comes within this of the first, and is not a request to answer again.
 pub const TWIN: Duration = ms(15);
+/// A frame or an answer that is older than this has come through more than one level, or been held up.
+pub const AGED_UP: Duration = ms(450);
+pub const AGED_DOWN: Duration = ms(750);
 pub const SLOW_ROUND_TRIP: Duration = ms(170);
 /// On a slow link, so many resends go this close together: just far enough apart that each is answered.
 pub const VOLLEY: u8 = 6;

@@ -114,5 +114,5 @@ fn a_head_soon_takes_its_site_back_from_a_pole_whose_link_it_overfills() {
 
 #[test]
 fn links_that_hold_packets_back_do_not_lapse_a_deep_trees_leases() {
-    pass(&[314, 12796, 13148]);
+    pass(&[314, 12042, 12796, 13148]);
 }

@@ -7,7 +7,7 @@ use super::neighbour::Neighbour;
 use super::pacing::Bucket;
 use super::uplink::Outgoing;
 use crate::outside::Outside;
-use crate::timing::{CHILD_SILENCE, FIRST_URGENT_RESEND, FRAME_LIFE, RESEND, START_GRACE, TICK, TWIN};
+use crate::timing::{AGED_DOWN, CHILD_SILENCE, FIRST_URGENT_RESEND, FRAME_LIFE, RESEND, START_GRACE, TICK, TWIN};
 use crate::wire::{Channel, Flags, Message};
 use crate::{Instant, Remote};
 
@@ -96,7 +96,9 @@ impl Downlink {
         if !(urgent || is_step || in_turn) {
             return;
         }
-        let twice = urgent || is_step && self.twins.take(out.now, 1);
+        let twice = urgent
+            || self.child.is_worth_two_copies(answer.oldest, AGED_DOWN, out.now)
+            || is_step && self.twins.take(out.now, 1);
         if urgent {
             self.pressing = Some((answer.number, out.now + FIRST_URGENT_RESEND));
         }

@@ -5,8 +5,9 @@ use std::time::Duration;
 use poletop_device::Epoch;
 use poletop_plan::{ControllerId, SiteId, Slice};
 
+use super::pacing::Punctuality;
 use crate::outside::Outside;
-use crate::timing::patience;
+use crate::timing::{SLOW_ROUND_TRIP, patience};
 use crate::{Instant, Remote};
 
 /// Any host's frame is a true cut of the site's readings, so the choice between two claimants is never a matter of
@@ -20,6 +21,7 @@ pub struct Neighbour {
     pub heard: Instant,
     /// To the holder when it was last heard; at first, to the home.
     pub round_trip: Duration,
+    punctuality: Punctuality,
 }
 
 #[derive(PartialEq, Eq)]
@@ -33,7 +35,14 @@ pub enum Verdict {
 impl Neighbour {
     pub fn new(site: SiteId, slice: &Slice, out: &Outside) -> Neighbour {
         let round_trip = out.peers.round_trip(site.home());
-        let mut neighbour = Neighbour { site, hosts: Vec::new(), holder: None, heard: out.now, round_trip };
+        let mut neighbour = Neighbour {
+            site,
+            hosts: Vec::new(),
+            holder: None,
+            heard: out.now,
+            round_trip,
+            punctuality: Punctuality::new(),
+        };
         neighbour.follow(slice);
         neighbour
     }
@@ -66,8 +75,14 @@ impl Neighbour {
     }
 
     pub fn take(&mut self, sender: Remote, epoch: Epoch, out: &Outside) {
+        self.punctuality.observe(out.now - self.heard, out);
         self.holder = Some((sender, epoch));
         (self.heard, self.round_trip) = (out.now, out.peers.round_trip(sender.controller));
+    }
+
+    /// In a deep tree each hop that holds a frame back takes that much from every lease. A second copy is seldom held too.
+    pub fn is_worth_two_copies(&self, oldest: Instant, aged: Duration, now: Instant) -> bool {
+        now - oldest > aged && self.round_trip < SLOW_ROUND_TRIP && self.punctuality.is_poor(now)
     }
 
     pub fn is_held_by(&self, controller: ControllerId) -> bool {

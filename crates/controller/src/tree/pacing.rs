@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crate::Instant;
+use crate::outside::Outside;
 use crate::peers::PIECE;
 use crate::timing::TICK;
 
@@ -50,6 +51,29 @@ impl Bucket {
     /// A token for each packet that these rows fill.
     pub fn take_for(&mut self, now: Instant, rows: &[u8]) -> bool {
         self.take(now, (rows.len() / PIECE) as u32 + 1)
+    }
+}
+
+/// Whether frames on a channel often come late, as they do on links that hold packets back.
+pub struct Punctuality {
+    lapses: Bucket,
+}
+
+impl Punctuality {
+    pub fn new() -> Punctuality {
+        Punctuality { lapses: Bucket { full_at: Instant(i64::MIN), refill: Duration::from_secs(3), capacity: 4 } }
+    }
+
+    /// A frame has come, this long after the one before.
+    pub fn observe(&mut self, gap: Duration, out: &Outside) {
+        if gap > out.pace.between_frames() + TICK / 2 {
+            self.lapses.take(out.now, 1);
+        }
+    }
+
+    /// One loss is no sign.
+    pub fn is_poor(&self, now: Instant) -> bool {
+        !self.lapses.holds(now, 3)
     }
 }
 

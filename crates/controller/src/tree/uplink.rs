@@ -9,7 +9,9 @@ use poletop_engine::Rows;
 use super::neighbour::{Neighbour, Verdict};
 use super::pacing::{AnswerTime, Bucket};
 use crate::outside::Outside;
-use crate::timing::{EASY_TICK, FIRST_URGENT_RESEND, LEASE, RESEND, SLOW_ROUND_TRIP, TWIN, VOLLEY, VOLLEY_GAP, YOUNG};
+use crate::timing::{
+    AGED_UP, EASY_TICK, FIRST_URGENT_RESEND, LEASE, RESEND, SLOW_ROUND_TRIP, TWIN, VOLLEY, VOLLEY_GAP, YOUNG,
+};
 use crate::wire::{Channel, Flags, Frame, Message};
 use crate::{Instant, Remote};
 
@@ -95,7 +97,9 @@ impl Uplink {
 
     pub fn send(&mut self, mut frame: Outgoing, out: &mut Outside) {
         let urgent = frame.flags.contains(Flags::URGENT);
-        let twice = urgent || frame.flags.contains(Flags::STEP) && self.twins.take(out.now, 1);
+        let twice = urgent
+            || self.parent.is_worth_two_copies(frame.oldest, AGED_UP, out.now)
+            || frame.flags.contains(Flags::STEP) && self.twins.take(out.now, 1);
         let mut wait = self.answer_time.overdue_after();
         if urgent {
             self.pressing = Some(frame.number);
