@@ -81,7 +81,7 @@ A source now sends a slice once however often it is asked in 2 s, and publishing
 
 ## The last searches
 
-After the changes to rehoming and resends, none of seeds 0 to 19,999 failed, and none of 20,000 to 39,999, which had never been run (`e7aa140`).
+After the changes to rehoming and resends, none of seeds 0 to 19,999 failed, and none of 20,000 to 39,999, which had never been run (`e7aa140`). All 40,000 pass at `6ceee7e` too.
 The seeds with a very large feeder and reordering had been lapses after [false takeovers](takeovers.md), and [a lack of slack](#deep-trees-on-links-that-hold-packets-back).
 The tail on harsh links that is described above remains.
 

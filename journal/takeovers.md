@@ -101,3 +101,16 @@ feeder failed safe again 10 s after; we kept no log.) But there were three loops
   each), against 410 to 610. Starting the canvass earlier gained nothing. The two slowest that we traced were a standby that had been cut off
   itself taking a dead holder's site. Such a holder now says after two round trips that nobody hears it.
 - A takeover on harsh links can still lapse a large feeder, since the new root answers nobody until it has heard every child (seed 5548).
+
+## What the third independent check left open
+
+Its [result](../checks/independent/third/result.md) on `6ceee7e` keeps the four promises and misses the deadline 27 times. None of this is fixed.
+
+- **A holder that alone has the newest slice.** In `sim:keepers:twigs:528` the leading keeper switches its own site's devices to a new revision, and is
+  cut off before the slice has left it. A standby takes the site and can write nothing. It should have declined, since it compares revisions. But a device
+  reports the revision of its holder's *claim*, and a new slice makes no new claim. Declining would only save the feeders that are wholly on that site.
+  The cure is for a holder to start a new part only once another host has the slice, or a second has passed.
+- **Changes to the whole grid, one every two seconds.** Each old plan runs on for seconds beside the new, so in `run:rollout:full:1004` the median controller
+  had four to five times its usual frames. We ran it once more to look: the plant was 23 ms late, which voids it, the relay 176 ms, and 44 deadlines were missed.
+  Simulated, its slowest reaction is 353 ms, so the cause is most likely that one machine cannot carry that load. A plan that is
+  superseded before any device has switched to it could be dropped at once.
