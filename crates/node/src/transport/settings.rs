@@ -28,8 +28,9 @@ pub fn endpoint(credentials: &Credentials) -> Endpoint {
     let reset_key = hmac::Key::new(hmac::HMAC_SHA256, &credentials.derive_secret("poletop 1 stateless reset"));
     let mut config = EndpointConfig::new(Arc::new(reset_key));
     // Not the default generator: its ids are eight bytes long, and it ignores those of an earlier start.
-    // Three bytes are enough, since it never gives out one that is in use. Four overflow its count on a 32-bit board.
-    config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(3)));
+    // No fewer than four: reset tokens are derived from the id, and with three there would be few enough to collect.
+    // With four bytes on a 32-bit board, quinn's count of the ids that are left overflows, and it finds none.
+    config.cid_generator(|| Box::new(RandomConnectionIdGenerator::new(if usize::BITS > 32 { 4 } else { 5 })));
     // The default, one in 20 ms for all peers together, would take a second to tell a large feeder. A reset is cheap,
     // and always shorter than the packet that drew it.
     config.min_reset_interval(Duration::ZERO);
