@@ -47,14 +47,25 @@ fn a_standby_that_is_cut_off_with_the_old_root_and_half_the_substation() {
     }
 }
 
-/// The head of f1 and f4 loses all six poles of f1, and the other substation controller with them.
-#[test]
-fn a_head_stays_with_a_feeder_that_is_whole_on_its_side() {
+/// s1a heads both f1 and f4, and the cut touches no controller of f4.
+fn f4_goes_on_without(cut: &[&str]) {
     for seed in 1..=6 {
         let mut stage = Stage::village("curtail", 10.0);
         stage.0.seed = seed;
-        let outcome = stage.fault(2.0, CUT, named(&["s1b", "p1", "p2", "p3", "p4", "p5", "p6"]), 5.0).play();
+        let outcome = stage.fault(2.0, CUT, named(cut), 5.0).play();
         let (failsafes, untouched) = (outcome.failsafes(), outcome.inverters("feeder", "f4"));
         assert!(failsafes.iter().all(|(device, _)| !untouched.contains(device)), "seed {seed}: {failsafes:?}");
     }
+}
+
+/// The head of f1 and f4 loses all six poles of f1, and the other substation controller with them.
+#[test]
+fn a_head_stays_with_a_feeder_that_is_whole_on_its_side() {
+    f4_goes_on_without(&["s1b", "p1", "p2", "p3", "p4", "p5", "p6"]);
+}
+
+/// Above, f4 would also go on if its head went, since its poles' standbys, p3 and p4, are there to follow. Here they are not.
+#[test]
+fn a_head_stays_with_a_whole_feeder_whose_standbys_could_not_follow_it() {
+    f4_goes_on_without(&["s1b", "p1", "p2", "p5", "p6"]);
 }
