@@ -271,7 +271,7 @@ pub enum Compare {
     Ge,
 }
 
-/// Nested no deeper than the parser allows, so plain recursion over it is safe. `clamp` has become `min` and `max`.
+/// Nested no deeper than the checks allow, so plain recursion over it is safe. `clamp` has become `min` and `max`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Expr {
     Variable(VariableId),

@@ -86,6 +86,13 @@ fn sizes_are_bounded() {
 }
 
 #[test]
+fn a_fix_does_not_print_a_program_that_is_all_on_one_line() {
+    let text = format!("{} far(1) if naer(1).", "near(1). ".repeat(5_000));
+    let shown = check("test.rules", &text).unwrap_err().to_string();
+    assert!(shown.contains("did you mean `near`?") && shown.len() < 1_000, "{} bytes", shown.len());
+}
+
+#[test]
 fn a_long_circle_of_views_does_not_overflow_the_stack() {
     let circle: String = (0..9_000).map(|n| format!("v{}(X) if v{n}(X).\n", (n + 1) % 9_000)).collect();
     let program = check("test.rules", &format!("input a(controller; x: number). v0(X) if a(_, X). {circle}")).unwrap();

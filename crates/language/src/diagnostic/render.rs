@@ -5,10 +5,12 @@ use std::sync::Arc;
 
 use annotate_snippets::{AnnotationKind, Group, Level, Patch, Renderer, Snippet};
 
-use crate::{Diagnostic, Diagnostics, Source, Span};
+use crate::{Diagnostic, Diagnostics, Fix, Source, Span};
 
 /// Labels further apart than this many bytes are shown in separate excerpts.
 const NEAR: usize = 1 << 16;
+/// The renderer shortens the lines that it labels, but prints those that it patches whole, and twice.
+const LONGEST_PATCHED: usize = 1_000;
 
 pub(super) fn render(diagnostics: &Diagnostics, renderer: &Renderer) -> String {
     let mut rendered: Vec<_> =
@@ -32,13 +34,18 @@ fn groups(diagnostic: &Diagnostic) -> Vec<Group<'_>> {
     }
     let mut groups = vec![main.elements(diagnostic.help.iter().map(|help| Level::HELP.message(help)))];
     if let Some((source, ..)) = diagnostic.labels.first() {
-        groups.extend(diagnostic.fixes.iter().map(|fix| {
-            let excerpt = Excerpt::around(source, [fix.span].into_iter());
-            let patch = Patch::new(excerpt.range(fix.span), &fix.replacement);
-            Level::HELP.secondary_title(&fix.message).element(excerpt.snippet().patch(patch))
-        }));
+        groups.extend(diagnostic.fixes.iter().map(|fix| show_fix(source, fix)));
     }
     groups
+}
+
+fn show_fix<'a>(source: &'a Source, fix: &'a Fix) -> Group<'a> {
+    let title = Level::HELP.secondary_title(&fix.message);
+    let excerpt = Excerpt::around(source, [fix.span].into_iter());
+    if excerpt.text.len() > LONGEST_PATCHED {
+        return Group::with_title(title);
+    }
+    title.element(excerpt.snippet().patch(Patch::new(excerpt.range(fix.span), &fix.replacement)))
 }
 
 /// The whole lines around some spans. The renderer indexes all the text that it is given, for each diagnostic.
