@@ -95,6 +95,8 @@ impl Links {
     }
 
     /// A link that is not prompt does not wake the thread. See [`Links::look_at_the_lazy`].
+    ///
+    /// A new link is prompt. Call this only to change that: telling a link to be as it already is makes it fail.
     pub fn attend(&mut self, id: LinkId, promptly: bool) {
         let Some(&key) = self.by_id.get(&id) else { return };
         self.lazy.is_in_use |= !promptly;

@@ -92,6 +92,30 @@ fn a_gateway_that_stops_reading_loses_its_link_and_delays_no_other() {
 }
 
 #[test]
+fn a_lazy_link_is_heard_when_it_is_looked_at_or_made_prompt() {
+    let mut rig = Rig::new(vec![(Identity::gateway("g"), answer_pings), (Identity::gateway("g"), answer_pings)]);
+    (0..2).for_each(|link| rig.wait_for(link, LinkEvent::Opened));
+    let (start, answer) = (Instant::now(), |token| LinkEvent::Message(pong(token)));
+    rig.links.attend(LinkId(0), false);
+    for token in 0..20 {
+        (0..2).for_each(|link| rig.links.send(LinkId(link), &[ToDevice::Ping { token }]));
+        rig.wait_for(1, answer(token));
+    }
+    assert!(!rig.has(0, &answer(0)));
+
+    while !rig.has(0, &answer(19)) {
+        assert!(start.elapsed().as_secs() < 60, "the lazy link was never heard");
+        rig.links.look_at_the_lazy(Instant::now(), start);
+        rig.links.read(|link, event| rig.heard.push((link.0, event)));
+    }
+
+    rig.links.send(LinkId(0), &[ToDevice::Ping { token: 20 }]);
+    rig.links.attend(LinkId(0), true);
+    rig.wait_for(0, answer(20));
+    assert_eq!(rig.links.failures, 0);
+}
+
+#[test]
 fn only_the_named_gateway_is_believed() {
     let impostors = [Identity::gateway("other"), Identity::controller("g", Role::Substation, "north")];
     let mut rig = Rig::new(impostors.map(|impostor| -> Server { (impostor, answer_pings) }).into());
