@@ -48,6 +48,10 @@ struct Outgoing {
 impl Outbox {
     const MAX_MESSAGES: usize = 4_096;
 
+    pub fn len(&self) -> usize {
+        self.messages.len()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.messages.is_empty()
     }

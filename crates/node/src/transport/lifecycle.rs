@@ -138,7 +138,7 @@ impl Transport {
         self.set_alarm(handle, None);
         let peer = self.connections.remove(&handle).and_then(|connection| connection.peer);
         if let Some(peer) = peer.and_then(|peer| self.peers.get_mut(&peer)) {
-            peer.forget(handle);
+            self.counters.bulk_dropped += peer.forget(handle) as u64;
         }
         self.endpoint.handle_event(handle, EndpointEvent::drained());
     }

@@ -85,13 +85,13 @@ impl Peer {
         }
     }
 
-    pub fn forget(&mut self, connection: ConnectionHandle) {
-        if self.dialling.take_if(|dialling| *dialling == connection).is_some() {
-            self.waiting = Outbox::default();
-        }
+    /// Returns how many messages were waiting for it, and are now dropped.
+    pub fn forget(&mut self, connection: ConnectionHandle) -> usize {
         self.spare.take_if(|spare| *spare == connection);
         if self.current == Some(connection) {
             self.current = self.spare.take();
         }
+        let failed = self.dialling.take_if(|dialling| *dialling == connection);
+        failed.map_or(0, |_| std::mem::take(&mut self.waiting).len())
     }
 }

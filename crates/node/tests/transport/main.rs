@@ -191,3 +191,12 @@ fn strangers_who_never_finish_cost_a_bounded_amount_and_keep_nobody_out() {
     assert!(counters.deferred >= 1_900 && counters.stray >= 1_900 && counters.udp_bytes_out < counters.udp_bytes_in);
     assert_eq!(mesh.messages().len(), 1);
 }
+
+#[test]
+fn messages_that_waited_for_a_dial_that_failed_are_counted() {
+    let mut mesh = Mesh::new(&[Substation, Pole], lossless(standard()));
+    mesh.cut(1, false);
+    (1..=3).for_each(|length| mesh.bulk(0, 1, vec![7; length]));
+    mesh.wait(ms(3_000));
+    assert_eq!(mesh.ends[0].counters().bulk_dropped, 3);
+}
