@@ -152,4 +152,40 @@ By someone who wrote none of it. No limit, seed or check was loosened. One bench
 ## After poles were given a reserve
 
 `each_site_has_two_standbys_in_its_area_and_no_pole_has_many_duties` asked for three distinct hosts. It now asks for distinct hosts, four
-for a pole and three for a substation controller. The tests that stop "every host" of a site are unchanged, and so now stop four. *Not yet reviewed.*
+for a pole and three for a substation controller. The tests that stop "every host" of a site are unchanged, and so now stop four.
+
+### Review of that, and of all else since `b9231f8`
+
+By someone who wrote none of it. No limit or seed was loosened.
+
+- **The count of hosts: as strict.** It is still exact, the hosts must still be distinct, and a pole's duties are still at most four.
+  With three of four stopped the "every host" tests would be about something else. That case has its own test, `…goes_to_its_reserve`.
+- **`substations_that_are_cut_off…` (6a45440): stricter, but on another workload.** It keeps its assertion and gains a deadline, but it
+  now has less sun and a surge. The test as it was before also still passes, in one run.
+- **`seeds.rs`** only gained seeds.
+- **`a_head_stays_with_a_feeder_that_is_whole_on_its_side` did not test its fix.** With `keeps_a_tree_whole` taken out of
+  `Standing::review`, it passed, as did every other test in `crates/sim`. It is kept. Beside it is a cut that f4's poles cannot follow,
+  the only one of the 127 cuts among s1b and p1 to p6 that failed f4 without the rule (seeds 1 and 2). The new test fails without the
+  rule and passes with it. **The rule has a price**, as this shows of seeds 1 to 12:
+
+| cut off | with the rule | without |
+| --- | --- | --- |
+| s1b, p1, p2, p5, p6 (new) | f1 fails safe in 9, f4 in none | f4 fails safe in 9, f1 in none |
+| s1b, p1 to p6 (old) | f1 fails safe in all 12, until the cut heals | no fail-safe |
+
+## The third independent check's own corrections
+
+By someone who wrote none of it. They were made before the first commit, so they were checked against the code and `results.jsonl`.
+
+| correction | is it as strict as the promise? |
+| --- | --- |
+| `init` gets a folder of its own | Yes. It is set-up, and no check changed. |
+| A fact's life runs to the first write after it | The old was wrong, but **no**: that is the *first* device's, and the rest could stay under the fact for ever. |
+| The doctored lifetime is tripled | Yes for an early end. Nothing doctored a late one. |
+| `standbys` fails all four hosts | It fails every host, as before. But **the reserve is not judged**: `living_host` still excuses any three controllers out, so `rehomed` and the deadline say nothing of a site whose fourth host lives. |
+| Seed 3 is run for its spare substation | Yes: `keeper_replaced` was checked once. Seed 2, which ran on the earlier commit, was not run again. |
+
+No case has two results on 6ceee7e8, and none has none, so nothing was played until it passed.
+
+`timed_fact_ends_everywhere` now asks that every device be down by the same limit, and stay down, and a doctored record with one
+that lingers must fail it. This and the new test of a head are the reviewer's own. *Not yet reviewed.*

@@ -151,20 +151,30 @@ def judge_devices(writes, revocation, promotion, timed, verdict):
     for w in last.values():
         verdict.check("driven_after_revocation", w["source"] == "rule" and int(w["revision"]) > promotion, w)
     for feeder, (life, delay) in timed.items():
-        alarms = [(float(w["at_s"]), float(w["value"]) % 10 > 0) for w in writes
+        alarms = [(float(w["at_s"]), float(w["value"]) % 10 > 0, w["device"]) for w in writes
                   if w["output"] == "alarm" and w["source"] == "rule" and w["device"].startswith(feeder + "i")]
-        raised = [at for at, high in alarms if high]
-        lowered = [at for at, high in alarms if not high and raised and at > raised[0] + 1]
+        raised = [at for at, high, _ in alarms if high]
+        lowered = [at for at, high, _ in alarms if not high and raised and at > raised[0] + 1]
         lasted = lowered[0] - raised[0] if lowered else 0
         verdict.check("timed_fact", life - delay - 1 <= lasted <= life + 3, feeder, life, lasted)
+        # That is the first device. By the limit every one must be down, and must stay down.
+        limit = min(raised, default=0) + life + 3
+        at_the_limit = {device: high for at, high, device in sorted(alarms) if at <= limit}
+        lingering = [device for device, high in at_the_limit.items() if high]
+        lingering += [device for at, high, device in alarms if high and at > limit]
+        verdict.check("timed_fact_ends_everywhere", not lingering, feeder, life, lingering[:3])
 
 
 def doctored(writes, revocation, promotion, timed):
-    """The checks of the devices' record fail on writes by the revoked, a shadow's value, and lifetimes tripled."""
-    verdict = Verdict()
+    """The checks of the devices' record fail on writes by the revoked, a shadow's value, lifetimes tripled, and one
+    device that is still under a timed fact."""
+    verdict, lingers = Verdict(), Verdict()
     forged = dict(writes[-1], at_s="70", controller="p2", output="alarm", value="20", source="failsafe", revision="1")
     judge_devices(writes + [forged], revocation, promotion, {f: (life * 3, 0) for f, (life, _) in timed.items()}, verdict)
-    return len(verdict.broken) == 4
+    device = next(w["device"] for w in writes if w["device"].startswith("f4i"))
+    kept = [w for w in writes if (w["output"], w["device"]) != ("alarm", device) or float(w["value"]) % 10 > 0]
+    judge_devices(kept, revocation, promotion, timed, lingers)
+    return len(verdict.broken) == 4 and "timed_fact_ends_everywhere" in lingers.broken
 
 
 if __name__ == "__main__":

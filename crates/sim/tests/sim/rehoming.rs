@@ -163,7 +163,7 @@ fn lose_every_host_of(site: &str) -> Vec<&'static str> {
     let stage = Stage::village("probe", 12.0);
     let hosts = stage.hosts(site);
     // Poles stand by for each other in pairs, so another site may lose all its hosts too. Every feeder that has no such
-    // site must go on, even if it is on one of the three. The fifth feeder has no inverters.
+    // site must go on, even if it is on one of the four. The fifth feeder has no inverters.
     let buses = poletop_scenario::cells(&stage.0.grid, "bus", ["feeder", "controller"]);
     let is_lost =
         |site: &str| hosts.iter().any(|host| host == site) && stage.hosts(site).iter().all(|host| hosts.contains(host));
