@@ -188,4 +188,5 @@ By someone who wrote none of it. They were made before the first commit, so they
 No case has two results on 6ceee7e8, and none has none, so nothing was played until it passed.
 
 `timed_fact_ends_everywhere` now asks that every device be down by the same limit, and stay down, and a doctored record with one
-that lingers must fail it. This and the new test of a head are the reviewer's own. *Not yet reviewed.*
+that lingers must fail it. `operators.py` then passed with seeds 1, 2 and 3, in one run each (4705ceb8).
+This and the new test of a head are the reviewer's own. *Not yet reviewed.*
