@@ -126,11 +126,11 @@ test("a hidden tab asks for nothing", async () => {
 
 test("a fact is put and deleted, and the history says by whom", async () => {
   await follow("Facts");
-  await page.getByPlaceholder("feeder").fill("f99");
+  await page.getByPlaceholder("feeder", { exact: true }).fill("f99");
   await page.getByPlaceholder("number").fill("1.045");
   await confirm("Put");
   await see("Refused, and nothing has changed");
-  await page.getByPlaceholder("feeder").fill("f2");
+  await page.getByPlaceholder("feeder", { exact: true }).fill("f2");
   await confirm("Put");
   await see("put ceiling feeder=f2 pu=1.045", row(2, panel("History")));
   await see(/^administer$/, row(2, panel("History")));

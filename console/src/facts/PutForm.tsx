@@ -29,7 +29,7 @@ export function PutForm({ facts }: { facts: Relation[] }) {
           <input
             value={typed[name] ?? ""}
             placeholder={type}
-            onInput={(it) => setTyped({ ...typed, [name]: it.currentTarget.value })}
+            onInput={({ currentTarget: { value } }) => setTyped((typed) => ({ ...typed, [name]: value }))}
           />
         </label>
       ))}
