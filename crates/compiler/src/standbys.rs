@@ -4,7 +4,8 @@
 //! own kind, and can carry its traffic, and the second is of the other kind.
 //!
 //! Three failures can still take a pole, its partner and its head. So a pole has a last host, the *reserve*: the
-//! substation controller that would take its head's own site, and then takes up the head's watch as well.
+//! substation controller that would take its head's own site, and then takes up the head's watch as well. A
+//! substation controller's reserve is a third one, if its area has that many.
 
 use crate::roster::{Roster, Site};
 
@@ -44,6 +45,11 @@ pub fn hosts(roster: &Roster) -> Vec<Vec<Site>> {
             let reserve = own.get(STANDBYS).and_then(|&last| hosts[last as usize].get(1)).copied();
             let reserve = reserve.filter(|reserve| substations.contains(reserve) && !own.contains(reserve));
             hosts[pole as usize].extend(reserve);
+        }
+        for &substation in &substations {
+            let own = &hosts[substation as usize];
+            let reserve = substations.iter().copied().find(|other| !own.contains(other));
+            hosts[substation as usize].extend(reserve);
         }
     }
     hosts

@@ -45,8 +45,16 @@ impl Controller {
     fn host(&mut self, slice: Slice) {
         self.introduce(&slice.contacts);
         match self.sites.get_mut(slice.label.site) {
-            Some(site) => site.update(slice, &mut self.out),
+            Some(site) => site.receive(slice, &mut self.out),
             None => self.sites.insert(Site::new(slice, self.routes.clone(), &mut self.out)),
+        }
+    }
+
+    /// Changes to the slices that holders have kept back for long enough.
+    pub(crate) fn update_sites(&mut self) {
+        let updated = self.sites.awake_mut().filter_map(|site| site.update_if_due(&mut self.out).then_some(()));
+        if updated.count() > 0 {
+            self.follow_slices();
         }
     }
 

@@ -6,7 +6,7 @@ use poletop_plan::ControllerId;
 use crate::peers::Received;
 use crate::site::Site;
 use crate::timing::USELESS_ROUND_TRIP;
-use crate::wire::Message;
+use crate::wire::{Health, Message};
 use crate::{Controller, Instant, LinkId, Remote};
 
 impl Controller {
@@ -30,7 +30,7 @@ impl Controller {
         match self.out.peers.receive(now, from, bytes, &mut self.out.counters) {
             Received::Messages(messages) => {
                 let frames = messages.iter().filter(|message| message.is_frame()).count();
-                let has_heartbeat = messages.iter().any(|message| matches!(message, Message::Heartbeat { .. }));
+                let has_heartbeat = messages.iter().any(Message::is_heartbeat);
                 self.out.counters.frames_in += frames.max(has_heartbeat.into()) as u64;
                 messages.into_iter().for_each(|message| self.hear(from, message));
             }
@@ -53,6 +53,12 @@ impl Controller {
                     }
                 }
             }
+            Message::Pulse(epoch, next_in) => {
+                self.hear(from, Message::Heartbeat { site: None, epoch, health: Health::Well, next_in });
+            }
+            Message::Missed(site, plan, by) => {
+                self.sites.get_mut(site).into_iter().for_each(|site| site.hear_missed(from, plan, by, out));
+            }
             Message::Ping(stamp) => {
                 out.send(from, Message::Pong(stamp));
                 // It may be about to take a site from us for want of one heartbeat.
@@ -70,7 +76,12 @@ impl Controller {
             Message::Have(theirs) => self.stock.hear_have(from, theirs, out),
             Message::HaveStill { digest, newest } => self.stock.hear_have_still(from, digest, newest, out),
             Message::Stocked { is_empty, newer } => self.stock.hear_stocked(from, is_empty, &newer, out),
-            Message::Offers(offers) => self.stock.hear_offers(from, &offers, false, out),
+            Message::Offers(offers) => {
+                for offer in &offers {
+                    self.sites.get_mut(offer.site).into_iter().for_each(|site| site.hear_stocked(from, offer.revision));
+                }
+                self.stock.hear_offers(from, &offers, false, out);
+            }
             Message::Want(sites) => self.stock.hear_want(out.now, from, &sites),
             message => self.hear_neighbour(from, &message),
         }

@@ -113,6 +113,7 @@ impl Controller {
     fn pass(&mut self) {
         self.out.wake = self.next_tick;
         let may_act = self.stock.sources.has_caught_up(&mut self.out);
+        self.update_sites();
         self.sites.advance(may_act, &mut self.out);
         self.stock.advance(&mut self.out);
         self.advance_inquiries();

@@ -1,5 +1,7 @@
 //! A pole with a good certificate speaks for a site that it may not host. A true host then says the same, and is heard.
 
+use std::time::Duration;
+
 use poletop_compiler::{Options, compile};
 use poletop_device::Epoch;
 use poletop_language::Grid;
@@ -7,7 +9,8 @@ use poletop_plan::{ControllerId, Revision, SiteId, Slice};
 
 use super::*;
 use crate::time::Stamp;
-use crate::wire::{Channel, Flags, Frame, GREETING, Greeting, Health, Message, encode, tag};
+use crate::timing::{TICK, WAIT_FOR_ANY_STANDBY, WAIT_FOR_EVERY_STANDBY};
+use crate::wire::{Channel, Flags, Frame, GREETING, Greeting, Health, Message, Offer, encode, tag};
 
 const PROGRAM: &str = "table bus(id; controller) at controller.
     input voltage(bus; pu: number) at bus optional.
@@ -114,7 +117,7 @@ fn an_answer_for_anothers_parent_is_refused_and_counted() {
 fn a_heartbeat_for_anothers_site_is_refused_and_counted() {
     let mut victim = Victim::new(true);
     let (site, forged) = (victim.slice.label.site, victim.controller.counters().forged);
-    let next_in = crate::wire::Hundredths::at_least(crate::timing::TICK);
+    let next_in = crate::wire::Hundredths::at_least(TICK);
     let message = Message::Heartbeat { site: Some(site), epoch: Epoch(99), health: Health::Well, next_in };
     victim.say(NOW, thief(), &message);
     assert_eq!((victim.site().is_held(), victim.controller.counters().forged), (true, forged + 1));
@@ -129,13 +132,35 @@ fn a_slice_that_a_pole_sealed_or_relabelled_is_refused_and_counted() {
     newer.label.revision = Revision(9);
     let relabelled = SealedSlice { label: newer.label.clone(), ..victim.slice.seal(|_| b"keeper".into()) };
     let forged = victim.controller.counters().forged;
+    let mut now = NOW;
     let mut offer = |slice: SealedSlice| {
-        victim.controller.handle_bulk(NOW, thief(), &encode(&vec![slice]));
+        victim.controller.handle_bulk(now, thief(), &encode(&vec![slice]));
+        now = now + WAIT_FOR_ANY_STANDBY;
+        victim.controller.advance(now);
         (victim.site().slice.label.revision, victim.controller.counters().forged - forged)
     };
     assert_eq!(offer(newer.seal(|_| b"thief".into())), (old, 1));
     assert_eq!(offer(relabelled), (old, 2));
     assert_eq!(offer(newer.seal(|_| b"keeper".into())), (Revision(9), 2), "a sealed slice may come from anyone");
+}
+
+#[test]
+fn a_holder_keeps_a_slice_back_until_its_standbys_have_it_or_seem_dead() {
+    for (told, wait) in [(0, WAIT_FOR_ANY_STANDBY), (1, WAIT_FOR_EVERY_STANDBY), (2, Duration::ZERO)] {
+        let mut victim = Victim::new(true);
+        let mut newer = victim.slice.clone();
+        newer.label.revision = Revision(9);
+        victim.controller.handle_bulk(NOW, thief(), &encode(&vec![newer.seal(|_| b"keeper".into())]));
+        let offer = Offer { site: newer.label.site, revision: Revision(9), bytes: 0, is_coming: false };
+        for &sender in newer.label.hosts[1..][..told].iter().chain([&thief()]) {
+            victim.say(NOW, sender, &Message::Offers(vec![offer]));
+        }
+        let has_changed = |after: &Duration| {
+            victim.controller.advance(NOW + *after);
+            victim.site().slice == newer
+        };
+        assert_eq!((0..200).map(|step| Duration::from_millis(10) * step).find(has_changed), Some(wait));
+    }
 }
 
 #[test]

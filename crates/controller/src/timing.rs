@@ -41,6 +41,8 @@ pub const ORPHANED: Duration = ms(700);
 pub const UNNEEDED: Duration = ms(600);
 /// An old plan goes on serving a device that has left the site, until its new site claims it or this has passed.
 pub const HANDOVER: Duration = ms(3_000);
+/// Such a device's last lease ends this long after the slice came, since the device may have left the grid altogether.
+pub const LAST_LEASE: Duration = ms(3_500);
 /// No plan outlives its successor's arrival by more.
 pub const LONGEST_OVERLAP: Duration = ms(30_000);
 
@@ -91,6 +93,8 @@ pub const NO_WITNESS: Duration = ms(200);
 pub const STRANDED: Duration = ms(700);
 /// A host this far from a neighbour could not keep a lease alive, so nothing is gained by moving a site to it.
 pub const USELESS_ROUND_TRIP: Duration = ms(1_500);
+/// A stand-in runs until it has not been asked for in this long, which allows for two lost requests.
+pub const MISSED_FOR: Duration = ms(700);
 /// A site that nobody has held yet is left to its home for this long.
 pub const HOME_FIRST: Duration = ms(2_000);
 /// How long a home must have been undisturbed to take its site back. Doubles each time that it soon loses it again.
@@ -106,6 +110,10 @@ pub const LONGEST_BURDEN: Duration = ms(1_500);
 pub const TICKS_PER_POLL: u64 = 6;
 /// How long a restarted controller waits to hear of a newer slice before it acts on the one that it has.
 pub const CATCH_UP: Duration = ms(1_000);
+/// How long a holder keeps back a slice that no standby has. If it is the one that is cut off, it is replaced by then.
+pub const WAIT_FOR_ANY_STANDBY: Duration = ms(1_000);
+/// And one that only some have. The rest may be dead, and must not make every change slow.
+pub const WAIT_FOR_EVERY_STANDBY: Duration = ms(300);
 
 /// How long a neighbour may be unheard before it is out of touch: a lost frame and its resends.
 pub fn patience(between_frames: Duration, round_trip: Duration) -> Duration {

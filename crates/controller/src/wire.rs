@@ -91,9 +91,45 @@ pub enum Message {
         digest: [u8; 4],
         newest: (SiteId, Revision),
     },
+
+    /// To each host of a site, at every tick: a neighbour in this plan does not hear the holder, and would take a stand-in.
+    Missed(SiteId, PlanName, MissedBy),
+    /// The commonest `Heartbeat` in short: for the sender's own site, and well.
+    Pulse(Epoch, Hundredths),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum MissedBy {
+    Parent,
+    Child,
+}
+
+/// Of one who speaks for a site. The greater is believed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Authority {
+    /// Or else a stand-in.
+    pub is_holder: bool,
+    pub epoch: Epoch,
+}
+
+impl Authority {
+    pub fn holder(epoch: Epoch) -> Authority {
+        Authority { is_holder: true, epoch }
+    }
 }
 
 impl Message {
+    pub fn heartbeat(site: Option<SiteId>, epoch: Epoch, health: Health, next_in: Hundredths) -> Message {
+        match (site, health) {
+            (None, Health::Well) => Message::Pulse(epoch, next_in),
+            _ => Message::Heartbeat { site, epoch, health, next_in },
+        }
+    }
+
+    pub fn is_heartbeat(&self) -> bool {
+        matches!(self, Message::Heartbeat { .. } | Message::Pulse(..))
+    }
+
     pub fn is_frame(&self) -> bool {
         matches!(self, Message::Up(_) | Message::Down(..))
     }
@@ -153,6 +189,12 @@ pub struct Frame {
     pub rows: Arc<[u8]>,
 }
 
+impl Frame {
+    pub fn authority(&self) -> Authority {
+        Authority { is_holder: !self.flags.contains(Flags::STAND_IN), epoch: self.epoch }
+    }
+}
+
 bitflags::bitflags! {
     #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
     pub struct Flags: u8 {
@@ -168,6 +210,8 @@ bitflags::bitflags! {
         const STEP = 16;
         /// Going down: the parent has many children, and asks for fewer frames if the leases allow.
         const CROWDED = 32;
+        /// The sender does not hold its site.
+        const STAND_IN = 64;
     }
 }
 

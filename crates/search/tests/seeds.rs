@@ -116,3 +116,8 @@ fn a_head_soon_takes_its_site_back_from_a_pole_whose_link_it_overfills() {
 fn links_that_hold_packets_back_do_not_lapse_a_deep_trees_leases() {
     pass(&[314, 12042, 12796, 13148]);
 }
+
+#[test]
+fn a_stand_in_says_nothing_until_it_has_every_reading_and_child() {
+    pass(&[69, 107, 444, 1179, 3687]);
+}

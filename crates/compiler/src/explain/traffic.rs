@@ -25,10 +25,10 @@ const CLOCKS_PER_S: f64 = 1.0 / 1.5;
 const KEEP_ALIVES_PER_S: f64 = 0.05;
 
 /// IP, UDP and QUIC, and the session's tag.
-const PACKET_HEADER_BYTES: f64 = 61.0 + 4.0;
+const PACKET_HEADER_BYTES: f64 = 62.0 + 4.0;
 const PACKET_PAYLOAD_BYTES: usize = 1_100;
 const FRAME_HEADER_BYTES: usize = 14;
-const HEARTBEAT_BYTES: f64 = 5.0;
+const HEARTBEAT_BYTES: f64 = 3.0;
 const POLL_BYTES: f64 = 14.0;
 const CLOCK_BYTES: f64 = 10.0;
 

@@ -88,7 +88,9 @@ fn each_site_has_two_standbys_in_its_area_and_no_pole_has_many_duties() {
     // Neither a storm that takes every pole nor a fire that takes the substation leaves a site with no host.
     for hosts in plan.slices.iter().map(|slice| &slice.label.hosts) {
         assert!((1..=2).contains(&hosts.iter().filter(|host| poles.contains(host)).count()));
-        assert_eq!(hosts.len(), if poles.contains(&hosts[0]) { 4 } else { 3 }, "a pole also has a reserve");
+        let substations = areas.iter().filter(|&(id, area)| *area == areas[&hosts[0]] && !poles.contains(id)).count();
+        let has_reserve = poles.contains(&hosts[0]) || substations > 2;
+        assert_eq!(hosts.len(), if has_reserve { 4 } else { 3 });
     }
 }
 

@@ -139,6 +139,12 @@ impl Devices {
             FromDevice::Closed { channel, holder } => {
                 return device_on(channel).map_or(Event::None, |device| self.hear_closed(device, holder));
             }
+            FromDevice::Seen { channel, readings, .. } if self.peeks.contains_key(&channel) => {
+                return self.hear_peeked(now, link, channel, readings, &mut feed);
+            }
+            FromDevice::Unknown { channel } if self.peeks.contains_key(&channel) => {
+                return self.hear_peeked(now, link, channel, [], &mut feed);
+            }
             FromDevice::Unknown { channel } => match device_on(channel) {
                 Some(device) => return self.deny(device, Claim::Unknown(now + ASK_AGAIN)),
                 None if self.peek == Some(channel) => self.try_another_witness(),
@@ -156,7 +162,7 @@ impl Devices {
         Event::None
     }
 
-    fn hear_reading(
+    pub(super) fn hear_reading(
         &mut self,
         now: Instant,
         at: usize,

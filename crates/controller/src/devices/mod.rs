@@ -2,6 +2,7 @@
 
 mod claims;
 mod link;
+mod peeks;
 mod setpoints;
 mod survey;
 mod wiring;
@@ -38,6 +39,8 @@ pub struct Devices {
     /// The device that a standby asks about the holder, and the question that is out.
     witness: usize,
     peek: Option<Channel>,
+    /// The devices whose readings a stand-in is waiting for.
+    peeks: FxHashMap<Channel, usize>,
 }
 
 struct Device {
@@ -50,6 +53,8 @@ struct Device {
     /// Of the newest slice or part that gives it to this site.
     revision: Revision,
     claim: Claim,
+    /// When its gateway last answered a stand-in.
+    peeked: Option<Instant>,
     inputs: SmallVec<[InputState; 1]>,
     outputs: SmallVec<[OutputState; 1]>,
 }
@@ -105,6 +110,7 @@ impl Devices {
             has_unclaimed: false,
             witness: 0,
             peek: None,
+            peeks: FxHashMap::default(),
         }
     }
 
@@ -143,6 +149,7 @@ impl Devices {
     /// The link has a new id or none, so the claims that were made on it are gone.
     fn relink(&mut self, link: usize) {
         self.by_link_id.retain(|_, &mut known| known != link);
+        self.peeks.retain(|_, device| self.devices[*device].link != link);
         self.by_link_id.extend(self.links[link].id.map(|id| (id, link)));
         for device in self.devices.iter_mut().filter(|device| device.link == link) {
             if let Some(channel) = device.claim.withdraw() {

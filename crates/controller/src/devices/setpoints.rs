@@ -17,6 +17,8 @@ pub struct Lease {
     pub choice: u64,
     pub answer: u64,
     pub expires: Instant,
+    /// For an output that has left the site.
+    pub expires_if_leaving: Instant,
     /// A fail-safe in this answer only means that the root was not heard.
     pub partial: bool,
 }
@@ -53,10 +55,12 @@ impl Devices {
         for (index, ((output, &port), value)) in outputs.iter().zip(ports).zip(values).enumerate() {
             let (revision, failsafe) = (lease.revision, output.failsafe);
             let OutputState { served: latest, is_current, .. } = &mut self.devices[port.device].outputs[port.index];
+            let expires = if *is_current { lease.expires } else { lease.expires_if_leaving };
             let wish = match *value {
                 // The node answered a later choice alone, and this output needed nothing from above.
                 _ if (revision, lease.choice) < *latest => continue,
-                Some(value) => Wish { revision, value, source: Source::Rule, failsafe, expires: lease.expires },
+                Some(_) if expires <= out.now => continue,
+                Some(value) => Wish { revision, value, source: Source::Rule, failsafe, expires },
                 // The root may come back, or a new plan take over. An output that has left the site can expect neither.
                 None if lease.partial && *is_current => continue,
                 None => Wish::failsafe(revision, failsafe, out.now),

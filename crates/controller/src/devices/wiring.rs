@@ -45,6 +45,7 @@ impl Devices {
 
         let channels = self.devices.iter().enumerate().filter_map(|(at, device)| Some((device.claim.channel()?, at)));
         self.by_channel = channels.collect();
+        self.peeks.clear();
         self.by_link_id = self.links.iter().enumerate().filter_map(|(at, link)| Some((link.id?, at))).collect();
         self.witness = self.devices.iter().position(|device| self.is_shared(device)).unwrap_or(0);
         self.has_unclaimed = true;
@@ -126,6 +127,7 @@ impl Table {
                 is_leaving: true,
                 revision,
                 claim: Claim::None,
+                peeked: None,
                 inputs,
                 outputs,
             });
@@ -144,6 +146,7 @@ impl Table {
         let new = &mut self.devices[at];
         // Moving to the other connection takes a new epoch, which is not worth it only to be read less often.
         new.is_watched |= old.is_watched;
+        new.peeked = old.peeked;
         let asks_the_same = new.is_watched == old.is_watched
             && new.inputs.iter().map(|input| &input.wanted).eq(old.inputs.iter().map(|input| &input.wanted))
             && new.outputs.iter().map(|output| &output.name).eq(old.outputs.iter().map(|output| &output.name));

@@ -11,6 +11,7 @@ use poletop_plan::ControllerId;
 use session::{Session, USUAL_ROUND_TRIP};
 
 use crate::time::Stamp;
+use crate::timing::SLOW_ROUND_TRIP;
 use crate::wire::{self, GREETING, Greeting, Message};
 use crate::{Action, Counters, Instant, MAX_PACKET};
 
@@ -29,6 +30,10 @@ pub struct Peers {
     waiting: BTreeSet<ControllerId>,
     /// Between two sites that this controller hosts.
     pub looped: VecDeque<Message>,
+    /// When any peer was last heard.
+    pub heard_any: Option<Instant>,
+    /// How many round trips in a row, to any peer, have been slow.
+    slow_round_trips: u8,
 }
 
 #[derive(Default)]
@@ -50,8 +55,8 @@ pub enum Received {
 
 impl Peers {
     pub fn new(me: ControllerId, boot: u64) -> Peers {
-        let (peers, warm, waiting, looped) = Default::default();
-        Peers { me, boot, peers, warm, waiting, looped }
+        let (peers, warm, waiting, looped, heard_any, slow_round_trips) = Default::default();
+        Peers { me, boot, peers, warm, waiting, looped, heard_any, slow_round_trips }
     }
 
     fn session(&self, peer: ControllerId) -> Option<&Session> {
@@ -69,6 +74,11 @@ impl Peers {
 
     pub fn round_trip(&self, peer: ControllerId) -> Duration {
         self.session(peer).and_then(|session| session.round_trip).unwrap_or(USUAL_ROUND_TRIP)
+    }
+
+    /// It shows within a second what each session's own estimate takes several to learn.
+    pub fn have_slowed(&self) -> bool {
+        self.slow_round_trips >= 2
     }
 
     /// Whether a message for the peer would cost no packet of its own.
@@ -158,7 +168,11 @@ impl Peers {
             let message;
             (message, bytes) = postcard::take_from_bytes(bytes).ok()?;
             let session = self.peers.get_mut(&from)?.session.as_mut()?;
-            session.heard = now;
+            (session.heard, self.heard_any) = (now, Some(now));
+            if let Message::Clock(_, sent) | Message::Pong(sent) = message {
+                let is_slow = now - sent.before(now) >= SLOW_ROUND_TRIP;
+                self.slow_round_trips = if is_slow { self.slow_round_trips.saturating_add(1) } else { 0 };
+            }
             match message {
                 Message::Clock(theirs, ours) => session.hear_clock(now, theirs, ours),
                 Message::Pong(stamp) => session.answered = session.answered.max(Some(stamp.before(now))),

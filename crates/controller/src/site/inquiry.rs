@@ -133,7 +133,8 @@ impl Inquiry {
         reaches && out.due(fair)
     }
 
-    /// Than a holder that is out of touch. If the area has split, each side might take the other's sites and leave every
+    /// Whether this host would do better than a holder that is out of touch.
+    /// If the area has split, each side might take the other's sites and leave every
     /// tree in two pieces, so a host needs a reason to think that its side is the one. But not for ever: the others may
     /// have failed.
     pub fn would_do_better(&mut self, holder: &Holder, slice: &Slice, out: &mut Outside) -> bool {

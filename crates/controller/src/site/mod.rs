@@ -1,28 +1,34 @@
 //! A site that this controller may host: held, with its parts running, or watched as a standby.
 
+mod heartbeats;
 mod inquiry;
 mod rhythm;
+mod stand_ins;
 mod standby;
 mod standing;
 mod survey;
+mod upcoming;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_device::{Epoch, FromDevice};
-use poletop_plan::{ControllerId, SiteId, Slice};
+use poletop_plan::{ControllerId, Revision, SiteId, Slice};
+use stand_ins::StandIns;
 use standby::{Grounds, Standby};
 use standing::{IN_TOUCH, Standing, Touch};
+use upcoming::Upcoming;
 
 use crate::devices::{Devices, Event, User};
 use crate::outside::Outside;
-use crate::timing::{HANDOVER, LONGEST_SETTLE, SETTLE, STRANDED};
+use crate::timing::{HANDOVER, LONGEST_SETTLE, SETTLE};
 use crate::tree::{Host, Node};
-use crate::wire::{Health, Hundredths, Message};
+use crate::wire::{Authority, Message};
 use crate::{Instant, LinkId, Remote, Routes};
 
-/// The place among a site's hosts of the one that watches only while the one before it has lost its own site.
+/// The place among a site's hosts of the one that watches only while the one before it has lost its own site, or while
+/// a neighbour has it stand in.
 const RESERVE: usize = 3;
 
 pub struct Site {
@@ -31,6 +37,8 @@ pub struct Site {
     role: Role,
     /// The highest that any heartbeat or device has reported.
     highest_epoch: Epoch,
+    stand_ins: StandIns,
+    upcoming: Upcoming,
     /// Slices that were replaced while it stood by, and when.
     superseded: Vec<(Slice, Instant)>,
     /// How long to leave the next holder alone after losing the site.
@@ -54,8 +62,8 @@ impl Site {
     pub fn new(slice: Slice, routes: Arc<Routes>, out: &mut Outside) -> Site {
         let role = Role::Standby(Standby::new(out.now, out.now));
         let devices = Devices::new(slice.label.site, routes);
-        let (highest_epoch, superseded, settle) = Default::default();
-        let mut site = Site { slice, devices, role, highest_epoch, superseded, settle };
+        let (highest_epoch, stand_ins, upcoming, superseded, settle) = Default::default();
+        let mut site = Site { slice, devices, role, highest_epoch, stand_ins, upcoming, superseded, settle };
         site.follow_slice(false, out);
         site
     }
@@ -77,10 +85,25 @@ impl Site {
         }
     }
 
-    pub fn update(&mut self, slice: Slice, out: &mut Outside) {
+    pub fn receive(&mut self, slice: Slice, out: &mut Outside) {
+        self.upcoming.put(out.now, slice);
+        self.update_if_due(out);
+    }
+
+    pub fn hear_stocked(&mut self, host: ControllerId, revision: Revision) {
+        self.upcoming.hear_stocked(host, revision, &self.slice);
+    }
+
+    /// Whether it has just changed to a newer slice.
+    pub fn update_if_due(&mut self, out: &mut Outside) -> bool {
+        self.upcoming.take_if_due(self.is_held(), out).map(|slice| self.update(slice, out)).is_some()
+    }
+
+    fn update(&mut self, slice: Slice, out: &mut Outside) {
         let was_active = !self.slice.parts.is_empty();
         out.notice(format!("site {} has revision {}", slice.name(), slice.label.revision));
         let old = std::mem::replace(&mut self.slice, slice);
+        self.stand_ins = StandIns::default();
         if matches!(&self.role, Role::Standby(standby) if standby.has_heard_a_holder()) {
             self.superseded.push((old, out.now));
         }
@@ -106,8 +129,9 @@ impl Site {
     fn rewire(&mut self, out: &mut Outside) {
         let revision = self.slice.label.revision;
         let Role::Holder(holding) = &mut self.role else {
-            self.devices.rewire(self.slice.parts.iter().map(|part| User { part, current_in: Some(revision) }), out);
-            return;
+            let users = self.slice.parts.iter().map(|part| User { part, current_in: Some(revision) });
+            let wirings = self.devices.rewire(users, out);
+            return self.stand_ins.rewire(wirings, &self.devices);
         };
         let users = holding.nodes.iter();
         let users = users.map(|node| User { part: &node.part, current_in: node.is_current().then_some(revision) });
@@ -134,7 +158,7 @@ impl Site {
             holding.run(&still_relied_on(old, &self.slice), out);
         }
         holding.run(&self.slice, out);
-        self.role = Role::Holder(holding);
+        (self.role, self.stand_ins) = (Role::Holder(holding), StandIns::default());
         self.note_holder(out.me, out);
         out.counters.takeovers += u64::from(self.slice.label.site.home() != out.me);
         self.devices.set_standing(IN_TOUCH);
@@ -186,59 +210,6 @@ impl Site {
         };
     }
 
-    fn send_heartbeats(&self, twice: bool, out: &mut Outside) {
-        self.slice.label.hosts.iter().for_each(|&host| self.send_heartbeat(host, twice, out));
-    }
-
-    fn send_due_heartbeats(&self, out: &mut Outside) {
-        let Role::Holder(holding) = &self.role else { return };
-        for &host in &self.slice.label.hosts {
-            let may_be_due = out.tick.is_some() || out.peers.has_packet_for(host);
-            if may_be_due && holding.rhythm(host, &self.slice, out).is_due(host, out) {
-                self.send_heartbeat(host, false, out);
-            }
-        }
-    }
-
-    /// Only if this controller holds the site, and the peer is another of its hosts.
-    pub fn send_heartbeat(&self, to: ControllerId, twice: bool, out: &mut Outside) {
-        let (Role::Holder(holding), label) = (&self.role, &self.slice.label) else { return };
-        if to != out.me && label.hosts.contains(&to) {
-            let site = Some(label.site).filter(|site| site.home() != out.me);
-            let health = holding.health(out.now, &self.devices);
-            let next_in = Hundredths::at_least(holding.rhythm(to, &self.slice, out).gap(out.pace));
-            out.send_copies(to, Message::Heartbeat { site, epoch: holding.epoch, health, next_in }, twice);
-        }
-    }
-
-    pub fn hear_heartbeat(
-        &mut self,
-        from: ControllerId,
-        epoch: Epoch,
-        health: Health,
-        next_in: Duration,
-        out: &mut Outside,
-    ) {
-        if !self.slice.label.hosts.contains(&from) {
-            out.counters.forged += 1;
-            return;
-        }
-        self.highest_epoch = self.highest_epoch.max(epoch);
-        if let Role::Holder(holding) = &self.role {
-            // Of two holders, the one that hears its devices stays, and otherwise the one with the higher epoch.
-            let (ours, theirs) = ((!self.devices.is_blind(out.now), holding.epoch), (health != Health::Blind, epoch));
-            if theirs > ours {
-                self.give_way(out);
-            } else if epoch > holding.epoch {
-                self.raise_epoch(out);
-            }
-        }
-        if let Role::Standby(standby) = &mut self.role {
-            standby.hear_heartbeat(out.now, from, health, next_in);
-            self.note_holder(from, out);
-        }
-    }
-
     /// The sender says that it holds that site.
     pub fn hear_found(&mut self, from: ControllerId, neighbour: SiteId, is_staying: bool) {
         if let Role::Standby(standby) = &mut self.role
@@ -250,18 +221,19 @@ impl Site {
 
     /// Whether one of its nodes took the message.
     pub fn hear_neighbour(&mut self, from: Remote, message: &Message, out: &mut Outside) -> bool {
-        let Role::Holder(holding) = &mut self.role else { return false };
-        let mut host = Host { epoch: holding.epoch, devices: &mut self.devices, out };
+        let Role::Holder(holding) = &mut self.role else { return self.tell_stand_ins(from, message, out) };
+        let mut host = Host { authority: Authority::holder(holding.epoch), devices: &mut self.devices, out };
         holding.nodes.iter_mut().any(|node| node.receive(from, message, &mut host))
     }
 
     /// Whether it calls for a pass before the next tick.
     pub fn hear_device(&mut self, link: LinkId, message: FromDevice, out: &mut Outside) -> bool {
         let mut prompted = false;
-        let role = &mut self.role;
+        let (role, stand_ins) = (&mut self.role, &mut self.stand_ins);
         let event = self.devices.hear(out.now, link, message, |node, input, reading| {
-            if let Role::Holder(holding) = role {
-                prompted |= holding.nodes[node].hear_reading(input, reading);
+            prompted |= match role {
+                Role::Holder(holding) => holding.nodes[node].hear_reading(input, reading),
+                Role::Standby(_) => stand_ins.hear_reading(node, input, reading),
             }
         });
         match event {
@@ -286,7 +258,7 @@ impl Site {
     }
 
     pub fn may_doze(&self) -> bool {
-        matches!(&self.role, Role::Standby(standby) if !standby.is_inquiring())
+        matches!(&self.role, Role::Standby(standby) if !standby.is_inquiring()) && self.stand_ins.is_empty()
     }
 
     pub fn advance(&mut self, may_act: bool, out: &mut Outside) {
@@ -302,9 +274,14 @@ impl Site {
             }
         }
         if let Role::Holder(holding) = &mut self.role {
-            let mut host = Host { epoch: holding.epoch, devices: &mut self.devices, out };
-            holding.nodes.iter_mut().for_each(|node| node.advance(&mut host));
+            let mut host = Host { authority: Authority::holder(holding.epoch), devices: &mut self.devices, out };
+            for node in &mut holding.nodes {
+                node.advance(&mut host);
+                node.call_for_stand_ins(true, &mut host);
+            }
             self.devices.set_standing(holding.standing.review(&holding.nodes, &self.slice, out));
+        } else if !self.stand_ins.is_empty() {
+            self.advance_stand_ins(out);
         }
         if out.tick.is_some() {
             self.superseded.retain(|&(_, at)| out.now - at < HANDOVER);
@@ -316,12 +293,12 @@ impl Site {
 
     fn is_on_watch(&self, out: &Outside) -> bool {
         let hosts = &self.slice.label.hosts;
-        hosts.get(RESERVE) != Some(&out.me) || out.away.contains(&hosts[RESERVE - 1])
+        hosts.get(RESERVE) != Some(&out.me) || out.away.contains(&hosts[RESERVE - 1]) || self.stand_ins.is_running()
     }
 
     fn retire_finished_parts(&mut self, out: &mut Outside) {
         let Role::Holder(holding) = &mut self.role else { return };
-        let host = Host { epoch: holding.epoch, devices: &mut self.devices, out };
+        let host = Host { authority: Authority::holder(holding.epoch), devices: &mut self.devices, out };
         if holding.nodes.extract_if(.., |node| node.is_finished(&host)).count() == 0 {
             return;
         }
@@ -355,15 +332,5 @@ impl Holding {
             node.follow(out.now, slice, same.map(|at| new.remove(at)).is_some());
         }
         self.nodes.extend(new.into_iter().map(|part| Node::start(part.clone(), slice, out)));
-    }
-
-    fn health(&self, now: Instant, devices: &Devices) -> Health {
-        if devices.is_blind(now) {
-            Health::Blind
-        } else if now - self.standing.last_in_touch > STRANDED {
-            Health::Stranded
-        } else {
-            Health::Well
-        }
     }
 }

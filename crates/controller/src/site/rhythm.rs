@@ -1,6 +1,6 @@
 //! When a holder sends heartbeats to each of its site's other hosts.
 //!
-//! A heartbeat is five bytes, and a packet of its own some seventy. So one goes with every frame or answer that is
+//! A heartbeat is three bytes, and a packet of its own some seventy. So one goes with every frame or answer that is
 //! going to that host anyway, and otherwise as seldom as the site's importance allows.
 
 use std::time::Duration;

@@ -39,13 +39,34 @@ pub struct Standby {
     unbroken_since: Instant,
     /// Before this, a live holder is left alone.
     pub settled_at: Instant,
-    /// Into the holder's silence, and into relieving one that is heard. The second goes on through a lost heartbeat, but
-    /// what it found before must not condemn the holder for that.
-    inquiries: [Option<Box<Inquiry>>; 2],
+    inquiries: Inquiries,
     /// How much longer a live holder is given to be heard. It grows with the share of heartbeats that come late.
     doubt: Duration,
     /// It is a reserve that is not on watch.
     is_resting: bool,
+}
+
+#[derive(Default)]
+struct Inquiries {
+    into_silence: Option<Box<Inquiry>>,
+    /// Into relieving a holder that is heard. It goes on through a lost heartbeat, but what it found before must not
+    /// condemn the holder for that.
+    into_relief: Option<Box<Inquiry>>,
+}
+
+impl Inquiries {
+    fn iter_mut(&mut self) -> impl Iterator<Item = &mut Box<Inquiry>> {
+        self.into_silence.iter_mut().chain(&mut self.into_relief)
+    }
+
+    /// Where the one for this motive is kept. Any other motive than silence means that the silence has ended.
+    fn slot(&mut self, motive: &Motive) -> &mut Option<Box<Inquiry>> {
+        if matches!(motive, Motive::Silence) {
+            return &mut self.into_silence;
+        }
+        self.into_silence = None;
+        &mut self.into_relief
+    }
 }
 
 /// For taking a site now.
@@ -93,7 +114,7 @@ impl Standby {
             is_holder_stranded: false,
             unbroken_since: now,
             settled_at,
-            inquiries: [None, None],
+            inquiries: Inquiries::default(),
             doubt: Duration::ZERO,
             is_resting: false,
         }
@@ -120,19 +141,24 @@ impl Standby {
 
     pub fn hear_witness(&mut self, now: Instant, holder: Option<Holder>) {
         self.witnessed = holder.filter(is_alive).map(|holder| holder.claimant.epoch);
-        self.inquiries.iter_mut().flatten().for_each(|inquiry| inquiry.hear_witness(now, holder));
+        self.inquiries.iter_mut().for_each(|inquiry| inquiry.hear_witness(now, holder));
     }
 
     pub fn hear_found(&mut self, neighbour: SiteId, is_staying: bool) {
-        self.inquiries.iter_mut().flatten().for_each(|inquiry| inquiry.hear_found(neighbour, is_staying));
+        self.inquiries.iter_mut().for_each(|inquiry| inquiry.hear_found(neighbour, is_staying));
     }
 
     pub fn has_heard_a_holder(&self) -> bool {
         self.heard.is_some()
     }
 
+    /// When the holder will have been silent for longer than one lost packet explains.
+    pub fn misses_the_holder_at(&self) -> Instant {
+        self.heard_well.unwrap_or(self.since) + SUSPICION + self.doubt
+    }
+
     pub fn is_inquiring(&self) -> bool {
-        !self.is_resting && self.inquiries.iter().any(Option::is_some)
+        !self.is_resting && (self.inquiries.into_silence.is_some() || self.inquiries.into_relief.is_some())
     }
 
     pub fn rest(&mut self) {
@@ -147,10 +173,7 @@ impl Standby {
             self.inquiries = Default::default();
             return None;
         };
-        let [silence, relief] = &mut self.inquiries;
-        let is_silent = matches!(motive, Motive::Silence);
-        let inquiry = silence.take().filter(|_| is_silent).or_else(|| relief.take_if(|_| !is_silent));
-        let mut inquiry = inquiry.unwrap_or_else(|| Box::new(Inquiry::new(out.now)));
+        let mut inquiry = self.inquiries.slot(&motive).take().unwrap_or_else(|| Box::new(Inquiry::new(out.now)));
         let testimony = inquiry.testimony(out.now);
         if let Testimony::Alive(holder) = testimony {
             out.behind |= holder.claimant.revision > slice.label.revision;
@@ -171,7 +194,7 @@ impl Standby {
         if !verdict {
             inquiry.ask(slice, devices, out);
         }
-        self.inquiries[usize::from(!is_silent)] = Some(inquiry);
+        *self.inquiries.slot(&motive) = Some(inquiry);
         verdict.then(|| Grounds {
             reason: motive.reason(&testimony),
             is_guess: devices.has_witness() && matches!(testimony, Testimony::Nothing),
@@ -207,7 +230,7 @@ impl Standby {
         is_large && (is_heard || is_seen) && out.due((self.settled_at - HASTE).min(self.since + LONGEST_BURDEN))
     }
 
-    /// Of a holder whose heartbeats have stopped, or never came.
+    /// Whether to take the site from a holder whose heartbeats have stopped, or never came.
     fn should_replace(&self, inquiry: &mut Inquiry, slice: &Slice, devices: &Devices, out: &mut Outside) -> bool {
         let is_our_turn = is_first(slice, out) || self.heard_well.is_some() || out.due(self.since + HOME_FIRST);
         match inquiry.testimony(out.now) {
@@ -241,7 +264,8 @@ impl Standby {
     }
 }
 
-/// Than a live holder, whatever the links are like. With an older slice it could write nothing. And a substation
+/// Whether this host would do worse than a live holder, whatever the links are like.
+/// With an older slice it could write nothing. And a substation
 /// controller that reaches anybody can draw all its poles' sites to its side of a split, as a pole cannot.
 fn would_do_worse(holder: &Holder, slice: &Slice, out: &Outside) -> bool {
     let depots = &slice.label.depots;
@@ -249,7 +273,7 @@ fn would_do_worse(holder: &Holder, slice: &Slice, out: &Outside) -> bool {
     holder.claimant.revision > slice.label.revision || is_last_resort && holder.standing != ALONE
 }
 
-/// Of a holder that is still heard. That needs a way to the site's neighbours.
+/// Whether to take the site from a holder that is still heard. That needs a way to the site's neighbours.
 fn should_relieve(inquiry: &mut Inquiry, needed: Share, slice: &Slice, devices: &Devices, out: &mut Outside) -> bool {
     match inquiry.testimony(out.now) {
         Testimony::Gone | Testimony::Quiet => true,

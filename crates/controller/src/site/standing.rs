@@ -2,6 +2,7 @@
 //!
 //! When an area splits, a tree is whole only if all its sites end up on one side. So not all neighbours count alike. A
 //! substation controller's site, which many trees share, goes where most of its neighbours are, and they follow it.
+//! Such a site is a *hub*, and to those that follow it an *anchor*. It is *staying* while it hears most of them.
 //! But a failure must not reach a feeder that it has not touched, so a site stays while one tree is whole on its side,
 //! unless that is the side that has been cut off from the keepers.
 
@@ -92,7 +93,7 @@ fn is_hub(slice: &Slice) -> bool {
 /// A hub must know that it is cut off before its neighbours' standbys ask, so it allows for no lost frame here.
 pub fn is_staying(nodes: &[Node], slice: &Slice, out: &Outside) -> bool {
     let heard = || nodes.iter().flat_map(Node::heard);
-    let fresh = heard().filter(|&at| out.now - at < out.pace.between_frames() + LATE);
+    let fresh = heard().flatten().filter(|&at| out.now - at < out.pace.between_frames() + LATE);
     !is_hub(slice) || fresh.count() * 2 >= heard().count()
 }
 
@@ -154,6 +155,7 @@ impl Standing {
         let slowest = slice.keepers.iter().map(|&keeper| out.peers.round_trip(keeper)).max().unwrap_or_default();
         let since = began.max(out.now - SUSPICION - slowest);
         let reached = slice.keepers.iter().filter(|&&keeper| out.peers.has_answered(keeper, since)).count();
+        // Fewer than a majority will do, since some keepers may be dead.
         reached * 3 > slice.keepers.len() || !out.due(began + slowest + LATE)
     }
 

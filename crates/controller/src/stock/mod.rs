@@ -89,8 +89,7 @@ impl Stock {
             out.actions.push_back(Action::Store(slice.clone()));
             match label.depots.iter().position(|&depot| depot == out.me) {
                 Some(0) => audience(label).for_each(|to| self.push(to, &slice)),
-                Some(_) => label.hosts.iter().for_each(|&to| self.mention(to, &slice)),
-                None => {}
+                _ => label.hosts.iter().for_each(|&to| self.mention(to, &slice)),
             }
         }
         self.awaited.arrived(label.site, label.revision);
@@ -238,7 +237,8 @@ impl Stock {
         self.offers.remove(&out.me);
         self.outbox.remove(&out.me);
         while let Some((to, offers)) = self.offers.pop_first() {
-            out.send(to, Message::Offers(offers));
+            // Twice, since a holder waits to hear that its standbys have a slice.
+            out.send_copies(to, Message::Offers(offers), true);
         }
         while let Some((to, mut slices)) = self.outbox.pop_first() {
             slices.sort_by_key(|slice| (slice.label.site != to.home_site(), slice.body.len()));

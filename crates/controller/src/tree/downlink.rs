@@ -8,7 +8,7 @@ use super::pacing::Bucket;
 use super::uplink::Outgoing;
 use crate::outside::Outside;
 use crate::timing::{AGED_DOWN, CHILD_SILENCE, FIRST_URGENT_RESEND, FRAME_LIFE, RESEND, START_GRACE, TICK, TWIN};
-use crate::wire::{Channel, Flags, Message};
+use crate::wire::{Channel, Flags, Message, MissedBy};
 use crate::{Instant, Remote};
 
 pub struct Downlink {
@@ -79,9 +79,15 @@ impl Downlink {
         false
     }
 
+    /// `is_in_haste` does not wait to miss a child that has yet to be heard.
+    pub fn call_for_stand_in(&mut self, is_in_haste: bool, out: &mut Outside) {
+        let is_missed = !self.child.is_holder_heard(out) || is_in_haste && self.child.holder.is_none();
+        self.child.call_for_stand_in(self.channel.plan, MissedBy::Parent, is_missed, out);
+    }
+
     /// Both ways: a parent that hears but is not heard is no use to its tree.
     pub fn is_in_touch(&self, out: &mut Outside) -> bool {
-        self.child.is_heard(out) && !self.frame.is_some_and(|frame| frame.flags.contains(Flags::UNANSWERED))
+        self.child.is_holder_heard(out) && !self.frame.is_some_and(|frame| frame.flags.contains(Flags::UNANSWERED))
     }
 
     pub fn is_news(&self, shape: u64) -> bool {

@@ -22,7 +22,7 @@ use neighbour::Neighbour;
 use overlap::Overlap;
 use pacing::Bucket;
 use passes::{Chosen, Occasion};
-use poletop_device::{DeviceTime, Epoch};
+use poletop_device::DeviceTime;
 use poletop_engine::{Change, Evaluator};
 use poletop_plan::{ControllerId, Part, SiteId, Slice};
 use surprise::Surprise;
@@ -32,7 +32,7 @@ use crate::devices::{Devices, Latest, Wiring};
 use crate::outside::Outside;
 use crate::pace::Demand;
 use crate::timing::{AFTERMATH, LATE, ORPHANED, PROMPT_GAP, ROLLOUT_GRACE, START_GRACE, STEP_GAP};
-use crate::wire::Channel;
+use crate::wire::{Authority, Channel};
 use crate::{Instant, Trace};
 
 pub struct Node {
@@ -65,7 +65,7 @@ pub struct Node {
 
 /// What a node uses of the site that it runs in.
 pub struct Host<'a> {
-    pub epoch: Epoch,
+    pub authority: Authority,
     pub devices: &'a mut Devices,
     pub out: &'a mut Outside,
 }
@@ -120,6 +120,10 @@ impl Node {
         self.overlap.superseded.is_none()
     }
 
+    pub fn wiring(&self) -> &Wiring {
+        &self.wiring
+    }
+
     pub fn rewire(&mut self, wiring: Wiring, devices: &Devices) {
         for (input, &port) in wiring.inputs.iter().enumerate() {
             if let Some(reading) = devices.latest(port).filter(|_| self.taken[input].is_none()) {
@@ -167,12 +171,19 @@ impl Node {
             && self.children.iter().all(|downlink| is_home(&downlink.child) && downlink.is_in_touch(out))
     }
 
-    /// When each neighbour was last heard.
-    pub fn heard(&self) -> impl Iterator<Item = Instant> {
-        self.parent
-            .iter()
-            .map(|uplink| uplink.parent.heard)
-            .chain(self.children.iter().map(|downlink| downlink.child.heard))
+    /// When each neighbour's holder was last heard, unless a stand-in has been since.
+    pub fn heard(&self) -> impl Iterator<Item = Option<Instant>> {
+        let children = self.children.iter().map(|downlink| &downlink.child);
+        let all = self.parent.iter().map(|uplink| &uplink.parent).chain(children);
+        all.map(|neighbour| Some(neighbour.heard).filter(|_| !neighbour.is_stood_in_for()))
+    }
+
+    /// For each neighbour whose holder is not heard.
+    pub fn call_for_stand_ins(&mut self, needs_parent: bool, host: &mut Host) {
+        // A stand-in has been started for a split, so some of its children are likely to be on the other side.
+        let is_in_haste = !host.authority.is_holder;
+        self.children.iter_mut().for_each(|downlink| downlink.call_for_stand_in(is_in_haste, host.out));
+        self.parent.iter_mut().filter(|_| needs_parent).for_each(|uplink| uplink.call_for_stand_in(host.out));
     }
 
     pub fn advance(&mut self, host: &mut Host) {
@@ -182,7 +193,11 @@ impl Node {
                 self.prompted = true;
             }
         }
-        self.whole = self.whole || self.has_heard_all(host);
+        self.whole = match host.authority.is_holder {
+            true => self.whole || self.has_heard_all(host),
+            // Only a holder may say that a child is missing. A stand-in may just not be the one that it reports to.
+            false => self.children.iter().all(|downlink| downlink.frame.is_some()),
+        };
         if self.whole {
             let occasion = self.occasion(host.out);
             match self.parent {
@@ -190,7 +205,7 @@ impl Node {
                 None => self.decide(occasion, host),
             }
         }
-        if host.out.tick.is_some() {
+        if host.out.tick.is_some() && host.authority.is_holder {
             self.keep_devices_safe(host);
         }
         self.parent.iter_mut().for_each(|uplink| uplink.resend_if_overdue(host.out));
@@ -213,7 +228,7 @@ impl Node {
     fn has_heard_all(&mut self, host: &mut Host) -> bool {
         let mut all = host.devices.has_claimed(&self.wiring) || host.out.due(self.started + START_GRACE);
         for downlink in &mut self.children {
-            all &= downlink.is_accounted_for(host.epoch, host.out);
+            all &= downlink.is_accounted_for(host.authority.epoch, host.out);
         }
         all || host.out.due(self.started + ROLLOUT_GRACE)
     }

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use poletop_device::Epoch;
-use poletop_plan::{ControllerId, SiteId, Slice};
+use poletop_plan::{ControllerId, PlanName, SiteId, Slice};
 
 use super::pacing::Punctuality;
 use crate::outside::Outside;
 use crate::timing::{SLOW_ROUND_TRIP, patience};
+use crate::wire::{Authority, Message, MissedBy};
 use crate::{Instant, Remote};
 
 /// Any host's frame is a true cut of the site's readings, so the choice between two claimants is never a matter of
@@ -15,13 +15,15 @@ use crate::{Instant, Remote};
 pub struct Neighbour {
     pub site: SiteId,
     pub hosts: Vec<ControllerId>,
-    /// The latest frame taken, and its sender's epoch.
-    pub holder: Option<(Remote, Epoch)>,
+    /// The latest frame taken, and on what authority it was sent.
+    pub holder: Option<(Remote, Authority)>,
     /// At first, when the part started.
     pub heard: Instant,
     /// To the holder when it was last heard; at first, to the home.
     pub round_trip: Duration,
     punctuality: Punctuality,
+    /// Its hosts have been told that the holder is missed.
+    has_called: bool,
 }
 
 #[derive(PartialEq, Eq)]
@@ -42,6 +44,7 @@ impl Neighbour {
             heard: out.now,
             round_trip,
             punctuality: Punctuality::new(),
+            has_called: false,
         };
         neighbour.follow(slice);
         neighbour
@@ -60,23 +63,23 @@ impl Neighbour {
         is_host
     }
 
-    pub fn judge(&self, sender: Remote, epoch: Epoch, out: &mut Outside) -> Verdict {
+    pub fn judge(&self, sender: Remote, authority: Authority, out: &mut Outside) -> Verdict {
         match self.holder {
             _ if !self.may_speak(sender.controller, out) => Verdict::Ignored,
             Some((last, _)) if last == sender => Verdict::Repeated,
             Some((last, _)) if (last.controller, last.boot) == (sender.controller, sender.boot) => {
                 if sender.number > last.number { Verdict::New } else { Verdict::Ignored }
             }
-            Some((last, held)) if epoch < held && last.controller != sender.controller && self.is_heard(out) => {
+            Some((last, held)) if authority < held && last.controller != sender.controller && self.is_heard(out) => {
                 Verdict::Ignored
             }
             _ => Verdict::New,
         }
     }
 
-    pub fn take(&mut self, sender: Remote, epoch: Epoch, out: &Outside) {
+    pub fn take(&mut self, sender: Remote, authority: Authority, out: &Outside) {
         self.punctuality.observe(out.now - self.heard, out);
-        self.holder = Some((sender, epoch));
+        self.holder = Some((sender, authority));
         (self.heard, self.round_trip) = (out.now, out.peers.round_trip(sender.controller));
     }
 
@@ -91,6 +94,27 @@ impl Neighbour {
 
     pub fn is_heard(&self, out: &mut Outside) -> bool {
         self.is_recent(self.heard, out)
+    }
+
+    pub fn is_stood_in_for(&self) -> bool {
+        self.holder.is_some_and(|(_, authority)| !authority.is_holder)
+    }
+
+    /// A stand-in does not count.
+    pub fn is_holder_heard(&self, out: &mut Outside) -> bool {
+        !self.is_stood_in_for() && self.is_heard(out)
+    }
+
+    /// As soon as the holder is missed, and then at each tick. Whether it did so for the first time.
+    pub fn call_for_stand_in(&mut self, plan: PlanName, by: MissedBy, is_missed: bool, out: &mut Outside) -> bool {
+        // On a slow link a stand-in would come too late to save a lease, and the silence may be an overloaded network.
+        let is_missed = is_missed && self.round_trip < SLOW_ROUND_TRIP && !out.peers.have_slowed();
+        let is_first = is_missed && !self.has_called;
+        self.has_called = is_missed;
+        if is_first || is_missed && out.tick.is_some() {
+            self.hosts.iter().for_each(|&host| out.send(host, Message::Missed(self.site, plan, by)));
+        }
+        is_first
     }
 
     /// By the standards of this link.

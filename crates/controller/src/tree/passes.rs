@@ -4,11 +4,12 @@ use poletop_engine::{Answer, Choice, Malformed};
 use poletop_plan::Part;
 
 use super::downlink::Downlink;
+use super::overlap::Overlap;
 use super::survey::capture_served;
 use super::uplink::Outgoing;
 use super::{Host, Node};
 use crate::devices::{Lease, Wiring};
-use crate::timing::{LEASE, READING_LIFE};
+use crate::timing::{LAST_LEASE, LEASE, READING_LIFE};
 use crate::wire::{Flags, Frame};
 use crate::{Instant, Remote, Trace};
 
@@ -82,8 +83,8 @@ impl Node {
         let rows = chosen.choice.rows_up().clone();
         flags.set(Flags::URGENT, uplink.is_news(&rows) && uplink.urgent_frames.take(now, 1));
         if occasion.tick || flags.intersects(Flags::URGENT | Flags::STEP) {
-            let (epoch, number, oldest) = (host.epoch, chosen.number, chosen.oldest);
-            uplink.send(Outgoing { epoch, number, oldest, flags, rows }, host.out);
+            let (authority, number, oldest) = (host.authority, chosen.number, chosen.oldest);
+            uplink.send(Outgoing { authority, number, oldest, flags, rows }, host.out);
             self.choices.retain(|chosen| now - chosen.made < LEASE);
             self.choices.push_back(chosen);
         }
@@ -111,7 +112,7 @@ impl Node {
             }
         }
         if news || own_turn {
-            answered.serve(&self.part, &self.wiring, host);
+            answered.serve(&self.part, &self.wiring, &self.overlap, host);
         }
         if occasion.rows {
             self.had_news = host.out.now;
@@ -148,7 +149,7 @@ impl Node {
         for (child, downlink) in self.children.iter_mut().enumerate() {
             answered.offer(child, downlink, true, host);
         }
-        answered.serve(&self.part, &self.wiring, host);
+        answered.serve(&self.part, &self.wiring, &self.overlap, host);
         Ok(())
     }
 }
@@ -174,21 +175,24 @@ impl<'a> Answered<'a> {
         let Some(to) = self.chosen.children[child] else { return false };
         let rows = self.answer.rows_down(child);
         let is_news = downlink.is_news(rows.shape);
-        let frame = Outgoing { epoch: host.epoch, number: self.number, oldest: self.oldest, flags: self.flags, rows };
+        let frame =
+            Outgoing { authority: host.authority, number: self.number, oldest: self.oldest, flags: self.flags, rows };
         downlink.offer(frame, to, in_turn, host.out);
         is_news
     }
 
-    fn serve(mut self, part: &Part, wiring: &Wiring, host: &mut Host) {
+    fn serve(mut self, part: &Part, wiring: &Wiring, overlap: &Overlap, host: &mut Host) {
         // Switching a device to a plan that everyone is about to drop would strand it.
-        if part.outputs.is_empty() || !self.flags.contains(Flags::NEEDED) {
+        if part.outputs.is_empty() || !host.authority.is_holder || !self.flags.contains(Flags::NEEDED) {
             return;
         }
+        let expires = self.oldest + LEASE;
         let lease = Lease {
             revision: part.revision,
             choice: self.chosen.number,
             answer: self.number,
-            expires: self.oldest + LEASE,
+            expires,
+            expires_if_leaving: overlap.superseded.map_or(expires, |at| expires.min(at + LAST_LEASE)),
             partial: self.flags.contains(Flags::PARTIAL),
         };
         let values = self.answer.setpoints();

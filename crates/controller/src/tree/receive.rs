@@ -7,7 +7,7 @@ use super::neighbour::Verdict;
 use super::{Host, Node};
 use crate::Remote;
 use crate::timing::FRAME_LIFE;
-use crate::wire::{Channel, Flags, Frame, Message};
+use crate::wire::{Authority, Channel, Flags, Frame, Message};
 
 impl Node {
     /// Whether the message was for this node. `from` has no number yet.
@@ -36,7 +36,7 @@ impl Node {
         let (downlink, now) = (&mut self.children[child], host.out.now);
         let choice = Remote { number: frame.number, ..from };
         let oldest = frame.oldest.before(now);
-        match downlink.child.judge(choice, frame.epoch, host.out) {
+        match downlink.child.judge(choice, frame.authority(), host.out) {
             Verdict::Ignored => return,
             Verdict::Repeated => {
                 downlink.frame.iter_mut().for_each(|held| held.flags = frame.flags);
@@ -50,12 +50,12 @@ impl Node {
                 };
                 self.prompted |= change == Change::Rows || frame.flags.contains(Flags::URGENT);
                 self.stepped |= frame.flags.contains(Flags::STEP);
-                downlink.child.take(choice, frame.epoch, host.out);
+                downlink.child.take(choice, frame.authority(), host.out);
                 downlink.frame = Some(Incoming { choice, oldest, flags: frame.flags });
                 downlink.owed = true;
             }
         }
-        if !self.whole {
+        if !self.whole && host.authority.is_holder {
             host.out.send(from.controller, Message::ParentNotReady(frame.channel));
         }
     }
@@ -74,7 +74,7 @@ impl Node {
                 }
             }
             Message::Call { channel, epoch, .. } if channel == uplink.channel => {
-                if !uplink.hear_call(from, epoch, host.out) {
+                if !uplink.hear_call(from, Authority::holder(epoch), host.out) && host.authority.is_holder {
                     host.out.send(from.controller, Message::ChildNotReady(channel));
                 }
             }

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use poletop_device::Epoch;
 use poletop_engine::Rows;
 
 use super::neighbour::{Neighbour, Verdict};
@@ -12,7 +11,7 @@ use crate::outside::Outside;
 use crate::timing::{
     AGED_UP, EASY_TICK, FIRST_URGENT_RESEND, LEASE, RESEND, SLOW_ROUND_TRIP, TWIN, VOLLEY, VOLLEY_GAP, YOUNG,
 };
-use crate::wire::{Channel, Flags, Frame, Message};
+use crate::wire::{Authority, Channel, Flags, Frame, Message, MissedBy};
 use crate::{Instant, Remote};
 
 pub struct Uplink {
@@ -48,7 +47,7 @@ enum Copies {
 
 /// A frame before it is addressed.
 pub struct Outgoing {
-    pub epoch: Epoch,
+    pub authority: Authority,
     pub number: u64,
     pub oldest: Instant,
     pub flags: Flags,
@@ -57,7 +56,8 @@ pub struct Outgoing {
 
 impl Outgoing {
     pub fn frame(&self, channel: Channel, to: poletop_plan::ControllerId, out: &Outside) -> Frame {
-        let (epoch, number, flags) = (self.epoch, self.number, self.flags);
+        let (epoch, number, mut flags) = (self.authority.epoch, self.number, self.flags);
+        flags.set(Flags::STAND_IN, !self.authority.is_holder);
         Frame { channel, epoch, number, flags, oldest: out.peers.stamp(to, self.oldest), rows: self.rows.bytes.clone() }
     }
 }
@@ -84,7 +84,7 @@ impl Uplink {
     }
 
     pub fn is_in_touch(&self, out: &mut Outside) -> bool {
-        self.parent.is_recent(self.confirmed, out)
+        !self.parent.is_stood_in_for() && self.parent.is_recent(self.confirmed, out)
     }
 
     pub fn may_ease(&self, now: Instant) -> bool {
@@ -118,13 +118,20 @@ impl Uplink {
     /// the silence may be an overloaded network.
     fn transmit(&self, copies: Copies, out: &mut Outside) {
         let Some(latest) = &self.latest else { return };
-        let is_heard = self.parent.is_heard(out);
+        let is_heard = self.parent.is_holder_heard(out);
         let holder =
             self.parent.holder.filter(|_| is_heard || copies == Copies::Again).map(|(holder, _)| holder.controller);
         for &host in self.parent.hosts.iter().filter(|&&host| holder.is_none_or(|holder| holder == host)) {
             let mut frame = latest.frame(self.channel, host, out);
             frame.flags.set(Flags::UNANSWERED, !is_heard);
             out.send_copies(host, Message::Up(frame), copies == Copies::Two);
+        }
+    }
+
+    pub fn call_for_stand_in(&mut self, out: &mut Outside) {
+        let is_missed = !self.parent.is_holder_heard(out);
+        if self.parent.call_for_stand_in(self.channel.plan, MissedBy::Child, is_missed, out) {
+            self.transmit(Copies::One, out);
         }
     }
 
@@ -154,7 +161,7 @@ impl Uplink {
 
     /// Whether the frame is to be acted on.
     pub fn hear_answer(&mut self, sender: Remote, frame: &Frame, choice: u64, out: &mut Outside) -> bool {
-        let verdict = self.parent.judge(sender, frame.epoch, out);
+        let verdict = self.parent.judge(sender, frame.authority(), out);
         if verdict != Verdict::Ignored && frame.flags.contains(Flags::URGENT) && out.now - self.acknowledged >= TWIN {
             self.acknowledged = out.now;
             out.send(sender.controller, Message::Ack(self.channel, frame.number));
@@ -162,7 +169,7 @@ impl Uplink {
         if verdict != Verdict::New {
             return false;
         }
-        self.parent.take(sender, frame.epoch, out);
+        self.parent.take(sender, frame.authority(), out);
         (self.answered, self.resent) = (out.now, 0);
         self.is_asked_to_ease = frame.flags.contains(Flags::CROWDED) && out.now - frame.oldest.before(out.now) < YOUNG;
         if let Some(&(_, sent)) = self.unanswered.iter().find(|&&(number, _)| number == choice) {
@@ -178,14 +185,14 @@ impl Uplink {
     }
 
     /// Whether there was a frame to give the caller.
-    pub fn hear_call(&mut self, caller: Remote, epoch: Epoch, out: &mut Outside) -> bool {
+    pub fn hear_call(&mut self, caller: Remote, authority: Authority, out: &mut Outside) -> bool {
         let is_holder = self
             .parent
             .holder
             .is_some_and(|(last, _)| (last.controller, last.boot) == (caller.controller, caller.boot));
-        if is_holder || self.parent.judge(caller, epoch, out) == Verdict::New {
+        if is_holder || self.parent.judge(caller, authority, out) == Verdict::New {
             if !is_holder {
-                self.parent.take(caller, epoch, out);
+                self.parent.take(caller, authority, out);
             }
             self.transmit(Copies::Again, out);
         }

@@ -18,7 +18,7 @@ use crate::board::Incarnation;
 use crate::directory::Directory;
 
 /// What IP, UDP and QUIC add to each packet.
-const OVERHEAD: usize = 61;
+const OVERHEAD: usize = 62;
 /// QUIC pads the first packet of each side to this.
 const HANDSHAKE_BYTES: usize = 1_200;
 /// The caller's certificate and proof.

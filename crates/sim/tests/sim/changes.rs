@@ -118,3 +118,11 @@ fn a_site_with_a_higher_epoch_does_not_take_back_a_bus_that_has_left_it() {
     }
     stage.fault(1.0, Fault::Kill { disk: Disk::Keep }, named(&["p2"]), 1.0).play().assert_no_failsafe();
 }
+
+#[test]
+fn a_retired_inverter_is_let_go_within_four_seconds_of_the_save() {
+    let outcome = retire_f1i1().play();
+    let saved = outcome.record.operator[1].answered;
+    let let_go = outcome.writes("oldest", "f1i1").find(|write| write.source != Source::Rule).unwrap();
+    assert!(outcome.seconds(let_go.at) - outcome.seconds(saved) < 4.0, "{let_go:?}");
+}

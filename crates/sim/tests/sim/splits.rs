@@ -1,4 +1,4 @@
-//! An area splits in two, and both sides still reach every device. All of a scope's sites must end up on one side.
+//! An area splits in two, and both sides still reach every device. Each tree must end up whole, by moves or by stand-ins.
 
 use poletop_lakeshore::Size;
 use poletop_scenario::{Happening, PlantEvent, Roster, cells};
@@ -68,4 +68,14 @@ fn a_head_stays_with_a_feeder_that_is_whole_on_its_side() {
 #[test]
 fn a_head_stays_with_a_whole_feeder_whose_standbys_could_not_follow_it() {
     f4_goes_on_without(&["s1b", "p1", "p2", "p5", "p6"]);
+}
+
+/// s1a keeps f4 whole on its side, and so stays. f1's poles are on the other side, and need its sensor.
+#[test]
+fn a_feeder_that_straddles_a_split_goes_on_with_stand_ins() {
+    for seed in 1..=6 {
+        let mut stage = Stage::village("curtail", 10.0);
+        stage.0.seed = seed;
+        stage.fault(2.0, CUT, named(&["s1b", "p1", "p2", "p5", "p6"]), 5.0).play().assert_no_failsafe();
+    }
 }
