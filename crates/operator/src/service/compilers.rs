@@ -27,7 +27,15 @@ fn start() -> ThreadPool {
     heap::keep_little();
     let threads = thread::available_parallelism().map_or(1, |cores| cores.get().min(MOST_THREADS));
     let pool = ThreadPoolBuilder::new().num_threads(threads).stack_size(COMPILER_STACK_BYTES);
-    pool.thread_name(|_| "compiler".to_owned()).build().expect("a board has room for a few threads")
+    let pool = pool.thread_name(|_| "compiler".to_owned()).start_handler(|_| give_way_to_control());
+    pool.build().expect("a board has room for a few threads")
+}
+
+/// Lowers the calling thread's priority, since a keeper's board also drives devices.
+pub fn give_way_to_control() {
+    // Here niceness is a thread's own. Elsewhere it would slow the control thread too.
+    #[cfg(target_os = "linux")]
+    rustix::process::nice(5).ok();
 }
 
 /// Left alone, glibc keeps tens of megabytes at the top of each thread's heap, and every page below what is in use.

@@ -14,7 +14,7 @@ use serde::Serialize;
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::compilers::COMPILER_STACK_BYTES;
+use super::compilers::{COMPILER_STACK_BYTES, give_way_to_control};
 use crate::api::{Answer, Unavailable};
 
 /// They mostly wait for controllers.
@@ -86,9 +86,7 @@ impl Viewers {
         let _permit = self.threads.acquire().await.ok()?;
         let ((tell, told), viewers) = (oneshot::channel(), self.clone());
         let run = move || {
-            // Here niceness is a thread's own. Elsewhere it would slow the control thread too.
-            #[cfg(target_os = "linux")]
-            rustix::process::nice(5).ok();
+            give_way_to_control();
             tell.send(work(&viewers.inspector)).ok();
         };
         thread::Builder::new().name("inspect".to_owned()).stack_size(COMPILER_STACK_BYTES).spawn(run).ok()?;
