@@ -32,7 +32,7 @@ Simulated, 1,000 controllers, seed 7, 16 s, one run each. Each row includes thos
   after rows have come or gone. Control quality did not move (1.38 and 1.37 times the ideal's on feeders of three sites).
 
 **The 3-byte connection ids were a mistake, and are undone.** [arm.md](arm.md) had already rejected them: an attacker could collect every reset
-token. That puts one byte, about 1.1%, back on each packet. It was not measured again, and the simulator and `explain` still count the shorter id.
+token. That puts one byte, about 1.1%, back on each packet. We took it back from the heartbeat, whose commonest form is now three bytes and not five.
 
 The variants here and in [small-feeders.md](small-feeders.md) that cite no commit were one-line edits, not kept, played with
 `python3 benches/scenarios` and `poletop sim`. The shares of bytes came from a temporary print of each packet.

@@ -19,7 +19,7 @@ and slices use the real network. [Real machines](real-machines.md) has the runs 
 
 ## The run
 
-One run, the only one made, at commit 4197c68: 8 virtual machines of 8 cores and 32 GiB (AMD EPYC), 1,000 processes.
+The first of two, at commit 4197c68: 8 virtual machines of 8 cores and 32 GiB (AMD EPYC), 1,000 processes.
 
     poletop generate lakeshore --seed 7 --out grid
     python3 benches/scenarios --grid grid --seed 7 --out . soak
@@ -70,4 +70,24 @@ minutes. Half an hour cannot tell that from a slow leak.
 **Keepers were not flat at first.** They went from 97 MB to about 190 with the first saves, and if left alive crept to 234 to
 246 over a quarter of an hour. There it stayed: s1a had 242 or 243 for its last 14 samples before it was killed. Since
 this run, keepers give a compile's memory back. Under two saves a second on [real machines](real-machines.md) the peak
-fell from 290 MB to 133. Half an hour has not been run again since, nor since heartbeats and standbys were changed.
+fell from 290 MB to 133.
+
+## The second run
+
+The same machines and commands with seed 901, at `33df6ca`: after the changes to roots, pace and keepers, and **before stand-ins** and the substations' reserve.
+It had 2,700 kills, 1,356 pauses and 1,344 cuts. All 97 requests were saved, and the plant's lag was 1.6 ms at p99.
+
+| reaction, ms | episodes | p50 | p99 | max | unanswered |
+| --- | --- | --- | --- | --- | --- |
+| healthy | 112,248 | 2 | 56 | 123 | 0 |
+| fault-hit | 5,548 | 87 | 454 | never | 1 |
+
+No promise was broken in 85.5 million writes, 57.5 million cuts and 38,000 cases of convergence. The unanswered episode came when s40a, s40b and two poles of their
+area failed together. There were 649 inverter-seconds of fail-safe.
+
+| resident MB at second | 60 | 302 | 604 | 907 | 1,209 | 1,511 | 1,753 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| median of the 62 that were never killed | 11.77 | 12.11 | 12.14 | 12.17 | 12.17 | 12.18 | 12.19 |
+| largest of those | 17.4 | 19.6 | 19.7 | 20.0 | 20.0 | 20.0 | 20.3 |
+
+The largest keeper stayed at 43 to 47 MB, but for one sample of 58.

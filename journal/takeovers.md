@@ -40,7 +40,7 @@ were 200 seeds on three small grids.
 that do not act, while the larger side waits. What is kept is in `site/standing.rs`. A wrong first move may also be undone at once, where it
 used to wait 3 s.
 
-**Not solved:** the 24. In those we looked at, a pole served feeders of two heads that stayed on different sides, or, under `probe.rules`,
+**Not solved here** (but see [stand-ins](stand-ins.md)): the 24. In those we looked at, a pole served feeders of two heads that stayed on different sides, or, under `probe.rules`,
 a site had no host on its root's side. The affected feeders fail safe until the cut heals.
 
 ## Reactions over 1 s in the second independent check
@@ -104,13 +104,16 @@ feeder failed safe again 10 s after; we kept no log.) But there were three loops
 
 ## What the third independent check left open
 
-Its [result](../checks/independent/third/result.md) on `6ceee7e` keeps the four promises and misses the deadline 27 times. None of this is fixed.
+Its [result](../checks/independent/third/result.md) on `6ceee7e` keeps the four promises and misses the deadline 27 times.
 
-- **A holder that alone has the newest slice.** In `sim:keepers:twigs:528` the leading keeper switches its own site's devices to a new revision, and is
-  cut off before the slice has left it. A standby takes the site and can write nothing. It should have declined, since it compares revisions. But a device
-  reports the revision of its holder's *claim*, and a new slice makes no new claim. Declining would only save the feeders that are wholly on that site.
-  The cure is for a holder to start a new part only once another host has the slice, or a second has passed.
-- **Changes to the whole grid, one every two seconds.** Each old plan runs on for seconds beside the new, so in `run:rollout:full:1004` the median controller
-  had four to five times its usual frames. We ran it once more to look: the plant was 23 ms late, which voids it, the relay 176 ms, and 44 deadlines were missed.
-  Simulated, its slowest reaction is 353 ms, so the cause is most likely that one machine cannot carry that load. A plan that is
-  superseded before any device has switched to it could be dropped at once.
+- **A holder that alone has the newest slice.** In `sim:keepers:twigs:528` the leading keeper switched its own site's devices to a new revision, and was
+  cut off before the slice had left it. A standby took the site and could write nothing. Now each host tells the others when it has a slice, and the holder keeps
+  it back until all have (`site/upcoming.rs`): for 300 ms at most if one has, and 1 s if none. The five cases went from 1.4 to 2.5 s to under 0.4 s.
+  We chose not to hold back only the writes: the protocol already copes with a slice that comes late, and would have had to learn of one that is half in force.
+- **A removed inverter was driven for 6 s.** Its old site serves it for 3 s in case it has only moved, and the last lease ran on for 2 more. That lease now ends 3.5 s after the slice came.
+  Our first try wrote the fail-safe then, and traced it as computed, which the check `phantom` caught in one seed of six.
+- **Splits:** [stand-ins](stand-ins.md).
+- **Changes to the whole grid, one every two seconds** (`run:rollout:full:1004`). **We had guessed wrong** that old plans pile up and multiply the frames by four or five: we had
+  compared with another program. Simulated, the median controller gets 37 frames a second, and 16 in the same run with no changes. An old plan lives 1.2 to 1.8 s after a fact or
+  a program, and 4 to 5 s where a grid model removes inverters. So dropping unused plans would gain little, and we did not. The keepers' compiles did compete with control for
+  the CPU, and now run at a lower priority.

@@ -116,6 +116,16 @@ fn a_pole_that_fails_with_both_its_standbys_goes_to_its_reserve() {
     }
 }
 
+/// Its reserve gets no heartbeats, and learns of the failure from the site's neighbours.
+#[test]
+fn a_substation_controller_that_fails_with_both_its_standbys_goes_to_its_reserve() {
+    for fault in [KILL, SILENCE] {
+        let stage = Stage::village("curtail", 12.0);
+        let hosts = stage.hosts("s1a");
+        stage.fault(2.0, fault, named(&hosts[..3]), 6.0).play().assert_no_failsafe();
+    }
+}
+
 /// The fault comes and goes twelve times.
 fn settles_though_it_keeps_coming_back(fault: Fault) {
     let again = |stage: Stage, turn| stage.fault(2.0 + 1.5 * f64::from(turn), fault, named(&["p3"]), 0.9);

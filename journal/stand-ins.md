@@ -1,0 +1,50 @@
+# Stand-ins: a split needs no agreement on sides
+
+It follows [takeovers.md](takeovers.md). All figures are simulated.
+
+## The problem
+
+We had spent a round on rules for which side of a split a site should go to, and wrote that what was left was inherent. Then we ran 160 seeds of the third
+independent check's split schedule, where it had run about thirty: **58 missed the 1 s deadline**, mostly with a feeder in fail-safe until the split healed.
+
+    cd checks/independent/third && python3 play.py BINARY sim:substations:twigs:{1..160}
+
+A site moves whole and serves many trees. Moving a head to one feeder's side takes it from another's, so no rule can win.
+
+**The wrong guess was that a tree needs its sites to be *held* on one side.** It needs their readings. Any host can peek at those without a claim, and a parent
+already takes a frame from any host, since each is a true cut.
+
+## Options
+
+| | seeds of 160 that miss the deadline |
+| --- | --- |
+| sites move to one side (`33df6ca`) | 58 |
+| the same, but a head stays only where a majority of keepers is | 47 |
+| stand-ins | 3 |
+| **stand-ins, and a reserve for substation sites** | 2 |
+
+In one of the two an area has just two controllers, and both are paused. The other takes 1,025 ms.
+
+A node that misses a neighbour tells that site's hosts. One that misses the holder too runs that one part read-only, from peeks, for as long as it is
+asked to. Each side then has a whole tree, and every holder writes to its own devices as before. Stand-ins do not count as being in touch, so sites still move as they did.
+We kept that because a controller that is cut off alone could otherwise run its whole area by itself, where no new fact can reach it.
+
+The reserve is the area's third substation controller. Being asked to stand in puts a reserve on watch, so it can also take the site. The one unanswered
+episode of the [half-hour run](soak.md) was a substation site that had lost its three hosts while that third controller was alive.
+
+## What went wrong on the way
+
+The fault search found the first two within a minute each. The third check's 160 seeds saw neither.
+
+1. **A stand-in root said that children were missing** (32 of 3,000 seeds, all on reordering links). They were reporting to the real root. One child that had
+   briefly missed that root believed the stand-in, and wrote a fail-safe. Now only a holder may count a child as missing.
+2. **A stand-in had no readings** (seed 3687). Its link to the gateway had last been pinged during a pause, so its bound on the gateway's clock was over a second loose, and every
+   reading seemed too old. With optional inputs that gave a wrong value. Now each round of peeks begins with a ping.
+3. **One lost packet started one.** A heartbeat rides with a frame, so the parent and the standby miss the holder together. In a scope of 75 sites that was once
+   a second. The standby now pings first, and there were none in the same 17 s.
+4. **Slow links started them all.** With 400 ms links the village sent 10,904 packets, where a test allows 9,975. A session takes 6 s to believe that its round trip has grown,
+   so asking it gained little (10,695). Now two slow round trips in a row, to any peers, stop stand-ins, and the bytes are about a tenth over what they were without them.
+
+## Limits
+
+A stand-in needs a host of that site on its side, a round trip under 170 ms, and a gateway with one connection for each site. So there are none on harsh links or for stock inverters.
