@@ -189,4 +189,32 @@ No case has two results on 6ceee7e8, and none has none, so nothing was played un
 
 `timed_fact_ends_everywhere` now asks that every device be down by the same limit, and stay down, and a doctored record with one
 that lingers must fail it. `operators.py` then passed with seeds 1, 2 and 3, in one run each (4705ceb8).
-This and the new test of a head are the reviewer's own. *Not yet reviewed.*
+This and the new test of a head are the reviewer's own. They are reviewed below.
+
+## Review of the changes that came with stand-ins, and of three before them
+
+By someone who wrote none of it. No limit or seed was loosened. Where a piece was "taken out", the simulator's tests were run once without it.
+All else was judged by reading.
+
+| change | verdict |
+| --- | --- |
+| `a_slice_that_a_pole_sealed…` lets 1 s pass after each offer | **As strict.** The assertions are the same. Without the wait, a forged slice that was only being kept back would look refused. |
+| `each_site_has_two_standbys…` gives a substation controller a reserve | **As strict.** The count is still exact, and is worked out from the grid. |
+| `age-restarts-at-each-hop.patch` | **The same bug.** Only a line of context changed, and every planted patch applies. |
+| `a_holder_keeps_a_slice_back…` (new) | **Sound.** It asks for each of the three waits exactly. No standby in it offers an older revision. |
+| `a_feeder_that_straddles_a_split…` (new) | **Sound.** It fails with stand-ins taken out. |
+| `a_stand_in_says_nothing_until…` (new) | Only adds seeds. They were not run against the faults that they found. |
+| `a_retired_inverter_is_let_go_within_four_seconds…` (new) | **Sound, with every host alive**: 3.50 s. It has no lower bound. With p2 dead it takes 3.77 s, and with p2 and s1a dead **4.16 s**. |
+| The console's test names its field exactly | **As strict.** Only the way that it finds the field changed. |
+| `a_head_stays_with_a_whole_feeder…` (e3b43ed) | **It tested its rule when written, and no longer does.** It fails with both stand-ins and `keeps_a_tree_whole` taken out. With stand-ins, every test in `splits.rs` passes without the rule. |
+| `timed_fact_ends_everywhere` (4705ceb) | **Stricter.** The old check stays, and a doctored record fails the new one. A fact's *start* is still judged at the first device alone. |
+
+### The fourth independent check's correction
+
+`save_in_force` asked for a new revision at a feeder's inverters even after a put of the value already in force. It now asks that only where
+the feeder's facts changed. **It is as strict as the promise.** Deploys and all saves that change a fact are judged as before, a doctored record
+hides a fact from it, and `save_kept` still finds every acknowledged save in the history. As before, it looks only at the end of the run,
+so it says nothing of how soon a save takes effect. Saves that change nothing still count as checked.
+
+Two other things changed with it. `convergence` now also counts writes after the end, which is no looser. And a missed deadline on
+reordering links is now labelled so. The miss is still counted, but that label is **not a limit that the documents state**.
