@@ -45,6 +45,10 @@ The fault search found the first two within a minute each. The third check's 160
 4. **Slow links started them all.** With 400 ms links the village sent 10,904 packets, where a test allows 9,975. A session takes 6 s to believe that its round trip has grown,
    so asking it gained little (10,695). Now two slow round trips in a row, to any peers, stop stand-ins, and the bytes are about a tenth over what they were without them.
 
+A review then found, by reading, that a stand-in could trust the peeks of an earlier one with other inputs, and that `Missed` from a neighbour with a dead link drew pings at
+every tick. Both are fixed. The rule that a head stays with a whole feeder now matters only where there are no stand-ins, and its test has such a case.
+
 ## Limits
 
 A stand-in needs a host of that site on its side, a round trip under 170 ms, and a gateway with one connection for each site. So there are none on harsh links or for stock inverters.
+A pole with a stolen key can switch them off at its peers, by replies that look slow. That costs time in a split, and nothing else.

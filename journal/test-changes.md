@@ -218,3 +218,5 @@ so it says nothing of how soon a save takes effect. Saves that change nothing st
 
 Two other things changed with it. `convergence` now also counts writes after the end, which is no looser. And a missed deadline on
 reordering links is now labelled so. The miss is still counted, but that label is **not a limit that the documents state**.
+
+After that review, the two tests in which a head stays with its whole feeder also run with a link for each device, where there are no stand-ins. Their old cases are unchanged.

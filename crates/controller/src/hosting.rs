@@ -79,7 +79,7 @@ impl Controller {
         if let Some(own) = self.sites.get(self.out.me.home_site()) {
             self.stock.follow_own(&own.slice, &mut self.out).into_iter().for_each(|site| self.leave(site));
         }
-        let slices = || self.sites.iter().map(|site| &site.slice);
+        let slices = || self.sites.iter().map(Site::newest_slice);
         if let Some(newest) = slices()
             .max_by_key(|slice| slice.label.revision)
             .filter(|new| new.revoked.controllers != self.out.revoked.controllers)

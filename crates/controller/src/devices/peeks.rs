@@ -6,7 +6,6 @@ use poletop_device::{Channel, Reading, ToDevice};
 
 use super::{Devices, Event, Latest, Wiring};
 use crate::Instant;
-use crate::timing::TICK;
 
 impl Devices {
     /// Asks for all of a part's readings, or none. Whether it did.
@@ -47,8 +46,8 @@ impl Devices {
         if self.peeks.is_empty() { Event::Progress } else { Event::None }
     }
 
-    /// Whether the gateways have lately answered for each device that the part reads.
-    pub fn has_peeked(&self, wiring: &Wiring, now: Instant) -> bool {
-        wiring.inputs.iter().all(|port| self.devices[port.device].peeked.is_some_and(|at| now - at < TICK * 3))
+    /// Whether the gateways have answered since then for each device that the part reads.
+    pub fn has_peeked(&self, wiring: &Wiring, since: Instant) -> bool {
+        wiring.inputs.iter().all(|port| self.devices[port.device].peeked.is_some_and(|at| at >= since))
     }
 }

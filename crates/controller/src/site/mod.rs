@@ -90,6 +90,11 @@ impl Site {
         self.update_if_due(out);
     }
 
+    /// Which may not be running yet.
+    pub fn newest_slice(&self) -> &Slice {
+        self.upcoming.slice().unwrap_or(&self.slice)
+    }
+
     pub fn hear_stocked(&mut self, host: ControllerId, revision: Revision) {
         self.upcoming.hear_stocked(host, revision, &self.slice);
     }
@@ -258,7 +263,9 @@ impl Site {
     }
 
     pub fn may_doze(&self) -> bool {
-        matches!(&self.role, Role::Standby(standby) if !standby.is_inquiring()) && self.stand_ins.is_empty()
+        matches!(&self.role, Role::Standby(standby) if !standby.is_inquiring())
+            && self.stand_ins.is_empty()
+            && self.upcoming.slice().is_none()
     }
 
     pub fn advance(&mut self, may_act: bool, out: &mut Outside) {

@@ -17,7 +17,7 @@ use super::{RESERVE, Role, Site};
 use crate::devices::{Devices, Latest, Wiring};
 use crate::outside::Outside;
 use crate::time::Stamp;
-use crate::timing::{LATE, MISSED_FOR};
+use crate::timing::{LATE, MISSED_FOR, TICK};
 use crate::tree::{Host, Node};
 use crate::wire::{Authority, Message, MissedBy};
 use crate::{Instant, Remote};
@@ -38,7 +38,8 @@ impl Site {
     pub fn hear_missed(&mut self, from: ControllerId, plan: PlanName, by: MissedBy, out: &mut Outside) {
         let (Role::Standby(standby), now) = (&self.role, out.now) else { return };
         let Some(part) = self.slice.parts.iter().position(|part| part.plan == plan) else { return };
-        if !(self.slice.neighbours.values().any(|hosts| hosts.contains(&from)) && is_fit_to_stand_in(out)) {
+        let is_from_a_neighbour = self.slice.neighbours.values().any(|hosts| hosts.contains(&from));
+        if !is_from_a_neighbour || standby.has_just_heard_the_holder(now) || !is_fit_to_stand_in(out) {
             return;
         }
         let misses_it_too_at = standby.misses_the_holder_at();
@@ -137,7 +138,8 @@ impl StandIn {
         if host.out.tick.is_some() || !self.has_peeked {
             self.has_peeked = host.devices.peek_readings(node.wiring(), now);
         }
-        if host.devices.has_peeked(node.wiring(), now) {
+        // What an earlier stand-in peeked may have been other inputs.
+        if host.devices.has_peeked(node.wiring(), self.starts_at.max(now - TICK * 3)) {
             node.advance(host);
         }
         // If it called upwards when only its parent wants it, two stand-ins would keep each other going for ever.

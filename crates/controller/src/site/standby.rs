@@ -16,7 +16,7 @@ use crate::Instant;
 use crate::devices::{Devices, is_alive};
 use crate::outside::Outside;
 use crate::timing::{
-    DOUBT, HASTE, HOME_FIRST, LATE, LONGEST_BURDEN, LONGEST_DOUBT, NO_WITNESS, SETTLE, STAGGER, SUSPICION,
+    DOUBT, HASTE, HOME_FIRST, LATE, LONGEST_BURDEN, LONGEST_DOUBT, NO_WITNESS, SETTLE, STAGGER, SUSPICION, TICK,
 };
 use crate::wire::Health;
 
@@ -150,6 +150,10 @@ impl Standby {
 
     pub fn has_heard_a_holder(&self) -> bool {
         self.heard.is_some()
+    }
+
+    pub fn has_just_heard_the_holder(&self, now: Instant) -> bool {
+        self.heard_well.is_some_and(|heard| now - heard < TICK)
     }
 
     /// When the holder will have been silent for longer than one lost packet explains.

@@ -26,10 +26,13 @@ impl Upcoming {
         self.waiting = Some((slice, since));
     }
 
+    pub fn slice(&self) -> Option<&Slice> {
+        self.waiting.as_ref().map(|(slice, _)| slice)
+    }
+
     pub fn hear_stocked(&mut self, host: ControllerId, revision: Revision, running: &Slice) {
-        let waiting = self.waiting.iter().map(|(slice, _)| slice);
-        if waiting.chain([running]).any(|slice| slice.label.hosts.contains(&host)) {
-            self.stocked.insert(host, revision);
+        if self.slice().into_iter().chain([running]).any(|slice| slice.label.hosts.contains(&host)) {
+            self.stocked.entry(host).and_modify(|known| *known = revision.max(*known)).or_insert(revision);
         }
     }
 

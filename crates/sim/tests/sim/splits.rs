@@ -1,7 +1,7 @@
 //! An area splits in two, and both sides still reach every device. Each tree must end up whole, by moves or by stand-ins.
 
 use poletop_lakeshore::Size;
-use poletop_scenario::{Happening, PlantEvent, Roster, cells};
+use poletop_scenario::{DeviceLink, Happening, PlantEvent, Roster, cells};
 
 use crate::stage::{CUT, Stage, example, named, seconds};
 
@@ -47,11 +47,11 @@ fn a_standby_that_is_cut_off_with_the_old_root_and_half_the_substation() {
     }
 }
 
-/// s1a heads both f1 and f4, and the cut touches no controller of f4.
+/// s1a heads both f1 and f4, and the cut touches no controller of f4. With a link for each device there are no stand-ins.
 fn f4_goes_on_without(cut: &[&str]) {
-    for seed in 1..=6 {
+    for (seed, link) in (1..=6).flat_map(|seed| [(seed, DeviceLink::PerSite), (seed, DeviceLink::PerDevice)]) {
         let mut stage = Stage::village("curtail", 10.0);
-        stage.0.seed = seed;
+        (stage.0.seed, stage.0.devices.link) = (seed, link);
         let outcome = stage.fault(2.0, CUT, named(cut), 5.0).play();
         let (failsafes, untouched) = (outcome.failsafes(), outcome.inverters("feeder", "f4"));
         assert!(failsafes.iter().all(|(device, _)| !untouched.contains(device)), "seed {seed}: {failsafes:?}");
