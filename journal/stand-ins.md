@@ -23,7 +23,7 @@ already takes a frame from any host, since each is a true cut.
 | stand-ins | 3 |
 | **stand-ins, and a reserve for substation sites** | 2 |
 
-In one of the two an area has just two controllers, and both are paused. The other takes 1,025 ms.
+In one of the two an area has just two controllers, and both are paused. The other takes 1,018 ms.
 
 A node that misses a neighbour tells that site's hosts. One that misses the holder too runs that one part read-only, from peeks, for as long as it is
 asked to. Each side then has a whole tree, and every holder writes to its own devices as before. Stand-ins do not count as being in touch, so sites still move as they did.
@@ -44,6 +44,9 @@ The fault search found the first two within a minute each. The third check's 160
    a second. The standby now pings first, and there were none in the same 17 s.
 4. **Slow links started them all.** With 400 ms links the village sent 10,904 packets, where a test allows 9,975. A session takes 6 s to believe that its round trip has grown,
    so asking it gained little (10,695). Now two slow round trips in a row, to any peers, stop stand-ins, and the bytes are about a tenth over what they were without them.
+5. **On reordering links the calls for stand-ins cost more than the stand-ins.** Only the benchmark showed it, after `4e70d92`. With one packet in five held back (`reordered-churn`, 200 controllers, seed 8) the busiest board
+   went from 395 frames a second to 513, and the median's bytes rose by half. A channel whose frames are often late now waits 350 ms longer before it calls. That gives 445, and 7% more bytes.
+   Pinging later, and not sending a frame with the call, gained nothing that we could measure; we kept both, as they do less.
 
 A review then found, by reading, that a stand-in could trust the peeks of an earlier one with other inputs, and that `Missed` from a neighbour with a dead link drew pings at
 every tick. Both are fixed. The rule that a head stays with a whole feeder now matters only where there are no stand-ins, and its test has such a case.

@@ -27,6 +27,8 @@ use crate::{Instant, Remote};
 pub struct StandIns(BTreeMap<usize, StandIn>);
 
 struct StandIn {
+    /// When to ping the hosts, unless that is done. One heartbeat would show that only a packet was lost.
+    asks_at: Option<Instant>,
     starts_at: Instant,
     missed: Instant,
     missed_by_a_child: Option<Instant>,
@@ -43,13 +45,11 @@ impl Site {
             return;
         }
         let misses_it_too_at = standby.misses_the_holder_at();
+        let time_to_answer = slowest_round_trip(&self.slice, out) * 2 + LATE;
         let stand_in = self.stand_ins.0.entry(part).or_insert_with(|| {
-            // One heartbeat would show that only a packet was lost.
-            for &host in self.slice.label.hosts.iter().take(RESERVE) {
-                out.send_copies(host, Message::Ping(Stamp::of(now)), true);
-            }
-            let starts_at = misses_it_too_at.max(now + slowest_round_trip(&self.slice, out) * 2 + LATE);
-            StandIn { starts_at, missed: now, missed_by_a_child: None, node: None, has_peeked: false }
+            let asks_at = now.max(misses_it_too_at - time_to_answer);
+            let (asks_at, starts_at) = (Some(asks_at), asks_at + time_to_answer);
+            StandIn { asks_at, starts_at, missed: now, missed_by_a_child: None, node: None, has_peeked: false }
         });
         if stand_in.node.is_none() || now >= misses_it_too_at {
             stand_in.missed = now;
@@ -106,6 +106,10 @@ impl StandIns {
     fn start_those_due(&mut self, slice: &Slice, out: &mut Outside) -> bool {
         let mut has_started = false;
         for (&part, stand_in) in &mut self.0 {
+            if stand_in.asks_at.take_if(|at| out.due(*at)).is_some() {
+                let ping = Message::Ping(Stamp::of(out.now));
+                slice.label.hosts.iter().take(RESERVE).for_each(|&host| out.send_copies(host, ping.clone(), true));
+            }
             if stand_in.node.is_none() && out.due(stand_in.starts_at) {
                 stand_in.node = Some(Node::start(slice.parts[part].clone(), slice, out));
                 has_started = true;

@@ -6,7 +6,7 @@ use poletop_plan::{ControllerId, PlanName, SiteId, Slice};
 
 use super::pacing::Punctuality;
 use crate::outside::Outside;
-use crate::timing::{SLOW_ROUND_TRIP, patience};
+use crate::timing::{LONGEST_DOUBT, SLOW_ROUND_TRIP, patience};
 use crate::wire::{Authority, Message, MissedBy};
 use crate::{Instant, Remote};
 
@@ -105,16 +105,18 @@ impl Neighbour {
         !self.is_stood_in_for() && self.is_heard(out)
     }
 
-    /// As soon as the holder is missed, and then at each tick. Whether it did so for the first time.
-    pub fn call_for_stand_in(&mut self, plan: PlanName, by: MissedBy, is_missed: bool, out: &mut Outside) -> bool {
+    /// As soon as the holder is missed, and then at each tick.
+    pub fn call_for_stand_in(&mut self, plan: PlanName, by: MissedBy, is_missed: bool, out: &mut Outside) {
         // On a slow link a stand-in would come too late to save a lease, and the silence may be an overloaded network.
         let is_missed = is_missed && self.round_trip < SLOW_ROUND_TRIP && !out.peers.have_slowed();
+        // Where frames are often held back, most silences end by themselves.
+        let is_just_late = self.punctuality.is_poor(out.now) && !self.is_stood_in_for();
+        let is_missed = is_missed && !(is_just_late && self.is_recent(self.heard + LONGEST_DOUBT, out));
         let is_first = is_missed && !self.has_called;
         self.has_called = is_missed;
         if is_first || is_missed && out.tick.is_some() {
             self.hosts.iter().for_each(|&host| out.send(host, Message::Missed(self.site, plan, by)));
         }
-        is_first
     }
 
     /// By the standards of this link.

@@ -130,9 +130,7 @@ impl Uplink {
 
     pub fn call_for_stand_in(&mut self, out: &mut Outside) {
         let is_missed = !self.parent.is_holder_heard(out);
-        if self.parent.call_for_stand_in(self.channel.plan, MissedBy::Child, is_missed, out) {
-            self.transmit(Copies::One, out);
-        }
+        self.parent.call_for_stand_in(self.channel.plan, MissedBy::Child, is_missed, out);
     }
 
     pub fn resend_if_overdue(&mut self, out: &mut Outside) {
