@@ -35,3 +35,5 @@ Rough seeds that end in 6 now move buses and feeder heads to and fro in quick de
 is unchanged in every seed. With all this, seeds 0 to 999 pass. Seed 1143 fails, as 5336 did (`fault-search.md`).
 
 A slow takeover and the missing revision check were the hardest of the rest to find. The tests run only the first 100 seeds.
+
+On `4e70d92`, with stand-ins, all twelve were caught again, each by seed 59 at the latest.

@@ -116,3 +116,22 @@ Both take two hops, so the medians agree. The tail is where they differ: a lost 
 until it is sent again, and a feeder waits for its slowest forwarder. Central's setpoints matched the reference in each
 closing freeze. It leaves no traces, so nothing else of theirs was compared. Its centre moved 3.1 MB/s by the proxy's count,
 which leaves out what was sent again.
+
+## Again, with stand-ins
+
+Commit `4e70d92`, seed 902, the same 41 machines and links, and a 42nd for Central's centre. Every run that was made is here. None was void, and no promise was broken.
+
+| run | healthy: p50 / p99 / max, ms | fault-hit (episodes) | fail-safe, inverter-s |
+| --- | --- | --- | --- |
+| `healthy`, 1,040 episodes, three times | 5 / 64 / 69; 8 / 65 / 79; 7 / 65 / 73 | | 0 |
+| Central, after each of those | 60 / 274 / 541; 62 / 276 / 401; 64 / 268 / 596 | | 0 |
+| `healthy`: one machine cut off for 5 s, then the controllers' machines split 12 to 13 for 6 s | 5 / 63 / 67 | 26 / 385 / 514 (377) | 157 |
+| `saves`: each keeper's machine in turn loses power for 5 s, one silently; before the last two, clocks step by up to 10 minutes | 8 / 66 / 127 | 31 / 208 / 297 (238) | 0 |
+
+- All 199 facts of the last run were saved, the slowest in 2.0 s, and none was lost. So the keepers now keep up with two a second. Its last power cut came too late
+  to leave a lull, so **convergence was not checked** in it.
+- We kept no log of which inverters failed safe in the partitions. With four hosts on random sides, about one site in eight has all of them on one.
+- The busiest node took 6% of a core, and Central's 195 to 199%.
+
+Two schedules of the independent checks had missed the deadline on one machine, which a deploy to 1,000 controllers fills for a second. We played both on the 16 machines of the plant, with whole areas on each
+and the relay's links. Their own judges found nothing broken: the slowest reaction took 494 ms in the fourth's `changes`, and 540 in the third's `rollout:full:1004`.

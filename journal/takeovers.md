@@ -116,4 +116,5 @@ Its [result](../checks/independent/third/result.md) on `6ceee7e` keeps the four 
 - **Changes to the whole grid, one every two seconds** (`run:rollout:full:1004`). **We had guessed wrong** that old plans pile up and multiply the frames by four or five: we had
   compared with another program. Simulated, the median controller gets 37 frames a second, and 16 in the same run with no changes. An old plan lives 1.2 to 1.8 s after a fact or
   a program, and 4 to 5 s where a grid model removes inverters. So dropping unused plans would gain little, and we did not. The keepers' compiles did compete with control for
-  the CPU, and now run at a lower priority.
+  the CPU, and now run at a lower priority. That was not the cause either: the fourth check's deploys missed the deadline in the same way. Our 32 cores are half idle in a steady run and
+  not idle at all for a second after a deploy, with no one function above 4% of a profile. [On 16 machines](real-machines.md#again-with-stand-ins) neither schedule misses.
