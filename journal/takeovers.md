@@ -118,3 +118,11 @@ Its [result](../checks/independent/third/result.md) on `6ceee7e` keeps the four 
   a program, and 4 to 5 s where a grid model removes inverters. So dropping unused plans would gain little, and we did not. The keepers' compiles did compete with control for
   the CPU, and now run at a lower priority. That was not the cause either: the fourth check's deploys missed the deadline in the same way. Our 32 cores are half idle in a steady run and
   not idle at all for a second after a deploy, with no one function above 4% of a profile. [On 16 machines](real-machines.md#again-with-stand-ins) neither schedule misses.
+
+## A host that is cut off alone
+
+One benchmark run on `d38f298` (seed 951) had 66 inverter-seconds of fail-safe, and kept no record. A second real run and eight simulations of that seed had none. So we simulated `faults-scattered --seconds 60`
+on 335 small grids (`--controllers 90 --inverters 1500 --feeders 8 --largest 800`), and three had a fail-safe. In seed 1169 a pole failed with two other poles, which we take to be its only standbys, as its head was crowded.
+
+In 1069 and 1199 one substation controller was cut off as another died. It rightly took the dead one's site. Then it found its poles' anchors "staying", since it held them itself, and took dozens of sites from
+sound holders, **even of a feeder that no failure had touched**. The flaw is older than stand-ins. Now some other host must have answered first, and both seeds have no fail-safe. We do not know that this is what the benchmark met.

@@ -148,7 +148,9 @@ impl Inquiry {
             Ordering::Equal => holder.standing == ALONE || canvass.finds_staying(slice) && !stands_still(slice),
             Ordering::Less => canvass.has_anchor(slice),
         };
-        self.is_not_cut_off(slice, out) && (finds_holders && is_the_side || has_waited)
+        // Its own sites answer a host that is cut off alone, and would make it seem the side that all should come to.
+        let is_alone = !canvass.has_reached(&others(slice, out.me).collect::<Vec<_>>(), out);
+        self.is_not_cut_off(slice, out) && !is_alone && (finds_holders && is_the_side || has_waited)
     }
 
     /// Whether this host has reached the neighbours for so long that a holder with a way to them would have too. They may

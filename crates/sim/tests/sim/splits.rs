@@ -3,7 +3,7 @@
 use poletop_lakeshore::Size;
 use poletop_scenario::{DeviceLink, Happening, PlantEvent, Roster, cells};
 
-use crate::stage::{CUT, Stage, example, named, seconds};
+use crate::stage::{CUT, KILL, Stage, example, named, seconds};
 
 /// Each side could take every site from the other.
 #[test]
@@ -77,5 +77,17 @@ fn a_feeder_that_straddles_a_split_goes_on_with_stand_ins() {
         let mut stage = Stage::village("curtail", 10.0);
         stage.0.seed = seed;
         stage.fault(2.0, CUT, named(&["s1b", "p1", "p2", "p5", "p6"]), 5.0).play().assert_no_failsafe();
+    }
+}
+
+/// s1a is cut off, and takes the site of s1b, which has died. It must not then draw the poles of s1c's feeders to itself.
+#[test]
+fn a_host_that_is_cut_off_alone_takes_no_site_from_a_live_holder() {
+    let size = Size { controllers: 90, inverters: Some(1_500), feeders: Some(8), largest: Some(800) };
+    for seed in 1..=4 {
+        let mut stage = Stage::on(poletop_lakeshore::generate(size, 1199).unwrap(), example("curtail"), 5.0);
+        stage.0.seed = seed;
+        let outcome = stage.fault(2.0, CUT, named(&["s1a"]), 3.0).fault(2.0, KILL, named(&["s1b"]), 3.0).play();
+        outcome.assert_no_failsafe();
     }
 }
