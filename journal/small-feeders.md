@@ -34,7 +34,7 @@ That grid has few feeders of 4 or 5 sites, so we cut the full one (seed 7) by si
 | 56 | 3 | 3.43 | | |
 
 A pole helps as far as it is likely to be the one that sees the over-voltage. On the whole grid, for 30 s, 3 gave 1.65 and 1.66 times;
-**5, which we kept, 1.51, 1.44 and 1.45**; and 8 gave 1.48 and 1.51, with more load on poles. Three new seeds of 40 s then gave 1.31, 1.54 and 1.60, so **the target is still missed** about as often as it is met.
+**5, which we kept, 1.51, 1.44 and 1.45**; and 8 gave 1.48 and 1.51, with more load on poles. Three new seeds of 40 s then gave 1.31, 1.54 and 1.60, and three more 1.51, 1.52 and 1.39, so **the target is still missed** about as often as it is met.
 
 Two things that we did not keep. Refusing to relax a limit within 200 ms of tightening it gave 1.44 and 1.38, but costs 0.6% of the energy
 and 200 ms of a lease, and the runtime would have to know which way is safe. Rooting at the far end of the line would do better still, and is
