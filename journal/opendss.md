@@ -100,3 +100,8 @@ that skips a rule does not test that rule's page, so it now uses `cryptography` 
 J1 is 21,000 readings and over 3,000 writes a second. A solve takes 3.5 to 5.5 ms, and there are twenty a second. The plant
 first took 79% of a core. py-spy put about a quarter of that in visiting connections that had nothing to send; skipping them
 left 52%. In that run it waited for a core for another 46% of the time, so its lag on a quiet machine is still unknown.
+
+## J1 again
+
+The four plays of `benches/j1/run` on `b700979` kept every promise, but all were void: the machine was busy, and the plant ran 35 to 65 ms late.
+The one with `curtail-weighted.rules` was made again on `a7d5f48`, and was not void: 309 bus-seconds over the limit, against 204,809 in the void run with no control.

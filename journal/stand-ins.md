@@ -5,7 +5,7 @@ It follows [takeovers.md](takeovers.md). All figures are simulated.
 ## The problem
 
 We had spent a round on rules for which side of a split a site should go to, and wrote that what was left was inherent. Then we ran 160 seeds of the third
-independent check's split schedule, where it had run about thirty: **58 missed the 1 s deadline**, mostly with a feeder in fail-safe until the split healed.
+independent check's split schedule, far more than it had run: **58 missed the 1 s deadline**, mostly with a feeder in fail-safe until the split healed.
 
     cd checks/independent/third && python3 play.py BINARY sim:substations:twigs:{1..160}
 
