@@ -150,6 +150,16 @@ impl<'a> Checker<'a> {
             _ if column.ty.is_some() || suggestion.is_some() => self
                 .error(format!("there is no type called `{}`", name.text), name.span, "")
                 .suggest_or(name.span, suggestion, help),
+            _ if self
+                .declarations
+                .iter()
+                .flatten()
+                .any(|it| it.columns.first().is_some_and(|it| it.name.span == name.span)) =>
+            {
+                self.error(format!("there is no table called `{}`", name.text), name.span, "")
+                    .help(format!("if its rows are in {0}.csv, declare it: `table {0}(id; ...) at ...`", name.text))
+                    .help(format!("or give this column a type, as in `{}: number`", name.text))
+            }
             _ => self
                 .error(format!("the column `{}` needs a type", name.text), name.span, "no table has this name")
                 .help(help)

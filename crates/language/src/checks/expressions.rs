@@ -91,7 +91,9 @@ impl Checker<'_> {
         if matches!(word, "sum" | "avg" | "min" | "max") {
             return error.help(format!("an aggregate is followed by one variable, as in `{word} X`"));
         }
-        match closest(word, scope.names.keys().copied()) {
+        // An id like `f1` is one edit from `F`, and is no slip for it.
+        let likely = scope.names.keys().copied().filter(|variable| variable.len() > 1 || word.len() == 1);
+        match closest(word, likely) {
             Some(variable) => error.fix("variables start with a capital", span, variable),
             None => error.help("variables start with a capital").fix("text is quoted", span, format!("\"{word}\"")),
         }

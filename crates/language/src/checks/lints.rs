@@ -11,6 +11,7 @@ impl Checker<'_> {
     pub(super) fn lint(&mut self) {
         self.tree.rules.iter().for_each(|rule| self.lint_lone_variables(rule));
         self.lint_idle_relations();
+        self.lint_facts_with_no_key();
         self.lint_fragility();
     }
 
@@ -28,6 +29,22 @@ impl Checker<'_> {
                     None => warning.fix("if any value will do, write `_`", lone.span, "_"),
                 }
             });
+        }
+    }
+
+    /// A second `put` is meant to replace a number, and would add a row beside the first.
+    fn lint_facts_with_no_key(&mut self) {
+        for id in 0..self.program.relations.len() {
+            let columns = &self.program.relations[id].columns;
+            let ends_in_number = columns.len() > 1 && columns.last().is_some_and(|last| last.ty == Type::Number);
+            let has_no_key = self.declarations[id].is_some_and(|declaration| declaration.semicolon.is_none());
+            if self.kind(id) == Kind::Fact && ends_in_number && has_no_key {
+                self.warn(|c| {
+                    let fact = &c.program.relations[id];
+                    c.error(format!("a new number for `{}` will not replace the old", fact.name), fact.span, "")
+                        .help("with no `;`, every column is part of the key; write one after those that name the row")
+                });
+            }
         }
     }
 
