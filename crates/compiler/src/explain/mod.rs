@@ -31,6 +31,8 @@ pub struct Report {
     pub scopes: usize,
     pub scopes_with_frames: usize,
     pub rules: Vec<LocalRule>,
+    /// Rules with no instance anywhere, such as those that read a fact with no rows. The figures leave them out.
+    pub idle: Vec<Origin>,
     pub channels: Vec<Channel>,
     /// Most bytes first.
     pub busiest: Vec<Traffic>,
@@ -104,6 +106,7 @@ impl Report {
             scopes: outlook.scopes.len(),
             scopes_with_frames: outlook.scopes.iter().filter(|scope| scope.nodes.len() > 1).count(),
             rules: rules::localized(program, layout, only),
+            idle: rules::idle(program, layout),
             channels: outlook.channels(),
             busiest,
             median_pole_bytes_per_s: poles.get(poles.len() / 2).copied().filter(|_| only.is_none()),

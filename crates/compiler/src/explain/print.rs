@@ -32,7 +32,11 @@ impl Report {
             }
             rules.try_for_each(|rule| write!(f, "{rule}"))?;
         }
-        Ok(())
+        if !self.idle.is_empty() {
+            writeln!(f, "\n// ---- Run nowhere with the grid's present rows, and not counted below")?;
+            writeln!(f, "// To see what a fact will cost, give it a row in a CSV file of its name.")?;
+        }
+        self.idle.iter().try_for_each(|rule| writeln!(f, "{}  // line {}", rule.text, rule.line))
     }
 
     fn write_traffic(&self, f: &mut Formatter) -> fmt::Result {

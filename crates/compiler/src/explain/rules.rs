@@ -10,7 +10,7 @@ use super::Origin;
 use crate::layout::{Layout, Send, Work};
 use crate::place::{Pass, Way};
 use crate::roster::Site;
-use crate::syntax::{contributions, has_cells, is_live};
+use crate::syntax::{contributions, is_live};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct LocalRule {
@@ -55,12 +55,26 @@ pub fn localized(program: &Program, layout: &Layout, only: Option<Site>) -> Vec<
     let stratum = |relation| program.strata.iter().position(|stratum| stratum.relations.contains(&relation));
     let mut rules: Vec<_> = tallies(layout, only).into_iter().map(|(it, tally)| write(program, it, &tally)).collect();
     rules.sort_by_key(|(relation, rule)| (rule.role >= Role::Down, stratum(*relation), *relation, rule.role));
-    let is_static = |rule: &Rule| rule.failsafe || !has_cells(&program.relations[rule.head]);
-    let statics = (0..program.rules.len()).filter(|&rule| is_static(&program.rules[rule])).map(|rule| {
+    let statics = unplaced(program, layout).filter(|&rule| !reads_live(program, rule)).map(|rule| {
         let origin = Origin::of(program, rule);
         LocalRule { role: Role::Static, text: origin.text.clone(), origin, sites: 0, instances: 0 }
     });
     statics.chain(rules.into_iter().map(|(_, rule)| rule)).collect()
+}
+
+pub fn idle(program: &Program, layout: &Layout) -> Vec<Origin> {
+    unplaced(program, layout).filter(|&rule| reads_live(program, rule)).map(|rule| Origin::of(program, rule)).collect()
+}
+
+/// The rules that no site fires.
+fn unplaced(program: &Program, layout: &Layout) -> impl Iterator<Item = RuleId> {
+    let nodes = layout.scopes.iter().flat_map(|scope| &scope.nodes);
+    let placed: BTreeSet<RuleId> = nodes.flat_map(|node| node.work.keys()).map(|work| work.rule).collect();
+    (0..program.rules.len()).filter(move |rule| !placed.contains(rule))
+}
+
+fn reads_live(program: &Program, rule: RuleId) -> bool {
+    program.rules[rule].reads().any(|atom| is_live(program, atom))
 }
 
 fn tallies(layout: &Layout, only: Option<Site>) -> BTreeMap<Generated, Tally> {
