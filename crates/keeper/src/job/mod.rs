@@ -1,6 +1,7 @@
 //! The slow work, done off the keeper's thread: judging a change, compiling, and sealing.
 
 mod decide;
+mod departures;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,6 +13,7 @@ use poletop_plan::{Contact, Revision, Revocation, SealedSlice, Slice};
 use rayon::prelude::*;
 
 use self::decide::{Judge, locate_keepers};
+use self::departures::departures;
 use crate::ledger::{Content, Edit, LineageChange, facts};
 use crate::{Change, Seal};
 
@@ -108,7 +110,7 @@ impl Job {
             [Edit::Shadow(Some(_))] => {
                 // It is tried as if promoted, and the plan is thrown away.
                 content.edit(Edit::Promote, self.revision);
-                product.warnings = self.news(compile(&content)?.warnings);
+                product.warnings = self.news(compile(&content)?.warnings, &content);
             }
             [edit] if !edit.changes_the_plan() => {}
             _ => {
@@ -117,7 +119,7 @@ impl Job {
                 product.slices = Some(self.seal_all(&plan.slices));
                 if edits.iter().any(Edit::is_deploy) {
                     product.warned = plan.warnings.0.iter().map(|warning| warning.title.clone()).collect();
-                    product.warnings = self.news(plan.warnings);
+                    product.warnings = self.news(plan.warnings, &content);
                 }
             }
         }
@@ -125,8 +127,9 @@ impl Job {
     }
 
     /// The same warnings after each change would only teach operators to ignore them.
-    fn news(&self, mut warnings: Diagnostics) -> String {
+    fn news(&self, mut warnings: Diagnostics, content: &Content) -> String {
         warnings.0.retain(|warning| !self.warned.contains(&warning.title));
+        warnings.0.extend(departures(&self.content, content));
         warnings.to_string()
     }
 

@@ -166,6 +166,12 @@ impl Content {
         };
         Ok((poletop_language::check(&program.name, &program.text)?, model.grid()?))
     }
+
+    /// The program alone, without the cost of reading the grid.
+    pub fn program(&self) -> Option<Program> {
+        let Deploy { program, .. } = self.deploys.last()?;
+        poletop_language::check(&program.name, &program.text).ok()
+    }
 }
 
 impl GridModel {

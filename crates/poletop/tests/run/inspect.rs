@@ -164,6 +164,26 @@ fn each_command_that_asks_the_cluster_answers_in_json() {
 }
 
 #[test]
+fn a_deploy_warns_of_what_it_leaves_behind() {
+    let village = Village::start("");
+    let warnings = |rules: &str| {
+        village.write("next.rules", rules);
+        let output = village.output("deploy next.rules");
+        assert!(output.status.success());
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let follow = |input: &str, column: &str| {
+        format!("input {input}(inverter; {column}: number) at inverter. limit(I, P) if {input}(I, P).")
+    };
+    village.say("put exempt inverter=f1i0");
+    let said = warnings(&follow("power", "kw"));
+    assert!(said.contains("has no fact `exempt`") && said.matches("warning").count() == 1, "{said}");
+    assert_eq!(warnings(&follow("power", "kw")), "");
+    assert!(warnings(&follow("power", "watts")).contains("has `watts` where the last had `kw`"));
+    assert!(warnings(&follow("powr", "watts")).contains("has `powr` where the last had `power`"));
+}
+
+#[test]
 fn why_gives_the_very_readings_behind_a_setpoint_while_they_move() {
     let village = Village::start("");
     village.write(

@@ -1,0 +1,48 @@
+//! Warnings of what a new program leaves behind, which `poletop check` cannot give: it sees one program alone.
+
+use poletop_language::{Diagnostic, Program, Relation, closest};
+
+use crate::ledger::{Content, facts};
+
+pub(super) fn departures(before: &Content, after: &Content) -> Vec<Diagnostic> {
+    let (Some(old), Some(new)) = (before.program(), after.program()) else { return Vec::new() };
+    let shelved = facts::declared_facts(&old).filter_map(|fact| shelved(fact, &new, after));
+    shelved.chain(devices(&new).filter_map(|relation| renamed(relation, &old, &new))).collect()
+}
+
+/// Whoever put those rows still believes them to be in force.
+fn shelved(fact: &Relation, new: &Program, content: &Content) -> Option<Diagnostic> {
+    let has_rows = content.facts.iter().any(|put| put.relation == fact.name && put.row.is_some());
+    (has_rows && facts::declared_facts(new).all(|it| it.name != fact.name)).then(|| {
+        Diagnostic::warning(format!("this program has no fact `{}`, so its rows will have no effect", fact.name))
+            .help("they are kept for any later program that declares it; `poletop facts` lists them")
+    })
+}
+
+/// Devices know inputs and outputs by name, so a slip in one cuts the program off from them.
+fn renamed(relation: &Relation, old: &Program, new: &Program) -> Option<Diagnostic> {
+    let (name, was) = match devices(old).find(|it| it.name == relation.name) {
+        Some(earlier) if relation.kind.is_input() => {
+            (column_beyond(relation, earlier)?, column_beyond(earlier, relation)?)
+        }
+        Some(_) => return None,
+        None => {
+            let gone = devices(old).filter(|earlier| devices(new).all(|it| it.name != earlier.name));
+            (relation.name.as_str(), closest(&relation.name, gone.map(|it| it.name.as_str()))?)
+        }
+    };
+    let warning = Diagnostic::warning(format!("this program has `{name}` where the last had `{was}`"));
+    Some(
+        warning.at(&new.source, relation.span, "").help("unless the devices know it by this name, they will fail safe"),
+    )
+}
+
+fn devices(program: &Program) -> impl Iterator<Item = &Relation> {
+    program.relations.iter().filter(|relation| relation.device_table().is_some())
+}
+
+/// The first value of `relation` that `other` lacks.
+fn column_beyond<'a>(relation: &'a Relation, other: &Relation) -> Option<&'a str> {
+    let mut names = relation.columns[1..].iter().map(|column| column.name.as_str());
+    names.find(|name| other.columns.iter().all(|column| column.name != *name))
+}
