@@ -7,6 +7,7 @@ use clap::Parser;
 mod cluster;
 mod columns;
 mod commands;
+mod grid_folder;
 mod saving;
 mod scenario_file;
 mod terminal;

@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 
+use anstream::eprintln;
 use anyhow::bail;
 use poletop_language::NamedRow;
 use poletop_operator::{Change, Client, Outcome};

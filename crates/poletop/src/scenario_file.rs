@@ -2,6 +2,7 @@
 
 use std::path::PathBuf;
 
+use anstream::eprintln;
 use poletop_language::Diagnostics;
 use poletop_scenario::Scenario;
 

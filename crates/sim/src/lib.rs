@@ -30,6 +30,8 @@ pub struct Options {
     pub dead_link: Option<[ControllerId; 2]>,
     /// At most how many parts of the grid run side by side. Left out, its size decides. Each count draws other chances.
     pub regions: Option<usize>,
+    /// Is told why a request of the scenario was refused. The record has only that it was.
+    pub complain: Option<fn(&str)>,
 }
 
 /// Fails if the grid or the first program is refused, or if a save is acknowledged before it is on two disks. All else

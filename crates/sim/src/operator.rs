@@ -39,6 +39,7 @@ pub struct Operator {
     pub unsynced: Option<(Time, Revision)>,
     calls: Vec<Call>,
     tickets: u64,
+    complain: Option<fn(&str)>,
 }
 
 /// One thing that is being asked.
@@ -54,9 +55,20 @@ struct Call {
 }
 
 impl Operator {
-    pub fn new(keepers: Vec<usize>) -> Operator {
+    pub fn new(keepers: Vec<usize>, complain: Option<fn(&str)>) -> Operator {
         let (operations, requests, history, first_refusal, unsynced, calls) = Default::default();
-        Operator { keepers, likely: 0, operations, requests, history, first_refusal, unsynced, calls, tickets: 0 }
+        Operator {
+            keepers,
+            likely: 0,
+            operations,
+            requests,
+            history,
+            first_refusal,
+            unsynced,
+            calls,
+            tickets: 0,
+            complain,
+        }
     }
 
     pub fn keepers(&self) -> &[usize] {
@@ -126,8 +138,13 @@ impl Operator {
                 return self.conclude(now, at, Answer::Saved(revision));
             }
             Reply::Answer(KeeperAnswer::Refused { reason }) => {
-                if self.conclude(now, at, Answer::Refused) == Some(0) {
-                    self.first_refusal = Some(reason);
+                match (self.conclude(now, at, Answer::Refused), self.complain) {
+                    (Some(0), _) => self.first_refusal = Some(reason),
+                    (Some(index), Some(complain)) => {
+                        let Operation { verb, what, .. } = &self.operations[index];
+                        complain(&format!("{verb} {what}: refused\n{}", reason.trim_end()));
+                    }
+                    _ => {}
                 }
             }
             Reply::Read(Ok(snapshot)) => {

@@ -33,7 +33,13 @@ impl Story<'_> {
             ..Run::default()
         };
         let record = Record { run, ..Record::default() };
-        Ok(Story { scenario, world, operator: Operator::new(keepers), replay: Replay::default(), record })
+        Ok(Story {
+            scenario,
+            world,
+            operator: Operator::new(keepers, options.complain),
+            replay: Replay::default(),
+            record,
+        })
     }
 
     pub fn play(mut self) -> anyhow::Result<Record> {

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anstream::println;
+use anstream::{eprintln, println};
 use poletop_compiler::{Options, compile};
 use poletop_language::{Diagnostics, Grid};
 

@@ -1,5 +1,6 @@
 use std::process::ExitCode;
 
+use anstream::eprintln;
 use anyhow::Context;
 
 use crate::cluster::Reach;

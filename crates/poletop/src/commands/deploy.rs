@@ -1,6 +1,7 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use anstream::eprintln;
 use poletop_inspect::api::Comparison;
 use poletop_language::{Diagnostics, Grid, MAX_PROGRAM_BYTES, Source};
 use poletop_operator::{Change, Client, ProgramText};

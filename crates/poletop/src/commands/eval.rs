@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anstream::print;
+use anstream::{eprintln, print};
 use poletop_language::{Grid, Model, Readings};
 use poletop_reference::Reference;
 

@@ -1,9 +1,10 @@
-use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anstream::println;
 use anyhow::Context;
 use poletop_lakeshore::Size;
+
+use crate::grid_folder::GridFolder;
 
 #[derive(clap::Subcommand)]
 pub enum Generate {
@@ -28,14 +29,15 @@ pub struct Lakeshore {
     /// One seed gives one grid
     #[arg(long, default_value_t = 1)]
     seed: u64,
-    /// The folder for the CSV files
-    #[arg(long, value_name = "DIR")]
-    out: PathBuf,
+    #[command(flatten)]
+    folder: GridFolder,
 }
 
 impl Generate {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let Generate::Lakeshore(Lakeshore { controllers, inverters, feeders, largest, seed, out }) = self;
+        let Generate::Lakeshore(Lakeshore { controllers, inverters, feeders, largest, seed, folder }) = self;
+        folder.check_is_free()?;
+        let out = folder.out;
         let grid = poletop_lakeshore::generate(Size { controllers, inverters, feeders, largest }, seed)?;
         grid.save(&out).with_context(|| format!("cannot write {}", out.display()))?;
         let [feeders, buses, inverters] = ["feeder", "bus", "inverter"].map(|name| grid.sheets[name].row_count());

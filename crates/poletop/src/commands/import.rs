@@ -3,6 +3,8 @@ use std::process::ExitCode;
 
 use anyhow::{Context, ensure};
 
+use crate::grid_folder::GridFolder;
+
 #[derive(clap::Subcommand)]
 pub enum Import {
     /// From an OpenDSS model. The first use installs OpenDSSDirect.py, which needs Python 3.10 or later
@@ -14,9 +16,9 @@ pub struct Opendss {
     /// The file that defines the circuit, or redirects to those that do
     #[arg(value_name = "MASTER.dss")]
     master: PathBuf,
-    /// The folder for the CSV files
-    #[arg(long, value_name = "DIR")]
-    out: PathBuf,
+    #[command(flatten)]
+    #[serde(flatten)]
+    folder: GridFolder,
     /// The feeder's id
     #[arg(long, value_name = "ID", default_value = "f1", value_parser = clap::builder::NonEmptyStringValueParser::new())]
     feeder: String,
@@ -41,6 +43,7 @@ impl Import {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let Import::Opendss(mut options) = self;
         ensure!((0.001..=1e6).contains(&options.solar_kw), "--solar-kw must be from 0.001 to 1,000,000");
+        options.folder.check_is_free()?;
         let master = &options.master;
         options.master = master.canonicalize().with_context(|| format!("cannot read {}", master.display()))?;
         let mut importer = poletop_opendss::Cache::usual()?.importer()?;

@@ -1,7 +1,7 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anstream::println;
+use anstream::{eprintln, println};
 use poletop_language::Grid;
 use poletop_node::init::{AddressBook, Layout, Options, init};
 use poletop_roster::Address;

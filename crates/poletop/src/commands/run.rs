@@ -3,6 +3,7 @@ use std::process::ExitCode;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use anstream::eprintln;
 use poletop_runner::{Interrupted, Machines, Options, Share};
 
 use super::conclude::Outputs;

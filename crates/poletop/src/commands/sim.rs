@@ -1,5 +1,6 @@
 use std::process::ExitCode;
 
+use anstream::eprintln;
 use poletop_sim::Options;
 
 use super::conclude::Outputs;
@@ -31,7 +32,8 @@ impl Sim {
             log.with_writer(std::io::stderr).init();
         }
         self.outputs.prepare()?;
-        let options = Options { time_controllers: self.cpu, regions: self.regions, ..Options::default() };
+        let complain: Option<fn(&str)> = Some(|complaint| eprintln!("{complaint}"));
+        let options = Options { time_controllers: self.cpu, regions: self.regions, complain, ..Options::default() };
         self.outputs.conclude(&poletop_sim::simulate(&scenario, options)?)
     }
 }

@@ -13,7 +13,7 @@ use crate::trial::{STANDARD_LINKS, Trial, held, repository, second, succeeded};
 fn import(trial: &Trial, more: &str, options: &[&str]) -> Output {
     let model = repository("examples/feeders/orchard-road/Master.dss");
     fs::write(trial.path("Master.dss"), format!("redirect {model:?}\n{more}\n")).unwrap();
-    trial.command(&["import", "opendss", "Master.dss", "--out", "grid"]).args(options).output().unwrap()
+    trial.command(&["import", "opendss", "Master.dss", "--out", "grid", "--replace"]).args(options).output().unwrap()
 }
 
 fn scenario(rest: &str) -> Trial {
