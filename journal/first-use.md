@@ -78,6 +78,35 @@ Each mistake in the program's text or in a CSV file's cells was named, most with
 | `explain` alone had no `--json`, and `console` took one and ignored it | Both are put right |
 | Nothing showed how to call the API | A `curl` line in `docs/keepers.md` |
 
+## A third new user
+
+A fresh clone of 09b83cf, on two cores of a shared machine: the demo (4.5 min to build) and its commands, every step of the
+tutorial, and then a feeder export cap on a hand-written grid of three buses, through `check`, `explain`, `sim`, `run` and a
+deploy to the demo, with about 90 mistakes. The console and `scripts/test` were not tried. The tutorial printed what it says,
+and nearly every mistake was named. These were not:
+
+| what happened | now |
+| --- | --- |
+| `generate --out` wrote over the hand-written grid, and said nothing | It and `import` refuse without `--replace` |
+| With no cap put yet, `explain` left out the capping rule, and said "Met: ... no messages" | It lists the rules that run nowhere, and says that they are not counted. It had also left out some that the compiler runs |
+| Deploying a program with no `exempt` ended an exemption in silence | A warning, from the keepers |
+| Deploying `powr` for `power`, or `watts` for `kw`, was "Saved", and put 76 inverters in fail-safe | A warning, if the name looks like a slip for one in the last program |
+| `fact export_cap(feeder, kw: number)`, with a comma for the `;`, had no warning. A second `put` would leave the first cap there | A warning |
+| A scenario's misspelt `put` was "refused" in `sim`, with no reason | The reason, as in `run` |
+| `poletop check ... 2>&1 \| head` aborted | A closed standard error is no error in the commands' own messages |
+| With a table left undeclared, the fix offered was `inverter: number` | It says to declare the table |
+| `F = f1` was told to write `F = F` | It is told to write `"f1"` |
+
+A wrong guess: that a rule which no site fires has no instances. The first version listed rules that the compiler had run.
+
+Left as they are:
+
+- An input that no device has, and that is like no earlier name, deploys with no warning. `why` then calls it "silent", as it
+  would a dead sensor.
+- Straight after a `put`, `watch limit` gave the new revision in its title, with the old setpoint.
+- Once, 3 s after a deploy that renamed the output, `status` showed a site rehomed, with no fault. The cause was not looked for.
+- The plant accepts a `source_pu` of 102. A grid with no inverters reports that "some devices" had no setpoint.
+
 ## What had never been run
 
 | | how | result |
