@@ -1,12 +1,13 @@
 //! The data folder: a file for each slice, written by a thread of its own so that control never waits for a disk.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
 use poletop_plan::{SealedSlice, SiteId};
@@ -14,9 +15,15 @@ use poletop_plan::{SealedSlice, SiteId};
 /// Begins each file, so that another build's is taken as absent.
 const FORMAT: &[u8] = b"poletop slice 1\n";
 const RETRY: Duration = Duration::from_secs(5);
+/// A copy of another site's slice is replaced at a random time in this, which is after the busiest moment of a deploy.
+/// Until then the disk is merely old, and that site's home has the new slice on its own.
+const LEISURE: Range<Duration> = Duration::from_secs(1)..Duration::from_secs(4);
 
 /// Dropping it finishes the pending writes and unlocks the folder.
 pub struct Disk {
+    own: SiteId,
+    /// The sites that have a file, or are about to.
+    filed: BTreeSet<SiteId>,
     shared: Arc<Shared>,
     writer: Option<JoinHandle<()>>,
     _lock: File,
@@ -30,15 +37,21 @@ struct Shared {
 
 #[derive(Default)]
 struct State {
-    /// Only the newest for each site, which bounds it however slow the disk is. `None` removes the file.
-    pending: BTreeMap<SiteId, Option<SealedSlice>>,
+    /// Only the newest for each site, which bounds it however slow the disk is.
+    pending: BTreeMap<SiteId, Pending>,
     errors: u64,
     stopping: bool,
 }
 
+struct Pending {
+    due: Instant,
+    /// `None` removes the file.
+    slice: Option<SealedSlice>,
+}
+
 impl Disk {
     /// With the slices that are stored there whole.
-    pub fn open(data: &Path) -> Result<(Disk, Vec<SealedSlice>)> {
+    pub fn open(data: &Path, own: SiteId) -> Result<(Disk, Vec<SealedSlice>)> {
         fs::create_dir_all(data).with_context(|| format!("cannot make the data folder {}", data.display()))?;
         // The folder itself is locked, which needs no room on the disk.
         let lock = File::open(data).with_context(|| format!("cannot open the data folder {}", data.display()))?;
@@ -50,15 +63,29 @@ impl Disk {
         let stored = load(&folder);
         let theirs = shared.clone();
         let writer = std::thread::Builder::new().name("disk".into()).spawn(move || theirs.write_all(&folder))?;
-        Ok((Disk { shared, writer: Some(writer), _lock: lock }, stored))
+        let filed = stored.iter().map(|slice| slice.label.site).collect();
+        Ok((Disk { own, filed, shared, writer: Some(writer), _lock: lock }, stored))
     }
 
-    pub fn store(&self, slice: SealedSlice) {
-        self.shared.change(|state| drop(state.pending.insert(slice.label.site, Some(slice))));
+    pub fn store(&mut self, slice: SealedSlice) {
+        let site = slice.label.site;
+        let is_first = self.filed.insert(site);
+        let wait = if is_first || site == self.own { Duration::ZERO } else { rand::random_range(LEISURE) };
+        self.queue(site, Some(slice), wait);
     }
 
-    pub fn forget(&self, site: SiteId) {
-        self.shared.change(|state| drop(state.pending.insert(site, None)));
+    pub fn forget(&mut self, site: SiteId) {
+        self.filed.remove(&site);
+        self.queue(site, None, Duration::ZERO);
+    }
+
+    /// It keeps the turn of one that it replaces, so that a stream of changes cannot put the write off for ever.
+    fn queue(&self, site: SiteId, slice: Option<SealedSlice>, wait: Duration) {
+        let due = Instant::now() + wait;
+        self.shared.change(|state| {
+            let due = state.pending.get(&site).map_or(due, |replaced| replaced.due.min(due));
+            state.pending.insert(site, Pending { due, slice });
+        });
     }
 
     pub fn errors(&self) -> u64 {
@@ -84,27 +111,32 @@ impl Shared {
     }
 
     fn write_all(&self, folder: &Path) {
-        loop {
-            let idle = |state: &mut State| state.pending.is_empty() && !state.stopping;
-            let mut state = self.changed.wait_while(self.lock(), idle).expect("no holder panics");
-            let (mut batch, stopping) = (std::mem::take(&mut state.pending), state.stopping);
-            drop(state);
-
-            batch.retain(|&site, slice| {
-                let written = write(folder, site, slice.as_ref());
-                written.inspect_err(|error| tracing::warn!(%error, "cannot store a slice; control goes on")).is_err()
-            });
-            if stopping {
-                return;
-            }
-            if !batch.is_empty() {
-                let mut state = self.lock();
-                state.errors += batch.len() as u64;
+        while let Some((site, slice)) = self.next_due() {
+            let Err(error) = write(folder, site, slice.as_ref()) else { continue };
+            tracing::warn!(%error, "cannot store a slice; control goes on");
+            let mut state = self.lock();
+            state.errors += 1;
+            if !state.stopping {
                 // Where there is a newer one, it takes the place of the one that failed.
-                batch.append(&mut state.pending);
-                state.pending = batch;
-                drop(self.changed.wait_timeout_while(state, RETRY, |state| !state.stopping));
+                state.pending.entry(site).or_insert(Pending { due: Instant::now() + RETRY, slice });
             }
+        }
+    }
+
+    /// Waits for it. When stopping, all are due, and then there is `None`.
+    fn next_due(&self) -> Option<(SiteId, Option<SealedSlice>)> {
+        let mut state = self.lock();
+        loop {
+            let first = state.pending.iter().map(|(&site, pending)| (pending.due, site)).min();
+            let now = Instant::now();
+            state = match first {
+                Some((due, site)) if due <= now || state.stopping => {
+                    return state.pending.remove(&site).map(|pending| (site, pending.slice));
+                }
+                Some((due, _)) => self.changed.wait_timeout(state, due - now).expect("no holder panics").0,
+                None if state.stopping => return None,
+                None => self.changed.wait(state).expect("no holder panics"),
+            };
         }
     }
 }
@@ -156,25 +188,69 @@ mod tests {
         SealedSlice { label, body: [1, 2, 3].into(), seal: [4].into() }
     }
 
+    /// As the home of site 1.
+    fn open(data: &Path) -> Result<(Disk, Vec<SealedSlice>)> {
+        Disk::open(data, ControllerId(1).home_site())
+    }
+
     fn stored(data: &Path) -> Vec<SealedSlice> {
-        Disk::open(data).unwrap().1
+        open(data).unwrap().1
+    }
+
+    fn soon(mut holds: impl FnMut() -> bool) -> bool {
+        (0..3_000).any(|_| {
+            std::thread::sleep(Duration::from_millis(10));
+            holds()
+        })
     }
 
     #[test]
     fn the_newest_slice_of_each_site_is_there_at_the_next_start() {
         let data = tempfile::tempdir().unwrap();
-        let (disk, _) = Disk::open(data.path()).unwrap();
+        let (mut disk, _) = open(data.path()).unwrap();
         [slice(1, 1), slice(2, 1), slice(1, 2)].into_iter().for_each(|slice| disk.store(slice));
         disk.forget(slice(2, 1).label.site);
-        assert!(Disk::open(data.path()).is_err_and(|error| error.to_string().contains("another controller")));
+        assert!(open(data.path()).is_err_and(|error| error.to_string().contains("another controller")));
         drop(disk);
         assert_eq!(stored(data.path()), [slice(1, 2)]);
     }
 
     #[test]
+    fn only_the_replacing_of_another_sites_slice_is_put_off() {
+        let data = tempfile::tempdir().unwrap();
+        let (mut disk, _) = open(data.path()).unwrap();
+        [slice(1, 1), slice(2, 1)].into_iter().for_each(|slice| disk.store(slice));
+        drop(disk);
+        let (mut disk, _) = open(data.path()).unwrap();
+        let before = Instant::now();
+        [slice(2, 2), slice(1, 2), slice(3, 2)].into_iter().for_each(|slice| disk.store(slice));
+        let (after, put_off) = (Instant::now(), slice(2, 2).label.site);
+        for (&site, pending) in &disk.shared.lock().pending {
+            assert!(if site == put_off { pending.due >= before + LEISURE.start } else { pending.due <= after });
+        }
+        drop(disk);
+        assert!(stored(data.path()).contains(&slice(2, 2)));
+    }
+
+    #[test]
+    fn a_stream_of_changes_does_not_put_a_write_off_for_ever() {
+        let data = tempfile::tempdir().unwrap();
+        let (mut disk, _) = open(data.path()).unwrap();
+        let revision_on_disk = || load(&data.path().join("slices")).first().map(|slice| slice.label.revision);
+        disk.store(slice(2, 1));
+        assert!(soon(|| revision_on_disk().is_some()));
+        let mut revision = 1;
+        assert!(soon(|| {
+            revision += 1;
+            disk.store(slice(2, revision));
+            revision_on_disk() > Some(Revision(1))
+        }));
+    }
+
+    #[test]
     fn a_damaged_file_is_absent() {
         let data = tempfile::tempdir().unwrap();
-        Disk::open(data.path()).unwrap().0.store(slice(1, 1));
+        open(data.path()).unwrap().0.store(slice(1, 1));
         let file = path(&data.path().join("slices"), slice(1, 1).label.site);
         let whole = fs::read(&file).unwrap();
         for at in 0..whole.len() {
@@ -192,13 +268,9 @@ mod tests {
         let data = tempfile::tempdir().unwrap();
         let obstacle = data.path().join("slices");
         fs::write(&obstacle, "not a folder").unwrap();
-        let (disk, _) = Disk::open(data.path()).unwrap();
+        let (mut disk, _) = open(data.path()).unwrap();
         disk.store(slice(1, 1));
-        let counted = (0..3_000).any(|_| {
-            std::thread::sleep(Duration::from_millis(10));
-            disk.errors() > 0
-        });
-        assert!(counted);
+        assert!(soon(|| disk.errors() > 0));
         fs::remove_file(obstacle).unwrap();
         drop(disk);
         assert_eq!(stored(data.path()), [slice(1, 1)]);

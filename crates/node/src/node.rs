@@ -79,7 +79,7 @@ impl Node {
         let identity = credentials.identity();
         let (id, boot, clock) = (ControllerId::of(&identity.name), rand::random(), Clock::start());
 
-        let (disk, stored) = Disk::open(&config.data)?;
+        let (disk, stored) = Disk::open(&config.data, id.home_site())?;
         let poll = Poll::new()?;
         let socket = Socket::bind(config.listen, poll.registry(), PEERS)
             .with_context(|| format!("cannot listen on {}", config.listen))?;

@@ -14,6 +14,9 @@ use crate::{Action, Keeper};
 /// mostly idle, and the leader hands out the revisions in between.
 const REST: u32 = 4;
 const LONGEST_REST: Duration = Duration::from_secs(3);
+/// A follower leaves a new revision alone while the leader's slices spread, since its board is then busy with them.
+/// This is shorter than an election, so a follower that takes over has had time to make the plan.
+const HEAD_START: Duration = Duration::from_millis(1_200);
 /// Long enough to hear from the other keepers, if any can be heard.
 const LISTEN: Duration = Duration::from_secs(1);
 
@@ -24,15 +27,28 @@ pub struct Publishing {
     pub sealed: Arc<[SealedSlice]>,
     pub is_pushed: bool,
     rests_until: Option<Instant>,
+    /// Since when there has been a newer revision than that of the plan.
+    outdated_at: Option<Instant>,
 }
 
 impl Publishing {
     pub fn forget(&mut self) {
-        (self.planned, self.sealed) = Default::default();
+        (self.planned, self.sealed, self.outdated_at) = Default::default();
     }
 
     pub fn rest_after(&mut self, job_began: Instant, now: Instant) {
         self.rests_until = Some(now + ((now - job_began) * REST).min(LONGEST_REST));
+    }
+
+    /// With no plan at all, as after a start, there is no head start to give.
+    fn note_newest(&mut self, newest: Revision, now: Instant) {
+        if self.planned != newest && self.planned != Revision(0) {
+            self.outdated_at.get_or_insert(now);
+        }
+    }
+
+    fn is_resting(&self, now: Instant) -> bool {
+        self.rests_until.is_some_and(|until| now < until) || self.outdated_at.is_some_and(|at| now - at < HEAD_START)
     }
 }
 
@@ -40,7 +56,11 @@ impl Keeper {
     pub(super) fn publish(&mut self) -> bool {
         let planned = self.ledger().content.planned;
         let is_sound = self.is_committed() && self.ledger().loss.is_none() && !self.lacks_what_was_seen();
-        if !is_sound || planned == Revision(0) || self.leaves_it_to_the_leader() || !self.desk.proposals.is_empty() {
+        if !is_sound || planned == Revision(0) {
+            return false;
+        }
+        self.desk.publishing.note_newest(planned, self.now);
+        if self.leaves_it_to_the_leader() || !self.desk.proposals.is_empty() {
             return false;
         }
         if self.desk.publishing.planned != planned {
@@ -59,8 +79,7 @@ impl Keeper {
             let is_listening = self.reports().next().is_none() && self.now - self.content_at < LISTEN;
             return is_listening || self.knows_of_a_leader();
         }
-        let is_resting = self.desk.publishing.rests_until.is_some_and(|until| self.now < until);
-        is_resting && self.has_leader() && !self.is_leader()
+        self.desk.publishing.is_resting(self.now) && self.has_leader() && !self.is_leader()
     }
 
     pub(super) fn finish_plan(&mut self, revision: Revision, result: Result<Product, String>) {
@@ -77,5 +96,6 @@ impl Keeper {
         }
         let publishing = &mut self.desk.publishing;
         (publishing.planned, publishing.sealed, publishing.is_pushed) = (revision, sealed, push);
+        publishing.outdated_at = None;
     }
 }

@@ -45,6 +45,22 @@ fn followers_skip_most_revisions_of_a_queue_and_plan_the_last() {
 }
 
 #[test]
+fn followers_plan_after_the_slices_have_spread_and_before_an_election_could_end() {
+    let mut cluster = Cluster::of(5);
+    let leader = cluster.settle(5);
+    cluster.run_for(seconds(5));
+    let ticket = cluster.send_to(leader, "<a>", ceiling(1));
+    assert!(cluster.run_until(seconds(5), |cluster| cluster.answers.contains_key(&ticket)));
+    let planned = |cluster: &Cluster| cluster.boards.iter().filter(|board| board.published == Revision(2)).count();
+    cluster.crash([leader]);
+    let by_the_leader = planned(&cluster);
+    cluster.run_for(Duration::from_millis(800));
+    assert!(by_the_leader <= 1 && planned(&cluster) == by_the_leader);
+    cluster.run_for(seconds(1));
+    assert_eq!(planned(&cluster), by_the_leader + 4);
+}
+
+#[test]
 fn on_slow_links_changes_share_a_round_trip_and_each_is_judged_after_those_before_it() {
     let mut cluster = Cluster::of(5);
     let leader = cluster.settle(5);
