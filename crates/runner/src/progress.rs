@@ -36,7 +36,7 @@ impl Display {
     /// The same, for another thread.
     pub fn voice(&self) -> impl Fn(String) + Send + Sync + use<> {
         let bar = self.bar.clone();
-        move |line| bar.suspend(|| eprintln!("{line}"))
+        move |line| bar.suspend(|| anstream::eprintln!("{line}"))
     }
 
     pub fn stage(&self, what: String) {

@@ -8,7 +8,8 @@ use std::time::Duration;
 
 pub use fragments::PIECE;
 use poletop_plan::ControllerId;
-use session::{Session, USUAL_ROUND_TRIP};
+use session::Session;
+pub use session::USUAL_ROUND_TRIP;
 
 use crate::time::Stamp;
 use crate::timing::SLOW_ROUND_TRIP;

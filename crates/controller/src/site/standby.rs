@@ -16,7 +16,8 @@ use crate::Instant;
 use crate::devices::{Devices, is_alive};
 use crate::outside::Outside;
 use crate::timing::{
-    DOUBT, HASTE, HOME_FIRST, LATE, LONGEST_BURDEN, LONGEST_DOUBT, NO_WITNESS, SETTLE, STAGGER, SUSPICION, TICK,
+    DOUBT, HASTE, HOME_FIRST, LATE, LONGEST_BURDEN, LONGEST_DOUBT, NO_WITNESS, SETTLE, SLOW_ROUND_TRIP, STAGGER,
+    SUSPICION, TICK,
 };
 use crate::wire::Health;
 
@@ -35,6 +36,8 @@ pub struct Standby {
     /// How long after the latest the next is overdue.
     overdue_after: Duration,
     is_holder_stranded: bool,
+    /// On a slow link late heartbeats are usual, and there is no bandwidth for asking early.
+    is_holder_near: bool,
     /// Since when the holder's heartbeats have come without a break.
     unbroken_since: Instant,
     /// Before this, a live holder is left alone.
@@ -112,6 +115,7 @@ impl Standby {
             witnessed: None,
             overdue_after: SUSPICION,
             is_holder_stranded: false,
+            is_holder_near: false,
             unbroken_since: now,
             settled_at,
             inquiries: Inquiries::default(),
@@ -125,9 +129,11 @@ impl Standby {
         Standby { heard_well: Some(now), ..Standby::new(now, settled_at) }
     }
 
-    pub fn hear_heartbeat(&mut self, now: Instant, from: ControllerId, health: Health, next_in: Duration) {
-        let is_late = self.heard.is_some_and(|(holder, at)| holder == from && now - at > self.overdue_after);
-        self.doubt = (self.doubt * 31 / 32 + DOUBT * is_late.into()).min(LONGEST_DOUBT);
+    pub fn hear_heartbeat(&mut self, from: ControllerId, health: Health, next_in: Duration, out: &Outside) {
+        let now = out.now;
+        self.is_holder_near = out.peers.round_trip(from) < SLOW_ROUND_TRIP && !out.peers.have_slowed();
+        let due = self.heard.filter(|&(holder, _)| holder == from).map_or(now, |(_, at)| at + self.overdue_after);
+        self.doubt = (self.doubt * 31 / 32 + DOUBT * (due < now).into()).min(LONGEST_DOUBT);
         self.overdue_after = (next_in + LATE).min(SUSPICION);
         if now - self.heard.map_or(self.since, |(_, at)| at) > SUSPICION * 2 {
             self.unbroken_since = now;
@@ -135,7 +141,8 @@ impl Standby {
         (self.heard, self.witnessed) = (Some((from, now)), None);
         self.is_holder_stranded = health == Health::Stranded;
         if health != Health::Blind {
-            self.heard_well = Some(now);
+            // A late one may have been held back, and sent before a cut. Only the next shows that it was not.
+            self.heard_well = Some(if self.is_holder_near { due.clamp(now - self.overdue_after, now) } else { now });
         }
     }
 
@@ -240,17 +247,7 @@ impl Standby {
         match inquiry.testimony(out.now) {
             Testimony::Gone | Testimony::Quiet => true,
             Testimony::NeverHeld => is_our_turn,
-            Testimony::Alive(holder) => {
-                // A holder is slow to miss a parent that has just moved to this side of a split, and there may be a chain.
-                let mut parents = slice.parts.iter().filter_map(|part| part.parent);
-                let is_in_doubt = holder.standing != IN_TOUCH || parents.any(|it| out.away.contains(&it.site.home()));
-                // A first wrong move is undone at once, since leases are running out.
-                is_in_doubt
-                    && out.now >= self.settled_at - SETTLE
-                    && out.due(inquiry.began + self.doubt / 2)
-                    && inquiry.would_do_better(&holder, slice, out)
-                    && out.due(inquiry.began + self.doubt)
-            }
+            Testimony::Alive(holder) => self.should_displace(&holder, inquiry, slice, out),
             // With no device to ask and no sign of another host, the home has nothing to wait for.
             Testimony::Nothing if is_first(slice, out) && self.has_no_rival() && !devices.has_witness() => true,
             Testimony::Nothing => {
@@ -261,6 +258,26 @@ impl Standby {
                 is_worth_asking && inquiry.is_not_cut_off(slice, out) && out.due(canvass_at + NO_WITNESS)
             }
         }
+    }
+
+    /// Whether to take the site from a silent holder that its devices still hear.
+    fn should_displace(&self, holder: &Holder, inquiry: &mut Inquiry, slice: &Slice, out: &mut Outside) -> bool {
+        let second_overdue = inquiry.began + (self.overdue_after - LATE).max(TICK);
+        let is_long_silent =
+            self.is_holder_near && !out.peers.have_slowed() && out.due(second_overdue + self.doubt / 2);
+        // A holder is slow to miss a parent that has just moved to this side of a split, and there may be a chain.
+        // And if the parent is here, the silence is the parent's too.
+        let mut parents = slice.parts.iter().filter_map(|part| Some(part.parent?.site.home()));
+        let is_in_doubt = holder.standing != IN_TOUCH
+            || parents.any(|parent| out.away.contains(&parent) || is_long_silent && parent == out.me);
+        // The asking starts before the holder admits anything: it may end the silence, and if not the answers are ready.
+        (is_in_doubt || is_long_silent)
+            // A first wrong move is undone at once, since leases are running out.
+            && out.now >= self.settled_at - SETTLE
+            && out.due(inquiry.began + self.doubt / 2)
+            && inquiry.would_do_better(holder, slice, out)
+            && out.due(inquiry.began + self.doubt)
+            && is_in_doubt
     }
 
     fn has_no_rival(&self) -> bool {

@@ -87,7 +87,8 @@ impl Downlink {
 
     /// Both ways: a parent that hears but is not heard is no use to its tree.
     pub fn is_in_touch(&self, out: &mut Outside) -> bool {
-        self.child.is_holder_heard(out) && !self.frame.is_some_and(|frame| frame.flags.contains(Flags::UNANSWERED))
+        self.child.is_in_touch(self.child.heard, out)
+            && !self.frame.is_some_and(|frame| frame.flags.contains(Flags::UNANSWERED))
     }
 
     pub fn is_news(&self, shape: u64) -> bool {

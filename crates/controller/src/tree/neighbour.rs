@@ -6,6 +6,7 @@ use poletop_plan::{ControllerId, PlanName, SiteId, Slice};
 
 use super::pacing::Punctuality;
 use crate::outside::Outside;
+use crate::peers::USUAL_ROUND_TRIP;
 use crate::timing::{LONGEST_DOUBT, SLOW_ROUND_TRIP, patience};
 use crate::wire::{Authority, Message, MissedBy};
 use crate::{Instant, Remote};
@@ -88,6 +89,11 @@ impl Neighbour {
         now - oldest > aged && self.round_trip < SLOW_ROUND_TRIP && self.punctuality.is_poor(now)
     }
 
+    /// A slow link gets more patience, and fewer packets that might not be needed.
+    pub fn is_near(&self, out: &Outside) -> bool {
+        self.round_trip < SLOW_ROUND_TRIP && !out.peers.have_slowed()
+    }
+
     pub fn is_held_by(&self, controller: ControllerId) -> bool {
         self.holder.is_some_and(|(holder, _)| holder.controller == controller)
     }
@@ -108,7 +114,7 @@ impl Neighbour {
     /// As soon as the holder is missed, and then at each tick.
     pub fn call_for_stand_in(&mut self, plan: PlanName, by: MissedBy, is_missed: bool, out: &mut Outside) {
         // On a slow link a stand-in would come too late to save a lease, and the silence may be an overloaded network.
-        let is_missed = is_missed && self.round_trip < SLOW_ROUND_TRIP && !out.peers.have_slowed();
+        let is_missed = is_missed && self.is_near(out);
         // Where frames are often held back, most silences end by themselves.
         let is_just_late = self.punctuality.is_poor(out.now) && !self.is_stood_in_for();
         let is_missed = is_missed && !(is_just_late && self.is_recent(self.heard + LONGEST_DOUBT, out));
@@ -119,8 +125,16 @@ impl Neighbour {
         }
     }
 
+    /// With its holder, whose last sign was at that moment. Packets that are held back swell the round trip, and a
+    /// cut would be noticed too late. To be out of touch for a moment costs little, since a standby asks before it acts.
+    pub fn is_in_touch(&self, moment: Instant, out: &mut Outside) -> bool {
+        let is_swollen = self.punctuality.is_poor(out.now) && self.is_near(out);
+        let round_trip = if is_swollen { self.round_trip.min(USUAL_ROUND_TRIP) } else { self.round_trip };
+        !self.is_stood_in_for() && !out.due(moment + patience(out.pace.between_frames(), round_trip))
+    }
+
     /// By the standards of this link.
-    pub fn is_recent(&self, moment: Instant, out: &mut Outside) -> bool {
+    fn is_recent(&self, moment: Instant, out: &mut Outside) -> bool {
         !out.due(moment + patience(out.pace.between_frames(), self.round_trip))
     }
 }

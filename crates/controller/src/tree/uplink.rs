@@ -84,7 +84,7 @@ impl Uplink {
     }
 
     pub fn is_in_touch(&self, out: &mut Outside) -> bool {
-        !self.parent.is_stood_in_for() && self.parent.is_recent(self.confirmed, out)
+        self.parent.is_in_touch(self.confirmed, out)
     }
 
     pub fn may_ease(&self, now: Instant) -> bool {
@@ -171,8 +171,10 @@ impl Uplink {
         (self.answered, self.resent) = (out.now, 0);
         self.is_asked_to_ease = frame.flags.contains(Flags::CROWDED) && out.now - frame.oldest.before(out.now) < YOUNG;
         if let Some(&(_, sent)) = self.unanswered.iter().find(|&&(number, _)| number == choice) {
+            // An answer that was held back says nothing of the time since it was due.
+            let due = if self.parent.is_near(out) { sent + self.answer_time.overdue_after() } else { out.now };
+            self.confirmed = self.confirmed.max(due.min(out.now));
             self.answer_time.observe(out.now - sent);
-            self.confirmed = out.now;
         }
         self.unanswered.retain(|&(number, _)| number > choice);
         self.pressing = self.pressing.filter(|&number| number > choice);

@@ -47,7 +47,7 @@ pub fn run(scenario: &Scenario, options: &Options, interrupt: &AtomicBool) -> Re
     let mut cluster = Cluster::init(scenario, &placement, options)?;
     let ended = Run::new(scenario, options, &cluster, placement, display, interrupt).and_then(Run::play);
     if ended.as_ref().is_ok_and(|record| !record.run.errors.is_empty()) {
-        eprintln!("The controllers' logs and disks are kept in {}", cluster.keep().display());
+        anstream::eprintln!("The controllers' logs and disks are kept in {}", cluster.keep().display());
     }
     ended
 }

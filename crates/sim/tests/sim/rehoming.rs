@@ -205,3 +205,20 @@ fn a_standby_that_is_cut_off_with_the_old_root_leaves_a_sound_site_alone() {
         assert_eq!(outcome.writers(outcome.inverters("controller", "p4")[0]), ["p4"], "seed {seed}");
     }
 }
+
+/// A holder goes on being heard after it is cut off, from what was on its way. That must not use up the deadline.
+#[test]
+fn a_pole_that_is_cut_off_while_packets_are_held_back() {
+    let cuts: Vec<_> = (1..=6).map(|pole| (format!("p{pole}"), 7.03 * f64::from(pole))).collect();
+    for seed in 1..=24 {
+        let mut stage = Stage::village("probe", 46.0);
+        (stage.0.seed, stage.0.links.reorder) = (seed, 0.25);
+        let cut = |stage: Stage, (pole, at): &(String, f64)| stage.fault(*at, ONE_WAY_CUT, named(&[pole]), 2.0);
+        let outcome = cuts.iter().fold(stage, cut).play();
+        for (pole, at) in &cuts {
+            let spells = outcome.spells(outcome.inverters("controller", pole)[0]);
+            let wait = spells.iter().find(|spell| spell.1 > *at).expect("a standby takes it").1 - at;
+            assert!(wait < 1.0, "seed {seed}: {pole}'s inverters waited {wait:.2} s for a standby's setpoint");
+        }
+    }
+}
