@@ -51,7 +51,8 @@ impl Site {
             let (asks_at, starts_at) = (Some(asks_at), asks_at + time_to_answer);
             StandIn { asks_at, starts_at, missed: now, missed_by_a_child: None, node: None, has_peeked: false }
         });
-        if stand_in.node.is_none() || now >= misses_it_too_at {
+        // A reserve begins its watch as the stand-in starts, and must not first wait to miss a holder that it never heard.
+        if stand_in.node.is_none() || now >= misses_it_too_at || !standby.has_heard_a_holder() {
             stand_in.missed = now;
             if by == MissedBy::Child {
                 stand_in.missed_by_a_child = Some(now);

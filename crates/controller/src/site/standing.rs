@@ -47,20 +47,22 @@ impl Touch {
     }
 
     fn count<'a>(nodes: impl Iterator<Item = &'a Node>, slice: &Slice, out: &mut Outside) -> Touch {
-        let (mut all, mut anchors) = (Touch::default(), Touch::default());
-        let own_site = Some(out.me.home_site()).filter(|&own| own != slice.label.site && is_hub(slice));
+        let (mut others, mut anchors, mut anchors_here) = (Touch::default(), Touch::default(), Touch::default());
+        let (me, is_hub) = (out.me, is_hub(slice));
         for node in nodes {
-            node.touch(out, |site, is_in_touch| {
-                // A standby that is cut off still hears its own site, which says nothing of its links.
-                if is_in_touch && Some(site) == own_site {
-                    return;
-                }
-                let touch = if is_anchor(site, slice) { &mut anchors } else { &mut all };
+            node.touch(out, |site, is_in_touch, is_here| {
+                // A host that is cut off still hears the sites that it holds, which says nothing of its links.
+                let touch = match is_anchor(site, slice) {
+                    true if is_in_touch && is_here => &mut anchors_here,
+                    true => &mut anchors,
+                    false if is_in_touch && is_hub && site == me.home_site() => return,
+                    false => &mut others,
+                };
                 touch.in_touch += usize::from(is_in_touch);
                 touch.neighbours += 1;
             });
         }
-        if anchors.neighbours > 0 { anchors } else { all }
+        [anchors, anchors_here].into_iter().find(|touch| touch.neighbours > 0).unwrap_or(others)
     }
 
     pub fn is_enough(self) -> bool {

@@ -157,10 +157,13 @@ impl Node {
         Demand { children: self.children.len(), may_ease }
     }
 
-    /// Tells `count` of each neighbour, and whether it is in touch.
-    pub fn touch(&self, out: &mut Outside, mut count: impl FnMut(SiteId, bool)) {
-        self.parent.iter().for_each(|uplink| count(uplink.parent.site, uplink.is_in_touch(out)));
-        self.children.iter().for_each(|downlink| count(downlink.child.site, downlink.is_in_touch(out)));
+    /// Tells `count` of each neighbour, whether it is in touch, and whether it is held by this controller.
+    pub fn touch(&self, out: &mut Outside, mut count: impl FnMut(SiteId, bool, bool)) {
+        let me = out.me;
+        let mut tell =
+            |neighbour: &Neighbour, is_in_touch| count(neighbour.site, is_in_touch, neighbour.is_held_by(me));
+        self.parent.iter().for_each(|uplink| tell(&uplink.parent, uplink.is_in_touch(out)));
+        self.children.iter().for_each(|downlink| tell(&downlink.child, downlink.is_in_touch(out)));
     }
 
     /// It has neighbours, and every one is in touch from its own home: no failure has touched this tree.
