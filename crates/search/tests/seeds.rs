@@ -121,3 +121,8 @@ fn links_that_hold_packets_back_do_not_lapse_a_deep_trees_leases() {
 fn a_stand_in_says_nothing_until_it_has_every_reading_and_child() {
     pass(&[69, 107, 444, 1179, 3687]);
 }
+
+#[test]
+fn a_parent_that_was_long_away_finds_its_children_with_resends_to_spend() {
+    pass_in_draws(6528, 10);
+}

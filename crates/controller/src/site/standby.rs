@@ -270,14 +270,12 @@ impl Standby {
         let mut parents = slice.parts.iter().filter_map(|part| Some(part.parent?.site.home()));
         let is_in_doubt = holder.standing != IN_TOUCH
             || parents.any(|parent| out.away.contains(&parent) || is_long_silent && parent == out.me);
+        // A first wrong move is undone at once, since leases are running out.
+        let may_move = out.now >= self.settled_at - SETTLE;
         // The asking starts before the holder admits anything: it may end the silence, and if not the answers are ready.
-        (is_in_doubt || is_long_silent)
-            // A first wrong move is undone at once, since leases are running out.
-            && out.now >= self.settled_at - SETTLE
-            && out.due(inquiry.began + self.doubt / 2)
-            && inquiry.would_do_better(holder, slice, out)
-            && out.due(inquiry.began + self.doubt)
-            && is_in_doubt
+        let should_ask = may_move && (is_in_doubt || is_long_silent) && out.due(inquiry.began + self.doubt / 2);
+        let would_do_better = should_ask && inquiry.would_do_better(holder, slice, out);
+        would_do_better && out.due(inquiry.began + self.doubt) && is_in_doubt
     }
 
     fn has_no_rival(&self) -> bool {

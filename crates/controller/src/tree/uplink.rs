@@ -168,6 +168,10 @@ impl Uplink {
             return false;
         }
         self.parent.take(sender, frame.authority(), out);
+        // The budget went on a parent that was away. The next burst of loss must not find it empty.
+        if out.now - self.answered > LEASE {
+            self.resends = Bucket::for_resends();
+        }
         (self.answered, self.resent) = (out.now, 0);
         self.is_asked_to_ease = frame.flags.contains(Flags::CROWDED) && out.now - frame.oldest.before(out.now) < YOUNG;
         if let Some(&(_, sent)) = self.unanswered.iter().find(|&&(number, _)| number == choice) {
