@@ -220,3 +220,30 @@ Two other things changed with it. `convergence` now also counts writes after the
 reordering links is now labelled so. The miss is still counted, but that label is **not a limit that the documents state**.
 
 After that review, the two tests in which a head stays with its whole feeder also run with a link for each device, where there are no stand-ins. Their old cases are unchanged.
+
+## Review of all since `09b83cf`, and of three tests before it
+
+By someone who wrote none of it. No limit or seed was loosened. Each test in the table passes, and was run once with its fix taken out.
+
+| test | without its fix |
+| --- | --- |
+| `f4_goes_on_without`, with a link for each device | **Stricter.** Without `keeps_a_tree_whole`, `…standbys_could_not_follow_it` fails again. Its sibling passes, as it always did. |
+| `a_substation_controller_that_fails_with_both…` | **Sound.** 112 fail-safes with no reserve, and as many if a stand-in does not start the reserve's watch. |
+| `a_host_that_is_cut_off_alone…` | **Sound.** 18 fail-safes without `is_alone`. It judges fail-safes, and not who holds what. |
+| `a_pole_that_is_cut_off_while_packets_are_held_back` | **Sound, but thin.** It fails without the standby's part of 9c48341, but passes without either `is_swollen` or the earlier `confirmed`. |
+| `a_parent_that_was_long_away…` | **Sound.** It fails, but only in the seed's own draw, so a shift in timing may blunt it. |
+| `followers_plan_after…`, and the two new tests of `disk.rs` | **Sound.** Each fails. |
+
+**The held-back pole can still miss its second.** In seeds 25 to 124, which the test does not play, 1 cut in 600 waited that long
+(seed 45, p5, 1.07 s), against about 20 without the fix. The test was drafted wrongly twice before its first commit: with a program whose
+writes `spells` cannot read, and cutting a pole again before it had its site back. As committed it does neither.
+
+The rest were only read. They add cases, or let `benches/trade-offs` and the OpenDSS test write over their own grids.
+
+The two fixes of 2d32471 had no test. These are the reviewer's own, and nobody else has read them yet:
+
+- `a_host_that_is_cut_off_gives_up_a_site_that_follows_its_own` has 33 fail-safes without the fix.
+- `a_reserve_starts_its_stand_in_once…` counts starts in the log: up to 11 in 9 s without the fix. Fail-safes were too rare to test by:
+  1 of 440 random cuts had any.
+
+The test of the substations' reserve now shares `Stage::example_village` with the first. Its scenario is the same.

@@ -1,12 +1,11 @@
 //! Standbys take over, and hand back. Under `probe.rules` one late reading puts its whole feeder into fail-safe.
 
 use poletop_lakeshore::Size;
-use poletop_language::Grid;
 use poletop_plan::Part;
 use poletop_record::Source;
 use poletop_scenario::{Disk, Fault, Roster};
 
-use crate::stage::{CUT, KILL, SILENCE, Stage, example, named, repository};
+use crate::stage::{CUT, KILL, SILENCE, Stage, example, named};
 
 const ONE_WAY_CUT: Fault = Fault::Cut { one_way: true, devices: false };
 
@@ -121,8 +120,7 @@ fn a_pole_that_fails_with_both_its_standbys_goes_to_its_reserve() {
 #[test]
 fn a_substation_controller_that_fails_with_both_its_standbys_goes_to_its_reserve() {
     for fault in [KILL, SILENCE] {
-        let three_at_the_substation = Grid::load(&repository().join("examples/grids/village")).unwrap();
-        let stage = Stage::on(three_at_the_substation, example("curtail"), 12.0);
+        let stage = Stage::example_village("curtail", 12.0);
         let hosts = stage.hosts("s1a");
         stage.fault(2.0, fault, named(&hosts[..3]), 6.0).play().assert_no_failsafe();
     }

@@ -91,3 +91,32 @@ fn a_host_that_is_cut_off_alone_takes_no_site_from_a_live_holder() {
         outcome.assert_no_failsafe();
     }
 }
+
+/// p6 follows both s1b and s1c. Once s1b holds its site, half of those are always heard, even with every link down.
+#[test]
+fn a_host_that_is_cut_off_gives_up_a_site_that_follows_its_own() {
+    for seed in 1..=3 {
+        let mut stage = Stage::example_village("curtail", 10.0);
+        stage.0.seed = seed;
+        let hosts = stage.hosts("p6");
+        assert_eq!(hosts[2], "s1b");
+        stage
+            .fault(2.0, KILL, named(&hosts[..2]), 8.0)
+            .fault(4.0, CUT, named(&["s1b"]), 5.0)
+            .play()
+            .assert_no_failsafe();
+    }
+}
+
+/// A stand-in that stops and starts again leaves a gap in its tree's readings, which only now and then costs a lease.
+#[test]
+fn a_reserve_starts_its_stand_in_once_for_the_whole_of_a_cut() {
+    for seed in 1..=12 {
+        let mut stage = Stage::village("probe", 10.0);
+        stage.0.seed = seed;
+        let hosts = stage.hosts("p4");
+        let (outcome, log) = stage.fault(1.0, CUT, named(&hosts[..3]), 9.0).play_and_log();
+        outcome.assert_no_failsafe();
+        assert_eq!(log.matches(&format!("{}: standing in for site p4", hosts[3])).count(), 1, "seed {seed}");
+    }
+}

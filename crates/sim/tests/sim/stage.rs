@@ -50,6 +50,11 @@ impl Stage {
         Stage::on(Grid::load(&repository().join("cases/curtail/grid")).unwrap(), example(program), length)
     }
 
+    /// One area with three substation controllers, so that each has a reserve.
+    pub fn example_village(program: &str, length: f64) -> Stage {
+        Stage::on(Grid::load(&repository().join("examples/grids/village")).unwrap(), example(program), length)
+    }
+
     pub fn on(grid: Grid, program: ProgramText, length: f64) -> Stage {
         let plain = Scenario::new(grid, program, seconds(length));
         Stage(Scenario { seed: 1, sun: 1.0, links: Conditions::STANDARD, drift_ppm: 400.0, ..plain })
@@ -95,6 +100,16 @@ impl Stage {
 
     pub fn play(self) -> Outcome {
         self.play_with(Options::default())
+    }
+
+    /// With the controllers' notices, one on each line. The grid must be small enough to run on one thread.
+    pub fn play_and_log(self) -> (Outcome, String) {
+        // While there is only one subscriber, `tracing` lets another test's thread switch a log line off for all.
+        let _second = tracing::Dispatch::new(tracing::subscriber::NoSubscriber::new());
+        let log = tempfile::NamedTempFile::new().unwrap();
+        let subscriber = tracing_subscriber::fmt().with_writer(log.reopen().unwrap()).finish();
+        let outcome = tracing::subscriber::with_default(subscriber, || self.play());
+        (outcome, std::fs::read_to_string(log).unwrap())
     }
 
     /// Ends with a freeze, so that convergence is checked as well.
