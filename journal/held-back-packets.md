@@ -1,0 +1,52 @@
+# A cut, on links that hold packets back
+
+It follows [takeovers.md](takeovers.md#false-takeovers). All figures are simulated.
+
+## The problem
+
+The [fourth independent check](../checks/independent/fourth/result.md) kept missing the 1 s deadline in one way. A quarter of all packets are held back for up to
+400 ms, a pole is cut off, and its sensor goes over the limit at that moment. We had listed it as a limit, and blamed the standby's *doubt*, the wait of up to 350 ms that keeps
+false takeovers down.
+
+To see it often, we played only that: grids of 70 controllers and 900 inverters, and eleven cuts of 2.5 s in 100 s, two in three of them one way. `benches/held-back` does it.
+
+**The guess was wrong.** In the 22 slowest takeovers the doubt had nearly always run out long before. The standby was waiting for the *holder* to say that it was out of touch,
+which took up to 1.2 s. There were three reasons, and one for a heartbeat:
+
+1. An answer that had been held back counted as proof that the parent hears us *now*.
+2. Held packets swelled the measured round trip, and with it the holder's patience, from 370 ms to 550 or more.
+3. Only then did the standby begin to ask around, which took another 130 ms.
+4. A heartbeat that was sent before the cut could arrive 370 ms after it, and end the standby's inquiry.
+
+## Options
+
+Seeds 1 to 192, about 1,730 episodes. "Other sites moved" counts takeovers of sites that were not cut off.
+
+| | over 1 s | worst of a run: median, and 90th percentile, ms | other sites moved | busiest, frames/s |
+| --- | --- | --- | --- | --- |
+| as it was (`a7d5f48`) | 16 | 794, 984 | 254 | 240 |
+| P: a standby that holds the parent need not wait for the holder's word | 7 | 775, 913 | 39 | 241 |
+| and B: an answer is dated when it was due | 1 | 750, 865 | 48 | 241 |
+| and A: so is a late heartbeat | 3 | 711, 829 | 34 | 242 |
+| those three, and a round trip that ignores lone outliers | 1 | 675, 805 | 224 | 264 |
+| those three, and Q: the standby asks around once a second heartbeat is overdue | 2 | 699, 815 | 34 | 243 |
+| **and T: "in touch" ignores a swollen round trip** | 0 | 697, 807 | 29 | 247 |
+
+The better round trip was the quickest, but it shortens every wait that rests on it, so more frames went to all of a parent's hosts. T shortens only the one.
+We had expected P to cost false takeovers, and it saved most of them. We think that is because the holder is pinged for longer, but did not look.
+
+FINAL
+
+## What went wrong on the way
+
+- **Q first asked after a fixed 200 ms.** One lost heartbeat of the slow kind is a longer silence than that, so calm links sent 7% more bytes. It now waits for a second heartbeat, and they send 0.2% more.
+- **On links that had suddenly gone slow it nearly tripled the packets** (11,690, where a test allows 10,002). Like stand-ins, A, B, Q and T now stop after two slow round trips.
+- **On harsh links none of it helped.** In 56 seeds of the check's `harsh` there were 25 misses before, and 16 to 31 with one option or another, mostly with more fail-safe. So slow links are left as they were.
+- Having a child report its own stricter "in touch" to its parent gained nothing (2 misses against 1), and was dropped.
+
+## What is left
+
+Any packet may be held for 400 ms, and a reaction through a takeover needs five or six in a row, so the tail can be thinned and not cut off.
+
+These links also keep the busiest board over 400 frames a second: 425 to 470 in three simulations of `reordered-churn` at full size, against 392 to 467 before. A third of its
+frames are heartbeats in packets of their own. Letting a crowded parent's children keep their slow tick through a late answer, or skip a resend, changed it by under 5%, and neither was kept.
