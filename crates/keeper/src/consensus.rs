@@ -54,6 +54,10 @@ impl Keeper {
             *elapsed = elapsed.saturating_sub(1);
         }
         self.raft.tick();
+        // Raft would take two timeouts to miss a majority that has restarted, and nobody founds an era while it leads.
+        if self.is_leader() && !self.could_be_elected() {
+            self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
+        }
         if self.is_leader() {
             self.led_at = Some(self.now);
             self.retry_snapshots();

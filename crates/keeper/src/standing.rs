@@ -46,7 +46,7 @@ impl Keeper {
     }
 
     /// By its own seats. Those of a keeper with a longer log may be newer, and promise an election that cannot happen.
-    fn could_be_elected(&self) -> bool {
+    pub(crate) fn could_be_elected(&self) -> bool {
         self.ledger().seats.can_elect(|seat| !self.is_vacant(seat))
     }
 

@@ -126,3 +126,8 @@ fn a_stand_in_says_nothing_until_it_has_every_reading_and_child() {
 fn a_parent_that_was_long_away_finds_its_children_with_resends_to_spend() {
     pass_in_draws(6528, 10);
 }
+
+#[test]
+fn a_leader_whose_majority_has_restarted_does_not_hold_up_a_founding() {
+    pass_in_draws(31803, 20);
+}
