@@ -25,6 +25,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Rehoming: the device is the witness](rehoming.md)
 - [Takeovers, again: splits, triple failures, false alarms and overload](takeovers.md)
 - [Stand-ins: a split needs no agreement on sides](stand-ins.md)
+- [A cut, on links that hold packets back](held-back-packets.md)
 - [How slices spread, and how a plan replaces another](slices.md)
 - [The second after a deploy](deploy-burst.md)
 - [The gateway: late writes, and the cost of leases](gateway.md)

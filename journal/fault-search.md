@@ -105,6 +105,17 @@ All but 314 were fixed in the third round.
 - With all of these fixes, 2 of the 20,000 failed: 12796, and 13148, which looks like it: 81 controllers, reordering, and a lapse long after the last event.
 - **5731, 5807, 8728 and 10480** stopped failing when the standbys changed, and were never diagnosed.
 
+## Two more, when the timing shifted
+
+The changes for [held-back packets](held-back-packets.md) and [deploys](deploy-burst.md) moved every seed's timing, and two of 40,000 then failed. Both flaws were old.
+
+- **6528: a budget that was spent on a dead parent.** On harsh links a device was right 0.26 s too late. It looked like the slow tail of 9358, and was not.
+  A root had been dead for 18 s, and its child had spent all its resends on it. When the root came back, a long burst of loss met a child that could send only ten packets a second, and the lease ran out.
+  A child now gets its budget back with the first answer after a lease's silence. In 1,500 draws of that seed's links, those with a lapse after the root's return fell from 59 to 32.
+- **31803: a leader with no majority led for 16 s.** Three of five keepers restarted, so their seats were dead. Raft needs two timeouts to see that, cuts had made the links seem four times as slow as they were,
+  and nobody founds an era while there is a leader. Saves waited so long that no lull was left to check. The times came in steps of 5 s, so we first suspected the client's retries.
+  A leader now steps down as soon as a majority of its seats have been heard as other incarnations. In 400 draws the last save came 1 to 3 s after the last fault, where it had mostly taken 11 and up to 16.
+
 ## The busiest controller
 
 The 493 frames a second at 24,000 controllers cannot be keepers answering depots: polls are not counted as frames. `poletop explain`

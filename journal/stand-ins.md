@@ -55,3 +55,21 @@ every tick. Both are fixed. The rule that a head stays with a whole feeder now m
 
 A stand-in needs a host of that site on its side, a round trip under 170 ms, and a gateway with one connection for each site. So there are none on harsh links or for stock inverters.
 A pole with a stolen key can switch them off at its peers, by replies that look slow. That costs time in a split, and nothing else.
+
+## 400 seeds
+
+We later ran seeds 1 to 400. Two more flaws showed, and both are fixed (`2d32471`).
+
+- **A reserve's stand-in stopped every 800 ms.** A reserve begins its watch when the stand-in starts, so it had not yet missed the holder, and ignored the requests that should have kept it going.
+- **A site counted an anchor that the same controller held as a sign of being in touch** (seed 123). After an area's reboot a pole held its head's site, was cut off, and kept both for 4 s.
+
+Nine of the 400 still miss the deadline. In 120 and 170 every controller of an area is paused, and 364 looks the same. In the six others a site stays on its side for a
+tree that is whole there, or for half of its anchors, and another of its trees has a site with no host on that side. Two tries did not help:
+
+| | seeds that miss the deadline | seeds in which a failure reaches an untouched feeder |
+| --- | --- | --- |
+| **as it is** | 9 | 0 |
+| no site stays for a whole tree | 6 | 6 |
+| a flag in each frame, so that "whole" is known of the tree and not only of the neighbours | 9 | 0 |
+
+We had guessed that those trees only looked whole. The flag changed nothing, so we take it that they were.
