@@ -10,6 +10,8 @@ use poletop_scenario::Disk as Fate;
 
 /// Nothing waits for a slice to be stored, so it may sit in a cache this long.
 const SLICE_SYNC: Duration = Duration::from_secs(1);
+/// The daemon puts off replacing its copy of another site's slice, for this long at most.
+const LEISURE: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub struct Disk {
@@ -19,6 +21,8 @@ pub struct Disk {
     pub was_harmed: bool,
     /// `None` removes a slice.
     cached_slices: VecDeque<(Time, SiteId, Option<SealedSlice>)>,
+    /// Copies that are not written yet, and since when one has been waiting.
+    put_off: BTreeMap<SiteId, (Time, SealedSlice)>,
     /// The keeper's write in progress, and whether it replaces all the others.
     cached_record: Option<(Vec<u8>, bool)>,
     at_second_zero: Files,
@@ -33,14 +37,29 @@ pub struct Files {
 impl Disk {
     pub fn write_slice(&mut self, now: Time, site: SiteId, slice: Option<SealedSlice>) {
         self.sync_slices(now - SLICE_SYNC);
+        self.put_off.remove(&site);
         if !self.is_full || slice.is_none() {
             self.cached_slices.push_back((now, site, slice));
         }
     }
 
+    /// Of another site's slice.
+    pub fn write_copy(&mut self, now: Time, slice: SealedSlice) {
+        let site = slice.label.site;
+        self.sync_slices(now - SLICE_SYNC);
+        if self.is_full || !self.synced.slices.contains_key(&site) {
+            return self.write_slice(now, site, Some(slice));
+        }
+        let since = self.put_off.get(&site).map_or(now, |&(since, _)| since);
+        self.put_off.insert(site, (since, slice));
+    }
+
     fn sync_slices(&mut self, written_by: Time) {
         while let Some((_, site, slice)) = self.cached_slices.pop_front_if(|cached| cached.0 <= written_by) {
             self.synced.put_slice(site, slice);
+        }
+        for (site, (_, slice)) in self.put_off.extract_if(.., |_, (since, _)| *since + LEISURE <= written_by) {
+            self.synced.put_slice(site, Some(slice));
         }
     }
 
@@ -65,6 +84,7 @@ impl Disk {
     /// Each write that was not synced is lost, torn or whole. Replacing a keeper's records is a rename, so never torn.
     pub fn crash(&mut self, now: Time, random: &mut fastrand::Rng) {
         self.sync_slices(now - SLICE_SYNC);
+        self.put_off.clear();
         for (_, site, slice) in self.cached_slices.drain(..) {
             match random.u8(..3) {
                 0 => {}

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use poletop_controller::{Action, Controller, MAX_PACKET};
 use poletop_keeper::{Action as KeeperAction, Keeper};
+use poletop_plan::ControllerId;
 use poletop_record::Time;
 
 use super::links::{LONGEST_UNREAD, Links};
@@ -142,6 +143,9 @@ impl Board {
             (Action::Revoked(_), _) => {}
             (Action::Attend { link, promptly }, _) => links.attend(link, promptly),
             (Action::Notice(text), _) => tracing::info!("{now} {}: {text}", self.settings.name),
+            (Action::Store(slice), _) if slice.label.site != ControllerId::of(&self.settings.name).home_site() => {
+                self.disk.write_copy(now, slice)
+            }
             (Action::Store(slice), _) => self.disk.write_slice(now, slice.label.site, Some(slice)),
             (Action::Forget(site), _) => self.disk.write_slice(now, site, None),
             (Action::Trace(trace), Some(_)) => self.traces[self.me.start as usize].push(&trace),
