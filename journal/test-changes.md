@@ -247,3 +247,15 @@ The two fixes of 2d32471 had no test. These are the reviewer's own, and nobody e
   1 of 440 random cuts had any.
 
 The test of the substations' reserve now shares `Stage::example_village` with the first. Its scenario is the same.
+
+## Review of 2b50cef, d39daca and the two tests of 08d8c62
+
+By someone who wrote none of it, by reading only: nothing was run. No test's limit, timing, workload or seed was changed.
+
+- **The simulator's disk is harsher for one deploy, but not everywhere.** A replaced copy stays old for 5 s, where it was 1 s, and the daemon waits 1 to 4 s. It is **softer in three ways**, which want fixing:
+  (1) a put-off copy is never torn, where a crash in its first second tore one in three (the daemon renames, so it tears none);
+  (2) a second change that joins a waiting copy is safe 5 s after the *first*, so perhaps at once, where the daemon may begin a new wait; (3) a waiting copy lands even if the disk has filled since.
+  Its wait is also fixed, so a crash never leaves the daemon's random mix of one deploy's old and new copies.
+- **The step-down is sound.** It is what Raft does on missing a quorum, keeping term, vote and log, so no acknowledged save is lost. Incarnations never return, so true reports depose only a leader that could not commit. Stale ones for a majority of seats could depose a sound leader, but expire in 2 s, so not again and again.
+- **31803's test is sound, but may be thin.** It does not assert the step-down, and d39daca changes the draws at a crash. It should be seen to fail without its fix again.
+- **The two tests in `splits.rs` are sound.** The first judges fail-safes, not who holds the site. The second needs exactly one start, so an empty log fails it.
