@@ -21,7 +21,7 @@ pub struct Disk {
     pub was_harmed: bool,
     /// `None` removes a slice.
     cached_slices: VecDeque<(Time, SiteId, Option<SealedSlice>)>,
-    /// Copies that are not written yet, and since when one has been waiting.
+    /// Copies that are not written yet, and when each came.
     put_off: BTreeMap<SiteId, (Time, SealedSlice)>,
     /// The keeper's write in progress, and whether it replaces all the others.
     cached_record: Option<(Vec<u8>, bool)>,
@@ -50,8 +50,7 @@ impl Disk {
         if self.is_full || !self.synced.slices.contains_key(&site) {
             return self.write_slice(now, site, Some(slice));
         }
-        let since = self.put_off.get(&site).map_or(now, |&(since, _)| since);
-        self.put_off.insert(site, (since, slice));
+        self.put_off.insert(site, (now, slice));
     }
 
     fn sync_slices(&mut self, written_by: Time) {
@@ -59,7 +58,9 @@ impl Disk {
             self.synced.put_slice(site, slice);
         }
         for (site, (_, slice)) in self.put_off.extract_if(.., |_, (since, _)| *since + LEISURE <= written_by) {
-            self.synced.put_slice(site, Some(slice));
+            if !self.is_full {
+                self.synced.put_slice(site, Some(slice));
+            }
         }
     }
 
@@ -84,7 +85,8 @@ impl Disk {
     /// Each write that was not synced is lost, torn or whole. Replacing a keeper's records is a rename, so never torn.
     pub fn crash(&mut self, now: Time, random: &mut fastrand::Rng) {
         self.sync_slices(now - SLICE_SYNC);
-        self.put_off.clear();
+        let put_off = std::mem::take(&mut self.put_off);
+        self.cached_slices.extend(put_off.into_iter().map(|(site, (since, slice))| (since, site, Some(slice))));
         for (_, site, slice) in self.cached_slices.drain(..) {
             match random.u8(..3) {
                 0 => {}
