@@ -126,3 +126,22 @@ on 335 small grids (`--controllers 90 --inverters 1500 --feeders 8 --largest 800
 
 In 1069 and 1199 one substation controller was cut off as another died. It rightly took the dead one's site. Then it found its poles' anchors "staying", since it held them itself, and took dozens of sites from
 sound holders, **even of a feeder that no failure had touched**. The flaw is older than stand-ins. Now some other host must have answered first, and both seeds have no fail-safe. We do not know that this is what the benchmark met.
+
+## A standby that heard only its own site
+
+The fifth independent check saw a takeover of 1.67 s on real processes (`deploys`, seed 551002), and 47 ms of fail-safe. The substation controller s43a held the dead pole p738's site, and
+was then cut off one way. **We first guessed wrong** that the deploy at that moment was to blame: the record shows revision 3 on both sides of the gap. The pole's empty disk only let s43a hold the site for longer.
+
+p738 serves two feeders, and s43a is the head of one. A site that follows an anchor counts no other neighbours, and s43a held that anchor itself. So it told the devices that it was in touch,
+though it had lost the other feeder's root. The site could move only after s43a's own had, and that was slow too: one of that site's three neighbours was held by s43a, and another was cut off.
+
+Now a holder whose anchors are all its own, and which has lost every other neighbour, pings the site's other hosts afresh. If none answers in two round trips it says that it is alone (`site/standing.rs`).
+If any does, nothing changes, so in a split a site still stays with its anchor.
+
+| simulated; from the cut to the next holder's first write | before | after |
+| --- | --- | --- |
+| that area and two others, with the same three faults and no deploy (the six seeds of eight in which s43a held the site) | 1.38 to 1.47 s | 0.96 to 1.11 s |
+| `cargo test -p poletop-sim shared_pole`, six seeds | no takeover in a cut of 3 s; fail-safe in five | 1.01 to 1.17 s; no fail-safe |
+
+That is still about a second, so a reaction that begins early in the gap can miss the deadline. From the code, a standby that cannot find the anchor's holder waits 600 ms more (`NEIGHBOURS_TAKEOVER`).
+We left that alone, since it keeps the two sides of a split from swapping sites. The change has not been run on real processes.

@@ -35,6 +35,8 @@ const TICKS_PER_CALL: u64 = 5;
 pub struct Touch {
     in_touch: usize,
     neighbours: usize,
+    /// They are all held by this host, and it has lost every neighbour that is not.
+    is_own_word: bool,
 }
 
 impl Touch {
@@ -62,6 +64,7 @@ impl Touch {
                 touch.neighbours += 1;
             });
         }
+        anchors_here.is_own_word = others.neighbours > 0 && others.in_touch == 0;
         [anchors, anchors_here].into_iter().find(|touch| touch.neighbours > 0).unwrap_or(others)
     }
 
@@ -105,15 +108,18 @@ pub struct Standing {
     /// When it began to ask whether anyone hears it.
     calling_since: Option<Instant>,
     asking_keepers_since: Option<Instant>,
+    /// Since when it has been in touch only with sites that it holds itself.
+    own_word_since: Option<Instant>,
 }
 
 impl Standing {
     pub fn new(now: Instant) -> Standing {
-        Standing { held_since: now, last_in_touch: now, calling_since: None, asking_keepers_since: None }
+        let (calling_since, asking_keepers_since, own_word_since) = Default::default();
+        Standing { held_since: now, last_in_touch: now, calling_since, asking_keepers_since, own_word_since }
     }
 
     pub fn review(&mut self, nodes: &[Node], slice: &Slice, out: &mut Outside) -> u8 {
-        let touch @ Touch { in_touch, neighbours } = Touch::of(nodes, slice, out);
+        let touch @ Touch { in_touch, neighbours, is_own_word } = Touch::of(nodes, slice, out);
         let seems_in_touch = touch.is_enough() || self.keeps_a_tree_whole(nodes, slice, out);
         if touch.is_enough() {
             self.asking_keepers_since = None;
@@ -123,14 +129,19 @@ impl Standing {
         }
         // A standby may have been cut off by what felled the holder, and its new parts are slow to miss their neighbours.
         let is_untried = neighbours > 0 && !is_home(slice, out) && out.now - self.held_since < SUSPICION;
-        if seems_in_touch && !is_untried {
+        // An anchor that is held here is heard even if this host is cut off. Only a fresh answer shows that it is not.
+        if is_own_word && self.own_word_since.is_none() {
+            self.calling_since = None;
+        }
+        self.own_word_since = is_own_word.then(|| self.own_word_since.unwrap_or(out.now));
+        if seems_in_touch && !is_untried && !is_own_word {
             self.calling_since.take_if(|since| out.now - *since > CALL_LIFE);
             return IN_TOUCH;
         }
         let is_heard = self.call(slice, out);
         if seems_in_touch {
-            let slowest = slowest_round_trip(slice, out);
-            if is_heard || !out.due(self.held_since + slowest * 2) { IN_TOUCH } else { ALONE }
+            let (since, slowest) = (self.own_word_since.unwrap_or(self.held_since), slowest_round_trip(slice, out));
+            if is_heard || !out.due(since + slowest * 2) { IN_TOUCH } else { ALONE }
         } else if is_heard || in_touch > 0 {
             APART
         } else {

@@ -9,6 +9,7 @@ mod outcome;
 mod pace;
 mod programs;
 mod rehoming;
+mod shared_pole;
 mod simulator;
 mod splits;
 mod stage;
