@@ -35,7 +35,8 @@ Seeds 1 to 192, about 1,730 episodes. "Other sites moved" counts takeovers of si
 The better round trip was the quickest, but it shortens every wait that rests on it, so more frames went to all of a parent's hosts. T shortens only the one.
 We had expected P to cost false takeovers, and it saved most of them. We think that is because the holder is pinged for longer, but did not look.
 
-FINAL
+On seeds 1001 to 1320, which we had not tuned on, **1 of 2,891 reactions took over 1 s (1,031 ms), against 24 of 2,888 (up to 1,235).** Seeds 601 to 920 gave 2 against 26.
+The median controller sends 3% more on such links. The options were switches in a scratch build, and were not committed.
 
 ## What went wrong on the way
 
@@ -46,7 +47,8 @@ FINAL
 
 ## What is left
 
-Any packet may be held for 400 ms, and a reaction through a takeover needs five or six in a row, so the tail can be thinned and not cut off.
+Any packet may be held for 400 ms, and a reaction through a takeover needs five or six in a row, so the tail can be thinned and not cut off. The fourth check on real processes then had one of 1,014 ms, with a root and its head
+cut off together: the takeover took 640 ms, and one child the rest.
 
-These links also keep the busiest board over 400 frames a second: 425 to 470 in three simulations of `reordered-churn` at full size, against 392 to 467 before. A third of its
+These links also keep the busiest board over 400 frames a second: 425 to 470 in three simulations of `reordered-churn` at full size, against 392 to 467 before. On a grid of 200, a third of its
 frames are heartbeats in packets of their own. Letting a crowded parent's children keep their slow tick through a late answer, or skip a resend, changed it by under 5%, and neither was kept.

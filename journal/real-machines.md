@@ -135,3 +135,11 @@ Commit `4e70d92`, seed 902, the same 41 machines and links, and a 42nd for Centr
 
 Two schedules of the independent checks had missed the deadline on one machine, which a deploy to 1,000 controllers fills for a second. We played both on the 16 machines of the plant, with whole areas on each
 and the relay's links. Their own judges found nothing broken: the slowest reaction took 494 ms in the fourth's `changes`, and 540 in the third's `rollout:full:1004`.
+
+## Power cuts, with a lull
+
+Commit `ca20edf`, seed 972, the same machines and links; one run of `saves --seconds 80`. Each keeper's machine in turn lost power for 4 s. Before the last three, the controllers' clocks stepped by up to 10 minutes.
+Then one machine was cut off from the other controllers for 5 s.
+
+Healthy reactions took 3 / 62 / 118 ms (4,895), and fault-hit ones 30 / 222 / 507 (305). There was no fail-safe. All 159 facts were saved, the slowest in 3.7 s. No promise was broken in 38,000 cases of convergence,
+4.0 million writes and 7.0 million cuts.

@@ -91,3 +91,21 @@ area failed together. There were 649 inverter-seconds of fail-safe.
 | largest of those | 17.4 | 19.6 | 19.7 | 20.0 | 20.0 | 20.0 | 20.3 |
 
 The largest keeper stayed at 43 to 47 MB, but for one sample of 58.
+
+## The third run
+
+The same again with seed 971, at `ab3ee58`, which has stand-ins and the reserve. It had 2,700 kills, 1,353 pauses and 1,347 cuts. All 97 requests were saved, the slowest in 3.5 s, and the plant's lag was 1.5 ms at p99.
+
+| reaction, ms | episodes | p50 | p99 | max | unanswered |
+| --- | --- | --- | --- | --- | --- |
+| healthy | 112,316 | 2 | 55 | 115 | 0 |
+| fault-hit | 5,515 | 84 | 447 | 621 | 0 |
+
+No promise was broken in 85.3 million writes, 59.0 million cuts and 38,000 cases of convergence, and **no inverter was ever in fail-safe.**
+
+| resident MB at second | 60 | 302 | 604 | 907 | 1,209 | 1,511 | 1,753 |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| median of the 76 that were never killed | 11.56 | 11.74 | 11.79 | 11.81 | 11.84 | 11.86 | 11.87 |
+| largest of those | 15.4 | 16.7 | 16.8 | 17.0 | 17.3 | 17.3 | 17.3 |
+
+The largest keeper stayed at 42 to 46 MB, but for one sample of 118.

@@ -259,3 +259,10 @@ By someone who wrote none of it, by reading only: nothing was run. No test's lim
 - **The step-down is sound.** It is what Raft does on missing a quorum, keeping term, vote and log, so no acknowledged save is lost. Incarnations never return, so true reports depose only a leader that could not commit. Stale ones for a majority of seats could depose a sound leader, but expire in 2 s, so not again and again.
 - **31803's test is sound, but may be thin.** It does not assert the step-down, and d39daca changes the draws at a crash. It should be seen to fail without its fix again.
 - **The two tests in `splits.rs` are sound.** The first judges fail-safes, not who holds the site. The second needs exactly one start, so an empty log fails it.
+
+The three softer ways were fixed in `ca20edf`, which has not been reviewed. Nor has `shared_pole.rs`, beyond a reading, and 31803's test was not run again without its fix.
+
+## The second check's `splits:56`
+
+It fails on `ab3ee58` and `ca20edf`, with a reaction of 1.9 s, and the check is unchanged. By the record, the over-voltage lasted 250 ms on links that hold packets back. One pole's cut never came before it had ended, and the
+check waits for that pole's next cut, in a later episode. The benchmark's definition counts such episodes apart.
