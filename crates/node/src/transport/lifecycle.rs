@@ -84,7 +84,7 @@ impl Transport {
         connection.outbox = std::mem::take(&mut peer.waiting);
         peer.caller = Some(connection.quic.remote_address());
         peer.round_trip = Some(connection.quic.min_rtt());
-        if let Some(displaced) = peer.adopt(handle) {
+        for displaced in peer.adopt(handle) {
             self.close(now, displaced, "replaced");
         }
         self.events.push_back(Event::Connected(id));

@@ -70,10 +70,13 @@ impl Peer {
         Some(Dial { address, initial_rtt: Self::MAX_PATIENCE / 3, patience: patience.min(Self::MAX_PATIENCE) })
     }
 
-    /// Returns a connection that there is no longer room for.
-    pub fn adopt(&mut self, connection: ConnectionHandle) -> Option<ConnectionHandle> {
-        self.dialling.take_if(|dialling| *dialling == connection);
-        std::mem::replace(&mut self.spare, self.current.replace(connection))
+    /// Returns the connections that it displaces.
+    ///
+    /// A dial of ours that is still under way is one. It would finish here before it did at the peer, and if its last
+    /// packet were lost we would leave a connection that works for one that the peer cannot read yet.
+    pub fn adopt(&mut self, connection: ConnectionHandle) -> impl Iterator<Item = ConnectionHandle> + use<> {
+        let overtaken = self.dialling.take().filter(|&dialling| dialling != connection);
+        std::mem::replace(&mut self.spare, self.current.replace(connection)).into_iter().chain(overtaken)
     }
 
     /// Two ends that dialled at once may each take a different connection to be the newer. One of them `follows` the

@@ -2,6 +2,7 @@
 
 mod mesh;
 
+use std::collections::BTreeMap;
 use std::sync::mpsc::channel;
 use std::time::Duration;
 
@@ -22,6 +23,13 @@ fn time_to_flow(mesh: &Mesh, since: Duration) -> Duration {
         fresh.map_or(Duration::MAX, |(sent, took)| sent + took - since)
     };
     (1..mesh.ends.len()).map(|end| first(0, end).max(first(end, 0))).max().unwrap()
+}
+
+/// Between the sending of two frames that arrived.
+fn longest_gap(mesh: &Mesh, from: usize, to: usize) -> Duration {
+    let mut sent: Vec<_> = mesh.frames(from, to).into_iter().map(|(sent, _)| sent).collect();
+    sent.sort();
+    sent.windows(2).map(|pair| pair[1] - pair[0]).max().expect("frames flow")
 }
 
 #[test]
@@ -157,6 +165,52 @@ fn a_lost_first_packet_costs_little() {
     mesh.heal();
     mesh.wait(ms(400));
     assert_eq!(mesh.messages().len(), 1);
+}
+
+#[test]
+fn a_dial_that_finishes_late_does_not_replace_a_connection_that_works() {
+    // End 0's first packet is lost, so end 1's dial wins. The second loss falls on each of end 0's packets in turn.
+    for second_loss in 15..60 {
+        let mut mesh = Mesh::new(&[Pole; 2], lossless(standard()));
+        for step in 0..100 {
+            if [0, second_loss].contains(&step) {
+                mesh.cut(0, true);
+            }
+            mesh.frame(0, 1);
+            mesh.frame(1, 0);
+            mesh.wait(ms(10));
+            mesh.heal();
+        }
+        assert!(longest_gap(&mesh, 0, 1) <= ms(20), "with a loss at {second_loss}0 ms");
+        assert_eq!([0, 1].map(|end| mesh.ends[end].counters().refused), [0, 0]);
+    }
+}
+
+#[test]
+fn once_frames_flow_only_loss_interrupts_them() {
+    let mut gaps = BTreeMap::<Duration, u32>::new();
+    for seed in 0..4_000 {
+        // End 1 comes up late, and each end has a phase of its own.
+        let mut mesh = Mesh::seeded(&[Pole; 2], Conditions { loss: 0.1, ..standard() }, seed);
+        let (up, phase) = (seed % 30, seed / 30 % 4);
+        mesh.cut(1, false);
+        for step in 0..200 {
+            if step == up {
+                mesh.heal();
+            }
+            if step % 4 == 0 {
+                mesh.frame(0, 1);
+            }
+            if step % 4 == phase && step >= up {
+                mesh.frame(1, 0);
+            }
+            mesh.wait(TICK / 4);
+        }
+        [(0, 1), (1, 0)].into_iter().for_each(|(from, to)| *gaps.entry(longest_gap(&mesh, from, to)).or_default() += 1);
+    }
+    println!("the longest gap in each direction, and how often: {gaps:?}");
+    // Eleven losses in a row would come once in 250,000 runs of this test.
+    assert!(gaps.keys().all(|&gap| gap <= TICK * 11));
 }
 
 #[test]

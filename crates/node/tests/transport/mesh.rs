@@ -57,12 +57,16 @@ pub struct Mesh {
 
 impl Mesh {
     pub fn new(roles: &[Role], conditions: Conditions) -> Mesh {
+        Mesh::seeded(roles, conditions, 1)
+    }
+
+    pub fn seeded(roles: &[Role], conditions: Conditions, seed: u64) -> Mesh {
         let authority = Authority::generate().unwrap();
         let ends = || roles.iter().enumerate().map(|(end, &role)| (end.to_string(), role));
         let members = ends().map(|(name, role)| Member { name, area: "a".into(), is_pole: role == Role::Pole });
         let mut mesh = Mesh {
             time: Duration::ZERO,
-            network: Network::new(&Roster(members.collect()), conditions, 1),
+            network: Network::new(&Roster(members.collect()), conditions, seed),
             ends: Vec::new(),
             heard: Vec::new(),
             origin: Instant::now(),
