@@ -112,11 +112,12 @@ impl<'a> Forest<'a> {
         members.chunk_by(|a, b| self.roster.at(a.0).area == self.roster.at(b.0).area)
     }
 
-    /// The most nodes under one child, in the shallowest tree that has this many under its head.
+    /// The most sites in one branch, in the shallowest tree that has this many under its head. A branch's own head is not
+    /// counted on to be one of them, since it may be a relay.
     fn capacity(&self, count: usize) -> usize {
         let mut capacity = 1;
         while capacity * self.fan_in < count {
-            capacity = capacity * self.fan_in + 1;
+            capacity *= self.fan_in;
         }
         capacity
     }

@@ -61,6 +61,15 @@ fn backstop_is_one_tree_within_the_bound_on_fan_in() {
 }
 
 #[test]
+fn an_area_that_just_fills_a_branch_makes_the_tree_no_deeper() {
+    // This grid has an area of 65 poles: one too many for a branch that is headed by a relay.
+    let grid = poletop_lakeshore::generate(poletop_lakeshore::Size::of(1_000), 992).unwrap();
+    let plan = plan(&example("backstop"), &with_sheet(grid, "cap", "kw\n1000\n"));
+    assert!(parts(&plan).all(|part| part.children.is_empty() || part.parent.is_none_or(|it| it.position == 0)));
+    assert!(plan.warnings.0.is_empty(), "{}", plan.warnings);
+}
+
+#[test]
 fn a_constant_ties_no_sites_together() {
     let plan = plan(&example("backstop"), &with_sheet(case_grid("backstop"), "cap", "kw\n"));
     assert!(parts(&plan).all(|part| part.parent.is_none() && part.inputs.is_empty()));
