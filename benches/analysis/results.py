@@ -19,6 +19,16 @@ class Run:
             setattr(self, key, self.figures[key])
         self.void = self.figures.get("void", True)
 
+    def troubles(self):
+        """What should not have happened. On slow links a few fail-safes and late reactions are expected."""
+        found = list(self.figures.get("void_reasons", []))
+        found += [f"{count} violations of {check}" for check, count in (self["violations"] or {}).items() if count]
+        if not any(slow in self.scenario for slow in ("harsh", "mesh")):
+            late = sum(self[f"reaction_ms.{kind}.over_1s"] or 0 for kind in ("healthy", "fault_hit"))
+            found += [f"{late} reactions over 1 s"] * bool(late)
+            found += [f"{seconds:.1f} inverter-seconds in fail-safe" for seconds in [self["failsafe_inverter_s"]] if seconds]
+        return found
+
     def __getitem__(self, path):
         """As in run["controller.rss_mb.max"]. None if it was not measured."""
         holder, value = None, self.figures

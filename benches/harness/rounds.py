@@ -52,7 +52,9 @@ class Round:
         notes = dict(contender=contender.name, scenario=name, size=self.size, seed=self.seed, sim=self.options.sim)
         notes |= dict(cores=os.cpu_count(), load_before=os.getloadavg()[0])
         command = [contender.binary, *contender.verb, scenario, "--report", report]
-        command += ["--record", record] if self.options.records or name in FROM_RECORDS else []
+        # A simulation can be played again. What goes wrong on real processes may never do so twice.
+        is_real = not (self.options.sim or contender.is_peer)
+        command += ["--record", record] if self.options.records or is_real or name in FROM_RECORDS else []
         with open(folder / "output.txt", "w") as output:
             notes["exit"] = subprocess.run(command, stdout=output, stderr=subprocess.STDOUT).returncode
         if name in FROM_RECORDS and report.exists():
@@ -60,10 +62,14 @@ class Round:
             notes[key] = work_out(records.Record(record, scenario))
         if name in PREDICTED and not contender.is_peer:
             notes |= _explain(contender.binary, scenario)
-        if notes["exit"] == 0 and not self.options.records:
-            shutil.rmtree(record, ignore_errors=True)
         (folder / "notes.json").write_text(json.dumps(notes))
-        return results.Run(report)
+        run = results.Run(report)
+        troubles = [] if contender.is_peer else run.troubles()
+        if troubles:
+            print(f"{os.path.relpath(folder)} is worth a look: {'; '.join(troubles)}", flush=True)
+        elif not self.options.records:
+            shutil.rmtree(record, ignore_errors=True)
+        return run
 
     def _new_folder(self, contender, scenario):
         """A run never replaces an earlier one."""

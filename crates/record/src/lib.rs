@@ -17,7 +17,7 @@ pub use merge::Share;
 pub use plant::{ByDevice, Episode, InputRecord, Lag, Outcome, PlantRecord, Source, Totals, Write};
 pub use record::{Answer, Fault, FaultKind, HistoryEntry, Operation, Record, Run, Saved, Usage};
 pub use replay::Replay;
-pub use report::{Apart, Change, Costs, Memory, Promises, Reaction, Reactions, Report, Spread};
+pub use report::{Apart, Change, Costs, Memory, Promises, Reaction, Reactions, Report, Slowest, Spread};
 pub use series::{Sample, Series};
 pub use time::Time;
 pub use traces::Traces;

@@ -129,6 +129,7 @@ fn episodes_are_classed_by_the_faults_on_their_own_feeder() {
     );
     assert_eq!((fault_hit.all.as_slice(), fault_hit.over_1s), ([1500.0].as_slice(), 1));
     assert_eq!(largest_feeder.all, [250.0]);
+    assert_eq!(healthy.slowest.as_ref().map(|slowest| slowest.feeder.as_str()), Some("small"));
     assert_eq!(report.episodes_apart, Apart { passed_within_1s: 1, cut_short: 1, inverters_left_out: 6 });
     assert!(!report.void);
 }

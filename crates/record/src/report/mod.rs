@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 pub use cost::{Costs, Memory, Spread};
 use poletop_plan::Revision;
 use poletop_scenario::{Traffic, cells};
-pub use reaction::{Apart, Reaction, Reactions};
+pub use reaction::{Apart, Reaction, Reactions, Slowest};
 use serde::Serialize;
 
 use crate::{Answer, Operation, Outcome, Record, Source, Time, Write};

@@ -8,7 +8,7 @@ use poletop_scenario::cells;
 use serde::Serialize;
 
 use super::{milliseconds, percentile};
-use crate::{Episode, Record};
+use crate::{Episode, Record, Time};
 
 /// A fault that ended this long before an episode still counts against it.
 const AFTERMATH: Duration = Duration::from_secs(2);
@@ -34,6 +34,15 @@ pub struct Reaction {
     pub unanswered: usize,
     /// Each answered episode, quickest first.
     pub all: Vec<f64>,
+    pub slowest: Option<Slowest>,
+}
+
+/// Where to look in the record and the logs.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Slowest {
+    pub feeder: String,
+    /// From second 0.
+    pub began_s: f64,
 }
 
 /// What the reaction times leave out.
@@ -82,13 +91,14 @@ pub fn reactions(record: &Record, grid: &Grid) -> (Reactions, Apart) {
         let hosts = feeder.into_iter().flat_map(|feeder| &feeder.hosts);
         let mut outages = hosts.filter_map(|host| outages.get(host)).flatten();
         if outages.any(|(from, to)| *from <= until && *to >= episode.start - AFTERMATH) {
-            fault_hit.push(ms);
+            fault_hit.push((ms, episode));
         } else {
-            healthy.push(ms);
-            on_largest.extend(feeder.is_some_and(|feeder| Some(feeder.size()) == largest).then_some(ms));
+            healthy.push((ms, episode));
+            on_largest.extend(feeder.is_some_and(|feeder| Some(feeder.size()) == largest).then_some((ms, episode)));
         }
     }
-    let [healthy, fault_hit, largest_feeder] = [healthy, fault_hit, on_largest].map(Reaction::of);
+    let [healthy, fault_hit, largest_feeder] =
+        [healthy, fault_hit, on_largest].map(|timed| Reaction::of(timed, record.run.zero));
     (Reactions { healthy, fault_hit, largest_feeder }, apart)
 }
 
@@ -106,11 +116,16 @@ fn feeders(grid: &Grid) -> BTreeMap<&str, Feeder<'_>> {
 }
 
 impl Reaction {
-    fn of(mut times: Vec<f64>) -> Reaction {
-        times.sort_by(f64::total_cmp);
+    fn of(mut timed: Vec<(f64, &Episode)>, zero: Time) -> Reaction {
+        timed.sort_by(|(a, _), (b, _)| a.total_cmp(b));
+        let slowest = timed.last().map(|(_, episode)| Slowest {
+            feeder: episode.feeder.clone(),
+            began_s: (episode.start - zero).as_secs_f64(),
+        });
+        let mut times: Vec<f64> = timed.into_iter().map(|(ms, _)| ms).collect();
         let [p50, p99, max] = [50, 99, 100].map(|percent| percentile(&times, percent).filter(|ms| ms.is_finite()));
         let (count, over_1s) = (times.len(), times.iter().filter(|ms| **ms > DEADLINE.as_millis() as f64).count());
         times.retain(|ms| ms.is_finite());
-        Reaction { count, p50, p99, max, over_1s, unanswered: count - times.len(), all: times }
+        Reaction { count, p50, p99, max, over_1s, unanswered: count - times.len(), all: times, slowest }
     }
 }

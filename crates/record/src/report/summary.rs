@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Formatter};
 
-use super::{Change, Reaction, Report, Spread};
+use super::{Change, Reaction, Report, Slowest, Spread};
 
 const MOST_CHANGES_SHOWN: usize = 8;
 
@@ -33,6 +33,11 @@ impl Report {
         reaction(f, "  healthy", &all.healthy)?;
         reaction(f, "  fault-hit", &all.fault_hit)?;
         reaction(f, "  largest feeder", &all.largest_feeder)?;
+        for late in [&all.healthy, &all.fault_hit].into_iter().filter(|reaction| reaction.over_1s > 0) {
+            if let Some(Slowest { feeder, began_s }) = &late.slowest {
+                writeln!(f, "  to look into: the episode that began on {feeder} at {began_s:.3} s")?;
+            }
+        }
         if *apart != super::Apart::default() {
             writeln!(
                 f,
