@@ -170,7 +170,7 @@ impl Inquiry {
         let found = canvass.found.get_or_insert_default();
         match that_count(slice).count() {
             0 => canvass.reaches_tree(slice, out),
-            _ if needs_all => found.len() >= slice.neighbours.len(),
+            _ if needs_all => found.len() >= slice.neighbours.len() && is_ready_for_homecomings(slice, out),
             count => that_count(slice).filter(|site| found.contains_key(site)).count() * 2 >= count,
         }
     }
@@ -241,6 +241,12 @@ impl Canvass {
     fn has_reached(&self, any_of: &[ControllerId], out: &Outside) -> bool {
         any_of.iter().any(|&peer| peer != out.me && out.peers.has_answered(peer, self.since))
     }
+}
+
+/// After a power cut the neighbours' sites go home at about the same time, and on slow links a first connection can take
+/// longer than a lease.
+fn is_ready_for_homecomings(slice: &Slice, out: &Outside) -> bool {
+    !out.peers.have_slowed() || slice.neighbours.keys().all(|site| out.peers.boot_of(site.home()).is_some())
 }
 
 /// The neighbours that the site follows, or if there are none, all.

@@ -196,7 +196,8 @@ impl Site {
             false => SETTLE,
         };
         out.notice(format!("giving up site {} to epoch {}", self.slice.name(), self.highest_epoch.0));
-        self.let_go(Standby::behind_a_holder(out.now, out.now + self.settle), out);
+        let round_trip = inquiry::slowest_round_trip(&self.slice, out);
+        self.let_go(Standby::behind_a_holder(out.now, out.now + self.settle, round_trip), out);
         self.rewire(out);
     }
 

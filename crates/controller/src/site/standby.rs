@@ -124,9 +124,11 @@ impl Standby {
         }
     }
 
-    /// For a holder that has just given way.
-    pub fn behind_a_holder(now: Instant, settled_at: Instant) -> Standby {
-        Standby { heard_well: Some(now), ..Standby::new(now, settled_at) }
+    /// For a holder that has just given way. A host sends heartbeats as it claims, so if none comes at once, the one that
+    /// has won at the devices may be cut off from all else.
+    pub fn behind_a_holder(now: Instant, settled_at: Instant, round_trip: Duration) -> Standby {
+        let overdue_after = (round_trip / 2 + LATE).min(SUSPICION);
+        Standby { heard_well: Some(now), overdue_after, ..Standby::new(now, settled_at) }
     }
 
     pub fn hear_heartbeat(&mut self, from: ControllerId, health: Health, next_in: Duration, out: &Outside) {
