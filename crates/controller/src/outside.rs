@@ -8,7 +8,7 @@ use poletop_plan::{ControllerId, Revocation};
 use crate::inspect::Capture;
 use crate::pace::Pace;
 use crate::peers::Peers;
-use crate::timing::{QUIET, SIGN_OF_LIFE};
+use crate::timing::{LATE, QUIET, SIGN_OF_LIFE};
 use crate::wire::Message;
 use crate::{Action, Config, Counters, Instant, Trace};
 
@@ -79,6 +79,10 @@ impl Outside {
         if late > QUIET - SIGN_OF_LIFE {
             self.shaken_until = self.now + QUIET;
         }
+    }
+
+    pub fn hears_anybody(&self) -> bool {
+        self.peers.heard_any.is_some_and(|at| self.now - at < self.pace.between_frames() + LATE)
     }
 
     /// One counter serves the whole boot, so a site that leaves and comes back never repeats a number.

@@ -131,3 +131,8 @@ fn a_parent_that_was_long_away_finds_its_children_with_resends_to_spend() {
 fn a_leader_whose_majority_has_restarted_does_not_hold_up_a_founding() {
     pass_in_draws(31803, 20);
 }
+
+#[test]
+fn two_sites_do_not_go_home_to_boards_that_have_yet_to_connect() {
+    pass(&[25047]);
+}

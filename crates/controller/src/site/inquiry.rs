@@ -33,6 +33,8 @@ pub struct Inquiry {
     seen: Option<(Option<Holder>, Instant)>,
     /// Since when it has said each time that the holder is out of touch.
     out_of_touch_since: Option<Instant>,
+    /// And that it reaches nobody at all.
+    alone_since: Option<Instant>,
     canvass: Option<Canvass>,
     /// The last moment at which this host had long been unable to reach the tree.
     isolated: Option<Instant>,
@@ -73,14 +75,27 @@ pub enum Share {
 
 impl Inquiry {
     pub fn new(now: Instant) -> Inquiry {
-        let (seen, out_of_touch_since, canvass, isolated, outdone_since, withheld_since) = Default::default();
-        Inquiry { began: now, ask_at: now, seen, out_of_touch_since, canvass, isolated, outdone_since, withheld_since }
+        let (seen, out_of_touch_since, alone_since, canvass, isolated, outdone_since, withheld_since) =
+            Default::default();
+        Inquiry {
+            began: now,
+            ask_at: now,
+            seen,
+            out_of_touch_since,
+            alone_since,
+            canvass,
+            isolated,
+            outdone_since,
+            withheld_since,
+        }
     }
 
     pub fn hear_witness(&mut self, now: Instant, holder: Option<Holder>) {
         self.seen = Some((holder, now));
         let is_out_of_touch = holder.is_some_and(|holder| holder.standing != IN_TOUCH);
         self.out_of_touch_since = is_out_of_touch.then(|| self.out_of_touch_since.unwrap_or(now));
+        let is_alone = holder.is_some_and(|holder| holder.standing == ALONE);
+        self.alone_since = is_alone.then(|| self.alone_since.unwrap_or(now));
     }
 
     pub fn hear_found(&mut self, neighbour: SiteId, is_staying: bool) {
@@ -134,23 +149,31 @@ impl Inquiry {
     }
 
     /// Whether this host would do better than a holder that is out of touch.
-    /// If the area has split, each side might take the other's sites and leave every
-    /// tree in two pieces, so a host needs a reason to think that its side is the one. But not for ever: the others may
-    /// have failed.
     pub fn would_do_better(&mut self, holder: &Holder, slice: &Slice, out: &mut Outside) -> bool {
+        // Any holder that loses its tree is alone until its first call is answered.
+        let is_abandoned = self.alone_since.is_some_and(|since| out.due(since + slowest_round_trip(slice, out) * 2));
+        let is_the_side = self.is_the_side(holder, slice, out);
+        self.is_not_cut_off(slice, out) && (is_the_side || is_abandoned && out.hears_anybody())
+    }
+
+    /// If the area has split, each side might take the other's sites and leave every tree in two pieces, so a host needs
+    /// a reason to think that its side is the one. But not for ever: the others may have failed.
+    fn is_the_side(&mut self, holder: &Holder, slice: &Slice, out: &mut Outside) -> bool {
         let has_waited = self.out_of_touch_since.is_some_and(|since| out.due(since + NEIGHBOURS_TAKEOVER));
         let finds_holders = self.finds(Share::Half, slice, out);
         let (canvass, depots) = (self.canvass(out.now), &slice.label.depots);
         let reached = depots.iter().filter(|&&depot| out.peers.has_answered(depot, canvass.since)).count();
-        let is_the_side = match (reached * 2).cmp(&depots.len()) {
+        let has_reason = match (reached * 2).cmp(&depots.len()) {
             // Between them they can host every site of the area.
             Ordering::Greater => true,
             Ordering::Equal => holder.standing == ALONE || canvass.finds_staying(slice) && !stands_still(slice),
             Ordering::Less => canvass.has_anchor(slice),
         };
-        // Its own sites answer a host that is cut off alone, and would make it seem the side that all should come to.
-        let is_alone = !canvass.has_reached(&others(slice, out.me).collect::<Vec<_>>(), out);
-        self.is_not_cut_off(slice, out) && !is_alone && (finds_holders && is_the_side || has_waited)
+        // Its own sites answer a host that is cut off alone, and would make it seem the side that all should come to. But
+        // the site's other hosts may all have failed, so against a holder that admits trouble a neighbour's will do.
+        let has_company = canvass.has_reached(&others(slice, out.me).collect::<Vec<_>>(), out)
+            || holder.standing != IN_TOUCH && sample(slice).any(|hosts| canvass.has_reached(hosts, out));
+        has_company && (finds_holders && has_reason || has_waited)
     }
 
     /// Whether this host has reached the neighbours for so long that a holder with a way to them would have too. They may

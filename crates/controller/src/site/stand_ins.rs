@@ -80,9 +80,7 @@ impl Site {
 
 /// A host that hears nobody is about to lose its own sites, and one that is short of time or bandwidth needs no more work.
 fn is_fit_to_stand_in(out: &Outside) -> bool {
-    out.now >= out.shaken_until
-        && !out.peers.have_slowed()
-        && out.peers.heard_any.is_some_and(|at| out.now - at < out.pace.between_frames() + LATE)
+    out.now >= out.shaken_until && !out.peers.have_slowed() && out.hears_anybody()
 }
 
 /// The epoch only says which of two stand-ins is believed.

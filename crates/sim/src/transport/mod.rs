@@ -187,7 +187,7 @@ impl Transport {
             }
             Content::Reset => {}
             _ if to.start != endpoint.start => self.emit(to.board, from, 0, Content::Reset, agenda),
-            // Any packet completes the handshake: a lost `Finished` would have been sent again with it.
+            // Any packet completes the handshake. That is kinder than QUIC, which sends a lost `Finished` again on a timer.
             content => {
                 if is_news {
                     endpoint.connections.insert(from.board, Connection::Up(from.start));

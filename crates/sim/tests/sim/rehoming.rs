@@ -116,6 +116,18 @@ fn a_pole_that_fails_with_both_its_standbys_goes_to_its_reserve() {
     }
 }
 
+/// With two substation controllers in the area, none of the site's own hosts or depots can show the reserve that it is not alone.
+#[test]
+fn a_reserve_takes_over_from_a_live_holder_though_no_other_host_answers() {
+    for together in [true, false] {
+        let stage = Stage::village("curtail", 12.0);
+        let hosts = stage.hosts("p4");
+        let stage = stage.fault(2.0, KILL, named(&hosts[2..3]), 6.0);
+        let groups = hosts[..2].chunks(if together { 2 } else { 1 });
+        groups.fold(stage, |stage, group| stage.fault(2.0, CUT, named(group), 6.0)).play().assert_no_failsafe();
+    }
+}
+
 /// Its reserve gets no heartbeats, and learns of the failure from the site's neighbours.
 #[test]
 fn a_substation_controller_that_fails_with_both_its_standbys_goes_to_its_reserve() {
