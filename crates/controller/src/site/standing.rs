@@ -35,8 +35,6 @@ const TICKS_PER_CALL: u64 = 5;
 pub struct Touch {
     in_touch: usize,
     neighbours: usize,
-    /// They are all held by this host, and it has lost every neighbour that is not.
-    is_own_word: bool,
 }
 
 impl Touch {
@@ -52,10 +50,10 @@ impl Touch {
         let (mut others, mut anchors, mut anchors_here) = (Touch::default(), Touch::default(), Touch::default());
         let (me, is_hub) = (out.me, is_hub(slice));
         for node in nodes {
-            node.touch(out, |site, is_in_touch, is_here| {
+            node.touch(out, |site, is_in_touch, holder| {
                 // A host that is cut off still hears the sites that it holds, which says nothing of its links.
                 let touch = match is_anchor(site, slice) {
-                    true if is_in_touch && is_here => &mut anchors_here,
+                    true if is_in_touch && holder == Some(me) => &mut anchors_here,
                     true => &mut anchors,
                     false if is_in_touch && is_hub && site == me.home_site() => return,
                     false => &mut others,
@@ -64,13 +62,25 @@ impl Touch {
                 touch.neighbours += 1;
             });
         }
-        anchors_here.is_own_word = others.neighbours > 0 && others.in_touch == 0;
         [anchors, anchors_here].into_iter().find(|touch| touch.neighbours > 0).unwrap_or(others)
     }
 
     pub fn is_enough(self) -> bool {
         self.in_touch * 2 >= self.neighbours
     }
+}
+
+/// Whether the site has neighbours on other controllers, and is not known to be in touch with any of them. New parts are
+/// slow to miss a neighbour, and one that is held here is heard even if this host is cut off.
+fn has_only_its_own_word(nodes: &[Node], out: &mut Outside) -> bool {
+    let (me, mut is_needed, mut is_given) = (out.me, false, false);
+    for node in nodes {
+        node.touch(out, |_, is_in_touch, holder| {
+            is_needed |= holder != Some(me);
+            is_given |= is_in_touch && holder.is_some_and(|holder| holder != me);
+        });
+    }
+    is_needed && !is_given
 }
 
 /// Whether the site follows that neighbour. If it follows any, no others count.
@@ -108,7 +118,7 @@ pub struct Standing {
     /// When it began to ask whether anyone hears it.
     calling_since: Option<Instant>,
     asking_keepers_since: Option<Instant>,
-    /// Since when it has been in touch only with sites that it holds itself.
+    /// Since when it has had only its own word for being in touch.
     own_word_since: Option<Instant>,
 }
 
@@ -119,34 +129,27 @@ impl Standing {
     }
 
     pub fn review(&mut self, nodes: &[Node], slice: &Slice, out: &mut Outside) -> u8 {
-        let touch @ Touch { in_touch, neighbours, is_own_word } = Touch::of(nodes, slice, out);
+        let touch = Touch::of(nodes, slice, out);
         let seems_in_touch = touch.is_enough() || self.keeps_a_tree_whole(nodes, slice, out);
         if touch.is_enough() {
             self.asking_keepers_since = None;
         }
-        if seems_in_touch {
-            self.last_in_touch = out.now;
+        if !seems_in_touch {
+            self.own_word_since = None;
+            return if self.call(slice, out) || touch.in_touch > 0 { APART } else { ALONE };
         }
-        // A standby may have been cut off by what felled the holder, and its new parts are slow to miss their neighbours.
-        let is_untried = neighbours > 0 && !is_home(slice, out) && out.now - self.held_since < SUSPICION;
-        // An anchor that is held here is heard even if this host is cut off. Only a fresh answer shows that it is not.
-        if is_own_word && self.own_word_since.is_none() {
-            self.calling_since = None;
-        }
-        self.own_word_since = is_own_word.then(|| self.own_word_since.unwrap_or(out.now));
-        if seems_in_touch && !is_untried && !is_own_word {
+        self.last_in_touch = out.now;
+        // A home that has just started may have no connections yet, and nor may its standbys.
+        let is_starting = is_home(slice, out) && out.now - self.held_since < SUSPICION;
+        if is_starting || !has_only_its_own_word(nodes, out) {
+            self.own_word_since = None;
             self.calling_since.take_if(|since| out.now - *since > CALL_LIFE);
             return IN_TOUCH;
         }
-        let is_heard = self.call(slice, out);
-        if seems_in_touch {
-            let (since, slowest) = (self.own_word_since.unwrap_or(self.held_since), slowest_round_trip(slice, out));
-            if is_heard || !out.due(since + slowest * 2) { IN_TOUCH } else { ALONE }
-        } else if is_heard || in_touch > 0 {
-            APART
-        } else {
-            ALONE
-        }
+        // Only a fresh answer will do.
+        self.calling_since.take_if(|_| self.own_word_since.is_none());
+        let since = *self.own_word_since.get_or_insert(out.now);
+        if self.call(slice, out) || !out.due(since + slowest_round_trip(slice, out) * 2) { IN_TOUCH } else { ALONE }
     }
 
     /// A pole need not ask which side it is on: if it is the wrong one its head goes, and the tree is no longer whole.

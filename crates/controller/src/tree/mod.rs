@@ -157,11 +157,11 @@ impl Node {
         Demand { children: self.children.len(), may_ease }
     }
 
-    /// Tells `count` of each neighbour, whether it is in touch, and whether it is held by this controller.
-    pub fn touch(&self, out: &mut Outside, mut count: impl FnMut(SiteId, bool, bool)) {
-        let me = out.me;
-        let mut tell =
-            |neighbour: &Neighbour, is_in_touch| count(neighbour.site, is_in_touch, neighbour.is_held_by(me));
+    /// Tells `count` of each neighbour, whether it is in touch, and who last spoke for it.
+    pub fn touch(&self, out: &mut Outside, mut count: impl FnMut(SiteId, bool, Option<ControllerId>)) {
+        let mut tell = |neighbour: &Neighbour, is_in_touch| {
+            count(neighbour.site, is_in_touch, neighbour.holder.map(|(holder, _)| holder.controller));
+        };
         self.parent.iter().for_each(|uplink| tell(&uplink.parent, uplink.is_in_touch(out)));
         self.children.iter().for_each(|downlink| tell(&downlink.child, downlink.is_in_touch(out)));
     }
