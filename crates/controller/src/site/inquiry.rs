@@ -7,6 +7,7 @@ use std::time::Duration;
 use poletop_device::Holder;
 use poletop_plan::{ControllerId, SiteId, Slice};
 
+use super::RESERVE;
 use super::standing::{ALONE, IN_TOUCH, follows_any, is_anchor, stands_still};
 use crate::Instant;
 use crate::devices::{Devices, is_alive};
@@ -169,10 +170,11 @@ impl Inquiry {
             Ordering::Equal => holder.standing == ALONE || canvass.finds_staying(slice) && !stands_still(slice),
             Ordering::Less => canvass.has_anchor(slice),
         };
-        // Its own sites answer a host that is cut off alone, and would make it seem the side that all should come to. But
-        // the site's other hosts may all have failed, so against a holder that admits trouble a neighbour's will do.
+        // Its own sites answer a host that is cut off alone, and would make it seem the side that all should come to.
+        // But all of a reserve's fellows may have failed, so against a holder that admits trouble a neighbour will do.
+        let is_needed_reserve = slice.label.hosts.get(RESERVE) == Some(&out.me) && holder.standing != IN_TOUCH;
         let has_company = canvass.has_reached(&others(slice, out.me).collect::<Vec<_>>(), out)
-            || holder.standing != IN_TOUCH && sample(slice).any(|hosts| canvass.has_reached(hosts, out));
+            || is_needed_reserve && sample(slice).any(|hosts| canvass.has_reached(hosts, out));
         has_company && (finds_holders && has_reason || has_waited)
     }
 
