@@ -77,6 +77,9 @@ fn trace(feeder: &Row, root: &Row, buses: &Rows, branches: &FxHashMap<&str, Vec<
     if base_kv <= 0.0 {
         return Err(feeder.refuse(1, "this must be above 0"));
     }
+    if !(0.0..=2.0).contains(&source_pu) {
+        return Err(feeder.refuse(2, "this is a share of `base_kv`, such as 1.02"));
+    }
     let mut wired = Vec::new();
     let mut reached = VecDeque::from([(root, 0, Complex64::ZERO)]);
     while let Some((bus, parent, line_ohm)) = reached.pop_front() {

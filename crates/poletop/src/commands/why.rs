@@ -105,6 +105,6 @@ fn reading(Reading { input, device, site, values: named, age_ms }: &Reading) -> 
 }
 
 fn missing(Missing { input, device, site, site_silent }: &Missing) -> String {
-    let cause = if *site_silent { "whose whole site is silent:" } else { "which is silent at its site," };
+    let cause = if *site_silent { "whose whole site is silent:" } else { "which sends no such reading to its site," };
     format!("{input} of {device}, {cause} {site}")
 }
