@@ -30,6 +30,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The second after a deploy](deploy-burst.md)
 - [The gateway: late writes, and the cost of leases](gateway.md)
 - [The transport between controllers](transport.md)
+- [A dial that finished late](late-dial.md)
 - [Stock inverters](sunspec.md)
 - [ARM boards, under QEMU](arm.md)
 

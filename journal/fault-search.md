@@ -116,8 +116,11 @@ The changes for [held-back packets](held-back-packets.md) and [deploys](deploy-b
   and nobody founds an era while there is a leader. Saves waited so long that no lull was left to check. The times came in steps of 5 s, so we first suspected the client's retries.
   A leader now steps down as soon as a majority of its seats have been heard as other incarnations. In 400 draws the last save came 1 to 3 s after the last fault, where it had mostly taken 11 and up to 16.
 
-The simulator's disk then had to learn that copies of slices are written late. With that (`ca20edf`), seeds 0 to 19,999 pass, and **25047 fails, and is not fixed.** It is of 9358's kind: harsh links, and a power cut to all just after a deploy.
-A pole that had not yet heard the root took the root's site on a guess, and one device was right 0.55 s too late.
+The simulator's disk then had to learn that copies of slices are written late. With that (`ca20edf`), seeds 0 to 19,999 pass, and 25047 failed: on harsh links, after a power cut to all just after a deploy, one device was right 0.55 s too late.
+
+**We first blamed a pole that had taken a site on a guess.** That did no harm. Printing every message showed that a child's site and its parent's had gone home within 0.3 s of each other. Each home had checked that it reached the other
+site's *present* holder, but the two had no connection to each other yet. On slow links a home now also waits, for 10 s at most, until it has a session with each neighbour's home.
+With that, seeds 0 to 39,999 passed.
 
 ## The busiest controller
 

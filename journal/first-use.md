@@ -101,11 +101,10 @@ A wrong guess: that a rule which no site fires has no instances. The first versi
 
 Left as they are:
 
-- An input that no device has, and that is like no earlier name, deploys with no warning. `why` then calls it "silent", as it
-  would a dead sensor.
-- Straight after a `put`, `watch limit` gave the new revision in its title, with the old setpoint.
+- An input that no device has, and that is like no earlier name, deploys with no warning. `why` cannot tell it from a dead sensor.
+- Straight after a `put`, `watch limit` gave the new revision in its title, with the old setpoint. The title is the keepers' revision, and the guide now says so.
 - Once, 3 s after a deploy that renamed the output, `status` showed a site rehomed, with no fault. The cause was not looked for.
-- The plant accepts a `source_pu` of 102. A grid with no inverters reports that "some devices" had no setpoint.
+- A grid with no inverters reports that "some devices" had no setpoint.
 
 ## What had never been run
 

@@ -145,3 +145,32 @@ If any does, nothing changes, so in a split a site still stays with its anchor.
 
 That is still about a second, so a reaction that begins early in the gap can miss the deadline. From the code, a standby that cannot find the anchor's holder waits 600 ms more (`NEIGHBOURS_TAKEOVER`).
 We left that alone, since it keeps the two sides of a split from swapping sites. With it, seeds 0 to 19,999 of the search pass, and the fifth check's four real runs had no late reaction.
+
+## The slowest reactions had one cause
+
+A report now names its slowest episode, so we could read the log around it. We simulated `faults-neighbours --seconds 40` at full size on seeds 1001 to 1031. The slowest were 859, 856, 799 and 724 ms, and in all four
+a standby that was itself cut off, but still reached the devices, had taken the dead pole's site. In three, a sound standby had claimed it in the same moment and lost. It then gave the winner 450 ms to send a heartbeat, though a new holder sends one at once.
+It now allows half a round trip and 50 ms.
+
+We did not make a standby prove that it is in touch before it claims. That would add a round trip to every takeover, to spare a few.
+
+To see rarer cases sooner we used small grids (`--controllers 100 --inverters 1200 --feeders 50 --largest 80`, 60 s) with `SHARE` raised in `benches/scenarios/storms.py`. That showed two more.
+
+- **A reserve that was alive never took over.** With a pole and its partner cut off and their head dead, in an area with two substation controllers, none of the site's other hosts could answer it. So it took itself to be the one that was alone.
+- **A holder that said it reached nobody was still given 600 ms,** in case a neighbour was being taken over.
+
+Now a holder that has been alone for two round trips may be replaced by a host that hears anybody, and a reserve may count a neighbour's host as company.
+
+| the slowest reactions, ms | 20% of the controllers, as neighbours, 124 seeds | 6%, scattered, 310 seeds |
+| --- | --- | --- |
+| before | 898, 897, 838, 701 | not run |
+| a winner's heartbeat is due at once | 693, 672, 670, 661 | three never, then 913, 767, 710 |
+| and a holder that is alone is replaced (`778ad5f`) | 705, 682, 678, 675 | one never, then 704, 648, 628 |
+
+In the one that is left, all four hosts of a site had failed. A second seed has a fail-safe in all of these builds, which we did not trace. What remains is mostly a second standby, which hears a heartbeat only every 400 ms.
+
+**Two tries that failed.** We first let *any* host count a neighbour's host as company (`a39dfb7`).
+
+1. `a_reserve_starts_its_stand_in_once…` failed: two sites changed sides every 250 ms. A new holder pinged only the site's other hosts, and so called itself alone while its tree was answering it. Two special cases in `site/standing.rs`
+   (a new holder; a holder of its own anchor) were really one: a holder must ping if no *other controller's* word shows it to be in touch. With that one rule each site moved once.
+2. Then the third check's split 193 reached an untouched feeder: two poles that were cut off together took a third's site. So only the reserve has the wider rule. The same nine of those 400 seeds miss the deadline as before.

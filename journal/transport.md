@@ -50,7 +50,7 @@ transfer). Harsh links could carry 200 kB in 6.3 s, so there is room left there.
 
 Either end dials when it has something to send. The newest connection is the one sent on, so a restarted peer is
 believed at once. The one before stays until it idles out, since after simultaneous dials the peer may be using it. The
-end with the higher id follows the other, so both settle on one and nothing is closed under anybody.
+end with the higher id follows the other, so both settle on one and nothing is closed under anybody. [That had a flaw](late-dial.md).
 
 | after | frames flow, or all are connected, in |
 | --- | --- |

@@ -32,3 +32,10 @@ On 1,000 controllers that gives 1,528 ms: late on harsh links, but computed.
 
 They depend on the grid alone, so no program or fact moves one. [rehoming.md](rehoming.md) says how they are chosen.
 Adding a controller to an area deals its pairs again, which changes that area's slices but no standby elsewhere.
+
+## A branch that was one site too large
+
+One benchmark grid (seed 992) gave `backstop.rules` eight hops, with a pole at 428 frames a second. We had put that down to the grid. It was a bug.
+
+A branch could hold 65 sites: a head and 64 children. But a branch that borrows a relay has all 65 as children, so they went into one branch again, which borrowed the next relay, until the area had none left and a pole headed it.
+A branch now holds 64. On seeds 900 to 1099 with a cap, `explain` gave 8 or 10 hops and a pole as the busiest on 13 grids. It now gives four hops and a substation controller on all 200, at 361 frames a second at most.
