@@ -171,10 +171,11 @@ impl Inquiry {
             Ordering::Less => canvass.has_anchor(slice),
         };
         // Its own sites answer a host that is cut off alone, and would make it seem the side that all should come to.
-        // But all of a reserve's fellows may have failed, so against a holder that admits trouble a neighbour will do.
-        let is_needed_reserve = slice.label.hosts.get(RESERVE) == Some(&out.me) && holder.standing != IN_TOUCH;
-        let has_company = canvass.has_reached(&others(slice, out.me).collect::<Vec<_>>(), out)
-            || is_needed_reserve && sample(slice).any(|hosts| canvass.has_reached(hosts, out));
+        let has_reached = |peer| canvass.has_reached(&[peer], out);
+        let has_company = match holder.standing {
+            IN_TOUCH => others(slice, out.me).any(has_reached),
+            _ => company(slice, out.me).any(has_reached),
+        };
         has_company && (finds_holders && has_reason || has_waited)
     }
 
@@ -292,4 +293,11 @@ pub fn slowest_round_trip(slice: &Slice, out: &Outside) -> Duration {
 /// The site's other hosts, and its depots.
 pub fn others(slice: &Slice, me: ControllerId) -> impl Iterator<Item = ControllerId> {
     slice.label.hosts.iter().chain(&slice.label.depots).copied().filter(move |&peer| peer != me)
+}
+
+/// Those whose answer shows a host that it is not alone. A reserve is needed only when the others have failed, so for it the
+/// neighbours' hosts count too. For a pole they would let any two that are cut off together take a site.
+pub fn company(slice: &Slice, me: ControllerId) -> impl Iterator<Item = ControllerId> {
+    let is_reserve = slice.label.hosts.get(RESERVE) == Some(&me);
+    others(slice, me).chain(sample(slice).flatten().copied().filter(move |&peer| is_reserve && peer != me))
 }

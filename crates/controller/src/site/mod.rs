@@ -188,8 +188,8 @@ impl Site {
     fn give_way(&mut self, out: &mut Outside) {
         let Role::Holder(holding) = &self.role else { return };
         // A standby that hands the site back has not failed, and must be ready if the home fails again at once.
-        let has_failed =
-            self.slice.label.hosts.first() == Some(&out.me) || !Touch::of(&holding.nodes, &self.slice, out).is_enough();
+        let was_out_of_touch = !Touch::of(&holding.nodes, &self.slice, out).is_enough();
+        let has_failed = self.slice.label.hosts.first() == Some(&out.me) || was_out_of_touch;
         self.settle = match out.now - holding.since < self.settle * 2 {
             _ if !has_failed => Duration::ZERO,
             true => (self.settle * 2).min(LONGEST_SETTLE),
@@ -197,7 +197,9 @@ impl Site {
         };
         out.notice(format!("giving up site {} to epoch {}", self.slice.name(), self.highest_epoch.0));
         let round_trip = inquiry::slowest_round_trip(&self.slice, out);
-        self.let_go(Standby::behind_a_holder(out.now, out.now + self.settle, round_trip), out);
+        let mut standby = Standby::behind_a_holder(out.now, out.now + self.settle, round_trip);
+        standby.was_out_of_touch = was_out_of_touch;
+        self.let_go(standby, out);
         self.rewire(out);
     }
 

@@ -45,6 +45,8 @@ pub struct Standby {
     inquiries: Inquiries,
     /// How much longer a live holder is given to be heard. It grows with the share of heartbeats that come late.
     doubt: Duration,
+    /// It was out of touch itself when it gave the site up, and has not since heard a holder that was well for long.
+    pub was_out_of_touch: bool,
     /// It is a reserve that is not on watch.
     is_resting: bool,
 }
@@ -120,6 +122,7 @@ impl Standby {
             settled_at,
             inquiries: Inquiries::default(),
             doubt: Duration::ZERO,
+            was_out_of_touch: false,
             is_resting: false,
         }
     }
@@ -142,6 +145,7 @@ impl Standby {
         }
         (self.heard, self.witnessed) = (Some((from, now)), None);
         self.is_holder_stranded = health == Health::Stranded;
+        self.was_out_of_touch &= health != Health::Well || now - self.unbroken_since < SETTLE;
         if health != Health::Blind {
             // A late one may have been held back, and sent before a cut. Only the next shows that it was not.
             self.heard_well = Some(if self.is_holder_near { due.clamp(now - self.overdue_after, now) } else { now });
@@ -277,7 +281,9 @@ impl Standby {
         // The asking starts before the holder admits anything: it may end the silence, and if not the answers are ready.
         let should_ask = may_move && (is_in_doubt || is_long_silent) && out.due(inquiry.began + self.doubt / 2);
         let would_do_better = should_ask && inquiry.would_do_better(holder, slice, out);
-        would_do_better && out.due(inquiry.began + self.doubt) && is_in_doubt
+        // If neither can reach the tree, they must not take turns at hoping to.
+        let has_grounds = would_do_better && (!self.was_out_of_touch || inquiry.finds(Share::Half, slice, out));
+        has_grounds && out.due(inquiry.began + self.doubt) && is_in_doubt
     }
 
     fn has_no_rival(&self) -> bool {

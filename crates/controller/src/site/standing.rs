@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use poletop_plan::{SiteId, Slice};
 
-use super::inquiry::{others, slowest_round_trip};
+use super::inquiry::{company, slowest_round_trip};
 use crate::Instant;
 use crate::outside::Outside;
 use crate::time::Stamp;
@@ -175,13 +175,13 @@ impl Standing {
         reached * 3 > slice.keepers.len() || !out.due(began + slowest + LATE)
     }
 
-    /// Whether any of the site's other hosts or depots has answered.
+    /// Whether any of its company has answered.
     fn call(&mut self, slice: &Slice, out: &mut Outside) -> bool {
         let is_due = self.calling_since.is_none() || out.tick.is_some_and(|tick| tick.is_multiple_of(TICKS_PER_CALL));
         let since = *self.calling_since.get_or_insert(out.now);
-        let is_heard = others(slice, out.me).any(|peer| out.peers.has_answered(peer, since));
+        let is_heard = company(slice, out.me).any(|peer| out.peers.has_answered(peer, since));
         if is_due && !is_heard {
-            for peer in others(slice, out.me) {
+            for peer in company(slice, out.me) {
                 out.send(peer, Message::Ping(Stamp::of(out.now)));
             }
         }

@@ -120,3 +120,26 @@ fn a_reserve_starts_its_stand_in_once_for_the_whole_of_a_cut() {
         assert_eq!(log.matches(&format!("{}: standing in for site p4", hosts[3])).count(), 1, "seed {seed}");
     }
 }
+
+/// In three to seven parts, so that many a site has no side on which its tree is whole.
+#[test]
+fn hosts_that_can_do_no_better_do_not_take_turns() {
+    for seed in [11, 76, 87] {
+        let mut stage =
+            if seed % 2 == 0 { Stage::village("curtail", 44.0) } else { Stage::example_village("curtail", 44.0) };
+        stage.0.seed = seed;
+        let (roster, mut random) = (Roster::of(&stage.0.grid), fastrand::Rng::with_seed(seed));
+        let mut parts = vec![Vec::new(); 3 + seed as usize % 5];
+        for member in &roster.0 {
+            let part = random.usize(..parts.len());
+            parts[part].push(&member.name);
+        }
+        let cut_off = parts.iter().filter(|part| !part.is_empty());
+        let (_, log) = cut_off.fold(stage, |stage, part| stage.fault(3.0, CUT, named(part), 40.0)).play_and_log();
+        for member in &roster.0 {
+            // Enough for each of its hosts to try, and for the way home.
+            let moves = log.matches(&format!("giving up site {} ", member.name)).count();
+            assert!(moves <= 5, "seed {seed}: site {} moved {moves} times", member.name);
+        }
+    }
+}
