@@ -136,3 +136,8 @@ fn a_leader_whose_majority_has_restarted_does_not_hold_up_a_founding() {
 fn two_sites_do_not_go_home_to_boards_that_have_yet_to_connect() {
     pass(&[25047]);
 }
+
+#[test]
+fn a_parent_that_has_moved_finds_its_children_with_resends_to_spend() {
+    pass(&[23830]);
+}

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use poletop_engine::Rows;
+use poletop_plan::ControllerId;
 
 use super::neighbour::{Neighbour, Verdict};
 use super::pacing::{AnswerTime, Bucket};
@@ -20,6 +21,7 @@ pub struct Uplink {
     pub urgent_frames: Bucket,
     /// When the parent last answered; at first, when the part started.
     pub answered: Instant,
+    answerer: Option<ControllerId>,
     /// When it last showed that it hears us. A parent that does not may still send news for an old choice.
     confirmed: Instant,
     /// Its latest answer was young, and asked for fewer frames.
@@ -55,7 +57,7 @@ pub struct Outgoing {
 }
 
 impl Outgoing {
-    pub fn frame(&self, channel: Channel, to: poletop_plan::ControllerId, out: &Outside) -> Frame {
+    pub fn frame(&self, channel: Channel, to: ControllerId, out: &Outside) -> Frame {
         let (epoch, number, mut flags) = (self.authority.epoch, self.number, self.flags);
         flags.set(Flags::STAND_IN, !self.authority.is_holder);
         Frame { channel, epoch, number, flags, oldest: out.peers.stamp(to, self.oldest), rows: self.rows.bytes.clone() }
@@ -69,6 +71,7 @@ impl Uplink {
             channel,
             urgent_frames: Bucket::for_urgent_frames(),
             answered: now,
+            answerer: None,
             confirmed: now,
             is_asked_to_ease: false,
             latest: None,
@@ -168,8 +171,9 @@ impl Uplink {
             return false;
         }
         self.parent.take(sender, frame.authority(), out);
-        // The budget went on a parent that was away. The next burst of loss must not find it empty.
-        if out.now - self.answered > LEASE {
+        // The budget went on a parent that was away, or on the move. The next burst of loss must not find it empty.
+        let has_moved = self.answerer.replace(sender.controller).is_some_and(|last| last != sender.controller);
+        if out.now - self.answered > LEASE || has_moved && !self.parent.is_near(out) {
             self.resends = Bucket::for_resends();
         }
         (self.answered, self.resent) = (out.now, 0);
@@ -204,7 +208,7 @@ impl Uplink {
     }
 
     /// It has the frame, and will answer when it can.
-    pub fn hear_not_ready(&mut self, from: poletop_plan::ControllerId, out: &mut Outside) {
+    pub fn hear_not_ready(&mut self, from: ControllerId, out: &mut Outside) {
         if self.parent.may_speak(from, out) {
             (self.parent.heard, self.confirmed) = (out.now, out.now);
             self.unanswered.clear();
