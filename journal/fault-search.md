@@ -122,6 +122,11 @@ The simulator's disk then had to learn that copies of slices are written late. W
 site's *present* holder, but the two had no connection to each other yet. On slow links a home now also waits, for 10 s at most, until it has a session with each neighbour's home.
 With that, seeds 0 to 39,999 passed.
 
+Later changes shifted the timing, and **23830** failed on `52f1e90`, by a fraction of a second on harsh links. It is 6528 again: a root went home, its child spent its resends on finding it, and then met a burst of loss.
+On slow links the budget now also comes back when the parent has moved.
+
+Each shift in timing has turned up about one such seed in 40,000, so on harsh links promise 1 holds with that sort of probability, and not absolutely. The tests of these two seeds are weak for the same reason: 25047 now passes without its fix.
+
 ## The busiest controller
 
 The 493 frames a second at 24,000 controllers cannot be keepers answering depots: polls are not counted as frames. `poletop explain`

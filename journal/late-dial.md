@@ -45,4 +45,7 @@ We thought of keeping the dial and sending on it only once the peer had confirme
 The same measure after restarts, cuts and one-way cuts, and over 250 s so as to cross QUIC's first change of keys, on four kinds of link, 3,000 pairs each; and 78,000 pairs on harsh links with bursts of frames and a stream.
 Every tail fell off as loss alone would have it. Those experiments were not kept. A *first* connection on harsh links still takes over 3.9 s once in a thousand.
 
+We had also wondered if this was behind a reaction of 1,110 ms in `faults-neighbours` (seed 1001) and 37 violations in `harsh` (seed 1002), neither with a record. The old code did not repeat either, in three runs and four,
+so we do not know. In simulation, loss alone gave one fail-safe of over a second in 26 runs of `harsh`, which is too rare to explain the violations. A benchmark run that goes wrong now keeps its record, and names the check.
+
 The record fits this cause, but has no packets in it, so it is not proof that this run met it.

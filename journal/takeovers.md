@@ -174,3 +174,9 @@ In the one that is left, all four hosts of a site had failed. A second seed has 
 1. `a_reserve_starts_its_stand_in_once…` failed: two sites changed sides every 250 ms. A new holder pinged only the site's other hosts, and so called itself alone while its tree was answering it. Two special cases in `site/standing.rs`
    (a new holder; a holder of its own anchor) were really one: a holder must ping if no *other controller's* word shows it to be in touch. With that one rule each site moved once.
 2. Then the third check's split 193 reached an untouched feeder: two poles that were cut off together took a third's site. So only the reserve has the wider rule. The same nine of those 400 seeds miss the deadline as before.
+
+**And a third, which a reviewer found.** In 100 splits into three to seven parts, some sites moved ten times in 40 s, held back only by the growing wait. Where no side has the tree, each host in turn took the site
+in the hope that its neighbours would follow. A host that has failed with a site must now find their holders first. Runs in which a site moved five times or more fell from nine to two, and the most moves from ten to six.
+Fail-safes in the 100 were 2,991 before all these changes and are 1,965, though two of the seeds have more.
+
+At full size, the slowest reactions of seeds 1001 to 1031 are now 703, 682, 662 and 618 ms (`52f1e90`). No test fails without the shorter wait for a winner's heartbeat: it is a matter of speed, and the contest is too rare to stage.

@@ -266,3 +266,15 @@ The three softer ways were fixed in `ca20edf`, which has not been reviewed. Nor 
 
 It fails on `ab3ee58` and `ca20edf`, with a reaction of 1.9 s, and the check is unchanged. By the record, the over-voltage lasted 250 ms on links that hold packets back. One pole's cut never came before it had ended, and the
 check waits for that pole's next cut, in a later episode. The benchmark's definition counts such episodes apart.
+
+On `52f1e90` that seed passes and `splits:18` fails, at 1,245 ms, in the same way. The reading is over the limit for 200 ms in every 600. The first such moment fell in a head's takeover, the second did not reach one pole, and the check
+waited for the third. It is again unchanged.
+
+## Review of ca20edf, and of the changes up to a529f0b
+
+By someone who wrote none of it, turning each fix off in turn. No test's limit, timing, workload or seed was changed.
+
+- **The simulator's disk is acceptable, not exact.** It is harsher than the daemon, but for one way: a crash just after a deploy keeps the new copy one time in three, where the daemon keeps the old for at least 1 s.
+- **`shared_pole.rs`,** the two tests of the late dial, the tree's and the reserve's all fail without their fixes.
+- **31803's test** fails without its fix, but in one draw of 21. **25047's** does not.
+- The review found that sites [could take turns](takeovers.md#the-slowest-reactions-had-one-cause) in a split of many parts. `hosts_that_can_do_no_better…` is the reviewer's own scenario, on the three seeds that showed it.

@@ -35,7 +35,9 @@ Adding a controller to an area deals its pairs again, which changes that area's 
 
 ## A branch that was one site too large
 
-One benchmark grid (seed 992) gave `backstop.rules` eight hops, with a pole at 428 frames a second. We had put that down to the grid. It was a bug.
+One benchmark grid (seed 992) gave `backstop.rules` eight hops, with a pole at 428 frames a second. We had put that down to the grid. It was a bug, and it broke a promise: eight hops leave a lease so little slack that
+ordinary loss lapses it. That run had 118 violations and kept no record. Of three more on the same code, one had 35, all of `convergence`, from a lapse of 0.1 s in a lull.
 
 A branch could hold 65 sites: a head and 64 children. But a branch that borrows a relay has all 65 as children, so they went into one branch again, which borrowed the next relay, until the area had none left and a pole headed it.
 A branch now holds 64. On seeds 900 to 1099 with a cap, `explain` gave 8 or 10 hops and a pole as the busiest on 13 grids. It now gives four hops and a substation controller on all 200, at 361 frames a second at most.
+The price is that a scope of 4,098 to 4,161 sites is one level deeper.
