@@ -176,7 +176,7 @@ impl Peers {
             }
             match message {
                 Message::Clock(theirs, ours) => session.hear_clock(now, theirs, ours),
-                Message::Pong(stamp) => session.answered = session.answered.max(Some(stamp.before(now))),
+                Message::Pong(stamp) => session.hear_pong(now, stamp.before(now)),
                 Message::Fragment { id, index, count, bytes } => {
                     if let Some(whole) = session.reassembly.add(id, index, count, bytes) {
                         into.push(postcard::from_bytes(&whole).ok()?);

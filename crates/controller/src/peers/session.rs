@@ -23,6 +23,7 @@ pub struct Session {
     clock: Floor,
     clock_sent: Instant,
     clocks_sent: u32,
+    samples: u32,
 }
 
 impl Session {
@@ -36,6 +37,7 @@ impl Session {
             clock: Floor::new(now.0, greeting.clock),
             clock_sent: now,
             clocks_sent: 0,
+            samples: 0,
         }
     }
 
@@ -57,8 +59,22 @@ impl Session {
     /// `ours` lags our clock by the way there and the way back, which measures the round trip with no reply.
     pub fn hear_clock(&mut self, now: Instant, theirs_ms: i64, ours: Stamp) {
         self.clock.observe(now.0, theirs_ms.saturating_mul(1_000));
-        let sample = now - ours.before(now);
+        self.measure(now - ours.before(now));
+    }
+
+    pub fn hear_pong(&mut self, now: Instant, sent: Instant) {
+        self.answered = self.answered.max(Some(sent));
+        // An idle session is seldom measured, and would long keep an estimate from a busy start.
+        if self.round_trip.is_some_and(|known| now - sent < known) {
+            self.measure(now - sent);
+        }
+    }
+
+    fn measure(&mut self, sample: Duration) {
+        self.samples = self.samples.saturating_add(1);
         self.round_trip = Some(match self.round_trip {
+            // The first may all have been held up, by the greeting or by a board that is busy starting.
+            Some(known) if self.samples <= FIRST_CLOCKS => known.min(sample),
             // A pause makes one sample huge, so the estimate falls quickly and rises slowly.
             Some(known) if sample < known => (known + sample) / 2,
             Some(known) => (known * 3 + sample.min(known * 2 + USUAL_ROUND_TRIP)) / 4,
