@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use poletop_device::{Channel, Claimant, Epoch, FromDevice, Holder, InForce, Reading, ToDevice};
 
-use super::{Claim, Devices, Latest, Wiring};
+use super::{Claim, Devices, Latest, Link, Wiring};
 use crate::timing::{QUIET, TICK};
 use crate::{Instant, LinkId};
 
@@ -47,11 +47,10 @@ impl Devices {
         self.epoch = None;
         self.by_channel.clear();
         for device in &mut self.devices {
-            if let Some(channel) = device.claim.withdraw() {
-                self.links[device.link].send(ToDevice::Release { channel });
-            }
+            device.claim.withdraw();
             device.inputs.iter_mut().for_each(|input| input.latest = None);
         }
+        self.links.iter_mut().for_each(Link::release_all);
     }
 
     pub(super) fn claim_the_unclaimed(&mut self, now: Instant) {
@@ -114,7 +113,7 @@ impl Devices {
         mut feed: impl FnMut(usize, usize, &Latest),
     ) -> Event {
         let link = self.by_link_id[&id];
-        self.links[link].heard = now;
+        self.links[link].hear(now, &message);
         // A gateway speaks only for the devices that were claimed through it.
         let device_on =
             |channel: Channel| self.by_channel.get(&channel).copied().filter(|&at| self.devices[at].link == link);
@@ -191,7 +190,8 @@ impl Devices {
         let Claimant { epoch, site, revision } = holder.claimant;
         if site != self.site && (self.devices[device].is_leaving || revision > self.devices[device].revision) {
             self.deny(device, Claim::Ceded)
-        } else if site == self.site && Some(epoch) != self.epoch && is_alive(&holder) {
+        } else if site == self.site && Some(epoch) > self.epoch && is_alive(&holder) {
+            // A lower epoch may be our own: a device that is leaving keeps the claim that it had before the last bid.
             Event::Displaced(epoch)
         } else {
             // Outbidding does not claim a device that is leaving, and a later slice may bring it back.

@@ -1,8 +1,9 @@
 //! One connection to a gateway, and what is known of the gateway's clock.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use poletop_device::{DeviceTime, ToDevice};
+use poletop_device::{Channel, DeviceTime, FromDevice, ToDevice};
 use poletop_plan::DeviceName;
 
 use crate::outside::Outside;
@@ -49,6 +50,9 @@ pub struct Link {
     unanswered_since: Option<Instant>,
     sent: Instant,
     outbox: Vec<ToDevice>,
+    /// Every claim that the gateway may still have open. A device knows only its latest, and one that is forgotten on a
+    /// standby's connection would tell all the site's hosts for ever that it has a live holder.
+    claims: BTreeSet<Channel>,
     /// How many revoked controllers the gateway has been told of on this connection. The list only grows.
     revoked: usize,
     /// As the driver was last told.
@@ -76,15 +80,33 @@ impl Link {
             unanswered_since: None,
             sent: now,
             outbox: Vec::new(),
+            claims: BTreeSet::new(),
             revoked: 0,
             is_prompt: true,
         }
     }
 
     pub fn send(&mut self, message: ToDevice) {
-        if self.is_open {
-            self.outbox.push(message);
+        if !self.is_open {
+            return;
         }
+        match message {
+            ToDevice::Claim { channel, .. } => self.claims.insert(channel),
+            ToDevice::Release { channel } => self.claims.remove(&channel),
+            _ => false,
+        };
+        self.outbox.push(message);
+    }
+
+    pub fn hear(&mut self, now: Instant, message: &FromDevice) {
+        self.heard = now;
+        if let FromDevice::Closed { channel, .. } | FromDevice::Unknown { channel } = message {
+            self.claims.remove(channel);
+        }
+    }
+
+    pub fn release_all(&mut self) {
+        self.outbox.extend(std::mem::take(&mut self.claims).into_iter().map(|channel| ToDevice::Release { channel }));
     }
 
     /// Replies come in order, so the clocks are known before the answer to anything sent after this.

@@ -5,6 +5,8 @@ mod link;
 mod peeks;
 mod setpoints;
 mod survey;
+#[cfg(test)]
+mod tests;
 mod wiring;
 
 use std::sync::Arc;
