@@ -33,8 +33,8 @@ pub struct Peers {
     pub looped: VecDeque<Message>,
     /// When any peer was last heard.
     pub heard_any: Option<Instant>,
-    /// How many round trips in a row, to any peer, have been slow.
-    slow_round_trips: u8,
+    /// Which of the latest round trips, to any peer, were slow. The last is the lowest bit.
+    slow_round_trips: u32,
 }
 
 #[derive(Default)]
@@ -77,9 +77,12 @@ impl Peers {
         self.session(peer).and_then(|session| session.round_trip).unwrap_or(USUAL_ROUND_TRIP)
     }
 
-    /// It shows within a second what each session's own estimate takes several to learn.
+    /// It shows within a second what each session's own estimate takes several to learn. Where packets are held back, two
+    /// slow round trips in a row are common, so each recent spell that ended makes the next need to be longer.
     pub fn have_slowed(&self) -> bool {
-        self.slow_round_trips >= 2
+        let spell = self.slow_round_trips.trailing_ones();
+        let ended = (self.slow_round_trips & !(self.slow_round_trips << 1) & !1).count_ones();
+        spell >= 2 + ended.min(4)
     }
 
     /// Whether a message for the peer would cost no packet of its own.
@@ -172,7 +175,7 @@ impl Peers {
             (session.heard, self.heard_any) = (now, Some(now));
             if let Message::Clock(_, sent) | Message::Pong(sent) = message {
                 let is_slow = now - sent.before(now) >= SLOW_ROUND_TRIP;
-                self.slow_round_trips = if is_slow { self.slow_round_trips.saturating_add(1) } else { 0 };
+                self.slow_round_trips = self.slow_round_trips << 1 | u32::from(is_slow);
             }
             match message {
                 Message::Clock(theirs, ours) => session.hear_clock(now, theirs, ours),
