@@ -50,9 +50,12 @@ impl Keeper {
         self.ledger().seats.can_elect(|seat| !self.is_vacant(seat))
     }
 
-    /// Whether the seat's keeper has been heard as another incarnation.
+    /// Whether the seat's keeper has been heard as another incarnation. While the holder is heard too, that may be an
+    /// earlier one, whose report was held up.
     pub(crate) fn is_vacant(&self, seat: &Seat) -> bool {
-        self.reports().any(|(keeper, report)| keeper == seat.keeper.id() && report.incarnation != seat.holder)
+        let peer = self.peers.get(&seat.keeper.id());
+        !peer.is_some_and(|peer| peer.speaks_as == Some(seat.holder) && self.is_within(peer.active_at, SILENCE / 2))
+            && self.reports().any(|(keeper, report)| keeper == seat.keeper.id() && report.incarnation != seat.holder)
     }
 
     pub(crate) fn report(&self, towards: ControllerId) -> Report {
