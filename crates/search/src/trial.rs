@@ -11,6 +11,10 @@ use crate::subject::Subject;
 /// For a request to be answered, keepers who all lost power having first to find each other; and then to converge.
 const LULL: Duration = Duration::from_secs(20);
 
+/// Seeds from here on have four times the requests and twice the faults in the same few seconds. Some bugs need three
+/// plans to overlap, which the others seldom bring about.
+const FIRST_FRANTIC: u64 = 1_000_000;
+
 pub struct Trial {
     pub scenario: Scenario,
     pub temper: Temper,
@@ -51,7 +55,9 @@ impl Trial {
             Temper::Gentle => add_requests(&mut scenario, &mut subject, dice),
             Temper::Rough => {
                 add_requests(&mut scenario, &mut subject, dice);
-                (0..dice.0.u32(1..9)).for_each(|_| faults.add_any(moment(&scenario, dice), &mut scenario, dice));
+                for _ in 0..dice.0.u32(1..if seed < FIRST_FRANTIC { 9 } else { 18 }) {
+                    faults.add_any(moment(&scenario, dice), &mut scenario, dice);
+                }
             }
         }
         if temper == Temper::Rough && seed % 10 == 9 {
@@ -88,7 +94,8 @@ fn devices(temper: Temper, dice: &mut Dice) -> Devices {
 }
 
 fn add_requests(scenario: &mut Scenario, subject: &mut Subject, dice: &mut Dice) {
-    let mut times: Vec<_> = (0..dice.0.u32(0..7)).map(|_| moment(scenario, dice)).collect();
+    let count = dice.0.u32(0..if scenario.seed < FIRST_FRANTIC { 7 } else { 28 });
+    let mut times: Vec<_> = (0..count).map(|_| moment(scenario, dice)).collect();
     times.sort();
     let mut deployed = scenario.program.clone();
     for at in times {
