@@ -141,3 +141,13 @@ fn two_sites_do_not_go_home_to_boards_that_have_yet_to_connect() {
 fn a_parent_that_has_moved_finds_its_children_with_resends_to_spend() {
     pass(&[23830]);
 }
+
+#[test]
+fn a_controller_that_had_no_work_starts_on_its_first_bus_at_once() {
+    pass(&[1_007_482, 1_008_165]);
+}
+
+#[test]
+fn a_report_that_was_held_up_does_not_depose_a_leader() {
+    pass(&[1_001_525]);
+}

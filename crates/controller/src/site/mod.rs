@@ -64,7 +64,7 @@ impl Site {
         let devices = Devices::new(slice.label.site, routes);
         let (highest_epoch, stand_ins, upcoming, superseded, settle) = Default::default();
         let mut site = Site { slice, devices, role, highest_epoch, stand_ins, upcoming, superseded, settle };
-        site.follow_slice(false, out);
+        site.follow_slice(out);
         site
     }
 
@@ -105,23 +105,24 @@ impl Site {
     }
 
     fn update(&mut self, slice: Slice, out: &mut Outside) {
-        let was_active = !self.slice.parts.is_empty();
         out.notice(format!("site {} has revision {}", slice.name(), slice.label.revision));
         let old = std::mem::replace(&mut self.slice, slice);
         self.stand_ins = StandIns::default();
-        if matches!(&self.role, Role::Standby(standby) if standby.has_heard_a_holder()) {
-            self.superseded.push((old, out.now));
+        if let Role::Standby(standby) = &mut self.role {
+            if old.parts.is_empty() {
+                *standby = Standby::new(out.now, out.now);
+                standby.was_idle = true;
+            } else if standby.has_heard_a_holder() {
+                self.superseded.push((old, out.now));
+            }
         }
-        self.follow_slice(was_active, out);
+        self.follow_slice(out);
     }
 
-    fn follow_slice(&mut self, was_active: bool, out: &mut Outside) {
+    fn follow_slice(&mut self, out: &mut Outside) {
         match &mut self.role {
             Role::Holder(holding) => holding.run(&self.slice, out),
             Role::Standby(standby) => {
-                if !was_active {
-                    *standby = Standby::new(out.now, out.now);
-                }
                 // Only the holder has the old plan, which is needed until the new one is whole.
                 if self.slice.label.hosts.first() == Some(&out.me) {
                     standby.settled_at = standby.settled_at.max(out.now + SETTLE);

@@ -47,6 +47,8 @@ pub struct Standby {
     doubt: Duration,
     /// It was out of touch itself when it gave the site up, and has not since heard a holder that was well for long.
     pub was_out_of_touch: bool,
+    /// The site had nothing to run until the slice that began this watch. Its devices can speak only of their old sites.
+    pub was_idle: bool,
     /// It is a reserve that is not on watch.
     is_resting: bool,
 }
@@ -123,6 +125,7 @@ impl Standby {
             inquiries: Inquiries::default(),
             doubt: Duration::ZERO,
             was_out_of_touch: false,
+            was_idle: false,
             is_resting: false,
         }
     }
@@ -250,12 +253,13 @@ impl Standby {
     /// Whether to take the site from a holder whose heartbeats have stopped, or never came.
     fn should_replace(&self, inquiry: &mut Inquiry, slice: &Slice, devices: &Devices, out: &mut Outside) -> bool {
         let is_our_turn = is_first(slice, out) || self.heard_well.is_some() || out.due(self.since + HOME_FIRST);
+        let has_nobody_to_ask = self.was_idle || !devices.has_witness();
         match inquiry.testimony(out.now) {
             Testimony::Gone | Testimony::Quiet => true,
             Testimony::NeverHeld => is_our_turn,
             Testimony::Alive(holder) => self.should_displace(&holder, inquiry, slice, out),
             // With no device to ask and no sign of another host, the home has nothing to wait for.
-            Testimony::Nothing if is_first(slice, out) && self.has_no_rival() && !devices.has_witness() => true,
+            Testimony::Nothing if is_first(slice, out) && self.has_no_rival() && has_nobody_to_ask => true,
             Testimony::Nothing => {
                 // A device's word is worth waiting for, and a link to it may only just be opening.
                 let began = self.heard.map_or(inquiry.began, |(_, at)| inquiry.began.max(at + SUSPICION));
