@@ -1,6 +1,6 @@
 # The first working version
 
-`602dc94ec65bb5897c8f9d47d8c2d88c05d13211`, tagged `first-working`. Later versions are measured against it:
+`602dc94ec65bb5897c8f9d47d8c2d88c05d13211`, known as `first-working`. Later versions are measured against it:
 `benches/run --with first-working HEAD`.
 
 ## Its first runs at full size

@@ -10,6 +10,8 @@ from analysis.results import PEERS
 from analysis.tools import ROOT, TARGET, nats_server
 
 BUILDS = TARGET / "builds"
+# By hash, since not every copy of the history has its tags.
+NAMED = {"first-working": "602dc94ec65bb5897c8f9d47d8c2d88c05d13211"}
 
 
 class Contender:
@@ -43,6 +45,7 @@ def _build(package, folder=ROOT, target=TARGET):
 
 def build_commit(revision, mend=lambda folder: None):
     """Gives its binary, which is kept. `mend` may change the sources first."""
+    revision = NAMED.get(revision, revision)
     found = subprocess.run(["git", "rev-parse", "--verify", f"{revision}^{{commit}}"], cwd=ROOT, capture_output=True)
     if found.returncode:
         sys.exit(f"{revision} is not a commit, a file, `tree` or a peer")
