@@ -144,7 +144,12 @@ fn a_parent_that_has_moved_finds_its_children_with_resends_to_spend() {
 
 #[test]
 fn a_controller_that_had_no_work_starts_on_its_first_bus_at_once() {
-    pass(&[1_007_482, 1_008_165]);
+    [1_007_482, 1_008_165].into_iter().for_each(|seed| pass_in_draws(seed, 4));
+}
+
+#[test]
+fn a_sensor_that_a_later_revision_took_before_it_was_read_is_not_missing() {
+    [1_056_816, 1_080_453].into_iter().for_each(|seed| pass_in_draws(seed, 8));
 }
 
 #[test]

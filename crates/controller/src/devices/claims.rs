@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use poletop_device::{Channel, Claimant, Epoch, FromDevice, Holder, InForce, Reading, ToDevice};
 
-use super::{Claim, Devices, Latest, Link, Wiring};
+use super::{Claim, Devices, Latest, Link, Port, Wiring};
 use crate::timing::{QUIET, TICK};
 use crate::{Instant, LinkId};
 
@@ -79,10 +79,13 @@ impl Devices {
         asked.into_iter().for_each(|link| self.links[link].ping(now));
     }
 
-    /// Whether every claim that a part needs has been answered, one way or the other.
+    /// Whether every claim that a part needs has been answered, one way or the other. A sensor that a later revision
+    /// took before it was ever read is not missing: that revision is on its way, and the part had better say nothing.
     pub fn has_claimed(&self, wiring: &Wiring) -> bool {
+        let claim = |port: &Port| self.devices[port.device].claim;
         let mut ports = wiring.inputs.iter().chain(&wiring.outputs);
-        ports.all(|port| !matches!(self.devices[port.device].claim, Claim::None | Claim::Asked(_)))
+        ports.all(|port| !matches!(claim(port), Claim::None | Claim::Asked(_)))
+            && wiring.inputs.iter().all(|port| claim(port) != Claim::Ceded || self.latest(*port).is_some())
     }
 
     /// Whether a device could say if the site's holder is alive.
