@@ -154,5 +154,5 @@ fn a_sensor_that_a_later_revision_took_before_it_was_read_is_not_missing() {
 
 #[test]
 fn a_report_that_was_held_up_does_not_depose_a_leader() {
-    pass(&[1_001_525]);
+    pass_in_draws(1_001_525, 10);
 }

@@ -2,6 +2,8 @@
 
 mod fragments;
 mod session;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -77,8 +79,8 @@ impl Peers {
         self.session(peer).and_then(|session| session.round_trip).unwrap_or(USUAL_ROUND_TRIP)
     }
 
-    /// It shows within a second what each session's own estimate takes several to learn. Where packets are held back, two
-    /// slow round trips in a row are common, so each recent spell that ended makes the next need to be longer.
+    /// It shows sooner what each session's own estimate takes seconds to learn. Where packets are held back, two slow
+    /// round trips in a row are common. So for each recent spell that ended, however short, the next must be longer.
     pub fn have_slowed(&self) -> bool {
         let spell = self.slow_round_trips.trailing_ones();
         let ended = (self.slow_round_trips & !(self.slow_round_trips << 1) & !1).count_ones();
