@@ -48,6 +48,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The checks: believe the plant, and make the traces prove themselves](checks.md)
 - [The simulator](simulator.md)
 - [The fault search, and what it found](fault-search.md)
+- [A site that nobody held, for ever; and frantic seeds](forgotten-claim.md)
 - [Planted bugs](planted-bugs.md)
 - [A model of site ownership and the device link](site-model.md)
 - [Fuzzing the remaining decoders](fuzzing.md)

@@ -52,3 +52,25 @@ cut off together: the takeover took 640 ms, and one child the rest.
 
 These links also keep the busiest board over 400 frames a second: 425 to 470 in three simulations of `reordered-churn` at full size, against 392 to 467 before. On a grid of 200, a third of its
 frames are heartbeats in packets of their own. Letting a crowded parent's children keep their slow tick through a late answer, or skip a resend, changed it by under 5%, and neither was kept.
+
+## Again: the estimates themselves
+
+The [fifth check](../checks/independent/fifth/result.md#on-1d95ec0) then had a reaction of 1,156 ms and a takeover of 1.7 s, both half a second after the start. The first round trips of a session had been
+measured while 1,000 processes were starting, and every wait that rests on them was long.
+
+- **R:** of a session's first five samples the least counts, and any quick answer to a ping lowers the estimate. In that first storm, played four times each on real processes, takeovers of over 1 s fell from 5 to 1 in 44. The worst was still 1.3 s.
+
+R made `a_pole_that_is_cut_off_while_packets_are_held_back` fail, at 1.00 s. We nearly reverted it as bad luck, but printed the messages first. The holder had believed an answer that was 340 ms old, because
+A, B, Q and T were *off*: two held-back packets in a row had looked like links that had gone slow. With one packet in four held back each way, that happens often.
+
+- **S:** each recent slow spell that ended makes the next need one more slow round trip, up to six.
+
+| seeds 2001 to 2320 and 3001 to 4280; 14,600 episodes | over 1 s | worst, ms | other sites moved | busiest, frames/s |
+| --- | --- | --- | --- | --- |
+| neither (`1d95ec0`) | 13 | 1,229 | 1,017 | 243 |
+| R (`e7e32f8`) | 6 | 1,117 | 1,588 | 249 |
+| S | 8 | 1,093 | 534 | 245 |
+| **both** (`cdbe16e`) | 3 | 1,042 | 1,403 | 251 |
+
+The first 320 seeds alone gave 0, 2, 4 and 0, in the opposite order, so the counts are rough. We kept both, since only R helps a real start. It costs false takeovers, which cost time and no more.
+Those were already four times as common in the first row as in the table above, and we have not found which change did that.
