@@ -44,4 +44,4 @@ The first two gave a needless fail-safe, and broke no promise. The second fix ha
   about one program a second, and some 25 requests outlasted the lull.
 - **1028688 and 1033508 miss promise 1,** by under a second, on harsh links, after a power cut to all keepers just after a save. That is the limit that 9358 showed.
 
-No other check failed, in 1.4 million cases of convergence, 34 million of age, 27 million of order and 539,000 saves. Seeds 0 to 19,999 all pass.
+No other check failed, in 1.4 million cases of convergence, 34 million of age, 27 million of order and 539,000 saves. Seeds 0 to 59,999 all pass.
