@@ -72,5 +72,5 @@ A, B, Q and T were *off*: two held-back packets in a row had looked like links t
 | S | 8 | 1,093 | 534 | 245 |
 | **both** (`cdbe16e`) | 3 | 1,042 | 1,403 | 251 |
 
-The first 320 seeds alone gave 0, 2, 4 and 0, in the opposite order, so the counts are rough. We kept both, since only R helps a real start. It costs false takeovers, which cost time and no more.
+The first 320 seeds alone gave 0, 2, 4 and 0 for these rows, so the counts are rough. We kept both, since only R helps a real start. It costs false takeovers, which cost time and no more.
 Those were already four times as common in the first row as in the table above, and we have not found which change did that.
