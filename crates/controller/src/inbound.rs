@@ -6,7 +6,7 @@ use poletop_plan::ControllerId;
 use crate::peers::Received;
 use crate::site::Site;
 use crate::timing::USELESS_ROUND_TRIP;
-use crate::wire::{Health, Message};
+use crate::wire::{Flags, Health, Message};
 use crate::{Controller, Instant, LinkId, Remote};
 
 impl Controller {
@@ -102,6 +102,11 @@ impl Controller {
             Message::Up(ref frame) => {
                 let mut parts = self.sites.iter().flat_map(|site| &site.slice.parts);
                 out.behind |= !parts.any(|part| part.plan == frame.channel.plan);
+                if !frame.flags.contains(Flags::UNANSWERED)
+                    && self.sites.iter().any(|site| site.has_just_left(frame.channel.plan, out.now))
+                {
+                    out.send(controller, Message::ParentMoved(frame.channel));
+                }
             }
             _ => {}
         }

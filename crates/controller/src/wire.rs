@@ -96,6 +96,8 @@ pub enum Message {
     Missed(SiteId, PlanName, MissedBy),
     /// The commonest `Heartbeat` in short: for the sender's own site, and well.
     Pulse(Epoch, Hundredths),
+    /// Answers `Up`: the sender has given the site up, so the child need not wait to miss it.
+    ParentMoved(Channel),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -61,7 +61,7 @@ impl Site {
             }
         }
         if let Role::Standby(standby) = &mut self.role {
-            standby.hear_heartbeat(from, health, next_in, out);
+            standby.hear_heartbeat(from, epoch, health, next_in, out);
             self.stand_ins.hear_holder();
             self.note_holder(from, out);
         }

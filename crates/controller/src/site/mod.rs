@@ -14,7 +14,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_device::{Epoch, FromDevice};
-use poletop_plan::{ControllerId, Revision, SiteId, Slice};
+use poletop_plan::{ControllerId, PlanName, Revision, SiteId, Slice};
 use stand_ins::StandIns;
 use standby::{Grounds, Standby};
 use standing::{IN_TOUCH, Standing, Touch};
@@ -43,6 +43,7 @@ pub struct Site {
     superseded: Vec<(Slice, Instant)>,
     /// How long to leave the next holder alone after losing the site.
     settle: Duration,
+    gave_way: Option<Instant>,
 }
 
 enum Role {
@@ -62,8 +63,8 @@ impl Site {
     pub fn new(slice: Slice, routes: Arc<Routes>, out: &mut Outside) -> Site {
         let role = Role::Standby(Standby::new(out.now, out.now));
         let devices = Devices::new(slice.label.site, routes);
-        let (highest_epoch, stand_ins, upcoming, superseded, settle) = Default::default();
-        let mut site = Site { slice, devices, role, highest_epoch, stand_ins, upcoming, superseded, settle };
+        let (highest_epoch, stand_ins, upcoming, superseded, settle, gave_way) = Default::default();
+        let mut site = Site { slice, devices, role, highest_epoch, stand_ins, upcoming, superseded, settle, gave_way };
         site.follow_slice(out);
         site
     }
@@ -202,6 +203,14 @@ impl Site {
         standby.was_out_of_touch = was_out_of_touch;
         self.let_go(standby, out);
         self.rewire(out);
+        self.gave_way = Some(out.now);
+    }
+
+    /// Whether children in that plan may still take this host for the holder.
+    pub fn has_just_left(&self, plan: PlanName, now: Instant) -> bool {
+        self.gave_way.is_some_and(|at| now - at < HANDOVER)
+            && !self.is_held()
+            && self.slice.parts.iter().any(|part| part.plan == plan)
     }
 
     fn let_go(&mut self, standby: Standby, out: &mut Outside) {

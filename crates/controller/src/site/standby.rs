@@ -31,6 +31,7 @@ pub struct Standby {
     /// The latest heartbeat from a holder that can hear its devices, and from any holder.
     heard_well: Option<Instant>,
     heard: Option<(ControllerId, Instant)>,
+    heard_epoch: Epoch,
     /// The epoch of a live holder that a device has spoken of since.
     witnessed: Option<Epoch>,
     /// How long after the latest the next is overdue.
@@ -79,7 +80,8 @@ impl Inquiries {
 /// For taking a site now.
 pub struct Grounds {
     pub reason: &'static str,
-    /// The devices could have settled it, but have not answered.
+    /// The devices could have settled it, but have not answered. Or there are none, and this pole is taking on more than
+    /// it can carry: no other host may hear from it again, and so learn what to outbid.
     pub is_guess: bool,
 }
 
@@ -116,6 +118,7 @@ impl Standby {
             since: now,
             heard_well: None,
             heard: None,
+            heard_epoch: Epoch(0),
             witnessed: None,
             overdue_after: SUSPICION,
             is_holder_stranded: false,
@@ -137,8 +140,13 @@ impl Standby {
         Standby { heard_well: Some(now), overdue_after, ..Standby::new(now, settled_at) }
     }
 
-    pub fn hear_heartbeat(&mut self, from: ControllerId, health: Health, next_in: Duration, out: &Outside) {
+    pub fn hear_heartbeat(&mut self, from: ControllerId, epoch: Epoch, health: Health, next_in: Duration, out: &Outside) {
         let now = out.now;
+        // The loser of two claimants may go on for a while, and its link may hold its heartbeats back.
+        if epoch < self.heard_epoch && self.heard.is_some_and(|(holder, at)| holder != from && now - at < SUSPICION) {
+            return;
+        }
+        self.heard_epoch = epoch;
         self.is_holder_near = out.peers.round_trip(from) < SLOW_ROUND_TRIP && !out.peers.have_slowed();
         let due = self.heard.filter(|&(holder, _)| holder == from).map_or(now, |(_, at)| at + self.overdue_after);
         self.doubt = (self.doubt * 31 / 32 + DOUBT * (due < now).into()).min(LONGEST_DOUBT);
@@ -217,7 +225,8 @@ impl Standby {
         *self.inquiries.slot(&motive) = Some(inquiry);
         verdict.then(|| Grounds {
             reason: motive.reason(&testimony),
-            is_guess: devices.has_witness() && matches!(testimony, Testimony::Nothing),
+            is_guess: matches!(testimony, Testimony::Nothing)
+                && (devices.has_witness() || matches!(motive, Motive::Silence) && overloaded_pole(slice) == Some(out.me)),
         })
     }
 
@@ -243,11 +252,10 @@ impl Standby {
     /// A large site's home and first standby are substation controllers, and its second standby a pole. If that pole's link
     /// overflows it still counts itself in touch, and its heartbeats may never get out. Then only its epoch gives it away.
     fn should_spare_a_pole(&self, slice: &Slice, out: &mut Outside) -> bool {
-        let Some(pole) = slice.label.hosts.get(LAST_RESORT).filter(|&&pole| pole != out.me) else { return false };
-        let is_heard = self.heard.is_some_and(|(holder, at)| holder == *pole && out.now - at < SETTLE);
+        let Some(pole) = overloaded_pole(slice).filter(|&pole| pole != out.me) else { return false };
+        let is_heard = self.heard.is_some_and(|(holder, at)| holder == pole && out.now - at < SETTLE);
         let is_seen = self.witnessed.is_some_and(|epoch| super::rank_of(epoch) == LAST_RESORT);
-        let is_large = slice.neighbours.len() > POLE_CARRIES && !slice.label.depots.contains(pole);
-        is_large && (is_heard || is_seen) && out.due((self.settled_at - HASTE).min(self.since + LONGEST_BURDEN))
+        (is_heard || is_seen) && out.due((self.settled_at - HASTE).min(self.since + LONGEST_BURDEN))
     }
 
     /// Whether to take the site from a holder whose heartbeats have stopped, or never came.
@@ -312,6 +320,12 @@ fn should_relieve(inquiry: &mut Inquiry, needed: Share, slice: &Slice, devices: 
         Testimony::Alive(_) => inquiry.finds(needed, slice, out),
         Testimony::Nothing => !devices.has_witness() && inquiry.finds(needed, slice, out),
     }
+}
+
+/// The site's last resort, if that is a pole whose link may not carry it.
+fn overloaded_pole(slice: &Slice) -> Option<ControllerId> {
+    let pole = slice.label.hosts.get(LAST_RESORT).filter(|host| !slice.label.depots.contains(host));
+    pole.copied().filter(|_| slice.neighbours.len() > POLE_CARRIES)
 }
 
 fn is_first(slice: &Slice, out: &Outside) -> bool {

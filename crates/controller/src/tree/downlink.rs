@@ -63,12 +63,15 @@ impl Downlink {
         dropped.is_some()
     }
 
-    /// Whether the child has sent a frame, or is known to be silent. Until then it is called.
-    pub fn is_accounted_for(&mut self, epoch: Epoch, out: &mut Outside) -> bool {
-        if self.child.holder.is_some() || out.due(self.child.heard + START_GRACE) {
-            return true;
-        }
-        if out.due(self.call_at) {
+    /// Whether the child has sent a frame, or is known to be silent.
+    pub fn is_accounted_for(&self, out: &mut Outside) -> bool {
+        self.child.holder.is_some() || out.due(self.child.heard + START_GRACE)
+    }
+
+    /// Even once it counts as silent. On a slow link the first connection can take longer than that, and the child
+    /// would wait seconds more before it missed the site's last holder.
+    pub fn call_until_heard(&mut self, epoch: Epoch, out: &mut Outside) {
+        if self.child.holder.is_none() && out.due(self.call_at) {
             for &host in &self.child.hosts {
                 out.send(host, Message::Call { channel: self.channel, site: self.child.site, epoch });
             }
@@ -76,7 +79,6 @@ impl Downlink {
             self.call_at = out.now + if self.calls < 5 { FIRST_URGENT_RESEND } else { TICK };
             out.due(self.call_at);
         }
-        false
     }
 
     /// `is_in_haste` does not wait to miss a child that has yet to be heard.

@@ -196,6 +196,9 @@ impl Node {
                 self.prompted = true;
             }
         }
+        if host.authority.is_holder && host.out.now - self.started < ROLLOUT_GRACE {
+            self.children.iter_mut().for_each(|downlink| downlink.call_until_heard(host.authority.epoch, host.out));
+        }
         self.whole = match host.authority.is_holder {
             true => self.whole || self.has_heard_all(host),
             // Only a holder may say that a child is missing. A stand-in may just not be the one that it reports to.
@@ -228,10 +231,10 @@ impl Node {
         Occasion { tick: out.tick.is_some(), rows, step }
     }
 
-    fn has_heard_all(&mut self, host: &mut Host) -> bool {
+    fn has_heard_all(&self, host: &mut Host) -> bool {
         let mut all = host.devices.has_claimed(&self.wiring) || host.out.due(self.started + START_GRACE);
-        for downlink in &mut self.children {
-            all &= downlink.is_accounted_for(host.authority.epoch, host.out);
+        for downlink in &self.children {
+            all &= downlink.is_accounted_for(host.out);
         }
         all || host.out.due(self.started + ROLLOUT_GRACE)
     }

@@ -81,6 +81,9 @@ impl Node {
             Message::ParentNotReady(channel) if channel == uplink.channel => {
                 uplink.hear_not_ready(from.controller, host.out);
             }
+            Message::ParentMoved(channel) if channel == uplink.channel => {
+                uplink.parent.holder.take_if(|(holder, _)| holder.controller == from.controller);
+            }
             _ => return None,
         }
         Some(())
