@@ -28,7 +28,7 @@ pub enum Event {
 impl Devices {
     /// All of them, again if need be, so that the whole site is fenced at one epoch.
     pub fn claim_all(&mut self, now: Instant, epoch: Epoch) {
-        self.epoch = Some(epoch);
+        (self.epoch, self.given_up) = (Some(epoch), None);
         for device in self.devices.iter_mut().filter(|device| !device.is_leaving) {
             device.claim.withdraw().and_then(|channel| self.by_channel.remove(&channel));
         }
@@ -44,7 +44,7 @@ impl Devices {
     }
 
     pub fn release_all(&mut self) {
-        self.epoch = None;
+        self.given_up = self.epoch.take();
         self.by_channel.clear();
         for device in &mut self.devices {
             device.claim.withdraw();
@@ -153,8 +153,10 @@ impl Devices {
                 None => {}
             },
             FromDevice::Seen { channel, holder, .. } if self.peek == Some(channel) => {
-                // A device that has moved from another site knows nothing of this one's holder.
-                if holder.is_none_or(|holder| holder.claimant.site == self.site) {
+                // A device that has moved from another site knows nothing of this one's holder. Nor does one that the
+                // holder has not claimed since this host gave way, as happens while their slices differ.
+                let knows = |claimant: Claimant| claimant.site == self.site && Some(claimant.epoch) != self.given_up;
+                if holder.is_none_or(|holder| knows(holder.claimant)) {
                     return Event::Seen(holder);
                 }
                 self.try_another_witness();

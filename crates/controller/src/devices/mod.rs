@@ -35,6 +35,8 @@ pub struct Devices {
     channels_used: Channel,
     /// Set while this controller holds the site.
     epoch: Option<Epoch>,
+    /// The one at which it last held them.
+    given_up: Option<Epoch>,
     standing: u8,
     /// Some device may be waiting to be claimed.
     has_unclaimed: bool,
@@ -108,6 +110,7 @@ impl Devices {
             by_channel: FxHashMap::default(),
             channels_used: 0,
             epoch: None,
+            given_up: None,
             standing: 0,
             has_unclaimed: false,
             witness: 0,

@@ -140,7 +140,14 @@ impl Standby {
         Standby { heard_well: Some(now), overdue_after, ..Standby::new(now, settled_at) }
     }
 
-    pub fn hear_heartbeat(&mut self, from: ControllerId, epoch: Epoch, health: Health, next_in: Duration, out: &Outside) {
+    pub fn hear_heartbeat(
+        &mut self,
+        from: ControllerId,
+        epoch: Epoch,
+        health: Health,
+        next_in: Duration,
+        out: &Outside,
+    ) {
         let now = out.now;
         // The loser of two claimants may go on for a while, and its link may hold its heartbeats back.
         if epoch < self.heard_epoch && self.heard.is_some_and(|(holder, at)| holder != from && now - at < SUSPICION) {
@@ -226,7 +233,8 @@ impl Standby {
         verdict.then(|| Grounds {
             reason: motive.reason(&testimony),
             is_guess: matches!(testimony, Testimony::Nothing)
-                && (devices.has_witness() || matches!(motive, Motive::Silence) && overloaded_pole(slice) == Some(out.me)),
+                && (devices.has_witness()
+                    || matches!(motive, Motive::Silence) && overloaded_pole(slice) == Some(out.me)),
         })
     }
 

@@ -157,7 +157,12 @@ impl Stock {
         self.offers.entry(to).or_default().push(offer(slice, false));
     }
 
-    pub fn hear_have(&self, from: ControllerId, theirs: Vec<(SiteId, Revision)>, out: &mut Outside) {
+    pub fn hear_have(&mut self, from: ControllerId, theirs: Vec<(SiteId, Revision)>, out: &mut Outside) {
+        // The one who asks may be the one who is ahead.
+        let known = theirs.iter().filter(|(site, _)| self.kept.contains_key(site));
+        let offers: Vec<_> =
+            known.map(|&(site, revision)| Offer { site, revision, bytes: 0, is_coming: false }).collect();
+        self.hear_offers(from, &offers, true, out);
         if let Some(&newest) = theirs.iter().max_by_key(|had| had.1) {
             self.ask_for_proof(from, newest, out);
         }
