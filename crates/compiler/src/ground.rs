@@ -1,5 +1,6 @@
 //! Grounds the live rules on the skeleton: a graph of cells, and of the derivations that lead to each.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -88,6 +89,12 @@ impl<'a> Ground<'a> {
 
     pub fn relation(&self, cell: CellId) -> &'a Relation {
         &self.skeleton.program.relations[self.family(cell).relation]
+    }
+
+    /// Of a relation that has cells.
+    pub fn cells(&self, relation: RelationId) -> Range<CellId> {
+        let first = self.families[relation].first;
+        first..first + self.skeleton.tables[relation].len() as CellId
     }
 
     /// The cell's place in its table of the skeleton.

@@ -89,6 +89,7 @@ pub fn compile_with_fan_in(
     let mut forest = Forest::new(&roster, fan_in);
     let trees: Vec<Tree> = scopes.iter().map(|scope| forest.grow(&scope.sites)).collect();
     let mut warnings = model.warnings.clone();
+    warnings.0.extend((0..program.relations.len()).filter_map(|output| warnings::unruled(&ground, output)));
     warnings.0.par_extend(scopes.par_iter().filter_map(|scope| warnings::lone_sensor(&ground, scope)));
 
     let lowering = Lowering::new(&ground, &roster, &failsafes);

@@ -1,6 +1,6 @@
 //! What is legal, but probably not what the operator wants.
 
-use poletop_language::{Diagnostic, Kind, Program};
+use poletop_language::{Diagnostic, Kind, Program, RelationId};
 use poletop_plan::Derivation;
 
 use crate::explain::{DEADLINE_MS, Links, MOST_FRAMES_IN_PER_S, Outlook, Verdict};
@@ -10,6 +10,26 @@ use crate::scope::Scope;
 
 /// The share of an output's devices that counts as the whole grid.
 const NEARLY_ALL: f64 = 0.9;
+
+/// Devices of an output to which no rule applies, whatever the readings.
+pub fn unruled(ground: &Ground, output: RelationId) -> Option<Diagnostic> {
+    let program = ground.skeleton.program;
+    let relation = &program.relations[output];
+    // An output with only `failsafe` rules has had its warning.
+    if !relation.kind.is_output() || !program.rules.iter().any(|rule| rule.head == output && !rule.failsafe) {
+        return None;
+    }
+    let mut unruled = ground.cells(output).filter(|&cell| ground.derivations[cell as usize].is_empty());
+    let first = &ground.show_key(unruled.next()?)[0];
+    let devices = match unruled.count() {
+        0 => format!("`{first}`"),
+        more => format!("`{first}` and {more} more"),
+    };
+    let warning = Diagnostic::warning(format!("no rule can set `{}` for {devices}", relation.name))
+        .at(&program.source, relation.span, "it stays at its fail-safe, whatever the readings")
+        .help("each rule needs a row that is not there: a fact that nobody has put, say, or the sum of an empty group");
+    Some(warning)
+}
 
 /// A sensor whose silence would put nearly all of an output's devices into fail-safe.
 pub fn lone_sensor(ground: &Ground, scope: &Scope) -> Option<Diagnostic> {

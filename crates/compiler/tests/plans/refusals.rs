@@ -33,7 +33,8 @@ fn faults_that_need_no_reading() {
 
 #[test]
 fn a_fault_that_is_guarded_or_needs_a_reading_is_no_reason_to_refuse() {
-    assert_eq!(messages(&[FAILSAFE, "limit(I, X) if inverter(I, _, Rated), X = 1 / (Rated - 5), Rated != 5."]), "");
+    let guarded = "limit(I, X) if inverter(I, _, Rated), X = 1 / (Rated - 5), Rated != 5.\n";
+    assert_eq!(messages(&[FAILSAFE, guarded, "limit(I, 1) if inverter(I, _, 5)."]), "");
     assert_eq!(messages(&[FAILSAFE, "limit(I, 1 / (Rated - 5)) if inverter(I, B, Rated), voltage(B, _)."]), "");
 }
 
@@ -55,4 +56,14 @@ fn a_product_too_large_to_plan() {
 fn one_sensor_that_the_whole_grid_depends_on() {
     let rule = "limit(I, V + Own) if inverter(I, B, _), voltage(B, Own), voltage(\"f2b1\", V).";
     insta::assert_snapshot!(messages(&[FAILSAFE, rule]));
+}
+
+#[test]
+fn devices_that_no_rule_can_reach() {
+    let ahead = "ahead(I, sum Kw) if inverter(I, _, _), inverter(J, _, Kw), J < I.\n";
+    let first_has_no_sum = "limit(I, V * Kw) if inverter(I, B, _), voltage(B, V), ahead(I, Kw).";
+    let waits_for_a_fact = "fact cap(; kw: number) everywhere.\nlimit(I, Kw) if inverter(I, _, _), cap(Kw).";
+    insta::assert_snapshot!(messages(&[FAILSAFE, ahead, first_has_no_sum]) + &messages(&[FAILSAFE, waits_for_a_fact]));
+    assert_eq!(messages(&[FAILSAFE, "limit(I, 1) if inverter(I, B, _), voltage(B, V), V > 9."]), "");
+    assert_eq!(messages(&[FAILSAFE]), "");
 }
