@@ -106,6 +106,28 @@ Left as they are:
 - Once, 3 s after a deploy that renamed the output, `status` showed a site rehomed, with no fault. The cause was not looked for.
 - A grid with no inverters reports that "some devices" had no setpoint.
 
+## A fourth new user
+
+A fresh clone of 7a300ed, on two cores of a shared machine: the demo (5.3 min to build) and its commands, and every step of the
+tutorial. Then a last-in, first-off connection queue on a hand-written grid of three inverters, through `check`, `explain`, `sim`,
+`watch`, `why`, a shadow, `promote` and `rollback`, and about 80 wrong commands. The console and `scripts/test` were not tried.
+The program's seven mistakes of syntax and declaration were each named. These were not:
+
+| what happened | now |
+| --- | --- |
+| The first in the queue had nobody ahead, so its `sum` had no row, and it stayed at its fail-safe. `check` gave no warning | `check --grid` and `deploy` name a device that no rule can reach |
+| `sim` said only that "some devices" had no setpoint | `sim` and `run` name those that no rule ever set |
+| A new table could not be deployed to `run --live`. The advice was to `init` the grid, whose addresses were not the run's, and that was saved | A grid with no addresses keeps those in force |
+| `rollback` did not say what it had brought back, and a second one brought back the program that the first had removed | It names the program, and the guides say what a second does |
+| A shadow listed 10 of 14 differences, with no sign of the rest | It says how to list them |
+| `poletop sim my.rules`, `poletop shadow my.rules`, `poletop watch limit inverter=pv1` | Each is told what to write |
+
+Left as they are:
+
+- For a device with no candidate, `why` does not say which row its rules lacked.
+- A grid that has addresses, but wrong ones, is saved. What follows once a controller restarts was not tried.
+- `delete` of a row that is not there is "Saved", as `docs/language.md` says.
+
 ## What had never been run
 
 | | how | result |

@@ -27,7 +27,12 @@ impl Key {
                 Ok(number) => Ok(Some(number.into())),
                 Err(why) => Err(Error::Refused(format!("`{text}` cannot be a `{}`: {why}", column.name))),
             },
-            Type::Id(table) => row_of(prepared, table, text).map(|_| Some(Cell::Text(text.to_owned()))),
+            Type::Id(table) => match (row_of(prepared, table, text), text.split_once('=')) {
+                (Ok(_), _) => Ok(Some(Cell::Text(text.to_owned()))),
+                // As `put` takes it.
+                (Err(error), Some((_, id))) => Err(Error::NotFound(format!("{error}; give the id alone: `{id}`"))),
+                (Err(error), None) => Err(error),
+            },
             Type::Text => Ok(Some(Cell::Text(text.to_owned()))),
         };
         cells.iter().zip(&relation.columns).map(cell).collect::<Result<_, _>>().map(Key)

@@ -41,6 +41,17 @@ struct Shown<'a, T> {
 }
 
 impl Saving {
+    pub fn client(&self) -> anyhow::Result<Client> {
+        self.cluster.client()
+    }
+
+    /// Nothing was sent. But under a given id it may have been before, so that is no refusal.
+    pub fn give_up(self, error: anyhow::Error) -> anyhow::Result<ExitCode> {
+        let Some(id) = self.id else { return Err(error) };
+        eprintln!("Unknown: this may yet take effect. To find out, repeat it with --id {id}\n{error:#}");
+        Ok(ExitCode::from(UNKNOWN))
+    }
+
     pub fn save(self, change: Change) -> anyhow::Result<ExitCode> {
         self.save_and_show(change, |_| None::<()>, |()| Vec::new())
     }

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anstream::eprintln;
-use poletop_language::Diagnostics;
+use poletop_language::{Diagnostic, Diagnostics};
 use poletop_scenario::Scenario;
 
 use crate::terminal;
@@ -20,6 +20,11 @@ pub struct ScenarioFile {
 
 impl ScenarioFile {
     pub fn load(&self) -> Result<Scenario, Diagnostics> {
+        if self.path.extension().is_some_and(|extension| extension == "rules") {
+            let error = Diagnostic::error(format!("{} is a program, and this needs a scenario", self.path.display()));
+            let least = format!("grid = \"GRID\"\nprogram = {:?}\nseconds = 15\nsun = 1.0", self.path);
+            return Err(error.help(format!("save these lines as day.toml, and give that:\n{least}")).into());
+        }
         let mut scenario = Scenario::load(&self.path)?;
         scenario.seed = self.seed.unwrap_or(scenario.seed);
         // Not a refusal, since lowering `seconds` is the easy way to shorten a run.

@@ -91,3 +91,24 @@ fn the_help_has_each_command_under_its_title() {
         "{help}"
     );
 }
+
+#[test]
+fn a_run_names_the_devices_that_no_rule_ever_set() {
+    let program = r#"table bus(id; controller) at controller. table inverter(id; bus) at bus.
+        output limit(inverter; kw: number) at inverter. failsafe limit(I, 0) if inverter(I, _).
+        limit(I, 1) if inverter(I, _), I != "f4i0"."#;
+    let said = warnings_of_simulating(program, "");
+    assert!(said.contains("no rule ever set `limit` for f4i0;"), "{said}");
+}
+
+#[test]
+fn a_program_in_the_wrong_place_is_shown_the_right_one() {
+    for (line, advice) in [
+        ("sim my.rules", "program = \"my.rules\""),
+        ("run my.rules", "program = \"my.rules\""),
+        ("shadow my.rules", "`poletop deploy --shadow my.rules`"),
+    ] {
+        let output = poletop(".", line).output().unwrap();
+        assert!(!output.status.success() && stderr(output).contains(advice), "{line}");
+    }
+}

@@ -30,6 +30,11 @@ impl Client {
         self.look(&Call::get("/v1/model"))
     }
 
+    /// The model with only this one of its files.
+    pub fn model_file(&self, name: &str) -> Result<GridModel, Error> {
+        self.look(&Call::get(format!("/v1/model?only={}", escape(name))))
+    }
+
     pub fn why(&self, device: &str) -> Result<Why, Error> {
         self.look(&Call::get(format!("/v1/why/{}", escape(device))))
     }

@@ -3,9 +3,11 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use anstream::{print, println};
+use anstream::{eprintln, print, println};
 use anyhow::Context;
-use poletop_record::{Record, Report};
+use poletop_record::{Record, Report, Source};
+
+use crate::columns::some_of;
 
 #[derive(clap::Args)]
 pub struct Outputs {
@@ -38,6 +40,7 @@ impl Outputs {
             (poletop_verify::verify(record), saving.join().expect("saving does not panic"))
         });
         let report = Report::new(record, verdict.violations, verdict.checked);
+        warn_of_idle_devices(record);
         print!("{report}");
         if verdict.violations.total() > 0 {
             print!("\n{verdict}");
@@ -51,5 +54,19 @@ impl Outputs {
         saved?;
         let is_good = verdict.violations.total() == 0 && record.run.errors.is_empty();
         Ok(if is_good { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+}
+
+/// No promise is broken by a program that leaves a device at its fail-safe throughout.
+fn warn_of_idle_devices(record: &Record) {
+    for (output, devices) in &record.plant.writes {
+        let idle = devices.iter().filter(|(_, writes)| writes.iter().all(|write| write.source != Source::Rule));
+        let idle: Vec<_> = idle.map(|(device, _)| device.to_string()).collect();
+        if !idle.is_empty() {
+            eprintln!(
+                "warning: no rule ever set `{output}` for {}; `poletop check --grid` may say why",
+                some_of(&idle)
+            );
+        }
     }
 }

@@ -1,12 +1,13 @@
 use std::process::ExitCode;
 
-use poletop_operator::Change;
+use poletop_operator::api::Deployed;
+use poletop_operator::{Change, Client, Role};
 
 use crate::saving::Saving;
 
 #[derive(clap::Args)]
 pub struct Rollback {
-    /// A revision from `poletop history` [default: the one before the last deploy]
+    /// A revision from `poletop history` [default: the one before the last deploy or rollback, so twice comes back]
     revision: Option<u64>,
     #[command(flatten)]
     saving: Saving,
@@ -14,6 +15,13 @@ pub struct Rollback {
 
 impl Rollback {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        self.saving.save(Change::Rollback { to: self.revision })
+        self.saving.save_and_show(Change::Rollback { to: self.revision }, in_force, |Deployed { name, revision }| {
+            vec![format!("In force since revision {revision}: {name}")]
+        })
     }
+}
+
+/// The rollback is saved whether or not this works. A keeper that does not lead may not have heard of it.
+fn in_force(client: &Client) -> Option<Deployed> {
+    client.status().ok().filter(|status| status.role == Role::Leader)?.program
 }

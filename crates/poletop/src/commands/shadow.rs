@@ -13,12 +13,18 @@ pub struct Shadow {
     /// List this many of the largest differences
     #[arg(long, value_name = "N", default_value_t = LISTED)]
     most: usize,
+    /// Taken only to say what was meant.
+    #[arg(hide = true)]
+    program: Option<String>,
     #[command(flatten)]
     cluster: Cluster,
 }
 
 impl Shadow {
     pub fn run(self) -> anyhow::Result<ExitCode> {
+        if let Some(program) = &self.program {
+            anyhow::bail!("this shows the shadow that is stored; to store one, `poletop deploy --shadow {program}`");
+        }
         self.cluster.print(&self.cluster.client()?.shadow(self.most)?, lines)?;
         Ok(ExitCode::SUCCESS)
     }
@@ -34,6 +40,11 @@ pub fn lines(comparison: &Comparison) -> Vec<String> {
     if !differences.is_empty() {
         let header = ["output", "device", "in force", "shadow"].map(str::to_owned).to_vec();
         lines.extend(align([header].into_iter().chain(differences.iter().map(row))));
+    }
+    let different: usize = outputs.iter().map(|output| output.different).sum();
+    let unlisted = different.saturating_sub(differences.len());
+    if unlisted > 0 {
+        lines.push(format!("... and {unlisted} more; `poletop shadow --most {different}` lists them"));
     }
     lines.push("`poletop promote` deploys it, and `poletop drop` forgets it.".to_owned());
     lines

@@ -27,7 +27,7 @@ fn an_operators_day() {
     assert_eq!(cluster.json("status")["shadow"]["name"], "second.rules");
     cluster.says("promote");
     cluster.assert_fails("drop", 1, "no shadow");
-    cluster.says("rollback");
+    assert!(cluster.says("rollback").ends_with("In force since revision 7: first.rules\n"));
     assert!(cluster.says("status").contains("first.rules, since revision 7"));
     cluster.assert_fails("revoke a", 1, "is a keeper");
     cluster.assert_fails("keeper replace a b", 1, "keeper already");
@@ -36,4 +36,6 @@ fn an_operators_day() {
     ["a", "b", "c"].into_iter().for_each(|name| cluster.kill(name));
     cluster.assert_fails("put cap pump=p1 kw=1 --timeout 1s", 1, "no keeper is leading");
     cluster.assert_fails("put cap pump=p1 kw=1 --timeout 1s --id again", 3, "--id again");
+    cluster.write("controller.csv", "id\na\nb\nc\n");
+    cluster.assert_fails("deploy --grid . --timeout 1s --id again", 3, "--id again");
 }

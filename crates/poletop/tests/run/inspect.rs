@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
 use poletop_inspect::api::{Account, Cell, Comparison, Draft, Reason, Rows, Site, SiteState, Sites, Source, Why};
+use poletop_language::Grid;
 use poletop_operator::{Client, ProgramText};
 use poletop_trust::Profile;
 use serde::de::DeserializeOwned;
@@ -119,6 +120,7 @@ fn watch_shows_views_readings_and_setpoints_as_one_database() {
     for (line, complaint) in [
         ("watch peek", "did you mean `peak`"),
         ("watch peak f9", "no feeder `f9`"),
+        ("watch peak feeder=f1", "give the id alone: `f1`"),
         ("why x", "`x`"),
         ("why f1", "the feeder `f1` has no setpoint"),
     ] {
@@ -322,4 +324,24 @@ fn a_fact_with_a_lifetime_is_in_force_through_its_leaders_crash_and_then_ends() 
     village.until("watch top f4 --once", |rows| (numbers(rows)["f4"] == 1.06).then_some(()));
     assert!(sent.elapsed() >= LIFETIME, "it ended after {:?}", sent.elapsed());
     village.why("f4i0", |it| matches!(it, Reason::Rule { .. }) && !is_cut(it));
+}
+
+#[test]
+fn a_grid_with_no_addresses_keeps_those_in_force() {
+    let village = Village::start("");
+    village.site("p1", SiteState::Home);
+    let controllers = || village.client().model_file("controller").unwrap().tables.remove(0).rows;
+    let (before, folder) = (controllers(), village.trial.path("mine"));
+    Grid::load(&repository("examples/grids/village")).unwrap().save(&folder).unwrap();
+    fs::write(folder.join("cap.csv"), "inverter,kw\nf1i0,3\n").unwrap();
+    village.write("cap.rules", "table cap(inverter; kw: number) at inverter. limit(I, Kw) if cap(I, Kw).");
+
+    village.say("deploy cap.rules --grid mine");
+    village.until("watch limit f1i0 --once", |rows| (numbers(rows).get("f1i0") == Some(&3.0)).then_some(()));
+    assert_eq!(controllers(), before);
+
+    let grown = fs::read_to_string(folder.join("controller.csv")).unwrap() + "new,s1,pole\n";
+    fs::write(folder.join("controller.csv"), grown).unwrap();
+    let refusal = village.output("deploy --grid mine");
+    assert!(!refusal.status.success() && String::from_utf8_lossy(&refusal.stderr).contains("init"), "{refusal:?}");
 }
