@@ -28,6 +28,8 @@ pub struct Outside {
     pub behind: bool,
     /// This controller was lately held up, and until then does not hold silence against others.
     pub shaken_until: Instant,
+    /// This controller lately heard others and was not heard, and until then takes no site from a live holder.
+    pub unheard_until: Instant,
     /// Of the controllers whose sites this one may host, those that do not hold their own.
     pub away: BTreeSet<ControllerId>,
     pub numbered: u64,
@@ -50,6 +52,7 @@ impl Outside {
             tracing: config.trace,
             behind: false,
             shaken_until: now,
+            unheard_until: now,
             away: BTreeSet::new(),
             numbered: 0,
             revoked: Revocation::default(),

@@ -43,6 +43,8 @@ pub struct Inquiry {
     outdone_since: Option<Instant>,
     /// When it would first have taken the site, had it not been running late.
     withheld_since: Option<Instant>,
+    /// When it pinged the hosts a last time, having grounds to displace the holder.
+    last_called: Option<Instant>,
 }
 
 /// One attempt to find out whether this host can reach the tree.
@@ -76,7 +78,7 @@ pub enum Share {
 
 impl Inquiry {
     pub fn new(now: Instant) -> Inquiry {
-        let (seen, out_of_touch_since, alone_since, canvass, isolated, outdone_since, withheld_since) =
+        let (seen, out_of_touch_since, alone_since, canvass, isolated, outdone_since, withheld_since, last_called) =
             Default::default();
         Inquiry {
             began: now,
@@ -88,6 +90,7 @@ impl Inquiry {
             isolated,
             outdone_since,
             withheld_since,
+            last_called,
         }
     }
 
@@ -154,7 +157,19 @@ impl Inquiry {
         // Any holder that loses its tree is alone until its first call is answered.
         let is_abandoned = self.alone_since.is_some_and(|since| out.due(since + slowest_round_trip(slice, out) * 2));
         let is_the_side = self.is_the_side(holder, slice, out);
-        self.is_not_cut_off(slice, out) && (is_the_side || is_abandoned && out.hears_anybody())
+        let is_better = self.is_not_cut_off(slice, out) && (is_the_side || is_abandoned && out.hears_anybody());
+        self.last_called.take_if(|_| !is_better);
+        is_better && (out.now - self.began < LONG_UNREACHED || self.has_called_in_vain(slice, out))
+    }
+
+    /// Grounds that come late may mean that this host's own links have just come back. By then it asks seldom, and the
+    /// holder has had no ping to answer.
+    fn has_called_in_vain(&mut self, slice: &Slice, out: &mut Outside) -> bool {
+        let called = *self.last_called.get_or_insert_with(|| {
+            slice.label.hosts.iter().for_each(|&host| out.send_copies(host, Message::Ping(Stamp::of(out.now)), true));
+            out.now
+        });
+        out.due(called + slowest_round_trip(slice, out) * 3 / 2)
     }
 
     /// If the area has split, each side might take the other's sites and leave every tree in two pieces, so a host needs

@@ -38,10 +38,16 @@ struct StandIn {
 
 impl Site {
     pub fn hear_missed(&mut self, from: ControllerId, plan: PlanName, by: MissedBy, out: &mut Outside) {
-        let (Role::Standby(standby), now) = (&self.role, out.now) else { return };
         let Some(part) = self.slice.parts.iter().position(|part| part.plan == plan) else { return };
-        let is_from_a_neighbour = self.slice.neighbours.values().any(|hosts| hosts.contains(&from));
-        if !is_from_a_neighbour || standby.has_just_heard_the_holder(now) || !is_fit_to_stand_in(out) {
+        if !self.slice.neighbours.values().any(|hosts| hosts.contains(&from)) {
+            return;
+        }
+        let now = out.now;
+        let standby = match &mut self.role {
+            Role::Standby(standby) => standby,
+            Role::Holder(holding) => return holding.standing.hear_missed(now),
+        };
+        if standby.has_just_heard_the_holder(now) || !is_fit_to_stand_in(out) {
             return;
         }
         let misses_it_too_at = standby.misses_the_holder_at();

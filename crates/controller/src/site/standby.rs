@@ -312,12 +312,14 @@ impl Standby {
 }
 
 /// Whether this host would do worse than a live holder, whatever the links are like.
-/// With an older slice it could write nothing. And a substation
+/// With an older slice it could write nothing, and if it is not heard it could answer nobody. And a substation
 /// controller that reaches anybody can draw all its poles' sites to its side of a split, as a pole cannot.
 fn would_do_worse(holder: &Holder, slice: &Slice, out: &Outside) -> bool {
     let depots = &slice.label.depots;
     let is_last_resort = depots.contains(&slice.label.site.home()) && !depots.contains(&out.me);
-    holder.claimant.revision > slice.label.revision || is_last_resort && holder.standing != ALONE
+    holder.claimant.revision > slice.label.revision
+        || out.now < out.unheard_until
+        || is_last_resort && holder.standing != ALONE
 }
 
 /// Whether to take the site from a holder that is still heard. That needs a way to the site's neighbours.

@@ -14,7 +14,7 @@ use super::inquiry::{company, slowest_round_trip};
 use crate::Instant;
 use crate::outside::Outside;
 use crate::time::Stamp;
-use crate::timing::{LATE, SUSPICION};
+use crate::timing::{LATE, SUSPICION, TICK};
 use crate::tree::Node;
 use crate::wire::Message;
 
@@ -120,12 +120,19 @@ pub struct Standing {
     asking_keepers_since: Option<Instant>,
     /// Since when it has had only its own word for being in touch.
     own_word_since: Option<Instant>,
+    /// When a neighbour last said that it does not hear this holder.
+    missed: Option<Instant>,
 }
 
 impl Standing {
     pub fn new(now: Instant) -> Standing {
-        let (calling_since, asking_keepers_since, own_word_since) = Default::default();
-        Standing { held_since: now, last_in_touch: now, calling_since, asking_keepers_since, own_word_since }
+        let (calling_since, asking_keepers_since, own_word_since, missed) = Default::default();
+        Standing { held_since: now, last_in_touch: now, calling_since, asking_keepers_since, own_word_since, missed }
+    }
+
+    /// Just after a takeover it is the last holder that they miss.
+    pub fn hear_missed(&mut self, now: Instant) {
+        self.missed = Some(now).filter(|_| now - self.held_since > TICK);
     }
 
     pub fn review(&mut self, nodes: &[Node], slice: &Slice, out: &mut Outside) -> u8 {
@@ -136,6 +143,11 @@ impl Standing {
         }
         if !seems_in_touch {
             self.own_word_since = None;
+            // Across a split no complaint would come. This is a one-way cut, and whoever answers is behind it too.
+            if self.missed.is_some_and(|at| out.now - at < SUSPICION) {
+                out.unheard_until = out.now + SUSPICION;
+                return ALONE;
+            }
             return if self.call(slice, out) || touch.in_touch > 0 { APART } else { ALONE };
         }
         self.last_in_touch = out.now;
