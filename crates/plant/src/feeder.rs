@@ -14,12 +14,11 @@ use crate::{Facts, FeederState};
 
 /// How often the physics moves. Inverters take fifteen times as long to respond.
 pub const STEP: Duration = Duration::from_millis(20);
-const DEFAULT_CEILING_PU: f64 = 1.05;
 
 pub struct Feeder {
     pub name: Arc<str>,
     pub inverters: Vec<Inverter>,
-    pub ceiling_pu: Number,
+    ceiling_pu: Number,
     /// Before second 0, setpoints have no effect and nothing is totalled.
     begun: bool,
     sun: Ramp,
@@ -42,7 +41,6 @@ pub struct Inverter {
     pub reactive_kvar: Number,
     /// kW and kvar. Positive kvar is injected, and raises the voltage.
     pub output: Complex64,
-    pub exempt: bool,
 }
 
 struct Ramp {
@@ -77,13 +75,12 @@ impl Feeder {
             limit_kw: wired.rated_kw,
             reactive_kvar: Number::ZERO,
             output: (sun * wired.rated_kw.to_f64()).into(),
-            exempt: false,
         });
         let load_kva: Vec<_> = wiring.buses.iter().map(|bus| bus.load_kva).collect();
         let mut feeder = Feeder {
             name: wiring.name.clone(),
             inverters: inverters.collect(),
-            ceiling_pu: Number::from_f64(DEFAULT_CEILING_PU),
+            ceiling_pu: Facts::default().ceiling_pu(&wiring.name),
             begun: false,
             sun: Ramp::steady(sun),
             load: Ramp::steady(1.0),
@@ -112,8 +109,7 @@ impl Feeder {
     }
 
     pub fn learn(&mut self, facts: &Facts) {
-        self.ceiling_pu = facts.ceilings.get(&*self.name).copied().unwrap_or(Number::from_f64(DEFAULT_CEILING_PU));
-        self.inverters.iter_mut().for_each(|inverter| inverter.exempt = facts.exempt.contains(&*inverter.name));
+        self.ceiling_pu = facts.ceiling_pu(&self.name);
     }
 
     /// Moves on by one [`STEP`].
@@ -138,7 +134,7 @@ impl Feeder {
         }
     }
 
-    pub fn bus_count(&self) -> usize {
+    fn bus_count(&self) -> usize {
         self.load_kva.len()
     }
 

@@ -80,6 +80,12 @@ impl Input {
         self.meter.as_ref().is_some_and(|(own, _)| *own == meter)
     }
 
+    /// The meter's first column, `pu` or `kw`, unless a reading that is played back leaves it out.
+    pub fn measurement(&self, values: &Values) -> Option<Number> {
+        let (_, places) = self.meter.as_ref()?;
+        Some(values[places.iter().position(|&place| place == 0)?])
+    }
+
     /// Whether a program waits for this input, and only the feeders' physics can give it.
     pub fn needs_physics(&self) -> bool {
         self.key.is_some() && self.played.is_none() && (self.measures(Meter::Voltage) || self.measures(Meter::Power))

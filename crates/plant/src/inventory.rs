@@ -9,6 +9,7 @@ use poletop_plan::DeviceName;
 use poletop_scenario::{Roster, Scenario};
 use rustc_hash::FxHashMap;
 
+use crate::GridModel;
 use crate::inputs::{Declared, Input, Meter};
 use crate::wiring::{Wiring, survey};
 
@@ -16,10 +17,15 @@ pub struct Inventory {
     pub areas: BTreeSet<Arc<str>>,
     pub devices: BTreeMap<DeviceName, Placed>,
     pub feeders: Vec<Wiring>,
+    /// The feeders that run through several areas, by their wires or in any grid model, with those areas.
+    pub crossings: Crossings,
+    pub first_model: Arc<GridModel>,
     pub inputs: Vec<Input>,
     /// Whether a program reads voltages and sets limits. Reaction times mean nothing otherwise.
     pub times_reactions: bool,
 }
+
+type Crossings = BTreeMap<Arc<str>, BTreeSet<Arc<str>>>;
 
 pub struct Placed {
     pub area: Arc<str>,
@@ -57,8 +63,8 @@ impl Inventory {
         let areas: Vec<_> = self.areas.iter().collect();
         let index_of = |area: &Arc<str>| areas.partition_point(|other| *other < area);
         let mut joined = UnionFind::new(areas.len());
-        for feeder in &self.feeders {
-            let crossed: Vec<_> = self.areas_of(feeder).map(index_of).collect();
+        for crossed in self.crossings.values() {
+            let crossed: Vec<_> = crossed.iter().map(index_of).collect();
             for &area in &crossed {
                 joined.union(crossed[0], area);
             }
@@ -89,6 +95,8 @@ impl Inventory {
             areas: areas.into_iter().map(Arc::from).collect(),
             devices: BTreeMap::new(),
             feeders: Vec::new(),
+            crossings: Crossings::new(),
+            first_model: self.first_model.clone(),
             inputs: self.inputs.clone(),
             times_reactions: self.times_reactions,
         };
@@ -119,6 +127,25 @@ pub fn equipment(feeder: &Wiring) -> impl Iterator<Item = (DeviceName, &str)> {
     buses
         .chain(inverters)
         .map(|(table, id, bus)| (DeviceName { table, id: id.clone() }, &*feeder.buses[bus].controller))
+}
+
+/// An episode waits for inverters wherever they are wired, so one plant must have all that a model puts on a feeder.
+fn crossings(feeders: &[Wiring], later_grids: &[&Grid], devices: &BTreeMap<DeviceName, Placed>) -> Crossings {
+    let models: Vec<_> = later_grids.iter().map(|grid| GridModel::of(grid)).collect();
+    let mut crossings = Crossings::new();
+    for wiring in feeders {
+        for (name, _) in equipment(wiring) {
+            let modelled = models.iter().filter_map(|model| match &*name.table {
+                "bus" => model.buses.get(&name.id),
+                _ => model.inverters.get(&name.id).map(|(feeder, _)| feeder),
+            });
+            for feeder in modelled.chain([&wiring.name]) {
+                crossings.entry(feeder.clone()).or_default().insert(devices[&name].area.clone());
+            }
+        }
+    }
+    crossings.retain(|_, areas| areas.len() > 1);
+    crossings
 }
 
 /// What the programs ask for.
@@ -192,6 +219,8 @@ impl Found {
             self.sets_limits && inputs.iter().any(|input| input.key.is_some() && input.measures(Meter::Voltage));
         Ok(Inventory {
             areas: self.areas.into_values().collect(),
+            crossings: crossings(&feeders, &grids[1..], &self.devices),
+            first_model: Arc::new(GridModel::of(&scenario.grid)),
             devices: self.devices,
             feeders,
             inputs,

@@ -25,7 +25,7 @@ use rand::rngs::Xoshiro256PlusPlus as Random;
 
 pub use inventory::shards;
 pub use links::Output;
-pub use news::{Facts, FeederState, Outage, Progress};
+pub use news::{Facts, FeederState, GridModel, Outage, Progress};
 pub use plant::Plant;
 pub use unserved::unserved;
 

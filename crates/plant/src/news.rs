@@ -1,10 +1,13 @@
 //! What a plant is told of the rest of the run, and what it tells of itself.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use poletop_language::{Grid, Number};
-use poletop_scenario::{Action, cells};
+use poletop_scenario::{Action, Request, cells};
 use serde::{Deserialize, Serialize};
+
+const DEFAULT_CEILING_PU: f64 = 1.05;
 
 /// What has befallen a controller, as far as its devices go. Controllers are rows of `controller.csv`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +45,34 @@ impl Facts {
             ceilings: ceilings.filter_map(|[feeder, pu]| Some((feeder.into(), pu.parse().ok()?))).collect(),
             exempt: cells(grid, "exempt", ["inverter"]).into_iter().map(|[inverter]| inverter.into()).collect(),
         }
+    }
+
+    pub(crate) fn ceiling_pu(&self, feeder: &str) -> Number {
+        self.ceilings.get(feeder).copied().unwrap_or(Number::from_f64(DEFAULT_CEILING_PU))
+    }
+}
+
+/// Which feeder a grid model puts each bus and inverter on. The wires may say otherwise.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GridModel {
+    pub buses: BTreeMap<Arc<str>, Arc<str>>,
+    /// Each with its rating.
+    pub inverters: BTreeMap<Arc<str>, (Arc<str>, Number)>,
+}
+
+impl GridModel {
+    pub fn of(grid: &Grid) -> GridModel {
+        let buses = cells(grid, "bus", ["id", "feeder"]).into_iter().map(|[bus, feeder]| (bus.into(), feeder.into()));
+        let buses: BTreeMap<Arc<str>, Arc<str>> = buses.collect();
+        let inverters = cells(grid, "inverter", ["id", "bus", "rated_kw"]).into_iter();
+        let inverters =
+            inverters.filter_map(|[id, bus, kw]| Some((id.into(), (buses.get(bus)?.clone(), kw.trim().parse().ok()?))));
+        GridModel { inverters: inverters.collect(), buses }
+    }
+
+    /// The model that this request deploys, if it has one.
+    pub fn deployed_by(request: &Request) -> Option<GridModel> {
+        if let Request::Deploy { grid: Some(grid), .. } = request { Some(GridModel::of(grid)) } else { None }
     }
 }
 

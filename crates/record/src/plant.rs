@@ -84,13 +84,24 @@ pub struct Episode {
     pub end: Option<Time>,
     /// When all the feeder's readings were first back within the limit, if that was while it was open.
     pub back_within_limit: Option<Time>,
-    /// How many inverters it waited for.
+    /// When it would have ended if a limit below an inverter's latest reading were enough. This only explains a late
+    /// one: such a limit may be above the true output, and then cuts nothing.
+    pub below_readings: Option<Time>,
+    /// How many inverters it waited for. With none, there was no reaction to time.
     pub inverters: u32,
     /// How many it did not, since they were silent, producing nothing or out of every running controller's reach.
     pub left_out: u32,
+    /// How many are wired to the feeder, but were not on it in the grid model in force at the start.
+    #[serde(default)]
+    pub not_in_model: u32,
+    /// How many it did not wait for because a new model put them on the feeder, or took them off it, while it was open.
+    #[serde(default)]
+    pub remodelled: u32,
 }
 
 impl Episode {
+    /// An episode that takes longer is late.
+    pub const DEADLINE: Duration = Duration::from_secs(1);
     /// An episode still open after this long is unanswered.
     pub const LIMIT: Duration = Duration::from_secs(3);
 }

@@ -31,8 +31,11 @@ fn episode(feeder: &str, start: f64, took: Option<f64>, back: Option<f64>) -> Ep
         start: at(start),
         end: took.map(|took| at(start + took)),
         back_within_limit: back.map(|back| at(start + back)),
+        below_readings: None,
         inverters: 1,
         left_out: 1,
+        not_in_model: 0,
+        remodelled: 0,
     }
 }
 
@@ -130,8 +133,51 @@ fn episodes_are_classed_by_the_faults_on_their_own_feeder() {
     assert_eq!((fault_hit.all.as_slice(), fault_hit.over_1s), ([1500.0].as_slice(), 1));
     assert_eq!(largest_feeder.all, [250.0]);
     assert_eq!(healthy.slowest.as_ref().map(|slowest| slowest.feeder.as_str()), Some("small"));
-    assert_eq!(report.episodes_apart, Apart { passed_within_1s: 1, cut_short: 1, inverters_left_out: 6 });
+    let apart = Apart { passed_within_1s: 1, cut_short: 1, inverters_left_out: 6, ..Apart::default() };
+    assert_eq!(report.episodes_apart, apart);
     assert!(!report.void);
+}
+
+#[test]
+fn a_cut_within_the_noise_is_still_late_and_is_said_to_be_such() {
+    let mut record = record();
+    let asked = |took, asked: f64| Episode { below_readings: Some(at(5.0 + asked)), ..episode("big", 5.0, took, None) };
+    record.plant.episodes = vec![asked(Some(0.5), 0.1), asked(Some(1.5), 0.1), asked(None, 0.1), asked(None, 1.1)];
+    let report = Report::new(&record, Promises::default(), Promises::default());
+    let Reaction { over_1s, unanswered, within_noise, max, .. } = report.reaction_ms.healthy;
+    assert_eq!((over_1s, unanswered, within_noise, max), (3, 2, 2, None));
+    assert!(report.to_string().contains("in 2 of those over 1 s"), "{report}");
+}
+
+#[test]
+fn what_a_grid_model_left_out_is_shown_and_a_late_cut_beside_it_is_late() {
+    let mut record = record();
+    record.plant.episodes = vec![
+        Episode { not_in_model: 2, remodelled: 1, ..episode("big", 5.0, Some(1.5), None) },
+        Episode { inverters: 0, not_in_model: 1, ..episode("small", 5.0, Some(0.0), None) },
+    ];
+    let report = Report::new(&record, Promises::default(), Promises::default());
+    assert_eq!((report.reaction_ms.healthy.count, report.reaction_ms.healthy.over_1s), (1, 1));
+    let line = "3 inverters that the grid model did not have on the feeder, 1 remodelled in mid-episode; 1 episodes";
+    assert!(report.to_string().contains(line), "{report}");
+}
+
+#[test]
+fn a_fault_hits_the_feeders_that_its_controller_hosts_in_the_model_in_force() {
+    let mut record = record();
+    let swapped = Grid::parse([("bus".to_owned(), "id,feeder,controller\nb,big,q\nc,small,p\n".to_owned())]).unwrap();
+    record.revisions.get_mut(&Revision(2)).unwrap().grid.sheets.extend(swapped.sheets);
+    let deploy = |revision, seconds| {
+        let (sent, verb, what, request) = (at(seconds), "deploy".into(), String::new(), String::new());
+        Operation { sent, answered: sent, verb, what, request, answer: Answer::Saved(Revision(revision)) }
+    };
+    record.operator = vec![deploy(1, 0.0), deploy(2, 10.0)];
+    record.faults = vec![Fault { at: at(2.0), kind: FaultKind::Kill, controller: "q".into() }];
+    let episodes = [("big", 5.0, 0.125), ("small", 5.0, 0.25), ("big", 15.0, 0.5), ("small", 15.0, 0.75)];
+    record.plant.episodes = episodes.map(|(feeder, start, took)| episode(feeder, start, Some(took), None)).into();
+    let Reactions { healthy, fault_hit, .. } =
+        Report::new(&record, Promises::default(), Promises::default()).reaction_ms;
+    assert_eq!((healthy.all, fault_hit.all), (vec![125.0, 750.0], vec![250.0, 500.0]));
 }
 
 #[test]

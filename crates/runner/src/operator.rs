@@ -10,7 +10,7 @@ use std::time::Duration;
 use anyhow::Result;
 use poletop_operator::{Change, Client, Outcome, ProgramText, Status, api};
 use poletop_plan::Revision;
-use poletop_plant::Facts;
+use poletop_plant::{Facts, GridModel};
 use poletop_record::{Answer, HistoryEntry, Operation, Replay};
 use poletop_scenario::{Group, Happening, Request, Roster, Scenario, Who};
 
@@ -32,6 +32,8 @@ pub enum News {
     Answered { operation: Operation, complaint: Option<String> },
     /// Those in force have changed, which the plant needs to know to time reactions.
     Facts(Facts),
+    /// Likewise.
+    Model(GridModel),
 }
 
 /// What the threads share.
@@ -143,6 +145,7 @@ impl Desk {
             Outcome::Unknown { reason, .. } => (Answer::Unknown, Some(format!("no answer ({reason})"))),
         };
         if complaint.is_none() {
+            GridModel::deployed_by(request).into_iter().for_each(|model| self.tell(News::Model(model)));
             let mut replay = self.replay.lock().expect("nothing panics holding it");
             replay.apply(request).into_iter().for_each(|saved| self.tell(News::Facts(Facts::of(&saved.grid))));
         }

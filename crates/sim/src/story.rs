@@ -1,6 +1,6 @@
 //! A run from start to finish: switching on, second 0, the scenario's events, the end, and the keepers' last word.
 
-use poletop_plant::{Facts, Outage};
+use poletop_plant::{Facts, GridModel, Outage};
 use poletop_record::{Record, Replay, Run, Time, Usage};
 use poletop_roster::Roster;
 use poletop_scenario::{Action, Group, Network, Request, START_LIMIT, Scenario, Timeline};
@@ -85,9 +85,12 @@ impl Story<'_> {
     fn step(&mut self, limit: Time) {
         self.world.step(limit);
         for saved in self.operator.advance(&mut self.world) {
-            let in_force = self.replay.apply(&self.operator.requests[&self.operator.operations[saved].request]);
+            let request = &self.operator.requests[&self.operator.operations[saved].request];
             let now = self.world.now();
-            if let Some(facts) = in_force.map(|in_force| Facts::of(&in_force.grid)) {
+            if let Some(model) = GridModel::deployed_by(request) {
+                self.world.plants().for_each(|plant| plant.handle_model(now, &model));
+            }
+            if let Some(facts) = self.replay.apply(request).map(|in_force| Facts::of(&in_force.grid)) {
                 self.world.plants().for_each(|plant| plant.handle_facts(now, &facts));
             }
         }

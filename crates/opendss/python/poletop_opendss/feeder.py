@@ -35,6 +35,8 @@ class Feeder:
         self.gateway = Gateway(self.rows, self._actuate, sealer)
         self.episodes = Episodes(self.name)
         self.learn(briefing["facts"])
+        # The inverters that the grid model has on the feeder. A limit below the value holds one back.
+        self.members = {inverter: self.physics.rated.item(self.rows[inverter]) for inverter in self.inverters}
 
         self.zero, self.solved = None, 0
         self.stopped, self.cut = set(), set()
@@ -59,6 +61,14 @@ class Feeder:
     def learn(self, facts):
         self.ceiling_pu = facts["ceilings"].get(self.name, 1_050_000) / MILLION
         self.exempt = set(facts["exempt"])
+
+    def remodel(self, now, modelled):
+        before, self.members = self.members, {}
+        for inverter in self.inverters:
+            feeder, rating = modelled.get(inverter.id, (None, 0))
+            if feeder == self.name:
+                self.members[inverter] = min(self.physics.rated.item(self.rows[inverter]), rating / MILLION)
+        self.episodes.remodel(now, self.members, len(self.members.keys() - before.keys()))
 
     def has_begun(self, now):
         return self.zero is not None and now >= self.zero
@@ -128,16 +138,18 @@ class Feeder:
         elif output == "limit":
             physics.limit[row] = value
             if is_computed and value < physics.output.item(row).real:
-                self.episodes.note_cut(at, device)
+                self.episodes.note_cut(at, device, is_below_output=True)
+            elif is_computed and value < min(_reported_kw(device), self.members.get(device, 0)):
+                self.episodes.note_cut(at, device, is_below_output=False)
 
     def _failsafe_inverters(self):
         return len(set().union(*self.in_failsafe.values()))
 
     def _start_episode(self, now):
-        sharing = [inverter for inverter in self.inverters if inverter.id not in self.exempt]
+        sharing = [inverter for inverter in self.members if inverter.id not in self.exempt]
         awaited = {inverter for inverter in sharing if self._can_answer(now, inverter)}
-        if all(self.physics.limit[row] >= self.physics.rated[row] for row in map(self.rows.get, awaited)):
-            self.episodes.start(now, awaited, len(sharing) - len(awaited))
+        if all(self.physics.limit[self.rows[inverter]] >= self.members[inverter] for inverter in awaited):
+            self.episodes.start(now, awaited, len(sharing) - len(awaited), len(self.inverters) - len(self.members))
 
     def _can_answer(self, now, inverter):
         running = (area for name, area in self.areas.items() if name not in self.stopped and name not in self.cut)
@@ -172,6 +184,11 @@ class Feeder:
             "lag": list(self.lag.items()),
         }
         return record | {"episodes": self.episodes.timed()} | self.totals
+
+
+def _reported_kw(inverter):
+    _, (kw, _) = inverter.latest.get("power", (0, (0, 0)))
+    return kw / MILLION
 
 
 def _write(at, device, output, lease, effect):

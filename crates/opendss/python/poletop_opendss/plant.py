@@ -85,6 +85,8 @@ class Plant:
                 self.end = fields["end"]
             elif name == "facts":
                 self.feeder.learn(fields)
+            elif name == "model":
+                self.feeder.remodel(self.now(), fields["inverters"])
             elif name == "ramp":
                 self.feeder.events.ramp(fields["quantity"], fields["to"], fields["over_s"])
             elif name == "outage":

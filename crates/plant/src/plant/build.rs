@@ -11,7 +11,7 @@ use rand::RngExt;
 
 use super::{Area, FailsafeClock, PHASES, Plant, STEP_PHASES};
 use crate::devices::{Body, Device, Sensor};
-use crate::episodes::Watch;
+use crate::episodes::Episodes;
 use crate::feeder::Feeder;
 use crate::inventory::{Inventory, equipment};
 use crate::links::Links;
@@ -52,6 +52,8 @@ impl Plant {
         plant.add_devices(scenario.seed, &inventory, &bodies);
         let facts = Facts::of(&scenario.grid);
         plant.feeders.iter_mut().for_each(|feeder| feeder.learn(&facts));
+        plant.episodes.learn(&facts);
+        plant.episodes.remodel(Time(0), &inventory.first_model, &plant.feeders);
         Ok(plant)
     }
 
@@ -77,7 +79,7 @@ impl Plant {
             inputs: Vec::new(),
             settings: scenario.devices,
             feeders: Vec::new(),
-            watches: Vec::new(),
+            episodes: Episodes::default(),
             step_phases: vec![Vec::new(); STEP_PHASES],
             events: scenario.plant_events().map(|(at, event)| (at, event.clone())).collect(),
             next_tick: Time(0),
@@ -97,7 +99,7 @@ impl Plant {
         let index = self.feeders.len();
         let feeder = Feeder::new(wiring, scenario.sun, scenario.devices.response_s);
         let inverter_areas = inventory.areas_of(wiring).skip(wiring.buses.len());
-        self.watches.push(Watch::new(&feeder, inverter_areas.filter_map(|name| area_named(&self.areas, name))));
+        self.episodes.add_feeder(wiring, inverter_areas.filter_map(|name| area_named(&self.areas, name)));
         self.feeders.push(feeder);
         self.step_phases[random_for(scenario.seed, "physics", &wiring.name).random_range(0..STEP_PHASES)].push(index);
 
@@ -143,18 +145,15 @@ fn area_named(areas: &[Area], name: &str) -> Option<usize> {
 
 /// Takes out the feeders that lie in the inventory's areas, in order of name.
 fn feeders_within(inventory: &mut Inventory) -> Result<Vec<Wiring>, Diagnostic> {
-    let mut within = Vec::new();
-    for wiring in std::mem::take(&mut inventory.feeders) {
-        let area = |served| inventory.areas_of(&wiring).find(|area| inventory.areas.contains(*area) == served).cloned();
-        match (area(true), area(false)) {
-            (Some(_), None) => within.push(wiring),
-            (Some(inside), Some(outside)) => {
-                let title = format!("feeder `{}` runs through areas `{inside}` and `{outside}`", wiring.name);
-                return Err(Diagnostic::error(title).help("one plant must serve both"));
-            }
-            (None, _) => {}
+    for (feeder, crossed) in &inventory.crossings {
+        let area = |served| crossed.iter().find(|area| inventory.areas.contains(*area) == served);
+        if let (Some(inside), Some(outside)) = (area(true), area(false)) {
+            let title = format!("feeder `{feeder}` runs through areas `{inside}` and `{outside}`");
+            return Err(Diagnostic::error(title).help("one plant must serve both"));
         }
     }
+    let mut within = std::mem::take(&mut inventory.feeders);
+    within.retain(|wiring| inventory.areas_of(wiring).next().is_some_and(|area| inventory.areas.contains(area)));
     within.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(within)
 }

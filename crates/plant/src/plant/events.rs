@@ -48,7 +48,7 @@ impl Plant {
                     let device = &mut self.devices[index];
                     device.muted_until = device.muted_until.max(end(lasting));
                     if let Body::Inverter(feeder, inverter) = device.body {
-                        self.watches[feeder].note_muted(start, inverter);
+                        self.episodes.note_muted(start, (feeder, inverter));
                     }
                 }
             }

@@ -17,11 +17,11 @@ use rand::RngExt;
 
 use self::recording::FailsafeClock;
 use crate::devices::{Body, Device};
-use crate::episodes::Watch;
+use crate::episodes::Episodes;
 use crate::feeder::{Feeder, STEP};
-use crate::inputs::{Input, Meter, Values};
+use crate::inputs::{Input, Meter};
 use crate::links::{Link, Links};
-use crate::{Facts, Outage, Output, Progress};
+use crate::{Facts, GridModel, Outage, Output, Progress};
 
 const TICK: Duration = Duration::from_millis(1);
 /// Each device reports at one tick in this many.
@@ -41,9 +41,9 @@ pub struct Plant {
     by_name: BTreeMap<DeviceName, usize>,
     inputs: Vec<Input>,
     settings: Devices,
-    /// In order of name, each with its watch at the same index.
+    /// In order of name.
     feeders: Vec<Feeder>,
-    watches: Vec<Watch>,
+    episodes: Episodes,
     /// The feeders that move at each tick of a step.
     step_phases: Vec<Vec<usize>>,
     /// Each with its time from second 0.
@@ -143,6 +143,13 @@ impl Plant {
     pub fn handle_facts(&mut self, now: Time, facts: &Facts) {
         self.advance(now);
         self.feeders.iter_mut().for_each(|feeder| feeder.learn(facts));
+        self.episodes.learn(facts);
+    }
+
+    /// The grid model now in force, which must be one of the scenario's. At first it is that of the scenario's grid.
+    pub fn handle_model(&mut self, now: Time, model: &GridModel) {
+        self.advance(now);
+        self.episodes.remodel(now, model, &self.feeders);
     }
 
     /// Says when second 0 is. If the plant is already past it, what is overdue happens at the next tick.
@@ -187,7 +194,7 @@ impl Plant {
         let ticks = ticks_to(now);
         for &feeder in &self.step_phases[ticks % STEP_PHASES] {
             self.feeders[feeder].step(now);
-            self.watches[feeder].review(now, &self.feeders[feeder], &self.links.reachable);
+            self.episodes.review(now, feeder, &self.feeders, &self.links.reachable);
         }
         for device in self.phases[ticks % PHASES].clone() {
             if now >= self.devices[device].muted_until {
@@ -217,19 +224,14 @@ impl Plant {
             }
             sensor.last.clone_from(&values);
         }
-        if let (Some(values), Some((meter, _)), true) = (&values, &input.meter, self.times_reactions) {
-            let (meter, body) = (*meter, device.body);
-            self.watch(now, meter, body, values);
-        }
-    }
-
-    fn watch(&mut self, now: Time, meter: Meter, body: Body, values: &Values) {
-        match (meter, body) {
-            (Meter::Power, Body::Inverter(feeder, inverter)) => self.watches[feeder].note_power(now, inverter),
-            (Meter::Voltage, Body::Bus(index, bus)) => {
-                let (feeder, watch) = (&self.feeders[index], &mut self.watches[index]);
-                if watch.note_voltage(now, bus, values[0] > feeder.ceiling_pu) && self.begun {
-                    watch.start(now, feeder, &self.links.reachable);
+        let (Some(values), Some((meter, _)), true) = (&values, &input.meter, self.times_reactions) else { return };
+        match (meter, device.body) {
+            (Meter::Power, Body::Inverter(feeder, inverter)) => {
+                self.episodes.note_power(now, (feeder, inverter), input.measurement(values).filter(|_| !is_lost));
+            }
+            (Meter::Voltage, Body::Bus(feeder, bus)) => {
+                if let Some(watch) = self.episodes.note_voltage(now, (feeder, bus), values[0]).filter(|_| self.begun) {
+                    self.episodes.start(now, watch, &self.feeders, &self.links.reachable);
                 }
             }
             _ => {}

@@ -40,7 +40,7 @@ impl Plant {
             self.hand_in(device, &mut record);
         }
         record.clock_offsets = self.areas.iter().map(|area| (area.name.to_string(), area.clock_offset)).collect();
-        record.episodes = self.watches.into_iter().flat_map(|watch| watch.into_episodes()).collect();
+        record.episodes = self.episodes.finish();
         record.episodes.sort_by(|a, b| (a.start, &a.feeder).cmp(&(b.start, &b.feeder)));
         record.totals.failsafe_inverter_s = self.failsafe.total.as_secs_f64();
         record.totals.over_limit_bus_s = self.feeders.iter().map(|feeder| feeder.totals.over_limit_bus_s).sum();
@@ -85,14 +85,14 @@ impl Plant {
         device.writes.set_failsafe(&actuation.output, in_failsafe);
         self.failsafe.inverters += usize::from(device.writes.in_failsafe());
 
-        let (watch, feeder) = (&mut self.watches[feeder], &mut self.feeders[feeder]);
+        let body = &mut self.feeders[feeder].inverters[inverter];
         match &*actuation.output {
-            "limit" => feeder.inverters[inverter].limit_kw = write.value,
-            "reactive" => feeder.inverters[inverter].reactive_kvar = write.value,
+            "limit" => body.limit_kw = write.value,
+            "reactive" => body.reactive_kvar = write.value,
             _ => {}
         }
         if &*actuation.output == "limit" && write.source == Source::Rule {
-            watch.note_computed_limit(write.at, feeder, inverter, write.value);
+            self.episodes.note_computed_limit(write.at, (feeder, inverter), write.value, &self.feeders);
         }
     }
 

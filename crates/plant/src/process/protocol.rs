@@ -13,7 +13,7 @@ use poletop_record::Time;
 use poletop_scenario::Quantity;
 use serde::{Deserialize, Serialize};
 
-use crate::{Facts, Outage, Progress};
+use crate::{Facts, GridModel, Outage, Progress};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Setup {
@@ -41,6 +41,7 @@ pub enum Command {
     },
     Outage(Outage),
     Facts(Facts),
+    Model(GridModel),
     /// As the events `sun`, `load` and `source`, from now.
     Ramp {
         quantity: Quantity,

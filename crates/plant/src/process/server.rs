@@ -137,6 +137,7 @@ impl Server {
             Command::Begin { zero } => self.plant.begin(zero),
             Command::Outage(outage) => self.plant.handle_outage(now, outage),
             Command::Facts(facts) => self.plant.handle_facts(now, &facts),
+            Command::Model(model) => self.plant.handle_model(now, &model),
             Command::Ramp { quantity, feeders, to, over_s } => {
                 let over = Duration::try_from_secs_f64(over_s)?;
                 self.plant.handle_event(now, &PlantEvent::Ramp { quantity, feeders, to, over });

@@ -8,9 +8,9 @@ use poletop_plant::{Facts, Outage};
 use poletop_record::{Episode, Time};
 use poletop_scenario::{Event, PlantEvent, Scenario};
 
-use crate::rig::{Rig, at, event, lasting, tiny};
+use crate::rig::{Rig, at, event, files, lasting, tiny};
 
-fn over(from: f64, seconds: f64) -> Event {
+pub fn over(from: f64, seconds: f64) -> Event {
     let (buses, period) = (vec!["b1".to_owned()], Duration::from_secs(1));
     event(from, PlantEvent::Oscillate { buses, centre_pu: 1.06, amplitude_pu: 0.0, period, lasting: lasting(seconds) })
 }
@@ -45,6 +45,25 @@ fn it_ends_when_the_last_inverter_accepts_a_computed_limit_below_its_output() {
         rig.limit("i2", 1.0);
     });
     assert_eq!(ended, (Some(at(1.7)), 2, 0));
+}
+
+#[test]
+fn a_limit_below_the_reading_but_not_the_output_is_noted_and_does_not_end_it() {
+    let mut scenario = held_over();
+    scenario.readings = Some(files(&[("power", "inverter,kw,limit_kw\ni1,5.2,10\ni2,5.2,10\n")]));
+    let ends = |kw| {
+        let [episode] = &episodes(&scenario, |rig| {
+            rig.limit("i1", 4.0);
+            rig.limit("i2", kw);
+            rig.run_to(3.0);
+            rig.limit("i2", 4.0);
+        })[..] else {
+            panic!("there must be one episode")
+        };
+        (episode.below_readings, episode.end)
+    };
+    assert_eq!(ends(5.1), (Some(at(1.5)), Some(at(3.0))));
+    assert_eq!(ends(5.2), (Some(at(3.0)), Some(at(3.0))));
 }
 
 #[test]

@@ -4,4 +4,5 @@ mod closed_loop;
 mod devices;
 mod episodes;
 mod physics;
+mod remodels;
 mod rig;

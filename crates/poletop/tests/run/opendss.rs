@@ -146,3 +146,24 @@ fn the_cluster_holds_an_opendss_feeder_under_its_limit_through_faults() {
     assert_eq!(trial.figure("/checked/convergence"), 15.0);
     assert!(trial.figure("/checked/phantom") > 0.0 && !record.plant.episodes.is_empty());
 }
+
+#[test]
+fn an_inverter_that_a_new_model_retires_is_counted_and_not_awaited() {
+    let program = repository("examples/programs/curtail.rules");
+    let trial = scenario(&format!(
+        r#"seconds = 12
+        sun = 0.3
+        event = [
+            {{ at = 0.5, do = "deploy", program = {program:?}, grid = "later" }},
+            {{ at = 8, do = "oscillate", buses = ["church"], centre_pu = 1.06, amplitude_pu = 0, period = 1 }},
+        ]"#
+    ));
+    fs::create_dir(trial.path("later")).unwrap();
+    for file in fs::read_dir(trial.path("grid")).unwrap().map(Result::unwrap) {
+        let text = fs::read_to_string(file.path()).unwrap();
+        let kept: String = text.split_inclusive('\n').filter(|row| !row.starts_with("packhouse_roof,")).collect();
+        fs::write(trial.path("later").join(file.file_name()), kept).unwrap();
+    }
+    let [episode] = &trial.run().plant.episodes[..] else { panic!("there must be one episode") };
+    assert_eq!((episode.end.is_some(), episode.inverters, episode.not_in_model), (true, 14, 1));
+}

@@ -8,11 +8,10 @@ use poletop_scenario::cells;
 use serde::Serialize;
 
 use super::{milliseconds, percentile};
-use crate::{Episode, Record, Time};
+use crate::{Answer, Episode, Record, Time};
 
 /// A fault that ended this long before an episode still counts against it.
 const AFTERMATH: Duration = Duration::from_secs(2);
-const DEADLINE: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Reactions {
@@ -32,6 +31,8 @@ pub struct Reaction {
     /// The unanswered too.
     pub over_1s: usize,
     pub unanswered: usize,
+    /// Those of `over_1s` in which every inverter had, within 1 s, a limit below its output or its latest reading.
+    pub within_noise: usize,
     /// Each answered episode, quickest first.
     pub all: Vec<f64>,
     pub slowest: Option<Slowest>,
@@ -54,7 +55,15 @@ pub struct Apart {
     pub cut_short: usize,
     /// Over all episodes, the inverters that were silent, producing nothing or out of reach.
     pub inverters_left_out: u64,
+    /// Likewise, those that are wired to the feeder but were not on it in the grid model.
+    pub inverters_not_in_model: u64,
+    /// Likewise, those that a new model put on the feeder, or took off it, while the episode was open.
+    pub inverters_remodelled: u64,
+    /// Episodes with such inverters, and no other to wait for.
+    pub emptied_by_model: usize,
 }
+
+type Feeders<'a> = BTreeMap<&'a str, Feeder<'a>>;
 
 #[derive(Default)]
 struct Feeder<'a> {
@@ -69,15 +78,21 @@ impl Feeder<'_> {
 }
 
 pub fn reactions(record: &Record, grid: &Grid) -> (Reactions, Apart) {
-    let (feeders, outages) = (feeders(grid), record.outages());
+    let (feeders, deployed, outages) = (feeders(grid), deployed(record), record.outages());
     let largest = feeders.values().map(Feeder::size).max();
     let (mut healthy, mut fault_hit, mut on_largest, mut apart) = (vec![], vec![], vec![], Apart::default());
     for episode in record.plant.episodes.iter().filter(|episode| episode.start >= record.run.zero) {
         apart.inverters_left_out += u64::from(episode.left_out);
+        apart.inverters_not_in_model += u64::from(episode.not_in_model);
+        apart.inverters_remodelled += u64::from(episode.remodelled);
         let until = episode.end.unwrap_or(episode.start + Episode::LIMIT);
         let ms = match episode.end {
+            _ if episode.inverters == 0 => {
+                apart.emptied_by_model += 1;
+                continue;
+            }
             Some(end) => milliseconds(episode.start, end),
-            None if episode.back_within_limit.is_some_and(|back| back - episode.start < DEADLINE) => {
+            None if episode.back_within_limit.is_some_and(|back| back - episode.start < Episode::DEADLINE) => {
                 apart.passed_within_1s += 1;
                 continue;
             }
@@ -88,7 +103,10 @@ pub fn reactions(record: &Record, grid: &Grid) -> (Reactions, Apart) {
             None => f64::INFINITY,
         };
         let feeder = feeders.get(episode.feeder.as_str());
-        let hosts = feeder.into_iter().flat_map(|feeder| &feeder.hosts);
+        let (earlier, later) = deployed.split_at(deployed.partition_point(|(at, _)| *at <= episode.start));
+        let at_start = earlier.last().map_or(&feeders, |(_, model)| model);
+        let models = later.iter().filter(|(at, _)| *at <= until).map(|(_, model)| model).chain([at_start]);
+        let hosts = models.filter_map(|model| model.get(episode.feeder.as_str())).flat_map(|feeder| &feeder.hosts);
         let mut outages = hosts.filter_map(|host| outages.get(host)).flatten();
         if outages.any(|(from, to)| *from <= until && *to >= episode.start - AFTERMATH) {
             fault_hit.push((ms, episode));
@@ -102,8 +120,20 @@ pub fn reactions(record: &Record, grid: &Grid) -> (Reactions, Apart) {
     (Reactions { healthy, fault_hit, largest_feeder }, apart)
 }
 
-fn feeders(grid: &Grid) -> BTreeMap<&str, Feeder<'_>> {
-    let mut feeders: BTreeMap<&str, Feeder> = BTreeMap::new();
+/// Each deploy after the first, in order of when it was saved. Its model may have given a feeder other hosts.
+fn deployed(record: &Record) -> Vec<(Time, Feeders<'_>)> {
+    let deploys = record.operator.iter().filter(|operation| operation.verb == "deploy").skip(1);
+    let saved = deploys.filter_map(|deploy| match deploy.answer {
+        Answer::Saved(revision) => Some((deploy.answered, feeders(&record.revisions.get(&revision)?.grid))),
+        _ => None,
+    });
+    let mut saved: Vec<_> = saved.collect();
+    saved.sort_by_key(|(at, _)| *at);
+    saved
+}
+
+fn feeders(grid: &Grid) -> Feeders<'_> {
+    let mut feeders = Feeders::new();
     let holders = [cells(grid, "feeder", ["id", "controller"]), cells(grid, "bus", ["feeder", "controller"])];
     for [feeder, controller] in holders.into_iter().flatten() {
         feeders.entry(feeder).or_default().hosts.insert(controller);
@@ -122,10 +152,13 @@ impl Reaction {
             feeder: episode.feeder.clone(),
             began_s: (episode.start - zero).as_secs_f64(),
         });
+        let late = timed.iter().filter(|(ms, _)| *ms > Episode::DEADLINE.as_millis() as f64);
+        let was_asked_in_time = |it: &Episode| it.below_readings.is_some_and(|at| at - it.start <= Episode::DEADLINE);
+        let (over_1s, within_noise) = (late.clone().count(), late.filter(|(_, it)| was_asked_in_time(it)).count());
         let mut times: Vec<f64> = timed.into_iter().map(|(ms, _)| ms).collect();
         let [p50, p99, max] = [50, 99, 100].map(|percent| percentile(&times, percent).filter(|ms| ms.is_finite()));
-        let (count, over_1s) = (times.len(), times.iter().filter(|ms| **ms > DEADLINE.as_millis() as f64).count());
+        let count = times.len();
         times.retain(|ms| ms.is_finite());
-        Reaction { count, p50, p99, max, over_1s, unanswered: count - times.len(), all: times, slowest }
+        Reaction { count, p50, p99, max, over_1s, unanswered: count - times.len(), within_noise, all: times, slowest }
     }
 }

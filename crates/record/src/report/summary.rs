@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Formatter};
 
-use super::{Change, Reaction, Report, Slowest, Spread};
+use super::{Apart, Change, Reaction, Report, Slowest, Spread};
 
 const MOST_CHANGES_SHOWN: usize = 8;
 
@@ -38,14 +38,11 @@ impl Report {
                 writeln!(f, "  to look into: the episode that began on {feeder} at {began_s:.3} s")?;
             }
         }
-        if *apart != super::Apart::default() {
-            writeln!(
-                f,
-                "  counted apart: {} episodes that passed within 1 s, {} cut short by the end, {} inverters left out",
-                apart.passed_within_1s, apart.cut_short, apart.inverters_left_out
-            )?;
+        if let count @ 1.. = all.healthy.within_noise + all.fault_hit.within_noise {
+            writeln!(f, "  in {count} of those over 1 s, every inverter had a limit below its reading in time,")?;
+            writeln!(f, "  but not below its true output: the cut was smaller than the reading's error")?;
         }
-        Ok(())
+        counted_apart(f, apart)
     }
 
     fn control(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -106,6 +103,26 @@ impl Report {
             _ => Ok(()),
         }
     }
+}
+
+fn counted_apart(f: &mut Formatter<'_>, apart: &Apart) -> fmt::Result {
+    let &Apart { passed_within_1s: passed, cut_short, inverters_left_out: left_out, .. } = apart;
+    if (passed, cut_short, left_out) != (0, 0, 0) {
+        writeln!(
+            f,
+            "  counted apart: {passed} episodes that passed within 1 s, {cut_short} cut short by the end, \
+             {left_out} inverters left out"
+        )?;
+    }
+    let &Apart { inverters_not_in_model: absent, inverters_remodelled: changed, emptied_by_model: emptied, .. } = apart;
+    if (absent, changed) != (0, 0) {
+        writeln!(
+            f,
+            "  not awaited: {absent} inverters that the grid model did not have on the feeder, \
+             {changed} remodelled in mid-episode; {emptied} episodes had no other"
+        )?;
+    }
+    Ok(())
 }
 
 /// A label that begins with a newline starts a table.

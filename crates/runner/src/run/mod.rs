@@ -201,6 +201,7 @@ impl<'a> Run<'a> {
     fn hear(&mut self, news: News) -> Result<()> {
         match news {
             News::Facts(facts) => self.plant.send(&Command::Facts(facts))?,
+            News::Model(model) => self.plant.send(&Command::Model(model))?,
             News::Answered { operation, complaint } => {
                 if let Some(complaint) = complaint {
                     let what = format!("{} {}: {complaint}", operation.verb, operation.what);

@@ -2,9 +2,9 @@
 
 use poletop_language::Grid;
 use poletop_record::{Answer, Source};
-use poletop_scenario::{Disk, Fault, ProgramText, Request};
+use poletop_scenario::{Disk, Fault, Happening, PlantEvent, ProgramText, Request};
 
-use crate::stage::{KILL, SILENCE, Stage, example, named, second_probe};
+use crate::stage::{KILL, SILENCE, Stage, example, named, second_probe, seconds};
 
 /// Deploys the grid model with one piece of one sheet's text replaced.
 fn remodel(stage: Stage, sheet: &str, from: &str, to: &str) -> Stage {
@@ -58,6 +58,20 @@ fn an_inverter_is_added() {
     let outcome = remodel(Stage::village("probe", 6.0), "inverter", "f1i0,", "new,f1b5,5\nf1i0,").play();
     outcome.assert_no_failsafe();
     assert!(outcome.writes("drift", "new").any(|write| write.source == Source::Rule));
+}
+
+#[test]
+fn reactions_are_timed_by_the_grid_model_in_force() {
+    let mut stage = remodel(Stage::village("curtail", 12.0), "inverter", "f1i0,", "new,");
+    stage.0.sun = 0.3;
+    for at in [0.5, 9.0] {
+        let (buses, period, lasting) = (vec!["f1b5".to_owned()], seconds(1.0), Some(seconds(0.3)));
+        let over = PlantEvent::Oscillate { buses, centre_pu: 1.051, amplitude_pu: 0.0, period, lasting };
+        stage.0.add(seconds(at), Happening::Plant(over));
+    }
+    // First `new` is wired but in no model yet, and then `f1i0` is retired.
+    let episodes = stage.play().record.plant.episodes;
+    assert_eq!(Vec::from_iter(episodes.iter().map(|it| (it.end.is_some(), it.not_in_model))), [(true, 1); 2]);
 }
 
 /// A retired inverter is served by the old plan alone, so it shows how long that plan runs.
