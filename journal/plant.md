@@ -65,3 +65,29 @@ load of 135 and of 60 before they began, so they do not show what an idle one wo
 **A wrong guess:** that a fixed half millisecond of reading between sends is fair. Short of CPU, each send grew and the
 reading did not. The starved shards above took in as few as 31,000 writes of 700,000, though their loads were starved too.
 A spell of reading may now last as long as the last send. Its effect was not measured alone.
+
+## Ninety reactions that the report called late
+
+The independent checks of `ed7e7ad` found no reaction over 1 s, and the report found 90. There were two causes.
+
+**The plant waited for the wires, and controllers follow the model.** It awaited every inverter wired to a feeder, including
+those that a later model would add, or that the model in force had moved away. The fourth check's `changes` (1,000 controllers,
+seed 83030) shows it in simulation: of 88 late episodes, 57 awaited an inverter not yet added and 31 one that had been moved. The same fault
+hid things too. A moved inverter was not awaited by its new feeder, and a removed one sat at its fail-safe, so that its feeder started no more episodes.
+
+Episodes now [follow the model](../docs/plant.md#when-the-grid-model-changes), and so does the choice of which are fault-hit.
+
+| `changes` | episodes | over 1 s | unanswered | slowest | inverters not awaited |
+| --- | --- | --- | --- | --- | --- |
+| 1,000 simulated, before | 643 | 88 | 66 | never | |
+| after | 715 | 0 | 0 | 611 ms | 269 |
+| 100 processes, seed 83034, before | 55 | 6 | 6 | never | |
+| after | 61 | 0 | 0 | 385 ms | 34 |
+
+The two simulations have the same writes, byte for byte, and all 643 episodes are among the 715. The fourth's `storm` and `churn` and the fifth's
+`reorder` deploy no grid. Simulated before and after, each has the same writes, episodes and report, but for the new keys.
+
+**The other three, by the checks' account, were within the noise. They stay late.** Their records were not examined, and simulations of the same three scenarios have no late episode.
+With `noise_kw` doubled to 0.02, `storm` has three, one of them on f311 like the real run's. Each began in the last half second before the freeze.
+On f311 an inverter giving 1.050 kW read 1.085 and then 1.094, and the freeze repeated that. Its limits of 1.061, after 44 ms, and 1.071
+cut nothing. The benchmark asks for a limit below the output, so the figures stand. The report now says how many late episodes are [of this kind](../docs/plant.md#cuts-within-the-noise).
