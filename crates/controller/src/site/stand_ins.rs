@@ -45,7 +45,12 @@ impl Site {
         let now = out.now;
         let standby = match &mut self.role {
             Role::Standby(standby) => standby,
-            Role::Holder(holding) => return holding.standing.hear_missed(now),
+            Role::Holder(holding) => {
+                if holding.nodes.iter().any(|node| node.part.plan == plan && node.is_speaking_to(from, by, now)) {
+                    holding.standing.hear_missed(by, now);
+                }
+                return;
+            }
         };
         if standby.has_just_heard_the_holder(now) || !is_fit_to_stand_in(out) {
             return;

@@ -16,9 +16,9 @@ use crate::outside::Outside;
 use crate::time::Stamp;
 use crate::timing::{LATE, SUSPICION, TICK};
 use crate::tree::Node;
-use crate::wire::Message;
+use crate::wire::{Message, MissedBy};
 
-/// It reaches nobody, so any standby that reaches somebody would do better.
+/// It reaches nobody, or is not heard, so any standby that reaches somebody would do better.
 pub const ALONE: u8 = 0;
 pub const IN_TOUCH: u8 = 1;
 /// It is out of touch with its tree, but reaches others: a neighbour is being taken over, or the area has split.
@@ -121,7 +121,7 @@ pub struct Standing {
     /// Since when it has had only its own word for being in touch.
     own_word_since: Option<Instant>,
     /// When a neighbour last said that it does not hear this holder.
-    missed: Option<Instant>,
+    missed: Option<(MissedBy, Instant)>,
 }
 
 impl Standing {
@@ -131,8 +131,15 @@ impl Standing {
     }
 
     /// Just after a takeover it is the last holder that they miss.
-    pub fn hear_missed(&mut self, now: Instant) {
-        self.missed = Some(now).filter(|_| now - self.held_since > TICK);
+    pub fn hear_missed(&mut self, by: MissedBy, now: Instant) {
+        self.missed = Some((by, now)).filter(|_| now - self.held_since > TICK);
+    }
+
+    /// Whether there is a one-way cut: across a split no complaint would come. Then whoever still hears this holder is
+    /// behind the cut too. One complaint says little of a hub that most of its neighbours hear.
+    fn is_unheard(&self, seems_in_touch: bool, slice: &Slice, now: Instant) -> bool {
+        let lately = self.missed.filter(|&(_, at)| now - at < SUSPICION);
+        lately.is_some_and(|(by, _)| !seems_in_touch || by == MissedBy::Parent && !is_hub(slice))
     }
 
     pub fn review(&mut self, nodes: &[Node], slice: &Slice, out: &mut Outside) -> u8 {
@@ -141,13 +148,12 @@ impl Standing {
         if touch.is_enough() {
             self.asking_keepers_since = None;
         }
+        if self.is_unheard(seems_in_touch, slice, out.now) {
+            (self.own_word_since, out.unheard_until) = (None, out.now + SUSPICION);
+            return ALONE;
+        }
         if !seems_in_touch {
             self.own_word_since = None;
-            // Across a split no complaint would come. This is a one-way cut, and whoever answers is behind it too.
-            if self.missed.is_some_and(|at| out.now - at < SUSPICION) {
-                out.unheard_until = out.now + SUSPICION;
-                return ALONE;
-            }
             return if self.call(slice, out) || touch.in_touch > 0 { APART } else { ALONE };
         }
         self.last_in_touch = out.now;

@@ -31,8 +31,8 @@ use uplink::Uplink;
 use crate::devices::{Devices, Latest, Wiring};
 use crate::outside::Outside;
 use crate::pace::Demand;
-use crate::timing::{AFTERMATH, LATE, ORPHANED, PROMPT_GAP, ROLLOUT_GRACE, START_GRACE, STEP_GAP};
-use crate::wire::{Authority, Channel};
+use crate::timing::{AFTERMATH, LATE, ORPHANED, PROMPT_GAP, ROLLOUT_GRACE, START_GRACE, STEP_GAP, TICK};
+use crate::wire::{Authority, Channel, MissedBy};
 use crate::{Instant, Trace};
 
 pub struct Node {
@@ -150,6 +150,16 @@ impl Node {
     pub fn answers(&self, controller: ControllerId, out: &Outside) -> bool {
         let is_recent = |heard| out.now - heard < out.pace.between_frames() + LATE;
         self.children.iter().any(|downlink| downlink.child.is_held_by(controller) && is_recent(downlink.child.heard))
+    }
+
+    /// Whether that host of a neighbour should be hearing it. With no answer from above it has none for its children.
+    pub fn is_speaking_to(&self, host: ControllerId, role: MissedBy, now: Instant) -> bool {
+        self.whole
+            && match (role, &self.parent) {
+                (MissedBy::Child, uplink) => uplink.as_ref().is_none_or(|uplink| now - uplink.answered < TICK),
+                (MissedBy::Parent, None) => false,
+                (MissedBy::Parent, Some(uplink)) => uplink.parent.is_held_by(host) && !uplink.parent.is_stood_in_for(),
+            }
     }
 
     pub fn demand(&self, now: Instant) -> Demand {
