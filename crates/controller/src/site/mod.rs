@@ -1,5 +1,6 @@
 //! A site that this controller may host: held, with its parts running, or watched as a standby.
 
+mod complaints;
 mod heartbeats;
 mod inquiry;
 mod rhythm;
@@ -122,7 +123,7 @@ impl Site {
 
     fn follow_slice(&mut self, out: &mut Outside) {
         match &mut self.role {
-            Role::Holder(holding) => holding.run(&self.slice, out),
+            Role::Holder(holding) => holding.run(&self.slice, out.now, out),
             Role::Standby(standby) => {
                 // Only the holder has the old plan, which is needed until the new one is whole.
                 if self.slice.label.hosts.first() == Some(&out.me) {
@@ -161,10 +162,13 @@ impl Site {
     fn take_over(&mut self, Grounds { reason, is_guess }: Grounds, out: &mut Outside) {
         let mut holding =
             Holding { epoch: Epoch(0), since: out.now, standing: Standing::new(out.now), nodes: Vec::new() };
-        for (old, _) in std::mem::take(&mut self.superseded) {
-            holding.run(&still_relied_on(old, &self.slice), out);
+        // An old plan has only what is left of its time, or each takeover would keep a dropped output alive for longer.
+        let mut came = out.now;
+        for (old, replaced) in std::mem::take(&mut self.superseded) {
+            holding.run(&still_relied_on(old, &self.slice), came, out);
+            came = replaced;
         }
-        holding.run(&self.slice, out);
+        holding.run(&self.slice, came, out);
         (self.role, self.stand_ins) = (Role::Holder(holding), StandIns::default());
         self.note_holder(out.me, out);
         out.counters.takeovers += u64::from(self.slice.label.site.home() != out.me);
@@ -344,12 +348,12 @@ fn rank_of(epoch: Epoch) -> usize {
 }
 
 impl Holding {
-    /// Starts the slice's new parts beside those that it supersedes.
-    fn run(&mut self, slice: &Slice, out: &mut Outside) {
+    /// Starts the slice's new parts beside those that it has superseded since it `came`.
+    fn run(&mut self, slice: &Slice, came: Instant, out: &mut Outside) {
         let mut new: Vec<_> = slice.parts.iter().collect();
         for node in &mut self.nodes {
             let same = new.iter().position(|part| (part.plan, part.revision) == (node.part.plan, node.part.revision));
-            node.follow(out.now, slice, same.map(|at| new.remove(at)).is_some());
+            node.follow(came, slice, same.map(|at| new.remove(at)).is_some());
         }
         self.nodes.extend(new.into_iter().map(|part| Node::start(part.clone(), slice, out)));
     }

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use poletop_plan::{SiteId, Slice};
 
+use super::complaints::Complaints;
 use super::inquiry::{company, slowest_round_trip};
 use crate::Instant;
 use crate::outside::Outside;
@@ -120,26 +121,36 @@ pub struct Standing {
     asking_keepers_since: Option<Instant>,
     /// Since when it has had only its own word for being in touch.
     own_word_since: Option<Instant>,
-    /// When a neighbour last said that it does not hear this holder.
-    missed: Option<(MissedBy, Instant)>,
+    complaints: Complaints,
 }
 
 impl Standing {
     pub fn new(now: Instant) -> Standing {
-        let (calling_since, asking_keepers_since, own_word_since, missed) = Default::default();
-        Standing { held_since: now, last_in_touch: now, calling_since, asking_keepers_since, own_word_since, missed }
+        let (calling_since, asking_keepers_since, own_word_since, complaints) = Default::default();
+        Standing {
+            held_since: now,
+            last_in_touch: now,
+            calling_since,
+            asking_keepers_since,
+            own_word_since,
+            complaints,
+        }
     }
 
     /// Just after a takeover it is the last holder that they miss.
     pub fn hear_missed(&mut self, by: MissedBy, now: Instant) {
-        self.missed = Some((by, now)).filter(|_| now - self.held_since > TICK);
+        if now - self.held_since > TICK {
+            self.complaints.hear(by, now);
+        }
     }
 
-    /// Whether there is a one-way cut: across a split no complaint would come. Then whoever still hears this holder is
-    /// behind the cut too. One complaint says little of a hub that most of its neighbours hear.
+    /// Behind a one-way cut, whoever still hears this holder is behind it too. But one neighbour's word says little of a
+    /// hub that most of them hear.
     fn is_unheard(&self, seems_in_touch: bool, slice: &Slice, now: Instant) -> bool {
-        let lately = self.missed.filter(|&(_, at)| now - at < SUSPICION);
-        lately.is_some_and(|(by, _)| !seems_in_touch || by == MissedBy::Parent && !is_hub(slice))
+        match seems_in_touch {
+            true => self.complaints.does_a_parent_insist(now) && !is_hub(slice),
+            false => self.complaints.is_any_fresh(now),
+        }
     }
 
     pub fn review(&mut self, nodes: &[Node], slice: &Slice, out: &mut Outside) -> u8 {

@@ -108,11 +108,11 @@ impl Node {
     }
 
     /// The site has a new slice, which may or may not still hold this part.
-    pub fn follow(&mut self, now: Instant, slice: &Slice, is_current: bool) {
+    pub fn follow(&mut self, came: Instant, slice: &Slice, is_current: bool) {
         self.parent.iter_mut().for_each(|uplink| uplink.parent.follow(slice));
         self.children.iter_mut().for_each(|downlink| downlink.child.follow(slice));
         if !is_current {
-            self.overlap.superseded.get_or_insert(now);
+            self.overlap.superseded.get_or_insert(came);
         }
     }
 

@@ -140,3 +140,14 @@ fn a_retired_inverter_is_let_go_within_four_seconds_of_the_save() {
     let let_go = outcome.writes("oldest", "f1i1").find(|write| write.source != Source::Rule).unwrap();
     assert!(outcome.seconds(let_go.at) - outcome.seconds(saved) < 4.0, "{let_go:?}");
 }
+
+#[test]
+fn a_takeover_does_not_keep_a_retired_inverter_any_longer() {
+    for site in ["p2", "p3"] {
+        let outcome = retire_f1i1().fault(4.2, KILL, named(&[site]), 3.0).play();
+        let saved = outcome.record.operator[1].answered;
+        let computed = outcome.writes("oldest", "f1i1").filter(|write| write.source == Source::Rule);
+        let last = computed.last().unwrap();
+        assert!(outcome.seconds(last.at) - outcome.seconds(saved) < 4.0, "{site}: {last:?}");
+    }
+}

@@ -1,7 +1,7 @@
 //! An area splits in two, and both sides still reach every device. Each tree must end up whole, by moves or by stand-ins.
 
 use poletop_lakeshore::Size;
-use poletop_scenario::{DeviceLink, Happening, PlantEvent, Roster, cells};
+use poletop_scenario::{DeviceLink, Fault, Happening, PlantEvent, Roster, cells};
 
 use crate::stage::{CUT, KILL, Stage, example, named, seconds};
 
@@ -142,4 +142,22 @@ fn hosts_that_can_do_no_better_do_not_take_turns() {
             assert!(moves <= 5, "seed {seed}: site {} moved {moves} times", member.name);
         }
     }
+}
+
+/// They are most of their area's depots and hear each other, so they seem to be the side that the poles should come to.
+#[test]
+fn two_substation_controllers_that_hear_but_are_not_heard_lose_their_sites_and_take_none() {
+    let size = Size { controllers: 70, inverters: Some(900), feeders: None, largest: None };
+    let mut taken = 0;
+    for seed in 1..=6 {
+        let mut stage = Stage::on(poletop_lakeshore::generate(size, seed).unwrap(), example("curtail"), 8.0);
+        stage.0.seed = seed;
+        let unheard = Fault::Cut { one_way: true, devices: false };
+        let (outcome, log) = stage.fault(2.0, unheard, named(&["s1a", "s1b"]), 2.5).play_and_log();
+        outcome.assert_no_failsafe();
+        assert!(log.contains("s1c: holding site s1a") && log.contains("s1c: holding site s1b"), "seed {seed}");
+        taken += log.matches("s1a: holding site p").count() + log.matches("s1b: holding site p").count();
+    }
+    // A lost heartbeat can move one.
+    assert!(taken <= 2, "they took {taken} poles' sites");
 }
