@@ -10,15 +10,15 @@ use raft::{ProgressState, RawNode, Ready, SnapshotStatus, StateRole};
 use crate::clock::Source;
 use crate::ledger::{Incarnation, Ledger, Seats, Step};
 use crate::log::Log;
-use crate::wire::{Body, PIECE_BYTES, RaftMessage};
+use crate::wire::RaftMessage;
 use crate::{Action, Keeper};
 
 const HEARTBEAT_TICKS: usize = 5;
 /// Long enough for a heartbeat to be lost and sent again twice on a link with a round trip of 400 ms.
 const ELECTION_TICKS: Range<usize> = 20..35;
 const SNAPSHOT_WAIT: Duration = Duration::from_secs(2);
-/// About what one packet holds.
-const PACKET_BYTES: usize = 1_100;
+/// Of entries in one message, before it is compressed: a queue of programs, but not a grid model too.
+const BATCH_BYTES: u64 = 64 * 1024;
 
 pub fn member(incarnation: Incarnation, log: Log) -> RawNode<Log> {
     let config = raft::Config {
@@ -28,7 +28,7 @@ pub fn member(incarnation: Incarnation, log: Log) -> RawNode<Log> {
         max_election_tick: ELECTION_TICKS.end,
         check_quorum: true,
         pre_vote: true,
-        max_size_per_msg: PIECE_BYTES as u64 / 2,
+        max_size_per_msg: BATCH_BYTES,
         max_inflight_msgs: 16,
         ..raft::Config::default()
     };
@@ -103,7 +103,8 @@ impl Keeper {
         if message.to != self.incarnation() || keeper.is_some_and(|keeper| keeper != from) {
             return;
         }
-        let Some(message) = message.check(self.raft.raft.raft_log.last_index(), self.ledger()) else { return };
+        let Some(mut message) = message.check(self.raft.raft.raft_log.last_index(), self.ledger()) else { return };
+        skip_committed(&mut message, self.raft.raft.raft_log.committed);
         let from_leader =
             matches!(message.msg_type, MessageType::MsgAppend | MessageType::MsgHeartbeat | MessageType::MsgSnapshot);
         // An incarnation does not vote before it has caught up.
@@ -178,43 +179,14 @@ impl Keeper {
         let is_seated = seats.are_valid() && seats.keeper_of(self.incarnation()).is_some();
         is_seated && self.raft.apply_conf_change(&change).is_ok()
     }
+}
 
-    fn send_raft(&mut self, message: &Message) {
-        let Some(to) = self.address_of(Incarnation(message.to)) else { return };
-        let is_snapshot = message.msg_type == MessageType::MsgSnapshot;
-        let ledger = if is_snapshot { self.snapshot_for(to, Incarnation(message.to)) } else { Vec::new() };
-        let bytes = message.entries.iter().map(|entry| entry.context.len()).sum::<usize>() + ledger.len();
-        // Raft sends what a follower needs next again and again, until it is acknowledged. What follows goes once.
-        let is_next = self.raft.raft.prs().get(message.to).is_some_and(|it| it.matched == message.index);
-        let is_large = bytes > if is_next { PACKET_BYTES } else { PIECE_BYTES };
-        if is_large {
-            self.tick_courier();
-        }
-        if is_large && self.courier.is_carrying_to(to) {
-            return;
-        }
-        let Some(encoded) = RaftMessage::new(message, self.clock.time, ledger) else { return };
-        if is_large {
-            let last = message.entries.last().map_or(self.ledger().tip.index, |entry| entry.index);
-            self.courier.send(self.now, to, self.random.u64(..), &encoded, last);
-            self.send_pieces();
-        } else {
-            self.send(to, Body::Raft(encoded));
-        }
-    }
-
-    fn snapshot_for(&self, keeper: ControllerId, holder: Incarnation) -> Vec<u8> {
-        // What an incarnation reported from outside holds only until it comes in.
-        let is_outside = self.raft.raft.prs().get(holder.0).is_some_and(|progress| progress.matched == 0);
-        let report = self.peers.get(&keeper).and_then(|peer| peer.report.as_ref()).map(|(_, report)| report);
-        let report = report.filter(|report| is_outside && report.incarnation == holder);
-        self.ledger().encode_without(report.map_or(&[], |report| &report.models))
-    }
-
-    /// A keeper that lags may have to answer an incarnation that its own seats do not yet show.
-    fn address_of(&self, incarnation: Incarnation) -> Option<ControllerId> {
-        let seated = self.raft.store().ledger.seats.keeper_of(incarnation).map(|keeper| keeper.id());
-        seated.or_else(|| self.peers.iter().find(|(_, peer)| peer.speaks_as == Some(incarnation)).map(|(&id, _)| id))
+/// Raft ignores a whole message that begins before what is committed, as a batch does if copies of its first entries
+/// overtook it. What is left is a message that the same leader could have sent, and Raft checks it as any other.
+fn skip_committed(message: &mut Message, committed: u64) {
+    if let Some(at) = message.entries.iter().position(|entry| entry.index == committed) {
+        (message.index, message.log_term) = (committed, message.entries[at].term);
+        message.entries = message.entries.as_slice()[at + 1..].into();
     }
 }
 
@@ -223,5 +195,26 @@ fn conf_change(seats: &Seats, step: &Step) -> Option<ConfChangeV2> {
         Step::Seat(voters) => Some(seats.change_to(voters)),
         Step::Unseat => Some(ConfChangeV2::default()),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_is_taken_though_its_first_entries_were_committed_while_it_was_on_its_way() {
+        let append = |last, commit| {
+            let entries = (1..=last).map(|index| Entry { term: 1, index, ..Entry::default() }).collect();
+            Message { msg_type: MessageType::MsgAppend, from: 2, to: 1, term: 1, entries, commit, ..Message::default() }
+        };
+        let mut follower = member(Incarnation(1), Log::default());
+        follower.step(append(2, 2)).unwrap();
+        let mut batch = append(5, 0);
+        follower.step(batch.clone()).unwrap();
+        assert_eq!(follower.raft.raft_log.last_index(), 2, "Raft no longer needs the help");
+        skip_committed(&mut batch, 2);
+        follower.step(batch).unwrap();
+        assert_eq!(follower.raft.raft_log.last_index(), 5);
     }
 }

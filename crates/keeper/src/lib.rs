@@ -23,6 +23,7 @@ mod ledger;
 mod log;
 mod pace;
 mod seating;
+mod sending;
 mod standing;
 mod status;
 mod wire;

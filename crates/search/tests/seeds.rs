@@ -156,3 +156,8 @@ fn a_sensor_that_a_later_revision_took_before_it_was_read_is_not_missing() {
 fn a_report_that_was_held_up_does_not_depose_a_leader() {
     pass_in_draws(1_001_525, 10);
 }
+
+#[test]
+fn a_queue_of_deploys_is_saved_on_harsh_links_before_the_lull_ends() {
+    [1_000_771, 1_003_979, 1_005_679, 1_016_430].into_iter().for_each(|seed| pass_in_draws(seed, 2));
+}

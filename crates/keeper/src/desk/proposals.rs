@@ -13,8 +13,9 @@ use poletop_plan::SealedSlice;
 use crate::ledger::{Ledger, Step};
 use crate::{Answer, Keeper, Ticket};
 
-/// Each may hold its slices, and is in doubt if the leader falls.
-const MOST: usize = 8;
+/// Only what is logged can join the next batch to a follower, so this many are saved in two round trips at best.
+/// Each may hold its slices, 1.3 MB for 1,000 controllers, and is in doubt if the leader falls.
+const MOST: usize = 32;
 
 type Answers = Vec<(Ticket, Answer)>;
 

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use super::RaftMessage;
 use crate::ledger::Incarnation;
 
-pub const PIECE_BYTES: usize = 8 * 1024;
+const PIECE_BYTES: usize = 8 * 1024;
 /// Pieces on their way at once. There are more while receipts are prompt, and fewer once they queue.
 const WINDOW: RangeInclusive<usize> = 2..=16;
 const PROMPT: Duration = Duration::from_secs(3);

@@ -5,7 +5,7 @@ mod raft_message;
 
 use std::time::Duration;
 
-pub use courier::{Courier, PIECE_BYTES, Piece, Receipt};
+pub use courier::{Courier, Piece, Receipt};
 use poletop_plan::Revision;
 pub use raft_message::{Entry, RaftMessage};
 use serde::{Deserialize, Serialize};

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use poletop_keeper::{Answer, Role};
+use poletop_keeper::{Answer, Role, Ticket};
 
 use crate::bench::{Cluster, HARSH, Links, MESH, STANDARD, seconds};
 use crate::operator::{CURTAIL, deploy, grid_with, put};
@@ -88,6 +88,41 @@ fn an_entry_of_a_few_packets_is_not_sent_again_at_each_heartbeat() {
     cluster.settle(3);
     println!("{} bytes sent for a program of {}", cluster.bytes - sent, text.len());
     assert!(cluster.bytes - sent < 2 * 2 * text.len() as u64, "over two copies for each follower");
+}
+
+fn is_saved(cluster: &Cluster, ticket: &Ticket) -> bool {
+    matches!(cluster.answers.get(ticket), Some(Answer::Saved { .. }))
+}
+
+#[test]
+fn a_queue_of_programs_is_not_sent_again_and_again_on_links_that_reorder() {
+    let text = CURTAIL.lines().map(|line| format!("// {line}\n")).collect::<String>() + CURTAIL;
+    for seed in 0..10 {
+        let mut cluster = Cluster::running(3, STANDARD, seed);
+        let (leader, before) = (cluster.settle(3), cluster.bytes);
+        cluster.links = Links { delay_ms: 100, jitter_ms: 300, loss: 0.0, ..STANDARD };
+        let send = |nth| cluster.send_to(leader, &format!("<{nth}>"), Some(deploy("long.rules", &text)));
+        let tickets: Vec<_> = (0..25).map(send).collect();
+        assert!(cluster.run_until(seconds(60), |cluster| tickets.iter().all(|ticket| is_saved(cluster, ticket))));
+        let (sent, one_copy) = (cluster.bytes - before, (2 * tickets.len() * text.len()) as u64);
+        println!("{sent} bytes sent, where one plain copy for each follower is {one_copy}");
+        assert!(sent < one_copy, "seed {seed}");
+    }
+}
+
+/// It needs two of its own: one to be committed, and one to be confirmed.
+#[test]
+fn a_program_waits_one_round_trip_at_most_for_those_before_it() {
+    let mut cluster = Cluster::of(5);
+    let leader = cluster.settle(5);
+    cluster.links = Links { delay_ms: 500, loss: 0.0, ..STANDARD };
+    let mut tickets = Vec::new();
+    for nth in 0..20_usize {
+        tickets.push(cluster.send_to(leader, &format!("<{nth}>"), Some(deploy("curtail.rules", CURTAIL))));
+        cluster.run_for(Duration::from_millis(400));
+        // Those sent 3.6 s ago or more.
+        assert!(tickets.iter().rev().skip(8).all(|ticket| is_saved(&cluster, ticket)), "after {nth}");
+    }
 }
 
 /// Deploys a grid model with this many more rows, checks that it was not sent many times over, and returns the leader.
