@@ -31,6 +31,38 @@ models on its disk, and the snapshot leaves them out: 2.9 s.
 The 1,000-controller Lakeshore is 1.32 MB of CSV; zlib makes it 443 kB at level 1 and 358 kB at level 6, in eight times
 the time. That is spent on the leader's thread for each follower, so level 1 it is.
 
+## A queue of programs
+
+In 31 [frantic seeds](forgotten-claim.md#frantic-seeds) of 40,000, saves outlasted the lull. In seed 1000771 the leader was a pole, on 256 kbit/s. Only the entry that a follower
+needed next went by the courier. Those after it went at once, uncompressed, each as a message of several packets, and they overtook each other. The follower
+rejected the early ones, and at its next acknowledgement Raft sent all the rest again. So each program that was saved cost a copy of the whole queue.
+
+Seconds from the healing to the last answer, in 17 of those seeds with 12 draws of the links each. Convergence cannot be checked after 15, and the run ends at 20.
+
+| | median | worst | of 204, over 15 |
+| --- | --- | --- | --- |
+| before | 16.0 | 20 | 130 |
+| 32 proposals on their way, not 8 | 15.0 | 20 | 101 |
+| messages of 64 kB, not 4 | 11.8 | 20 | 48 |
+| all that is over a packet goes by the courier, and Raft is told of what must wait | 7.3 | 16.7 | 2 |
+| the last two together | 6.5 | 14.4 | 0 |
+| all three | 4.0 | 13.6 | 0 |
+| **and a follower skips what is committed (chosen)** | 4.0 | 12.3 | 0 |
+| that, with 8 proposals | 6.3 | 16.1 | 1 |
+| that, and of revisions committed together only the last is pushed | 4.0 | 10.2 | 0 |
+| that, but Raft is not told of what must wait | 4.3 | 9.2 | 0 |
+
+So a follower gets one batch at a time, with all that it lacks, compressed together. In the keepers' own test, 25 copies of a program cost 934 kB before and about 26 kB after.
+
+- **We suspected the courier's stop-and-wait.** It was the part that worked, and the fix is more of it. Compiling deploys one at a time, 20 ms each, was not the cause either.
+- **Skipping what is committed** came from a stall of 7 s. A small entry overtook the batch that also held it and was committed, and raft-rs then ignored the whole batch.
+- **The last row looked best, and simplest.** But with a program every 0.4 s and a round trip of 1 s, its median save took 5.1 s. The chosen one takes 2.6 s, and
+  before it was 2.1 s. That is the price: on links with room to spare, a large entry may wait a round trip for the one before. Entries that fit a packet wait only behind a batch.
+- Pushing only the last revision gained too little for another rule.
+
+Of seeds 1,000,000 to 1,039,999, four now fail, and none for want of a lull. Two are 1028688 and 1033508, as before. In 1011525 and 1021868, which passed
+before, every save was answered in time, and setpoints then lapsed after the deadline for convergence. Of 40 other draws of the links, one and none fail.
+
 ## Elections on mesh radio
 
 After the leader is killed, median / worst:

@@ -59,7 +59,7 @@ for 7 s, and a put every second. Seconds until each put was answered:
 | copies answered at once | 2.5 | 3.8 | 5.0 | 4.1 | 3.2 | 2.4 |
 | and the next change judged while the last is committed | 2.3 | 2.4 | 2.5 | 3.8 | 2.9 | 2.1 |
 
-Each change used to wait for the round trip of the one before. Now up to eight are on their way. A leader's entries are committed in
+Each change used to wait for the round trip of the one before. Now up to eight (since [raised to 32](keeper-links.md#a-queue-of-programs)) are on their way. A leader's entries are committed in
 order or not at all, so a change can be judged as if those before it were saved. The fault test passed seeds 0 to 1,499 after this.
 
 With all five keepers slowed, saves all but stop until the links heal, and the last came 1 to 3 s after that. We guessed that
