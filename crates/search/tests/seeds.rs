@@ -161,3 +161,13 @@ fn a_report_that_was_held_up_does_not_depose_a_leader() {
 fn a_queue_of_deploys_is_saved_on_harsh_links_before_the_lull_ends() {
     [1_000_771, 1_003_979, 1_005_679, 1_016_430].into_iter().for_each(|seed| pass_in_draws(seed, 2));
 }
+
+#[test]
+fn the_only_copy_of_a_slice_gets_off_a_pole_that_has_just_restarted() {
+    pass(&[1_028_688]);
+}
+
+#[test]
+fn a_large_site_comes_home_from_a_pole_that_it_has_swamped() {
+    pass(&[1_033_508]);
+}

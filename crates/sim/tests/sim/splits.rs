@@ -155,7 +155,7 @@ fn two_substation_controllers_that_hear_but_are_not_heard_lose_their_sites_and_t
         let unheard = Fault::Cut { one_way: true, devices: false };
         let (outcome, log) = stage.fault(2.0, unheard, named(&["s1a", "s1b"]), 2.5).play_and_log();
         outcome.assert_no_failsafe();
-        assert!(log.contains("s1c: holding site s1a") && log.contains("s1c: holding site s1b"), "seed {seed}");
+        assert!(log.contains("s1a: giving up site s1a") && log.contains("s1b: giving up site s1b"), "seed {seed}");
         taken += log.matches("s1a: holding site p").count() + log.matches("s1b: holding site p").count();
     }
     // A lost heartbeat can move one.
