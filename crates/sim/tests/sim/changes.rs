@@ -142,12 +142,12 @@ fn a_retired_inverter_is_let_go_within_four_seconds_of_the_save() {
 }
 
 #[test]
-fn a_takeover_does_not_keep_a_retired_inverter_any_longer() {
-    for site in ["p2", "p3"] {
-        let outcome = retire_f1i1().fault(4.2, KILL, named(&[site]), 3.0).play();
-        let saved = outcome.record.operator[1].answered;
-        let computed = outcome.writes("oldest", "f1i1").filter(|write| write.source == Source::Rule);
-        let last = computed.last().unwrap();
-        assert!(outcome.seconds(last.at) - outcome.seconds(saved) < 4.0, "{site}: {last:?}");
-    }
+fn a_takeover_does_not_keep_a_dropped_output_any_longer() {
+    let mut program = example("probe");
+    program.text = Vec::from_iter(program.text.lines().filter(|line| !line.contains("oldest("))).join("\n");
+    let outcome = Stage::village("probe", 8.0).deploy(2.0, program).fault(4.2, KILL, named(&["p2"]), 3.0).play();
+    outcome.assert_all_saved();
+    let saved = outcome.record.operator[1].answered;
+    let last = outcome.writes("oldest", "f1i1").filter(|write| write.source == Source::Rule).last().unwrap();
+    assert!(outcome.seconds(last.at) - outcome.seconds(saved) < 4.0, "{last:?}");
 }
