@@ -6,7 +6,7 @@ use std::time::Duration;
 use poletop_device::{Channel, Claimant, Epoch, FromDevice, Holder, InForce, Reading, ToDevice};
 
 use super::{Claim, Devices, Latest, Link, Port, Wiring};
-use crate::timing::{QUIET, TICK};
+use crate::timing::{HANDOVER, QUIET, TICK};
 use crate::{Instant, LinkId};
 
 const ASK_AGAIN: Duration = Duration::from_secs(2);
@@ -43,8 +43,8 @@ impl Devices {
         self.has_unclaimed = true;
     }
 
-    pub fn release_all(&mut self) {
-        self.given_up = self.epoch.take();
+    pub fn release_all(&mut self, now: Instant) {
+        self.given_up = self.epoch.take().map(|epoch| (epoch, now));
         self.by_channel.clear();
         for device in &mut self.devices {
             device.claim.withdraw();
@@ -155,7 +155,9 @@ impl Devices {
             FromDevice::Seen { channel, holder, .. } if self.peek == Some(channel) => {
                 // A device that has moved from another site knows nothing of this one's holder. Nor does one that the
                 // holder has not claimed since this host gave way, as happens while their slices differ.
-                let knows = |claimant: Claimant| claimant.site == self.site && Some(claimant.epoch) != self.given_up;
+                // But a holder that never claims any is no holder.
+                let ours = self.given_up.filter(|&(_, at)| now - at < HANDOVER).map(|(epoch, _)| epoch);
+                let knows = |claimant: Claimant| claimant.site == self.site && Some(claimant.epoch) != ours;
                 if holder.is_none_or(|holder| knows(holder.claimant)) {
                     return Event::Seen(holder);
                 }

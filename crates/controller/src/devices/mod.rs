@@ -35,8 +35,8 @@ pub struct Devices {
     channels_used: Channel,
     /// Set while this controller holds the site.
     epoch: Option<Epoch>,
-    /// The one at which it last held them.
-    given_up: Option<Epoch>,
+    /// The one at which it last held them, and when it let go.
+    given_up: Option<(Epoch, Instant)>,
     standing: u8,
     /// Some device may be waiting to be claimed.
     has_unclaimed: bool,

@@ -137,7 +137,7 @@ fn a_holder_is_not_displaced_by_its_own_earlier_claim() {
 fn letting_go_closes_a_claim_that_was_never_replaced() {
     let mut bench = Bench::new();
     bench.run(&[SUMS, COMPARES]);
-    bench.devices.release_all();
+    bench.devices.release_all(Instant(0));
     bench.settle();
     assert_eq!(bench.held(), 0);
 }
@@ -146,7 +146,7 @@ fn letting_go_closes_a_claim_that_was_never_replaced() {
 fn letting_go_just_after_a_new_bid_closes_the_claims_of_the_old_one() {
     let mut bench = Bench::new();
     bench.devices.claim_all(bench.out.now, Epoch(11));
-    bench.devices.release_all();
+    bench.devices.release_all(Instant(0));
     bench.settle();
     assert_eq!(bench.held(), 0);
 }

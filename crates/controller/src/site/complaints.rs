@@ -1,14 +1,23 @@
 //! Neighbours that say they do not hear a holder. Across a split no complaint would come, so they show a one-way cut.
 
+use std::collections::BTreeSet;
+
+use poletop_plan::Slice;
+
+use super::inquiry::{others, slowest_round_trip};
 use crate::Instant;
+use crate::outside::Outside;
+use crate::time::Stamp;
 use crate::timing::{SUSPICION, TICK};
-use crate::wire::MissedBy;
+use crate::wire::{Message, MissedBy};
 
 #[derive(Default)]
 pub struct Complaints {
     latest: Option<Instant>,
     /// The first and last of an unbroken run from parents.
     from_above: Option<(Instant, Instant)>,
+    /// Since when the holder has been asking whether they are right.
+    asking_since: Option<Instant>,
 }
 
 impl Complaints {
@@ -27,5 +36,27 @@ impl Complaints {
     /// A parent complains at each tick. Once is common, as a tree forms again after a takeover.
     pub fn does_a_parent_insist(&self, now: Instant) -> bool {
         self.from_above.is_some_and(|(first, last)| now - last < SUSPICION && last - first > TICK / 2)
+    }
+
+    pub fn dismiss(&mut self) {
+        self.asking_since = None;
+    }
+
+    /// Whether it is this end that is not heard, and not the other that is deaf, or lying. They are taken to be right
+    /// until half of the site's other hosts and depots have answered.
+    pub fn are_right(&mut self, slice: &Slice, out: &mut Outside) -> bool {
+        let asked: BTreeSet<_> = others(slice, out.me).collect();
+        if self.asking_since.is_none() || out.tick.is_some() {
+            asked.iter().for_each(|&peer| out.send(peer, Message::Ping(Stamp::of(out.now))));
+        }
+        let (began, round_trip) = (*self.asking_since.get_or_insert(out.now), slowest_round_trip(slice, out));
+        let since = began.max(out.now - SUSPICION - round_trip);
+        let are_right = asked.iter().filter(|&&peer| out.peers.has_answered(peer, since)).count() * 2 < asked.len();
+        if are_right {
+            // While the answers may be on their way, it holds back no longer than they take.
+            let answered = began + round_trip * 2;
+            out.unheard_until = out.unheard_until.max(if out.due(answered) { out.now + SUSPICION } else { answered });
+        }
+        are_right
     }
 }

@@ -21,9 +21,7 @@ impl Site {
         let Role::Holder(holding) = &self.role else { return };
         for &host in &self.slice.label.hosts {
             let may_be_due = out.tick.is_some() || out.peers.has_packet_for(host);
-            // Its devices now say that it is out of touch, and a host that hears it must not take it to be cut off.
-            let is_in_doubt = holding.standing.last_in_touch < out.now && out.peers.has_packet_for(host);
-            if is_in_doubt || may_be_due && holding.rhythm(host, &self.slice, out).is_due(host, out) {
+            if may_be_due && holding.rhythm(host, &self.slice, out).is_due(host, out) {
                 self.send_heartbeat(host, false, out);
             }
         }
@@ -62,7 +60,9 @@ impl Site {
                 self.raise_epoch(out);
             }
         }
-        if let Role::Standby(standby) = &mut self.role {
+        if let Role::Standby(standby) = &mut self.role
+            && !standby.has_just_heard_a_better(from, epoch, out.now)
+        {
             standby.hear_heartbeat(from, epoch, health, next_in, out);
             self.stand_ins.hear_holder();
             self.note_holder(from, out);

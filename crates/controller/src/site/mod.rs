@@ -220,7 +220,7 @@ impl Site {
     fn let_go(&mut self, standby: Standby, out: &mut Outside) {
         self.role = Role::Standby(standby);
         self.note_holder(self.slice.label.site.home(), out);
-        self.devices.release_all();
+        self.devices.release_all(out.now);
     }
 
     fn note_holder(&self, holder: ControllerId, out: &mut Outside) {

@@ -149,10 +149,6 @@ impl Standby {
         out: &Outside,
     ) {
         let now = out.now;
-        // The loser of two claimants may go on for a while, and its link may hold its heartbeats back.
-        if epoch < self.heard_epoch && self.heard.is_some_and(|(holder, at)| holder != from && now - at < SUSPICION) {
-            return;
-        }
         self.heard_epoch = epoch;
         self.is_holder_near = out.peers.round_trip(from) < SLOW_ROUND_TRIP && !out.peers.have_slowed();
         let due = self.heard.filter(|&(holder, _)| holder == from).map_or(now, |(_, at)| at + self.overdue_after);
@@ -168,6 +164,11 @@ impl Standby {
             // A late one may have been held back, and sent before a cut. Only the next shows that it was not.
             self.heard_well = Some(if self.is_holder_near { due.clamp(now - self.overdue_after, now) } else { now });
         }
+    }
+
+    /// The loser of two claimants may go on for a while, and its link may hold its heartbeats back.
+    pub fn has_just_heard_a_better(&self, than: ControllerId, epoch: Epoch, now: Instant) -> bool {
+        epoch < self.heard_epoch && self.heard.is_some_and(|(holder, at)| holder != than && now - at < SUSPICION)
     }
 
     pub fn hear_witness(&mut self, now: Instant, holder: Option<Holder>) {

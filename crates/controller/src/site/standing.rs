@@ -146,11 +146,15 @@ impl Standing {
 
     /// Behind a one-way cut, whoever still hears this holder is behind it too. But one neighbour's word says little of a
     /// hub that most of them hear.
-    fn is_unheard(&self, seems_in_touch: bool, slice: &Slice, now: Instant) -> bool {
-        match seems_in_touch {
-            true => self.complaints.does_a_parent_insist(now) && !is_hub(slice),
-            false => self.complaints.is_any_fresh(now),
+    fn is_unheard(&mut self, seems_in_touch: bool, slice: &Slice, out: &mut Outside) -> bool {
+        let are_grave = match seems_in_touch {
+            true => self.complaints.does_a_parent_insist(out.now) && !is_hub(slice),
+            false => self.complaints.is_any_fresh(out.now),
+        };
+        if !are_grave {
+            self.complaints.dismiss();
         }
+        are_grave && self.complaints.are_right(slice, out)
     }
 
     pub fn review(&mut self, nodes: &[Node], slice: &Slice, out: &mut Outside) -> u8 {
@@ -159,8 +163,8 @@ impl Standing {
         if touch.is_enough() {
             self.asking_keepers_since = None;
         }
-        if self.is_unheard(seems_in_touch, slice, out.now) {
-            (self.own_word_since, out.unheard_until) = (None, out.now + SUSPICION);
+        if self.is_unheard(seems_in_touch, slice, out) {
+            self.own_word_since = None;
             return ALONE;
         }
         if !seems_in_touch {

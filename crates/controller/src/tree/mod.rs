@@ -156,7 +156,10 @@ impl Node {
     pub fn is_speaking_to(&self, host: ControllerId, role: MissedBy, now: Instant) -> bool {
         self.whole
             && match (role, &self.parent) {
-                (MissedBy::Child, uplink) => uplink.as_ref().is_none_or(|uplink| now - uplink.answered < TICK),
+                (MissedBy::Child, uplink) => {
+                    self.children.iter().any(|downlink| downlink.child.is_held_by(host))
+                        && uplink.as_ref().is_none_or(|uplink| now - uplink.answered < TICK)
+                }
                 (MissedBy::Parent, None) => false,
                 (MissedBy::Parent, Some(uplink)) => uplink.parent.is_held_by(host) && !uplink.parent.is_stood_in_for(),
             }

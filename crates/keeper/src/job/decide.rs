@@ -122,16 +122,30 @@ pub fn locate_keepers(content: &Content) -> Result<Vec<Contact>, Diagnostics> {
     let locate = |Contact { name, address: before }: &Contact| {
         if controller_cell(&model, name, "id").is_none() || content.revoked.iter().any(|revoked| **revoked == **name) {
             let error = Diagnostic::error(format!("{name} is a keeper, so it cannot be retired or revoked"));
-            return Err(error.help(format!("first `poletop keeper replace {name} OTHER`")).into());
+            let help = format!("if this is the grid that you meant, first `poletop keeper replace {name} OTHER`");
+            return Err(error.help(help).into());
         }
         let address = controller_cell(&model, name, "address").unwrap_or("");
         if address.is_empty() && !before.is_empty() {
             let error = Diagnostic::error(format!("controller.csv gives no address for the keeper {name}"));
-            return Err(error.help("run `poletop init` on this grid, and deploy the copy that it writes").into());
+            let help =
+                "run `poletop init` on this grid, with this cluster's `--out`, and deploy the copy that it writes";
+            return Err(error.help(help).into());
         }
         Ok(Contact { name: name.clone(), address: address.into() })
     };
-    content.keepers.iter().map(locate).collect()
+    let located = content.keepers.iter().map(locate).collect::<Result<Vec<_>, Diagnostics>>()?;
+    // If the addresses are wrong, those that stay must be able to save the correction.
+    let pairs = content.keepers.iter().zip(&located);
+    let moved = pairs.filter(|(before, now)| !before.address.is_empty() && before.address != now.address).count();
+    if moved > 1 && moved * 2 >= located.len() {
+        let error =
+            Diagnostic::error(format!("controller.csv gives {moved} of the {} keepers a new address", located.len()));
+        return Err(error
+            .help("is it another cluster's? If they really are moving, deploy one new address at a time")
+            .into());
+    }
+    Ok(located)
 }
 
 fn controller_cell<'a>(model: &'a Grid, controller: &str, column: &str) -> Option<&'a str> {

@@ -175,6 +175,8 @@ fn a_grid_model_may_not_strand_a_keeper() {
     let addressed = |text: &str| text.replace('\n', ",host:1\n").replacen("host:1", "address", 1);
     cluster.save(grid_with("controller", addressed));
     cluster.assert_refuses(Change::deploy(None, Some(&grid())), "no address");
+    cluster.assert_refuses(grid_with("controller", |text| addressed(text).replace("host:", "far:")), "a new address");
+    cluster.save(grid_with("controller", |text| addressed(text).replacen("host:", "far:", 1)));
 }
 
 #[test]

@@ -30,9 +30,9 @@ impl Client {
         self.look(&Call::get("/v1/model"))
     }
 
-    /// The model with only this one of its files.
+    /// The model with only this one of its files. It is the leader's, so that a change can be based on it.
     pub fn model_file(&self, name: &str) -> Result<GridModel, Error> {
-        self.look(&Call::get(format!("/v1/model?only={}", escape(name))))
+        self.call(&Call::get(format!("/v1/model?only={}", escape(name))))
     }
 
     pub fn why(&self, device: &str) -> Result<Why, Error> {

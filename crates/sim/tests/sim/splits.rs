@@ -3,7 +3,7 @@
 use poletop_lakeshore::Size;
 use poletop_scenario::{DeviceLink, Fault, Happening, PlantEvent, Roster, cells};
 
-use crate::stage::{CUT, KILL, Stage, example, named, seconds};
+use crate::stage::{CUT, KILL, Stage, example, name_of, named, seconds};
 
 /// Each side could take every site from the other.
 #[test]
@@ -153,11 +153,37 @@ fn two_substation_controllers_that_hear_but_are_not_heard_lose_their_sites_and_t
         let mut stage = Stage::on(poletop_lakeshore::generate(size, seed).unwrap(), example("curtail"), 8.0);
         stage.0.seed = seed;
         let unheard = Fault::Cut { one_way: true, devices: false };
+        let (roster, slices) = (Roster::of(&stage.0.grid), stage.slices());
         let (outcome, log) = stage.fault(2.0, unheard, named(&["s1a", "s1b"]), 2.5).play_and_log();
         outcome.assert_no_failsafe();
-        assert!(log.contains("s1a: giving up site s1a") && log.contains("s1b: giving up site s1b"), "seed {seed}");
+        for site in ["s1a", "s1b"] {
+            // It goes to the third of them, unless it is small enough for its pole to keep.
+            let slice = &slices[roster.index_of(site).unwrap()];
+            let pole = Some(name_of(&roster, slice.label.hosts[2])).filter(|_| slice.neighbours.len() <= 8);
+            let has_taken = |host: &str| log.contains(&format!(" {host}: holding site {site} "));
+            assert!(has_taken("s1c") || pole.is_some_and(has_taken), "seed {seed}: {site}");
+        }
         taken += log.matches("s1a: holding site p").count() + log.matches("s1b: holding site p").count();
     }
     // A lost heartbeat can move one.
     assert!(taken <= 2, "they took {taken} poles' sites");
+}
+
+/// It complains that it hears nobody, and is heard doing so. Its neighbours must not take the fault to be theirs.
+#[test]
+fn a_controller_that_is_heard_but_does_not_hear_is_replaced_with_no_fail_safe() {
+    let village: fn() -> Stage = || Stage::village("curtail", 8.0);
+    let example_village: fn() -> Stage = || Stage::example_village("curtail", 8.0);
+    for (make, deaf) in [(village, "p7"), (example_village, "s1a"), (example_village, "p6"), (example_village, "p9")] {
+        for seed in 1..=3 {
+            let mut stage = make();
+            stage.0.seed = seed;
+            let roster = Roster::of(&stage.0.grid).0;
+            let rest: Vec<_> = roster.iter().map(|member| &member.name).filter(|&name| name != deaf).collect();
+            stage
+                .fault(2.0, Fault::Cut { one_way: true, devices: false }, named(&rest), 5.0)
+                .play()
+                .assert_no_failsafe();
+        }
+    }
 }
