@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use poletop_device::Epoch;
-use poletop_plan::ControllerId;
+use poletop_plan::{ControllerId, Slice};
 
+use super::inquiry::slowest_round_trip;
 use super::{Holding, Role, Site};
-use crate::Instant;
 use crate::devices::Devices;
 use crate::outside::Outside;
 use crate::timing::STRANDED;
@@ -32,7 +32,7 @@ impl Site {
         let (Role::Holder(holding), label) = (&self.role, &self.slice.label) else { return };
         if to != out.me && label.hosts.contains(&to) {
             let site = Some(label.site).filter(|site| site.home() != out.me);
-            let health = holding.health(out.now, &self.devices);
+            let health = holding.health(&self.slice, &self.devices, out);
             let next_in = Hundredths::at_least(holding.rhythm(to, &self.slice, out).gap(out.pace));
             out.send_copies(to, Message::heartbeat(site, holding.epoch, health, next_in), twice);
         }
@@ -71,10 +71,12 @@ impl Site {
 }
 
 impl Holding {
-    fn health(&self, now: Instant, devices: &Devices) -> Health {
-        if devices.is_blind(now) {
+    fn health(&self, slice: &Slice, devices: &Devices, out: &Outside) -> Health {
+        // One that hears nobody, even after calling, is not just waiting for a neighbour's takeover.
+        let patience = if out.hears_anybody() { STRANDED } else { STRANDED.min(slowest_round_trip(slice, out) * 2) };
+        if devices.is_blind(out.now) {
             Health::Blind
-        } else if now - self.standing.last_in_touch > STRANDED {
+        } else if out.now - self.standing.last_in_touch > patience {
             Health::Stranded
         } else {
             Health::Well

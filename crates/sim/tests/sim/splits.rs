@@ -174,7 +174,8 @@ fn two_substation_controllers_that_hear_but_are_not_heard_lose_their_sites_and_t
 fn a_controller_that_is_heard_but_does_not_hear_is_replaced_with_no_fail_safe() {
     let village: fn() -> Stage = || Stage::village("curtail", 8.0);
     let example_village: fn() -> Stage = || Stage::example_village("curtail", 8.0);
-    for (make, deaf) in [(village, "p7"), (example_village, "s1a"), (example_village, "p6"), (example_village, "p9")] {
+    let in_village = ["p7", "p9", "s1a"].map(|deaf| (village, deaf));
+    for (make, deaf) in in_village.into_iter().chain(["s1a", "p6", "p9"].map(|deaf| (example_village, deaf))) {
         for seed in 1..=3 {
             let mut stage = make();
             stage.0.seed = seed;
