@@ -29,22 +29,19 @@ impl Complaints {
         }
     }
 
-    pub fn is_any_fresh(&self, now: Instant) -> bool {
-        self.latest.is_some_and(|at| now - at < SUSPICION)
-    }
-
     /// A parent complains at each tick. Once is common, as a tree forms again after a takeover.
     pub fn does_a_parent_insist(&self, now: Instant) -> bool {
         self.from_above.is_some_and(|(first, last)| now - last < SUSPICION && last - first > TICK / 2)
     }
 
-    pub fn dismiss(&mut self) {
-        self.asking_since = None;
-    }
-
-    /// Whether it is this end that is not heard, and not the other that is deaf, or lying. They are taken to be right
-    /// until half of the site's other hosts and depots have answered.
+    /// Whether there are any, and it is this end that is not heard, and not the other that is deaf or lying. They are
+    /// taken to be right until half of the site's other hosts and depots have answered. Meanwhile this host takes no site.
     pub fn are_right(&mut self, slice: &Slice, out: &mut Outside) -> bool {
+        // On links that have gone slow everybody complains, and asking would only add to the load.
+        if self.latest.is_none_or(|at| out.now - at >= SUSPICION) || out.peers.have_slowed() {
+            self.asking_since = None;
+            return false;
+        }
         let asked: BTreeSet<_> = others(slice, out.me).collect();
         if self.asking_since.is_none() || out.tick.is_some() {
             asked.iter().for_each(|&peer| out.send(peer, Message::Ping(Stamp::of(out.now))));

@@ -6,6 +6,7 @@ use poletop_device::Epoch;
 use poletop_plan::{ControllerId, Slice};
 
 use super::inquiry::slowest_round_trip;
+use super::standby::overloaded_pole;
 use super::{Holding, Role, Site};
 use crate::devices::Devices;
 use crate::outside::Outside;
@@ -63,6 +64,9 @@ impl Site {
         if let Role::Standby(standby) = &mut self.role
             && !standby.has_just_heard_a_better(from, epoch, out.now)
         {
+            if overloaded_pole(&self.slice) == Some(from) {
+                standby.wake(out.now);
+            }
             standby.hear_heartbeat(from, epoch, health, next_in, out);
             self.stand_ins.hear_holder();
             self.note_holder(from, out);

@@ -28,8 +28,8 @@ use crate::tree::{Host, Node};
 use crate::wire::{Authority, Message};
 use crate::{Instant, LinkId, Remote, Routes};
 
-/// The place among a site's hosts of the one that watches only while the one before it has lost its own site, or while
-/// a neighbour has it stand in.
+/// The place among a site's hosts of the one that watches only while the one before it has lost its own site or holds
+/// one too large for it, or while a neighbour has it stand in.
 const RESERVE: usize = 3;
 
 pub struct Site {
@@ -317,7 +317,10 @@ impl Site {
 
     fn is_on_watch(&self, out: &Outside) -> bool {
         let hosts = &self.slice.label.hosts;
-        hosts.get(RESERVE) != Some(&out.me) || out.away.contains(&hosts[RESERVE - 1]) || self.stand_ins.is_running()
+        hosts.get(RESERVE) != Some(&out.me)
+            || out.away.contains(&hosts[RESERVE - 1])
+            || self.stand_ins.is_running()
+            || matches!(&self.role, Role::Standby(standby) if standby.hears_an_overloaded_pole(&self.slice, out.now))
     }
 
     fn retire_finished_parts(&mut self, out: &mut Outside) {

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use poletop_plan::{ControllerId, Slice};
 
+use super::standby::overloaded_pole;
 use super::{Holding, RESERVE};
 use crate::outside::Outside;
 use crate::pace::Pace;
@@ -17,7 +18,7 @@ pub enum Rhythm {
     /// The host holds a child, and so is answered at each of its own ticks.
     WithAnswers,
     Ticks(u8),
-    /// The host is the reserve, and gets one only if it asks.
+    /// The host is the reserve, and gets one only if it asks, or is needed to relieve a pole.
     Never,
 }
 
@@ -27,7 +28,7 @@ impl Holding {
             return rhythm;
         }
         let hosts = &slice.label.hosts;
-        if hosts.get(RESERVE) == Some(&host) {
+        if hosts.get(RESERVE) == Some(&host) && overloaded_pole(slice) != Some(out.me) {
             return Rhythm::Never;
         }
         let mut children = self.nodes.iter().flat_map(|node| &node.part.children);

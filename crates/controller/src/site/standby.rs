@@ -201,10 +201,18 @@ impl Standby {
         self.is_resting = true;
     }
 
-    pub fn grounds_to_take_over(&mut self, slice: &Slice, devices: &mut Devices, out: &mut Outside) -> Option<Grounds> {
+    pub fn wake(&mut self, now: Instant) {
         if self.is_resting {
-            *self = Standby::new(out.now, self.settled_at);
+            *self = Standby::new(now, self.settled_at);
         }
+    }
+
+    pub fn hears_an_overloaded_pole(&self, slice: &Slice, now: Instant) -> bool {
+        self.heard.is_some_and(|(holder, at)| Some(holder) == overloaded_pole(slice) && now - at < SETTLE)
+    }
+
+    pub fn grounds_to_take_over(&mut self, slice: &Slice, devices: &mut Devices, out: &mut Outside) -> Option<Grounds> {
+        self.wake(out.now);
         let Some(motive) = self.motive(slice, out) else {
             self.inquiries = Default::default();
             return None;
@@ -261,10 +269,10 @@ impl Standby {
     /// A large site's home and first standby are substation controllers, and its second standby a pole. If that pole's link
     /// overflows it still counts itself in touch, and its heartbeats may never get out. Then only its epoch gives it away.
     fn should_spare_a_pole(&self, slice: &Slice, out: &mut Outside) -> bool {
-        let Some(pole) = overloaded_pole(slice).filter(|&pole| pole != out.me) else { return false };
-        let is_heard = self.heard.is_some_and(|(holder, at)| holder == pole && out.now - at < SETTLE);
-        let is_seen = self.witnessed.is_some_and(|epoch| super::rank_of(epoch) == LAST_RESORT);
-        (is_heard || is_seen) && out.due((self.settled_at - HASTE).min(self.since + LONGEST_BURDEN))
+        let is_seen = self.witnessed.is_some_and(|epoch| super::rank_of(epoch) == LAST_RESORT)
+            && overloaded_pole(slice).is_some_and(|pole| pole != out.me);
+        (self.hears_an_overloaded_pole(slice, out.now) || is_seen)
+            && out.due((self.settled_at - HASTE).min(self.since + LONGEST_BURDEN))
     }
 
     /// Whether to take the site from a holder whose heartbeats have stopped, or never came.
@@ -334,7 +342,7 @@ fn should_relieve(inquiry: &mut Inquiry, needed: Share, slice: &Slice, devices: 
 }
 
 /// The site's last resort, if that is a pole whose link may not carry it.
-fn overloaded_pole(slice: &Slice) -> Option<ControllerId> {
+pub fn overloaded_pole(slice: &Slice) -> Option<ControllerId> {
     let pole = slice.label.hosts.get(LAST_RESORT).filter(|host| !slice.label.depots.contains(host));
     pole.copied().filter(|_| slice.neighbours.len() > POLE_CARRIES)
 }

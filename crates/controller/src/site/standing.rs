@@ -147,14 +147,8 @@ impl Standing {
     /// Behind a one-way cut, whoever still hears this holder is behind it too. But one neighbour's word says little of a
     /// hub that most of them hear.
     fn is_unheard(&mut self, seems_in_touch: bool, slice: &Slice, out: &mut Outside) -> bool {
-        let are_grave = match seems_in_touch {
-            true => self.complaints.does_a_parent_insist(out.now) && !is_hub(slice),
-            false => self.complaints.is_any_fresh(out.now),
-        };
-        if !are_grave {
-            self.complaints.dismiss();
-        }
-        are_grave && self.complaints.are_right(slice, out)
+        self.complaints.are_right(slice, out)
+            && (!seems_in_touch || self.complaints.does_a_parent_insist(out.now) && !is_hub(slice))
     }
 
     pub fn review(&mut self, nodes: &[Node], slice: &Slice, out: &mut Outside) -> u8 {

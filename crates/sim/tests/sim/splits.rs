@@ -160,7 +160,7 @@ fn two_substation_controllers_that_hear_but_are_not_heard_lose_their_sites_and_t
             // It goes to the third of them, unless it is small enough for its pole to keep.
             let slice = &slices[roster.index_of(site).unwrap()];
             let pole = Some(name_of(&roster, slice.label.hosts[2])).filter(|_| slice.neighbours.len() <= 8);
-            let has_taken = |host: &str| log.contains(&format!(" {host}: holding site {site} "));
+            let has_taken = |host: &str| log.contains(&format!("{host}: holding site {site} "));
             assert!(has_taken("s1c") || pole.is_some_and(has_taken), "seed {seed}: {site}");
         }
         taken += log.matches("s1a: holding site p").count() + log.matches("s1b: holding site p").count();
