@@ -35,7 +35,7 @@ impl Complaints {
     }
 
     /// Whether there are any, and it is this end that is not heard, and not the other that is deaf or lying. They are
-    /// taken to be right until half of the site's other hosts and depots have answered. Meanwhile this host takes no site.
+    /// taken to be right until half of the site's live hosts and depots have answered. Meanwhile this host takes no site.
     pub fn are_right(&mut self, slice: &Slice, out: &mut Outside) -> bool {
         // On links that have gone slow everybody complains, and asking would only add to the load.
         if self.latest.is_none_or(|at| out.now - at >= SUSPICION) || out.peers.have_slowed() {
@@ -48,7 +48,11 @@ impl Complaints {
         }
         let (began, round_trip) = (*self.asking_since.get_or_insert(out.now), slowest_round_trip(slice, out));
         let since = began.max(out.now - SUSPICION - round_trip);
-        let are_right = asked.iter().filter(|&&peer| out.peers.has_answered(peer, since)).count() * 2 < asked.len();
+        let answering = asked.iter().filter(|&&peer| out.peers.has_answered(peer, since)).count();
+        // One that is dead says nothing of this host's links.
+        let alive =
+            asked.iter().filter(|&&peer| out.peers.heard(peer).is_some_and(|at| out.now - at < SUSPICION + round_trip));
+        let are_right = answering * 2 < alive.count().max(1);
         if are_right {
             // While the answers may be on their way, it holds back no longer than they take.
             let answered = began + round_trip * 2;

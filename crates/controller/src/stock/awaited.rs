@@ -14,6 +14,8 @@ use crate::wire::{Message, Offer};
 const PUSH_TIME: Duration = Duration::from_millis(300);
 /// A source says at once that a slice is coming. One that does not is asked this often, and then given up.
 const MOST_ASKS: u8 = 3;
+/// After this many the others are polled, and any that has the slice is asked in its place.
+const DOUBTFUL_ASKS: u8 = 2;
 const LEAST_WAIT: Duration = Duration::from_millis(700);
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
 /// A low guess at what a link carries in one round trip.
@@ -44,7 +46,7 @@ impl Awaited {
     pub fn hear_offer(&mut self, from: ControllerId, offer: &Offer, was_asked: bool, out: &Outside) {
         let known = self.slices.get(&offer.site);
         let is_busy = known.is_some_and(|wait| match wait.state {
-            State::AskAt { .. } => !offer.is_coming && wait.revision >= offer.revision,
+            State::AskAt { asks, .. } => asks < DOUBTFUL_ASKS && !offer.is_coming && wait.revision >= offer.revision,
             // A source that lied about a revision must not keep the true one away for ever, so this always ends.
             State::ComingUntil(until) => out.now < until && wait.revision >= offer.revision,
         });
@@ -78,11 +80,12 @@ impl Awaited {
             State::AskAt { asks: MOST_ASKS, .. } => false,
             State::AskAt { asks, .. } => {
                 wait.state = State::AskAt { at: now + out.peers.round_trip(wait.from) + PUSH_TIME, asks: asks + 1 };
+                out.behind |= asks + 1 >= DOUBTFUL_ASKS;
                 wants.entry(wait.from).or_default().push(site);
                 true
             }
         });
-        wants.into_iter().for_each(|(source, sites)| out.send(source, Message::Want(sites)));
+        wants.into_iter().for_each(|(source, sites)| out.send_copies(source, Message::Want(sites), true));
     }
 
     fn bytes_coming(&self, now: Instant) -> u32 {

@@ -141,7 +141,8 @@ impl Downlink {
         if !out.due(at) {
             return;
         }
-        let again = self.frame.is_some() && self.resends.take_for(out.now, &answer.rows.bytes);
+        let may_spend = self.child.is_near(out) || self.resends.can_spare(out.now);
+        let again = self.frame.is_some() && may_spend && self.resends.take_for(out.now, &answer.rows.bytes);
         self.pressing = again.then_some((number, out.now + RESEND));
         if again {
             self.transmit(false, out);

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use crate::Instant;
 use crate::outside::Outside;
-use crate::peers::PIECE;
-use crate::timing::TICK;
+use crate::peers::{PIECE, USUAL_ROUND_TRIP};
+use crate::timing::{SLOW_ROUND_TRIP, TICK};
 
 /// A token bucket, kept as the moment at which it will be full again.
 pub struct Bucket {
@@ -48,6 +48,12 @@ impl Bucket {
         holds
     }
 
+    /// On a slow link an urgent frame is repeated many times before it could be answered. Those copies may use only
+    /// half the budget, or a burst of loss just after a run of news would find none left.
+    pub fn can_spare(&self, now: Instant) -> bool {
+        self.holds(now, self.capacity / 2)
+    }
+
     /// A token for each packet that these rows fill.
     pub fn take_for(&mut self, now: Instant, rows: &[u8]) -> bool {
         self.take(now, (rows.len() / PIECE) as u32 + 1)
@@ -84,8 +90,10 @@ pub struct AnswerTime {
 }
 
 impl AnswerTime {
-    pub fn new() -> AnswerTime {
-        AnswerTime { mean: Duration::from_millis(60), deviation: Duration::from_millis(20) }
+    /// If it took a slow link for a quick one, a new part would spend its resends on answers that were not yet due.
+    pub fn new(round_trip: Duration) -> AnswerTime {
+        let mean = if round_trip < SLOW_ROUND_TRIP { USUAL_ROUND_TRIP } else { round_trip };
+        AnswerTime { mean, deviation: Duration::from_millis(20) }
     }
 
     pub fn overdue_after(&self) -> Duration {

@@ -67,6 +67,7 @@ impl Outgoing {
 impl Uplink {
     pub fn new(now: Instant, parent: Neighbour, channel: Channel) -> Uplink {
         Uplink {
+            answer_time: AnswerTime::new(parent.round_trip),
             parent,
             channel,
             urgent_frames: Bucket::for_urgent_frames(),
@@ -81,7 +82,6 @@ impl Uplink {
             resent: 0,
             resends: Bucket::for_resends(),
             twins: Bucket::for_twins(),
-            answer_time: AnswerTime::new(),
             acknowledged: now - TWIN,
         }
     }
@@ -139,6 +139,11 @@ impl Uplink {
     pub fn resend_if_overdue(&mut self, out: &mut Outside) {
         let (Some(at), Some(latest)) = (self.resend_at, &self.latest) else { return };
         if !out.due(at) {
+            return;
+        }
+        let answerable = self.unanswered.front().map_or(out.now, |&(_, sent)| sent + self.answer_time.overdue_after());
+        if !self.parent.is_near(out) && !self.resends.can_spare(out.now) && !out.due(answerable) {
+            self.resend_at = Some(answerable);
             return;
         }
         self.resent = self.resent.saturating_add(1);
