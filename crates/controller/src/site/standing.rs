@@ -163,7 +163,9 @@ impl Standing {
         }
         if !seems_in_touch {
             self.own_word_since = None;
-            return if self.call(slice, out) || touch.in_touch > 0 { APART } else { ALONE };
+            // The answer to its call may be from before the cut, and the neighbours in touch may all be held here.
+            let has_company = self.call(slice, out) || touch.in_touch > 0;
+            return if has_company && out.hears_anybody() { APART } else { ALONE };
         }
         self.last_in_touch = out.now;
         // A home that has just started may have no connections yet, and nor may its standbys.

@@ -188,3 +188,28 @@ fn a_controller_that_is_heard_but_does_not_hear_is_replaced_with_no_fail_safe() 
         }
     }
 }
+
+/// Those that do not answer p1 are dead, so it must not take the complaints of s1a to mean that it is not heard itself.
+#[test]
+fn a_deaf_controller_is_replaced_though_its_first_standby_is_dead() {
+    for seed in 1..=3 {
+        let mut stage = Stage::village("curtail", 8.0);
+        stage.0.seed = seed;
+        let roster = Roster::of(&stage.0.grid).0;
+        let rest: Vec<_> = roster.iter().map(|member| &member.name).filter(|&name| name != "s1a").collect();
+        let stage = stage.fault(2.0, Fault::Cut { one_way: true, devices: false }, named(&rest), 5.0);
+        stage.fault(2.0, KILL, named(&["s1b"]), 5.0).play().assert_no_failsafe();
+    }
+}
+
+/// It holds three sites that hear each other, and its calls were answered just before the cut.
+#[test]
+fn a_reserve_that_is_cut_off_gives_large_sites_back_to_their_poles() {
+    let size = Size { controllers: 70, inverters: Some(900), feeders: None, largest: None };
+    for seed in 1..=3 {
+        let mut stage = Stage::on(poletop_lakeshore::generate(size, seed).unwrap(), example("curtail"), 8.0);
+        stage.0.seed = seed;
+        let stage = stage.fault(2.0, KILL, named(&["s1a", "s1b"]), 5.0);
+        stage.fault(3.0, CUT, named(&["s1c"]), 3.0).play().assert_no_failsafe();
+    }
+}
