@@ -269,10 +269,14 @@ impl Standby {
     /// A large site's home and first standby are substation controllers, and its second standby a pole. If that pole's link
     /// overflows it still counts itself in touch, and its heartbeats may never get out. Then only its epoch gives it away.
     fn should_spare_a_pole(&self, slice: &Slice, out: &mut Outside) -> bool {
-        let is_seen = self.witnessed.is_some_and(|epoch| super::rank_of(epoch) == LAST_RESORT)
-            && overloaded_pole(slice).is_some_and(|pole| pole != out.me);
-        (self.hears_an_overloaded_pole(slice, out.now) || is_seen)
-            && out.due((self.settled_at - HASTE).min(self.since + LONGEST_BURDEN))
+        // The devices know better than a heartbeat: another host may have relieved the pole since.
+        let holds_it = match self.witnessed {
+            Some(epoch) => {
+                super::rank_of(epoch) == LAST_RESORT && overloaded_pole(slice).is_some_and(|pole| pole != out.me)
+            }
+            None => self.hears_an_overloaded_pole(slice, out.now),
+        };
+        holds_it && out.due((self.settled_at - HASTE).min(self.since + LONGEST_BURDEN))
     }
 
     /// Whether to take the site from a holder whose heartbeats have stopped, or never came.
