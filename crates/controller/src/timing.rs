@@ -24,6 +24,8 @@ pub const LEASE: Duration = ms(1_995);
 pub const SHORTEST_NEW_LEASE: Duration = ms(300);
 /// A reading is missing from this age: just over the language's 1 s, since ages are overestimated.
 pub const READING_LIFE: Duration = ms(1_050);
+/// A device whose readings are this far apart has missed two.
+pub const READINGS_MISSED: Duration = ms(550);
 /// A child that has been silent this long has no readings: longer than a takeover, shorter than a lease.
 pub const CHILD_SILENCE: Duration = ms(1_150);
 /// A frame whose oldest reading is this old would only make its siblings' setpoints lapse.

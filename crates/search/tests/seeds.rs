@@ -171,3 +171,13 @@ fn the_only_copy_of_a_slice_gets_off_a_pole_that_has_just_restarted() {
 fn a_large_site_comes_home_from_a_pole_that_it_has_swamped() {
     pass(&[1_033_508]);
 }
+
+#[test]
+fn a_reading_that_ends_a_gap_is_passed_on_at_once() {
+    pass(&[1_021_026]);
+}
+
+#[test]
+fn slow_links_keep_resends_for_a_burst_of_loss_and_try_another_source() {
+    pass(&[16_281, 1_020_925, 1_030_358]);
+}

@@ -31,7 +31,9 @@ use uplink::Uplink;
 use crate::devices::{Devices, Latest, Wiring};
 use crate::outside::Outside;
 use crate::pace::Demand;
-use crate::timing::{AFTERMATH, LATE, ORPHANED, PROMPT_GAP, ROLLOUT_GRACE, START_GRACE, STEP_GAP, TICK};
+use crate::timing::{
+    AFTERMATH, LATE, ORPHANED, PROMPT_GAP, READINGS_MISSED, ROLLOUT_GRACE, START_GRACE, STEP_GAP, TICK,
+};
 use crate::wire::{Authority, Channel, MissedBy};
 use crate::{Instant, Trace};
 
@@ -135,8 +137,10 @@ impl Node {
 
     /// Whether it calls for a pass before the next tick.
     pub fn hear_reading(&mut self, input: usize, reading: &Latest) -> bool {
-        self.taken[input] = Some((reading.taken, reading.on_device));
+        let last = self.taken[input].replace((reading.taken, reading.on_device));
         let before = (self.prompted, self.stepped);
+        // Every lease in the scope has been running down on the last one, so this is as pressing as a step.
+        self.stepped |= last.is_some_and(|(at, _)| reading.taken - at > READINGS_MISSED);
         self.prompted |= self.evaluator.set_reading(input, Some(&reading.values)) == Change::Rows;
         self.stepped |= self.surprises[input].is_step(&reading.values) && reading.taken - self.had_news >= AFTERMATH;
         before != (self.prompted, self.stepped)
