@@ -26,6 +26,8 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Takeovers, again: splits, triple failures, false alarms and overload](takeovers.md)
 - [Stand-ins: a split needs no agreement on sides](stand-ins.md)
 - [A cut, on links that hold packets back](held-back-packets.md)
+- [Heard, or hearing, but not both](one-way-cuts.md)
+- [A pole with more than its link can carry](swamped-poles.md)
 - [How slices spread, and how a plan replaces another](slices.md)
 - [The second after a deploy](deploy-burst.md)
 - [The gateway: late writes, and the cost of leases](gateway.md)

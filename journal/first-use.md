@@ -125,7 +125,7 @@ The program's seven mistakes of syntax and declaration were each named. These we
 Left as they are:
 
 - For a device with no candidate, `why` does not say which row its rules lacked.
-- A grid that has addresses, but wrong ones, is saved. What follows once a controller restarts was not tried.
+- A grid that has addresses, but wrong ones, is saved, unless it moves half the keepers. The rest can then save the correction.
 - `delete` of a row that is not there is "Saved", as `docs/language.md` says.
 
 ## What had never been run

@@ -42,6 +42,6 @@ The first two gave a needless fail-safe, and broke no promise. The second fix ha
 
 - In 31 too little of the lull was left to check convergence. We looked at the 18 of this kind in the first 20,000, before the fixes above: one was 1001525, and the rest were on harsh links. In the two of those that we traced, keepers saved
   about one program a second, and some 25 requests outlasted the lull. That has [since been mended](keeper-links.md#a-queue-of-programs).
-- **1028688 and 1033508 miss promise 1,** by under a second, on harsh links, after a power cut to all keepers just after a save. That is the limit that 9358 showed.
+- **1028688 and 1033508 miss promise 1,** by under a second, on harsh links, after a power cut to all keepers just after a save. We took it for the limit that 9358 showed, [wrongly](swamped-poles.md).
 
 No other check failed, in 1.4 million cases of convergence, 34 million of age, 27 million of order and 539,000 saves. Seeds 0 to 59,999 all pass.

@@ -61,7 +61,7 @@ So a follower gets one batch at a time, with all that it lacks, compressed toget
 - Pushing only the last revision gained too little for another rule.
 
 Of seeds 1,000,000 to 1,039,999, four now fail, and none for want of a lull. Two are 1028688 and 1033508, as before. In 1011525 and 1021868, which passed
-before, every save was answered in time, and setpoints then lapsed after the deadline for convergence. Of 40 other draws of the links, one and none fail.
+before, every save was answered in time, and setpoints then lapsed after the deadline for convergence. Of 40 other draws of the links, one and none fail. [What became of them](swamped-poles.md).
 
 ## Elections on mesh radio
 

@@ -33,3 +33,9 @@ Two things were not obvious.
   lacks the plan says so. Only a site that says nothing for 1 s has no readings.
 - *A site cannot drop the old plan when it has switched.* It would look silent to the old tree, and the sites that had not
   switched yet would fail safe. So "I still need this" is gathered up the old tree in one bit, and the root releases everyone.
+
+## A takeover restarted an old plan's time
+
+The [sixth check](../checks/independent/sixth/result.md) found an output that a deploy had dropped still being driven 4.5 s later. A standby that takes a site also runs the plan that it has just
+replaced, and dated that from the takeover. It now dates it from when the new slice came. Our first test retired an inverter, and passed without the fix: a new holder never claims a device that is leaving. It takes an output that
+leaves a device that stays.

@@ -278,3 +278,14 @@ By someone who wrote none of it, turning each fix off in turn. No test's limit, 
 - **`shared_pole.rs`,** the two tests of the late dial, the tree's and the reserve's all fail without their fixes.
 - **31803's test** fails without its fix, but in one draw of 21. **25047's** does not.
 - The review found that sites [could take turns](takeovers.md#the-slowest-reactions-had-one-cause) in a split of many parts. `hosts_that_can_do_no_better…` is the reviewer's own scenario, on the three seeds that showed it.
+
+## Review of the tests of one-way cuts
+
+By someone who wrote none of it, taking each fix out in turn. Every test that was new by `ec1935c` failed without its fix.
+
+- **`two_substation_controllers_that_hear…`** first demanded that the third controller take both sites, and was wrong: at seed 5 one site is small enough for its pole to keep. Its first replacement asked only that
+  the sites be given up, and **a reviewer refused it as less strict.** The second allows the pole only a small site. That failed at seed 1, which showed [a real flaw](swamped-poles.md). It has been checked, and is as strict.
+- **`…a_dropped_output…`** replaced a test that passed without its fix. It has the same limit.
+- That a host stops discounting its own old claim after 3 s has no test.
+
+The two tests of `80d5634` fail on the code before it. They and the last two of `seeds.rs` have not been reviewed.
