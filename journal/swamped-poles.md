@@ -5,7 +5,7 @@ Seeds 1028688 and 1033508 of the search missed promise 1 by under a second, on h
 
 ## 1033508: a large site comes home
 
-Both substation hosts of a root with 17 children were dead, and its last resort, a pole, held it on 256 kbit/s. The home came back, could not hear the pole, and so did not know what epoch to beat.
+Both substation hosts of a large root were dead, and its last resort, a pole, held it on 256 kbit/s. The home came back, could not hear the pole, and so did not know what epoch to beat.
 
 | each with those above | draws that fail |
 | --- | --- |
