@@ -60,6 +60,35 @@ def still_driven(run, series, writes):
     writes["limit", "removed"] = [own[place]]
 
 
+def first_lull(run):
+    return next((due, end, revision) for _, due, end, revision in lulls(run) if due < end)
+
+
+def removed_held_past_due(run, series, writes):
+    """An inverter that only the first revision has lapses just after setpoints are due, well before the lull ends."""
+    due, _, _ = first_lull(run)
+    first = min(run.revisions)
+    twin, write = next((device, w) for (output, device), own in writes.items() for w in own
+                       if output == "limit" and w.source == "rule" and w.revision == first)
+    grid = copy.copy(run.grids["grid"])
+    grid.inverter = grid.inverter | {"removed": grid.inverter[twin]}
+    run.grids = run.grids | {"forged": grid}
+    run.revisions = run.revisions | {first: run.revisions[first]._replace(grid="forged")}
+    writes["limit", "removed"] = [write._replace(expires=due + 1), write._replace(at=due + 1, source="lapse")]
+
+
+def dropped_written_anew(run, series, writes):
+    """An output that the lull's program lacks is computed again, just before the next deploy or the end of the run."""
+    _, end, revision = first_lull(run)
+    output = "tally" if run.revisions[revision].program.startswith("share") else "oldest"
+    key = next((key for key in writes if key[0] == output), (output, "dropped"))
+    until = min((r.sent for r in run.requests if r.change["do"] == "deploy" and r.sent > end), default=run.end)
+    own, place = find(writes, "limit", computed)
+    write = next((w for w in writes[key] if w.source == "rule"), own[place])
+    anew = [write._replace(at=until - 2, expires=until - 1), write._replace(at=until - 1, source="lapse")]
+    writes[key] = sorted(writes[key] + anew, key=lambda write: write.at)
+
+
 def late_cuts(run, series, writes):
     for key, own in writes.items():
         writes[key] = [write._replace(at=write.at + ONE) for write in own]
@@ -87,6 +116,8 @@ FORGERIES = {
     "needless_failsafe": sudden_lapses,
     "convergence": last_digit_in_lull,
     "let_go": still_driven,
+    "let_go: a removed device held past due": removed_held_past_due,
+    "let_go: a dropped output written anew": dropped_written_anew,
     "deadline": late_cuts,
 }
 

@@ -2,6 +2,7 @@
 
 from bisect import bisect_right
 from collections import Counter, defaultdict
+from functools import cached_property
 
 from record import FRESH, Readings
 from reference import ONE, Model, is_cut, number, program_of
@@ -9,6 +10,7 @@ from schedules import HIGHEST_CEILING
 
 DEADLINE = ONE
 STILL_ALLOWANCE, FAULT_ALLOWANCE = 3 * ONE, 5 * ONE
+REMOVAL_ALLOWANCE = 3_500_000
 REPORT_PERIOD = 200_000
 EXAMPLES = 5
 
@@ -186,9 +188,44 @@ class Area:
             self.verdict.notes["fail-safes expected in lulls"] += source != "rule"
             self.verdict.notes["cuts expected in lulls"] += source == "rule" and key[0] == "limit" and is_cut(value)
         for key in self.writes.keys() - expected.keys():
-            since = end if key[0] in self.programs[revision].devices else due  # promises.md gives a removed device longer
-            computed = [w for w in self.held(key, since, end) if w and w.source == "rule"]
-            self.check("let_go", not computed, key, "is not in revision", revision, "but after", since, "holds", computed[:1])
+            self.judge_let_go(key, due, end, revision)
+
+    def judge_let_go(self, key, due, end, revision):
+        """What a revision lacks holds no computed value until a request is sent that brings it back."""
+        since = due
+        if key[0] in self.programs[revision].devices:
+            since = min(end, max(due, self.removed_at(key, due, revision) + REMOVAL_ALLOWANCE))
+            self.verdict.notes["removed devices" + (" allowed past due" if since > due else "")] += 1
+        returns = [self.run.revisions[n].sent for n, p in self.programs.items() if n > revision and p.has(*key)]
+        until = max(end, min(returns, default=self.run.end))
+        computed = [w for w in self.held(key, since, until) if w and w.source == "rule"]
+        self.check("let_go", not computed, key, "is not in revision", revision, "but from", since, "to", until, "holds", computed[:1])
+
+    def site(self, key, revision):
+        grid = self.run.grids[self.run.revisions[revision].grid]
+        output, device = key
+        if output == "tally":
+            return grid.feeder[device]["controller"]
+        return grid.bus[grid.inverter[device]["bus"] if output == "limit" else device]["controller"]
+
+    def removed_at(self, key, due, revision):
+        """By when a device's last site had a slice without it: its first write under such a revision, or else `due`."""
+        last = max((n for n, p in self.programs.items() if n < revision and p.has(*key)), default=None)
+        if last is None:
+            return 0
+        site = self.site(key, last)
+        return min([due] + [at for (other, n), at in self.first_writes.items() if other == site and n > last])
+
+    @cached_property
+    def first_writes(self):
+        """{(site, revision): when the site first wrote under it}"""
+        first = {}
+        for key, writes in self.writes.items():
+            for n, at in {w.revision: w.at for w in reversed(writes) if w.source != "lapse"}.items():
+                if n in self.programs and self.programs[n].has(*key):
+                    place = self.site(key, n), n
+                    first[place] = min(at, first.get(place, at))
+        return first
 
     def over_voltages(self):
         """Each (time, bus) at which a bus passed every ceiling and stayed there for over 1 s, the first of its feeder."""
