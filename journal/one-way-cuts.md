@@ -1,6 +1,6 @@
 # Heard, or hearing, but not both
 
-It follows [takeovers.md](takeovers.md) and [held-back-packets.md](held-back-packets.md). All figures are simulated.
+It follows [takeovers.md](takeovers.md) and [held-back-packets.md](held-back-packets.md). All figures are simulated. Steps that name no commit were measured in builds that were not committed one by one.
 
 ## The problem
 

@@ -1,7 +1,7 @@
 # A pole with more than its link can carry
 
 Seeds 1028688 and 1033508 of the search missed promise 1 by under a second, on harsh links, after a power cut. We had filed them under bad luck with loss. Played with other draws of the links
-(`poletop search --seeds N --write out`, then `poletop sim out/N/scenario.toml --seed DRAW`), **each failed half the time.** We now try that first for any failing seed. All figures are simulated.
+(`poletop search --seeds N --write out`, then `poletop sim out/N/scenario.toml --seed DRAW`), **each failed half the time.** We now try that first for any failing seed. All figures are simulated. Steps that name no commit were measured in builds that were not committed one by one.
 
 ## 1033508: a large site comes home
 

@@ -289,3 +289,8 @@ By someone who wrote none of it, taking each fix out in turn. Every test that wa
 - That a host stops discounting its own old claim after 3 s has no test.
 
 The two tests of `80d5634` fail on the code before it. They and the last two of `seeds.rs` have not been reviewed.
+
+## The sixth check's `let_go`
+
+Its author corrected it after seeing results. A reviewer agreed that the old rule was wrong, and **refused the new one as less strict** in two cases. The second replacement closes both, and another reader
+found it at least as strict as the first. It has judged only simulations so far. [Its result](../checks/independent/sixth/result.md) has the details.
