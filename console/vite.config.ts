@@ -1,6 +1,6 @@
 import { defineConfig } from "vite";
 
-// The names have no hashes, since crates/operator/src/service/console.rs lists them.
+// The names have no hashes, since crates/control/operator/src/service/console.rs lists them.
 const output = { entryFileNames: "[name].js", chunkFileNames: "[name].js", assetFileNames: "[name][extname]" };
 
 export default defineConfig({

@@ -12,7 +12,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-sys.path.append(str(Path(__file__).resolve().parents[2] / "crates/opendss/python"))
+sys.path.append(str(Path(__file__).resolve().parents[2] / "testbed/plant/python"))
 from poletop_opendss.physics import Physics
 
 PERIOD_S, SOLVES_IN_A_PERIOD, RESPONSE_S = 0.2, 4, 0.3

@@ -10,7 +10,7 @@ use async_nats::{Client, ConnectOptions};
 use futures_util::stream::select_all;
 use futures_util::{FutureExt, StreamExt};
 use poletop_device::{Decoder, encode};
-use poletop_node::Config;
+use poletop_edge::Config;
 use poletop_plan::ControllerId;
 use poletop_trust::{Credentials, Role, server_name};
 use serde::{Deserialize, Serialize};

@@ -1,0 +1,185 @@
+//! The localized rules of one part, in the form that the engine runs.
+//!
+//! The compiler has already done every join on structure, so no keys are left. A *cell* stands for one skeleton row
+//! of a live relation, and holds that row's measured columns. Cells are numbered in this order: readings, constants,
+//! what each child sends, the steps of the up pass, what the parent sends, the steps of the down pass.
+
+use std::sync::Arc;
+
+use poletop_number::{Binary, Compare, Unary};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// A number's millionths, or a text's rank among the texts of its scope.
+pub type Word = i64;
+/// In place of a value that cannot be computed.
+pub const FAULT: Word = Word::MIN;
+
+pub type CellId = u32;
+/// A template's measured variables come first, then a derivation's constants.
+pub type Register = u32;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Circuit {
+    /// For each input of the part: whether a missing reading leaves its cell empty, not marked.
+    pub optional: Vec<bool>,
+    pub constants: Vec<Cell>,
+    pub children: Vec<Child>,
+    pub up: Vec<Step>,
+    pub to_parent: Vec<Field>,
+    pub from_parent: Vec<Field>,
+    pub down: Vec<Step>,
+    /// For each output of the part, the cell of its candidates.
+    pub setpoints: Vec<CellId>,
+    pub views: Vec<View>,
+    pub templates: Vec<Arc<Template>>,
+    /// How each relation's rows combine: one fold for each measured column.
+    pub merges: Vec<Arc<[Fold]>>,
+}
+
+/// A mark, or some rows of equal width. Whatever depends on a marked cell is marked too, so it needs no rows.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cell {
+    pub marked: bool,
+    pub count: u32,
+    pub words: SmallVec<[Word; 3]>,
+}
+
+impl Cell {
+    pub fn mark() -> Cell {
+        Cell { marked: true, ..Cell::default() }
+    }
+
+    pub fn rows(&self) -> impl Iterator<Item = &[Word]> {
+        let count = self.count as usize;
+        let width = if count > 1 { self.words.len() / count } else { self.words.len() };
+        (0..count).map(move |row| &self.words[row * width..][..width])
+    }
+}
+
+/// The two channels between a part and one of its children.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Child {
+    pub up: Vec<Field>,
+    pub down: Vec<Field>,
+    /// The rows that it would send with no readings in its subtree.
+    pub silent: Arc<[u8]>,
+}
+
+/// One cell's place in a frame.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Field {
+    pub cell: CellId,
+    pub width: u32,
+    /// A bit for each column that nobody beyond reads. It arrives as zero, and rows that then look alike stay apart,
+    /// so that an aggregate still counts each.
+    pub unread: u64,
+}
+
+/// Computes one cell.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Step {
+    /// An index into [`Circuit::merges`].
+    pub merge: u32,
+    /// False if the result is this subtree's share only, for the parent to merge with others.
+    pub whole: bool,
+    /// If not zero, this many steps from here on depend on each other, and are repeated until none changes.
+    pub cycle: u32,
+    /// Cells that hold shares of the result.
+    pub shares: Vec<CellId>,
+    pub derivations: Vec<Derivation>,
+}
+
+/// What becomes of a column when two rows agree in all their [`Fold::Group`] columns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fold {
+    Group,
+    Min,
+    Max,
+    Count,
+    Sum,
+    Avg,
+}
+
+impl Fold {
+    /// The words that it takes in a share. A total has two, since only the final one must be in range.
+    pub fn share_width(self) -> usize {
+        match self {
+            Fold::Group | Fold::Min | Fold::Max | Fold::Count => 1,
+            Fold::Sum => 2,
+            Fold::Avg => 3,
+        }
+    }
+}
+
+/// A rule with all its structural variables bound. Each is evaluated at exactly one node of the tree.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Derivation {
+    /// An index into [`Circuit::templates`].
+    pub template: u32,
+    /// One for each of the template's atoms.
+    pub cells: SmallVec<[CellId; 4]>,
+    pub constants: SmallVec<[Word; 2]>,
+    pub negated: Vec<Negated>,
+}
+
+impl Derivation {
+    pub fn reads(&self) -> impl Iterator<Item = CellId> {
+        self.cells.iter().copied().chain(self.negated.iter().map(|negated| negated.cell))
+    }
+}
+
+/// A cell that a negated atom could match.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Negated {
+    /// An index into [`Template::negations`].
+    pub negation: u32,
+    pub cell: CellId,
+    /// The cell's structural columns in which the atom has a measured variable.
+    pub key: SmallVec<[Word; 1]>,
+}
+
+/// What is left of a rule once its structure is known.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Template {
+    pub variables: u32,
+    /// For each live atom, its measured columns.
+    pub atoms: Vec<Vec<Pattern>>,
+    pub assignments: Vec<(Register, Formula)>,
+    pub tests: Vec<(Formula, Compare, Formula)>,
+    pub negations: Vec<Negation>,
+    /// For each measured column.
+    pub head: Vec<Formula>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Pattern {
+    Any,
+    Bind(Register),
+    Equal(Register),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Negation {
+    /// What [`Negated::key`] is compared with.
+    pub key: Vec<Register>,
+    /// What each measured column is compared with, if anything.
+    pub columns: Vec<Option<Register>>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Formula {
+    Register(Register),
+    Literal(Word),
+    Unary(Unary, Box<Formula>),
+    Binary(Binary, Box<Formula>, Box<Formula>),
+}
+
+/// A skeleton row of a declared view, delivered to its home.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    pub name: Arc<str>,
+    /// The structural columns, as text.
+    pub key: Vec<Arc<str>>,
+    pub cell: CellId,
+}

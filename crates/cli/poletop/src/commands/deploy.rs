@@ -1,0 +1,80 @@
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+
+use anstream::eprintln;
+use poletop_inspect::api::{Comparison, GridModel};
+use poletop_language::{Diagnostics, Grid, MAX_PROGRAM_BYTES, Source};
+use poletop_operator::{Change, Client, ProgramText};
+use poletop_setup::init::with_addresses;
+
+use super::shadow;
+use crate::saving::Saving;
+
+#[derive(clap::Args)]
+pub struct Deploy {
+    /// A .rules file. Left out, the program in force stays
+    #[arg(required_unless_present = "grid")]
+    program: Option<PathBuf>,
+    /// A grid folder. With no addresses, controllers keep theirs; to add one, give the copy that `poletop init` writes
+    #[arg(long, value_name = "DIR")]
+    grid: Option<PathBuf>,
+    /// Only store the program and show how its setpoints would differ, until `poletop promote` or `poletop drop`
+    #[arg(long, conflicts_with = "grid")]
+    shadow: bool,
+    #[command(flatten)]
+    saving: Saving,
+}
+
+impl Deploy {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let program = self.program.as_deref().map(read).transpose()?;
+        let grid = self.grid.as_deref().map(Grid::load).transpose()?;
+        let grid = match grid.map(|grid| self.addressed(grid)).transpose() {
+            Ok(grid) => grid,
+            Err(error) => return self.saving.give_up(error),
+        };
+        match program {
+            Some(program) if self.shadow => {
+                self.saving.save_and_show(Change::Shadow { program }, compare, shadow::lines)
+            }
+            program => self.saving.save(Change::deploy(program, grid.as_ref())),
+        }
+    }
+
+    /// A grid with no addresses gets those in force, if each of its controllers has one. Else the keepers refuse it.
+    fn addressed(&self, grid: Grid) -> anyhow::Result<Grid> {
+        let unaddressed = grid.sheets.get("controller").filter(|sheet| sheet.column("address").is_none());
+        let Some((sheet, id)) = unaddressed.and_then(|sheet| Some((sheet, sheet.column("id")?))) else {
+            return Ok(grid);
+        };
+        let client = self.saving.client()?;
+        if client.status()?.program.is_none() {
+            return Ok(grid);
+        }
+        let known = addresses(&client.model_file("controller")?).unwrap_or_default();
+        let kept: Option<Vec<_>> = (0..sheet.row_count()).map(|row| known.get(sheet.cell(row, id))).collect();
+        match kept {
+            Some(kept) => with_addresses(&grid, kept.into_iter().map(String::as_str)),
+            None => Ok(grid),
+        }
+    }
+}
+
+/// By controller.
+fn addresses(model: &GridModel) -> Option<BTreeMap<String, String>> {
+    let table = model.tables.first()?;
+    let column = |name: &str| table.columns.iter().position(|column| column == name);
+    let (id, address) = (column("id")?, column("address")?);
+    Some(table.rows.iter().map(|row| (row[id].to_string(), row[address].to_string())).collect())
+}
+
+/// The program is saved whether or not this works.
+fn compare(client: &Client) -> Option<Comparison> {
+    client.shadow(shadow::LISTED).inspect_err(|error| eprintln!("Try `poletop shadow` later: {error}")).ok()
+}
+
+fn read(path: &Path) -> Result<ProgramText, Diagnostics> {
+    let Source { name, text } = Source::read(path, MAX_PROGRAM_BYTES)?;
+    Ok(ProgramText { name: path.file_name().map_or(name, |name| name.to_string_lossy().into_owned()), text })
+}

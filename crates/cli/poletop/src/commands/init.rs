@@ -1,0 +1,56 @@
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anstream::{eprintln, println};
+use poletop_edge::Address;
+use poletop_language::Grid;
+use poletop_setup::init::{AddressBook, Layout, Options, init};
+use poletop_trust::Access;
+
+#[derive(clap::Args)]
+pub struct Init {
+    /// The grid's folder. If controller.csv has no addresses, everything is set up for this machine
+    grid: PathBuf,
+    /// Where to write. Give the same folder again to add controllers or operators
+    #[arg(long, value_name = "DIR", default_value = "cluster")]
+    out: PathBuf,
+    /// The first controller's port, on this machine
+    #[arg(long, value_name = "PORT", default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
+    first_port: u16,
+    /// The devices' gateway, for controllers with no `gateway` in controller.csv
+    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7399")]
+    gateway: Address,
+    /// Also make a profile for a person, with the role view, operate or administer
+    #[arg(long = "operator", value_name = "NAME=ROLE", value_parser = operator)]
+    operators: Vec<(String, Access)>,
+}
+
+fn operator(text: &str) -> Result<(String, Access), &'static str> {
+    let (name, role) = text.rsplit_once('=').filter(|(name, _)| !name.is_empty()).ok_or("write it as ann=operate")?;
+    if Access::ALL.iter().any(|access| access.word() == name) {
+        return Err("that name belongs to the role's own profile");
+    }
+    let access = Access::ALL.into_iter().find(|access| access.word() == role);
+    Ok((name.to_owned(), access.ok_or("the roles are view, operate and administer")?))
+}
+
+impl Init {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let (grid, out) = (Grid::load(&self.grid)?, Layout(self.out));
+        let mut book = AddressBook::new(&grid, &out, self.first_port, self.gateway)?;
+        let options = Options { operators: self.operators, ..Options::default() };
+        let deployment = init(&grid, &out, &options, |member| book.place(member))?;
+
+        let roster = &deployment.roster;
+        println!("{}: {} controllers, {} of them new", out.0.display(), roster.members.len(), deployment.issued);
+        println!("  keepers           {}", roster.keepers.join(", "));
+        println!("  start each with   poletop node {}", out.config(&roster.members[0].name).display());
+        println!("  grid to deploy    {}", out.grid().display());
+        println!("  operate with      export POLETOP_PROFILE={}", out.profile(Access::Administer).display());
+        println!("  keep off boards   {}", out.authority_key().display());
+        if roster.keepers.len() < 3 {
+            eprintln!("warning: with fewer than three keepers, one crash stops all saves");
+        }
+        Ok(ExitCode::SUCCESS)
+    }
+}

@@ -1,0 +1,50 @@
+//! `poletop check`, as a person or a script meets it.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Output};
+
+const GRID: &str = "../../../cases/curtail/grid";
+
+fn check(program: &Path, options: &[&str]) -> Output {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_poletop"));
+    command.env_remove("CLICOLOR_FORCE").arg("check").arg(program).args(options).output().unwrap()
+}
+
+#[test]
+fn every_refused_case_is_refused_with_its_place_and_without_colour() {
+    for entry in fs::read_dir("../../../cases/refused").unwrap() {
+        let program = entry.unwrap().path();
+        let output = check(&program, &["--grid", GRID]);
+        let shown = String::from_utf8(output.stderr).unwrap();
+        assert_eq!(output.status.code(), Some(1), "{shown}");
+        let error = &shown[shown.find("error: ").unwrap()..];
+        assert!(error.contains(&format!("--> {}:", program.display())) && !shown.contains('\x1b'), "{shown}");
+    }
+}
+
+#[test]
+fn warnings_about_the_program_and_the_grid_do_not_refuse() {
+    let folder = tempfile::tempdir().unwrap();
+    let program = folder.path().join("warned.rules");
+    let rules = fs::read_to_string("../../../cases/curtail/program.rules").unwrap();
+    fs::write(&program, format!("over(\"f99\") if peak(F, _).\n{rules}")).unwrap();
+    let output = check(&program, &["--grid", GRID, "--json"]);
+    assert!(output.status.success());
+    let answer: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(answer["accepted"], true);
+    let found = answer["diagnostics"].as_array().unwrap().iter().map(|warning| {
+        format!("{}:{} {}", warning["labels"][0]["line"], warning["labels"][0]["column"], warning["title"])
+    });
+    assert_eq!(
+        found.collect::<Vec<_>>(),
+        [r#"1:21 "`F` is used only once""#, r#"1:6 "this grid has no feeder called `f99`""#]
+    );
+}
+
+#[test]
+fn a_missing_file_is_named() {
+    let output = check(Path::new("nowhere.rules"), &[]);
+    assert_eq!(output.status.code(), Some(1));
+    assert!(output.stderr.starts_with(b"error: cannot read nowhere.rules"));
+}

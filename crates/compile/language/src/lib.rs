@@ -1,0 +1,36 @@
+//! The rule language: from source text and CSV files to a checked [`Program`] and its [`Model`].
+//!
+//! Nothing here evaluates a rule. The reference and the compiler each do that in their own way.
+
+use std::path::Path;
+use std::sync::Arc;
+
+mod checks;
+mod diagnostic;
+mod grid;
+mod program;
+mod source;
+mod syntax;
+
+pub use diagnostic::words::{closest, counted};
+pub use diagnostic::{Diagnostic, Diagnostics, Fix, Location, Report};
+pub use grid::{Grid, Model, NamedRow, Readings, Row, Sheet};
+pub use poletop_number::{Fault, Number};
+pub use program::*;
+pub use source::{Source, Span};
+
+/// The longest program, in bytes.
+pub const MAX_PROGRAM_BYTES: usize = 1 << 20;
+
+/// Parses and checks a program. `name` is the file name that diagnostics show.
+pub fn check(name: &str, text: &str) -> Result<Program, Diagnostics> {
+    if text.len() > MAX_PROGRAM_BYTES {
+        return Err(Diagnostic::error(format!("{name} is larger than {MAX_PROGRAM_BYTES} bytes")).into());
+    }
+    checks::check(&Arc::new(Source { name: name.to_owned(), text: text.to_owned() }))
+}
+
+/// Reads, parses and checks a program.
+pub fn load(path: &Path) -> Result<Program, Diagnostics> {
+    checks::check(&Arc::new(Source::read(path, MAX_PROGRAM_BYTES)?))
+}

@@ -1,0 +1,291 @@
+//! A checked program: names resolved, types agreed, rules ordered, and columns told apart as structural or measured.
+
+use std::sync::Arc;
+
+pub use poletop_number::{Binary, Compare, Unary};
+use serde::{Deserialize, Serialize};
+
+use crate::{Diagnostics, Number, Source, Span};
+
+/// Static recursion that computes is refused once one stratum has derived this many rows.
+pub const MAX_STATIC_ROWS: usize = 2_000_000;
+
+#[derive(Debug)]
+pub struct Program {
+    pub source: Arc<Source>,
+    /// Always includes the table `controller`.
+    pub relations: Vec<Relation>,
+    /// In source order, `failsafe` rules included.
+    pub rules: Vec<Rule>,
+    /// Every view and output, each after all that its rules read. `failsafe` rules are in no stratum.
+    pub strata: Vec<Stratum>,
+    /// The text literals that stand for ids. Only a grid can say whether they name anything.
+    pub named_ids: Vec<NamedId>,
+    pub warnings: Diagnostics,
+}
+
+#[derive(Debug)]
+pub struct NamedId {
+    pub table: RelationId,
+    pub id: String,
+    pub span: Span,
+}
+
+/// The table `controller`, whether or not the program declares it.
+pub const CONTROLLER: RelationId = 0;
+
+/// An index into [`Program::relations`].
+pub type RelationId = usize;
+/// An index into [`Program::rules`].
+pub type RuleId = usize;
+/// An index into [`Rule::variables`].
+pub type VariableId = usize;
+
+impl Program {
+    pub(crate) fn empty(source: Arc<Source>) -> Program {
+        let (relations, rules, strata, named_ids, warnings) = Default::default();
+        Program { source, relations, rules, strata, named_ids, warnings }
+    }
+
+    /// Whether this is a table whose key is `id`, so that other rows can name its rows.
+    pub fn is_type(&self, relation: RelationId) -> bool {
+        let Relation { columns, key_len, .. } = &self.relations[relation];
+        *key_len == 1 && columns[0].name == "id" && columns[0].ty == Type::Id(relation)
+    }
+
+    /// The line on which a rule starts, and its text with the full stop.
+    pub fn quote(&self, rule: RuleId) -> (usize, String) {
+        let span = self.rules[rule].span;
+        (self.source.line_and_column(span.start).0, format!("{}.", &self.source.text[span.range()]))
+    }
+
+    pub fn relation_named(&self, name: &str) -> Option<RelationId> {
+        self.relations.iter().position(|relation| relation.name == name)
+    }
+}
+
+/// Relations that depend on each other, with their rules.
+#[derive(Debug)]
+pub struct Stratum {
+    pub relations: Vec<RelationId>,
+    pub rules: Vec<RuleId>,
+    pub recursive: bool,
+}
+
+#[derive(Debug)]
+pub struct Relation {
+    pub name: String,
+    pub kind: Kind,
+    pub columns: Vec<Column>,
+    /// This many leading columns are the key.
+    pub key_len: usize,
+    pub home: Home,
+    /// An input, or one of its rules reads a live relation.
+    pub live: bool,
+    /// The declaration, or the head of the first rule.
+    pub span: Span,
+}
+
+impl Relation {
+    /// For an input or output, the table whose rows are its devices.
+    pub fn device_table(&self) -> Option<RelationId> {
+        match (self.kind, self.columns.first()?.ty) {
+            (Kind::Input { .. } | Kind::Output { .. }, Type::Id(table)) => Some(table),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Table,
+    Fact,
+    Input { optional: bool },
+    Output { take: Option<Take> },
+    View,
+}
+
+impl Kind {
+    pub fn is_input(self) -> bool {
+        matches!(self, Kind::Input { .. })
+    }
+
+    pub fn is_output(self) -> bool {
+        matches!(self, Kind::Output { .. })
+    }
+
+    /// Its rows are in the grid.
+    pub fn is_stored(self) -> bool {
+        matches!(self, Kind::Table | Kind::Fact)
+    }
+
+    /// Its rows come from rules.
+    pub fn is_derived(self) -> bool {
+        matches!(self, Kind::View | Kind::Output { .. })
+    }
+
+    /// The keyword that declares it.
+    pub fn noun(self) -> &'static str {
+        match self {
+            Kind::Table => "table",
+            Kind::Fact => "fact",
+            Kind::Input { .. } => "input",
+            Kind::Output { .. } => "output",
+            Kind::View => "view",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Take {
+    Min,
+    Max,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Home {
+    /// With the row that this column names.
+    At(usize),
+    Everywhere,
+    /// An undeclared view: the compiler chooses.
+    Free,
+}
+
+#[derive(Debug)]
+pub struct Column {
+    pub name: String,
+    pub ty: Type,
+    pub measured: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Type {
+    Number,
+    Text,
+    /// The id of a row of this table.
+    Id(RelationId),
+}
+
+/// Ids are text.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Value {
+    Number(Number),
+    Text(Arc<str>),
+}
+
+impl Value {
+    pub fn as_number(&self) -> Option<Number> {
+        if let Value::Number(number) = self { Some(*number) } else { None }
+    }
+
+    pub fn as_text(&self) -> Option<&Arc<str>> {
+        if let Value::Text(text) = self { Some(text) } else { None }
+    }
+}
+
+#[derive(Debug)]
+pub struct Rule {
+    pub head: RelationId,
+    pub failsafe: bool,
+    /// One for each column of the head.
+    pub terms: Vec<HeadTerm>,
+    pub atoms: Vec<Atom>,
+    pub negated: Vec<Atom>,
+    /// Each after those whose variables it uses.
+    pub assignments: Vec<Assignment>,
+    pub comparisons: Vec<Comparison>,
+    pub variables: Vec<Variable>,
+    pub span: Span,
+}
+
+impl Rule {
+    /// The positive atoms, and then the negated ones.
+    pub fn reads(&self) -> impl Iterator<Item = &Atom> {
+        self.atoms.iter().chain(&self.negated)
+    }
+
+    pub fn aggregates(&self) -> bool {
+        self.terms.iter().any(|term| matches!(term, HeadTerm::Aggregate(_)))
+    }
+}
+
+#[derive(Debug)]
+pub struct Variable {
+    /// `_` for each underscore of a positive atom.
+    pub name: String,
+    pub ty: Type,
+    pub measured: bool,
+}
+
+#[derive(Debug)]
+pub enum HeadTerm {
+    Expr(Expr),
+    Aggregate(Aggregate),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Aggregate {
+    Sum(VariableId),
+    Avg(VariableId),
+    Min(VariableId),
+    Max(VariableId),
+    Count,
+}
+
+#[derive(Debug)]
+pub struct Atom {
+    pub relation: RelationId,
+    pub terms: Vec<Term>,
+    pub span: Span,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Term {
+    Variable(VariableId),
+    Literal(Value),
+    /// `_` in a negated atom. In a positive atom it is a variable of its own.
+    Any,
+}
+
+#[derive(Debug)]
+pub struct Assignment {
+    pub variable: VariableId,
+    pub value: Expr,
+    pub span: Span,
+}
+
+#[derive(Debug)]
+pub struct Comparison {
+    pub left: Expr,
+    pub op: Compare,
+    pub right: Expr,
+    pub span: Span,
+}
+
+/// Nested no deeper than the checks allow, so plain recursion over it is safe. `clamp` has become `min` and `max`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Expr {
+    Variable(VariableId),
+    Literal(Value),
+    Unary(Unary, Box<Expr>),
+    Binary(Binary, Box<Expr>, Box<Expr>),
+}
+
+impl Expr {
+    /// Visits every use of a variable.
+    pub fn each_variable(&self, visit: &mut impl FnMut(VariableId)) {
+        match self {
+            Expr::Variable(variable) => visit(*variable),
+            Expr::Literal(_) => {}
+            Expr::Unary(_, operand) => operand.each_variable(visit),
+            Expr::Binary(_, left, right) => [left, right].iter().for_each(|operand| operand.each_variable(visit)),
+        }
+    }
+
+    /// Whether it has a measured variable, given those of its rule.
+    pub fn is_measured(&self, variables: &[Variable]) -> bool {
+        let mut measured = false;
+        self.each_variable(&mut |variable| measured |= variables[variable].measured);
+        measured
+    }
+}

@@ -1,0 +1,188 @@
+//! Loading CSV files, binding them to a program, and changing facts.
+
+use std::fs;
+use std::path::Path;
+
+use poletop_language::{Diagnostics, Grid, Model, NamedRow, Program, Readings, Value, check, load};
+
+const RULES: &str = r#"
+table bus(id; controller) at controller.
+table inverter(id; bus, rated_kw: number) at bus.
+fact ceiling(bus; pu: number) at bus.
+fact cap(; kw: number) everywhere.
+fact step(at_s: number; note: text) everywhere.
+fact halt() everywhere.
+input power(inverter; kw: number, limit_kw: number) at inverter.
+special(B) if ceiling(B, _), B = "north".
+"#;
+
+const FILES: [(&str, &str); 4] = [
+    ("controller", "id\nc1\nc2\n"),
+    ("bus", "id,controller\nnorth,c1\nsouth,c2\n"),
+    ("inverter", "id,bus,rated_kw\ni1,north,5\ni2,south,7.6\n"),
+    ("ceiling", "who,pu,bus\n\"Ada, \"\"night\"\"\",1.04,north\n"),
+];
+
+fn program() -> Program {
+    check("test.rules", RULES).unwrap()
+}
+
+/// The usual grid, with one file added or replaced.
+fn grid_with(name: &str, text: &str) -> Result<Grid, Diagnostics> {
+    Grid::parse(FILES.into_iter().chain([(name, text)]).map(|(name, text)| (name.to_owned(), text.to_owned())))
+}
+
+fn grid() -> Grid {
+    grid_with("unread", "a\n").unwrap()
+}
+
+fn row(cells: &[(&str, &str)]) -> NamedRow {
+    cells.iter().map(|(name, cell)| (name.to_string(), cell.to_string())).collect()
+}
+
+fn rows(grid: &Grid, relation: &str) -> Vec<String> {
+    let program = program();
+    let model = Model::bind(&program, grid).unwrap_or_else(|errors| panic!("{errors}"));
+    let show = |value: &Value| match value {
+        Value::Number(number) => number.to_string(),
+        Value::Text(text) => text.to_string(),
+    };
+    let rows = &model.rows[program.relation_named(relation).unwrap()];
+    rows.iter().map(|row| row.iter().map(show).collect::<Vec<_>>().join("|")).collect()
+}
+
+#[test]
+fn files_from_a_spreadsheet_load() {
+    let text = "\u{feff}\"rated_kw\",note,id,bus,,\r\n 1.5e1 ,\"two\r\nlines\",\"i \"\"1\"\", a\",north,,\r\n\r\n0.1234569,,i2,south,,";
+    assert_eq!(
+        rows(&grid_with("inverter", text).unwrap(), "inverter"),
+        ["i \"1\", a|north|15.000000", "i2|south|0.123456"]
+    );
+}
+
+#[test]
+fn bad_files_are_refused_with_their_place() {
+    let refusals = [
+        ("inverter", ""),
+        ("inverter", "id,bus,bus,rated_kw\n"),
+        ("inverter", "id,bus,rated_kw\ni1,north,7,6\ni2,north\n"),
+        ("inverter", "id,bus,rated_kw\ni1,\"north,5\ni2,south,5\n"),
+        ("inverter", "id,bus,rated_kw\ni1,\"nor\"th,5\n"),
+        ("inverter", "id,Bus, rated_kw\n"),
+        ("bus", "id;controller\nnorth;c1\n"),
+        (
+            "inverter",
+            "\u{feff}id,bus,rated_kw\r\n\"i\n1\",nroth,5 kW\r\ni2,west,1e12\r\ni3,,\r\n,north,1\r\ni2,north,1\r\n",
+        ),
+        ("ceiling", "bus,pu\nnorth,1\nnorth,2\n"),
+        ("step", "at_s,note\n1,a\n1.0,b\n"),
+        ("cap", "kw\n1\n2\n"),
+        ("../cap", "kw\n"),
+    ];
+    let shown = refusals.map(|(name, text)| {
+        let errors = grid_with(name, text).and_then(|grid| Model::bind(&program(), &grid)).expect_err(text);
+        format!("### {name}: {text:?}\n{errors}")
+    });
+    insta::assert_snapshot!(shown.join("\n"));
+}
+
+#[test]
+fn a_table_needs_its_file_but_a_fact_does_not() {
+    let mut grid = grid_with("bus", "id,controller\nnorht,c1\n").unwrap();
+    let [inverter, ceiling] = ["inverter", "ceiling"].map(|name| grid.sheets.remove(name).unwrap());
+    grid.sheets.extend([("inverters".to_owned(), inverter), ("ceilings".to_owned(), ceiling)]);
+    let errors = Model::bind(&program(), &grid).unwrap_err();
+    grid.sheets.extend(Grid::parse([("inverter".into(), "id,bus,rated_kw".into())]).unwrap().sheets);
+    let warnings = Model::bind(&program(), &grid).unwrap().warnings;
+    insta::assert_snapshot!(format!("{errors}\n{warnings}"));
+}
+
+#[test]
+fn devices_are_followed_to_their_controller() {
+    let program = program();
+    let model = Model::bind(&program, &grid()).unwrap();
+    let power = program.relation_named("power").unwrap();
+    let home = |device: &str| model.controller_of_device(&program, power, device).map(|id| id.to_string());
+    assert_eq!(model.devices(&program, power).filter_map(|device| home(device)).collect::<Vec<_>>(), ["c1", "c2"]);
+    assert_eq!(home("north"), None);
+}
+
+#[test]
+fn readings_are_in_the_programs_order_and_name_real_devices_once() {
+    let program = program();
+    let model = Model::bind(&program, &grid()).unwrap();
+    let bind = |text| Readings::bind(&program, &model, &grid_with("power", text).unwrap());
+    let readings = bind("limit_kw,inverter,kw\n5,i2,3\n").unwrap();
+    assert_eq!(format!("{:?}", readings.inputs), r#"{"power": {"i2": [3.000000, 5.000000]}}"#);
+    let errors = bind("inverter,kw,limit_kw\ni9,1,1\ni1,1,1\ni1,2,2\n").unwrap_err();
+    let titles: Vec<_> = errors.0.iter().map(|error| &error.title).collect();
+    assert_eq!(titles, ["there is no inverter called `i9`", "two rows of `power` have the key `i1`"]);
+}
+
+#[test]
+fn put_and_delete_keep_other_columns() {
+    let program = program();
+    let grid = grid().put(&program, "ceiling", &row(&[("bus", "south"), ("pu", "1.03")])).unwrap();
+    let grid = grid.put(&program, "ceiling", &row(&[("bus", "north"), ("pu", "1.02")])).unwrap();
+    assert_eq!(grid.sheets["ceiling"].text(), "who,pu,bus\n\"Ada, \"\"night\"\"\",1.02,north\n,1.03,south\n");
+    let delete = |grid: &Grid| grid.delete(&program, "ceiling", &row(&[("bus", "north")])).unwrap();
+    assert_eq!(delete(&delete(&grid)).sheets["ceiling"].text(), "who,pu,bus\n,1.03,south\n");
+}
+
+#[test]
+fn a_fact_with_no_file_can_be_put_replaced_and_deleted() {
+    let program = program();
+    for (fact, first, second, left) in [
+        ("cap", row(&[("kw", "1")]), row(&[("kw", "2")]), "2.000000"),
+        ("step", row(&[("at_s", "1"), ("note", "a")]), row(&[("at_s", "1.00"), ("note", "\n")]), "1.000000|\n"),
+        ("halt", row(&[]), row(&[]), ""),
+    ] {
+        let grid = grid().put(&program, fact, &first).unwrap().put(&program, fact, &second).unwrap();
+        assert_eq!(rows(&grid, fact), [left]);
+        assert!(rows(&grid.delete(&program, fact, &first).unwrap(), fact).is_empty());
+    }
+}
+
+#[test]
+fn an_emptied_fact_can_take_other_columns() {
+    let grid = grid_with("cap", "megawatts\n").unwrap();
+    assert!(rows(&grid, "cap").is_empty());
+    assert_eq!(rows(&grid.put(&program(), "cap", &row(&[("kw", "1")])).unwrap(), "cap"), ["1.000000"]);
+}
+
+#[test]
+fn bad_changes_are_refused() {
+    let (program, grid) = (program(), grid());
+    let refusals = [
+        grid.put(&program, "celing", &row(&[])),
+        grid.put(&program, "bus", &row(&[])),
+        grid.put(&program, "ceiling", &row(&[("buss", "north"), ("pu", "high")])),
+        grid.delete(&program, "ceiling", &row(&[("bus", "sooth")])),
+    ];
+    insta::assert_snapshot!(refusals.map(|refusal| refusal.unwrap_err().to_string()).join("\n"));
+}
+
+#[test]
+fn a_saved_grid_loads_again_and_other_encodings_are_refused() {
+    let folder = tempfile::tempdir().unwrap();
+    grid().save(folder.path()).unwrap();
+    fs::write(folder.path().join("._bus.csv"), b"\xff").unwrap();
+    assert_eq!(rows(&Grid::load(folder.path()).unwrap(), "ceiling"), ["north|1.040000"]);
+    fs::write(folder.path().join("bus.csv"), b"id\ncaf\xe9\n").unwrap();
+    let report = Grid::load(folder.path()).unwrap_err().reports().remove(0);
+    assert!(report.title.ends_with("bus.csv is not UTF-8 text"));
+    assert_eq!((report.labels[0].line, report.labels[0].column), (2, 4));
+}
+
+#[test]
+fn every_case_binds_without_warnings() {
+    let folders = |path: &Path| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
+    for case in folders(Path::new("../../../cases")).filter(|case| case.join("grid").exists()) {
+        let program = load(&case.join("program.rules")).unwrap();
+        let model = Model::bind(&program, &Grid::load(&case.join("grid")).unwrap()).unwrap();
+        assert!(model.warnings.is_empty(), "{}", model.warnings);
+        for readings in folders(&case.join("readings")) {
+            Readings::bind(&program, &model, &Grid::load(&readings).unwrap()).unwrap();
+        }
+    }
+}

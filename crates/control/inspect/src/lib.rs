@@ -1,0 +1,88 @@
+//! Looking inside a running cluster, as if the grid were one database.
+//!
+//! Controllers only say what they have. The keeper that is asked gathers that (`post`, `survey`, `readings`), and
+//! evaluates it with the reference, so no controller does any work for a view that it does not already compute.
+//! Every method of [`Inspector`] may block for seconds, and any number may run at once.
+
+pub mod api;
+mod cut;
+mod drafts;
+mod post;
+mod readings;
+mod rows;
+mod selection;
+mod shadow;
+mod sites;
+mod survey;
+mod tables;
+mod why;
+mod world;
+
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+
+pub use drafts::{check, deploys, program_at};
+pub use poletop_controller::inspect::Errand;
+use poletop_keeper::Snapshot;
+use poletop_language::Diagnostics;
+use poletop_plan::ControllerId;
+pub use post::Mailbox;
+
+use crate::post::Post;
+use crate::survey::Surveys;
+use crate::world::World;
+
+pub struct Inspector {
+    post: Post,
+    surveys: Surveys,
+    world: Mutex<Option<Arc<World>>>,
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0}")]
+    NotFound(String),
+    #[error("{0}")]
+    Refused(String),
+}
+
+impl From<Diagnostics> for Error {
+    fn from(diagnostics: Diagnostics) -> Error {
+        Error::Refused(diagnostics.to_string())
+    }
+}
+
+impl Error {
+    fn unknown<'a>(what: &str, name: &str, known: impl IntoIterator<Item = &'a str>) -> Error {
+        let hint = poletop_language::closest(name, known).map(|known| format!("; did you mean `{known}`?"));
+        Error::NotFound(format!("there is no {what} `{name}`{}", hint.unwrap_or_default()))
+    }
+}
+
+impl Inspector {
+    /// `me` is the controller on this board. `send` is to give it the errands, and its replies go in the mailbox.
+    pub fn new(me: ControllerId, send: impl Fn(Vec<Errand>) + Send + Sync + 'static) -> (Inspector, Mailbox) {
+        let (post, mailbox) = Post::new(me, Box::new(send));
+        (Inspector { post, surveys: Surveys::default(), world: Mutex::default() }, mailbox)
+    }
+
+    /// Frees all that is kept between questions.
+    pub fn forget(&self) {
+        *lock(&self.world) = None;
+        self.surveys.forget();
+        self.post.forget();
+    }
+
+    /// Prepared once for each revision, while the other callers wait.
+    fn world(&self, snapshot: &Snapshot) -> Result<Arc<World>, Error> {
+        let mut known = lock(&self.world);
+        match known.take().filter(|world| world.revision >= snapshot.revision) {
+            Some(world) => Ok(known.insert(world).clone()),
+            None => Ok(known.insert(Arc::new(World::prepare(snapshot)?)).clone()),
+        }
+    }
+}
+
+/// All that is locked here is a cache, so a holder's panic spoils nothing.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}

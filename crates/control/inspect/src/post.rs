@@ -1,0 +1,177 @@
+//! Getting a question to a controller and its reply back, through whichever of its area's depots is alive.
+
+use std::collections::BTreeMap;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::{Duration, Instant};
+
+use poletop_controller::inspect::{Errand, Letter, Question, Reply};
+use poletop_plan::ControllerId;
+
+use crate::lock;
+use crate::world::World;
+
+/// Two round trips on mesh radio.
+pub const PATIENCE: Duration = Duration::from_millis(2_500);
+/// A relay acknowledges each errand at once. If it has not by now, another is tried as well.
+const RELAY_PATIENCE: Duration = Duration::from_millis(700);
+const AVOID_RELAY_FOR: Duration = Duration::from_secs(15);
+/// Waiters look in the mailbox, so that the control thread never has to take a lock or wake anybody.
+const LOOK_EVERY: Duration = Duration::from_millis(5);
+const MAX_BATCHES: usize = 1_024;
+
+type Batch = (ControllerId, Instant, Vec<Letter<Vec<u8>>>);
+
+pub struct Mailbox(SyncSender<Batch>);
+
+impl Mailbox {
+    /// Never waits. If nobody has looked for a long time, the replies are dropped.
+    pub fn deliver(&self, relay: ControllerId, replies: Vec<Letter<Vec<u8>>>) {
+        self.0.try_send((relay, Instant::now(), replies)).ok();
+    }
+}
+
+/// One question to one controller.
+pub struct Inquiry {
+    pub controller: ControllerId,
+    pub asked: Instant,
+    /// Nobody waits past it, though a later reply is still taken.
+    deadline: Instant,
+    /// With its size on the way.
+    reply: OnceLock<(Reply, usize)>,
+}
+
+impl Inquiry {
+    pub fn reply(&self) -> Option<&Reply> {
+        self.reply.get().map(|(reply, _)| reply)
+    }
+
+    pub fn reply_bytes(&self) -> usize {
+        self.reply.get().map_or(0, |&(_, bytes)| bytes)
+    }
+
+    pub fn is_awaited(&self) -> bool {
+        self.reply().is_none() && Instant::now() < self.deadline
+    }
+}
+
+pub struct Post {
+    me: ControllerId,
+    send: Box<dyn Fn(Vec<Errand>) + Send + Sync>,
+    state: Mutex<State>,
+}
+
+struct State {
+    mailbox: Receiver<Batch>,
+    last_id: u64,
+    pending: BTreeMap<u64, Pending>,
+    /// Relays that have let an errand go unacknowledged, and when.
+    avoided: BTreeMap<ControllerId, Instant>,
+}
+
+struct Pending {
+    inquiry: Arc<Inquiry>,
+    question: Question,
+    /// The relays that it has been given to. Only they may bring its reply.
+    relays: Vec<ControllerId>,
+    /// When to give it to another; `None` once one has acknowledged it.
+    due: Option<Instant>,
+}
+
+impl Post {
+    pub fn new(me: ControllerId, send: Box<dyn Fn(Vec<Errand>) + Send + Sync>) -> (Post, Mailbox) {
+        let (sender, mailbox) = sync_channel(MAX_BATCHES);
+        // A reply to an earlier start of this keeper must not pass for one to this.
+        let last_id = fastrand::u32(..).into();
+        let state = State { mailbox, last_id, pending: BTreeMap::new(), avoided: BTreeMap::new() };
+        (Post { me, send, state: Mutex::new(state) }, Mailbox(sender))
+    }
+
+    /// It leaves with the next [`Post::wait`].
+    pub fn ask(&self, controller: ControllerId, question: Question, patience: Duration) -> Arc<Inquiry> {
+        let (mut state, asked) = (lock(&self.state), Instant::now());
+        let inquiry = Arc::new(Inquiry { controller, asked, deadline: asked + patience, reply: OnceLock::new() });
+        state.last_id += 1;
+        let (id, relays) = (state.last_id, Vec::new());
+        state.pending.insert(id, Pending { inquiry: inquiry.clone(), question, relays, due: Some(asked) });
+        inquiry
+    }
+
+    /// Returns when each has replied or is overdue.
+    pub fn ask_all(
+        &self,
+        world: &World,
+        questions: impl IntoIterator<Item = (ControllerId, Question)>,
+    ) -> Vec<Arc<Inquiry>> {
+        let all: Vec<_> = questions.into_iter().map(|(to, question)| self.ask(to, question, PATIENCE)).collect();
+        self.wait(world, || !all.iter().any(|inquiry| inquiry.is_awaited()));
+        all
+    }
+
+    /// Carries questions and replies until `is_done`, which may ask more.
+    pub fn wait(&self, world: &World, mut is_done: impl FnMut() -> bool) {
+        loop {
+            lock(&self.state).collect();
+            let is_done = is_done();
+            let errands = lock(&self.state).dispatch(self.me, world);
+            if !errands.is_empty() {
+                (self.send)(errands);
+            }
+            if is_done {
+                return;
+            }
+            std::thread::sleep(LOOK_EVERY);
+        }
+    }
+
+    pub fn forget(&self) {
+        let mut state = lock(&self.state);
+        state.collect();
+        state.pending.clear();
+    }
+}
+
+impl State {
+    fn collect(&mut self) {
+        let mut heard = BTreeMap::new();
+        for (relay, arrived, replies) in self.mailbox.try_iter() {
+            heard.insert(relay, arrived);
+            self.avoided.remove(&relay);
+            for Letter { controller, id, content } in replies {
+                let is_asked = |it: &Pending| it.inquiry.controller == controller && it.relays.contains(&relay);
+                if self.pending.get(&id).is_some_and(is_asked)
+                    && let Some(reply) = Reply::unpack(&content)
+                    && let Some(pending) = self.pending.remove(&id)
+                {
+                    pending.inquiry.reply.set((reply, content.len())).ok();
+                }
+            }
+        }
+        for pending in self.pending.values_mut() {
+            let has_spoken = |relay| heard.get(relay).is_some_and(|&at| at > pending.inquiry.asked);
+            pending.due = pending.due.filter(|_| !pending.relays.iter().any(has_spoken));
+        }
+    }
+
+    /// With no depot left to try, this board's own controller calls each one directly.
+    fn dispatch(&mut self, me: ControllerId, world: &World) -> Vec<Errand> {
+        let (now, mut errands) = (Instant::now(), BTreeMap::new());
+        self.avoided.retain(|_, since| now - *since < AVOID_RELAY_FOR);
+        self.pending.retain(|_, pending| now - pending.inquiry.asked < PATIENCE * 2);
+        for (&id, pending) in self.pending.iter_mut().filter(|(_, it)| it.due.is_some_and(|due| due <= now)) {
+            let controller = pending.inquiry.controller;
+            let Some(site) = world.site_of(controller) else { continue };
+            self.avoided.extend(pending.relays.last().map(|&relay| (relay, now)));
+            let depots = if site.label.depots.contains(&me) { &[] } else { &site.label.depots[..] };
+            let relay = depots.iter().copied().find(|depot| !self.avoided.contains_key(depot)).unwrap_or(me);
+            pending.relays.push(relay);
+            pending.due = (relay != me).then_some(now + RELAY_PATIENCE);
+
+            let errand = errands.entry(relay).or_insert(Errand { relay, contacts: Vec::new(), questions: Vec::new() });
+            let called = world.site_of(if relay == me { controller } else { relay }).map(|site| &site.home);
+            errand.contacts.extend(called.filter(|&called| errand.contacts.last() != Some(called)).cloned());
+            errand.questions.push(Letter { controller, id, content: pending.question.clone() });
+        }
+        errands.into_values().collect()
+    }
+}

@@ -1,0 +1,15 @@
+//! The operator's HTTPS API: its types, a blocking [`Client`], and the keeper [`Service`] that a daemon runs behind it.
+
+pub mod api;
+mod client;
+mod service;
+
+pub use client::{Client, Error, Outcome, default_profile};
+pub use poletop_keeper::{Change, ProgramText, Role, Status, spell};
+pub use service::{ConsoleFile, Output, Service, ServiceConfig, openapi, start_keeper};
+
+/// Unpredictable enough for an id or a seed: the standard library keys each of these from the system.
+fn random() -> u64 {
+    use std::hash::{BuildHasher, RandomState};
+    RandomState::new().hash_one(())
+}

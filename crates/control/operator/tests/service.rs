@@ -1,0 +1,252 @@
+//! Three keeper services and a dormant one, with real threads, stores and HTTPS. Their messages go by a channel.
+
+use std::collections::BTreeMap;
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::path::{Path, PathBuf};
+use std::sync::mpsc::{self, Sender};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use poletop_edge::keeper::Keeper;
+use poletop_language::Grid;
+use poletop_operator::api::SignedChange;
+use poletop_operator::{Change, Client, Outcome, Output, ProgramText, Role as KeeperRole, Service, ServiceConfig};
+use poletop_plan::{Contact, ControllerId};
+use poletop_trust::{Access, Authority, Credentials, Identity, KeeperApi, Profile, Purpose, Role, server_name};
+use tokio_rustls::rustls::{ClientConnection, StreamOwned};
+
+const NAMES: [&str; 4] = ["s1a", "s2a", "s3a", "s3b"];
+const PATIENCE: Duration = Duration::from_secs(120);
+
+struct Cluster {
+    authority: Authority,
+    addresses: [SocketAddr; 4],
+    services: Arc<Mutex<BTreeMap<ControllerId, Service>>>,
+    outputs: Sender<(ControllerId, Output)>,
+    /// All but their messages to each other.
+    said: Arc<Mutex<Vec<Output>>>,
+    folder: tempfile::TempDir,
+}
+
+impl Cluster {
+    fn running() -> Cluster {
+        let listeners = NAMES.map(|_| TcpListener::bind("127.0.0.1:0").unwrap());
+        let addresses = listeners.map(|listener| listener.local_addr().unwrap());
+        let (outputs, heard) = mpsc::channel();
+        let (authority, folder) = (Authority::generate().unwrap(), tempfile::tempdir().unwrap());
+        let cluster = Cluster { authority, addresses, services: Arc::default(), outputs, said: Arc::default(), folder };
+        let (services, said) = (cluster.services.clone(), cluster.said.clone());
+        thread::spawn(move || {
+            for (from, output) in heard {
+                match output {
+                    Output::Send { to, bytes } => {
+                        if let Some(service) = services.lock().unwrap().get(&to) {
+                            service.deliver(from, bytes);
+                        }
+                    }
+                    other => said.lock().unwrap().push(other),
+                }
+            }
+        });
+        (0..4).for_each(|at| cluster.start(at));
+
+        let case = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../cases/curtail");
+        let text = fs::read_to_string(case.join("program.rules")).unwrap();
+        let grid = Grid::load(&case.join("grid")).unwrap();
+        let deploy = Change::deploy(Some(ProgramText { name: "curtail.rules".into(), text }), Some(&grid));
+        assert!(matches!(cluster.client(Access::Administer).change(deploy), Outcome::Saved { revision: 1, .. }));
+        cluster
+    }
+
+    fn start(&self, at: usize) {
+        let credentials = self.authority.issue(&Identity::controller(NAMES[at], Role::Substation, "s")).unwrap();
+        let keepers = NAMES[..3].iter().map(|&name| Contact { name: name.into(), address: "".into() }).collect();
+        let config = ServiceConfig { credentials, keepers, api: self.addresses[at], folder: self.data(at) };
+        let (id, outputs) = (ControllerId::of(NAMES[at]), self.outputs.clone());
+        let service = Service::start(config, move |output| drop(outputs.send((id, output)))).unwrap();
+        self.services.lock().unwrap().insert(id, service);
+    }
+
+    fn stop(&self, at: usize) {
+        self.services.lock().unwrap().remove(&ControllerId::of(NAMES[at]));
+    }
+
+    fn data(&self, at: usize) -> PathBuf {
+        self.folder.path().join(NAMES[at])
+    }
+
+    /// Each operator is named after their role.
+    fn operator(&self, access: Access) -> Credentials {
+        self.authority.issue(&Identity::operator(access.word(), access)).unwrap()
+    }
+
+    fn client(&self, access: Access) -> Client {
+        let api = |at: usize| KeeperApi { name: NAMES[at].into(), address: self.addresses[at].to_string() };
+        Client::new(Profile { keepers: (0..4).map(api).collect(), credentials: self.operator(access) })
+            .with_patience(PATIENCE)
+    }
+
+    /// What the first keeper answers to a request made by hand. Empty if it hangs up.
+    fn exchange(&self, caller: &Credentials, method_and_path: &str, body: &str) -> String {
+        let connection = ClientConnection::new(Arc::new(caller.client_config(|_| true)), server_name()).unwrap();
+        let mut stream = StreamOwned::new(connection, TcpStream::connect(self.addresses[0]).unwrap());
+        let headers = format!("connection: close\r\ncontent-type: application/json\r\ncontent-length: {}", body.len());
+        let (request, mut answer) = (format!("{method_and_path} HTTP/1.1\r\n{headers}\r\n\r\n{body}"), String::new());
+        stream.write_all(request.as_bytes()).and_then(|()| stream.read_to_string(&mut answer)).ok();
+        answer
+    }
+}
+
+impl Drop for Cluster {
+    fn drop(&mut self) {
+        (0..4).for_each(|at| self.stop(at));
+    }
+}
+
+fn exempt(inverter: &str) -> Change {
+    Change::Put { relation: "exempt".into(), row: [("inverter".into(), inverter.into())].into(), for_s: None }
+}
+
+#[track_caller]
+fn eventually(holds: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < PATIENCE);
+        thread::sleep(Duration::from_millis(50));
+    }
+}
+
+#[test]
+fn roles_limit_changes_and_the_history_keeps_each_signature() {
+    let cluster = Cluster::running();
+    let (viewer, operator) = (cluster.client(Access::View), cluster.client(Access::Operate));
+    let lacks_role = |outcome| matches!(outcome, Outcome::Refused { reason } if reason.contains("needs the role"));
+    assert!(lacks_role(viewer.change(exempt("f1i0"))));
+    assert!(lacks_role(operator.change(Change::Revoke { controller: "p1".into() })));
+    assert!(matches!(operator.change(exempt("f1i0")), Outcome::Saved { revision: 2, .. }));
+
+    let (records, trust) = (viewer.history(None).unwrap().records, cluster.operator(Access::View).trust().clone());
+    let signers =
+        records.iter().map(|it| trust.signer(Purpose::Change, it.statement.as_bytes(), &it.signature).unwrap());
+    assert!(signers.map(|signer| signer.name).eq(["administer", "operate"]));
+    assert_eq!(viewer.history(Some(1)).unwrap().records, records[1..]);
+    assert_eq!(viewer.programs().unwrap().in_force.unwrap().name, "curtail.rules");
+
+    let said = cluster.said.lock().unwrap();
+    let pushed =
+        said.iter().find_map(|it| if let Output::Publish { slices, push: true } = it { Some(slices) } else { None });
+    assert!(pushed.unwrap().iter().all(|slice| trust.sealer(&slice.body, &slice.seal).is_some()));
+}
+
+#[test]
+fn controllers_forgeries_and_nonsense_are_refused() {
+    let cluster = Cluster::running();
+    let (operator, administrator) = (cluster.operator(Access::Operate), cluster.operator(Access::Administer));
+    eventually(|| TcpStream::connect(cluster.addresses[0]).is_ok());
+    assert!(cluster.exchange(&operator, "GET /openapi.json", "").contains("/v1/changes"));
+
+    let pole = cluster.authority.issue(&Identity::controller("p1", Role::Pole, "s")).unwrap();
+    assert_eq!(cluster.exchange(&pole, "GET /v1/status", ""), "");
+    let stranger = Authority::generate().unwrap().issue(&Identity::operator("operate", Access::Operate)).unwrap();
+
+    let post = |signed: &SignedChange| {
+        cluster.exchange(&operator, "POST /v1/changes", &serde_json::to_string(signed).unwrap())
+    };
+    let signed_by = |signer| SignedChange::new("id".into(), exempt("f1i0"), signer);
+    assert!(post(&SignedChange { change: exempt("f1i1"), ..signed_by(&operator) }).starts_with("HTTP/1.1 403"));
+    assert!(post(&SignedChange { id: "other".into(), ..signed_by(&operator) }).starts_with("HTTP/1.1 403"));
+    assert!(post(&signed_by(&administrator)).starts_with("HTTP/1.1 403"));
+    assert!(post(&signed_by(&stranger)).starts_with("HTTP/1.1 403"));
+    assert!(cluster.exchange(&operator, "POST /v1/changes", "{\"id\": [").starts_with("HTTP/1.1 400"));
+    assert_eq!(cluster.client(Access::View).facts().unwrap().revision, 1);
+}
+
+#[test]
+fn a_revoked_operator_can_neither_change_nor_read_even_after_a_restart() {
+    let cluster = Cluster::running();
+    let (administrator, thief) = (cluster.client(Access::Administer), cluster.client(Access::Operate));
+    let revoke = |name: &str| Change::RevokeOperator { operator: name.into() };
+    let is_refused = |outcome, words| matches!(outcome, Outcome::Refused { reason } if reason.contains(words));
+    assert!(matches!(thief.change_as("early".into(), exempt("f1i0")), Outcome::Saved { .. }));
+    assert!(is_refused(thief.change(revoke("administer")), "needs the role"));
+    assert!(is_refused(administrator.change(revoke("administer")), "themselves"));
+    assert!(
+        matches!(administrator.change(revoke("opreate")), Outcome::Saved { warnings, .. } if warnings.contains("spelling"))
+    );
+    assert_eq!(administrator.change(revoke("operate")), Outcome::Saved { revision: 4, warnings: String::new() });
+
+    for _ in 0..2 {
+        assert!(is_refused(thief.change(exempt("f1i1")), "is revoked"));
+        assert!(matches!(thief.change_as("early".into(), exempt("f1i0")), Outcome::Unknown { .. }));
+        assert!(thief.facts().unwrap_err().to_string().contains("is revoked"));
+        eventually(|| TcpStream::connect(cluster.addresses[0]).is_ok());
+        eventually(|| {
+            cluster.exchange(&cluster.operator(Access::Operate), "GET /v1/model", "").starts_with("HTTP/1.1 401")
+        });
+        (0..3).for_each(|at| cluster.stop(at));
+        (0..3).for_each(|at| cluster.start(at));
+        assert_eq!(administrator.facts().unwrap().revision, 4);
+    }
+}
+
+#[test]
+fn saves_outlast_a_restart_of_all_with_one_store_corrupt() {
+    let cluster = Cluster::running();
+    let client = cluster.client(Access::Operate);
+    let saved = client.change_as("first".into(), exempt("f1i0"));
+    (0..3).for_each(|at| cluster.stop(at));
+
+    let hasty = cluster.client(Access::Operate).with_patience(Duration::from_millis(300));
+    assert!(matches!(hasty.change(exempt("f1i1")), Outcome::Refused { reason } if reason.contains("no keeper")));
+    assert!(matches!(hasty.change_as("first".into(), exempt("f1i0")), Outcome::Unknown { .. }));
+
+    let store = (0..3).map(|at| cluster.data(at).join("keeper.redb")).find(|store| store.exists()).unwrap();
+    let mut bytes = fs::read(&store).unwrap();
+    bytes.iter_mut().skip(1_000).step_by(97).for_each(|byte| *byte ^= 0x55);
+    fs::write(&store, bytes).unwrap();
+    (0..3).for_each(|at| cluster.start(at));
+    assert_eq!(client.change_as("first".into(), exempt("f1i0")), saved);
+    assert_eq!(client.facts().unwrap().revision, 2);
+    assert!(
+        cluster.said.lock().unwrap().iter().any(|it| matches!(it, Output::Alarm(alarm) if alarm.contains("damaged")))
+    );
+}
+
+#[test]
+fn a_dormant_keeper_has_no_file_until_it_takes_a_seat() {
+    let cluster = Cluster::running();
+    assert!(!cluster.data(3).exists());
+    let client = cluster.client(Access::Administer);
+    let leader = client.status().unwrap().name;
+    cluster.stop(NAMES.iter().position(|name| *name == leader).unwrap());
+    assert!(matches!(client.change(Change::ReplaceKeeper { old: leader, new: "s3b".into() }), Outcome::Saved { .. }));
+    let is_whole = |status: poletop_operator::Status| {
+        status.keepers.iter().all(|seat| matches!(seat.role, Some(KeeperRole::Leader | KeeperRole::Follower)))
+    };
+    eventually(|| client.status().is_ok_and(is_whole));
+    assert!(cluster.data(3).exists() && TcpStream::connect(cluster.addresses[3]).is_ok());
+}
+
+#[test]
+fn operators_at_once_are_each_saved_once_while_the_leader_restarts() {
+    let cluster = Cluster::running();
+    let client = cluster.client(Access::Operate);
+    let mut revisions: Vec<u64> = thread::scope(|scope| {
+        let save = |_| match client.change(exempt("f1i0")) {
+            Outcome::Saved { revision, .. } => revision,
+            other => panic!("{other:?}"),
+        };
+        let operators: Vec<_> = (0..8).map(|_| scope.spawn(move || (0..10).map(save).collect::<Vec<_>>())).collect();
+        eventually(|| client.facts().unwrap().revision > 10);
+        let leader = client.status().unwrap().name;
+        let leader = NAMES.iter().position(|name| *name == leader).unwrap();
+        cluster.stop(leader);
+        cluster.start(leader);
+        operators.into_iter().flat_map(|operator| operator.join().unwrap()).collect()
+    });
+    revisions.sort();
+    assert!(revisions.into_iter().eq(2..=81));
+    assert_eq!(client.facts().unwrap().revision, 81);
+}

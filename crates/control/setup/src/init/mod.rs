@@ -1,0 +1,119 @@
+//! From a grid to all that its controllers, gateways and operators need in order to start.
+//!
+//! Run again on a changed grid, it keeps the authority, every key, the first keepers, and each configuration's own
+//! settings, and brings addresses and contacts up to date.
+
+mod addresses;
+mod layout;
+mod sunspec;
+mod writer;
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use crate::{Member, Roster, controller_sheet};
+pub use addresses::{AddressBook, Addresses, Endpoint};
+use anyhow::{Context, Result, ensure};
+pub use layout::Layout;
+use poletop_language::{Grid, Sheet};
+use poletop_trust::{Access, Authority};
+
+use self::writer::Writer;
+use poletop_edge::config::{Config, Link, Peer};
+
+/// For new configurations.
+#[derive(Clone, Debug, Default)]
+pub struct Options {
+    pub link: Link,
+    /// Whether each controller keeps its totals at [`Layout::counters`].
+    pub counters: bool,
+    /// One folder for all the controllers' traces.
+    pub traces: Option<PathBuf>,
+    /// People to make profiles for, besides the one named after each role.
+    pub operators: Vec<(String, Access)>,
+}
+
+#[derive(Debug)]
+pub struct Deployment {
+    /// With the addresses filled in.
+    pub grid: Grid,
+    pub roster: Roster,
+    /// How many controllers got a new key.
+    pub issued: usize,
+}
+
+/// `place` is asked once about each controller, in the grid's order.
+pub fn init(
+    grid: &Grid,
+    out: &Layout,
+    options: &Options,
+    place: impl FnMut(&Member) -> Result<Addresses>,
+) -> Result<Deployment> {
+    let earlier = earlier_keepers(out)?;
+    let names = earlier.as_ref().map(|keepers| keepers.iter().map(|keeper| keeper.name.clone()).collect());
+    let roster = Roster::with_keepers(grid, names)?;
+    let placed = roster.members.iter().map(place).collect::<Result<Vec<_>>>()?;
+    let addresses = roster.members.iter().map(|member| member.name.as_str()).zip(&placed).collect();
+
+    let sunspec = sunspec::by_area(grid, &roster)?;
+    let mut writer = Writer { out, options, authority: authority(out)?, addresses, sunspec, keepers: Vec::new() };
+    // A first keeper that has since left the grid stays in the list, as it was.
+    let retired = |name: &str| earlier.iter().flatten().find(|keeper| keeper.name == name).cloned();
+    writer.keepers = roster.keepers.iter().filter_map(|name| writer.peer(name).or_else(|| retired(name))).collect();
+
+    let mut issued = 0;
+    for member in &roster.members {
+        issued += usize::from(writer.controller_credentials(member)?);
+        writer.controller_config(member, &roster)?;
+    }
+    writer.gateways()?;
+    writer.operators(&roster)?;
+    let grid = with_addresses(grid, placed.iter().map(|at| at.peers.known_as.as_str()))?;
+    replace_grid(&grid, &out.grid()).with_context(|| format!("cannot write {}", out.grid().display()))?;
+    Ok(Deployment { grid, roster, issued })
+}
+
+fn earlier_keepers(out: &Layout) -> Result<Option<Vec<Peer>>> {
+    if !out.grid().exists() {
+        return Ok(None);
+    }
+    ensure!(out.authority_key().exists(), "{} has a grid but no authority.key: use another folder", out.0.display());
+    let members = Roster::of(&Grid::load(&out.grid())?)?.members;
+    let config = members.iter().map(|member| out.config(&member.name)).find(|path| path.exists());
+    let config = config.context("every controller's node.toml is gone, and with them the list of the first keepers")?;
+    Ok(Some(Config::read(&config)?.keepers))
+}
+
+fn authority(out: &Layout) -> Result<Authority> {
+    if out.authority_key().exists() {
+        return Ok(Authority::load(&out.authority_key())?);
+    }
+    let authority = Authority::generate()?;
+    authority.save(&out.authority_key())?;
+    std::fs::write(out.authority_certificate(), authority.certificate_pem())?;
+    Ok(authority)
+}
+
+/// The grid with these addresses in `controller.csv`, one for each row.
+pub fn with_addresses<'a>(grid: &'a Grid, addresses: impl Iterator<Item = &'a str>) -> Result<Grid> {
+    let sheet = controller_sheet(grid)?;
+    let old = sheet.column("address");
+    let kept = move |(column, cell)| (Some(column) != old).then_some(cell);
+    let header: Vec<_> = sheet.header().enumerate().filter_map(kept).chain(["address"]).collect();
+    let rows = addresses
+        .enumerate()
+        .map(|(row, address)| sheet.row(row).enumerate().filter_map(kept).chain([address]).collect());
+    let sheet = Sheet::from_records("controller.csv".to_owned(), [header].into_iter().chain(rows))?;
+    let mut grid = grid.clone();
+    grid.sheets.insert("controller".to_owned(), Arc::new(sheet));
+    Ok(grid)
+}
+
+/// A table that the grid no longer has must not linger in the copy.
+fn replace_grid(grid: &Grid, folder: &Path) -> Result<()> {
+    grid.save(folder)?;
+    for name in Grid::load(folder)?.sheets.keys().filter(|name| !grid.sheets.contains_key(*name)) {
+        std::fs::remove_file(folder.join(format!("{name}.csv")))?;
+    }
+    Ok(())
+}

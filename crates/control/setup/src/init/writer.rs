@@ -1,0 +1,108 @@
+//! The keys, configurations and profiles, each left as it is where it will still do.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use crate::{Member, Roster};
+use anyhow::Result;
+use poletop_edge::Address;
+use poletop_trust::{Access, Authority, Credentials, Identity, KeeperApi, Profile, Role};
+
+use poletop_edge::config::{Config, Peer};
+
+use super::{Addresses, Endpoint, Layout, Options, layout, sunspec};
+
+pub struct Writer<'a> {
+    pub out: &'a Layout,
+    pub options: &'a Options,
+    pub authority: Authority,
+    pub addresses: BTreeMap<&'a str, &'a Addresses>,
+    pub sunspec: sunspec::ByArea,
+    pub keepers: Vec<Peer>,
+}
+
+impl Writer<'_> {
+    pub fn peer(&self, name: &str) -> Option<Peer> {
+        Some(Peer { name: name.to_owned(), address: self.addresses.get(name)?.peers.known_as.clone() })
+    }
+
+    fn api(&self, member: &Member) -> Option<&Endpoint> {
+        self.addresses[member.name.as_str()].api.as_ref().filter(|_| member.role == Role::Substation)
+    }
+
+    /// Whether `held` will still do.
+    fn is_current(&self, held: &Credentials, identity: &Identity) -> bool {
+        held.identity() == identity && held.pem().ends_with(self.authority.certificate_pem())
+    }
+
+    /// Says whether they are new.
+    fn credentials(&self, path: &Path, identity: &Identity, served_at: Option<&Address>) -> Result<bool> {
+        if Credentials::load(path).is_ok_and(|held| self.is_current(&held, identity)) {
+            return Ok(false);
+        }
+        self.authority.issue_at(identity, served_at.map(Address::host))?.save(path)?;
+        Ok(true)
+    }
+
+    pub fn controller_credentials(&self, member: &Member) -> Result<bool> {
+        let identity = Identity::controller(&member.name, member.role, &member.area);
+        let path = self.out.controller(&member.name).join(layout::CREDENTIALS);
+        self.credentials(&path, &identity, self.api(member).map(|api| &api.known_as))
+    }
+
+    pub fn controller_config(&self, member: &Member, roster: &Roster) -> Result<()> {
+        let (path, addresses) = (self.out.config(&member.name), self.addresses[member.name.as_str()]);
+        let fresh = Config {
+            credentials: layout::CREDENTIALS.into(),
+            data: layout::DATA.into(),
+            listen: addresses.peers.listen,
+            api: self.api(member).map(|api| api.listen),
+            metrics: None,
+            counters: self.options.counters.then(|| layout::COUNTERS.into()),
+            traces: self.options.traces.as_deref().map(std::path::absolute).transpose()?,
+            link: self.options.link,
+            gateways: vec![addresses.gateway.clone()],
+            keepers: self.keepers.clone(),
+            contacts: roster.contacts(member).filter_map(|contact| self.peer(&contact.name)).collect(),
+            sunspec: self.sunspec.as_ref().and_then(|areas| areas.get(&member.area)).cloned().unwrap_or_default(),
+        };
+        fresh.sunspec_devices()?;
+        if !path.exists() {
+            return fresh.save(&path);
+        }
+        let Config { listen, api, keepers, contacts, sunspec, .. } = fresh;
+        let mut config = Config { listen, api, keepers, contacts, ..Config::read(&path)? };
+        config.gateways[0] = addresses.gateway.clone();
+        if self.sunspec.is_some() {
+            config.sunspec = sunspec;
+        }
+        config.save(&path)
+    }
+
+    pub fn gateways(&self) -> Result<()> {
+        let gateways: BTreeMap<_, _> = self.addresses.values().map(|at| (&at.gateway.name, &at.gateway)).collect();
+        for (name, gateway) in gateways {
+            self.credentials(&self.out.gateway_credentials(name), &Identity::gateway(name), Some(&gateway.address))?;
+        }
+        Ok(())
+    }
+
+    /// Each profile lists all who could ever be keepers, the first keepers first, so that it outlives a replacement.
+    pub fn operators(&self, roster: &Roster) -> Result<()> {
+        let api = |member: &Member| {
+            Some(KeeperApi { name: member.name.clone(), address: self.api(member)?.known_as.as_str().to_owned() })
+        };
+        let mut keepers: Vec<_> = roster.members.iter().filter_map(api).collect();
+        keepers.sort_by_key(|keeper| !roster.keepers.contains(&keeper.name));
+        let standard = Access::ALL.map(|access| (access.word().to_owned(), access));
+        for (name, access) in standard.iter().chain(&self.options.operators) {
+            let (path, identity) = (self.out.operator(name), Identity::operator(name, *access));
+            let credentials = match Profile::load(&path) {
+                Ok(held) if self.is_current(&held.credentials, &identity) => held.credentials,
+                _ => self.authority.issue(&identity)?,
+            };
+            Profile { keepers: keepers.clone(), credentials }.save(&path)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,6 @@
+//! Sets a cluster up: who is in it, and the certificates and configuration files that `poletop init` writes for them.
+
+pub mod init;
+mod roster;
+
+pub use roster::{Member, Roster, controller_sheet};

@@ -1,0 +1,107 @@
+//! Who is in a grid, who its first keepers are, and whom each controller asks when it knows nothing.
+//!
+//! `poletop init` and the simulator both start from it.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use poletop_edge::Address;
+use poletop_language::{Diagnostic, Diagnostics, Grid, Sheet};
+use poletop_plan::ControllerId;
+use poletop_trust::Role;
+
+/// A row of `controller.csv`.
+#[derive(Clone, Debug)]
+pub struct Member {
+    pub name: String,
+    pub area: String,
+    /// A pole that had to be made a keeper has the role of a substation controller.
+    pub role: Role,
+    pub address: Option<Address>,
+    pub gateway: Option<Address>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Roster {
+    /// In the order of `controller.csv`.
+    pub members: Vec<Member>,
+    /// The first keepers, by name.
+    pub keepers: Vec<String>,
+}
+
+impl Roster {
+    pub fn of(grid: &Grid) -> Result<Roster> {
+        Roster::with_keepers(grid, None)
+    }
+
+    /// `keepers` are those of a grid that is already running: its first keepers never change.
+    pub fn with_keepers(grid: &Grid, keepers: Option<Vec<String>>) -> Result<Roster> {
+        let mut members = read_members(controller_sheet(grid)?)?;
+        ensure!(!members.is_empty(), "controller.csv has no rows");
+        let keepers = keepers.unwrap_or_else(|| choose_keepers(&members));
+        for member in members.iter_mut().filter(|member| keepers.contains(&member.name)) {
+            member.role = Role::Substation;
+        }
+        Ok(Roster { members, keepers })
+    }
+
+    /// Whom a pole asks for its slices before the keepers: its area's substation controllers, which stock them.
+    pub fn contacts<'a>(&'a self, member: &'a Member) -> impl Iterator<Item = &'a Member> {
+        let stocks = |other: &&Member| other.role == Role::Substation && other.area == member.area;
+        self.members.iter().filter(stocks).filter(|_| member.role == Role::Pole)
+    }
+}
+
+pub fn controller_sheet(grid: &Grid) -> Result<&Sheet> {
+    Ok(grid.sheets.get("controller").context("the grid has no controller.csv")?)
+}
+
+/// Five substation controllers, or three if there are fewer than five, made up with poles if need be. No area gets a
+/// second keeper before every area has one, so that one substation's fire takes as few as it can.
+fn choose_keepers(members: &[Member]) -> Vec<String> {
+    let substations = members.iter().filter(|member| member.role == Role::Substation).count();
+    let mut keepers: Vec<&Member> = Vec::new();
+    for _ in 0..if substations >= 5 { 5 } else { 3 } {
+        let others = members.iter().filter(|member| keepers.iter().all(|keeper| keeper.name != member.name));
+        let crowd = |member: &Member| keepers.iter().filter(|keeper| keeper.area == member.area).count();
+        keepers.extend(others.min_by_key(|member| (member.role != Role::Substation, crowd(member))));
+    }
+    keepers.into_iter().map(|keeper| keeper.name.clone()).collect()
+}
+
+fn read_members(sheet: &Sheet) -> Result<Vec<Member>, Diagnostics> {
+    let column = |name| {
+        let error = || Diagnostic::error(format!("controller.csv has no column `{name}`"));
+        sheet.column(name).ok_or_else(|| Diagnostics::from(error().at(sheet.source(), sheet.header_span(), "")))
+    };
+    let (id, area, kind) = (column("id")?, column("substation")?, column("kind")?);
+    let mut seen = BTreeMap::new();
+    let read = |row| {
+        let wrong = |column, title: String| {
+            Diagnostics::from(Diagnostic::error(title).at(sheet.source(), sheet.cell_span(row, column), ""))
+        };
+        let address = |name| match sheet.column(name).filter(|&column| !sheet.cell(row, column).is_empty()) {
+            Some(column) => {
+                sheet.cell(row, column).parse().map(Some).map_err(|error| wrong(column, format!("{error}")))
+            }
+            None => Ok(None),
+        };
+        let name = sheet.cell(row, id);
+        if name.is_empty() {
+            return Err(wrong(id, "this controller has no id".to_owned()));
+        }
+        if let Some(earlier) = seen.insert(ControllerId::of(name), name) {
+            return Err(wrong(id, format!("this cannot be told from `{earlier}`, above")));
+        }
+        let role = match sheet.cell(row, kind) {
+            "substation" => Role::Substation,
+            "pole" => Role::Pole,
+            other => return Err(wrong(kind, format!("`{other}` is neither `substation` nor `pole`"))),
+        };
+        let (name, area) = (name.to_owned(), sheet.cell(row, area).to_owned());
+        Ok(Member { name, area, role, address: address("address")?, gateway: address("gateway")? })
+    };
+    (0..sheet.row_count()).map(read).collect()
+}

@@ -1,0 +1,75 @@
+//! How a keeper shares a substation controller's board. It runs on other threads, and shares only the transport.
+//!
+//! A pole never has one, so this crate knows only the interface. `poletop node` supplies the keeper itself.
+
+use std::sync::Arc;
+use std::sync::mpsc::{Receiver, sync_channel};
+
+use anyhow::{Context, Result};
+use mio::Waker;
+use poletop_controller::inspect::{Errand, Letter};
+use poletop_plan::{Contact, ControllerId, Revision, SealedSlice};
+use poletop_trust::{Credentials, Role};
+
+use crate::config::Config;
+
+/// With this many outputs waiting it is the keeper that waits, never control.
+const MAX_OUTPUTS: usize = 64;
+
+/// What the daemon tells a keeper. No method may wait, and dropping it stops the keeper.
+pub trait Keeper: Send {
+    /// A bulk message from a substation controller. If the keeper is far behind, it is dropped.
+    fn deliver(&self, from: ControllerId, bytes: Vec<u8>);
+
+    /// The controller's `Action::Inspected`.
+    fn deliver_replies(&self, relay: ControllerId, replies: Vec<Letter<Vec<u8>>>);
+
+    /// The controller's `highest_revision_seen` and `keepers`. It costs next to nothing while they stay the same.
+    fn observe(&self, seen: Revision, keepers: &[ControllerId]);
+}
+
+/// What a keeper asks of the daemon.
+#[derive(Debug)]
+pub enum Output {
+    /// A bulk message for the keeper on another board.
+    Send { to: ControllerId, bytes: Vec<u8> },
+    /// Where a keeper is. Comes before the first message to it, unless it called first.
+    Contact(Contact),
+    /// For `Controller::publish`.
+    Publish { slices: Vec<SealedSlice>, push: bool },
+    /// For `Controller::inquire`, while an operator is looking.
+    Inquire(Errand),
+    /// For the log, as an error.
+    Alarm(String),
+}
+
+/// Starts a keeper, which hands its outputs to the function that it is given.
+pub type StartKeeper = fn(&Config, &Credentials, Box<dyn Fn(Output) + Send>) -> Result<Box<dyn Keeper>>;
+
+pub(crate) struct Running {
+    /// Dropped first, so that a service that is waiting for room can stop.
+    pub outputs: Receiver<Output>,
+    pub service: Box<dyn Keeper>,
+}
+
+impl Running {
+    /// `None` if this controller could never be a keeper. One that could sleeps until it is made one.
+    pub fn start(
+        start: Option<StartKeeper>,
+        config: &Config,
+        credentials: &Credentials,
+        waker: Arc<Waker>,
+    ) -> Result<Option<Running>> {
+        if config.api.is_none() || credentials.identity().role != Role::Substation {
+            return Ok(None);
+        }
+        let start = start.context("this controller can be a keeper, so start it with `poletop node`")?;
+        let (sender, outputs) = sync_channel(MAX_OUTPUTS);
+        let output = Box::new(move |output| {
+            if sender.send(output).is_ok() {
+                let _ = waker.wake();
+            }
+        });
+        Ok(Some(Running { outputs, service: start(config, credentials, output).context("cannot start the keeper")? }))
+    }
+}

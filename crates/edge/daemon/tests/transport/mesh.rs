@@ -1,0 +1,195 @@
+//! Real transports, joined by the scenarios' link model under a clock that the test moves.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+use std::sync::mpsc::{Receiver, Sender, channel};
+use std::time::{Duration, Instant};
+
+use poletop_edge::transport::{Event, Transport};
+use poletop_plan::{Contact, ControllerId};
+use poletop_scenario::{Conditions, Member, Network, NetworkChange, Roster};
+use poletop_trust::{Authority, Credentials, Identity, Role};
+
+pub const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+pub fn standard() -> Conditions {
+    Conditions { delay_ms: 20.0, jitter_ms: 10.0, loss: 0.01, ..Conditions::default() }
+}
+
+pub fn harsh() -> Conditions {
+    Conditions { delay_ms: 100.0, jitter_ms: 100.0, loss: 0.05, burst: 3.0, pole_kbit_s: Some(256.0), ..standard() }
+}
+
+pub fn lossless(conditions: Conditions) -> Conditions {
+    Conditions { loss: 0.0, ..conditions }
+}
+
+pub fn id(end: usize) -> ControllerId {
+    ControllerId::of(&end.to_string())
+}
+
+pub fn address(end: usize) -> SocketAddr {
+    SocketAddr::from(([10, 0, 0, 1], end as u16 + 1))
+}
+
+struct Packet {
+    from: usize,
+    to: usize,
+    bytes: Vec<u8>,
+    /// It has yet to pass the receiver's cap.
+    travelling: bool,
+}
+
+pub struct Mesh {
+    pub time: Duration,
+    pub network: Network,
+    pub ends: Vec<Transport>,
+    /// When, by whom, and what.
+    pub heard: Vec<(Duration, usize, Event)>,
+    origin: Instant,
+    credentials: Vec<Credentials>,
+    sent: (Sender<Packet>, Receiver<Packet>),
+    in_flight: BTreeMap<(Duration, u64), Packet>,
+    numbered: u64,
+}
+
+impl Mesh {
+    pub fn new(roles: &[Role], conditions: Conditions) -> Mesh {
+        Mesh::seeded(roles, conditions, 1)
+    }
+
+    pub fn seeded(roles: &[Role], conditions: Conditions, seed: u64) -> Mesh {
+        let authority = Authority::generate().unwrap();
+        let ends = || roles.iter().enumerate().map(|(end, &role)| (end.to_string(), role));
+        let members = ends().map(|(name, role)| Member { name, area: "a".into(), is_pole: role == Role::Pole });
+        let mut mesh = Mesh {
+            time: Duration::ZERO,
+            network: Network::new(&Roster(members.collect()), conditions, seed),
+            ends: Vec::new(),
+            heard: Vec::new(),
+            origin: Instant::now(),
+            credentials: ends()
+                .map(|(name, role)| authority.issue(&Identity::controller(&name, role, "a")).unwrap())
+                .collect(),
+            sent: channel(),
+            in_flight: BTreeMap::new(),
+            numbered: 0,
+        };
+        mesh.ends = (0..roles.len()).map(|end| mesh.boot(end)).collect();
+        mesh
+    }
+
+    /// A new start of one end, which knows where all the others are.
+    pub fn boot(&self, from: usize) -> Transport {
+        let sender = self.sent.0.clone();
+        let mut transport = Transport::new(self.now(), self.credentials[from].clone(), move |to, bytes| {
+            let to = usize::from(to.port()) - 1;
+            sender.send(Packet { from, to, bytes: bytes.to_vec(), travelling: true }).unwrap();
+        });
+        for end in 0..self.credentials.len() {
+            transport.add_contact(&Contact { name: end.to_string().into(), address: address(end).to_string().into() });
+        }
+        transport
+    }
+
+    pub fn now(&self) -> Instant {
+        self.origin + self.time
+    }
+
+    /// A packet of 60 bytes that says when it was sent.
+    pub fn frame(&mut self, from: usize, to: usize) {
+        let (now, mut bytes) = (self.now(), (self.time.as_millis() as u64).to_le_bytes().to_vec());
+        bytes.resize(60, 0);
+        self.ends[from].send_packet(now, id(to), bytes);
+    }
+
+    pub fn bulk(&mut self, from: usize, to: usize, bytes: Vec<u8>) {
+        let now = self.now();
+        self.ends[from].send_bulk(now, id(to), bytes);
+    }
+
+    /// End 0 and each of the others send each other a frame every `period`, half a period apart.
+    pub fn exchange(&mut self, period: Duration, span: Duration) {
+        for _ in 0..span.as_millis() / period.as_millis() {
+            (1..self.ends.len()).for_each(|end| self.frame(end, 0));
+            self.wait(period / 2);
+            (1..self.ends.len()).for_each(|end| self.frame(0, end));
+            self.wait(period / 2);
+        }
+    }
+
+    pub fn cut(&mut self, end: usize, one_way: bool) {
+        self.network.change(&NetworkChange::Cut { event: 0, controllers: vec![end], one_way });
+    }
+
+    pub fn heal(&mut self) {
+        self.network.change(&NetworkChange::Undo { event: 0 });
+    }
+
+    /// When each frame that has gone this way was sent, and how long it took.
+    pub fn frames(&self, from: usize, to: usize) -> Vec<(Duration, Duration)> {
+        let times = |(at, end, event): &(Duration, usize, Event)| match event {
+            Event::Packet { from: sender, bytes } if (*sender, *end) == (id(from), to) => {
+                let sent = ms(u64::from_le_bytes(*bytes.first_chunk().unwrap()));
+                Some((sent, *at - sent))
+            }
+            _ => None,
+        };
+        self.heard.iter().filter_map(times).collect()
+    }
+
+    /// With when each arrived.
+    pub fn messages(&self) -> Vec<(Duration, &[u8])> {
+        let bulk = self.heard.iter().filter_map(|(at, _, event)| match event {
+            Event::Bulk { bytes, .. } => Some((*at, &bytes[..])),
+            _ => None,
+        });
+        bulk.collect()
+    }
+
+    pub fn wait(&mut self, span: Duration) {
+        let end = self.time + span;
+        loop {
+            let now = self.now();
+            let alarm = self.ends.iter_mut().filter_map(|end| end.advance(now)).min();
+            self.launch();
+            let arrival = self.in_flight.first_key_value().map(|(&(at, _), _)| at);
+            let alarm = alarm.map(|alarm| alarm - self.origin);
+            let Some(next) = alarm.into_iter().chain(arrival).min().filter(|&next| next <= end) else { break };
+            self.time = self.time.max(next);
+            if arrival == Some(next) {
+                self.land();
+            }
+        }
+        self.time = end;
+    }
+
+    fn launch(&mut self) {
+        while let Ok(Packet { from, to, bytes, .. }) = self.sent.1.try_recv() {
+            assert!(bytes.len() + 48 <= 1_280, "{} bytes would not fit an IPv6 packet", bytes.len());
+            if to < self.ends.len() {
+                for at in self.network.send(self.time, from, to, bytes.len()) {
+                    self.schedule(at, Packet { from, to, bytes: bytes.clone(), travelling: true });
+                }
+            }
+        }
+    }
+
+    fn land(&mut self) {
+        let (now, (_, packet)) = (self.now(), self.in_flight.pop_first().unwrap());
+        if !packet.travelling {
+            let end = &mut self.ends[packet.to];
+            end.handle_udp(now, address(packet.from), &packet.bytes);
+            self.heard.extend(std::iter::from_fn(|| end.poll_event()).map(|event| (self.time, packet.to, event)));
+        } else if let Some(at) = self.network.arrive(self.time, packet.to, packet.bytes.len()) {
+            self.schedule(at, Packet { travelling: false, ..packet });
+        }
+    }
+
+    fn schedule(&mut self, at: Duration, packet: Packet) {
+        self.numbered += 1;
+        self.in_flight.insert((at, self.numbered), packet);
+    }
+}

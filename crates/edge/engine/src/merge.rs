@@ -1,0 +1,109 @@
+//! Combines rows into a cell. A union is an aggregate whose columns are all its group, so one piece of code does both.
+
+use poletop_number::{Fault, Number};
+use poletop_plan::{Cell, Fold, Word};
+use smallvec::SmallVec;
+
+/// A total is kept as a high and a low word, summed apart, which is exact for two thousand million terms.
+const HIGH: Word = 1 << 32;
+
+/// Holds rows in the form of a share: see [`Fold::share_width`].
+pub struct Merger<'a> {
+    folds: &'a [Fold],
+    cell: Cell,
+}
+
+impl<'a> Merger<'a> {
+    pub fn new(folds: &'a [Fold]) -> Self {
+        Merger { folds, cell: Cell::default() }
+    }
+
+    /// Adds one binding's values, one for each fold.
+    pub fn add_row(&mut self, row: &[Word]) {
+        let mut share = SmallVec::<[Word; 8]>::new();
+        for (fold, &word) in self.folds.iter().zip(row) {
+            match fold {
+                Fold::Group | Fold::Min | Fold::Max => share.push(word),
+                Fold::Count => share.push(1),
+                Fold::Sum => share.extend([word / HIGH, word % HIGH]),
+                Fold::Avg => share.extend([word / HIGH, word % HIGH, 1]),
+            }
+        }
+        self.add_share(&share);
+    }
+
+    /// Merges with the last row if it can. That is all a cell with one group ever needs; `into_share` does the rest.
+    pub fn add_share(&mut self, row: &[Word]) {
+        let last = self.cell.words.len().saturating_sub(row.len());
+        if self.cell.count > 0 && group(self.folds, &self.cell.words[last..]).eq(group(self.folds, row)) {
+            combine(self.folds, &mut self.cell.words[last..], row);
+        } else {
+            self.cell.words.extend(row.iter().copied());
+            self.cell.count += 1;
+        }
+    }
+
+    /// One row for each group, in order, so that equal sets are equal cells.
+    pub fn into_share(self) -> Cell {
+        if self.cell.count < 2 {
+            return self.cell;
+        }
+        let mut rows: SmallVec<[&[Word]; 8]> = self.cell.rows().collect();
+        rows.sort_unstable_by(|a, b| group(self.folds, a).cmp(group(self.folds, b)));
+        let mut sorted = Merger::new(self.folds);
+        rows.into_iter().for_each(|row| sorted.add_share(row));
+        sorted.cell
+    }
+
+    /// The rows as rules see them.
+    pub fn into_whole(self) -> Result<Cell, Fault> {
+        let folds = self.folds;
+        let share = self.into_share();
+        if folds.iter().all(|fold| matches!(fold, Fold::Group | Fold::Min | Fold::Max)) {
+            return Ok(share);
+        }
+        let mut whole = Cell { count: share.count, ..Cell::default() };
+        for (fold, words) in share.rows().flat_map(|row| columns(folds, row)) {
+            whole.words.push(result(fold, words)?);
+        }
+        Ok(whole)
+    }
+}
+
+fn columns<'a>(folds: &'a [Fold], mut row: &'a [Word]) -> impl Iterator<Item = (Fold, &'a [Word])> {
+    folds.iter().map(move |&fold| {
+        let words;
+        (words, row) = row.split_at(fold.share_width());
+        (fold, words)
+    })
+}
+
+fn group<'a>(folds: &'a [Fold], row: &'a [Word]) -> impl Iterator<Item = Word> {
+    columns(folds, row).filter(|(fold, _)| *fold == Fold::Group).map(|(_, words)| words[0])
+}
+
+fn combine(folds: &[Fold], into: &mut [Word], row: &[Word]) {
+    let mut at = 0;
+    for fold in folds {
+        for _ in 0..fold.share_width() {
+            into[at] = match fold {
+                Fold::Group => into[at],
+                Fold::Min => into[at].min(row[at]),
+                Fold::Max => into[at].max(row[at]),
+                // Only a lying child can make this wrap.
+                Fold::Count | Fold::Sum | Fold::Avg => into[at].wrapping_add(row[at]),
+            };
+            at += 1;
+        }
+    }
+}
+
+fn result(fold: Fold, words: &[Word]) -> Result<Word, Fault> {
+    let total = || Number::from_millionths(i128::from(words[0]) * i128::from(HIGH) + i128::from(words[1]));
+    match fold {
+        Fold::Group | Fold::Min | Fold::Max => Ok(words[0]),
+        Fold::Count => Number::from_integer(words[0]).map(Number::millionths),
+        Fold::Sum => total().map(Number::millionths),
+        Fold::Avg => total()?.millionths().checked_div(words[2]).ok_or(Fault::DivisionByZero),
+    }
+}

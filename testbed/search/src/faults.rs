@@ -1,0 +1,115 @@
+//! Random faults. Each ends, and together they stay within what the promises assume: one keeper's disk at most is lost.
+
+use std::time::Duration;
+
+use poletop_scenario::{ConditionsChange, Disk, Fault, Happening, Roster, Scenario, Who};
+
+use crate::dice::Dice;
+
+pub struct Faults {
+    roster: Roster,
+    names: Vec<String>,
+    /// The keepers whose disks are never harmed.
+    spared: Vec<String>,
+    unlucky: String,
+}
+
+impl Faults {
+    pub fn new(scenario: &Scenario, dice: &mut Dice) -> Faults {
+        let roster = Roster::of(&scenario.grid);
+        let mut spared = poletop_setup::Roster::of(&scenario.grid).expect("the grid is valid").keepers;
+        let unlucky = spared.remove(dice.0.usize(..spared.len()));
+        Faults { names: roster.0.iter().map(|member| member.name.clone()).collect(), roster, spared, unlucky }
+    }
+
+    /// One fault, or the same one several times over: a crash loop, or a link that flaps.
+    pub fn add_any(&self, at: Duration, scenario: &mut Scenario, dice: &mut Dice) {
+        let who = self.victims(dice);
+        let fault = self.fault(&who, dice);
+        let (times, longest_ms) =
+            if dice.percent(20) { (dice.0.u32(2..6), 900) } else { (1, dice.pick(&[600, 2_500, 6_000])) };
+        let mut at = at;
+        for _ in 0..times {
+            let lasting = dice.ms(1..longest_ms);
+            scenario.add(at, Happening::Fault { who: who.clone(), fault, lasting: Some(lasting) });
+            at += lasting + dice.ms(1..1_500);
+        }
+    }
+
+    pub fn add_full_disks(&self, at: Duration, scenario: &mut Scenario, dice: &mut Dice) {
+        let (who, lasting) = (self.victims(dice), Some(dice.ms(1..6_000)));
+        scenario.add(at, Happening::Fault { who, fault: Fault::FullDisk, lasting });
+    }
+
+    /// The worst that a save is promised to survive. A minority of the keepers misses what is saved in the next few
+    /// seconds. All lose power, and the first to return are that minority and a keeper with an empty disk.
+    pub fn add_worst_power_cut(&self, at: Duration, scenario: &mut Scenario) {
+        const SAVING: Duration = Duration::from_secs(6);
+        const SOON: Duration = Duration::from_secs(1);
+        /// Longer than keepers wait for one that is missing.
+        const LATE: Duration = Duration::from_secs(18);
+
+        let (minority, holders) = self.spared.split_at(self.spared.len() / 2);
+        let mut add = |at, names: &[String], fault, lasting| {
+            if !names.is_empty() {
+                scenario.add(at, Happening::Fault { who: Who::Named(names.to_vec()), fault, lasting: Some(lasting) });
+            }
+        };
+        add(at, minority, Fault::Cut { one_way: false, devices: false }, SAVING + SOON);
+        add(at + SAVING, minority, Fault::Kill { disk: Disk::Keep }, SOON);
+        add(at + SAVING, std::slice::from_ref(&self.unlucky), Fault::Kill { disk: Disk::Empty }, SOON);
+        add(at + SAVING, holders, Fault::Kill { disk: Disk::Keep }, LATE);
+    }
+
+    /// One controller fails outright, for long or for a moment, and so must go unnoticed at the devices.
+    pub fn add_single(&self, at: Duration, scenario: &mut Scenario, dice: &mut Dice) {
+        let victim = dice.pick(&self.roster.0);
+        if self.roster.0.iter().filter(|member| member.area == victim.area).count() < 3 {
+            return;
+        }
+        let who = Who::Named(vec![victim.name]);
+        let faults = [self.kill(&who, dice), Fault::Pause, Fault::Cut { one_way: false, devices: true }];
+        let longest_ms = dice.pick(&[600, 5_000]);
+        scenario.add(at, Happening::Fault { who, fault: dice.pick(&faults), lasting: Some(dice.ms(1..longest_ms)) });
+    }
+
+    fn victims(&self, dice: &mut Dice) -> Who {
+        match dice.0.u32(..100) {
+            0..45 => Who::Named(vec![dice.pick(&self.names)]),
+            45..60 => Who::Named(dice.some(&self.names, self.names.len() / 2)),
+            60..75 => {
+                let area = dice.pick(&self.roster.0).area;
+                let in_area = self.roster.0.iter().filter(|member| member.area == area);
+                let names: Vec<_> = in_area.map(|member| member.name.clone()).collect();
+                Who::Named(dice.some(&names, 2 * names.len()))
+            }
+            75..89 => Who::Leader,
+            89..96 => Who::Keepers,
+            _ => Who::All,
+        }
+    }
+
+    fn fault(&self, who: &Who, dice: &mut Dice) -> Fault {
+        match dice.0.u32(..100) {
+            0..35 => self.kill(who, dice),
+            35..55 => Fault::Pause,
+            55..82 => Fault::Cut { one_way: dice.percent(35), devices: dice.percent(35) },
+            82..94 => Fault::Links(ConditionsChange {
+                delay_ms: Some(dice.pick(&[0.0, 100.0, 300.0, 900.0])),
+                jitter_ms: Some(dice.pick(&[10.0, 300.0, 2_500.0])),
+                loss: Some(dice.pick(&[0.0, 0.1, 0.5])),
+                duplicate: Some(dice.pick(&[0.0, 0.5])),
+                reorder: Some(dice.pick(&[0.0, 0.5])),
+                burst: Some(dice.pick(&[1.0, 8.0])),
+                pole_kbit_s: dice.pick(&[None, None, Some(20.0)]),
+            }),
+            _ => Fault::Clock { offset_s: dice.pick(&[-1e8, -300.0, -1.5, 1.5, 300.0, 1e8]) },
+        }
+    }
+
+    fn kill(&self, who: &Who, dice: &mut Dice) -> Fault {
+        let may_harm = matches!(who, Who::Named(names) if names.iter().all(|name| !self.spared.contains(name)));
+        let disks = [Disk::Keep, Disk::Empty, Disk::Old, Disk::Old, Disk::Corrupt];
+        Fault::Kill { disk: if may_harm { dice.pick(&disks) } else { Disk::Keep } }
+    }
+}

@@ -1,0 +1,209 @@
+//! One board: its clocks and disk, which outlast a crash, and the process that runs on it, which does not.
+
+mod clock;
+mod disk;
+mod links;
+mod process;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use clock::Clock;
+use disk::Disk;
+use poletop_controller::{Controller, LinkId, Route, Routes};
+use poletop_keeper::{Compiled, Keeper, Request, Role, Ticket};
+use poletop_plan::{Contact, ControllerId, DeviceName, Revision};
+use poletop_record::{Time, Traces, Usage};
+use poletop_scenario::{DeviceLink, Scenario};
+use poletop_setup::Roster;
+use process::Process;
+
+use crate::agenda::Event;
+use crate::field::LinkNews;
+use crate::region::Surroundings;
+use crate::transport::{Arrival, Packet};
+
+/// One start of one board, which is known by its row in `controller.csv`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Incarnation {
+    pub board: usize,
+    pub start: u32,
+}
+
+pub enum Input {
+    Packet(Packet),
+    Whole(Arrival),
+    Link(LinkId, LinkNews),
+    Keeper(Box<KeeperInput>),
+}
+
+pub enum KeeperInput {
+    Synced,
+    Compiled(Compiled),
+    Submit(Ticket, Request),
+    Read(Ticket),
+}
+
+pub struct Board {
+    /// The one that runs, or the next if none does.
+    pub me: Incarnation,
+    pub clock: Clock,
+    pub disk: Disk,
+    settings: Settings,
+    process: Option<Process>,
+    /// One for each start, if it traces.
+    pub traces: Vec<Traces>,
+    /// By the processes that have ended.
+    frames_in: u64,
+    late_answers: u64,
+    pub host_time: Duration,
+}
+
+/// What `poletop init` would have written for it.
+struct Settings {
+    name: String,
+    contacts: Vec<Contact>,
+    /// The first keepers.
+    keepers: Vec<Contact>,
+    may_keep: bool,
+    routes: Routes,
+    trace: bool,
+}
+
+/// Stands in for a keeper's signature: no use against forgery, but it shows damage.
+fn seal(body: &[u8]) -> Vec<u8> {
+    blake3::hash(body).as_bytes().to_vec()
+}
+
+/// Any row with an `id` may be a device.
+pub fn routes(scenario: &Scenario, no_witnesses: bool) -> Routes {
+    let tables = scenario.grid.sheets.iter().filter(|_| no_witnesses);
+    let devices =
+        tables.filter_map(|(table, sheet)| Some((table, sheet, sheet.column("id")?))).flat_map(|(table, sheet, id)| {
+            (0..sheet.row_count())
+                .map(move |row| DeviceName { table: table.as_str().into(), id: sheet.cell(row, id).into() })
+        });
+    let devices = devices.map(|device| (device, Route { gateway: 0, shared: false })).collect();
+    Routes { devices, link_per_device: scenario.devices.link == DeviceLink::PerDevice }
+}
+
+impl Board {
+    pub fn new(row: usize, roster: &Roster, scenario: &Scenario, routes: &Routes, random: &mut fastrand::Rng) -> Board {
+        let member = &roster.members[row];
+        let contact = |name: &String| Contact { name: name.as_str().into(), address: "".into() };
+        let keepers = roster.keepers.iter().map(contact);
+        let may_keep = member.role == poletop_trust::Role::Substation;
+        let settings = Settings {
+            name: member.name.clone(),
+            contacts: roster.contacts(member).map(|depot| contact(&depot.name)).collect(),
+            keepers: keepers.collect(),
+            may_keep,
+            routes: routes.clone(),
+            trace: scenario.trace,
+        };
+        Board {
+            me: Incarnation { board: row, start: 0 },
+            clock: Clock::new(scenario.drift_ppm, random),
+            disk: Disk::default(),
+            settings,
+            process: None,
+            traces: Vec::new(),
+            frames_in: 0,
+            late_answers: 0,
+            host_time: Duration::ZERO,
+        }
+    }
+
+    pub fn start(&mut self, around: &mut Surroundings) {
+        let (time, Settings { name, contacts, keepers, may_keep, routes, trace }) = (around.agenda.now, &self.settings);
+        self.clock.restart(&mut around.random);
+        let (now, id, boot) = (self.clock.monotonic(time), ControllerId::of(name), around.random.u64(..));
+        let config = poletop_controller::Config {
+            id,
+            boot,
+            contacts: contacts.clone(),
+            keepers: keepers.clone(),
+            routes: routes.clone(),
+            trace: *trace,
+            check_seal: Box::new(|slice| *slice.seal == seal(&slice.body)),
+        };
+        let controller = Controller::new(now, config, self.disk.synced.slices.values().cloned().collect());
+        let keeper = may_keep.then(|| Box::new(self.keeper_from_disk(time, boot)));
+        self.traces.extend(trace.then(|| Traces::new(id, boot)));
+        self.process = Some(Process::new(controller, keeper));
+        self.run(around);
+    }
+
+    fn keeper_from_disk(&self, time: Time, boot: u64) -> Keeper {
+        let (name, keepers) = (self.settings.name.clone(), self.settings.keepers.clone());
+        let config = poletop_keeper::Config { name, boot, keepers, seal: Arc::new(seal) };
+        Keeper::new(self.clock.monotonic(time), self.clock.wall(time), config, self.disk.synced.records.clone())
+    }
+
+    /// Whether its keeper would have this revision after a power cut now, or is excused by what its disk has suffered.
+    pub fn has_synced(&self, time: Time, revision: Revision) -> bool {
+        self.disk.was_harmed || self.keeper_from_disk(time, 0).status().revision >= revision.0
+    }
+
+    /// Its device links close, as the kernel would close them. Its peers are told nothing.
+    pub fn kill(&mut self, around: &mut Surroundings) {
+        let Some(process) = self.process.take() else { return };
+        self.frames_in += process.controller.counters().frames_in;
+        self.late_answers += process.controller.counters().late_answers;
+        if let Some(field) = &mut around.field {
+            process.links.into_connections().for_each(|connection| field.close(around.agenda.now, connection));
+        }
+        self.disk.crash(around.agenda.now, &mut around.random);
+        self.me.start += 1;
+        around.transport.reset(self.me);
+    }
+
+    pub fn pause(&mut self, around: &mut Surroundings) {
+        if let Some(process) = &mut self.process {
+            process.backlog.get_or_insert_default();
+            around.transport.set_paused(self.me.board, true);
+        }
+    }
+
+    /// A real process may look at its timers before its sockets, or after. So may this one.
+    pub fn resume(&mut self, around: &mut Surroundings) {
+        let Some(backlog) = self.process.as_mut().and_then(|process| process.backlog.take()) else { return };
+        around.transport.set_paused(self.me.board, false);
+        let one_at_a_time = around.random.bool();
+        for input in backlog.inputs {
+            if one_at_a_time {
+                self.run(around);
+            }
+            self.receive(input, around);
+        }
+        self.run(around);
+    }
+
+    /// Gives its keeper an input after a while, unless it has been killed by then.
+    pub fn tell_keeper(&self, delay: Duration, input: KeeperInput, around: &mut Surroundings) {
+        around.agenda.after(delay, Event::Keeper(self.me, Box::new(input)));
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.process.is_some()
+    }
+
+    pub fn is_leader(&self) -> bool {
+        self.process
+            .as_ref()
+            .and_then(|process| process.keeper.as_ref())
+            .is_some_and(|keeper| keeper.role() == Role::Leader)
+    }
+
+    /// Since the plant started.
+    pub fn usage(&self, around: &Surroundings) -> Usage {
+        let running = self.process.as_ref().map(|process| process.controller.counters()).unwrap_or_default();
+        Usage {
+            traffic: around.transport.network.traffic(self.me.board),
+            frames_in: self.frames_in + running.frames_in,
+            late_answers: self.late_answers + running.late_answers,
+            cpu_s: around.options.time_controllers.then_some(self.host_time.as_secs_f64()),
+            resident: Vec::new(),
+        }
+    }
+}

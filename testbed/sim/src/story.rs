@@ -1,0 +1,184 @@
+//! A run from start to finish: switching on, second 0, the scenario's events, the end, and the keepers' last word.
+
+use poletop_plant::{Facts, GridModel, Outage};
+use poletop_record::{Record, Replay, Run, Time, Usage};
+use poletop_scenario::{Action, Group, Network, Request, START_LIMIT, Scenario, Timeline};
+use poletop_setup::Roster;
+
+use crate::Options;
+use crate::board::Board;
+use crate::operator::Operator;
+use crate::region::{Region, Surroundings};
+use crate::world::World;
+
+pub struct Story<'a> {
+    scenario: &'a Scenario,
+    world: World,
+    operator: Operator,
+    /// What is in force, as far as the operator has been told.
+    replay: Replay,
+    record: Record,
+}
+
+impl Story<'_> {
+    pub fn new(scenario: &Scenario, options: Options) -> anyhow::Result<Story<'_>> {
+        let roster = Roster::of(&scenario.grid)?;
+        let world = World::new(scenario, &roster, options)?;
+        let keepers = roster.keepers.iter().filter_map(|name| world.row_of(name)).collect();
+        let run = Run {
+            seed: scenario.seed,
+            simulated: true,
+            roster: poletop_scenario::Roster::of(&scenario.grid),
+            links: vec![(Time(0), scenario.links)],
+            ..Run::default()
+        };
+        let record = Record { run, ..Record::default() };
+        Ok(Story {
+            scenario,
+            world,
+            operator: Operator::new(keepers, options.complain),
+            replay: Replay::default(),
+            record,
+        })
+    }
+
+    pub fn play(mut self) -> anyhow::Result<Record> {
+        self.start_up()?;
+        let before = self.usage();
+        self.play_events();
+        self.end(before);
+        self.hear_history();
+        if let Some((at, revision)) = self.operator.unsynced {
+            anyhow::bail!("revision {revision} was acknowledged at {at}, before it was synced to two disks");
+        }
+        Ok(self.record)
+    }
+
+    fn start_up(&mut self) -> anyhow::Result<()> {
+        let Scenario { program, grid, .. } = self.scenario;
+        self.operator.send(Time(0), Request::Deploy { program: program.clone(), grid: Some(grid.clone()) });
+        let limit = Time::from(START_LIMIT);
+        while self.world.now() < limit && !self.record.run.all_controlled {
+            self.step(limit);
+            if let Some(reason) = self.operator.first_refusal.take() {
+                anyhow::bail!("the keepers refused the program:\n{reason}");
+            }
+            let is_controlled = self.world.plants().all(|plant| plant.all_controlled());
+            self.record.run.all_controlled = is_controlled && self.operator.is_idle();
+        }
+        let zero = self.world.now();
+        (self.record.run.zero, self.record.run.end) = (zero, zero + self.scenario.length);
+        self.world.plants().for_each(|plant| plant.begin(zero));
+        self.world.rows().for_each(|row| self.world.seat(row).0.disk.remember(zero));
+        Ok(())
+    }
+
+    fn play_events(&mut self) {
+        let (zero, end, mut timeline) = (self.record.run.zero, self.record.run.end, Timeline::new(self.scenario));
+        while self.world.now() < end {
+            let actions = timeline.due(self.world.now() - zero, |group| self.members(group));
+            actions.into_iter().for_each(|action| self.carry_out(action));
+            self.step(timeline.next_at().map_or(end, |at| end.min(zero + at)));
+        }
+    }
+
+    fn step(&mut self, limit: Time) {
+        self.world.step(limit);
+        for saved in self.operator.advance(&mut self.world) {
+            let request = &self.operator.requests[&self.operator.operations[saved].request];
+            let now = self.world.now();
+            if let Some(model) = GridModel::deployed_by(request) {
+                self.world.plants().for_each(|plant| plant.handle_model(now, &model));
+            }
+            if let Some(facts) = self.replay.apply(request).map(|in_force| Facts::of(&in_force.grid)) {
+                self.world.plants().for_each(|plant| plant.handle_facts(now, &facts));
+            }
+        }
+    }
+
+    fn members(&self, group: Group) -> Vec<usize> {
+        let keepers = self.operator.keepers().iter().copied();
+        match group {
+            Group::Keepers => keepers.collect(),
+            Group::Leader => keepers.filter(|&row| self.world.board(row).is_leader()).take(1).collect(),
+        }
+    }
+
+    fn carry_out(&mut self, action: Action) {
+        let now = self.world.now();
+        if let Some(outage) = Outage::of(&action) {
+            self.world.plants().for_each(|plant| plant.handle_outage(now, outage));
+        }
+        match (&action, action.controller()) {
+            (Action::Network(change), _) => {
+                self.world.regions.iter_mut().for_each(|region| region.around.transport.network.change(change));
+            }
+            (Action::Operator(request), _) => self.operator.send(now, request.clone()),
+            (_, Some(row)) => self.befall(row, &action),
+            (_, None) => {}
+        }
+        self.record.note(now, &action, &self.world.regions[0].around.transport.network);
+    }
+
+    fn befall(&mut self, row: usize, action: &Action) {
+        let (board, around) = self.world.seat(row);
+        match *action {
+            Action::Kill(_) => board.kill(around),
+            Action::Restart(_, fate) => {
+                board.disk.suffer(fate, &mut around.random);
+                board.start(around);
+            }
+            Action::Pause(_) => board.pause(around),
+            Action::Resume(_) => board.resume(around),
+            Action::DiskFull(_, is_full) => board.disk.is_full = is_full,
+            Action::StepClock { offset_s, .. } => board.clock.step_wall(offset_s),
+            Action::CutOff(..) | Action::DevicesCut(..) | Action::Network(_) | Action::Operator(_) => {}
+        }
+    }
+
+    fn usage(&mut self) -> Vec<Usage> {
+        let usage = |(board, around): (&mut Board, &mut Surroundings)| board.usage(around);
+        self.world.rows().map(|row| usage(self.world.seat(row))).collect()
+    }
+
+    fn end(&mut self, before: Vec<Usage>) {
+        let since = |(now, before): (Usage, Usage)| Usage {
+            traffic: now.traffic - before.traffic,
+            frames_in: now.frames_in - before.frames_in,
+            late_answers: now.late_answers - before.late_answers,
+            cpu_s: now.cpu_s.zip(before.cpu_s).map(|(now, before)| now - before),
+            resident: Vec::new(),
+        };
+        let usage = self.usage().into_iter().zip(before).map(since);
+        self.record.run.usage = self.record.run.roster.0.iter().map(|member| member.name.clone()).zip(usage).collect();
+        for field in self.world.regions.iter_mut().filter_map(|region| region.around.field.take()) {
+            self.record.plant.merge(field.plant.finish(self.record.run.end));
+        }
+        self.record.traces =
+            self.world.rows().flat_map(|row| std::mem::take(&mut self.world.seat(row).0.traces)).collect();
+        self.operator.hang_up(self.record.run.end);
+    }
+
+    /// With every fault lifted from the keepers, and the other boards switched off, which have nothing more to show.
+    fn hear_history(&mut self) {
+        for Region { around, .. } in &mut self.world.regions {
+            around.transport.network = Network::new(&self.record.run.roster, Default::default(), around.random.u64(..));
+        }
+        for row in self.world.rows() {
+            let (board, around) = self.world.seat(row);
+            board.disk.is_full = false;
+            match (self.operator.keepers().contains(&row), board.is_up()) {
+                (true, true) => board.resume(around),
+                (true, false) => board.start(around),
+                (false, _) => board.kill(around),
+            }
+        }
+        self.operator.ask_for_history(self.world.now());
+        while !self.operator.is_idle() {
+            self.step(Time(u64::MAX));
+        }
+        self.record.run.history = self.operator.history.take();
+        self.record.operator = std::mem::take(&mut self.operator.operations);
+        self.record.replay(&self.operator.requests);
+    }
+}

@@ -1,0 +1,135 @@
+//! All the regions, and the step that takes them on together.
+//!
+//! A small grid is one region. A large one is several, which run side by side for a window shorter than any link's
+//! delay, and then exchange what they sent. Each has its own stream of chance, so the threads' order changes nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_plan::ControllerId;
+use poletop_plant::Plant;
+use poletop_record::Time;
+use poletop_scenario::{Fault, Happening, Network, Scenario};
+use poletop_setup::Roster;
+use rayon::prelude::*;
+
+use crate::Options;
+use crate::agenda::{Agenda, Event};
+use crate::board::Board;
+use crate::compiling::Compiling;
+use crate::directory::{Directory, Place};
+use crate::field::Field;
+use crate::region::{Region, Surroundings};
+use crate::transport::{Arrival, Crossing, Transport};
+
+/// The longest step. The operator's timers are looked at after each.
+const WINDOW: Duration = Duration::from_millis(10);
+const FEWEST_TO_DIVIDE: usize = 500;
+const BOARDS_IN_A_REGION: usize = 64;
+/// Each keeps a little for every board of the grid.
+const MOST_REGIONS: usize = 96;
+
+pub struct World {
+    pub regions: Vec<Region>,
+    directory: Arc<Directory>,
+}
+
+impl World {
+    /// With every board just switched on, and every disk empty.
+    pub fn new(scenario: &Scenario, roster: &Roster, options: Options) -> anyhow::Result<World> {
+        anyhow::ensure!(
+            scenario.opendss.is_none(),
+            "OpenDSS cannot run in a simulation: use `poletop run`, or leave out [plant]"
+        );
+        let members = Arc::new(poletop_scenario::Roster::of(&scenario.grid));
+        let plants = Plant::divided(scenario, regions_for(scenario, members.0.len(), options))?;
+        let directory = Arc::new(Directory::new(&members, &plants));
+        let routes = crate::board::routes(scenario, options.no_witnesses);
+        let dead_link = options.dead_link.into_iter().flatten().filter_map(|end| directory.row_of(end));
+        let dead_link: Vec<_> = dead_link.collect();
+        let mut seeds = fastrand::Rng::with_seed(scenario.seed);
+        let randoms = Vec::from_iter(std::iter::once(seeds.clone()).chain((1..plants.len()).map(|_| seeds.fork())));
+        let region = |(index, (plant, mut random))| {
+            let board = |row| Board::new(row, roster, scenario, &routes, &mut random);
+            let boards = directory.rows_in(index).map(board).collect();
+            let network = Network::new(&members, scenario.links, random.u64(..));
+            let around = Surroundings {
+                agenda: Agenda::default(),
+                transport: Transport::new(network, directory.clone(), index, dead_link.clone()),
+                random,
+                field: Some(Field::new(plant, members.clone())),
+                compiling: Compiling::new(scenario),
+                replies: Vec::new(),
+                options,
+                directory: directory.clone(),
+            };
+            Region::new(boards, around)
+        };
+        Ok(World { regions: plants.into_iter().zip(randoms).enumerate().map(region).collect(), directory })
+    }
+
+    pub fn now(&self) -> Time {
+        self.regions[0].around.agenda.now
+    }
+
+    /// Goes on in time, though not past `limit`. One region alone stops at each moment at which anything happens.
+    pub fn step(&mut self, limit: Time) {
+        let limit = limit.min(self.now() + WINDOW);
+        if let [alone] = &mut self.regions[..] {
+            return alone.step(limit);
+        }
+        self.exchange();
+        self.regions.par_iter_mut().with_max_len(1).for_each(|region| region.run_until(limit));
+    }
+
+    fn exchange(&mut self) {
+        for region in 0..self.regions.len() {
+            for crossing in std::mem::take(&mut self.regions[region].around.transport.outbox) {
+                match crossing {
+                    Crossing::Packet(at, packet) => self.seat(packet.to.board).1.agenda.at(at, Event::Reached(packet)),
+                    Crossing::Heard { from, to, segment } => {
+                        let now = self.now();
+                        if let Some(message) = self.seat(from).1.transport.note_arrival(segment, now) {
+                            let arrival = Arrival { from, has_connected: false, message: Some(message) };
+                            self.seat(to.board).1.agenda.at(now, Event::Whole(to, arrival));
+                        }
+                    }
+                }
+            }
+        }
+    }
+
+    pub fn row_of(&self, name: &str) -> Option<usize> {
+        self.directory.row_of(ControllerId::of(name))
+    }
+
+    pub fn board(&self, row: usize) -> &Board {
+        let Place { region, seat, .. } = self.directory.places[row];
+        &self.regions[region].boards[seat]
+    }
+
+    pub fn seat(&mut self, row: usize) -> (&mut Board, &mut Surroundings) {
+        let Place { region, seat, .. } = self.directory.places[row];
+        let Region { boards, around, .. } = &mut self.regions[region];
+        (&mut boards[seat], around)
+    }
+
+    pub fn rows(&self) -> std::ops::Range<usize> {
+        0..self.directory.places.len()
+    }
+
+    pub fn plants(&mut self) -> impl Iterator<Item = &mut Plant> {
+        self.regions.iter_mut().filter_map(|region| Some(&mut region.around.field.as_mut()?.plant))
+    }
+}
+
+/// It never depends on the machine, so that a seed gives the same record everywhere.
+fn regions_for(scenario: &Scenario, boards: usize, options: Options) -> usize {
+    let later = scenario.events.iter().filter_map(|event| match &event.happening {
+        Happening::Fault { fault: Fault::Links(change), .. } => change.delay_ms,
+        _ => None,
+    });
+    let can_divide = later.chain([scenario.links.delay_ms]).all(|delay_ms| delay_ms >= WINDOW.as_millis() as f64);
+    let by_size = if boards < FEWEST_TO_DIVIDE { 1 } else { MOST_REGIONS.min(boards / BOARDS_IN_A_REGION) };
+    if can_divide { options.regions.unwrap_or(by_size) } else { 1 }
+}
