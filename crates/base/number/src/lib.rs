@@ -1,10 +1,12 @@
 //! Exact decimals with six places, so that a sum does not depend on its order.
 
+mod bounds;
 mod operators;
 
 use std::fmt;
 use std::str::FromStr;
 
+pub use bounds::Bounds;
 pub use operators::{Binary, Compare, Unary};
 use serde::{Deserialize, Serialize};
 
@@ -25,10 +27,13 @@ pub enum Fault {
     NegativeRoot,
     #[error("a result of 10^12 or more")]
     OutOfRange,
+    #[error("a value outside its declared range")]
+    OutOfBounds,
 }
 
 impl Number {
     pub const ZERO: Number = Number(0);
+    pub const ONE: Number = Number(SCALE);
 
     pub fn from_millionths(millionths: i128) -> Result<Number, Fault> {
         i64::try_from(millionths).map_err(|_| Fault::OutOfRange).and_then(Number::try_from)
@@ -80,6 +85,30 @@ impl Number {
     pub fn sqrt(self) -> Result<Number, Fault> {
         let root = (i128::from(self.0) * i128::from(SCALE)).checked_isqrt().ok_or(Fault::NegativeRoot)?;
         Number::from_millionths(root)
+    }
+
+    /// The greatest whole number that is not above this one.
+    pub fn floor(self) -> Result<Number, Fault> {
+        Number::try_from(self.0 - self.0.rem_euclid(SCALE))
+    }
+
+    /// The exact remainder, with the sign of `divisor`: `mod(-1, 24)` is 23.
+    pub fn modulo(self, divisor: Number) -> Result<Number, Fault> {
+        let remainder = self.0.checked_rem_euclid(divisor.0).ok_or(Fault::DivisionByZero)?;
+        Ok(Number(if divisor.0 < 0 && remainder != 0 { remainder + divisor.0 } else { remainder }))
+    }
+
+    pub fn not_below(self, low: Number) -> Result<Number, Fault> {
+        if self < low { Err(Fault::OutOfBounds) } else { Ok(self) }
+    }
+
+    pub fn not_above(self, high: Number) -> Result<Number, Fault> {
+        if self > high { Err(Fault::OutOfBounds) } else { Ok(self) }
+    }
+
+    /// Without trailing zeros, as a person would write it: `1.05` or `30`.
+    pub fn short(self) -> String {
+        self.to_string().trim_end_matches('0').trim_end_matches('.').to_owned()
     }
 
     pub fn negated(self) -> Number {

@@ -19,6 +19,7 @@ pub enum Unary {
     Negate,
     Abs,
     Sqrt,
+    Floor,
 }
 
 /// A function of two numbers.
@@ -30,4 +31,9 @@ pub enum Binary {
     Divide,
     Min,
     Max,
+    Mod,
+    /// The left value, or a fault if it is below the right. With `NotAbove` it holds a value to its declared range.
+    NotBelow,
+    /// The left value, or a fault if it is above the right.
+    NotAbove,
 }

@@ -6,7 +6,7 @@
 
 use std::sync::Arc;
 
-use poletop_number::{Binary, Compare, Unary};
+use poletop_number::{Binary, Bounds, Compare, Unary};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -18,11 +18,15 @@ pub const FAULT: Word = Word::MIN;
 pub type CellId = u32;
 /// A template's measured variables come first, then a derivation's constants.
 pub type Register = u32;
+/// For each measured column of a relation, the range that it is declared with, if any.
+pub type Ranges = Arc<[Option<Bounds>]>;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Circuit {
     /// For each input of the part: whether a missing reading leaves its cell empty, not marked.
     pub optional: Vec<bool>,
+    /// For each input of the part: the ranges of its columns. A reading outside them is missing.
+    pub reading_ranges: Vec<Ranges>,
     pub constants: Vec<Cell>,
     pub children: Vec<Child>,
     pub up: Vec<Step>,
@@ -35,6 +39,8 @@ pub struct Circuit {
     pub templates: Vec<Arc<Template>>,
     /// How each relation's rows combine: one fold for each measured column.
     pub merges: Vec<Arc<[Fold]>>,
+    /// For each merge, the ranges of its finished rows. A total outside its range is a fault.
+    pub merge_ranges: Vec<Ranges>,
 }
 
 /// A mark, or some rows of equal width. Whatever depends on a marked cell is marked too, so it needs no rows.
@@ -182,4 +188,6 @@ pub struct View {
     /// The structural columns, as text.
     pub key: Vec<Arc<str>>,
     pub cell: CellId,
+    /// Whether it is declared as an `alarm`, whose rows operators are shown.
+    pub alarm: bool,
 }

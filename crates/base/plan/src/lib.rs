@@ -3,11 +3,13 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod circuit;
+mod command;
 mod names;
 mod part;
 mod slice;
 
 pub use circuit::*;
+pub use command::{Command, OutputKind, StateColumn, StateSpec};
 pub use names::{Contact, ControllerId, DeviceName, PlanName, Revision, SiteId};
 pub use part::{Input, Neighbour, Output, Part};
 pub use slice::{Label, Revocation, SealedSlice, Slice};

@@ -2,10 +2,9 @@
 
 use std::sync::Arc;
 
-use poletop_number::Number;
 use serde::{Deserialize, Serialize};
 
-use crate::{Circuit, DeviceName, PlanName, Revision, SiteId};
+use crate::{Circuit, DeviceName, OutputKind, PlanName, Revision, SiteId};
 
 /// A node of a scope's tree. A site has at most one part in each scope.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -38,10 +37,10 @@ pub struct Input {
     pub columns: Arc<[Arc<str>]>,
 }
 
-/// One setpoint of one of the site's devices. Each is in exactly one part of a plan.
+/// One setpoint or state of one of the site's devices. Each is in exactly one part of a plan.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Output {
     pub device: DeviceName,
     pub name: Arc<str>,
-    pub failsafe: Number,
+    pub kind: OutputKind,
 }

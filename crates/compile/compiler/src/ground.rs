@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use poletop_engine::Merger;
 use poletop_language::{Atom, Diagnostic, Expr, Relation, RelationId, Rule, RuleId, Term, Type};
-use poletop_plan::{Cell, CellId, Derivation, FAULT, Fold, Negated, Word};
+use poletop_plan::{Cell, CellId, Derivation, FAULT, Fold, Negated, Ranges, Word};
 use rayon::prelude::*;
 
 use crate::lists::Lists;
@@ -37,6 +37,8 @@ pub struct Family {
     pub stage: usize,
     pub recursive: bool,
     pub folds: Arc<[Fold]>,
+    /// What its readings or its totals must lie in. Other values are tested by the rules that make them.
+    pub ranges: Ranges,
     pub text_columns: Vec<bool>,
 }
 
@@ -119,8 +121,10 @@ impl<'a> Ground<'a> {
         let stratum = program.strata.iter().position(|stratum| stratum.relations.contains(&id));
         let text_columns: Vec<bool> = measured(relation, &relation.columns).map(|it| it.ty != Type::Number).collect();
         let folds = program.rules.iter().find(|rule| rule.head == id).map(|rule| contributions(program, rule, true).1);
+        let ranges = measured(relation, &relation.columns).map(|it| it.range).collect();
         let family = Family {
             relation: id,
+            ranges,
             first: self.family_of.len() as CellId,
             stage: stratum.map_or(0, |at| at + 1) + if relation.kind.is_output() { program.strata.len() } else { 0 },
             recursive: stratum.is_some_and(|at| program.strata[at].recursive),
@@ -179,7 +183,8 @@ impl<'a> Ground<'a> {
         }
         self.skeleton.tables.push(keys);
         let (relation, first) = (atom.relation, self.family_of.len() as CellId);
-        let family = Family { relation, first, stage: 0, recursive: false, folds: folds.clone(), text_columns };
+        let ranges = Ranges::default();
+        let family = Family { relation, first, stage: 0, recursive: false, folds: folds.clone(), ranges, text_columns };
         self.add_family(family, mergers.into_iter().map(|merger| Some(Box::new(merger.into_share()))));
         Lookup::Static { family: self.families.len() - 1, key }
     }

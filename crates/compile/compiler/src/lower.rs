@@ -5,7 +5,8 @@ use std::sync::Arc;
 use poletop_engine::Evaluator;
 use poletop_language::{Kind, Number};
 use poletop_plan::{
-    CellId, Child, Circuit, DeviceName, Field, Input, Neighbour, Output, Part, PlanName, Revision, Step, View,
+    CellId, Child, Circuit, DeviceName, Field, Input, Neighbour, Output, OutputKind, Part, PlanName, Revision, Step,
+    View,
 };
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -76,6 +77,7 @@ impl<'a> Lowering<'a> {
         let mut steps = Steps { ground, scope, numbering: &numbering, rules: Vec::new(), families: Vec::new() };
         let circuit = Circuit {
             optional: local.readings.iter().map(is_optional).collect(),
+            reading_ranges: local.readings.iter().map(|cell| ground.family(id(cell)).ranges.clone()).collect(),
             constants: numbering.constants.iter().map(|&cell| scope.constants[cell].clone()).collect(),
             children: children.iter().enumerate().map(child).collect(),
             up: local.up.iter().map(|task| steps.step(task)).collect(),
@@ -86,6 +88,7 @@ impl<'a> Lowering<'a> {
             views: views.iter().map(|cell| self.view(id(cell), numbering.whole[cell])).collect(),
             templates: steps.rules.iter().map(|&rule| ground.residuals[rule as usize].template.clone()).collect(),
             merges: steps.families.iter().map(|&family| ground.families[family as usize].folds.clone()).collect(),
+            merge_ranges: steps.families.iter().map(|&it| ground.families[it as usize].ranges.clone()).collect(),
         };
         Part {
             inputs: local.readings.iter().map(|cell| self.input(id(cell))).collect(),
@@ -110,11 +113,16 @@ impl<'a> Lowering<'a> {
     fn output(&self, cell: CellId) -> Output {
         let relation = self.ground.family(cell).relation;
         let failsafe = self.failsafes[relation][self.ground.row(cell) as usize];
-        Output { device: self.device(cell), name: self.names[relation].clone(), failsafe }
+        Output { device: self.device(cell), name: self.names[relation].clone(), kind: OutputKind::Leased { failsafe } }
     }
 
     fn view(&self, id: CellId, cell: CellId) -> View {
-        View { name: self.names[self.ground.family(id).relation].clone(), key: self.ground.show_key(id), cell }
+        View {
+            name: self.names[self.ground.family(id).relation].clone(),
+            key: self.ground.show_key(id),
+            cell,
+            alarm: false,
+        }
     }
 }
 

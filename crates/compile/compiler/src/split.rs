@@ -101,6 +101,7 @@ fn fold(ground: &mut Ground, cells: &[CellId]) {
         up: (scope.constants.len()..scope.cells.len()).map(step).collect(),
         templates: ground.residuals.iter().map(|residual| residual.template.clone()).collect(),
         merges: ground.families.iter().map(|family| family.folds.clone()).collect(),
+        merge_ranges: ground.families.iter().map(|family| family.ranges.clone()).collect(),
         ..Circuit::default()
     };
     let choice = Evaluator::new(Arc::new(unnamed_part(circuit))).choose();

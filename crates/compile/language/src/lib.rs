@@ -15,7 +15,7 @@ mod syntax;
 pub use diagnostic::words::{closest, counted};
 pub use diagnostic::{Diagnostic, Diagnostics, Fix, Location, Report};
 pub use grid::{Grid, Model, NamedRow, Readings, Row, Sheet};
-pub use poletop_number::{Fault, Number};
+pub use poletop_number::{Bounds, Fault, Number};
 pub use program::*;
 pub use source::{Source, Span};
 

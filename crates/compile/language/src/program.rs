@@ -5,7 +5,7 @@ use std::sync::Arc;
 pub use poletop_number::{Binary, Compare, Unary};
 use serde::{Deserialize, Serialize};
 
-use crate::{Diagnostics, Number, Source, Span};
+use crate::{Bounds, Diagnostics, Number, Source, Span};
 
 /// Static recursion that computes is refused once one stratum has derived this many rows.
 pub const MAX_STATIC_ROWS: usize = 2_000_000;
@@ -156,6 +156,8 @@ pub struct Column {
     pub name: String,
     pub ty: Type,
     pub measured: bool,
+    /// For a type written `LOW..HIGH`.
+    pub range: Option<Bounds>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -131,12 +131,16 @@ impl<'p> Binding<'p> {
             Expr::Unary(Unary::Negate, operand) => number(operand)?.negated(),
             Expr::Unary(Unary::Abs, operand) => number(operand)?.abs(),
             Expr::Unary(Unary::Sqrt, operand) => number(operand)?.sqrt()?,
+            Expr::Unary(Unary::Floor, operand) => number(operand)?.floor()?,
             Expr::Binary(Binary::Add, left, right) => number(left)?.plus(number(right)?)?,
             Expr::Binary(Binary::Subtract, left, right) => number(left)?.minus(number(right)?)?,
             Expr::Binary(Binary::Multiply, left, right) => number(left)?.times(number(right)?)?,
             Expr::Binary(Binary::Divide, left, right) => number(left)?.divided_by(number(right)?)?,
             Expr::Binary(Binary::Min, left, right) => number(left)?.min(number(right)?),
             Expr::Binary(Binary::Max, left, right) => number(left)?.max(number(right)?),
+            Expr::Binary(Binary::Mod, left, right) => number(left)?.modulo(number(right)?)?,
+            Expr::Binary(Binary::NotBelow, left, right) => number(left)?.not_below(number(right)?)?,
+            Expr::Binary(Binary::NotAbove, left, right) => number(left)?.not_above(number(right)?)?,
         }))
     }
 }

@@ -9,6 +9,7 @@ pub fn unary(op: Unary, word: Word) -> Result<Word, Fault> {
         Unary::Negate => number.negated(),
         Unary::Abs => number.abs(),
         Unary::Sqrt => number.sqrt()?,
+        Unary::Floor => number.floor()?,
     };
     Ok(result.millionths())
 }
@@ -22,6 +23,9 @@ pub fn binary(op: Binary, left: Word, right: Word) -> Result<Word, Fault> {
         Binary::Divide => left.divided_by(right)?,
         Binary::Min => left.min(right),
         Binary::Max => left.max(right),
+        Binary::Mod => left.modulo(right)?,
+        Binary::NotBelow => left.not_below(right)?,
+        Binary::NotAbove => left.not_above(right)?,
     };
     Ok(result.millionths())
 }

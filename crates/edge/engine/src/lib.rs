@@ -3,6 +3,7 @@
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 pub mod arithmetic;
+mod command;
 mod derive;
 mod frame;
 mod merge;
@@ -13,11 +14,12 @@ mod watch;
 use std::sync::Arc;
 
 use poletop_number::Number;
-use poletop_plan::{Cell, CellId, Part};
+use poletop_plan::{Cell, CellId, Command, Part};
 pub use soundness::is_sound;
 
-pub use derive::bind;
-use derive::{Cells, Scratch};
+pub use command::{cells_of, command, is_within, reading_cell};
+use derive::Scratch;
+pub use derive::{Cells, bind};
 pub use merge::Merger;
 use pass::Pass;
 use watch::{Outcomes, Watch};
@@ -87,10 +89,7 @@ impl Evaluator {
     /// Called for every reading, so its cost must not grow with the size of the part. A reading with the wrong number
     /// of values counts as missing.
     pub fn set_reading(&mut self, input: usize, values: Option<&[Number]>) -> Change {
-        let cell = match values.filter(|values| values.len() == self.part.inputs[input].columns.len()) {
-            Some(values) => Cell { marked: false, count: 1, words: values.iter().map(|it| it.millionths()).collect() },
-            None => missing(self.part.circuit.optional[input]),
-        };
+        let cell = reading_cell(&self.part.circuit, input, values);
         if cell == self.up[input] {
             return Change::Values;
         }
@@ -183,6 +182,12 @@ impl Answer<'_> {
         let cells = self.computed(setpoints.iter().copied());
         let only_candidate = |cell: &Cell| (cell.count == 1).then(|| Number::try_from(cell.words[0]).ok())?;
         setpoints.iter().map(|&cell| only_candidate(cells.get(cell))).collect()
+    }
+
+    /// One for each output of `part`, which is the evaluator's.
+    pub fn commands(&mut self, part: &Part) -> Vec<Command> {
+        let cells = self.computed(part.circuit.setpoints.iter().copied());
+        (0..part.outputs.len()).map(|output| command(part, output, cells)).collect()
     }
 
     /// The measured columns of one of [`poletop_plan::Circuit::views`].

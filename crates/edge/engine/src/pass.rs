@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use poletop_plan::{Cell, Circuit, Step};
 
+use crate::command::is_within;
 use crate::derive::{Cells, Marked, Scratch, derive};
 use crate::merge::Merger;
 
@@ -62,6 +63,10 @@ impl Pass<'_> {
             let template = &self.circuit.templates[derivation.template as usize];
             derive(template, derivation, cells, self.scratch, |row| merger.add_row(row))?;
         }
-        if step.whole { merger.into_whole().map_err(|_| Marked) } else { Ok(merger.into_share()) }
+        if !step.whole {
+            return Ok(merger.into_share());
+        }
+        let ranges = &self.circuit.merge_ranges[step.merge as usize];
+        merger.into_whole().ok().filter(|cell| cell.rows().all(|row| is_within(ranges, row))).ok_or(Marked)
     }
 }

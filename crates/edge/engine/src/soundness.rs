@@ -18,11 +18,17 @@ pub fn is_sound(part: &Part) -> bool {
     let are_in = |fields: &[Field], widths: &[_]| fields.iter().all(|field| (field.cell as usize) < widths.len());
     let ends = (circuit.optional.len(), circuit.children.len(), circuit.setpoints.len());
     ends == (part.inputs.len(), part.children.len(), part.outputs.len())
+        && circuit.reading_ranges.iter().map(|it| it.len()).eq(part.inputs.iter().map(|it| it.columns.len()))
+        && circuit.merge_ranges.len() == circuit.merges.len()
         && is_sound_pass(circuit, &circuit.up, up)
         && is_sound_pass(circuit, &circuit.down, &widths)
         && are_in(&circuit.to_parent, up)
         && circuit.children.iter().all(|child| are_in(&child.down, &widths))
-        && circuit.setpoints.iter().all(|&cell| has_width(&widths, cell, 1))
+        && circuit
+            .setpoints
+            .iter()
+            .zip(&part.outputs)
+            .all(|(&cell, output)| has_width(&widths, cell, output.kind.width()))
         && circuit.views.iter().all(|view| (view.cell as usize) < widths.len())
 }
 

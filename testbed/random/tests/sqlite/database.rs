@@ -37,8 +37,12 @@ impl<'a> Database<'a> {
     /// SQLite's integers have 64 bits, and products need 128.
     fn add_functions(&self) -> Result<()> {
         type Function = fn(&[i128]) -> Option<i128>;
-        let functions: [(&str, i32, Function); 3] = [
+        let functions: [(&str, i32, Function); 6] = [
             ("ranged", 1, |x| Some(x[0])),
+            ("floored", 1, |x| Some(x[0].div_euclid(1_000_000) * 1_000_000)),
+            ("remainder", 2, |x| Some((x[0].checked_rem(x[1])? + x[1]) % x[1])),
+            // The one of two values that the third argument picks, if they are in order.
+            ("ordered", 3, |x| (x[0] <= x[1]).then(|| x[x[2] as usize])),
             ("root", 1, |x| (x[0] * 1_000_000).checked_isqrt()),
             ("scaled", 3, |x| (x[0] * x[1]).checked_div(x[2])),
         ];

@@ -163,6 +163,7 @@ impl<'a> Query<'a> {
             Expr::Unary(Unary::Negate, operand) => format!("(0 - {})", self.expr(operand)?),
             Expr::Unary(Unary::Abs, operand) => format!("abs({})", self.expr(operand)?),
             Expr::Unary(Unary::Sqrt, operand) => format!("root({})", self.expr(operand)?),
+            Expr::Unary(Unary::Floor, operand) => format!("floored({})", self.expr(operand)?),
             Expr::Binary(op, left, right) => {
                 let (a, b) = (self.expr(left)?, self.expr(right)?);
                 match op {
@@ -172,6 +173,9 @@ impl<'a> Query<'a> {
                     Binary::Divide => format!("scaled({a}, 1000000, {b})"),
                     Binary::Min => format!("min({a}, {b})"),
                     Binary::Max => format!("max({a}, {b})"),
+                    Binary::Mod => format!("remainder({a}, {b})"),
+                    Binary::NotBelow => format!("ordered({b}, {a}, 1)"),
+                    Binary::NotAbove => format!("ordered({a}, {b}, 0)"),
                 }
             }
         })

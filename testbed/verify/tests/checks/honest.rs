@@ -47,7 +47,11 @@ pub fn on_device(time: Time) -> DeviceTime {
 
 impl Story {
     pub fn new() -> Story {
-        let glow = Output { device: device("lamp", "l"), name: "glow".into(), failsafe: number(1).negated() };
+        let glow = Output {
+            device: device("lamp", "l"),
+            name: "glow".into(),
+            kind: poletop_plan::OutputKind::Leased { failsafe: number(1).negated() },
+        };
         let (pole, head) = (vec![started("pole", "a", vec![glow])], vec![started("head", "b", Vec::new())]);
         let mut story = Story { record: empty_record(), pole, head };
         (1..=ROUNDS).for_each(|round| story.round(round));

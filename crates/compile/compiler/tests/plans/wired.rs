@@ -114,7 +114,7 @@ impl Round {
         setpoints.sort_by_key(|(output, _)| (&output.name, &output.device.id));
         let line = |(output, value): &(Output, Option<Number>)| {
             let source = if value.is_some() { "rule" } else { "failsafe" };
-            format!("{},{},{},{source}\n", output.name, output.device.id, value.unwrap_or(output.failsafe))
+            format!("{},{},{},{source}\n", output.name, output.device.id, value.or(output.kind.failsafe()).unwrap())
         };
         "output,device,value,source\n".to_owned() + &setpoints.into_iter().map(line).collect::<String>()
     }

@@ -207,7 +207,8 @@ impl<'a> Checker<'a> {
 
 fn relation(name: &str, kind: Kind, columns: Vec<String>, span: Span) -> Relation {
     let key_len = columns.len();
-    let columns = columns.into_iter().map(|name| Column { name, ty: Type::Number, measured: false }).collect();
+    let columns =
+        columns.into_iter().map(|name| Column { name, ty: Type::Number, measured: false, range: None }).collect();
     Relation { name: name.to_owned(), kind, columns, key_len, home: Home::Free, live: kind.is_input(), span }
 }
 

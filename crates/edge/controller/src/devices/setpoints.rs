@@ -53,7 +53,7 @@ impl Devices {
         }
         let mut served: Vec<(DeviceTime, (u32, u64, Number))> = Vec::new();
         for (index, ((output, &port), value)) in outputs.iter().zip(ports).zip(values).enumerate() {
-            let (revision, failsafe) = (lease.revision, output.failsafe);
+            let (revision, Some(failsafe)) = (lease.revision, output.kind.failsafe()) else { continue };
             let OutputState { served: latest, is_current, .. } = &mut self.devices[port.device].outputs[port.index];
             let expires = if *is_current { lease.expires } else { lease.expires_if_leaving };
             let wish = match *value {

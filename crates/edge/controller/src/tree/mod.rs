@@ -264,7 +264,8 @@ impl Node {
         }
         if now - self.started > START_GRACE + ORPHANED {
             for (output, &port) in self.part.outputs.iter().zip(&self.wiring.outputs) {
-                host.devices.ensure_failsafe(port, self.part.revision, output.failsafe, host.out);
+                let Some(failsafe) = output.kind.failsafe() else { continue };
+                host.devices.ensure_failsafe(port, self.part.revision, failsafe, host.out);
             }
         }
     }

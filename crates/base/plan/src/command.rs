@@ -1,0 +1,60 @@
+//! The kinds of output, and what a part can tell a gateway to do with each.
+
+use std::sync::Arc;
+
+use poletop_number::Number;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+/// What a gateway does with an output when no rule speaks for it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum OutputKind {
+    /// A setpoint that falls back to this value when its lease ends.
+    Leased { failsafe: Number },
+    /// A setpoint declared `hold`. The device is left as it is.
+    Hold,
+    /// A state, which the gateway keeps and reports as the input of the same name.
+    State(Arc<StateSpec>),
+}
+
+/// A state's declaration, as its gateway needs it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateSpec {
+    pub columns: Vec<StateColumn>,
+    /// Whether it returns to its last saved row after a restart, and not to its starts.
+    pub kept: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateColumn {
+    pub name: Arc<str>,
+    pub low: Number,
+    pub high: Number,
+    pub start: Number,
+}
+
+/// What the rules make of one output of one device.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    /// The rules cannot be trusted or disagree; or a leased output has no candidate.
+    Failsafe,
+    /// A state or an output declared `hold` has no candidate.
+    Hold,
+    Set(Number),
+    /// Set every column of a state at once.
+    Next(SmallVec<[Number; 2]>),
+    /// Change each column of a state by this much a second.
+    Rate(SmallVec<[Number; 2]>),
+}
+
+impl OutputKind {
+    /// The value that a leased output falls back to. The other kinds have none.
+    pub fn failsafe(&self) -> Option<Number> {
+        if let OutputKind::Leased { failsafe } = self { Some(*failsafe) } else { None }
+    }
+
+    /// The width of a candidate. A state's has one more word than it has columns: 0 for `rate`, else `next`.
+    pub fn width(&self) -> usize {
+        if let OutputKind::State(state) = self { state.columns.len() + 1 } else { 1 }
+    }
+}

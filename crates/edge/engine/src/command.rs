@@ -1,0 +1,54 @@
+//! The two ends of a circuit: from a reading to its cell, and from an output's cell to its command.
+
+use poletop_number::{Bounds, Number};
+use poletop_plan::{Cell, CellId, Circuit, Command, OutputKind, Part, Word};
+use smallvec::SmallVec;
+
+use crate::derive::Cells;
+
+/// The cell of one input. A reading with the wrong number of values, or with one outside its range, is missing.
+pub fn reading_cell(circuit: &Circuit, input: usize, values: Option<&[Number]>) -> Cell {
+    let ranges = &circuit.reading_ranges[input];
+    let words: Option<SmallVec<_>> = values.map(|values| values.iter().map(|value| value.millionths()).collect());
+    match words {
+        Some(words) if words.len() == ranges.len() && is_within(ranges, &words) => {
+            Cell { marked: false, count: 1, words }
+        }
+        _ if circuit.optional[input] => Cell::default(),
+        _ => Cell::mark(),
+    }
+}
+
+/// Whether each word of a row is in its column's range.
+pub fn is_within(ranges: &[Option<Bounds>], row: &[Word]) -> bool {
+    let holds = |bounds: Bounds, word| Number::try_from(word).is_ok_and(|number| bounds.contains(number));
+    ranges.iter().zip(row).all(|(range, &word)| range.is_none_or(|bounds| holds(bounds, word)))
+}
+
+/// The cells that [`command`] reads for this output. A state's `rate` and `next` candidates share one.
+pub fn cells_of(circuit: &Circuit, output: usize) -> impl Iterator<Item = CellId> + use<> {
+    std::iter::once(circuit.setpoints[output])
+}
+
+/// What to tell the gateway of one of the part's outputs, once [`cells_of`] have been computed.
+pub fn command(part: &Part, output: usize, cells: Cells) -> Command {
+    let candidates = cells.get(part.circuit.setpoints[output]);
+    let decided = match (&part.outputs[output].kind, candidates.count) {
+        _ if candidates.marked => None,
+        (OutputKind::Hold | OutputKind::State(_), 0) => Some(Command::Hold),
+        (OutputKind::State(_), _) => state_command(candidates),
+        (_, 1) => Number::try_from(candidates.words[0]).ok().map(Command::Set),
+        _ => None,
+    };
+    decided.unwrap_or(Command::Failsafe)
+}
+
+/// A `next` beats any `rate`. There is no command if the kind that wins has different candidates.
+fn state_command(candidates: &Cell) -> Option<Command> {
+    let is_next = |row: &[Word]| row.last() != Some(&0);
+    let jumps = candidates.rows().any(is_next);
+    let mut winners = candidates.rows().filter(|row| is_next(row) == jumps);
+    let (Some([values @ .., _]), None) = (winners.next(), winners.next()) else { return None };
+    let values = values.iter().map(|&word| Number::try_from(word).ok()).collect::<Option<_>>()?;
+    Some(if jumps { Command::Next(values) } else { Command::Rate(values) })
+}
