@@ -12,8 +12,10 @@ use rand_distr::StandardNormal;
 use smallvec::{SmallVec, smallvec};
 
 use crate::Random;
-use crate::feeder::Feeder;
+use crate::apparatus::output_of;
+use crate::feeder::{Feeder, Setpoint};
 use crate::inputs::{Input, Meter, Values};
+use crate::wiring::Wiring;
 use crate::writes::Writes;
 
 pub struct Device {
@@ -29,12 +31,45 @@ pub struct Device {
     pub writes: Writes,
 }
 
-/// Where it is in the physics: a feeder, and a place among its buses or inverters.
+/// Where it is in the physics: a feeder, and a place among its buses, inverters or other apparatus.
 #[derive(Clone, Copy)]
 pub enum Body {
     Bus(usize, usize),
     Inverter(usize, usize),
+    Apparatus(usize, usize),
     None,
+}
+
+impl Body {
+    /// Those of the feeder at this index, in the order of [`equipment`](crate::inventory::equipment).
+    pub fn all_of(feeder: usize, wiring: &Wiring) -> impl Iterator<Item = Body> {
+        let buses = (0..wiring.buses.len()).map(move |bus| Body::Bus(feeder, bus));
+        let inverters = (0..wiring.inverters.len()).map(move |inverter| Body::Inverter(feeder, inverter));
+        buses.chain(inverters).chain((0..wiring.apparatus.len()).map(move |index| Body::Apparatus(feeder, index)))
+    }
+
+    /// Carries a setpoint out in the physics. An output that this device does not have does nothing.
+    pub fn obey(self, now: Time, output: &str, value: Number, feeders: &mut [Feeder]) {
+        match (self, output) {
+            (Body::Inverter(feeder, at), "limit") => feeders[feeder].command(now, at, Setpoint::Limit(value)),
+            (Body::Inverter(feeder, at), "reactive") => feeders[feeder].command(now, at, Setpoint::Reactive(value)),
+            (Body::Apparatus(feeder, at), _) if output_of(feeders[feeder].apparatus[at].table) == Some(output) => {
+                feeders[feeder].apparatus[at].order(value.to_f64());
+            }
+            _ => {}
+        }
+    }
+
+    /// The true voltage where it stands.
+    fn voltage_pu(self, feeders: &[Feeder]) -> Option<f64> {
+        let (feeder, bus) = match self {
+            Body::Bus(feeder, bus) => (feeder, bus),
+            Body::Inverter(feeder, at) => (feeder, feeders[feeder].inverters[at].bus),
+            Body::Apparatus(feeder, at) => (feeder, feeders[feeder].apparatus[at].bus),
+            Body::None => return None,
+        };
+        Some(feeders[feeder].voltage_pu(bus))
+    }
 }
 
 pub struct Sensor {
@@ -69,14 +104,22 @@ impl Device {
             return played.get(&self.name.id).cloned();
         }
         let (meter, columns) = input.meter.as_ref()?;
-        let all: Values = match (meter, self.body) {
-            (Meter::Voltage, Body::Bus(feeder, bus)) => {
-                let measured = feeders[feeder].voltage_pu(bus) + self.noise(settings.noise_pu);
+        let all: SmallVec<[Number; 3]> = match (meter, self.body) {
+            (Meter::Voltage, body) => {
+                let measured = body.voltage_pu(feeders)? + self.noise(settings.noise_pu);
                 smallvec![Number::from_f64(self.wave.as_ref().and_then(|wave| wave.at(now)).unwrap_or(measured))]
             }
             (Meter::Power, Body::Inverter(feeder, inverter)) => {
                 let kw = feeders[feeder].inverters[inverter].output.re + self.noise(settings.noise_kw);
-                smallvec![Number::from_f64(kw.max(0.0)), feeders[feeder].limit_in_force(inverter)]
+                let available_kw = Number::from_f64(feeders[feeder].available_kw(inverter));
+                smallvec![Number::from_f64(kw.max(0.0)), feeders[feeder].limit_in_force(inverter), available_kw]
+            }
+            (Meter::Power, Body::Apparatus(feeder, at)) => {
+                let kw = feeders[feeder].apparatus[at].injection(1.0).re + self.noise(settings.noise_kw);
+                smallvec![Number::from_f64(kw)]
+            }
+            (Meter::Position, Body::Apparatus(feeder, at)) => {
+                smallvec![Number::from_f64(feeders[feeder].apparatus[at].position())]
             }
             (Meter::Stamp, _) => smallvec![Number::from_millionths(now.0.into()).ok()?],
             _ => return None,

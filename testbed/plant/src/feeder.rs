@@ -1,46 +1,57 @@
-//! One feeder in motion: its sun and load, its lagging inverters, and the voltages that follow.
+//! One feeder in motion: its sun and load, its inverters and other apparatus, and the voltages that follow.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use num_complex::Complex64;
 use poletop_language::Number;
 use poletop_record::{Time, Totals};
-use poletop_scenario::Quantity;
+use poletop_scenario::{Quantity, Scenario};
 
+use crate::apparatus::Apparatus;
 use crate::flow::Flow;
+use crate::inverter::{Behaviour, Inverter, follow};
+use crate::tally::{Sample, Tally};
 use crate::wiring::Wiring;
 use crate::{Facts, FeederState};
 
 /// How often the physics moves. Inverters take fifteen times as long to respond.
 pub const STEP: Duration = Duration::from_millis(20);
+pub const STEP_HOURS: f64 = STEP.as_secs_f64() / 3600.0;
+
+/// The share of the way to its target that something with this time constant goes in one step.
+pub fn share_of_a_step(time_constant_s: f64) -> f64 {
+    1.0 - (-STEP.as_secs_f64() / time_constant_s).exp()
+}
 
 pub struct Feeder {
     pub name: Arc<str>,
     pub inverters: Vec<Inverter>,
+    pub apparatus: Vec<Apparatus>,
+    bus_names: Vec<Arc<str>>,
     ceiling_pu: Number,
     /// Before second 0, setpoints have no effect and nothing is totalled.
     begun: bool,
     sun: Ramp,
+    /// The sun as it shows in the output of an inverter that nothing holds back, which lags.
+    lagging_sun: f64,
     load: Ramp,
     source_pu: Ramp,
-    /// The share of the way to its target that an inverter goes in one step.
-    response: f64,
+    behaviour: Behaviour,
+    delay: Duration,
+    /// The setpoints that inverters have accepted and not yet acted on, oldest first.
+    delayed: VecDeque<(Time, usize, Setpoint)>,
     load_kva: Vec<Complex64>,
     drawn_kva: Vec<Complex64>,
     flow: Flow,
-    pub totals: Totals,
+    tally: Tally,
 }
 
-pub struct Inverter {
-    pub name: Arc<str>,
-    bus: usize,
-    pub rated_kw: Number,
-    /// As last commanded.
-    pub limit_kw: Number,
-    pub reactive_kvar: Number,
-    /// kW and kvar. Positive kvar is injected, and raises the voltage.
-    pub output: Complex64,
+#[derive(Clone, Copy)]
+pub enum Setpoint {
+    Limit(Number),
+    Reactive(Number),
 }
 
 struct Ramp {
@@ -66,30 +77,29 @@ impl Ramp {
 }
 
 impl Feeder {
-    /// At rest under this sun.
-    pub fn new(wiring: &Wiring, sun: f64, response_s: f64) -> Feeder {
-        let inverters = wiring.inverters.iter().map(|wired| Inverter {
-            name: wired.name.clone(),
-            bus: wired.bus,
-            rated_kw: wired.rated_kw,
-            limit_kw: wired.rated_kw,
-            reactive_kvar: Number::ZERO,
-            output: (sun * wired.rated_kw.to_f64()).into(),
-        });
+    /// At rest under the scenario's first sun.
+    pub fn new(wiring: &Wiring, scenario: &Scenario) -> Feeder {
+        let (sun, behaviour) = (scenario.sun, Behaviour::of(&scenario.devices));
+        let inverters: Vec<_> = wiring.inverters.iter().map(|wired| Inverter::new(wired, sun, &behaviour)).collect();
         let load_kva: Vec<_> = wiring.buses.iter().map(|bus| bus.load_kva).collect();
         let mut feeder = Feeder {
             name: wiring.name.clone(),
-            inverters: inverters.collect(),
+            tally: Tally::new(&inverters, scenario.length),
+            inverters,
+            apparatus: wiring.apparatus.clone(),
+            bus_names: wiring.buses.iter().map(|bus| bus.name.clone()).collect(),
             ceiling_pu: Facts::default().ceiling_pu(&wiring.name),
             begun: false,
             sun: Ramp::steady(sun),
+            lagging_sun: sun,
             load: Ramp::steady(1.0),
             source_pu: Ramp::steady(wiring.source_pu),
-            response: 1.0 - (-STEP.as_secs_f64() / response_s).exp(),
+            behaviour,
+            delay: Duration::from_secs_f64(scenario.devices.delay_s),
+            delayed: VecDeque::new(),
             drawn_kva: load_kva.clone(),
             load_kva,
             flow: Flow::new(wiring.base_kv, wiring.buses.iter().map(|bus| (bus.parent, bus.line_ohm))),
-            totals: Totals::default(),
         };
         feeder.step(Time(0));
         feeder
@@ -112,26 +122,82 @@ impl Feeder {
         self.ceiling_pu = facts.ceiling_pu(&self.name);
     }
 
+    /// An inverter reads back its limit at once, and acts on a setpoint after the scenario's delay.
+    pub fn command(&mut self, now: Time, inverter: usize, setpoint: Setpoint) {
+        if let Setpoint::Limit(kw) = setpoint {
+            self.inverters[inverter].limit_kw = kw;
+        }
+        self.delayed.push_back((now + self.delay, inverter, setpoint));
+    }
+
     /// Moves on by one [`STEP`].
     pub fn step(&mut self, now: Time) {
-        let (sun, load) = (self.sun.at(now), self.load.at(now));
+        while let Some((_, inverter, setpoint)) = self.delayed.pop_front_if(|(due, ..)| *due <= now) {
+            match setpoint {
+                Setpoint::Limit(kw) => self.inverters[inverter].setpoints.re = kw.to_f64(),
+                Setpoint::Reactive(kvar) => self.inverters[inverter].setpoints.im = kvar.to_f64(),
+            }
+        }
+        let load = self.load.at(now);
         self.drawn_kva.iter_mut().zip(&self.load_kva).for_each(|(drawn, own)| *drawn = own * load);
-        let mut output_kw = 0.0;
-        for inverter in &mut self.inverters {
-            let gap = inverter.target(sun, self.begun) - inverter.output;
-            // The last sliver is closed at once, or a decay toward zero would reach the slow subnormal floats.
-            inverter.output += if gap.l1_norm() < 1e-9 { gap } else { gap * self.response };
-            self.drawn_kva[inverter.bus] -= inverter.output;
-            output_kw += inverter.output.re;
-        }
+        self.step_apparatus();
+        let output = self.step_inverters(self.sun.at(now));
         self.flow.solve(self.source_pu.at(now), &self.drawn_kva);
-
         if self.begun {
-            let ceiling_pu = self.ceiling_pu.to_f64();
-            let over = self.voltages_pu().filter(|&pu| pu > ceiling_pu).count();
-            self.totals.over_limit_bus_s += over as f64 * STEP.as_secs_f64();
-            self.totals.energy_kwh += output_kw * STEP.as_secs_f64() / 3600.0;
+            self.count(output);
         }
+    }
+
+    fn step_apparatus(&mut self) {
+        for apparatus in &mut self.apparatus {
+            let pu = self.flow.voltage_pu(apparatus.bus);
+            apparatus.step(self.begun, self.behaviour.response, pu);
+            self.drawn_kva[apparatus.bus] -= apparatus.injection(pu);
+        }
+        self.flow.set_ratios(self.apparatus.iter().filter_map(Apparatus::ratio));
+    }
+
+    /// Returns their total output.
+    fn step_inverters(&mut self, sun: f64) -> Complex64 {
+        self.lagging_sun = follow(self.lagging_sun.into(), sun.into(), self.behaviour.response).re;
+        let mut output = Complex64::ZERO;
+        for inverter in &mut self.inverters {
+            let bus = inverter.bus;
+            if self.flow.is_dead(bus) {
+                inverter.output = Complex64::ZERO;
+                continue;
+            }
+            inverter.step(sun, self.begun, &self.behaviour, || self.flow.voltage_pu(bus));
+            if self.begun {
+                inverter.produced_kwh += inverter.output.re * STEP_HOURS;
+            }
+            self.drawn_kva[bus] -= inverter.output;
+            output += inverter.output;
+        }
+        output
+    }
+
+    fn count(&mut self, output: Complex64) {
+        let ceiling_pu = self.ceiling_pu.to_f64();
+        let (mut highest_bus, mut highest_pu, mut buses_over_limit) = (0, 0.0, 0);
+        for (bus, pu) in self.voltages_pu().enumerate() {
+            buses_over_limit += usize::from(pu > ceiling_pu);
+            if pu > highest_pu {
+                (highest_bus, highest_pu) = (bus, pu);
+            }
+        }
+        let (output_kw, output_kvar, sun) = (output.re, output.im, self.lagging_sun);
+        self.tally.add(Sample { highest_bus, highest_pu, buses_over_limit, output_kw, output_kvar, sun });
+    }
+
+    /// Since second 0.
+    pub fn totals(&self) -> Totals {
+        self.tally.totals(&self.inverters, |bus| self.bus_names[bus].to_string())
+    }
+
+    /// What an inverter would be producing if nothing held it back.
+    pub fn available_kw(&self, inverter: usize) -> f64 {
+        self.lagging_sun * self.inverters[inverter].rated_kw.to_f64()
     }
 
     fn bus_count(&self) -> usize {
@@ -160,16 +226,5 @@ impl Feeder {
 
     fn voltages_pu(&self) -> impl Iterator<Item = f64> {
         (0..self.bus_count()).map(|bus| self.voltage_pu(bus))
-    }
-}
-
-impl Inverter {
-    fn target(&self, sun: f64, obeys: bool) -> Complex64 {
-        let rated_kw = self.rated_kw.to_f64();
-        if !obeys {
-            return (sun * rated_kw).into();
-        }
-        let kw = (sun * rated_kw).min(self.limit_kw.to_f64()).max(0.0);
-        Complex64::new(kw, self.reactive_kvar.to_f64().min(rated_kw).max(-rated_kw))
     }
 }

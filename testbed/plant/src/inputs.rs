@@ -7,6 +7,7 @@ use poletop_language::{Diagnostic, Grid, Number};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
+use crate::apparatus::is_wired;
 use crate::wiring::rows;
 
 pub type Values = SmallVec<[Number; 2]>;
@@ -16,13 +17,28 @@ pub enum Meter {
     Voltage,
     Power,
     Stamp,
+    /// A state of charge, a tap, or whether something is closed.
+    Position,
 }
 
-/// Each meter's input, the table of the devices that have it, and its columns.
-const METERS: [(Meter, &str, &str, &[&str]); 3] = [
-    (Meter::Voltage, "voltage", "bus", &["pu"]),
-    (Meter::Power, "power", "inverter", &["kw", "limit_kw"]),
-    (Meter::Stamp, "stamp", "inverter", &["at_s"]),
+/// Each meter's input, the table of the devices that have it, its columns, and how many of those are always offered.
+///
+/// The others are offered only if a program of the scenario declares them. Every reading costs time and draws on its
+/// device's stream of chance, so a meter that nobody reads would slow a run and change its noise.
+const METERS: [(Meter, &str, &str, &[&str], usize); 13] = [
+    (Meter::Voltage, "voltage", "bus", &["pu"], 1),
+    (Meter::Power, "power", "inverter", &["kw", "limit_kw", "available_kw"], 2),
+    (Meter::Stamp, "stamp", "inverter", &["at_s"], 1),
+    (Meter::Voltage, "voltage", "inverter", &["pu"], 0),
+    (Meter::Voltage, "voltage", "battery", &["pu"], 0),
+    (Meter::Power, "power", "battery", &["kw"], 0),
+    (Meter::Position, "charge", "battery", &["soc"], 0),
+    (Meter::Voltage, "voltage", "capacitor", &["pu"], 0),
+    (Meter::Position, "closed", "capacitor", &["on"], 0),
+    (Meter::Voltage, "voltage", "regulator", &["pu"], 0),
+    (Meter::Position, "position", "regulator", &["tap"], 0),
+    (Meter::Voltage, "voltage", "switch", &["pu"], 0),
+    (Meter::Position, "position", "switch", &["closed"], 0),
 ];
 
 /// An input as the scenario's programs declare it.
@@ -44,36 +60,53 @@ pub struct Input {
     pub meter: Option<(Meter, Vec<usize>)>,
     /// By device. While there is one, it overrides the meter.
     pub played: Option<FxHashMap<Arc<str>, Values>>,
+    /// Whether any folder of readings has a file for it.
+    is_ever_played: bool,
+    /// Whether it is silent, and not measured, while it has no file.
+    is_only_played: bool,
 }
 
 impl Input {
     /// The declared inputs, and every meter besides: an operator may deploy a program that the scenario never saw.
-    pub fn all(declared: Vec<Declared>, playbacks: &[&Grid]) -> Vec<Input> {
+    pub fn all(declared: Vec<Declared>, playbacks: &[&Grid], readings_only: bool) -> Vec<Input> {
         let mut inputs: Vec<_> = declared.into_iter().map(|declared| Input::declared(declared, playbacks)).collect();
-        for (_, name, table, columns) in METERS {
+        for (_, name, table, columns, always) in METERS {
             if !inputs.iter().any(|input| &*input.offered.name == name && input.table == table) {
-                inputs.push(Input::new(table, Offered::new(name, columns), None));
+                inputs.push(Input::new(table, Offered::new(name, &columns[..always]), None));
             }
         }
+        inputs.iter_mut().for_each(|input| input.is_only_played = readings_only);
         inputs
+    }
+
+    /// Offers every column of its meter, for a plant that is there to have any program tried on it.
+    pub fn offer_everything(&mut self) {
+        if let Some((_, all)) = meter_of(&self.offered.name, &self.table).filter(|_| !self.is_ever_played) {
+            let whole = Input::new(&self.table, Offered::new(&self.offered.name, all), None);
+            (self.offered, self.meter) = (whole.offered, whole.meter);
+        }
     }
 
     fn declared(Declared { name, table, key, columns }: Declared, playbacks: &[&Grid]) -> Input {
         // A file need have only the columns that the programs use.
-        let ever_played = playbacks.iter().any(|files| files.sheets.contains_key(&name));
-        let offered = match meter_of(&name, &table) {
-            Some((_, all)) if !ever_played => Offered::new(&name, all),
+        let is_ever_played = playbacks.iter().any(|files| files.sheets.contains_key(&name));
+        let offered = match METERS.iter().find(|meter| (meter.1, meter.2) == (&name, &table)) {
+            Some(&(.., all, always)) if !is_ever_played => {
+                let last_used = all.iter().rposition(|column| columns.iter().any(|used| used == column));
+                Offered::new(&name, &all[..last_used.map_or(1, |place| place + 1).max(always)])
+            }
             _ => Offered::new(&name, &columns),
         };
-        Input::new(&table, offered, Some(key))
+        Input { is_ever_played, ..Input::new(&table, offered, Some(key)) }
     }
 
     fn new(table: &str, offered: Arc<Offered>, key: Option<String>) -> Input {
-        let meter = meter_of(&offered.name, table).and_then(|(meter, all)| {
+        let is_wanted = key.is_some() || !offered.columns.is_empty();
+        let meter = meter_of(&offered.name, table).filter(|_| is_wanted).and_then(|(meter, all)| {
             let places = offered.columns.iter().map(|column| all.iter().position(|name| **name == **column));
             Some((meter, places.collect::<Option<_>>()?))
         });
-        Input { table: table.into(), offered, key, meter, played: None }
+        Input { table: table.into(), offered, key, meter, played: None, is_ever_played: false, is_only_played: false }
     }
 
     pub fn measures(&self, meter: Meter) -> bool {
@@ -87,13 +120,14 @@ impl Input {
     }
 
     /// Whether a program waits for this input, and only the feeders' physics can give it.
-    pub fn needs_physics(&self) -> bool {
-        self.key.is_some() && self.played.is_none() && (self.measures(Meter::Voltage) || self.measures(Meter::Power))
+    pub fn needs_physics(&self, grid: &Grid) -> bool {
+        let is_measured = self.meter.is_some() && !self.measures(Meter::Stamp) && is_wired(&self.table, grid);
+        self.key.is_some() && self.played.is_none() && is_measured
     }
 
     /// From now on plays its sheet among these, or nothing if it has none.
     pub fn play(&mut self, files: &Grid) -> Result<(), Diagnostic> {
-        self.played = None;
+        self.played = self.is_only_played.then(FxHashMap::default);
         let Some(key) = self.key.as_deref().filter(|_| files.sheets.contains_key(&*self.offered.name)) else {
             return Ok(());
         };

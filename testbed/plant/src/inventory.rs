@@ -113,19 +113,21 @@ impl Inventory {
         shares
     }
 
-    /// The area of each of a feeder's buses and inverters.
+    /// The area of each of a feeder's devices, in the order of [`equipment`].
     pub fn areas_of(&self, feeder: &Wiring) -> impl Iterator<Item = &Arc<str>> {
         equipment(feeder).map(|(name, _)| &self.devices[&name].area)
     }
 }
 
-/// A feeder's buses and then its inverters, each with the controller that it belongs to.
+/// A feeder's buses, then its inverters, then its other apparatus, each with the controller that it belongs to.
 pub fn equipment(feeder: &Wiring) -> impl Iterator<Item = (DeviceName, &str)> {
     let (bus, inverter) = (Arc::<str>::from("bus"), Arc::<str>::from("inverter"));
     let buses = feeder.buses.iter().enumerate().map(move |(index, wired)| (bus.clone(), &wired.name, index));
     let inverters = feeder.inverters.iter().map(move |wired| (inverter.clone(), &wired.name, wired.bus));
+    let apparatus = feeder.apparatus.iter().map(|wired| (wired.table.into(), &wired.name, wired.bus));
     buses
         .chain(inverters)
+        .chain(apparatus)
         .map(|(table, id, bus)| (DeviceName { table, id: id.clone() }, &*feeder.buses[bus].controller))
 }
 
@@ -137,7 +139,8 @@ fn crossings(feeders: &[Wiring], later_grids: &[&Grid], devices: &BTreeMap<Devic
         for (name, _) in equipment(wiring) {
             let modelled = models.iter().filter_map(|model| match &*name.table {
                 "bus" => model.buses.get(&name.id),
-                _ => model.inverters.get(&name.id).map(|(feeder, _)| feeder),
+                "inverter" => model.inverters.get(&name.id).map(|(feeder, _)| feeder),
+                _ => None,
             });
             for feeder in modelled.chain([&wiring.name]) {
                 crossings.entry(feeder.clone()).or_default().insert(devices[&name].area.clone());
@@ -200,14 +203,14 @@ impl Found {
         // Each is tried now, so that none fails in mid-run. The first comes last, and stays.
         let playbacks: Vec<&Grid> =
             scenario.later_readings().chain([scenario.readings.as_ref().unwrap_or(&none)]).collect();
-        let mut inputs = Input::all(self.declared, &playbacks);
+        let mut inputs = Input::all(self.declared, &playbacks, scenario.readings_only);
         for files in playbacks {
             inputs.iter_mut().try_for_each(|input| input.play(files))?;
         }
 
         // A program that plays back all its inputs may run on a grid that is not electrical at all.
         let feeders = match survey(grids) {
-            Err(_) if !inputs.iter().any(Input::needs_physics) => Vec::new(),
+            Err(_) if !inputs.iter().any(|input| input.needs_physics(&scenario.grid)) => Vec::new(),
             surveyed => surveyed?,
         };
         for (name, controller) in feeders.iter().flat_map(equipment) {

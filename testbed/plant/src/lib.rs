@@ -5,12 +5,14 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod apparatus;
 mod devices;
 mod episodes;
 mod feeder;
 mod flow;
 mod inputs;
 mod inventory;
+mod inverter;
 mod links;
 mod news;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it unpacks and starts another program")]
@@ -18,6 +20,7 @@ pub mod opendss;
 mod plant;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it is the driver, with the sockets and clock")]
 pub mod process;
+mod tally;
 mod unserved;
 mod wiring;
 mod writes;

@@ -1,11 +1,17 @@
 //! Reads the physical grid from its sheets, and refuses one that is not radial.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use num_complex::Complex64;
 use poletop_language::{Diagnostic, Grid, Number, Sheet};
 use rustc_hash::FxHashMap;
+
+use crate::apparatus::{self, Apparatus};
+
+/// By name, each bus's feeder and its place there.
+pub type Places = FxHashMap<Arc<str>, (usize, usize)>;
 
 /// One feeder, as built.
 pub struct Wiring {
@@ -15,6 +21,7 @@ pub struct Wiring {
     /// The root first, and each other bus after its parent.
     pub buses: Vec<WiredBus>,
     pub inverters: Vec<WiredInverter>,
+    pub apparatus: Vec<Apparatus>,
 }
 
 pub struct WiredBus {
@@ -53,7 +60,7 @@ pub fn survey(grids: &[&Grid]) -> Result<Vec<Wiring>, Diagnostic> {
         wirings.push(trace(root.names(1, &feeders, "feeder")?, root, &buses, &branches)?);
     }
 
-    let mut places: FxHashMap<Arc<str>, (usize, usize)> = FxHashMap::default();
+    let mut places = Places::default();
     for (feeder, wiring) in wirings.iter().enumerate() {
         places.extend(wiring.buses.iter().enumerate().map(|(index, bus)| (bus.name.clone(), (feeder, index))));
     }
@@ -68,6 +75,7 @@ pub fn survey(grids: &[&Grid]) -> Result<Vec<Wiring>, Diagnostic> {
         }
         wirings[feeder].inverters.push(WiredInverter { name: inverter.text(0).into(), bus, rated_kw });
     }
+    apparatus::install(grids, &places, &mut wirings)?;
     Ok(wirings)
 }
 
@@ -92,7 +100,14 @@ fn trace(feeder: &Row, root: &Row, buses: &Rows, branches: &FxHashMap<&str, Vec<
         let (name, controller) = (bus.text(0).into(), bus.text(2).into());
         wired.push(WiredBus { name, controller, parent, line_ohm, load_kva: bus.complex(3)? });
     }
-    Ok(Wiring { name: feeder.text(0).into(), base_kv, source_pu, buses: wired, inverters: Vec::new() })
+    Ok(Wiring {
+        name: feeder.text(0).into(),
+        base_kv,
+        source_pu,
+        buses: wired,
+        inverters: Vec::new(),
+        apparatus: Vec::new(),
+    })
 }
 
 /// By their first column.
@@ -136,6 +151,14 @@ impl<'a> Row<'a> {
         self.text(column).trim().parse().map_err(|problem| self.refuse(column, problem))
     }
 
+    /// The number in any column of the sheet, or `otherwise` if the sheet has no such column.
+    pub fn within(&self, name: &str, range: RangeInclusive<f64>, otherwise: f64) -> Result<f64, Diagnostic> {
+        let Some(column) = self.sheet.column(name) else { return Ok(otherwise) };
+        let cell = Row { columns: [column].into(), ..*self };
+        let outside = || cell.refuse(0, format!("this must be from {} to {}", range.start(), range.end()));
+        Some(cell.number(0)?.to_f64()).filter(|number| range.contains(number)).ok_or_else(outside)
+    }
+
     /// From this column and the next.
     fn complex(&self, column: usize) -> Result<Complex64, Diagnostic> {
         Ok(Complex64::new(self.number(column)?.to_f64(), self.number(column + 1)?.to_f64()))
@@ -145,7 +168,7 @@ impl<'a> Row<'a> {
         table.get(self.text(column)).ok_or_else(|| self.refuse(column, format!("there is no such {kind}")))
     }
 
-    fn refuse(&self, column: usize, why: impl Into<String>) -> Diagnostic {
+    pub fn refuse(&self, column: usize, why: impl Into<String>) -> Diagnostic {
         let span = self.sheet.cell_span(self.index, self.columns[column]);
         Diagnostic::error(format!("the plant cannot use `{}` here", self.text(column))).at(
             self.sheet.source(),

@@ -6,6 +6,7 @@
 mod disk;
 mod merge;
 mod plant;
+mod quality;
 mod record;
 mod replay;
 mod report;
@@ -15,6 +16,7 @@ mod traces;
 
 pub use merge::Share;
 pub use plant::{ByDevice, Episode, InputRecord, Lag, Outcome, PlantRecord, Source, Totals, Write};
+pub use quality::{Customer, Moment, Peak, Quality};
 pub use record::{Answer, Fault, FaultKind, HistoryEntry, Operation, Record, Run, Saved, Usage};
 pub use replay::Replay;
 pub use report::{Apart, Change, Costs, Memory, Promises, Reaction, Reactions, Report, Slowest, Spread};

@@ -8,7 +8,7 @@ use poletop_language::Number;
 use poletop_plan::{ControllerId, Revision};
 use serde::{Deserialize, Serialize};
 
-use crate::{Series, Time};
+use crate::{Quality, Series, Time};
 
 /// By device id.
 pub type ByDevice<T> = BTreeMap<Arc<str>, T>;
@@ -113,6 +113,8 @@ pub struct Totals {
     pub over_limit_bus_s: f64,
     pub energy_kwh: f64,
     pub lag: Lag,
+    #[serde(default)]
+    pub quality: Quality,
 }
 
 /// How late the plant was with its readings, or the relay with its packets: a count for each tenth of a millisecond.
@@ -169,10 +171,12 @@ impl PlantRecord {
 }
 
 impl Totals {
-    fn merge(&mut self, other: Totals) {
+    /// Takes in those of other feeders.
+    pub fn merge(&mut self, other: Totals) {
         self.failsafe_inverter_s += other.failsafe_inverter_s;
         self.over_limit_bus_s += other.over_limit_bus_s;
         self.energy_kwh += other.energy_kwh;
         self.lag.merge(other.lag);
+        self.quality.merge(other.quality);
     }
 }

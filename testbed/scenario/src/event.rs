@@ -48,6 +48,11 @@ pub enum PlantEvent {
         inverters: Vec<String>,
         lasting: Option<Duration>,
     },
+    /// These switches are worked from outside, as by a relay or a crew.
+    Switch {
+        switches: Vec<String>,
+        closed: bool,
+    },
     /// In place of the readings played back until now.
     Readings(Grid),
 }

@@ -22,6 +22,8 @@ pub struct Scenario {
     pub sun: f64,
     /// Played back in place of the physics, for the inputs that have a sheet here.
     pub readings: Option<Grid>,
+    /// Whether an input, state or clock with no sheet in the readings is missing, as in the reference run.
+    pub readings_only: bool,
     /// An OpenDSS model to be the physics, in place of the built-in plant. On real processes only.
     pub opendss: Option<PathBuf>,
     pub links: Conditions,
@@ -50,13 +52,36 @@ pub struct Devices {
     pub loss: f64,
     /// The time constant with which an inverter's output follows sun and limit.
     pub response_s: f64,
+    /// How long an inverter waits before it begins to act on a setpoint.
+    pub delay_s: f64,
+    /// An inverter's limit on apparent power, for each kW of its rating. Vars come first. `None` is no such limit.
+    pub kva_per_kw: Option<f64>,
+    pub curves: Curves,
     pub link: DeviceLink,
 }
 
 impl Default for Devices {
     fn default() -> Self {
-        Devices { noise_pu: 0.0, noise_kw: 0.0, loss: 0.0, response_s: 0.3, link: DeviceLink::PerSite }
+        Devices {
+            noise_pu: 0.0,
+            noise_kw: 0.0,
+            loss: 0.0,
+            response_s: 0.3,
+            delay_s: 0.0,
+            kva_per_kw: None,
+            curves: Curves::None,
+            link: DeviceLink::PerSite,
+        }
     }
+}
+
+/// What an inverter does by itself about the voltage at its terminals.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Curves {
+    None,
+    /// Volt-var and volt-watt, with the default settings of IEEE 1547-2018.
+    Ieee1547,
 }
 
 /// How many devices share a connection.
@@ -76,6 +101,7 @@ impl Scenario {
             seed: 0,
             sun: 0.0,
             readings: None,
+            readings_only: false,
             opendss: None,
             links: Conditions::default(),
             devices: Devices::default(),

@@ -14,6 +14,7 @@ fn load(text: &str) -> Result<Scenario, String> {
     fs::write(path("grid/controller.csv"), "id,substation,kind\nsub1,a,substation\npole1,a,pole\n").unwrap();
     fs::write(path("grid/feeder.csv"), "id\nf1\n").unwrap();
     fs::write(path("grid/bus.csv"), "id\nb1\n").unwrap();
+    fs::write(path("sky.csv"), "at_s,w_m2\n0,-3\n2,500\n5,1100\n").unwrap();
     fs::write(path("p.rules"), "// nothing").unwrap();
     fs::write(path("s.toml"), text).unwrap();
     Scenario::load(&path("s.toml")).map_err(|refusal| refusal.to_string())
@@ -44,6 +45,19 @@ fn every_event_is_read_and_put_in_order() {
     assert_eq!((scenario.devices.link, scenario.devices.response_s), (DeviceLink::PerDevice, 0.3));
     let Happening::Operator(last) = &scenario.events[14].happening else { panic!("not in order of time") };
     assert_eq!(last.to_string(), "ceiling feeder=f1 pu=1.04");
+}
+
+#[test]
+fn measurements_become_a_ramp_from_each_row_to_the_next() {
+    let event = format!("{START}[[event]]\nat = 1\ndo = \"sun\"\nfrom = \"sky.csv\"\n");
+    let scenario = load(&format!("{event}column = \"w_m2\"\nscale = 0.001")).unwrap();
+    let ramps = scenario.plant_events().map(|(at, event)| match event {
+        PlantEvent::Ramp { quantity: Quantity::Sun, to, over, .. } => (at.as_secs(), over.as_secs(), *to),
+        other => panic!("{other:?}"),
+    });
+    assert_eq!(Vec::from_iter(ramps), [(1, 0, 0.0), (1, 2, 0.5), (3, 3, 1.0)]);
+    assert!(load(&event).unwrap_err().contains("need a column `sun`"));
+    assert!(load(&format!("{event}column = \"w_m2\"")).unwrap_err().contains("sky.csv:2:"));
 }
 
 #[test]

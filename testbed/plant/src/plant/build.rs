@@ -58,7 +58,8 @@ impl Plant {
     }
 
     /// For a plant that runs without end: it keeps no readings, and only the last write of each output.
-    pub fn without_record(self) -> Plant {
+    pub fn without_record(mut self) -> Plant {
+        self.inputs.iter_mut().for_each(crate::inputs::Input::offer_everything);
         Plant { keeps_record: false, times_reactions: false, ..self }
     }
 
@@ -97,15 +98,13 @@ impl Plant {
     /// Returns the bodies of its devices.
     fn add_feeder(&mut self, scenario: &Scenario, inventory: &Inventory, wiring: &Wiring) -> Vec<(DeviceName, Body)> {
         let index = self.feeders.len();
-        let feeder = Feeder::new(wiring, scenario.sun, scenario.devices.response_s);
-        let inverter_areas = inventory.areas_of(wiring).skip(wiring.buses.len());
+        let feeder = Feeder::new(wiring, scenario);
+        let inverter_areas = inventory.areas_of(wiring).skip(wiring.buses.len()).take(wiring.inverters.len());
         self.episodes.add_feeder(wiring, inverter_areas.filter_map(|name| area_named(&self.areas, name)));
         self.feeders.push(feeder);
         self.step_phases[random_for(scenario.seed, "physics", &wiring.name).random_range(0..STEP_PHASES)].push(index);
 
-        let buses = (0..wiring.buses.len()).map(|bus| Body::Bus(index, bus));
-        let inverters = (0..wiring.inverters.len()).map(|inverter| Body::Inverter(index, inverter));
-        equipment(wiring).map(|(name, _)| name).zip(buses.chain(inverters)).collect()
+        equipment(wiring).map(|(name, _)| name).zip(Body::all_of(index, wiring)).collect()
     }
 
     fn add_devices(&mut self, seed: u64, inventory: &Inventory, bodies: &BTreeMap<DeviceName, Body>) {

@@ -52,6 +52,12 @@ impl Plant {
                     }
                 }
             }
+            PlantEvent::Switch { switches, closed } => {
+                for index in self.devices_named("switch", switches) {
+                    let position = poletop_language::Number::from_f64((*closed).into());
+                    self.devices[index].body.obey(start, "close", position, &mut self.feeders);
+                }
+            }
             // A scenario's files were tried when the plant was built. Any other that is bad plays nothing.
             PlantEvent::Readings(files) => self.inputs.iter_mut().for_each(|input| drop(input.play(files))),
         }

@@ -43,8 +43,7 @@ impl Plant {
         record.episodes = self.episodes.finish();
         record.episodes.sort_by(|a, b| (a.start, &a.feeder).cmp(&(b.start, &b.feeder)));
         record.totals.failsafe_inverter_s = self.failsafe.total.as_secs_f64();
-        record.totals.over_limit_bus_s = self.feeders.iter().map(|feeder| feeder.totals.over_limit_bus_s).sum();
-        record.totals.energy_kwh = self.feeders.iter().map(|feeder| feeder.totals.energy_kwh).sum();
+        self.feeders.iter().for_each(|feeder| record.totals.merge(feeder.totals()));
         record
     }
 
@@ -76,6 +75,7 @@ impl Plant {
         if write.source == Source::Rule && std::mem::take(&mut device.writes.awaits_control) {
             self.controlled += 1;
         }
+        device.body.obey(write.at, &actuation.output, write.value, &mut self.feeders);
         let Body::Inverter(feeder, inverter) = device.body else { return };
 
         // An output that a new program has dropped lapses for good, and that is no failure.
@@ -85,12 +85,6 @@ impl Plant {
         device.writes.set_failsafe(&actuation.output, in_failsafe);
         self.failsafe.inverters += usize::from(device.writes.in_failsafe());
 
-        let body = &mut self.feeders[feeder].inverters[inverter];
-        match &*actuation.output {
-            "limit" => body.limit_kw = write.value,
-            "reactive" => body.reactive_kvar = write.value,
-            _ => {}
-        }
         if &*actuation.output == "limit" && write.source == Source::Rule {
             self.episodes.note_computed_limit(write.at, (feeder, inverter), write.value, &self.feeders);
         }

@@ -112,6 +112,7 @@ fn describe(at: Duration, event: &PlantEvent) -> Result<Value> {
         PlantEvent::Mute { buses, inverters, lasting } => {
             json!({ "do": "mute", "buses": buses, "inverters": inverters, "for_s": seconds(lasting) })
         }
+        PlantEvent::Switch { .. } => bail!("the OpenDSS plant does not work switches"),
         PlantEvent::Readings(_) => bail!(NO_PLAYBACK),
     };
     json["at_s"] = at.as_secs_f64().into();

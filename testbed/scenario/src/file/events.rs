@@ -7,17 +7,19 @@ use poletop_language::{Grid, NamedRow};
 
 use super::Files;
 use super::fields::Fields;
+use super::measurements::Measurements;
 use crate::{Disk, Event, Fault, Happening, PlantEvent, Quantity, Request, Who, cells};
 
 type Read = fn(&mut Reader, &mut Fields) -> Option<Happening>;
 
-const EVENTS: [(&str, Read); 16] = [
-    ("sun", |reader, fields| reader.ramp(fields, Quantity::Sun, 0.0..=1.0)),
-    ("load", |reader, fields| reader.ramp(fields, Quantity::Load, 0.0..=100.0)),
-    ("source", |reader, fields| reader.ramp(fields, Quantity::Source, 0.1..=2.0)),
+const EVENTS: [(&str, Read); 17] = [
+    ("sun", |reader, fields| reader.ramp(fields, "sun", Quantity::Sun, 0.0..=1.0)),
+    ("load", |reader, fields| reader.ramp(fields, "load", Quantity::Load, 0.0..=100.0)),
+    ("source", |reader, fields| reader.ramp(fields, "source", Quantity::Source, 0.1..=2.0)),
     ("oscillate", |reader, fields| reader.oscillate(fields)),
     ("freeze", |_, fields| Some(Happening::Plant(PlantEvent::Freeze { lasting: fields.seconds("for") }))),
     ("mute", |reader, fields| reader.mute(fields)),
+    ("switch", |reader, fields| reader.switch(fields)),
     ("readings", |reader, fields| reader.readings(fields)),
     ("kill", |reader, fields| reader.fault(fields, kill)),
     ("pause", |reader, fields| reader.fault(fields, |_| Some(Fault::Pause))),
@@ -31,11 +33,11 @@ const EVENTS: [(&str, Read); 16] = [
 ];
 
 pub fn read(sections: Vec<Fields>, files: &Files, grid: Option<&Grid>) -> Vec<Event> {
-    let mut reader = Reader { files, ids: BTreeMap::new() };
+    let mut reader = Reader { files, ids: BTreeMap::new(), measured: Vec::new() };
     if let Some(grid) = grid {
-        reader.learn(grid, &["controller", "feeder", "bus", "inverter"]);
+        reader.learn(grid, &["controller", "feeder", "bus", "inverter", "switch"]);
     }
-    let mut events: Vec<Event> = sections.into_iter().filter_map(|fields| reader.event(fields)).collect();
+    let mut events: Vec<Event> = sections.into_iter().flat_map(|fields| reader.events(fields)).collect();
     events.sort_by_key(|event| event.at);
     events
 }
@@ -44,6 +46,8 @@ struct Reader<'a> {
     files: &'a Files<'a>,
     /// By table, sorted: those of the first grid, and the devices of each grid deployed further up the file.
     ids: BTreeMap<&'static str, Vec<String>>,
+    /// The ramps that the section being read takes from a file of measurements, timed from its own `at`.
+    measured: Vec<Event>,
 }
 
 impl Reader<'_> {
@@ -60,17 +64,33 @@ impl Reader<'_> {
         fields.ids(key, table, self.ids.get(table).map(Vec::as_slice))
     }
 
-    fn event(&mut self, mut fields: Fields) -> Option<Event> {
+    fn events(&mut self, mut fields: Fields) -> Vec<Event> {
         fields.require(&["at", "do"]);
-        let at = fields.seconds("at");
-        let happening = fields.choice("do", &EVENTS)?(self, &mut fields);
+        let at = fields.seconds("at").unwrap_or_default();
+        let Some(read) = fields.choice("do", &EVENTS) else { return Vec::new() };
+        let single = read(self, &mut fields).map(|happening| Event { at, happening });
         fields.finish();
-        Some(Event { at: at?, happening: happening? })
+        self.measured.drain(..).map(|ramp| Event { at: at + ramp.at, ..ramp }).chain(single).collect()
     }
 
-    fn ramp(&self, fields: &mut Fields, quantity: Quantity, range: RangeInclusive<f64>) -> Option<Happening> {
-        fields.require(&["to"]);
+    fn ramp(
+        &mut self,
+        fields: &mut Fields,
+        verb: &str,
+        quantity: Quantity,
+        range: RangeInclusive<f64>,
+    ) -> Option<Happening> {
         let feeders = self.ids(fields, "feeders", "feeder");
+        if fields.has("from") {
+            let (column, scale) = (fields.text("column").unwrap_or(verb), fields.number("scale", 0.0..=1e6));
+            let (sheet, known) = (self.files.sheet(fields, "from")?, self.ids.get("feeder").map(Vec::as_slice));
+            match (Measurements { quantity, column, range, scale, feeders, known }).ramps(&sheet) {
+                Ok(ramps) => self.measured = ramps,
+                Err(mistake) => self.files.mistakes.found.borrow_mut().push(mistake),
+            }
+            return None;
+        }
+        fields.require(&["to"]);
         let over = fields.seconds("over").unwrap_or_default();
         Some(Happening::Plant(PlantEvent::Ramp { quantity, feeders, to: fields.number("to", range)?, over }))
     }
@@ -109,6 +129,12 @@ impl Reader<'_> {
         Some(Happening::Plant(PlantEvent::Mute { buses, inverters, lasting: fields.seconds("for") }))
     }
 
+    fn switch(&self, fields: &mut Fields) -> Option<Happening> {
+        fields.require(&["switches", "closed"]);
+        let (switches, closed) = (self.ids(fields, "switches", "switch"), fields.flag("closed"));
+        Some(Happening::Plant(PlantEvent::Switch { switches: switches?, closed: closed? }))
+    }
+
     fn readings(&self, fields: &mut Fields) -> Option<Happening> {
         fields.require(&["from"]);
         Some(Happening::Plant(PlantEvent::Readings(self.files.sheets(fields, "from")?)))
@@ -131,7 +157,7 @@ impl Reader<'_> {
         fields.require(&["program"]);
         let grid = self.files.sheets(fields, "grid");
         if let Some(grid) = &grid {
-            self.learn(grid, &["feeder", "bus", "inverter"]);
+            self.learn(grid, &["feeder", "bus", "inverter", "switch"]);
         }
         Some(Happening::Operator(Request::Deploy { program: self.files.program(fields)?, grid }))
     }

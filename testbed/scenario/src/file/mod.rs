@@ -2,6 +2,7 @@
 
 mod events;
 mod fields;
+mod measurements;
 mod save;
 
 use std::cell::RefCell;
@@ -9,10 +10,10 @@ use std::path::Path;
 use std::sync::Arc;
 
 use fields::{Fields, Mistakes};
-use poletop_language::{Diagnostic, Diagnostics, Grid, Source};
+use poletop_language::{Diagnostic, Diagnostics, Grid, Sheet, Source};
 use toml::de::DeTable;
 
-use crate::{Conditions, ConditionsChange, DeviceLink, Devices, ProgramText, Roster, Scenario};
+use crate::{Conditions, ConditionsChange, Curves, DeviceLink, Devices, ProgramText, Roster, Scenario};
 
 impl Scenario {
     pub fn load(path: &Path) -> Result<Scenario, Diagnostics> {
@@ -57,6 +58,14 @@ impl Files<'_> {
         })
     }
 
+    /// One CSV file.
+    fn sheet(&self, fields: &mut Fields, key: &'static str) -> Option<Arc<Sheet>> {
+        let name = |path: &Path| path.file_stem().unwrap_or_default().to_string_lossy().into_owned();
+        let file = self.read(fields, key, |path| Ok((name(path), std::fs::read_to_string(path)?)))?;
+        let parsed = Grid::parse([file]).map_err(|refusal| self.mistakes.found.borrow_mut().extend(refusal.0));
+        parsed.ok()?.sheets.into_values().next()
+    }
+
     fn sheets(&self, fields: &mut Fields, key: &'static str) -> Option<Grid> {
         let loaded = self.read(fields, key, |path| path.read_dir().map(|_| Grid::load(path)))?;
         loaded.map_err(|refusal| self.mistakes.found.borrow_mut().extend(refusal.0)).ok()
@@ -75,6 +84,11 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
     let seed = fields.whole("seed").unwrap_or(0);
     let sun = fields.share("sun").unwrap_or(0.0);
     let readings = files.sheets(&mut fields, "readings");
+    let readings_only = fields.flag("readings_only").unwrap_or(false);
+    if readings_only && !fields.has("readings") {
+        let help = "add `readings = \"DIR\"`, the folder to play back".to_owned();
+        fields.complain("readings_only", "with no readings, every input would be missing".to_owned(), help);
+    }
     let opendss = section(&mut fields, "plant", |plant| files.read(plant, "opendss", Path::canonicalize));
     let trace = fields.flag("trace").unwrap_or(true);
     let links = Conditions::default().changed(&section(&mut fields, "links", links));
@@ -89,6 +103,7 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
         seed,
         sun,
         readings,
+        readings_only,
         opendss,
         links,
         devices,
@@ -125,6 +140,11 @@ fn devices(fields: &mut Fields) -> Devices {
         noise_kw: fields.number("noise_kw", 0.0..=1000.0).unwrap_or(default.noise_kw),
         loss: fields.share("loss").unwrap_or(default.loss),
         response_s: fields.number("response_s", 0.0..=3600.0).unwrap_or(default.response_s),
+        delay_s: fields.number("delay_s", 0.0..=3600.0).unwrap_or(default.delay_s),
+        kva_per_kw: fields.number("kva_per_kw", 0.1..=10.0),
+        curves: fields
+            .choice("curves", &[("none", Curves::None), ("ieee1547", Curves::Ieee1547)])
+            .unwrap_or(default.curves),
         link: fields.choice("link", &kinds_of_link).unwrap_or(default.link),
     }
 }

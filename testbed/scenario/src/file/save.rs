@@ -8,7 +8,7 @@ use poletop_language::{Grid, NamedRow};
 use toml::{Table, Value};
 
 use crate::{
-    Conditions, ConditionsChange, DeviceLink, Disk, Event, Fault, Happening, PlantEvent, ProgramText, Quantity,
+    Conditions, ConditionsChange, Curves, DeviceLink, Disk, Event, Fault, Happening, PlantEvent, ProgramText, Quantity,
     Request, Scenario, Who,
 };
 
@@ -22,6 +22,9 @@ impl Scenario {
             .with("noise_kw", self.devices.noise_kw)
             .with("loss", self.devices.loss)
             .with("response_s", self.devices.response_s)
+            .with("delay_s", self.devices.delay_s)
+            .maybe("kva_per_kw", self.devices.kva_per_kw)
+            .maybe("curves", (self.devices.curves == Curves::Ieee1547).then_some("ieee1547"))
             .with("link", if self.devices.link == DeviceLink::PerSite { "per-site" } else { "per-device" });
         let event = |(number, event)| Files { folder, prefix: format!("event-{number}/") }.event(event);
         let events: Vec<_> = self.events.iter().enumerate().map(event).collect::<io::Result<_>>()?;
@@ -33,6 +36,7 @@ impl Scenario {
             .with("seed", i64::try_from(self.seed).map_err(io::Error::other)?)
             .with("sun", self.sun)
             .with("trace", self.trace)
+            .maybe("readings_only", self.readings_only.then_some(true))
             .maybe("readings", self.readings.as_ref().map(|readings| files.sheets("readings", readings)).transpose()?)
             .maybe(
                 "plant",
@@ -132,6 +136,9 @@ impl Files<'_> {
             PlantEvent::Freeze { lasting } => Fields::doing("freeze").lasting(lasting),
             PlantEvent::Mute { buses, inverters, lasting } => {
                 Fields::doing("mute").with("buses", buses).with("inverters", inverters).lasting(lasting)
+            }
+            PlantEvent::Switch { switches, closed } => {
+                Fields::doing("switch").with("switches", switches).with("closed", closed)
             }
             PlantEvent::Readings(files) => Fields::doing("readings").with("from", self.sheets("readings", &files)?),
         })
