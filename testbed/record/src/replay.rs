@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use poletop_language::{Grid, NamedRow, Program};
+use poletop_language::{Grid, Program};
 use poletop_plan::Revision;
 use poletop_scenario::Request;
 
@@ -14,23 +14,20 @@ pub struct Replay {
     /// As it was deployed.
     model: Grid,
     /// Every put and delete, since they outlast a deploy.
-    facts: Vec<Fact>,
+    facts: Vec<Request>,
     in_force: Option<(Program, Saved)>,
 }
 
-struct Fact {
-    relation: String,
-    row: NamedRow,
-    is_put: bool,
-}
-
-impl Fact {
-    /// One that does not fit this program or grid waits for one that it does.
-    fn change(&self, program: &Program, grid: &mut Grid) {
-        let change = if self.is_put { Grid::put } else { Grid::delete };
-        if let Ok(changed) = change(grid, program, &self.relation, &self.row) {
-            *grid = changed;
-        }
+/// Carries out a put or a delete. One that does not fit this program or grid waits for one that it does.
+fn change(fact: &Request, program: &Program, grid: &mut Grid) {
+    let changed = match fact {
+        Request::Put { relation, row } => grid.put(program, relation, row),
+        Request::PutFile { relation, file } => grid.put_all(program, relation, file),
+        Request::Delete { relation, row } => grid.delete(program, relation, row),
+        Request::Deploy { .. } => return,
+    };
+    if let Ok(changed) = changed {
+        *grid = changed;
     }
 }
 
@@ -42,19 +39,18 @@ impl Replay {
                 self.model = grid.unwrap_or_else(|| self.model.clone());
                 self.in_force = poletop_language::check(&program.name, &program.text).ok().map(|checked| {
                     let mut grid = self.model.clone();
-                    self.facts.iter().for_each(|fact| fact.change(&checked, &mut grid));
+                    self.facts.iter().for_each(|fact| change(fact, &checked, &mut grid));
                     (checked, Saved { program, grid })
                 });
             }
-            Request::Put { relation, row } => self.add(Fact { relation, row, is_put: true }),
-            Request::Delete { relation, row } => self.add(Fact { relation, row, is_put: false }),
+            fact => self.add(fact),
         }
         self.in_force.as_ref().map(|(_, saved)| saved)
     }
 
-    fn add(&mut self, fact: Fact) {
+    fn add(&mut self, fact: Request) {
         if let Some((program, saved)) = &mut self.in_force {
-            fact.change(program, &mut saved.grid);
+            change(&fact, program, &mut saved.grid);
         }
         self.facts.push(fact);
     }

@@ -179,6 +179,9 @@ fn change(request: Request) -> Change {
             Change::deploy(Some(ProgramText { name: program.name, text: program.text }), grid.as_ref())
         }
         Request::Put { relation, row } => Change::Put { relation, row, for_s: None },
+        Request::PutFile { relation, file } => {
+            Change::PutFile { name: format!("{relation}.csv"), relation, text: file.text().to_owned(), for_s: None }
+        }
         Request::Delete { relation, row } => Change::Delete { relation, row },
     }
 }

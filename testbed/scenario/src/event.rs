@@ -1,9 +1,10 @@
 //! The events of a scenario, as they were written.
 
 use std::fmt;
+use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_language::{Grid, NamedRow};
+use poletop_language::{Grid, NamedRow, Sheet};
 
 use crate::{ConditionsChange, ProgramText};
 
@@ -115,9 +116,23 @@ impl Disk {
 /// What an operator asks of the keepers. It may well be refused.
 #[derive(Clone, Debug)]
 pub enum Request {
-    Deploy { program: ProgramText, grid: Option<Grid> },
-    Put { relation: String, row: NamedRow },
-    Delete { relation: String, row: NamedRow },
+    Deploy {
+        program: ProgramText,
+        grid: Option<Grid>,
+    },
+    Put {
+        relation: String,
+        row: NamedRow,
+    },
+    /// Every row of a CSV file, as one change.
+    PutFile {
+        relation: String,
+        file: Arc<Sheet>,
+    },
+    Delete {
+        relation: String,
+        row: NamedRow,
+    },
 }
 
 impl Request {
@@ -125,7 +140,7 @@ impl Request {
     pub fn verb(&self) -> &'static str {
         match self {
             Request::Deploy { .. } => "deploy",
-            Request::Put { .. } => "put",
+            Request::Put { .. } | Request::PutFile { .. } => "put",
             Request::Delete { .. } => "delete",
         }
     }
@@ -136,6 +151,7 @@ impl fmt::Display for Request {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Request::Deploy { program, .. } => f.write_str(&program.name),
+            Request::PutFile { relation, file } => write!(f, "{relation}, {} rows", file.row_count()),
             Request::Put { relation, row } | Request::Delete { relation, row } => {
                 f.write_str(relation)?;
                 row.iter().try_for_each(|(column, value)| write!(f, " {column}={value}"))

@@ -32,6 +32,16 @@ pub enum Change {
         /// After this many seconds the row ends by itself, and any lasting row that it covered is back.
         for_s: Option<u32>,
     },
+    /// Puts every row of a CSV file as one revision, or none of them.
+    PutFile {
+        relation: String,
+        /// The file name that diagnostics and the history show.
+        name: String,
+        /// A header that names the fact's columns, and then the rows.
+        text: String,
+        /// After this many seconds all the rows end together.
+        for_s: Option<u32>,
+    },
     Delete {
         relation: String,
         #[schema(value_type = BTreeMap<String, String>)]
@@ -91,6 +101,9 @@ impl Change {
                 grid: grid.as_ref().map(|files| files.iter().map(|(name, text)| (name.clone(), hash(text))).collect()),
             },
             Change::Shadow { program } => Change::Shadow { program: digest(program) },
+            Change::PutFile { relation, name, text, for_s } => {
+                Change::PutFile { relation: relation.clone(), name: name.clone(), text: hash(text), for_s: *for_s }
+            }
             other => other.clone(),
         };
         serde_json::to_string(&(id, change)).expect("a change always encodes")
@@ -105,6 +118,8 @@ impl fmt::Display for Change {
             Change::Deploy { program: Some(program), .. } => write!(f, "deploy {} and a grid model", program.name),
             Change::Put { relation, row, for_s: None } => write!(f, "put {}", spell(relation, row)),
             Change::Put { relation, row, for_s: Some(s) } => write!(f, "put {} for {s} s", spell(relation, row)),
+            Change::PutFile { relation, name, for_s: None, .. } => write!(f, "put {relation} from {name}"),
+            Change::PutFile { relation, name, for_s: Some(s), .. } => write!(f, "put {relation} from {name} for {s} s"),
             Change::Delete { relation, row } => write!(f, "delete {}", spell(relation, row)),
             Change::Rollback { to: None } => write!(f, "roll back the last deploy"),
             Change::Rollback { to: Some(revision) } => write!(f, "roll back to revision {revision}"),

@@ -58,7 +58,9 @@ pub struct Programs {
 /// Those who operate work within the program. Changing it, or the cluster, is for those who administer.
 pub fn access_needed(change: &Change) -> Access {
     match change {
-        Change::Put { .. } | Change::Delete { .. } | Change::Shadow { .. } | Change::Drop => Access::Operate,
+        Change::Put { .. } | Change::PutFile { .. } | Change::Delete { .. } | Change::Shadow { .. } | Change::Drop => {
+            Access::Operate
+        }
         Change::Deploy { .. }
         | Change::Rollback { .. }
         | Change::Promote

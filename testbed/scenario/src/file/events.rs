@@ -28,7 +28,7 @@ const EVENTS: [(&str, Read); 17] = [
     ("fill", |reader, fields| reader.fault(fields, |_| Some(Fault::FullDisk))),
     ("clock", |reader, fields| reader.fault(fields, clock)),
     ("deploy", |reader, fields| reader.deploy(fields)),
-    ("put", |_, fields| fact(fields).map(|(relation, row)| Happening::Operator(Request::Put { relation, row }))),
+    ("put", |reader, fields| reader.put(fields).map(Happening::Operator)),
     ("delete", |_, fields| fact(fields).map(|(relation, row)| Happening::Operator(Request::Delete { relation, row }))),
 ];
 
@@ -151,6 +151,15 @@ impl Reader<'_> {
         };
         let lasting = fields.seconds("for");
         Some(Happening::Fault { who: who.unwrap_or(Who::All), fault: fault?, lasting })
+    }
+
+    fn put(&self, fields: &mut Fields) -> Option<Request> {
+        if !fields.has("from") {
+            return fact(fields).map(|(relation, row)| Request::Put { relation, row });
+        }
+        fields.require(&["relation"]);
+        let (relation, file) = (fields.text("relation"), self.files.sheet(fields, "from"));
+        Some(Request::PutFile { relation: relation?.to_owned(), file: file? })
     }
 
     fn deploy(&mut self, fields: &mut Fields) -> Option<Happening> {

@@ -112,6 +112,10 @@ impl Files<'_> {
                 .with("program", self.program(program)?)
                 .maybe("grid", grid.as_ref().map(|grid| self.sheets("grid", grid)).transpose()?),
             Happening::Operator(Request::Put { relation, row }) => Fields::doing("put").fact(relation, row),
+            Happening::Operator(Request::PutFile { relation, file }) => {
+                let folder = self.sheets("put", &Grid { sheets: [("rows".to_owned(), file.clone())].into() })?;
+                Fields::doing("put").with("relation", &**relation).with("from", format!("{folder}/rows.csv"))
+            }
             Happening::Operator(Request::Delete { relation, row }) => Fields::doing("delete").fact(relation, row),
         };
         Ok(fields.with("at", at.as_secs_f64()).0)

@@ -111,7 +111,7 @@ commands! {
         Drop(drop::DropShadow),
         /// Go back to an earlier program and grid model. Facts stay as they are
         Rollback(rollback::Rollback),
-        /// Save a row of a fact, for good or for a while
+        /// Save a row of a fact, or a file of rows, for good or for a while
         Put(put::Put),
         /// Remove a row of a fact
         Delete(delete::Delete),

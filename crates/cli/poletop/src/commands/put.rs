@@ -1,7 +1,10 @@
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
+use poletop_language::Source;
 use poletop_operator::Change;
+use poletop_operator::api::MAX_BODY_BYTES;
 
 use crate::cluster::span;
 use crate::saving::{FactRow, Saving};
@@ -10,6 +13,9 @@ use crate::saving::{FactRow, Saving};
 pub struct Put {
     #[command(flatten)]
     row: FactRow,
+    /// Save every row of this CSV file as one change, or none. Its header names the fact's columns
+    #[arg(long, value_name = "FILE", conflicts_with = "cells")]
+    from: Option<PathBuf>,
     /// End the row by itself after this long, as in 2h. Any lasting row with its key is then back
     #[arg(long = "for", value_name = "TIME", value_parser = span)]
     lifetime: Option<Duration>,
@@ -21,6 +27,9 @@ impl Put {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let (relation, row) = self.row.into_parts()?;
         let for_s = self.lifetime.map(|lifetime| u32::try_from(lifetime.as_secs())).transpose()?;
-        self.saving.save(Change::Put { relation, row, for_s })
+        let Some(path) = self.from else { return self.saving.save(Change::Put { relation, row, for_s }) };
+        let Source { name, text } = Source::read(&path, MAX_BODY_BYTES)?;
+        let name = path.file_name().map_or(name, |name| name.to_string_lossy().into_owned());
+        self.saving.save(Change::PutFile { relation, name, text, for_s })
     }
 }

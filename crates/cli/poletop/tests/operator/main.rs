@@ -15,6 +15,9 @@ fn an_operators_day() {
     cluster.assert_fails("deploy broken.rules", 1, "broken.rules:2");
     cluster.assert_fails("deploy --grid nowhere", 1, "nowhere");
     cluster.assert_fails("put cap pump=p2 kw=1", 1, "p2");
+    cluster.write("caps.txt", "pump,kw\np1,4\np2,4\n");
+    cluster.assert_fails("put cap --from caps.txt", 1, "caps.txt:3");
+    cluster.assert_fails("put cap pump=p1 --from caps.txt", 2, "cannot be used with");
     cluster.assert_fails("put cap p1 1", 2, "name the column");
 
     assert_eq!(cluster.json("put cap pump=p1 kw=5"), json!({"outcome": "saved", "revision": 2, "warnings": ""}));

@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use rustc_hash::FxHashMap;
+
 use super::{Grid, NamedRow, Sheet, cells};
 use crate::diagnostic::words::{closest, listed, with_article};
-use crate::{Column, Diagnostic, Diagnostics, Kind, Program, Relation, Type};
+use crate::{Column, Diagnostic, Diagnostics, Kind, Number, Program, Relation, RelationId, Type};
 
 impl Grid {
     /// This grid with a row of a fact added, or replaced if its key is there.
@@ -20,6 +22,49 @@ impl Grid {
             *cell = row.get(*name).map_or(*cell, String::as_str);
         }
         self.with(fact, records)
+    }
+
+    /// This grid with every row of a file put, in one pass. The file is checked as [`Grid::rows_to_put`] checks it.
+    pub fn put_all(&self, program: &Program, fact: &str, file: &Sheet) -> Result<Grid, Diagnostics> {
+        let rows = self.rows_to_put(program, fact, file)?;
+        let fact = find_fact(program, fact)?;
+        let mut records = Records::of(fact, self)?;
+        let places = fact.columns.iter().filter_map(|it| records.header.iter().position(|name| *name == it.name));
+        let places: Vec<usize> = places.collect();
+        let old_keys = records.rows.iter().map(|cells| key(fact, places.iter().map(|&at| cells[at])));
+        let old_rows: FxHashMap<_, usize> = old_keys.zip(0..).collect();
+        for row in &rows {
+            let cells = fact.columns.iter().map(|column| row[&column.name].as_str());
+            let index = old_rows.get(&key(fact, cells.clone())).copied().unwrap_or_else(|| {
+                records.rows.push(vec![""; records.header.len()]);
+                records.rows.len() - 1
+            });
+            places.iter().zip(cells).for_each(|(&at, cell)| records.rows[index][at] = cell);
+        }
+        self.with(fact, records)
+    }
+
+    /// The rows of a file that an operator wants to put. It is read as the fact's own file in a grid would be: other
+    /// columns are ignored, no two rows may share a key, and each error names its line.
+    pub fn rows_to_put(&self, program: &Program, fact: &str, file: &Sheet) -> Result<Vec<NamedRow>, Diagnostics> {
+        let fact = find_fact(program, fact)?;
+        let mut errors = Diagnostics::default();
+        let Some(columns) = cells::columns(fact, file, &mut errors) else { return Err(errors) };
+        if file.row_count() == 0 {
+            let error = Diagnostic::error(format!("{} has no rows to put", file.source().name));
+            return Err(error.at(file.source(), file.header_span(), "nothing follows this header").into());
+        }
+        let ids_of = |table: RelationId| {
+            let is_named = fact.columns.iter().any(|column| column.ty == Type::Id(table));
+            is_named.then(|| self.ids(program, Type::Id(table)).map(Arc::from).zip(0..).collect())
+        };
+        let ids: Vec<_> = (0..program.relations.len()).map(ids_of).collect();
+        let id = program.relation_named(&fact.name).expect("the fact was found by its name");
+        cells::rows(program, id, file, &columns, &ids, &mut errors);
+        let named = |row| {
+            fact.columns.iter().zip(&columns).map(|(it, &at)| (it.name.clone(), file.cell(row, at).into())).collect()
+        };
+        errors.or_accept((0..file.row_count()).map(named).collect())
     }
 
     /// This grid without the row of a fact that has this key. If there is none nothing changes, so a retry is safe.
@@ -81,6 +126,14 @@ impl Grid {
         let column = sheet.and_then(|sheet| Some((sheet, sheet.column("id")?)));
         column.into_iter().flat_map(|(sheet, column)| (0..sheet.row_count()).map(move |row| sheet.cell(row, column)))
     }
+}
+
+/// The key of a row whose cells are in the fact's order. Numbers are the same however they are written.
+fn key<'a>(fact: &Relation, row: impl Iterator<Item = &'a str>) -> Vec<Result<Number, &'a str>> {
+    let part = |(column, cell): (&Column, &'a str)| {
+        if column.ty == Type::Number { cells::number(cell).map_err(|_| cell) } else { Err(cell) }
+    };
+    fact.columns[..fact.key_len].iter().zip(row).map(part).collect()
 }
 
 fn find_fact<'p>(program: &'p Program, name: &str) -> Result<&'p Relation, Diagnostics> {

@@ -26,9 +26,13 @@ impl Keeper {
         if mortal.peek().is_none() || ledger.loss.is_some() || self.desk.lifetimes.stuck_at == Some(ledger.revision) {
             return false;
         }
-        let over = mortal.filter(|(ends, _)| *ends <= self.clock.time);
-        let (revisions, rows): (Vec<_>, Vec<_>) =
-            over.map(|(_, fact)| (fact.revision, spell(&fact.relation, &fact.key))).unzip();
+        let over: Vec<_> = mortal.filter(|(ends, _)| *ends <= self.clock.time).map(|(_, fact)| fact).collect();
+        // The rows of one file have one revision, and lie together.
+        let puts = over.chunk_by(|a, b| a.revision == b.revision).map(|rows| match rows {
+            [row] => (row.revision, spell(&row.relation, &row.key)),
+            _ => (rows[0].revision, format!("{} rows of {}", rows.len(), rows[0].relation)),
+        });
+        let (revisions, rows): (Vec<_>, Vec<_>) = puts.unzip();
         if revisions.is_empty() {
             let is_marked = self.is_within(self.desk.proposals.latest_at, MARK_EVERY);
             return !is_marked && self.propose_for(Vec::new(), Step::Mark, None);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_language::{Diagnostic, Diagnostics, Grid, NamedRow};
+use poletop_language::{Diagnostic, Diagnostics, Grid, NamedRow, Program, Sheet};
 use poletop_plan::{Contact, Revision};
 
 use crate::Change;
@@ -30,6 +30,9 @@ impl Judge<'_> {
                 Ok(Edit::Deploy { program, model: grid.map(GridModel::new).filter(is_new).map(Arc::new) })
             }
             Change::Put { relation, row, for_s } => self.put(relation, row, for_s),
+            Change::PutFile { relation, name, text, for_s } => {
+                self.put_file(&relation, &Sheet::parse(name, text)?, for_s)
+            }
             Change::Delete { relation, row } => self.delete(relation, &row),
             Change::Rollback { to } => self.roll_back(to.map(Revision)),
             Change::Shadow { program } => Ok(Edit::Shadow(Some(Arc::new(program)))),
@@ -48,12 +51,21 @@ impl Judge<'_> {
     fn put(&self, relation: String, row: NamedRow, for_s: Option<u32>) -> Result<Edit, Diagnostics> {
         let (program, model) = self.content.open()?;
         model.put(&program, &relation, &row)?;
-        let key = declared_facts(&program)
-            .find(|fact| fact.name == relation)
-            .map(|fact| key_of(fact, &row))
-            .unwrap_or_default();
+        Ok(Edit::Fact(self.fact(&program, &relation, row, for_s)))
+    }
+
+    fn put_file(&self, relation: &str, file: &Sheet, for_s: Option<u32>) -> Result<Edit, Diagnostics> {
+        let (program, model) = self.content.open()?;
+        let rows = model.rows_to_put(&program, relation, file)?;
+        Ok(Edit::Facts(rows.into_iter().map(|row| self.fact(&program, relation, row, for_s)).collect()))
+    }
+
+    /// A row that has been checked, as it will be saved.
+    fn fact(&self, program: &Program, relation: &str, row: NamedRow, for_s: Option<u32>) -> Arc<Fact> {
+        let declared = declared_facts(program).find(|fact| fact.name == relation);
+        let key = declared.map(|fact| key_of(fact, &row)).unwrap_or_default();
         let ends = for_s.map(|seconds| self.time.saturating_add(Duration::from_secs(seconds.into())));
-        Ok(Edit::Fact(Arc::new(Fact { revision: self.revision, relation, key, row: Some(row), ends })))
+        Arc::new(Fact { revision: self.revision, relation: relation.to_owned(), key, row: Some(row), ends })
     }
 
     fn delete(&self, relation: String, row: &NamedRow) -> Result<Edit, Diagnostics> {

@@ -72,6 +72,8 @@ pub enum Edit {
     Keepers(Vec<Contact>),
     Revoke(String),
     RevokeOperator(String),
+    /// The rows of one file. No two have the same key.
+    Facts(Vec<Arc<Fact>>),
 }
 
 /// The few scopes and slices that one revision touches, out of thousands.
@@ -108,17 +110,24 @@ impl Content {
                 }
             }
             Edit::Shadow(program) => self.shadow = program.map(|program| (revision, program)),
-            Edit::Fact(new) => {
-                // A row with a lifetime only covers a lasting one, which is back when it ends.
-                self.facts.retain(|old| !old.is(&new.relation, &new.key) || (new.ends.is_some() && old.ends.is_none()));
-                self.facts.push(new);
-            }
+            Edit::Fact(new) => self.put(vec![new]),
+            Edit::Facts(new) => self.put(new),
             Edit::Forget { relation, key } => self.facts.retain(|fact| !fact.is(&relation, &key)),
             Edit::End(ended) => self.facts.retain(|fact| !ended.contains(&fact.revision)),
             Edit::Keepers(keepers) => self.keepers = keepers,
             Edit::Revoke(controller) => self.revoked.push(controller),
             Edit::RevokeOperator(operator) => self.revoked_operators.push(operator),
         }
+    }
+
+    /// A row with a lifetime only covers a lasting one, which is back when it ends. Any other replaces the old.
+    fn put(&mut self, new: Vec<Arc<Fact>>) {
+        let ends: BTreeMap<_, _> = new.iter().map(|fact| ((&fact.relation, &fact.key), fact.ends)).collect();
+        let stays = |old: &Fact| {
+            ends.get(&(&old.relation, &old.key)).is_none_or(|new_end| new_end.is_some() && old.ends.is_none())
+        };
+        self.facts.retain(|old| stays(old));
+        self.facts.extend(new);
     }
 
     fn deploy(&mut self, revision: Revision, program: Arc<ProgramText>, model: ModelHash) {

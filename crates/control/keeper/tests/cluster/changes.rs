@@ -45,6 +45,40 @@ fn a_bad_change_is_refused_with_the_compilers_words_and_changes_nothing() {
     assert_eq!((cluster.read().revision, cluster.plans.len()), (Revision(1), 1));
 }
 
+fn put_file(relation: &str, text: &str, for_s: Option<u32>) -> Change {
+    Change::PutFile { relation: relation.into(), name: "rows.csv".into(), text: text.into(), for_s }
+}
+
+#[test]
+fn the_rows_of_a_file_are_saved_as_one_revision_or_not_at_all() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(deploy("inverse.rules", &format!("{CURTAIL} inverse(F, 1 / Pu) if ceiling(F, Pu).")));
+    cluster.assert_refuses(put_file("ceiling", "feeder,pu\nf1,1.03\nf99,1.03\n", None), "rows.csv:3");
+    cluster.assert_refuses(put_file("ceiling", "feeder,pu\nf1,1.03\nf1,1.02\n", None), "two rows");
+    cluster.assert_refuses(put_file("ceiling", "feeder,pu\nf1,1.03\nf3,0\n", None), "inverse.rules");
+    cluster.assert_refuses(put_file("ceiling", "feeder\nf1\n", None), "needs a column called `pu`");
+    cluster.assert_refuses(put_file("ceiling", "feeder,pu\n", None), "no rows");
+    assert!(!cluster.has(LOW));
+
+    cluster.save(put("ceiling feeder=f1 pu=1.01"));
+    assert_eq!(cluster.save(put_file("ceiling", "note,pu,feeder\nstorm,1.03,f1\n,1.02,f3\n", None)), 4);
+    cluster.crash(0..3);
+    cluster.start(0..3);
+    assert!(cluster.has(LOW) && cluster.has("ceiling feeder=f3 pu=1.02") && cluster.has("ceiling feeder=f2 pu=1.04"));
+    assert_eq!(cluster.read().history().last().unwrap().what, "put ceiling from rows.csv");
+}
+
+#[test]
+fn the_rows_of_a_file_end_together_and_uncover_lasting_ones() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(put(LOW));
+    cluster.save(put_file("ceiling", "feeder,pu\nf1,1.01\nf3,1.02\n", Some(20)));
+    assert!(!cluster.has(LOW) && cluster.has("ceiling feeder=f3 pu=1.02"));
+    cluster.run_for(seconds(25));
+    assert!(cluster.has(LOW) && !cluster.has("ceiling feeder=f3 pu=1.02"));
+    assert_eq!(cluster.read().history().last().unwrap().what, "end of 2 rows of ceiling");
+}
+
 #[test]
 fn a_put_after_which_the_program_would_be_refused_is_refused() {
     let mut cluster = Cluster::of(3);
