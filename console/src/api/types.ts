@@ -21,11 +21,13 @@ export type Status = {
 };
 
 export type Change =
-  | { do: "deploy" | "shadow"; program: ProgramText }
+  | { do: "deploy"; program: ProgramText; insist?: boolean }
+  | { do: "shadow"; program: ProgramText }
   | { do: "put"; relation: string; row: NamedRow; for_s: number | null }
   | { do: "delete"; relation: string; row: NamedRow }
   | { do: "rollback"; to: number }
-  | { do: "promote" | "drop" };
+  | { do: "promote"; insist?: boolean }
+  | { do: "drop" };
 
 export type Outcome =
   | { outcome: "saved"; revision: number; warnings: string }

@@ -19,7 +19,8 @@ export function ChangeButton({ change, what, disabled, primary, children }: Prop
   const { operator, save } = useCluster();
   const [isAsking, setAsking] = useState(false);
   const needed = ROLE_NEEDED[change.do];
-  const send = () => save(change, what);
+  const mayInsist = change.do === "deploy" || change.do === "promote";
+  const send = (insist = false) => save(mayInsist && insist ? { ...change, insist } : change, what);
   return (
     <>
       <button
@@ -31,12 +32,23 @@ export function ChangeButton({ change, what, disabled, primary, children }: Prop
       >
         {children}
       </button>
-      {isAsking && <Confirmation what={what} who={operator.name} confirm={send} close={() => setAsking(false)} />}
+      {isAsking && (
+        <Confirmation
+          what={what}
+          who={operator.name}
+          mayInsist={mayInsist}
+          confirm={send}
+          close={() => setAsking(false)}
+        />
+      )}
     </>
   );
 }
 
-function Confirmation(props: { what: string; who: string; confirm: () => void; close: () => void }) {
+type Asking = { what: string; who: string; mayInsist: boolean; confirm: (insist: boolean) => void; close: () => void };
+
+function Confirmation(props: Asking) {
+  const [insist, setInsist] = useState(false);
   const dialog = useRef<HTMLDialogElement>(null);
   useEffect(() => dialog.current?.showModal(), []);
   return (
@@ -46,9 +58,17 @@ function Confirmation(props: { what: string; who: string; confirm: () => void; c
       <p class="quiet">
         It takes effect as soon as it is saved, and is kept in the history, signed by <b>{props.who}</b>.
       </p>
+      {props.mayInsist && (
+        <p>
+          <label>
+            <input type="checkbox" checked={insist} onChange={(it) => setInsist(it.currentTarget.checked)} /> Insist,
+            even if the boards cannot keep the promises with this plan
+          </label>
+        </p>
+      )}
       <form method="dialog" class="actions">
         <button>Cancel</button>
-        <button class="primary" onClick={props.confirm}>
+        <button class="primary" onClick={() => props.confirm(insist)}>
           Sign and save
         </button>
       </form>

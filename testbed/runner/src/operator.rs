@@ -176,7 +176,8 @@ impl Desk {
 fn change(request: Request) -> Change {
     match request {
         Request::Deploy { program, grid } => {
-            Change::deploy(Some(ProgramText { name: program.name, text: program.text }), grid.as_ref())
+            // A scenario may mean to show what an overloaded board does.
+            Change::deploy(Some(ProgramText { name: program.name, text: program.text }), grid.as_ref()).insisting(true)
         }
         Request::Put { relation, row } => Change::Put { relation, row, for_s: None },
         Request::PutFile { relation, file } => {

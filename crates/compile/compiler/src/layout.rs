@@ -4,23 +4,21 @@ use std::collections::BTreeMap;
 
 use poletop_language::{RelationId, RuleId};
 
+use crate::cost::boards::Board;
+use crate::cost::effort::Effort;
+use crate::cost::sizes::Sizes;
 use crate::ground::Ground;
 use crate::localize::{Local, Task};
-use crate::place::{Crossing, Pass, Way};
-use crate::roster::{Roster, Site};
+use crate::place::{Pass, Way};
+use crate::roster::Roster;
 use crate::scope::Scope;
 use crate::tree::Tree;
-
-/// A number from 1 to 134 takes four bytes as millionths, and most readings are of that size.
-const BYTES_PER_VALUE: usize = 4;
 
 #[derive(Debug)]
 pub struct Layout {
     pub roster: Roster,
     /// By site.
-    pub hosts: Vec<Vec<Site>>,
-    /// By area.
-    pub depots: Vec<Vec<Site>>,
+    pub boards: Vec<Board>,
     pub scopes: Vec<ScopeLayout>,
 }
 
@@ -38,6 +36,7 @@ pub struct NodeLayout {
     pub work: BTreeMap<Work, usize>,
     /// What crosses the edge to the parent, either way.
     pub sends: BTreeMap<(RelationId, Way), Send>,
+    pub effort: Effort,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -53,8 +52,9 @@ pub struct Send {
     /// The first rule for whose sake it is sent.
     pub rule: RuleId,
     pub cells: usize,
-    /// If each cell has one row.
-    pub value_bytes: usize,
+    /// At most.
+    pub rows: f64,
+    pub value_bytes: f64,
     /// A bit for each measured column that no cell carries.
     pub unread: u64,
 }
@@ -63,17 +63,20 @@ impl Send {
     pub fn add(&mut self, other: Send) {
         self.rule = self.rule.min(other.rule);
         self.cells += other.cells;
+        self.rows += other.rows;
         self.value_bytes += other.value_bytes;
         self.unread &= other.unread;
     }
 }
 
 impl ScopeLayout {
-    pub fn new(ground: &Ground, scope: &Scope, tree: Tree, locals: &[Local]) -> ScopeLayout {
+    pub fn new(ground: &Ground, scope: &Scope, sizes: &Sizes, tree: Tree, locals: &[Local]) -> ScopeLayout {
         let mut split = vec![false; scope.cells.len()];
         locals.iter().flat_map(|local| &local.up).for_each(|task| split[task.cell] |= !task.whole);
-        let node = |local: &Local| {
-            let mut node = NodeLayout::default();
+        let node = |(local, children): (&Local, Vec<usize>)| {
+            let children: Vec<&Local> = children.into_iter().map(|child| &locals[child]).collect();
+            let effort = Effort::of(ground, scope, sizes, local, &children);
+            let mut node = NodeLayout { effort, ..NodeLayout::default() };
             for (pass, tasks) in [(Pass::Up, &local.up), (Pass::Down, &local.down)] {
                 for Task { cell, derivations, .. } in tasks {
                     for rule in derivations.iter().map(|&at| scope.derivations.items[at as usize].template as RuleId) {
@@ -83,15 +86,15 @@ impl ScopeLayout {
             }
             for crossing in local.to_parent.iter().chain(&local.from_parent) {
                 let family = ground.family(scope.cells[crossing.cell].id);
-                let value_bytes = value_bytes(crossing);
-                let send = Send { rule: crossing.rule as RuleId, cells: 1, value_bytes, unread: crossing.unread };
+                let (rows, value_bytes) = (crossing.rows, crossing.value_bytes());
+                let send = Send { rule: crossing.rule as RuleId, cells: 1, rows, value_bytes, unread: crossing.unread };
                 node.sends.entry((family.relation, crossing.way)).and_modify(|sum| sum.add(send)).or_insert(send);
             }
             node
         };
         let last = scope.last_wanted();
         let name = format!("{}({})", ground.relation(last).name, ground.show_key(last).join(", "));
-        ScopeLayout { name, tree, nodes: locals.iter().map(node).collect() }
+        ScopeLayout { name, nodes: locals.iter().zip(tree.children()).map(node).collect(), tree }
     }
 }
 
@@ -103,12 +106,6 @@ impl NodeLayout {
     /// The rows of the frame to the parent, or from it.
     pub fn frame_bytes(&self, pass: Pass) -> usize {
         let statuses = self.sends(pass).map(|send| send.cells).sum::<usize>().div_ceil(4);
-        statuses + self.sends(pass).map(|send| send.value_bytes).sum::<usize>()
+        statuses.saturating_add(self.sends(pass).map(|send| send.value_bytes).sum::<f64>() as usize)
     }
-}
-
-/// The further words of a total's share are small.
-fn value_bytes(crossing: &Crossing) -> usize {
-    let further = crossing.width - crossing.values - crossing.unread.count_ones();
-    crossing.values as usize * BYTES_PER_VALUE + further as usize
 }

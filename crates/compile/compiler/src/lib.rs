@@ -6,6 +6,7 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod cost;
 pub mod explain;
 mod ground;
 mod layout;
@@ -30,6 +31,8 @@ use poletop_language::{Diagnostics, Grid, Model, Program};
 use poletop_plan::{Revision, Slice};
 use rayon::prelude::*;
 
+use cost::boards::Board;
+use cost::sizes::Sizes;
 use ground::Ground;
 use layout::{Layout, ScopeLayout};
 use lower::Lowering;
@@ -40,7 +43,7 @@ use slices::{Custody, ScopePlan};
 use tree::{Forest, Tree};
 
 /// The most children that a node has, and that a controller should have over all its scopes. At 5 frames a second
-/// each, this leaves room for heartbeats and resends within a board's budget of 400.
+/// each, this leaves room for resends within a board's budget of 400.
 pub const FAN_IN: usize = 64;
 
 /// For the hash of each scope's plan and each slice, the revision since which it has been as it is.
@@ -64,6 +67,9 @@ pub struct Plan {
     pub lineage: Lineage,
     /// About the grid and the plan. Those about the program alone are in [`Program::warnings`].
     pub warnings: Diagnostics,
+    /// Why the boards that the grid declares cannot keep the promises with this plan, as errors. Usually there are
+    /// none. Each is among the warnings too, for an operator who insists.
+    pub unfit: Diagnostics,
     layout: Layout,
 }
 
@@ -80,7 +86,7 @@ pub fn compile_with_fan_in(
     fan_in: usize,
 ) -> Result<Plan, Diagnostics> {
     let model = Model::bind(program, grid)?;
-    let roster = Roster::read(grid);
+    let (roster, boards) = (Roster::read(grid), Board::read_all(grid)?);
     let mut skeleton = Skeleton::evaluate(program, &model)?;
     let failsafes = skeleton::failsafes(&mut skeleton)?;
     let mut ground = Ground::new(skeleton)?;
@@ -94,14 +100,15 @@ pub fn compile_with_fan_in(
 
     let lowering = Lowering::new(&ground, &roster, &failsafes);
     let plan = |(scope, tree)| {
-        let locals = localize::localize(&ground, &scope, &tree);
+        let sizes = Sizes::of(&ground, &scope);
+        let locals = localize::localize(&ground, &scope, &sizes, &tree);
         let plan = ScopePlan::new(lowering.parts(&scope, &tree, &locals), &tree, &roster, options);
-        (plan, ScopeLayout::new(&ground, &scope, tree, &locals))
+        (plan, ScopeLayout::new(&ground, &scope, &sizes, tree, &locals))
     };
     let (plans, scopes): (Vec<ScopePlan>, Vec<ScopeLayout>) = scopes.into_par_iter().zip(trees).map(plan).unzip();
     let custody = Custody::new(&roster, options);
     let (slices, lineage) = custody.slices(&scopes, &plans);
-    let layout = Layout { hosts: custody.hosts, depots: custody.depots, roster, scopes };
-    warnings.0.extend(warnings::costs(program, &layout));
-    Ok(Plan { slices, lineage, warnings, layout })
+    let layout = Layout { roster, boards, scopes };
+    let unfit = warnings::costs(program, &layout, &mut warnings);
+    Ok(Plan { slices, lineage, warnings, unfit, layout })
 }

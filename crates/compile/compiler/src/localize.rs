@@ -1,5 +1,6 @@
 //! Hands each node of a scope's tree its own work and its own sends.
 
+use crate::cost::sizes::Sizes;
 use crate::ground::Ground;
 use crate::place::{Crossing, Pass, Placer, Way};
 use crate::scope::Scope;
@@ -26,8 +27,8 @@ pub struct Task {
     pub derivations: smallvec::SmallVec<[u32; 4]>,
 }
 
-pub fn localize(ground: &Ground, scope: &Scope, tree: &Tree) -> Vec<Local> {
-    let placer = Placer::new(ground, scope, tree);
+pub fn localize(ground: &Ground, scope: &Scope, sizes: &Sizes, tree: &Tree) -> Vec<Local> {
+    let placer = Placer::new(ground, scope, sizes, tree);
     let placement = placer.best();
     let mut locals = vec![Local::default(); tree.sites.len()];
     let mut crossings = Vec::new();

@@ -3,20 +3,41 @@
 //! Going up, a derivation runs at the lowest node that sees all the readings behind it, and shares of its head are
 //! merged on the way. Going down, it runs at the lowest node above all that read its head. What is read going up must
 //! be computed going up; where that gathers rows at one node, it is the fallback that is always right.
+//!
+//! A third choice is to *gather*: to compute a cell on the way down, but at a node that also sees all its readings. Then
+//! only the result travels down, which pays when many cells each read many readings.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use poletop_plan::Derivation;
 use rustc_hash::FxHashMap;
 
+use crate::cost::constants::{
+    BUDGET_BYTES_PER_S, DEFAULT_CORES, FRAMES_PER_S, OPERATION_CPU_S, STEP_OPERATIONS, VALUE_BYTES, VALUE_OPERATIONS,
+};
+use crate::cost::sizes::{Sizes, merge_operations};
 use crate::ground::Ground;
 use crate::lists::Lists;
 use crate::scope::Scope;
 use crate::tree::{Node, Tree};
 
-/// What it is worth, in values for each edge, to compute a view going up, where a change in its rows is noticed at once.
-const PROMPTNESS: u64 = 4;
+/// What it is worth, in bytes for each edge, to compute a view going up, where a change in its rows is noticed at once.
+/// It is worth as much to leave a stratum beside the sites that need it, and not gather it.
+const PROMPTNESS_BYTES: f64 = 10.0;
+/// The weight of all nodes' costs together, beside that of the busiest. It decides what does not touch the busiest.
+const WEIGHT_OF_ALL: f64 = 0.01;
+
+/// Where one stratum is computed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Choice {
+    Up,
+    Down,
+    Gather,
+}
+
+/// By stage.
+type Choices = BTreeMap<usize, Choice>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Pass {
@@ -58,11 +79,32 @@ pub struct Crossing {
     pub unread: u64,
     /// The first rule for whose sake it crosses.
     pub rule: u32,
+    /// At most.
+    pub rows: f64,
+}
+
+impl Crossing {
+    /// The further words of a total's share are small.
+    pub fn value_bytes(&self) -> f64 {
+        let further = self.width - self.values - self.unread.count_ones();
+        self.rows * (f64::from(self.values) * VALUE_BYTES + f64::from(further))
+    }
+
+    /// To encode it, or to decode it.
+    pub fn operations(&self) -> f64 {
+        VALUE_OPERATIONS * (1.0 + self.rows * f64::from(self.width))
+    }
+}
+
+/// What one round asks of a node, as a share of a board's budget for bytes plus a share of its budget for CPU.
+fn burden(bytes: f64, operations: f64) -> f64 {
+    FRAMES_PER_S * (bytes / BUDGET_BYTES_PER_S + operations * OPERATION_CPU_S / DEFAULT_CORES)
 }
 
 pub struct Placer<'a> {
     ground: &'a Ground<'a>,
     scope: &'a Scope,
+    sizes: &'a Sizes,
     tree: &'a Tree,
     components: Vec<Range<usize>>,
     /// By cell: the node of its home.
@@ -74,7 +116,7 @@ pub struct Placer<'a> {
 }
 
 impl<'a> Placer<'a> {
-    pub fn new(ground: &'a Ground, scope: &'a Scope, tree: &'a Tree) -> Self {
+    pub fn new(ground: &'a Ground, scope: &'a Scope, sizes: &'a Sizes, tree: &'a Tree) -> Self {
         let nodes: FxHashMap<_, Node> = tree.sites.iter().zip(0..).collect();
         let reads = scope.derivations.items.iter().zip(0..).flat_map(|(derivation, at): (&Derivation, u32)| {
             let reads = &ground.residuals[derivation.template as usize].reads;
@@ -91,6 +133,7 @@ impl<'a> Placer<'a> {
         let mut placer = Placer {
             ground,
             scope,
+            sizes,
             tree,
             components: scope.components(),
             homes: scope.cells.iter().map(|cell| cell.home.map(|site| nodes[&site])).collect(),
@@ -102,39 +145,64 @@ impl<'a> Placer<'a> {
     }
 
     /// Starts with rows flowing the natural way: a stratum goes up if most of its cells have all their readings beneath
-    /// the node that needs them. Then each stratum in turn changes pass if that costs less. Outputs start down,
-    /// where a node need not compute them to answer a child.
+    /// the node that needs them. Outputs start down, where a node need not compute them to answer a child. Then each
+    /// stratum in turn takes the choice that costs least, until none changes.
     pub fn best(&self) -> Placement {
         let stage = |cells: &Range<usize>| self.ground.family(self.scope.cells[cells.start].id).stage;
         let derived = self.components.partition_point(|cells| self.scope.derivations[cells.start].is_empty());
         let stages = self.components[derived..].chunk_by(|a, b| stage(a) == stage(b));
         let is_view = |cells: &Range<usize>| !self.ground.relation(self.scope.cells[cells.start].id).kind.is_output();
+        let choose = |choice: &dyn Fn(&[Range<usize>]) -> Choice| -> Choices {
+            stages.clone().map(|all| (stage(&all[0]), choice(all))).collect()
+        };
 
-        let all_down = self.arrange(&BTreeSet::new());
+        let all_down = self.arrange(&choose(&|_| Choice::Down));
         let flows_up = |cells: &&Range<usize>| {
             let needed_at = all_down.cells[cells.start].0;
             is_view(cells) && self.tree.lowest_common(self.lowest.cells[cells.start].0, needed_at) == needed_at
         };
-        let natural = stages.clone().filter(|all| 2 * all.iter().filter(flows_up).count() > all.len());
-        let mut raised: BTreeSet<usize> = natural.map(|all| stage(&all[0])).collect();
-        let mut best = self.arrange(&raised);
+        let natural =
+            choose(&|all| if 2 * all.iter().filter(flows_up).count() > all.len() { Choice::Up } else { Choice::Down });
         if self.tree.sites.len() == 1 {
-            return best;
+            return self.arrange(&natural);
         }
-        let mut least = self.cost(&best);
-        let promptness = PROMPTNESS * (self.tree.sites.len() as u64 - 1);
-        for first in stages.rev().map(|all| &all[0]) {
-            let other = &raised ^ &BTreeSet::from([stage(first)]);
-            let placement = self.arrange(&other);
-            let cost = self.cost(&placement);
-            let allowance = if is_view(first) { promptness } else { 0 };
-            let better =
-                if other.contains(&stage(first)) { cost < least + allowance } else { cost + allowance <= least };
-            if better {
-                (raised, best, least) = (other, placement, cost);
+
+        let edges = self.tree.children().iter().map(Vec::len).max().unwrap_or(0);
+        let promptness = burden(PROMPTNESS_BYTES * edges as f64, 0.0);
+        let score = |choices: &Choices| {
+            let penalty = |all: &[Range<usize>]| match choices[&stage(&all[0])] {
+                Choice::Up => 0,
+                choice => u32::from(is_view(&all[0])) + u32::from(choice == Choice::Gather),
+            };
+            self.cost(&self.arrange(choices)) + promptness * f64::from(stages.clone().map(penalty).sum::<u32>())
+        };
+        let improve = |mut least: f64, mut choices: Choices| {
+            loop {
+                let before = least;
+                for stage in stages.clone().rev().map(|all| stage(&all[0])) {
+                    let present = choices[&stage];
+                    for choice in [Choice::Down, Choice::Up, Choice::Gather].into_iter().filter(|&it| it != present) {
+                        let mut other = choices.clone();
+                        other.insert(stage, choice);
+                        let cost = score(&other);
+                        if cost < least {
+                            (least, choices) = (cost, other);
+                        }
+                    }
+                }
+                if least >= before {
+                    return (least, choices);
+                }
             }
+        };
+        let (least, mut choices) = improve(score(&natural), natural);
+        // If two strata read the same readings, gathering either alone saves nothing. So gathering all is tried too.
+        let gathered = choose(&|all| if is_view(&all[0]) { Choice::Gather } else { Choice::Down });
+        let cost = score(&gathered);
+        if cost < least + promptness * 2.0 * gathered.len() as f64 {
+            choices = Some(improve(cost, gathered)).filter(|it| it.0 < least).map_or(choices, |it| it.1);
         }
-        best
+        self.arrange(&choices)
     }
 
     fn common(&self, nodes: impl Iterator<Item = Node>) -> Option<Node> {
@@ -157,7 +225,7 @@ impl<'a> Placer<'a> {
     }
 
     /// Readers are placed before what they read.
-    fn arrange(&self, raised_stages: &BTreeSet<usize>) -> Placement {
+    fn arrange(&self, choices: &Choices) -> Placement {
         let scope = self.scope;
         let mut placement =
             Placement { cells: self.lowest.cells.clone(), derivations: self.lowest.derivations.clone() };
@@ -166,13 +234,16 @@ impl<'a> Placer<'a> {
             let own = scope.derivations.span(cells.clone());
             let readers = &self.readers.items[self.readers.span(cells.clone())];
             let readers = readers.iter().map(|&(reader, _)| reader as usize).filter(|reader| !own.contains(reader));
-            let raised = raised_stages.contains(&self.ground.family(scope.cells[cells.start].id).stage);
-            if own.is_empty() || raised || readers.clone().any(|reader| passes[reader] == Pass::Up) {
+            let choice = choices.get(&self.ground.family(scope.cells[cells.start].id).stage).copied();
+            if own.is_empty() || choice == Some(Choice::Up) || readers.clone().any(|reader| passes[reader] == Pass::Up)
+            {
                 passes[own].fill(Pass::Up);
                 continue;
             }
             let homes = self.homes[cells.clone()].iter().flatten().copied();
-            let node = self.common(readers.map(|reader| placement.derivations[reader]).chain(homes));
+            let above_readings = (choice == Some(Choice::Gather)).then(|| self.lowest.cells[cells.start].0);
+            let node =
+                self.common(readers.map(|reader| placement.derivations[reader]).chain(homes).chain(above_readings));
             let node = node.expect("a cell is in a scope because something needs it");
             placement.cells[cells.clone()].fill((node, Pass::Down));
             placement.derivations[own].fill(node);
@@ -180,17 +251,33 @@ impl<'a> Placer<'a> {
         placement
     }
 
-    /// The cells and values in all the frames of one round.
-    fn cost(&self, placement: &Placement) -> u64 {
-        let mut cost = 0;
-        self.route(placement, |crossing| cost += u64::from(1 + crossing.values));
-        cost
+    /// The burden of the busiest node, and a little of the others'.
+    fn cost(&self, placement: &Placement) -> f64 {
+        let mut burdens = vec![0.0; self.tree.sites.len()];
+        for (&node, size) in placement.derivations.iter().zip(&self.sizes.derivations) {
+            burdens[node] += burden(0.0, size.operations);
+        }
+        for &(node, _) in &placement.cells[self.scope.constants.len()..] {
+            burdens[node] += burden(0.0, STEP_OPERATIONS);
+        }
+        self.route(placement, |crossing| {
+            let parent = self.tree.parents[crossing.node];
+            // Each cell has two bits of status.
+            let each_end = burden(0.25 + crossing.value_bytes(), crossing.operations());
+            burdens[crossing.node] += each_end;
+            burdens[parent] += each_end;
+            if crossing.way == Way::Share {
+                burdens[parent] += burden(0.0, crossing.rows * merge_operations(self.sizes.rows[crossing.cell]));
+            }
+        });
+        burdens.iter().copied().fold(0.0, f64::max) + WEIGHT_OF_ALL * burdens.iter().sum::<f64>()
     }
 
     /// Every crossing, in the order of the cells. A cell crosses an edge once, however many read it beyond.
     pub fn route(&self, placement: &Placement, mut visit: impl FnMut(Crossing)) {
         let (scope, tree) = (self.scope, self.tree);
         let mut read_beyond: Vec<[Option<u64>; 3]> = vec![[None; 3]; tree.sites.len()];
+        let mut rows_beneath = vec![0.0; tree.sites.len()];
         let mut crossed = Vec::new();
         for cell in scope.constants.len()..scope.cells.len() {
             let mut cross = |from: Node, top: Node, way: Way, columns: u64, derivation: usize| {
@@ -198,6 +285,9 @@ impl<'a> Placer<'a> {
                     let read = &mut read_beyond[node][way as usize];
                     crossed.extend(read.is_none().then_some((node, way, derivation)));
                     *read = Some(read.unwrap_or(0) | columns);
+                    if way == Way::Share {
+                        rows_beneath[node] += self.sizes.derivations[derivation].rows;
+                    }
                 }
             };
             let whole = placement.cells[cell].0;
@@ -219,7 +309,9 @@ impl<'a> Placer<'a> {
                 let unread = columns & !read_beyond[node][way as usize].take().unwrap_or(0);
                 let rule = scope.derivations.items[derivation].template;
                 let values = folds.len() as u32 - unread.count_ones();
-                visit(Crossing { cell, node, way, width: width as u32, values, unread, rule });
+                let beneath = if way == Way::Share { std::mem::take(&mut rows_beneath[node]) } else { f64::INFINITY };
+                let rows = self.sizes.rows[cell].min(beneath);
+                visit(Crossing { cell, node, way, width: width as u32, values, unread, rule, rows });
             }
         }
     }

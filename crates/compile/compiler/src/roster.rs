@@ -17,6 +17,7 @@ pub struct Controller {
     pub is_substation: bool,
     /// Of a pole: the head of the first feeder that it has a bus on.
     pub head: Option<Site>,
+    pub buses: usize,
 }
 
 #[derive(Debug, Default)]
@@ -44,10 +45,12 @@ impl Roster {
                 area,
                 is_substation: kind == "substation",
                 head: None,
+                buses: 0,
             });
         }
         for (site, head) in roster.heads(grid).unwrap_or_default() {
             let controller = &mut roster.controllers[site as usize];
+            controller.buses += 1;
             controller.head = controller.head.or(Some(head).filter(|_| !controller.is_substation));
         }
         roster

@@ -1,9 +1,10 @@
 //! What is legal, but probably not what the operator wants.
 
-use poletop_language::{Diagnostic, Kind, Program, RelationId};
+use poletop_language::{Diagnostic, Diagnostics, Kind, Program, RelationId, counted};
 use poletop_plan::Derivation;
 
-use crate::explain::{DEADLINE_MS, Links, MOST_FRAMES_IN_PER_S, Outlook, Verdict};
+use crate::cost::constants::OLDEST_INPUT_MS;
+use crate::explain::{DEADLINE_MS, Links, Origin, Outlook, Resource, Verdict};
 use crate::ground::Ground;
 use crate::layout::Layout;
 use crate::scope::Scope;
@@ -75,25 +76,47 @@ pub fn lone_sensor(ground: &Ground, scope: &Scope) -> Option<Diagnostic> {
     })
 }
 
-/// What the plan cannot do even on standard links.
-pub fn costs(program: &Program, layout: &Layout) -> Vec<Diagnostic> {
+/// Adds a warning for each way in which the plan asks too much of the boards that the grid declares. Returns those that
+/// break the promises again, as errors.
+pub fn costs(program: &Program, layout: &Layout, warnings: &mut Diagnostics) -> Diagnostics {
     let outlook = Outlook::new(program, layout, None, Links::STANDARD);
-    let late = outlook.slowest().filter(|slowest| slowest.verdict != Verdict::InTime).map(|it| {
-        let (hops, ms) = (it.delay.hops, it.delay.paced_ms);
-        (format!("`{}` can take {hops} hops and {ms:.0} ms, and the deadline is {DEADLINE_MS} ms", it.scope), it.blame)
-    });
-    let busiest = outlook.overloaded().max_by(|a, b| a.traffic.frames_in_per_s.total_cmp(&b.traffic.frames_in_per_s));
-    let overloaded = busiest.map(|it| {
-        let (site, frames) = (it.traffic.site, it.traffic.frames_in_per_s);
-        (
-            format!("`{site}` would get {frames:.0} frames a second, and a board's budget is {MOST_FRAMES_IN_PER_S}"),
-            it.blame,
-        )
-    });
-    let warning = |(title, blame): (String, crate::explain::Origin)| {
-        Diagnostic::warning(title)
-            .at(&program.source, program.rules[blame.rule].span, "most is sent for this rule")
-            .help("`poletop explain` shows what is sent, and where")
+    let mut unfit = Diagnostics::default();
+    let mut report = |title: String, blame: &Origin, label: &str, breaks_promises: bool| {
+        let warning = Diagnostic::warning(title)
+            .at(&program.source, program.rules[blame.rule].span, label)
+            .help("`poletop explain` shows what each board computes and sends");
+        let help = "declare the boards' `link`, `kbit_s`, `cores` and `memory_mb` in controller.csv if they are better \
+                    than this; to deploy it as it is, add --insist";
+        unfit.0.extend(breaks_promises.then(|| Diagnostic { is_error: true, ..warning.clone() }.help(help)));
+        warnings.push(warning);
     };
-    late.into_iter().chain(overloaded).map(warning).collect()
+    let overloaded = outlook.overloaded();
+    for all in overloaded.chunk_by(|a, b| a.resource == b.resource) {
+        let worst = &all[0];
+        let others = if all.len() > 1 {
+            format!(" (and so for {})", counted(all.len() - 1, "other board"))
+        } else {
+            String::new()
+        };
+        let label = match worst.resource {
+            Resource::Cpu => "most is computed for this rule",
+            Resource::Memory => "most is stored for this rule",
+            Resource::Link | Resource::Bytes | Resource::Frames => "most is sent for this rule",
+        };
+        report(format!("{worst}{others}"), &worst.blame, label, worst.resource.is_vital());
+    }
+    // An overloaded board is slow too, and there is no need to say so twice.
+    let slowest = outlook.slowest().filter(|_| !overloaded.iter().any(|it| it.resource.is_vital()));
+    if let Some(slowest) = slowest.filter(|it| it.verdict != Verdict::InTime) {
+        let (scope, delay, fails_safe) = (&slowest.scope, slowest.delay, slowest.verdict == Verdict::FailsSafe);
+        let (hops, ms, age) = (delay.hops, delay.paced_ms, delay.oldest_reading_ms());
+        let title = match fails_safe {
+            true => format!(
+                "`{scope}` would fail safe: its readings can be {age:.0} ms old, and {OLDEST_INPUT_MS} is the most"
+            ),
+            false => format!("`{scope}` can take {hops} hops and {ms:.0} ms, and the deadline is {DEADLINE_MS} ms"),
+        };
+        report(title, &slowest.blame, "most is sent for this rule", fails_safe);
+    }
+    unfit
 }

@@ -23,6 +23,9 @@ pub enum Change {
         program: Option<ProgramText>,
         /// The text of each CSV file, by its name without `.csv`.
         grid: Option<BTreeMap<String, String>>,
+        /// Save it even if the boards that the grid declares cannot keep the promises with its plan.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        insist: bool,
     },
     /// Adds a row to a fact, or replaces the row with its key.
     Put {
@@ -52,7 +55,11 @@ pub enum Change {
     /// Checks and stores a program without running it.
     Shadow { program: ProgramText },
     /// Deploys the shadow program.
-    Promote,
+    Promote {
+        /// As for a deploy.
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        insist: bool,
+    },
     /// Forgets the shadow program.
     Drop,
     /// Gives a keeper's seat to another substation controller.
@@ -83,7 +90,21 @@ impl Request {
 impl Change {
     pub fn deploy(program: Option<ProgramText>, grid: Option<&Grid>) -> Change {
         let files = |grid: &Grid| grid.sheets.iter().map(|(name, sheet)| (name.clone(), sheet.text().into())).collect();
-        Change::Deploy { program, grid: grid.map(files) }
+        Change::Deploy { program, grid: grid.map(files), insist: false }
+    }
+
+    /// Makes a deploy or a promotion insist, or not. Other changes stay as they are.
+    pub fn insisting(mut self, wanted: bool) -> Change {
+        if let Change::Deploy { insist, .. } | Change::Promote { insist } = &mut self {
+            *insist = wanted;
+        }
+        self
+    }
+
+    /// Whether it is refused if the boards cannot keep the promises with its plan. A rollback or a fact may be what an
+    /// emergency calls for, so those are only warned of.
+    pub(crate) fn must_fit(&self) -> bool {
+        matches!(self, Change::Deploy { insist: false, .. } | Change::Promote { insist: false })
     }
 
     pub(crate) fn is_of_a_fact(&self) -> bool {
@@ -96,7 +117,8 @@ impl Change {
         let hash = |text: &str| blake3::hash(text.as_bytes()).to_string();
         let digest = |program: &ProgramText| ProgramText { name: program.name.clone(), text: hash(&program.text) };
         let change = match self {
-            Change::Deploy { program, grid } => Change::Deploy {
+            Change::Deploy { program, grid, insist } => Change::Deploy {
+                insist: *insist,
                 program: program.as_ref().map(digest),
                 grid: grid.as_ref().map(|files| files.iter().map(|(name, text)| (name.clone(), hash(text))).collect()),
             },
@@ -114,7 +136,7 @@ impl fmt::Display for Change {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Change::Deploy { program: None, .. } => write!(f, "deploy a grid model"),
-            Change::Deploy { program: Some(program), grid: None } => write!(f, "deploy {}", program.name),
+            Change::Deploy { program: Some(program), grid: None, .. } => write!(f, "deploy {}", program.name),
             Change::Deploy { program: Some(program), .. } => write!(f, "deploy {} and a grid model", program.name),
             Change::Put { relation, row, for_s: None } => write!(f, "put {}", spell(relation, row)),
             Change::Put { relation, row, for_s: Some(s) } => write!(f, "put {} for {s} s", spell(relation, row)),
@@ -124,7 +146,7 @@ impl fmt::Display for Change {
             Change::Rollback { to: None } => write!(f, "roll back the last deploy"),
             Change::Rollback { to: Some(revision) } => write!(f, "roll back to revision {revision}"),
             Change::Shadow { program } => write!(f, "shadow {}", program.name),
-            Change::Promote => write!(f, "promote the shadow program"),
+            Change::Promote { .. } => write!(f, "promote the shadow program"),
             Change::Drop => write!(f, "drop the shadow program"),
             Change::ReplaceKeeper { old, new } => write!(f, "replace keeper {old} with {new}"),
             Change::Revoke { controller } => write!(f, "revoke {controller}"),

@@ -63,7 +63,7 @@ pub fn access_needed(change: &Change) -> Access {
         }
         Change::Deploy { .. }
         | Change::Rollback { .. }
-        | Change::Promote
+        | Change::Promote { .. }
         | Change::ReplaceKeeper { .. }
         | Change::Revoke { .. }
         | Change::RevokeOperator { .. } => Access::Administer,

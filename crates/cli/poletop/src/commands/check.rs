@@ -16,6 +16,9 @@ pub struct Check {
     /// Also check it against the grid in this folder, as a deployment would
     #[arg(long, value_name = "DIR")]
     grid: Option<PathBuf>,
+    /// Only warn if the boards that controller.csv declares cannot keep the promises with this plan
+    #[arg(long, requires = "grid")]
+    insist: bool,
     /// Print the errors and warnings as JSON, on standard output
     #[arg(long)]
     json: bool,
@@ -41,7 +44,11 @@ impl Check {
         let program = poletop_language::load(&self.program)?;
         warnings.0.extend(program.warnings.0.iter().cloned());
         if let Some(folder) = &self.grid {
-            warnings.0.extend(compile(&program, &Grid::load(folder)?, &Options::default())?.warnings.0);
+            let plan = compile(&program, &Grid::load(folder)?, &Options::default())?;
+            if !self.insist && !plan.unfit.is_empty() {
+                return Err(plan.unfit);
+            }
+            warnings.0.extend(plan.warnings.0);
         }
         Ok(())
     }

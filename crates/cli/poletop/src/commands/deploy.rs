@@ -22,6 +22,9 @@ pub struct Deploy {
     /// Only store the program and show how its setpoints would differ, until `poletop promote` or `poletop drop`
     #[arg(long, conflicts_with = "grid")]
     shadow: bool,
+    /// Go ahead even if the boards that controller.csv declares cannot keep the promises with this plan
+    #[arg(long, conflicts_with = "shadow")]
+    insist: bool,
     #[command(flatten)]
     saving: Saving,
 }
@@ -38,7 +41,7 @@ impl Deploy {
             Some(program) if self.shadow => {
                 self.saving.save_and_show(Change::Shadow { program }, compare, shadow::lines)
             }
-            program => self.saving.save(Change::deploy(program, grid.as_ref())),
+            program => self.saving.save(Change::deploy(program, grid.as_ref()).insisting(self.insist)),
         }
     }
 

@@ -38,7 +38,7 @@ enum Format {
 }
 
 #[derive(clap::Args)]
-#[command(next_help_heading = "Links between controllers")]
+#[command(next_help_heading = "Links of the controllers that declare none in controller.csv")]
 struct LinkOptions {
     /// What the options below start from
     #[arg(long, value_enum, default_value_t = Preset::Standard)]

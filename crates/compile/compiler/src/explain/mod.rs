@@ -1,20 +1,22 @@
 //! What the compiler made of a program, and what running it will cost.
 
-mod costs;
+mod overload;
 mod print;
 mod rules;
-mod traffic;
-
-use std::collections::BTreeSet;
 
 use poletop_language::{Diagnostic, Program, RuleId};
 use serde::Serialize;
 
-pub use costs::{DEADLINE_MS, Delay, Links, MOST_FRAMES_IN_PER_S, Verdict};
+pub use overload::{Overload, Resource};
 pub use rules::{LocalRule, Role};
-pub use traffic::Traffic;
+
+pub use crate::cost::boards::Links;
+pub use crate::cost::constants::{DEADLINE_MS, MOST_FRAMES_IN_PER_S};
+pub use crate::cost::delay::{Delay, Verdict};
+pub use crate::cost::load::Load;
 
 use crate::Plan;
+use crate::cost::load;
 use crate::layout::{Layout, ScopeLayout};
 use crate::place::Pass;
 use crate::roster::Site;
@@ -35,7 +37,11 @@ pub struct Report {
     pub idle: Vec<Origin>,
     pub channels: Vec<Channel>,
     /// Most bytes first.
-    pub busiest: Vec<Traffic>,
+    pub busiest: Vec<Load>,
+    /// The board with most traffic between controllers, the one with most CPU, and the one with the largest slice.
+    pub most_bytes: Option<Peak>,
+    pub most_cpu: Option<Peak>,
+    pub largest_slice: Option<Peak>,
     pub median_pole_bytes_per_s: Option<f64>,
     /// `None` if no setpoint needs the network.
     pub slowest: Option<Slowest>,
@@ -71,10 +77,11 @@ pub struct Slowest {
     pub blame: Origin,
 }
 
-/// A controller that gets more frames than a board can take, or whose link is too narrow.
+/// The board that uses most of something, and the rule for which it uses most.
 #[derive(Clone, Debug, Serialize)]
-pub struct Overload {
-    pub traffic: Traffic,
+pub struct Peak {
+    #[serde(flatten)]
+    pub load: Load,
     pub blame: Origin,
 }
 
@@ -94,9 +101,9 @@ impl Report {
             .transpose()?;
         let outlook = Outlook::new(program, layout, only, links);
 
-        let mut busiest: Vec<Traffic> = outlook.sites().map(|(_, traffic)| traffic.clone()).collect();
+        let mut busiest: Vec<Load> = outlook.sites().map(|(_, load)| load.clone()).collect();
         busiest.sort_by(|a, b| b.bytes_per_s().total_cmp(&a.bytes_per_s()));
-        let poles: Vec<f64> = busiest.iter().filter(|it| it.is_pole).map(Traffic::bytes_per_s).collect();
+        let poles: Vec<f64> = busiest.iter().filter(|it| it.is_pole).map(Load::bytes_per_s).collect();
         busiest.truncate(BUSIEST_SHOWN);
         Ok(Report {
             program: program.source.name.clone(),
@@ -109,38 +116,42 @@ impl Report {
             idle: rules::idle(program, layout),
             channels: outlook.channels(),
             busiest,
+            most_bytes: outlook.peak(Resource::Bytes, Load::bytes_per_s),
+            most_cpu: outlook.peak(Resource::Cpu, |load| load.cpu_share),
+            largest_slice: outlook.peak(Resource::Memory, |load| load.slice_bytes),
             median_pole_bytes_per_s: poles.get(poles.len() / 2).copied().filter(|_| only.is_none()),
             slowest: outlook.slowest(),
-            overloaded: outlook.overloaded().collect(),
+            overloaded: outlook.overloaded(),
         })
     }
 }
 
-/// A plan on given links.
+/// A plan on its boards. `links` are those of the boards that declare none.
 pub(crate) struct Outlook<'a> {
     program: &'a Program,
+    layout: &'a Layout,
     only: Option<Site>,
     links: Links,
     scopes: Vec<&'a ScopeLayout>,
-    traffic: Vec<Traffic>,
+    loads: Vec<Load>,
 }
 
 impl<'a> Outlook<'a> {
     pub fn new(program: &'a Program, layout: &'a Layout, only: Option<Site>, links: Links) -> Self {
         let scopes = layout.scopes.iter().filter(|it| only.is_none_or(|site| it.tree.sites.contains(&site))).collect();
-        Outlook { program, only, links, scopes, traffic: traffic::predict(layout) }
+        Outlook { program, layout, only, links, scopes, loads: load::predict(layout) }
     }
 
     fn shows(&self, site: Site) -> bool {
         self.only.is_none_or(|only| only == site)
     }
 
-    fn sites(&self) -> impl Iterator<Item = (Site, &Traffic)> {
-        (0..).zip(&self.traffic).filter(|&(site, _)| self.shows(site))
+    fn sites(&self) -> impl Iterator<Item = (Site, &Load)> {
+        (0..).zip(&self.loads).filter(|&(site, _)| self.shows(site))
     }
 
     fn channels(&self) -> Vec<Channel> {
-        let name = |site: Site| self.traffic[site as usize].site.clone();
+        let name = |site: Site| self.loads[site as usize].site.clone();
         let of_scope = |scope: &'a ScopeLayout| {
             let links = scope.tree.links().filter(|&(_, child, parent)| self.shows(child) || self.shows(parent));
             links.map(move |(node, child, parent)| Channel {
@@ -156,28 +167,15 @@ impl<'a> Outlook<'a> {
 
     pub fn slowest(&self) -> Option<Slowest> {
         let with_frames = self.scopes.iter().rev().filter(|scope| scope.nodes.len() > 1);
-        let delays = with_frames.map(|scope| (scope, Delay::of(scope, &self.traffic, self.links)));
-        let (scope, delay) = delays.max_by(|a, b| a.1.paced_ms.total_cmp(&b.1.paced_ms))?;
-        let blame = Origin::of(self.program, costs::blame(scope.nodes.iter().flat_map(|node| node.sends.values()))?);
+        let delays = with_frames.map(|scope| (scope, Delay::of(scope, &self.loads, &self.layout.boards, self.links)));
+        let (scope, delay) = delays.max_by(|a, b| a.1.oldest_reading_ms().total_cmp(&b.1.oldest_reading_ms()))?;
+        let sends = scope.nodes.iter().flat_map(|node| node.sends.values());
+        let blame = Origin::of(self.program, overload::greatest(sends.map(overload::sent))?);
         Some(Slowest { scope: scope.name.clone(), sites: scope.nodes.len(), delay, verdict: delay.verdict(), blame })
     }
 
-    pub fn overloaded(&self) -> impl Iterator<Item = Overload> {
-        let too_much = |it: &Traffic| it.frames_in_per_s > MOST_FRAMES_IN_PER_S || it.link_share(self.links) >= 1.0;
-        let sites: BTreeSet<Site> = self.sites().filter(|(_, it)| too_much(it)).map(|(site, _)| site).collect();
-        let mut sends = vec![Vec::new(); self.traffic.len()];
-        for scope in &self.scopes {
-            for (node, child, parent) in scope.tree.links() {
-                for site in [child, parent].into_iter().filter(|site| sites.contains(site)) {
-                    sends[site as usize].extend(scope.nodes[node].sends.values());
-                }
-            }
-        }
-        self.traffic.iter().zip(sends).filter_map(|(traffic, sends)| {
-            Some(Overload {
-                blame: Origin::of(self.program, costs::blame(sends.into_iter())?),
-                traffic: traffic.clone(),
-            })
-        })
+    fn peak(&self, resource: Resource, amount: impl Fn(&Load) -> f64) -> Option<Peak> {
+        let (site, load) = self.sites().max_by(|a, b| amount(a.1).total_cmp(&amount(b.1)))?;
+        Some(Peak { load: load.clone(), blame: self.blame(site, resource)? })
     }
 }

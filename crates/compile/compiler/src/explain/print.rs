@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use poletop_language::counted;
 
-use super::{DEADLINE_MS, Links, LocalRule, MOST_FRAMES_IN_PER_S, Origin, Report, Role, Slowest, Verdict};
+use super::{DEADLINE_MS, Links, LocalRule, Origin, Peak, Report, Role, Slowest, Verdict};
 
 const OVERLOADS_SHOWN: usize = 5;
 
@@ -40,26 +40,37 @@ impl Report {
     }
 
     fn write_traffic(&self, f: &mut Formatter) -> fmt::Result {
-        writeln!(f, "\nTraffic a second, with headers and housekeeping:")?;
+        writeln!(f, "\nThe busiest boards, if every reading keeps changing and every row is there:")?;
         let width = self.busiest.iter().map(|it| it.site.len()).max().unwrap_or(0).max("site".len());
-        writeln!(f, "  {:width$}  frames in   bytes in  bytes out", "site")?;
+        let titles =
+            ["frames in/s", "bytes in/s", "bytes out/s", "gateway B/s", "rows in", "operations", "slice bytes"];
+        writeln!(f, "  {:width$}{}     CPU", "site", titles.map(|it| format!("{it:>13}")).concat())?;
         for it in &self.busiest {
-            let figures = [it.frames_in_per_s, it.bytes_in_per_s, it.bytes_out_per_s].map(|it| format!("{it:11.0}"));
-            writeln!(f, "  {:width$}{}", it.site, figures.concat())?;
+            let traffic = [it.frames_in_per_s, it.bytes_in_per_s, it.bytes_out_per_s, it.gateway_bytes_per_s];
+            let figures = traffic.into_iter().chain([it.rows_in, it.operations, it.slice_bytes]);
+            let figures: String = figures.map(|it| format!("{it:13.0}")).collect();
+            writeln!(f, "  {:width$}{figures}{:7.1}%", it.site, 100.0 * it.cpu_share)?;
         }
         if let Some(bytes) = self.median_pole_bytes_per_s {
-            writeln!(f, "  The median pole: {bytes:.0} bytes, in and out.")?;
+            writeln!(f, "  The median pole: {bytes:.0} bytes a second, in and out.")?;
+        }
+        if let Some(Peak { load, blame }) = &self.most_bytes {
+            let (busy, calm) = (load.bytes_per_s() / 1e3, load.calm_bytes_per_s / 1e3);
+            writeln!(f, "  Most traffic: {}, {busy:.1} kB/s ({calm:.1} when calm), mostly for {blame}", load.site)?;
+        }
+        if let Some(Peak { load, blame }) = &self.most_cpu {
+            writeln!(f, "  Most CPU: {}, {:.1}% of a core, mostly for {blame}", load.site, 100.0 * load.cpu_share)?;
+        }
+        if let Some(Peak { load, blame }) = &self.largest_slice {
+            writeln!(f, "  Largest slice: {}, {:.1} kB, mostly for {blame}", load.site, load.slice_bytes / 1e3)?;
         }
         for it in self.overloaded.iter().take(OVERLOADS_SHOWN) {
-            let limit = match it.traffic.frames_in_per_s > MOST_FRAMES_IN_PER_S {
-                true => format!("{MOST_FRAMES_IN_PER_S} frames a second"),
-                false => "what its link can carry".to_owned(),
-            };
-            writeln!(f, "  {} is over {limit}, mostly for {}", it.traffic.site, it.blame)?;
+            let verdict = if it.resource.is_vital() { "OVERLOADED" } else { "Over budget" };
+            writeln!(f, "  {verdict}: {it}, mostly for {}", it.blame)?;
         }
         match self.overloaded.len().saturating_sub(OVERLOADS_SHOWN) {
             0 => Ok(()),
-            more => writeln!(f, "  So are {}.", counted(more, "other site")),
+            more => writeln!(f, "  And {}.", counted(more, "other overload")),
         }
     }
 }
@@ -76,6 +87,9 @@ impl Display for Report {
         self.write_traffic(f)?;
         writeln!(f, "\nThe deadline of {DEADLINE_MS} ms, on links of {}:", self.links)?;
         match &self.slowest {
+            _ if self.overloaded.iter().any(|it| it.resource.is_vital()) => {
+                writeln!(f, "  NOT MET: an overloaded board falls behind, so devices will fail safe.")
+            }
             Some(slowest) => write!(f, "{slowest}"),
             None => writeln!(f, "  Met: every setpoint is computed beside its device, with no messages."),
         }

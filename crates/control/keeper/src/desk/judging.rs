@@ -93,7 +93,7 @@ impl Keeper {
 
     /// For each of the product's edits: who asked for it, with which id, and its line in the history.
     pub(super) fn save(&mut self, entries: Vec<(Option<(Ticket, String)>, Record)>, product: Product) {
-        let Product { edits, lineage, keepers, slices, warnings, warned } = product;
+        let Product { edits, lineage, keepers, slices, warnings, warned, unfit: _ } = product;
         let (mut answers, mut changes) = (Vec::new(), Vec::new());
         for (((request, record), edit), revision) in
             entries.into_iter().zip(edits).zip(self.ahead().next_revision().0..)

@@ -22,8 +22,10 @@ impl Judge<'_> {
     pub fn decide(&self, change: Change) -> Result<Edit, Diagnostics> {
         let content = self.content;
         match change {
-            Change::Deploy { program: None, grid: None } => refuse("a deploy needs a program, a grid model, or both"),
-            Change::Deploy { program, grid } => {
+            Change::Deploy { program: None, grid: None, .. } => {
+                refuse("a deploy needs a program, a grid model, or both")
+            }
+            Change::Deploy { program, grid, .. } => {
                 let program = program.map(Arc::new).or(content.deploys.last().map(|deploy| deploy.program.clone()));
                 let Some(program) = program else { return refuse("the first deploy needs a program") };
                 let is_new = |model: &GridModel| content.model().is_none_or(|in_force| in_force.hash != model.hash);
@@ -36,8 +38,8 @@ impl Judge<'_> {
             Change::Delete { relation, row } => self.delete(relation, &row),
             Change::Rollback { to } => self.roll_back(to.map(Revision)),
             Change::Shadow { program } => Ok(Edit::Shadow(Some(Arc::new(program)))),
-            Change::Promote | Change::Drop if content.shadow.is_none() => refuse("there is no shadow program"),
-            Change::Promote => Ok(Edit::Promote),
+            Change::Promote { .. } | Change::Drop if content.shadow.is_none() => refuse("there is no shadow program"),
+            Change::Promote { .. } => Ok(Edit::Promote),
             Change::Drop => Ok(Edit::Shadow(None)),
             Change::ReplaceKeeper { old, new } => self.replace_keeper(&old, &new),
             Change::Revoke { controller } => self.revoke(controller),

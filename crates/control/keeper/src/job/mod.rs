@@ -53,6 +53,8 @@ pub(crate) struct Product {
     pub warnings: String,
     /// For a deploy, the titles of all its warnings, old and new.
     pub warned: Vec<String>,
+    /// Why the boards cannot keep the promises with the plan, if they cannot.
+    pub unfit: Diagnostics,
 }
 
 impl Job {
@@ -66,7 +68,11 @@ impl Job {
     pub fn run(mut self) -> Compiled {
         let product = match std::mem::replace(&mut self.task, Task::Plan) {
             Task::Plan => self.produce(&[]),
-            Task::Changes(changes) => self.decide(changes).and_then(|edits| self.produce_most(&edits)),
+            Task::Changes(changes) => {
+                let must_fit = changes.iter().any(Change::must_fit);
+                let product = self.decide(changes).and_then(|edits| self.produce_most(&edits));
+                product.and_then(|it| if must_fit && !it.unfit.is_empty() { Err(it.unfit) } else { Ok(it) })
+            }
             Task::End(facts) => self.produce(&[Edit::End(facts)]),
         };
         Compiled(product.map_err(|refusal| refusal.to_string()))
@@ -120,7 +126,12 @@ impl Job {
                 if edits.iter().any(Edit::is_deploy) {
                     product.warned = plan.warnings.0.iter().map(|warning| warning.title.clone()).collect();
                     product.warnings = self.news(plan.warnings, &content);
+                } else {
+                    let mut warnings = plan.warnings;
+                    warnings.0.retain(|warning| plan.unfit.0.iter().any(|error| error.title == warning.title));
+                    product.warnings = warnings.to_string();
                 }
+                product.unfit = plan.unfit;
             }
         }
         Ok(product)

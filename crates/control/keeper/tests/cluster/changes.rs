@@ -41,7 +41,7 @@ fn a_bad_change_is_refused_with_the_compilers_words_and_changes_nothing() {
     cluster.assert_refuses(put("bus id=b"), "only facts");
     cluster.assert_refuses(delete("celing feeder=f1"), "did you mean `ceiling`");
     cluster.assert_refuses(Change::Rollback { to: None }, "no deploy before revision 1");
-    cluster.assert_refuses(Change::Promote, "no shadow");
+    cluster.assert_refuses(Change::Promote { insist: false }, "no shadow");
     assert_eq!((cluster.read().revision, cluster.plans.len()), (Revision(1), 1));
 }
 
@@ -154,7 +154,7 @@ fn a_shadow_program_is_checked_and_kept_from_the_controllers_until_promoted() {
     cluster.settle(3);
     assert_eq!(cluster.plans.len(), 1);
 
-    let promoted = Revision(cluster.save(Change::Promote));
+    let promoted = Revision(cluster.save(Change::Promote { insist: false }));
     assert!(cluster.plans[&promoted].iter().any(|slice| slice.label.revision == promoted));
     assert!(cluster.read().shadow().is_none());
 }
@@ -296,8 +296,32 @@ fn a_warning_is_given_only_by_the_deploy_that_brings_it() {
     cluster.crash(0..3);
     cluster.start(0..3);
     assert!(!warns(&mut cluster, Change::Shadow { program: program("again.rules", &fragile) }));
-    assert!(!warns(&mut cluster, Change::Promote));
+    assert!(!warns(&mut cluster, Change::Promote { insist: false }));
     assert!(!warns(&mut cluster, Change::Rollback { to: None }));
     assert!(!warns(&mut cluster, deploy("curtail.rules", CURTAIL)));
     assert!(warns(&mut cluster, Change::Rollback { to: None }));
+}
+
+#[test]
+fn a_plan_that_the_boards_cannot_run_is_saved_only_if_the_operator_insists() {
+    let mut cluster = Cluster::of(3);
+    let declaring = |column: &'static str, value: &'static str| {
+        let cells = move || std::iter::once(column).chain(std::iter::repeat(value));
+        grid_with("controller", move |text| {
+            text.lines().zip(cells()).map(|(row, it)| format!("{row},{it}\n")).collect()
+        })
+    };
+    cluster.assert_refuses(declaring("kbit_s", "2"), "its link carries 2");
+    cluster.assert_refuses(declaring("cores", "0.0001"), "of a core");
+    cluster.assert_refuses(declaring("memory_mb", "1"), "MB of memory");
+    cluster.assert_refuses(declaring("link", "mesh"), "would fail safe");
+    cluster.assert_refuses(declaring("cores", "many").insisting(true), "a number above 0");
+    assert_eq!(cluster.save(declaring("link", "harsh")), 2);
+    assert_eq!(cluster.save(declaring("kbit_s", "2").insisting(true)), 3);
+
+    // A fact is still taken, and a shadow is stored. Putting the shadow in force is a deploy.
+    assert_eq!(cluster.save(put(LOW)), 4);
+    cluster.save(Change::Shadow { program: program("again.rules", CURTAIL) });
+    cluster.assert_refuses(Change::Promote { insist: false }, "--insist");
+    cluster.save(Change::Promote { insist: true });
 }

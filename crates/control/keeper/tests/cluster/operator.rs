@@ -20,7 +20,7 @@ pub fn grid_with(file: &str, edit: impl FnOnce(&str) -> String) -> Change {
     let Change::Deploy { grid: Some(mut files), .. } = Change::deploy(None, Some(&grid())) else { unreachable!() };
     let text = files.entry(file.to_owned()).or_default();
     *text = edit(text);
-    Change::Deploy { program: None, grid: Some(files) }
+    Change::Deploy { program: None, grid: Some(files), insist: false }
 }
 
 pub fn program(name: &str, text: &str) -> ProgramText {

@@ -1,0 +1,79 @@
+//! What each board can bear, from the optional columns `link`, `kbit_s`, `cores` and `memory_mb` of `controller.csv`.
+
+use poletop_language::{Diagnostic, Grid};
+use serde::Serialize;
+
+use super::constants::{DEFAULT_CORES, DEFAULT_MEMORY_MB};
+
+/// One way, between controllers.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Links {
+    pub delay_ms: f64,
+    pub jitter_ms: f64,
+    pub loss: f64,
+    /// Mean packets lost in a row.
+    pub burst: f64,
+    pub pole_kbit_s: Option<f64>,
+}
+
+impl Links {
+    /// Fibre, or good private LTE.
+    pub const STANDARD: Links = Links { delay_ms: 20.0, jitter_ms: 10.0, loss: 0.01, burst: 1.0, pole_kbit_s: None };
+    /// Poor LTE.
+    pub const HARSH: Links =
+        Links { delay_ms: 100.0, jitter_ms: 100.0, loss: 0.05, burst: 3.0, pole_kbit_s: Some(256.0) };
+    pub const MESH: Links =
+        Links { delay_ms: 300.0, jitter_ms: 300.0, loss: 0.05, burst: 1.0, pole_kbit_s: Some(50.0) };
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Board {
+    link: Option<Links>,
+    kbit_s: Option<f64>,
+    pub cores: f64,
+    pub memory_mb: f64,
+}
+
+impl Board {
+    /// One for each controller. An empty cell, like a missing column, means the default.
+    pub fn read_all(grid: &Grid) -> Result<Vec<Board>, Diagnostic> {
+        let Some(sheet) = grid.sheets.get("controller") else { return Ok(Vec::new()) };
+        let board = |row: usize| {
+            let given = |name: &str| sheet.column(name).filter(|&column| !sheet.cell(row, column).is_empty());
+            let wrong = |name: &str, column: usize, wanted: &str| {
+                let title = format!("`{}` is no value for a controller's `{name}`", sheet.cell(row, column));
+                Diagnostic::error(title).at(sheet.source(), sheet.cell_span(row, column), wanted)
+            };
+            let amount = |name: &str| {
+                let parse = |column| {
+                    let amount = sheet.cell(row, column).parse().ok().filter(|it: &f64| it.is_finite() && *it > 0.0);
+                    amount.ok_or_else(|| wrong(name, column, "give a number above 0, or leave it empty"))
+                };
+                given(name).map(parse).transpose()
+            };
+            let link = |column| match sheet.cell(row, column) {
+                "standard" => Ok(Links::STANDARD),
+                "harsh" => Ok(Links::HARSH),
+                "mesh" => Ok(Links::MESH),
+                _ => Err(wrong("link", column, "give `standard`, `harsh` or `mesh`, or leave it empty")),
+            };
+            Ok(Board {
+                link: given("link").map(link).transpose()?,
+                kbit_s: amount("kbit_s")?,
+                cores: amount("cores")?.unwrap_or(DEFAULT_CORES),
+                memory_mb: amount("memory_mb")?.unwrap_or(DEFAULT_MEMORY_MB),
+            })
+        };
+        (0..sheet.row_count()).map(board).collect()
+    }
+
+    /// `usual` is for the boards that declare no link.
+    pub fn link(&self, usual: Links) -> Links {
+        self.link.unwrap_or(usual)
+    }
+
+    /// What it can send, and also what it can receive. `None` if that has no limit worth counting.
+    pub fn kbit_s(&self, usual: Links, is_pole: bool) -> Option<f64> {
+        self.kbit_s.or(self.link(usual).pole_kbit_s.filter(|_| is_pole))
+    }
+}

@@ -1,0 +1,52 @@
+//! Every number that the cost model takes from measurement or from the controller's design.
+//!
+//! `cargo run --release -p poletop-compiler --example engine_load` compares the engine's times with the model's.
+
+/// A busy edge of a tree carries one frame each way this often. So does the link to a gateway.
+pub const FRAMES_PER_S: f64 = 5.0;
+pub const FRAME_PERIOD_MS: f64 = 1000.0 / FRAMES_PER_S;
+/// The packets on a calm edge, both ways together.
+pub const CALM_PACKETS_PER_S: f64 = 3.0;
+/// What a packet costs on the wire beyond its rows: the headers of IP, UDP and the frame, and its authentication.
+pub const PACKET_OVERHEAD_BYTES: f64 = 65.0;
+/// A frame with more rows than fit in this is sent as several packets, and is lost if any of them is.
+pub const PACKET_PAYLOAD_BYTES: f64 = 1_100.0;
+/// How long a lost frame waits to be sent again.
+pub const RESEND_MS: f64 = 40.0;
+
+/// A number from 1 to 134 takes four bytes as millionths, and most readings are of that size.
+pub const VALUE_BYTES: f64 = 4.0;
+/// The readings that a gateway sends in one frame, on average.
+pub const READINGS_PER_GATEWAY: usize = 5;
+
+/// The CPU time to send or receive one packet.
+pub const PACKET_CPU_S: f64 = 25e-6;
+/// The CPU time of one operation of the engine, such as a comparison or a product.
+pub const OPERATION_CPU_S: f64 = 5e-9;
+/// The operations to start and finish a step, and a derivation, whatever their rows.
+pub const STEP_OPERATIONS: f64 = 10.0;
+pub const DERIVATION_OPERATIONS: f64 = 4.0;
+/// The operations to merge one row into a cell, before any sorting.
+pub const ROW_OPERATIONS: f64 = 4.0;
+/// The operations to encode or decode one value.
+pub const VALUE_OPERATIONS: f64 = 2.0;
+/// How often the engine runs each step of a recursion before it has settled.
+pub const RUNS_IN_A_CYCLE: f64 = 2.0;
+/// The share of a core beyond which a part batches frames, and runs one pass for all that came in a frame's period.
+pub const BATCHING_CORES: f64 = 0.1;
+
+/// The memory of a controller with no slice, and what each byte of an encoded part adds to it.
+pub const IDLE_MEMORY_BYTES: f64 = 8e6;
+pub const MEMORY_PER_SLICE_BYTE: f64 = 12.0;
+
+/// What a board may use unless `controller.csv` says otherwise.
+pub const DEFAULT_CORES: f64 = 0.25;
+pub const DEFAULT_MEMORY_MB: f64 = 64.0;
+/// Traffic beyond these draws a warning. The planner weighs this many bytes like [`DEFAULT_CORES`].
+pub const BUDGET_BYTES_PER_S: f64 = 120_000.0;
+pub const MOST_FRAMES_IN_PER_S: f64 = 400.0;
+
+/// From a reading to its last setpoint.
+pub const DEADLINE_MS: f64 = 1_000.0;
+/// No setpoint may come from a reading older than this.
+pub const OLDEST_INPUT_MS: f64 = 2_000.0;

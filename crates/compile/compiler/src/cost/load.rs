@@ -1,0 +1,89 @@
+//! Adds up what a plan asks of each board while it hosts its own site, and every reading keeps changing.
+
+use serde::Serialize;
+
+use super::constants::{
+    CALM_PACKETS_PER_S, FRAMES_PER_S, IDLE_MEMORY_BYTES, MEMORY_PER_SLICE_BYTE, PACKET_CPU_S, PACKET_OVERHEAD_BYTES,
+    PACKET_PAYLOAD_BYTES, VALUE_BYTES,
+};
+use crate::layout::Layout;
+use crate::place::Pass;
+use crate::roster::Controller;
+
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Load {
+    pub site: String,
+    pub is_pole: bool,
+    /// From other controllers, as are the bytes, which include headers.
+    pub frames_in_per_s: f64,
+    pub bytes_in_per_s: f64,
+    pub bytes_out_per_s: f64,
+    /// In and out, while no reading could change a setpoint.
+    pub calm_bytes_per_s: f64,
+    /// In and out.
+    pub gateway_bytes_per_s: f64,
+    /// The most rows in one frame from each neighbour.
+    pub rows_in: f64,
+    /// To run all its parts once.
+    pub operations: f64,
+    pub cpu_share: f64,
+    /// Before compression.
+    pub slice_bytes: f64,
+    pub memory_mb: f64,
+}
+
+impl Load {
+    pub fn bytes_per_s(&self) -> f64 {
+        self.bytes_in_per_s + self.bytes_out_per_s
+    }
+
+    /// In the busier direction.
+    pub fn kbit_s(&self) -> f64 {
+        self.bytes_in_per_s.max(self.bytes_out_per_s) * 8.0 / 1000.0
+    }
+}
+
+/// For a frame with this many bytes of rows.
+pub fn packets(bytes: f64) -> f64 {
+    (bytes / PACKET_PAYLOAD_BYTES).ceil().max(1.0)
+}
+
+/// By site.
+pub fn predict(layout: &Layout) -> Vec<Load> {
+    let idle =
+        |it: &Controller| Load { site: it.contact.name.to_string(), is_pole: !it.is_substation, ..Load::default() };
+    let mut loads: Vec<Load> = layout.roster.controllers.iter().map(idle).collect();
+    let mut device_values = vec![0; loads.len()];
+    for scope in &layout.scopes {
+        for (node, &site) in scope.nodes.iter().zip(&scope.tree.sites) {
+            let load = &mut loads[site as usize];
+            load.operations += node.effort.pass_operations;
+            load.cpu_share += node.effort.cores();
+            load.slice_bytes += node.effort.bytes;
+            device_values[site as usize] += node.effort.device_values;
+        }
+        for (node, child, parent) in scope.tree.links() {
+            for (from, to, pass) in [(child, parent, Pass::Up), (parent, child, Pass::Down)] {
+                let (from, to, node) = (from as usize, to as usize, &scope.nodes[node]);
+                let rows = node.frame_bytes(pass) as f64;
+                let bytes = rows + packets(rows) * PACKET_OVERHEAD_BYTES;
+                loads[from].bytes_out_per_s += FRAMES_PER_S * bytes;
+                loads[to].bytes_in_per_s += FRAMES_PER_S * bytes;
+                loads[to].frames_in_per_s += FRAMES_PER_S;
+                loads[to].rows_in += node.sends(pass).map(|send| send.rows).sum::<f64>();
+                for end in [from, to] {
+                    loads[end].calm_bytes_per_s += CALM_PACKETS_PER_S / 2.0 * bytes;
+                    loads[end].cpu_share += FRAMES_PER_S * packets(rows) * PACKET_CPU_S;
+                }
+            }
+        }
+    }
+    for ((load, controller), values) in loads.iter_mut().zip(&layout.roster.controllers).zip(device_values) {
+        // There is a gateway for each bus, and at least one wherever there is a device.
+        let packets = 2.0 * controller.buses.max(1).min(values) as f64;
+        load.gateway_bytes_per_s = FRAMES_PER_S * (packets * PACKET_OVERHEAD_BYTES + values as f64 * VALUE_BYTES);
+        load.cpu_share += FRAMES_PER_S * packets * PACKET_CPU_S;
+        load.memory_mb = (IDLE_MEMORY_BYTES + MEMORY_PER_SLICE_BYTE * load.slice_bytes) / 1e6;
+    }
+    loads
+}

@@ -1,0 +1,113 @@
+//! Compares each board's load with what it can bear, and finds the rule to blame.
+
+use std::collections::BTreeMap;
+use std::fmt::{self, Display, Formatter};
+
+use poletop_language::RuleId;
+use serde::Serialize;
+
+use super::{Origin, Outlook};
+use crate::cost::constants::{BUDGET_BYTES_PER_S, MOST_FRAMES_IN_PER_S};
+use crate::cost::load::Load;
+use crate::layout::Send;
+use crate::roster::Site;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Resource {
+    /// In cores.
+    Cpu,
+    /// In MB.
+    Memory,
+    /// In kbit/s, in the busier direction.
+    Link,
+    /// In and out, each second.
+    Bytes,
+    /// In, each second.
+    Frames,
+}
+
+impl Resource {
+    /// Whether a board that lacks it breaks the promises. Bytes and frames are only a budget.
+    pub fn is_vital(self) -> bool {
+        matches!(self, Resource::Cpu | Resource::Memory | Resource::Link)
+    }
+}
+
+/// A board that is asked for more of something than it has.
+#[derive(Clone, Debug, Serialize)]
+pub struct Overload {
+    pub traffic: Load,
+    pub resource: Resource,
+    pub needs: f64,
+    pub has: f64,
+    pub blame: Origin,
+}
+
+impl Outlook<'_> {
+    /// By resource, and the worst first.
+    pub fn overloaded(&self) -> Vec<Overload> {
+        let mut found = Vec::new();
+        for (site, load) in self.sites() {
+            let board = &self.layout.boards[site as usize];
+            let demands = [
+                (Resource::Cpu, load.cpu_share, board.cores),
+                (Resource::Memory, load.memory_mb, board.memory_mb),
+                (Resource::Link, load.kbit_s(), board.kbit_s(self.links, load.is_pole).unwrap_or(f64::INFINITY)),
+                (Resource::Bytes, load.bytes_per_s(), BUDGET_BYTES_PER_S),
+                (Resource::Frames, load.frames_in_per_s, MOST_FRAMES_IN_PER_S),
+            ];
+            for (resource, needs, has) in demands.into_iter().filter(|(_, needs, has)| needs > has) {
+                let overload = |blame| Overload { traffic: load.clone(), resource, needs, has, blame };
+                found.extend(self.blame(site, resource).map(overload));
+            }
+        }
+        found.sort_by(|a, b| a.resource.cmp(&b.resource).then((b.needs / b.has).total_cmp(&(a.needs / a.has))));
+        found
+    }
+
+    /// The rule for which a site uses most of a resource. `None` if it uses none for any.
+    pub(super) fn blame(&self, site: Site, resource: Resource) -> Option<Origin> {
+        let mut shares = Vec::new();
+        for scope in self.scopes.iter().filter(|scope| scope.tree.sites.contains(&site)) {
+            let own = scope.nodes.iter().zip(&scope.tree.sites).filter(|(_, it)| **it == site).map(|(node, _)| node);
+            let edges = scope.tree.links().filter(|&(_, child, parent)| child == site || parent == site);
+            match resource {
+                Resource::Cpu => shares.extend(own.flat_map(|node| node.effort.by_rule.clone())),
+                Resource::Memory => {
+                    shares.extend(own.flat_map(|node| &node.work).map(|(work, &count)| (work.rule, count as f64)));
+                }
+                Resource::Link | Resource::Bytes | Resource::Frames => {
+                    shares.extend(edges.flat_map(|(node, ..)| scope.nodes[node].sends.values()).map(sent));
+                }
+            }
+        }
+        greatest(shares).map(|rule| Origin::of(self.program, rule))
+    }
+}
+
+pub(super) fn sent(send: &Send) -> (RuleId, f64) {
+    (send.rule, send.cells as f64 + send.value_bytes)
+}
+
+/// The rule whose shares add up to most.
+pub(super) fn greatest(shares: impl IntoIterator<Item = (RuleId, f64)>) -> Option<RuleId> {
+    let mut totals = BTreeMap::<RuleId, f64>::new();
+    shares.into_iter().for_each(|(rule, share)| *totals.entry(rule).or_default() += share);
+    totals.into_iter().max_by(|a, b| a.1.total_cmp(&b.1)).map(|(rule, _)| rule)
+}
+
+impl Display for Overload {
+    fn fmt(&self, f: &mut Formatter) -> fmt::Result {
+        let (site, needs, has) = (&self.traffic.site, self.needs, self.has);
+        match self.resource {
+            Resource::Cpu => write!(f, "`{site}` could need {needs:.3} of a core, and has {has}"),
+            Resource::Memory => write!(f, "`{site}` could need {needs:.0} MB of memory, and has {has}"),
+            Resource::Link => write!(f, "`{site}` could need {needs:.0} kbit/s, and its link carries {has}"),
+            Resource::Bytes => {
+                write!(f, "`{site}` could handle {:.0} kB a second, and the budget is {}", needs / 1e3, has / 1e3)
+            }
+            Resource::Frames => write!(f, "`{site}` would get {needs:.0} frames a second, and the budget is {has}"),
+        }
+    }
+}
