@@ -2,7 +2,8 @@
 //!
 //! The passes, in order: `skeleton` evaluates all that no reading can change; `ground` turns the live rules into a
 //! graph of cells; `split` cuts it into scopes; `tree` gives each a tree of sites; `place` and `localize` give each
-//! node its work and its sends; `lower` writes them as parts; `slices` gathers those by site.
+//! node its work and its sends; `lower` writes them as parts; `slices` gathers those by site. `planner` runs them on only
+//! the piece of the grid that a change touches.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -14,6 +15,7 @@ mod lists;
 mod localize;
 mod lower;
 mod place;
+mod planner;
 mod residual;
 mod roster;
 mod scope;
@@ -36,11 +38,14 @@ use cost::sizes::Sizes;
 use ground::Ground;
 use layout::{Layout, ScopeLayout};
 use lower::Lowering;
+pub use planner::Planner;
+use planner::{LinkId, Links, Outline, grow_trees};
 use roster::Roster;
 pub use skeleton::MAX_SKELETON_SIZE;
 use skeleton::Skeleton;
 use slices::{Custody, ScopePlan};
 use tree::{Forest, Tree};
+use warnings::Doubts;
 
 /// The most children that a node has, and that a controller should have over all its scopes. At 5 frames a second
 /// each, this leaves room for resends within a board's budget of 400.
@@ -71,9 +76,12 @@ pub struct Plan {
     /// none. Each is among the warnings too, for an operator who insists.
     pub unfit: Diagnostics,
     layout: Layout,
+    /// In the order of the layout's. With the hash of each slice, they let the next plan reuse what it can.
+    scopes: Vec<PlannedScope>,
+    slice_hashes: Vec<u64>,
 }
 
-/// The same arguments give the same bytes, on any machine.
+/// The same arguments give the same bytes, on any machine. For one revision after another, a [`Planner`] is quicker.
 pub fn compile(program: &Program, grid: &Grid, options: &Options) -> Result<Plan, Diagnostics> {
     compile_with_fan_in(program, grid, options, FAN_IN)
 }
@@ -85,30 +93,96 @@ pub fn compile_with_fan_in(
     options: &Options,
     fan_in: usize,
 ) -> Result<Plan, Diagnostics> {
-    let model = Model::bind(program, grid)?;
     let (roster, boards) = (Roster::read(grid), Board::read_all(grid)?);
-    let mut skeleton = Skeleton::evaluate(program, &model)?;
-    let failsafes = skeleton::failsafes(&mut skeleton)?;
-    let mut ground = Ground::new(skeleton)?;
-    let scopes = split::scopes(&mut ground, &model);
+    let planned = Passes { program, roster: &roster, options, fan_in }.plan_scopes(grid, None, &[])?;
+    Ok(Plan::assemble(program, grid, roster, boards, options, planned.scopes, None))
+}
 
-    let mut forest = Forest::new(&roster, fan_in);
-    let trees: Vec<Tree> = scopes.iter().map(|scope| forest.grow(&scope.sites)).collect();
-    let mut warnings = model.warnings.clone();
-    warnings.0.extend((0..program.relations.len()).filter_map(|output| warnings::unruled(&ground, output)));
-    warnings.0.par_extend(scopes.par_iter().filter_map(|scope| warnings::lone_sensor(&ground, scope)));
+/// What the passes need besides a grid.
+struct Passes<'a> {
+    program: &'a Program,
+    roster: &'a Roster,
+    options: &'a Options,
+    fan_in: usize,
+}
 
-    let lowering = Lowering::new(&ground, &roster, &failsafes);
-    let plan = |(scope, tree)| {
-        let sizes = Sizes::of(&ground, &scope);
-        let locals = localize::localize(&ground, &scope, &sizes, &tree);
-        let plan = ScopePlan::new(lowering.parts(&scope, &tree, &locals), &tree, &roster, options);
-        (plan, ScopeLayout::new(&ground, &scope, &sizes, tree, &locals))
-    };
-    let (plans, scopes): (Vec<ScopePlan>, Vec<ScopeLayout>) = scopes.into_par_iter().zip(trees).map(plan).unzip();
-    let custody = Custody::new(&roster, options);
-    let (slices, lineage) = custody.slices(&scopes, &plans);
-    let layout = Layout { roster, boards, scopes };
-    let unfit = warnings::costs(program, &layout, &mut warnings);
-    Ok(Plan { slices, lineage, warnings, unfit, layout })
+#[derive(Debug)]
+struct PlannedScope {
+    outline: Outline,
+    plan: ScopePlan,
+    doubts: Doubts,
+}
+
+struct PlannedScopes {
+    scopes: Vec<(PlannedScope, ScopeLayout)>,
+    /// The anchors of the kept scopes that would come out differently beside these.
+    disturbed: Vec<LinkId>,
+    /// The greatest share of any limit on size that was used.
+    fullness: f64,
+}
+
+impl Passes<'_> {
+    /// Plans every scope of `grid`. That may be only some pieces of the real grid, whose other scopes are `kept`. So
+    /// **a scope's plan may depend on other scopes only through their outlines**.
+    fn plan_scopes(
+        &self,
+        grid: &Grid,
+        links: Option<&Links>,
+        kept: &[(&Outline, &Tree)],
+    ) -> Result<PlannedScopes, Diagnostics> {
+        let Passes { program, roster, options, fan_in } = *self;
+        let model = Model::bind(program, grid)?;
+        let mut skeleton = Skeleton::evaluate(program, &model)?;
+        let failsafes = skeleton::failsafes(&mut skeleton)?;
+        let mut ground = Ground::new(skeleton)?;
+        let scopes = split::scopes(&mut ground, &model, roster);
+
+        let outlines: Vec<Outline> = scopes.par_iter().map(|scope| Outline::new(&ground, scope, links)).collect();
+        let (trees, disturbed) = grow_trees(Forest::new(roster, fan_in), &outlines, kept);
+
+        let lowering = Lowering::new(&ground, roster, &failsafes);
+        let plan = |((scope, outline), tree)| {
+            let sizes = Sizes::of(&ground, &scope);
+            let locals = localize::localize(&ground, &scope, &sizes, &tree);
+            let plan = ScopePlan::new(lowering.parts(&scope, &tree, &locals), &tree, roster, options);
+            let doubts = Doubts::of(&ground, &scope);
+            (PlannedScope { outline, plan, doubts }, ScopeLayout::new(&ground, &scope, &sizes, tree, &locals))
+        };
+        let scopes = scopes.into_par_iter().zip(outlines).zip(trees).map(plan).collect();
+        Ok(PlannedScopes { scopes, disturbed, fullness: ground.fullness() })
+    }
+}
+
+impl Plan {
+    /// The steps that look at the whole grid. They run for every change, so they must be quick. `earlier` is a plan for
+    /// the same program and controllers, and says which of its scopes are to join the new ones.
+    fn assemble(
+        program: &Program,
+        grid: &Grid,
+        roster: Roster,
+        boards: Vec<Board>,
+        options: &Options,
+        mut scopes: Vec<(PlannedScope, ScopeLayout)>,
+        earlier: Option<(Plan, Vec<bool>)>,
+    ) -> Plan {
+        let mut earlier_slices = Vec::new();
+        if let Some((plan, is_kept)) = earlier {
+            let old = plan.scopes.into_iter().zip(plan.layout.scopes).zip(is_kept);
+            scopes.extend(old.filter_map(|(scope, is_kept)| is_kept.then_some(scope)));
+            earlier_slices = plan.slice_hashes.into_iter().zip(plan.slices).collect();
+        }
+        scopes.sort_by(|(a, _), (b, _)| a.outline.order().cmp(&b.outline.order()));
+        let (mut scopes, layouts): (Vec<PlannedScope>, Vec<ScopeLayout>) = scopes.into_iter().unzip();
+        scopes.iter_mut().for_each(|scope| scope.plan.date(options));
+
+        let custody = Custody::new(&roster, options);
+        let plans: Vec<&ScopePlan> = scopes.iter().map(|scope| &scope.plan).collect();
+        let (slice_hashes, slices, lineage) = custody.slices(&layouts, &plans, earlier_slices);
+        let layout = Layout { roster, boards, scopes: layouts };
+
+        let mut warnings = Model::warnings_of(program, grid);
+        warnings.0.extend(warnings::doubts(program, grid, scopes.iter().map(|scope| &scope.doubts)));
+        let unfit = warnings::costs(program, &layout, &mut warnings);
+        Plan { slices, lineage, warnings, unfit, layout, scopes, slice_hashes }
+    }
 }

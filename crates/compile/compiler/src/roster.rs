@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 /// A controller's row in `controller.csv`, and so its site.
 pub type Site = u32;
 
-#[derive(Debug)]
+#[derive(Debug, PartialEq)]
 pub struct Controller {
     pub contact: Contact,
     pub id: ControllerId,
@@ -20,7 +20,7 @@ pub struct Controller {
     pub buses: usize,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq)]
 pub struct Roster {
     pub controllers: Vec<Controller>,
     pub areas: Vec<Vec<Site>>,

@@ -23,6 +23,8 @@ pub struct Scope {
     pub derivations: Lists<Derivation>,
     /// How many of the scope's readings, setpoints and view rows live at each site.
     pub sites: BTreeMap<Site, usize>,
+    /// Whether it holds every tiny connected piece that has these sites, rather than one large one.
+    pub is_packed: bool,
 }
 
 pub struct ScopeCell {
@@ -58,7 +60,7 @@ impl Scope {
         }
 
         let places = places(&cells);
-        let mut scope = Scope { cells, constants, derivations: Lists::new(), sites: BTreeMap::new() };
+        let mut scope = Scope { cells, constants, derivations: Lists::new(), sites: BTreeMap::new(), is_packed: false };
         for cell in &scope.cells {
             let renamed = derivations(cell.id).iter().map(|derivation| renamed(derivation, |read| places[&read]));
             scope.derivations.push(renamed.map(with_sorted_negations)).sort_unstable();

@@ -15,6 +15,7 @@ use crate::{Lineage, Options, standbys};
 const DEPOTS: usize = 3;
 
 /// The parts of one scope, by node.
+#[derive(Debug)]
 pub struct ScopePlan {
     hash: u64,
     parts: Vec<Arc<Part>>,
@@ -24,11 +25,24 @@ impl ScopePlan {
     pub fn new(parts: Vec<Part>, tree: &Tree, roster: &Roster, options: &Options) -> ScopePlan {
         let each = parts.par_iter().zip(&tree.sites).map(|(part, &site)| hash(&(roster.site_id(site), part)));
         let hash_of_all = hash(&each.collect::<Vec<u64>>());
-        let revision = since(hash_of_all, options);
-        let plan = PlanName(hash(&(hash_of_all, revision)) as u32);
+        let (plan, revision) = name(hash_of_all, options);
         let parts = parts.into_iter().map(|part| Arc::new(Part { plan, revision, ..part })).collect();
         ScopePlan { hash: hash_of_all, parts }
     }
+
+    /// Makes a plan that was kept bear the revision that the lineage gives it. It has another only if the lineage is not
+    /// that of the last plan, as when the last was never saved.
+    pub fn date(&mut self, options: &Options) {
+        let (plan, revision) = name(self.hash, options);
+        for part in self.parts.iter_mut().filter(|part| part.revision != revision) {
+            *part = Arc::new(Part { plan, revision, ..Part::clone(part) });
+        }
+    }
+}
+
+fn name(hash_of_parts: u64, options: &Options) -> (PlanName, Revision) {
+    let revision = since(hash_of_parts, options);
+    (PlanName(hash(&(hash_of_parts, revision)) as u32), revision)
 }
 
 fn hash(content: &impl Serialize) -> u64 {
@@ -73,7 +87,14 @@ impl<'a> Custody<'a> {
         Custody { roster, options, hosts, depots, keeps, keepers: sites(&options.keepers) }
     }
 
-    pub fn slices(&self, layouts: &[ScopeLayout], plans: &[ScopePlan]) -> (Vec<Slice>, Lineage) {
+    /// Each site's slice, with its hash. `earlier` has those of a plan with the same custody, or is empty. A slice may
+    /// depend on nothing but the custody and its own parts, so one whose parts were all kept is used again.
+    pub fn slices(
+        &self,
+        layouts: &[ScopeLayout],
+        plans: &[&ScopePlan],
+        earlier: Vec<(u64, Slice)>,
+    ) -> (Vec<u64>, Vec<Slice>, Lineage) {
         let mut parts = vec![Vec::new(); self.hosts.len()];
         let mut neighbours = vec![BTreeSet::new(); self.hosts.len()];
         for (ScopeLayout { tree, .. }, plan) in layouts.iter().zip(plans) {
@@ -85,11 +106,21 @@ impl<'a> Custody<'a> {
                 neighbours[parent as usize].insert(child);
             }
         }
-        let each = parts.into_par_iter().zip(neighbours).enumerate();
-        let (hashes, slices): (Vec<u64>, Vec<Slice>) =
-            each.map(|(site, (parts, neighbours))| self.slice(site as Site, parts, &neighbours)).unzip();
-        let hashes = hashes.into_iter().chain(plans.iter().map(|plan| plan.hash));
-        (slices, hashes.map(|hash| (hash, since(hash, self.options))).collect())
+        let mut earlier: Vec<Option<(u64, Slice)>> = earlier.into_iter().map(Some).collect();
+        earlier.resize(parts.len(), None);
+        let each = parts.into_par_iter().zip(neighbours).zip(earlier).enumerate();
+        let (hashes, slices): (Vec<u64>, Vec<Slice>) = each
+            .map(|(site, ((parts, neighbours), earlier))| {
+                let is_current = |(hash, slice): &(u64, Slice)| {
+                    slice.parts.iter().map(Arc::as_ptr).eq(parts.iter().map(|(_, part)| Arc::as_ptr(part)))
+                        && slice.label.revision == since(*hash, self.options)
+                };
+                earlier.filter(is_current).unwrap_or_else(|| self.slice(site as Site, parts, &neighbours))
+            })
+            .unzip();
+        let all = hashes.iter().copied().chain(plans.iter().map(|plan| plan.hash));
+        let lineage = all.map(|hash| (hash, since(hash, self.options))).collect();
+        (hashes, slices, lineage)
     }
 
     fn slice(&self, site: Site, parts: Vec<(u64, Arc<Part>)>, neighbours: &BTreeSet<Site>) -> (u64, Slice) {

@@ -1,27 +1,26 @@
 //! Splits the ground graph into scopes: the connected pieces that matter to an output or a declared view.
 
-use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use petgraph::unionfind::UnionFind;
 use poletop_engine::Evaluator;
-use poletop_language::{Home, Model, Type};
+use poletop_language::{CONTROLLER, Home, Model, Type};
 use poletop_plan::{CellId, Circuit, Derivation, Step};
 use rayon::prelude::*;
 
 use crate::ground::Ground;
 use crate::lists::Lists;
 use crate::lower::unnamed_part;
-use crate::roster::Site;
+use crate::roster::{Roster, Site};
 use crate::scope::Scope;
 use crate::syntax::structural;
 
 /// Pieces with fewer readings and setpoints than this share one scope, and so one frame, if they have the same sites.
 const TINY: usize = 32;
 
-pub fn scopes(ground: &mut Ground, model: &Model) -> Vec<Scope> {
-    let (homes, live) = rayon::join(|| homes(ground, model), || live_cells(ground));
+pub fn scopes(ground: &mut Ground, model: &Model, roster: &Roster) -> Vec<Scope> {
+    let (homes, live) = rayon::join(|| homes(ground, model, roster), || live_cells(ground));
     let cells = 0..homes.len() as CellId;
     let wanted = cells.clone().filter(|&cell| homes[cell as usize].is_some() && !is_input(ground, cell));
     let matters = reach(homes.len(), wanted, |cell| ground.derivations[cell].iter().flat_map(Derivation::reads));
@@ -39,12 +38,9 @@ pub fn scopes(ground: &mut Ground, model: &Model) -> Vec<Scope> {
     let packed = pack((0..homes.len()).map(|root| &pieces[root]).filter(|piece| !piece.is_empty()), &homes);
 
     let ground = &*ground;
-    let mut scopes: Vec<Scope> = packed.par_iter().map(|cells| Scope::new(ground, cells, &homes)).collect();
+    let scope = |(cells, is_packed): (Vec<CellId>, bool)| Scope { is_packed, ..Scope::new(ground, &cells, &homes) };
+    let mut scopes: Vec<Scope> = packed.into_par_iter().map(scope).collect();
     scopes.par_iter_mut().for_each(|scope| scope.rank_texts(ground));
-    scopes.sort_by_cached_key(|scope| {
-        let last = scope.last_wanted();
-        (Reverse(scope.sites.len()), ground.family(last).relation, ground.key(last))
-    });
     scopes
 }
 
@@ -53,13 +49,16 @@ fn is_input(ground: &Ground, cell: CellId) -> bool {
 }
 
 /// For each cell of an input, an output or a declared view, the site at which it lives.
-fn homes(ground: &Ground, model: &Model) -> Vec<Option<Site>> {
+fn homes(ground: &Ground, model: &Model, roster: &Roster) -> Vec<Option<Site>> {
+    // The model may have only some of the roster's controllers.
+    let by_name = roster.sites_by_name();
+    let site = |row: usize| by_name.get(&**model.rows[CONTROLLER][row][0].as_text()?).copied();
     let home = |cell: CellId| {
         let relation = ground.relation(cell);
         let (Home::At(column), None) = (relation.home, &ground.constants[cell as usize]) else { return None };
         let Type::Id(table) = relation.columns[column].ty else { return None };
         let id = ground.key(cell)[structural(relation, &relation.columns[..column]).count()];
-        model.controller_row(ground.skeleton.program, table, ground.skeleton.texts.text(id)).map(|row| row as Site)
+        model.controller_row(ground.skeleton.program, table, ground.skeleton.texts.text(id)).and_then(site)
     };
     (0..ground.family_of.len() as CellId).into_par_iter().map(home).collect()
 }
@@ -110,17 +109,18 @@ fn fold(ground: &mut Ground, cells: &[CellId]) {
     }
 }
 
-fn pack<'a>(pieces: impl Iterator<Item = &'a [CellId]>, homes: &[Option<Site>]) -> Vec<Vec<CellId>> {
+/// The cells of each scope, and whether it is made of tiny pieces.
+fn pack<'a>(pieces: impl Iterator<Item = &'a [CellId]>, homes: &[Option<Site>]) -> Vec<(Vec<CellId>, bool)> {
     let (mut large, mut tiny) = (Vec::new(), BTreeMap::<Vec<Site>, Vec<CellId>>::new());
     for piece in pieces {
         let mut sites: Vec<Site> = piece.iter().filter_map(|&cell| homes[cell as usize]).take(TINY).collect();
         if sites.len() == TINY {
-            large.push(piece.to_vec());
+            large.push((piece.to_vec(), false));
         } else {
             sites.sort_unstable();
             sites.dedup();
             tiny.entry(sites).or_default().extend(piece);
         }
     }
-    large.into_iter().chain(tiny.into_values()).collect()
+    large.into_iter().chain(tiny.into_values().map(|cells| (cells, true))).collect()
 }

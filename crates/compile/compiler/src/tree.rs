@@ -15,7 +15,7 @@ const FEW: usize = 5;
 /// A position in a tree. The root is 0, and a parent comes before its children.
 pub type Node = usize;
 
-#[derive(Debug, Default)]
+#[derive(Debug, Default, PartialEq)]
 pub struct Tree {
     pub sites: Vec<Site>,
     /// The root is its own parent.

@@ -1,6 +1,8 @@
 //! What is legal, but probably not what the operator wants.
 
-use poletop_language::{Diagnostic, Diagnostics, Kind, Program, RelationId, counted};
+use std::sync::Arc;
+
+use poletop_language::{Diagnostic, Diagnostics, Grid, Kind, Program, RelationId, counted};
 use poletop_plan::Derivation;
 
 use crate::cost::constants::OLDEST_INPUT_MS;
@@ -12,17 +14,52 @@ use crate::scope::Scope;
 /// The share of an output's devices that counts as the whole grid.
 const NEARLY_ALL: f64 = 0.9;
 
+/// What one scope adds to the warnings. Whether it is worth one depends on the rest of the grid.
+#[derive(Debug)]
+pub struct Doubts {
+    /// The setpoints to which no rule applies, whatever the readings: each one's output and device.
+    unruled: Vec<(RelationId, Arc<str>)>,
+    lone_sensor: Option<LoneSensor>,
+}
+
+/// The required reading on which most of a scope's setpoints depend.
+#[derive(Debug)]
+struct LoneSensor {
+    input: RelationId,
+    device: Arc<str>,
+    output: RelationId,
+    setpoints: usize,
+}
+
+impl Doubts {
+    pub fn of(ground: &Ground, scope: &Scope) -> Doubts {
+        let setpoints = scope.cells.iter().map(|cell| cell.id).filter(|&cell| ground.relation(cell).kind.is_output());
+        let unruled = setpoints.filter(|&cell| ground.derivations[cell as usize].is_empty());
+        let unruled = unruled.map(|cell| (ground.family(cell).relation, ground.show_key(cell).remove(0))).collect();
+        Doubts { unruled, lone_sensor: lone_sensor(ground, scope) }
+    }
+}
+
+/// The warnings that the doubts of all scopes add up to.
+pub fn doubts<'a>(program: &Program, grid: &Grid, all: impl Iterator<Item = &'a Doubts> + Clone) -> Vec<Diagnostic> {
+    let devices = |output| all.clone().flat_map(|it| &it.unruled).filter(move |it| it.0 == output).map(|it| &*it.1);
+    let unruled = (0..program.relations.len()).filter_map(|output| unruled(program, output, devices(output)));
+    unruled.chain(all.clone().filter_map(|it| it.lone_sensor.as_ref()?.warning(program, grid))).collect()
+}
+
 /// Devices of an output to which no rule applies, whatever the readings.
-pub fn unruled(ground: &Ground, output: RelationId) -> Option<Diagnostic> {
-    let program = ground.skeleton.program;
+fn unruled<'a>(
+    program: &Program,
+    output: RelationId,
+    devices: impl Iterator<Item = &'a str> + Clone,
+) -> Option<Diagnostic> {
     let relation = &program.relations[output];
     // An output with only `failsafe` rules has had its warning.
     if !relation.kind.is_output() || !program.rules.iter().any(|rule| rule.head == output && !rule.failsafe) {
         return None;
     }
-    let mut unruled = ground.cells(output).filter(|&cell| ground.derivations[cell as usize].is_empty());
-    let first = &ground.show_key(unruled.next()?)[0];
-    let devices = match unruled.count() {
+    let first = devices.clone().min()?;
+    let devices = match devices.count() - 1 {
         0 => format!("`{first}`"),
         more => format!("`{first}` and {more} more"),
     };
@@ -32,19 +69,13 @@ pub fn unruled(ground: &Ground, output: RelationId) -> Option<Diagnostic> {
     Some(warning)
 }
 
-/// A sensor whose silence would put nearly all of an output's devices into fail-safe.
-pub fn lone_sensor(ground: &Ground, scope: &Scope) -> Option<Diagnostic> {
-    let (program, last) = (ground.skeleton.program, scope.last_wanted());
-    let output = ground.family(last).relation;
-    let devices = ground.skeleton.tables[output].len();
-    let setpoints: Vec<bool> = scope.cells.iter().map(|cell| ground.family(cell.id).relation == output).collect();
-    let enough = |count: usize| count as f64 >= NEARLY_ALL * devices as f64;
-    if scope.sites.len() < 2
-        || !ground.relation(last).kind.is_output()
-        || !enough(setpoints.iter().filter(|it| **it).count())
-    {
+fn lone_sensor(ground: &Ground, scope: &Scope) -> Option<LoneSensor> {
+    let last = scope.last_wanted();
+    if scope.sites.len() < 2 || !ground.relation(last).kind.is_output() {
         return None;
     }
+    let output = ground.family(last).relation;
+    let setpoints: Vec<bool> = scope.cells.iter().map(|cell| ground.family(cell.id).relation == output).collect();
     // Counting dependants exactly for every sensor would be quadratic, so only the one with most paths is counted.
     let components = scope.components();
     let reads = |cells: &std::ops::Range<usize>| {
@@ -65,15 +96,25 @@ pub fn lone_sensor(ground: &Ground, scope: &Scope) -> Option<Diagnostic> {
         }
     }
     let count = marked.iter().zip(&setpoints).filter(|(marked, is_setpoint)| **marked && **is_setpoint).count();
-    let (input, device) = (ground.relation(scope.cells[sensor].id), &ground.show_key(scope.cells[sensor].id)[0]);
-    let output = &program.relations[output].name;
-    enough(count).then(|| {
-        Diagnostic::warning(format!(
-            "if `{device}` falls silent, {count} of the {devices} `{output}` setpoints fail safe"
-        ))
-        .at(&program.source, input.span, "they all could depend on this one reading")
-        .help(format!("if the rules can do without it, declare `{}` as `optional`", input.name))
-    })
+    let sensor = scope.cells[sensor].id;
+    let (input, device) = (ground.family(sensor).relation, ground.show_key(sensor).remove(0));
+    Some(LoneSensor { input, device, output, setpoints: count })
+}
+
+impl LoneSensor {
+    /// If its silence would put nearly all of an output's devices into fail-safe.
+    fn warning(&self, program: &Program, grid: &Grid) -> Option<Diagnostic> {
+        let (input, output) = (&program.relations[self.input], &program.relations[self.output]);
+        let devices = grid.sheets.get(&program.relations[output.device_table()?].name)?.row_count();
+        (self.setpoints as f64 >= NEARLY_ALL * devices as f64).then(|| {
+            let (device, count, output) = (&self.device, self.setpoints, &output.name);
+            Diagnostic::warning(format!(
+                "if `{device}` falls silent, {count} of the {devices} `{output}` setpoints fail safe"
+            ))
+            .at(&program.source, input.span, "they all could depend on this one reading")
+            .help(format!("if the rules can do without it, declare `{}` as `optional`", input.name))
+        })
+    }
 }
 
 /// Adds a warning for each way in which the plan asks too much of the boards that the grid declares. Returns those that

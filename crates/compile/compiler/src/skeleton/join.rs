@@ -1,6 +1,7 @@
 //! Enumerates the structural bindings of a rule.
 
 use std::ops::Range;
+use std::sync::atomic::Ordering;
 
 use poletop_engine::arithmetic::{binary, holds, unary};
 use poletop_engine::bind;
@@ -11,7 +12,7 @@ use super::Skeleton;
 use super::order::{Join, Probe, Step};
 
 /// The rows that one join may look at. It stops a runaway product after a few seconds.
-const MOST_VISITS: usize = 100_000_000;
+pub(super) const MOST_VISITS: usize = 100_000_000;
 
 pub struct Binding<'a> {
     pub skeleton: &'a Skeleton<'a>,
@@ -74,7 +75,10 @@ impl Join<'_> {
     ) -> Result<(), Diagnostic> {
         let (rule, registers) = (self.rule, self.registers.clone());
         let binding = Binding { skeleton, rule, registers, rows: vec![0; rule.atoms.len()] };
-        Search { binding, newest, visits: 0, emit }.step(&self.steps, None)
+        let mut search = Search { binding, newest, visits: 0, emit };
+        search.step(&self.steps, None)?;
+        skeleton.most_visits.fetch_max(search.visits, Ordering::Relaxed);
+        Ok(())
     }
 }
 

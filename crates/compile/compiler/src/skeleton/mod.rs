@@ -7,6 +7,7 @@ mod table;
 mod texts;
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
 use poletop_engine::Merger;
 use poletop_language::{Diagnostic, Expr, MAX_STATIC_ROWS, Model, Program, Relation, Rule, Stratum};
@@ -17,7 +18,7 @@ pub use failsafe::failsafes;
 pub use join::Binding;
 pub use order::{Join, Probe, is_structural_negation};
 pub use table::Table;
-pub use texts::Texts;
+pub use texts::{Texts, number};
 
 use crate::syntax::{contributions, structural};
 
@@ -30,6 +31,8 @@ pub struct Skeleton<'a> {
     pub texts: Texts<'a>,
     /// By relation. An input or output has a row for each device.
     pub tables: Vec<Table>,
+    /// The most rows that any one join has looked at.
+    most_visits: AtomicUsize,
 }
 
 /// One way to find rows of a rule's head.
@@ -53,7 +56,7 @@ impl<'a> Skeleton<'a> {
             table
         };
         let tables = program.relations.par_iter().enumerate().map(load).collect();
-        let mut skeleton = Skeleton { program, texts, tables };
+        let mut skeleton = Skeleton { program, texts, tables, most_visits: AtomicUsize::new(0) };
         for stratum in &program.strata {
             if !stratum.relations.iter().any(|&relation| program.relations[relation].kind.is_output()) {
                 skeleton.saturate(stratum)?;
@@ -139,6 +142,16 @@ impl<'a> Skeleton<'a> {
             found.insert(&cell.words);
         }
         Ok(found)
+    }
+
+    /// The greatest share that it has used of any limit on its size.
+    pub fn fullness(&self) -> f64 {
+        let of_stratum = |stratum: &Stratum| {
+            let size: usize = stratum.relations.iter().map(|&relation| self.tables[relation].len()).sum();
+            size as f64 / if stratum.recursive { MAX_STATIC_ROWS } else { MAX_SKELETON_SIZE } as f64
+        };
+        let visits = self.most_visits.load(Ordering::Relaxed) as f64 / join::MOST_VISITS as f64;
+        self.program.strata.iter().map(of_stratum).fold(visits, f64::max)
     }
 
     pub fn bound_size(&self, rule: &Rule, size: usize) -> Result<(), Diagnostic> {

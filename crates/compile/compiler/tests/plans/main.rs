@@ -4,6 +4,7 @@ mod cases;
 mod changes;
 mod engine;
 mod explain;
+mod incremental;
 mod random;
 mod refusals;
 mod shapes;

@@ -121,7 +121,7 @@ impl Grid {
         }
     }
 
-    fn ids(&self, program: &Program, ty: Type) -> impl Iterator<Item = &str> {
+    pub(super) fn ids(&self, program: &Program, ty: Type) -> impl Iterator<Item = &str> {
         let sheet = if let Type::Id(table) = ty { self.sheets.get(&program.relations[table].name) } else { None };
         let column = sheet.and_then(|sheet| Some((sheet, sheet.column("id")?)));
         column.into_iter().flat_map(|(sheet, column)| (0..sheet.row_count()).map(move |row| sheet.cell(row, column)))

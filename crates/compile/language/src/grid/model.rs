@@ -33,10 +33,15 @@ impl Model {
             let Some((sheet, columns)) = found else { continue };
             rows[id] = cells::rows(program, id, sheet, columns, &ids, &mut errors);
         }
-        let mut model = Model { rows, warnings: Diagnostics::default(), ids };
-        model.warn_of_unknown_ids(program);
-        model.warn_of_misnamed_files(program, grid);
-        errors.or_accept(model)
+        errors.or_accept(Model { rows, warnings: Model::warnings_of(program, grid), ids })
+    }
+
+    /// The warnings that binding gives, without the cost of binding.
+    pub fn warnings_of(program: &Program, grid: &Grid) -> Diagnostics {
+        let mut warnings = Diagnostics::default();
+        Model::warn_of_unknown_ids(program, grid, &mut warnings);
+        Model::warn_of_misnamed_files(program, grid, &mut warnings);
+        warnings
     }
 
     /// The index in `rows[table]` of the row with this id.
@@ -67,14 +72,15 @@ impl Model {
         Some(row)
     }
 
-    fn warn_of_unknown_ids(&mut self, program: &Program) {
+    fn warn_of_unknown_ids(program: &Program, grid: &Grid, warnings: &mut Diagnostics) {
         for named in &program.named_ids {
-            let Some(ids) = self.ids[named.table].as_ref().filter(|ids| !ids.contains_key(&*named.id)) else {
+            let ids = || grid.ids(program, Type::Id(named.table));
+            if ids().any(|id| id == named.id) {
                 continue;
-            };
-            self.warnings.add(|| {
+            }
+            warnings.add(|| {
                 let table = &program.relations[named.table].name;
-                let suggestion = closest(&named.id, ids.keys().map(|id| &**id)).map(|id| format!("{id:?}"));
+                let suggestion = closest(&named.id, ids()).map(|id| format!("{id:?}"));
                 Diagnostic::warning(format!("this grid has no {table} called `{}`", named.id))
                     .at(&program.source, named.span, "")
                     .suggest_or(named.span, suggestion.as_deref(), format!("it matches no row of {table}.csv"))
@@ -83,10 +89,10 @@ impl Model {
     }
 
     /// A fact needs no file, so a slip in a file's name would quietly leave it empty.
-    fn warn_of_misnamed_files(&mut self, program: &Program, grid: &Grid) {
+    fn warn_of_misnamed_files(program: &Program, grid: &Grid, warnings: &mut Diagnostics) {
         for fact in program.relations.iter().filter(|r| r.kind == Kind::Fact && !grid.sheets.contains_key(&r.name)) {
             if let Some(file) = stray_file(program, &fact.name, grid) {
-                self.warnings.add(|| {
+                warnings.add(|| {
                     Diagnostic::warning(format!("{file}.csv is not read, and `{}` starts empty", fact.name))
                         .at(&program.source, fact.span, "")
                         .help(format!("if it holds this fact's first rows, call it {}.csv", fact.name))

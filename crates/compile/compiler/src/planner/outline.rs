@@ -1,0 +1,77 @@
+//! The little that scopes must know of each other, kept for each scope so that the rest of it need not be.
+//!
+//! Scopes affect each other in two ways. Tiny ones with the same sites are packed into one. And a tree avoids the
+//! controllers that earlier trees have loaded. Both are decided again for every change, from outlines alone.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use poletop_language::{RelationId, Type, Value};
+
+use super::links::Links;
+use super::pieces::LinkId;
+use crate::ground::Ground;
+use crate::roster::Site;
+use crate::scope::Scope;
+use crate::syntax::structural;
+use crate::tree::{Forest, Tree};
+
+#[derive(Debug)]
+pub struct Outline {
+    /// The relation and key of one of its cells, which no other scope has.
+    name: (RelationId, Vec<Value>),
+    sites: BTreeMap<Site, usize>,
+    is_packed: bool,
+    /// An id of each piece that the scope draws on. Only a packed one draws on more than one.
+    pub anchors: Vec<LinkId>,
+}
+
+impl Outline {
+    pub fn new(ground: &Ground, scope: &Scope, links: Option<&Links>) -> Outline {
+        let last = scope.last_wanted();
+        let relation = ground.relation(last);
+        let key = structural(relation, &relation.columns).zip(ground.key(last));
+        let key = key.map(|(column, &word)| match column.ty {
+            Type::Number => Value::Number(crate::skeleton::number(word)),
+            Type::Text | Type::Id(_) => Value::Text(ground.skeleton.texts.text(word).clone()),
+        });
+        let anchor = |cell| {
+            let (relation, link) = (ground.relation(cell), links?.of(ground.family(cell).relation)[0]);
+            let id = ground.key(cell)[structural(relation, &relation.columns[..link.column]).count()];
+            Some(LinkId::new(link.table, ground.skeleton.texts.text(id)))
+        };
+        let cells = scope.cells.iter().filter(|cell| cell.home.is_some()).map(|cell| cell.id);
+        let anchors: BTreeSet<_> =
+            cells.take(if scope.is_packed { usize::MAX } else { 1 }).filter_map(anchor).collect();
+        Outline {
+            name: (ground.family(last).relation, key.collect()),
+            sites: scope.sites.clone(),
+            is_packed: scope.is_packed,
+            anchors: anchors.into_iter().collect(),
+        }
+    }
+
+    /// Scopes are given their trees in this order, and a slice lists its parts in it: the widest first.
+    pub fn order(&self) -> impl Ord + '_ {
+        (Reverse(self.sites.len()), &self.name)
+    }
+
+    fn pack(&self) -> Option<Vec<Site>> {
+        self.is_packed.then(|| self.sites.keys().copied().collect())
+    }
+}
+
+/// The tree of each new scope, as it would be if the kept ones were being planned with them. Also the anchors of
+/// the kept scopes that would then come out otherwise than they are.
+pub fn grow_trees(mut forest: Forest, new: &[Outline], kept: &[(&Outline, &Tree)]) -> (Vec<Tree>, Vec<LinkId>) {
+    let outlines: Vec<&Outline> = new.iter().chain(kept.iter().map(|(outline, _)| *outline)).collect();
+    let mut order: Vec<usize> = (0..outlines.len()).collect();
+    order.sort_by_key(|&at| outlines[at].order());
+    let mut trees: Vec<Tree> = outlines.iter().map(|_| Tree::default()).collect();
+    order.into_iter().for_each(|at| trees[at] = forest.grow(&outlines[at].sites));
+
+    let packs: BTreeSet<Vec<Site>> = new.iter().filter_map(Outline::pack).collect();
+    let kept = kept.iter().zip(trees.split_off(new.len()));
+    let disturbed = kept.filter(|((it, was), is)| *was != is || it.pack().is_some_and(|pack| packs.contains(&pack)));
+    (trees, disturbed.flat_map(|((outline, _), _)| outline.anchors.iter().copied()).collect())
+}

@@ -1,0 +1,137 @@
+//! A planner that has seen any series of facts and grid edits gives what a fresh compile gives.
+//!
+//! For more: `POLETOP_PROGRAMS=10000 cargo test --release -p poletop-compiler --test plans incremental -- --nocapture`
+
+use std::sync::Arc;
+
+use poletop_compiler::explain::{Links, Report};
+use poletop_compiler::{FAN_IN, Options, Plan, Planner, compile_with_fan_in};
+use poletop_language::{Grid, Program, Sheet, check};
+use poletop_plan::Revision;
+use poletop_random::{Shape, World};
+use rayon::prelude::*;
+
+use crate::{example, lakeshore, with_sheet};
+
+const CHANGES: u64 = 12;
+
+/// A planner, and what a keeper would have saved of its plans.
+struct Series<'a> {
+    program: &'a Program,
+    planner: Planner,
+    fan_in: usize,
+    options: Options,
+    grid: Grid,
+    /// Of the changes so far, how many compiled some scopes and kept others.
+    partial: usize,
+}
+
+impl<'a> Series<'a> {
+    fn new(program: &'a Program, grid: &Grid, fan_in: usize) -> Series<'a> {
+        let planner = Planner::with_fan_in(fan_in);
+        let mut series =
+            Series { program, planner, fan_in, options: Options::default(), grid: grid.clone(), partial: 0 };
+        series.try_out(grid.clone(), true, "at first");
+        series
+    }
+
+    /// Plans the grid both ways. One that is refused is not saved, and nor is any other unless `save`.
+    fn try_out(&mut self, grid: Grid, save: bool, context: &str) {
+        let options = Options { revision: Revision(self.options.revision.0 + 1), ..self.options.clone() };
+        let fresh = compile_with_fan_in(self.program, &grid, &options, self.fan_in);
+        let context = format!("{context}, fan-in {}:\n{}", self.fan_in, self.program.source.text);
+        let (planned, fresh) = match (self.planner.plan(self.program, &grid, &options), fresh) {
+            (Ok(planned), Ok(fresh)) => (planned, fresh),
+            (planned, fresh) => {
+                let [planned, fresh] = [planned.err(), fresh.err()].map(|it| it.map(|it| it.to_string()));
+                return assert_eq!(planned, fresh, "{context}");
+            }
+        };
+        let report = |plan: &Plan| Report::new(self.program, plan, None, Links::STANDARD).unwrap();
+        assert!(planned.slices == fresh.slices && planned.lineage == fresh.lineage, "{context}");
+        assert_eq!(planned.warnings.to_string(), fresh.warnings.to_string(), "{context}");
+        assert_eq!(report(planned).to_string(), report(&fresh).to_string(), "{context}");
+        self.partial += usize::from((1..report(&fresh).scopes).contains(&self.planner.compiled_scopes()));
+        if save {
+            (self.grid, self.options) = (grid, Options { lineage: fresh.lineage, ..options });
+        }
+    }
+}
+
+/// Adds, removes, repeats or moves a row of one file, or gives it another row's cell. Many such grids are refused.
+fn edit(grid: &Grid, dice: &mut fastrand::Rng) -> Grid {
+    let (name, sheet) = dice.choice(&grid.sheets).unwrap();
+    let mut rows: Vec<Vec<&str>> = (0..sheet.row_count()).map(|row| sheet.row(row).collect()).collect();
+    if rows.is_empty() {
+        return grid.clone();
+    }
+    let (row, other, column) = (dice.usize(..rows.len()), dice.usize(..rows.len()), dice.usize(..rows[0].len()));
+    let new_id = format!("{}{}", dice.choice(["a", "z"]).unwrap(), dice.u16(..));
+    match dice.u8(..10) {
+        0..3 => rows.insert(other, [&[&*new_id], &rows[row][1..]].concat()),
+        3..5 => drop(rows.remove(row)),
+        5 => rows.insert(other, rows[row].clone()),
+        6 => rows.swap(row, other),
+        _ => rows[row][column] = rows[other][column],
+    }
+    let records = std::iter::once(sheet.header().collect()).chain(rows);
+    let mut edited = grid.clone();
+    edited.sheets.insert(name.clone(), Arc::new(Sheet::from_records(format!("{name}.csv"), records).unwrap()));
+    edited
+}
+
+#[test]
+fn random_programs_are_planned_as_if_afresh() {
+    let programs: u64 = std::env::var("POLETOP_PROGRAMS").map_or(300, |count| count.parse().unwrap());
+    let partial: usize = (0..programs).into_par_iter().map(random_series).sum();
+    println!("{} changes agreed; {partial} compiled some scopes and kept others", programs * CHANGES);
+    assert!(partial as u64 > programs, "only {partial} changes were planned in part");
+}
+
+fn random_series(seed: u64) -> usize {
+    let world = World::with_shape(seed, Shape { feeders: 12, buses: 20, inverters: 24, ..Shape::small(seed) });
+    let mut dice = fastrand::Rng::with_seed(seed);
+    // Most random programs pair rows from all over the grid, and are always compiled whole. A few of those will do.
+    let mut programs = std::iter::repeat_with(|| check("random.rules", &world.program(dice.u64(..))).unwrap());
+    let program = programs.find(|program| seed.is_multiple_of(10) || Planner::can_divide(program)).unwrap();
+    // Ties between random buses would join all the feeders into one piece.
+    let ties: Vec<&str> = world.grid().sheets["switch"].text().lines().take(3).collect();
+    let grid = with_sheet(world.grid().clone(), "switch", &ties.join("\n"));
+    let mut series = Series::new(&program, &grid, if dice.bool() { 2 } else { FAN_IN });
+    for change in 0..CHANGES {
+        let fact = world.fact_change(dice.u64(..)).apply(&program, &series.grid).ok().filter(|_| dice.bool());
+        let grid = fact.unwrap_or_else(|| edit(&series.grid, &mut dice));
+        series.try_out(grid, dice.u8(..5) > 0, &format!("seed {seed}, change {change}"));
+    }
+    series.partial
+}
+
+#[test]
+fn the_examples_are_planned_as_if_afresh_on_a_grid_whose_trees_compete() {
+    let grid = with_sheet(lakeshore(40), "ceiling", "feeder,pu\nf1,1.04\nf2,1.03\n");
+    let exempt: String = (0..40).map(|row| format!("{}\n", grid.sheets["inverter"].cell(row * 20, 0))).collect();
+    let grid = with_sheet(grid, "exempt", &format!("inverter\n{exempt}"));
+    for (name, fan_in) in [("curtail", 3), ("curtail", FAN_IN), ("voltvar", FAN_IN)] {
+        let (program, mut dice) = (example(name), fastrand::Rng::with_seed(fan_in as u64));
+        let mut series = Series::new(&program, &grid, fan_in);
+        for change in 0..30 {
+            series.try_out(edit(&series.grid, &mut dice), change % 7 > 0, &format!("change {change}"));
+        }
+        assert!(series.partial > 0, "{name}");
+    }
+}
+
+#[test]
+fn a_fact_or_one_more_inverter_compiles_one_scope() {
+    let (program, grid) = (example("curtail"), lakeshore(100));
+    let mut series = Series::new(&program, &grid, FAN_IN);
+    assert!(series.planner.compiled_scopes() > 40);
+
+    series.try_out(with_sheet(grid, "ceiling", "feeder,pu\nf7,1.04\n"), true, "a fact");
+    assert_eq!(series.planner.compiled_scopes(), 1);
+
+    let inverters = series.grid.sheets["inverter"].clone();
+    let more = format!("{}added,{},5\n", inverters.text(), inverters.cell(9, 1));
+    series.try_out(with_sheet(series.grid.clone(), "inverter", &more), true, "an inverter");
+    assert_eq!((series.planner.compiled_scopes(), series.partial), (1, 2));
+}
