@@ -10,7 +10,7 @@ use std::sync::LazyLock;
 use poletop_controller::inspect::{Letter, Question, Reply};
 use poletop_controller::{Action, Config, Controller, Instant};
 use poletop_fuzz::{PLAN, damage};
-use poletop_plan::{Contact, ControllerId, SealedSlice};
+use poletop_plan::{Contact, ControllerId, SealedSlice, Signatures};
 
 static SLICES: LazyLock<Vec<SealedSlice>> =
     LazyLock::new(|| PLAN.slices.iter().map(|slice| slice.seal(|_| Vec::new())).collect());
@@ -18,6 +18,18 @@ static IDS: LazyLock<[ControllerId; 5]> = LazyLock::new(|| ["c0", "c1", "c2", "c
 
 type Handler = fn(&mut Controller, Instant, ControllerId, &[u8]);
 const HANDLERS: [Handler; 3] = [Controller::handle_packet, Controller::handle_bulk, Controller::handle_inspection];
+
+struct OnlyThePlan;
+
+impl Signatures for OnlyThePlan {
+    fn sealed_by(&self, body: &[u8], _: &[u8]) -> Option<ControllerId> {
+        SLICES.iter().any(|slice| *slice.body == *body).then_some(IDS[0])
+    }
+
+    fn is_an_administrators(&self, _: &str, _: &[u8]) -> bool {
+        false
+    }
+}
 
 fn boot(at: usize) -> Controller {
     let config = Config {
@@ -27,7 +39,7 @@ fn boot(at: usize) -> Controller {
         keepers: vec![Contact { name: "c0".into(), address: "".into() }],
         routes: Default::default(),
         trace: true,
-        check_seal: Box::new(|sealed| SLICES.iter().any(|slice| slice.body == sealed.body)),
+        check_seal: Box::new(OnlyThePlan),
     };
     Controller::new(Instant(0), config, if at == 4 { Vec::new() } else { SLICES.clone() })
 }

@@ -6,10 +6,12 @@ mod circuit;
 mod command;
 mod names;
 mod part;
+mod revocations;
 mod slice;
 
 pub use circuit::*;
 pub use command::{Command, OutputKind, StateColumn, StateSpec};
 pub use names::{Contact, ControllerId, DeviceName, PlanName, Revision, SiteId};
 pub use part::{Input, Neighbour, Output, Part};
+pub use revocations::{Revocations, Signatures, SignedRevocation};
 pub use slice::{Label, Revocation, SealedSlice, Slice};

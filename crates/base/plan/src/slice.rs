@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Contact, ControllerId, Part, Revision, SiteId};
+use crate::{Contact, ControllerId, Part, Revision, SignedRevocation, SiteId};
 
 const COMPRESSION_LEVEL: u8 = 3;
 const LARGEST_SLICE: usize = 256 << 20;
@@ -32,7 +32,10 @@ pub struct Slice {
     /// Every site whose slice this site's home keeps, as a host or a depot.
     pub keeps: Vec<SiteId>,
     pub keepers: Vec<ControllerId>,
+    /// For gateways on the device link. Controllers go by `revocations`.
     pub revoked: Revocation,
+    /// Every revocation that has been saved. The keeper adds them as it seals the slice.
+    pub revocations: Vec<SignedRevocation>,
     /// For the hosts, depots, neighbours' hosts and keepers.
     pub contacts: Vec<Contact>,
 }
@@ -89,10 +92,13 @@ impl SealedSlice {
         postcard::take_from_bytes(&self.body).is_ok_and(|(label, _): (Label, _)| label == self.label)
     }
 
-    /// Decodes the slice. The caller has checked the seal and the label.
+    /// Decodes the slice. The caller has checked the seal and the label. No part may be newer than its slice.
     pub fn open(&self) -> Option<Slice> {
         let (_, deflated): (Label, _) = postcard::take_from_bytes(&self.body).ok()?;
         let plain = miniz_oxide::inflate::decompress_to_vec_with_limit(deflated, LARGEST_SLICE).ok()?;
-        postcard::from_bytes(&plain).ok().filter(|slice: &Slice| slice.label == self.label)
+        let slice: Slice = postcard::from_bytes(&plain).ok()?;
+        let is_as_labelled =
+            slice.label == self.label && slice.parts.iter().all(|part| part.revision <= self.label.revision);
+        is_as_labelled.then_some(slice)
     }
 }

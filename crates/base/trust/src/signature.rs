@@ -1,10 +1,11 @@
 //! Signatures that anyone in the grid can check: 64 bytes of Ed25519, then the signer's certificate.
 
+use poletop_plan::{ControllerId, Signatures};
 use rustls::SignatureScheme;
 use rustls::pki_types::CertificateDer;
 use webpki::EndEntityCert;
 
-use crate::{Credentials, Error, Identity, Role, Trust};
+use crate::{Access, Credentials, Error, Identity, Role, Trust};
 
 const ED25519_BYTES: usize = 64;
 
@@ -51,5 +52,16 @@ impl Trust {
     /// The substation controller that sealed a slice, if one did.
     pub fn sealer(&self, body: &[u8], seal: &[u8]) -> Option<Identity> {
         self.signer(Purpose::Seal, body, seal).ok().filter(|signer| signer.role == Role::Substation)
+    }
+}
+
+impl Signatures for Trust {
+    fn sealed_by(&self, body: &[u8], seal: &[u8]) -> Option<ControllerId> {
+        self.sealer(body, seal).map(|sealer| ControllerId::of(&sealer.name))
+    }
+
+    fn is_an_administrators(&self, statement: &str, signature: &[u8]) -> bool {
+        let signer = self.signer(Purpose::Change, statement.as_bytes(), signature);
+        signer.is_ok_and(|signer| signer.role == Role::Operator(Access::Administer))
     }
 }

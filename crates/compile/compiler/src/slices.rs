@@ -143,6 +143,7 @@ impl<'a> Custody<'a> {
             keeps: self.keeps[site as usize].iter().map(|&kept| roster.site_id(kept)).collect(),
             keepers: named(&self.options.keepers),
             revoked: Revocation::unsealed(named(&self.options.revoked)),
+            revocations: Vec::new(),
             contacts: known.into_iter().map(|&known| roster.at(known).contact.clone()).collect(),
         };
         let plans: Vec<(u64, Revision)> = parts.iter().map(|(hash, part)| (*hash, part.revision)).collect();

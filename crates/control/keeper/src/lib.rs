@@ -208,7 +208,12 @@ impl Keeper {
 
     fn receive(&mut self, from: ControllerId, bytes: &[u8]) {
         let Some(Envelope { seen, body }) = Envelope::decode(bytes) else { return };
-        self.note_seen(seen);
+        // The transport shuts a name out only once the slices say so, and none go out during a loss.
+        if self.ledger().content.revoked_names().any(|name| ControllerId::of(name) == from) {
+            return;
+        }
+        // This is only the sender's word. It must not push the log beyond what the next revocation can overtake.
+        self.note_seen(seen.min(Revision(self.ledger().content.next_generation().0 - 1)));
         match body {
             Body::Raft(message) => self.receive_raft(from, message),
             Body::Ask { question, report } => self.receive_ask(from, question, report),

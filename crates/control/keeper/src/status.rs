@@ -109,9 +109,9 @@ impl Keeper {
             program: content.deploys.last().map(|deploy| deployed(deploy.revision, &deploy.program)),
             shadow: content.shadow.as_ref().map(|(revision, program)| deployed(*revision, program)),
             keepers: ledger.everyone().filter(|keeper| listed.insert(&keeper.name)).map(seat).collect(),
-            revoked: content.revoked.clone(),
+            revoked: content.revoked_names().map(str::to_owned).collect(),
             revoked_operators: content.revoked_operators.clone(),
-            alarms: self.alarms.iter().cloned().chain(ledger.loss.map(|loss| loss.to_string())).collect(),
+            alarms: self.alarms.iter().cloned().chain(ledger.alarms()).collect(),
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use poletop_device::ToDevice;
-use poletop_plan::{Contact, ControllerId, DeviceName, SealedSlice, SiteId};
+use poletop_plan::{Contact, ControllerId, DeviceName, SealedSlice, Signatures, SiteId};
 
 use crate::Trace;
 use crate::inspect::Letter;
@@ -25,8 +25,8 @@ pub struct Config {
     pub check_seal: SealCheck,
 }
 
-/// Whether a slice's seal is a keeper's.
-pub type SealCheck = Box<dyn Fn(&SealedSlice) -> bool + Send>;
+/// Tells who sealed a slice, and whether an administrator signed each revocation in it.
+pub type SealCheck = Box<dyn Signatures + Send>;
 
 /// Which gateway stands in front of each device.
 #[derive(Clone, Debug, Default)]

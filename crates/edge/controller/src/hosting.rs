@@ -1,10 +1,18 @@
 //! Takes slices in: checks their seals, and starts, updates or drops the sites that they are for.
 
 use poletop_engine::is_sound;
-use poletop_plan::{Contact, ControllerId, Revision, SealedSlice, SiteId, Slice};
+use poletop_plan::{Contact, ControllerId, Revision, Revocation, SealedSlice, SiteId, Slice};
 
 use crate::site::Site;
 use crate::{Action, Controller, Instant};
+
+/// A slice whose seal is a substation controller's.
+struct Arrival {
+    sealed: SealedSlice,
+    sealer: ControllerId,
+    /// `None` if it cannot be opened, or there was no need to.
+    opened: Option<Slice>,
+}
 
 impl Controller {
     /// The keeper on this board has every slice of a saved revision. The leader's `push` sends the changed ones out.
@@ -14,24 +22,23 @@ impl Controller {
         self.accept(own, true);
     }
 
+    /// `is_fresh` is false for slices that were read from the disk.
     pub(crate) fn accept(&mut self, slices: Vec<SealedSlice>, is_fresh: bool) {
         let me = self.out.me;
-        for sealed in slices {
-            let is_wanted = self.stock.wants(&sealed.label, me);
-            if !is_wanted && sealed.label.revision <= self.stock.highest_revision {
-                continue;
-            }
-            if !(sealed.is_truly_labelled() && (self.check_seal)(&sealed)) {
+        // One of them may revoke the sealer of another, so all are examined before any is admitted.
+        let arrivals: Vec<Arrival> = slices.into_iter().filter_map(|sealed| self.examine(sealed)).collect();
+        for Arrival { sealed, sealer, opened } in arrivals {
+            if !self.stock.revocations.admits(sealer, sealed.label.revision) {
                 self.out.counters.forged += 1;
                 continue;
             }
             self.stock.highest_revision = self.stock.highest_revision.max(sealed.label.revision);
-            if !is_wanted {
+            if !self.stock.wants(&sealed.label, me) {
                 continue;
             }
             if !sealed.label.hosts.contains(&me) {
                 self.leave(sealed.label.site);
-            } else if let Some(slice) = sealed.open().filter(|slice| slice.parts.iter().all(|part| is_sound(part))) {
+            } else if let Some(slice) = opened.filter(|slice| slice.parts.iter().all(|part| is_sound(part))) {
                 self.host(slice);
             } else {
                 self.out.counters.malformed += 1;
@@ -40,6 +47,39 @@ impl Controller {
             self.stock.keep(sealed, is_fresh, &mut self.out);
         }
         self.follow_slices();
+    }
+
+    /// Checks a slice's seal, and learns the revocations in it. `None` if it is forged, or tells nothing new.
+    fn examine(&mut self, sealed: SealedSlice) -> Option<Arrival> {
+        let (me, label) = (self.out.me, &sealed.label);
+        if !self.stock.wants(label, me) && label.revision <= self.stock.highest_revision {
+            return None;
+        }
+        let sealer = sealed.is_truly_labelled().then(|| self.check_seal.sealed_by(&sealed.body, &sealed.seal));
+        let Some(sealer) = sealer.flatten().filter(|&sealer| !self.stock.revocations.contains(sealer)) else {
+            self.out.counters.forged += 1;
+            return None;
+        };
+        // A depot passes slices on unopened, unless the revision shows that there is a new revocation inside.
+        let must_open = label.hosts.contains(&me) || !self.stock.revocations.admits(sealer, label.revision);
+        let opened = must_open.then(|| sealed.open()).flatten();
+        if let Some(slice) = &opened {
+            self.learn_revocations(slice);
+        }
+        Some(Arrival { sealed, sealer, opened })
+    }
+
+    fn learn_revocations(&mut self, slice: &Slice) {
+        if !self.stock.revocations.learn(&slice.revocations, &*self.check_seal) {
+            return;
+        }
+        let revoked: Vec<ControllerId> = self.stock.revocations.iter().collect();
+        // The keeper's own list is passed on to gateways only if the administrators' signatures bear it out.
+        let mut listed = slice.revoked.controllers.clone();
+        listed.sort();
+        self.out.revoked =
+            if listed == revoked { slice.revoked.clone() } else { Revocation::unsealed(revoked.clone()) };
+        self.out.actions.push_back(Action::Revoked(revoked));
     }
 
     fn host(&mut self, slice: Slice) {
@@ -80,13 +120,6 @@ impl Controller {
             self.stock.follow_own(&own.slice, &mut self.out).into_iter().for_each(|site| self.leave(site));
         }
         let slices = || self.sites.iter().map(Site::newest_slice);
-        if let Some(newest) = slices()
-            .max_by_key(|slice| slice.label.revision)
-            .filter(|new| new.revoked.controllers != self.out.revoked.controllers)
-        {
-            self.out.revoked.clone_from(&newest.revoked);
-            self.out.actions.push_back(Action::Revoked(newest.revoked.controllers.clone()));
-        }
         let neighbours = slices().flat_map(|slice| slice.neighbours.values().flatten());
         let area = slices().flat_map(|slice| slice.label.hosts.iter().chain(&slice.label.depots));
         self.out.peers.keep_warm(neighbours.chain(area).copied().collect());

@@ -33,7 +33,7 @@ pub struct Outside {
     /// Of the controllers whose sites this one may host, those that do not hold their own.
     pub away: BTreeSet<ControllerId>,
     pub numbered: u64,
-    /// By the newest slice.
+    /// Those whose revocations `stock` has checked.
     pub revoked: Revocation,
     pub capture: Capture,
 }

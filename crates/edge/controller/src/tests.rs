@@ -44,7 +44,7 @@ impl Victim {
         let slice = slices.into_iter().find(is_wanted).unwrap();
 
         let (contacts, keepers, routes, trace) = Default::default();
-        let (id, check_seal) = (slice.label.site.home(), Box::new(|sealed: &SealedSlice| *sealed.seal == *b"keeper"));
+        let (id, check_seal) = (slice.label.site.home(), Box::new(crate::stock::tests::ByName));
         let config = Config { id, boot: BOOT, contacts, keepers, routes, trace, check_seal };
         let controller = Controller::new(Instant(0), config, vec![slice.seal(|_| b"keeper".into())]);
         let mut victim = Victim { controller, slice };

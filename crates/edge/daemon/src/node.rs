@@ -1,16 +1,16 @@
 //! The control thread: wait, hand the controller all that has arrived, let it advance, and do what it asks.
 
 use std::io::ErrorKind;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use mio::{Events, Poll, Token, Waker};
-use poletop_controller::{Action, Controller, SealCheck};
+use poletop_controller::{Action, Controller};
 use poletop_device::LinkEvent;
 use poletop_plan::ControllerId;
-use poletop_trust::{Role, Trust};
+use poletop_trust::Role;
 
 use crate::clock::Clock;
 use crate::config::{Config, Peer};
@@ -50,8 +50,6 @@ pub struct Node {
     traces: Option<TraceWriter>,
     watchers: Watchers,
     stopper: Stopper,
-    /// Shared with the check of seals.
-    revoked: Arc<Mutex<Vec<ControllerId>>>,
     actions: Vec<Action>,
     totals: Totals,
     next_chores: Instant,
@@ -88,7 +86,6 @@ impl Node {
         });
         tracing::info!(name = identity.name, listen = %config.listen, boot, slices = stored.len(), "starting");
 
-        let revoked = Arc::default();
         let core = poletop_controller::Config {
             id,
             boot,
@@ -96,7 +93,7 @@ impl Node {
             keepers: config.keepers.iter().map(Peer::contact).collect(),
             routes: config.routes()?,
             trace: traces.is_some(),
-            check_seal: seal_check(credentials.trust().clone(), Arc::clone(&revoked)),
+            check_seal: Box::new(credentials.trust().clone()),
         };
         let outlet = socket.clone();
         Ok(Node {
@@ -115,7 +112,6 @@ impl Node {
             poll,
             socket,
             disk,
-            revoked,
         })
     }
 
@@ -270,7 +266,6 @@ impl Node {
             Action::Revoked(revoked) => {
                 tracing::info!(count = revoked.len(), "the list of revoked controllers has changed");
                 self.transport.set_revoked(now, &revoked);
-                *self.revoked.lock().expect("no holder panics") = revoked;
             }
             Action::OpenLink { link, gateway } => self.drivers.open(now, link, gateway),
             Action::SendLink { link, messages } => self.drivers.send(link, messages),
@@ -301,11 +296,4 @@ impl Node {
         self.watchers.show(totals);
         self.totals = totals;
     }
-}
-
-fn seal_check(trust: Trust, revoked: Arc<Mutex<Vec<ControllerId>>>) -> SealCheck {
-    Box::new(move |slice| {
-        let is_revoked = |name: &str| revoked.lock().expect("no holder panics").contains(&ControllerId::of(name));
-        trust.sealer(&slice.body, &slice.seal).is_some_and(|sealer| !is_revoked(&sealer.name))
-    })
 }

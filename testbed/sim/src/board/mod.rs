@@ -12,7 +12,7 @@ use clock::Clock;
 use disk::Disk;
 use poletop_controller::{Controller, LinkId, Route, Routes};
 use poletop_keeper::{Compiled, Keeper, Request, Role, Ticket};
-use poletop_plan::{Contact, ControllerId, DeviceName, Revision};
+use poletop_plan::{Contact, ControllerId, DeviceName, Revision, Signatures};
 use poletop_record::{Time, Traces, Usage};
 use poletop_scenario::{DeviceLink, Scenario};
 use poletop_setup::Roster;
@@ -75,6 +75,19 @@ fn seal(body: &[u8]) -> Vec<u8> {
     blake3::hash(body).as_bytes().to_vec()
 }
 
+/// Nobody lies in a simulation, so any undamaged seal is a keeper's and every revocation is an administrator's.
+struct Checksums;
+
+impl Signatures for Checksums {
+    fn sealed_by(&self, body: &[u8], checksum: &[u8]) -> Option<ControllerId> {
+        (checksum == seal(body)).then(|| ControllerId::of(""))
+    }
+
+    fn is_an_administrators(&self, _: &str, _: &[u8]) -> bool {
+        true
+    }
+}
+
 /// Any row with an `id` may be a device.
 pub fn routes(scenario: &Scenario, no_witnesses: bool) -> Routes {
     let tables = scenario.grid.sheets.iter().filter(|_| no_witnesses);
@@ -125,7 +138,7 @@ impl Board {
             keepers: keepers.clone(),
             routes: routes.clone(),
             trace: *trace,
-            check_seal: Box::new(|slice| *slice.seal == seal(&slice.body)),
+            check_seal: Box::new(Checksums),
         };
         let controller = Controller::new(now, config, self.disk.synced.slices.values().cloned().collect());
         let keeper = may_keep.then(|| Box::new(self.keeper_from_disk(time, boot)));

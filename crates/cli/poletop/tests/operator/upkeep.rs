@@ -4,9 +4,10 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
-use poletop_plan::ControllerId;
+use poletop_plan::{ControllerId, OutputKind, Revision, SealedSlice};
 use poletop_plant::process::{Command, Setup, Shard};
 use poletop_record::{Outcome, Source, Time, Write};
+use poletop_trust::{Credentials, Purpose};
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, POLETOP};
@@ -112,6 +113,55 @@ fn corrupt(path: &Path) -> usize {
     bytes.iter_mut().skip(40).step_by(7).for_each(|byte| *byte ^= 0x55);
     fs::write(path, bytes).unwrap();
     1
+}
+
+/// The file begins with 16 bytes that name its format, and 32 of checksum.
+fn stored_slice(file: &Path) -> SealedSlice {
+    postcard::from_bytes(&fs::read(file).unwrap()[48..]).unwrap()
+}
+
+/// Seals every slice on a board's disk again with its own key, at the highest revision that others accept. The slices
+/// hold the pump to 9 kW if control is lost, and tell their hosts to get later slices from this board alone.
+fn forge_slices(cluster: &Cluster, name: &str) {
+    let key = poletop_edge::Config::load(&cluster.layout().config(name)).unwrap().credentials;
+    let (key, thief) = (Credentials::load(&key).unwrap(), ControllerId::of(name));
+    let revision = Revision(Revision::first_of(1).0 - 1);
+    for file in fs::read_dir(cluster.layout().data(name).join("slices")).unwrap().map(|file| file.unwrap().path()) {
+        if file.extension().is_none() {
+            continue;
+        }
+        let stored = fs::read(&file).unwrap();
+        let mut slice = stored_slice(&file).open().unwrap();
+        (slice.label.revision, slice.label.depots, slice.keepers) = (revision, vec![thief], vec![thief]);
+        for part in slice.parts.iter_mut().map(std::sync::Arc::make_mut) {
+            part.revision = revision;
+            part.outputs
+                .iter_mut()
+                .for_each(|output| output.kind = OutputKind::Leased { failsafe: "9".parse().unwrap() });
+        }
+        let forged = postcard::to_stdvec(&slice.seal(|body| key.sign(Purpose::Seal, body))).unwrap();
+        fs::write(file, [&stored[..16], blake3::hash(&forged).as_bytes(), &forged].concat()).unwrap();
+    }
+}
+
+/// The steps are those under "If a substation controller is stolen" in `docs/operations.md`.
+#[test]
+fn nothing_that_a_stolen_keeper_sealed_outlives_its_revocation() {
+    let mut station = Station::start();
+    station.cluster.kill("c");
+    forge_slices(&station.cluster, "c");
+    station.cluster.boot("c");
+    station.until("status", |status| status["alarms"].to_string().contains("LOST"));
+    let at_the_pump = station.cluster.layout().data("d").join(format!("slices/{:016x}.slice", ControllerId::of("d").0));
+    station.until("status", |_| stored_slice(&at_the_pump).label.revision == Revision(999_999_999));
+
+    station.cluster.says("keeper replace c d");
+    station.wait_for_keepers(&["a", "b", "d"]);
+    let revoked = station.cluster.json("revoke c")["revision"].clone();
+    station.cluster.says(&format!("rollback {revoked}"));
+    station.set_cap(2);
+    assert_eq!(station.cluster.json("status")["alarms"].to_string().matches("revo").count(), 0);
+    station.assert_caps(&[1.0, 2.0]);
 }
 
 #[test]

@@ -29,7 +29,7 @@ impl Keeper {
             self.refuse((ticket, request), reason);
         } else {
             let batch = self.gather((ticket, request));
-            let changes = batch.iter().map(|(_, request)| request.change.clone()).collect();
+            let changes = batch.iter().map(|(_, request)| request.clone()).collect();
             self.start_job(Task::Changes(changes), Purpose::Judge(batch));
         }
         true
@@ -44,6 +44,8 @@ impl Keeper {
                 Some("an operator cannot revoke themselves: use another administrator's profile".to_owned())
             }
             Change::RevokeOperator { .. } | Change::Deploy { .. } | Change::Rollback { .. } => None,
+            // A thief can fake a loss, so shutting it out must not wait. No slices go out until the loss is answered.
+            Change::ReplaceKeeper { .. } | Change::Revoke { .. } => None,
             // After a loss, these would quietly put an old program and old facts back in force.
             _ => ahead.loss.map(|loss| loss.to_string()),
         })
@@ -98,6 +100,7 @@ impl Keeper {
         for (((request, record), edit), revision) in
             entries.into_iter().zip(edits).zip(self.ahead().next_revision().0..)
         {
+            let revision = self.ahead().content.revision_for(&edit, Revision(revision)).0;
             let (ticket, id) = request.unzip();
             answers.extend(ticket.map(|ticket| (ticket, Answer::Saved { revision, warnings: warnings.clone() })));
             changes.push(Saved { id, record: Record { revision, ..record }, edit });

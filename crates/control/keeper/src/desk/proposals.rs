@@ -84,7 +84,7 @@ impl Keeper {
         if let Some(proposal) = proposals.uncommitted.pop_front_if(|proposal| proposal.index == index) {
             proposals.ahead.take_if(|_| proposals.uncommitted.is_empty());
             answers.extend(proposal.answers);
-            if let Some(slices) = proposal.slices {
+            if let Some(slices) = proposal.slices.filter(|_| self.ledger().loss.is_none()) {
                 self.hand_out(self.ledger().revision, slices);
             }
         }

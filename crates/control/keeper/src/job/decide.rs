@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_language::{Diagnostic, Diagnostics, Grid, NamedRow, Program, Sheet};
-use poletop_plan::{Contact, Revision};
+use poletop_plan::{Contact, Revision, SignedRevocation};
 
-use crate::Change;
 use crate::ledger::facts::{declared_facts, key_of};
 use crate::ledger::{Content, Edit, Fact, GridModel};
+use crate::{Change, Request};
 
 pub struct Judge<'a> {
     pub content: &'a Content,
@@ -19,7 +19,7 @@ pub struct Judge<'a> {
 }
 
 impl Judge<'_> {
-    pub fn decide(&self, change: Change) -> Result<Edit, Diagnostics> {
+    pub fn decide(&self, Request { id, change, signature, .. }: Request) -> Result<Edit, Diagnostics> {
         let content = self.content;
         match change {
             Change::Deploy { program: None, grid: None, .. } => {
@@ -42,7 +42,7 @@ impl Judge<'_> {
             Change::Promote { .. } => Ok(Edit::Promote),
             Change::Drop => Ok(Edit::Shadow(None)),
             Change::ReplaceKeeper { old, new } => self.replace_keeper(&old, &new),
-            Change::Revoke { controller } => self.revoke(controller),
+            Change::Revoke { controller } => self.revoke(SignedRevocation { name: controller, request: id, signature }),
             Change::RevokeOperator { operator } => match content.bars(&operator) {
                 Some(reason) => refuse(reason + " already"),
                 None => Ok(Edit::RevokeOperator(operator)),
@@ -118,15 +118,16 @@ impl Judge<'_> {
         Ok(Edit::Keepers(keepers))
     }
 
-    fn revoke(&self, controller: String) -> Result<Edit, Diagnostics> {
-        if self.content.revoked.contains(&controller) {
+    fn revoke(&self, revocation: SignedRevocation) -> Result<Edit, Diagnostics> {
+        let controller = revocation.name.as_str();
+        if self.content.revoked_names().any(|revoked| revoked == controller) {
             return refuse(format!("{controller} is revoked already"));
         }
         // A slip of the finger must not pass for success while the stolen board is still at large.
-        if controller_cell(&self.content.open()?.1, &controller, "id").is_none() {
-            return refuse(format!("the grid model has no controller {controller}"));
+        if !has_node(&self.content.open()?.1, controller) {
+            return refuse(format!("the grid model has no controller {controller}, and no gateway of that name"));
         }
-        Ok(Edit::Revoke(controller))
+        Ok(Edit::Revoke(revocation))
     }
 }
 
@@ -134,7 +135,7 @@ impl Judge<'_> {
 pub fn locate_keepers(content: &Content) -> Result<Vec<Contact>, Diagnostics> {
     let (_, model) = content.open()?;
     let locate = |Contact { name, address: before }: &Contact| {
-        if controller_cell(&model, name, "id").is_none() || content.revoked.iter().any(|revoked| **revoked == **name) {
+        if controller_cell(&model, name, "id").is_none() || content.revoked_names().any(|revoked| revoked == &**name) {
             let error = Diagnostic::error(format!("{name} is a keeper, so it cannot be retired or revoked"));
             let help = format!("if this is the grid that you meant, first `poletop keeper replace {name} OTHER`");
             return Err(error.help(help).into());
@@ -160,6 +161,15 @@ pub fn locate_keepers(content: &Content) -> Result<Vec<Contact>, Diagnostics> {
             .into());
     }
     Ok(located)
+}
+
+/// Whether a certificate of this name belongs to the grid: a controller's, or that of a gateway that it lists.
+fn has_node(model: &Grid, name: &str) -> bool {
+    let lists = |file: &str| {
+        let Some(sheet) = model.sheets.get(file) else { return false };
+        sheet.column("id").is_some_and(|id| (0..sheet.row_count()).any(|row| sheet.cell(row, id) == name))
+    };
+    lists("controller") || lists("gateway")
 }
 
 fn controller_cell<'a>(model: &'a Grid, controller: &str, column: &str) -> Option<&'a str> {

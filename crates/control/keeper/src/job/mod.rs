@@ -15,7 +15,7 @@ use rayon::prelude::*;
 use self::decide::{Judge, locate_keepers};
 use self::departures::departures;
 use crate::ledger::{Content, Edit, LineageChange, facts};
-use crate::{Change, Seal};
+use crate::{Request, Seal};
 
 pub struct Job {
     pub(crate) task: Task,
@@ -35,7 +35,7 @@ pub(crate) enum Task {
     /// Makes the plan of what is saved already.
     Plan,
     /// Accepts the first few, or refuses the very first. If there are several, all are of facts.
-    Changes(Vec<Change>),
+    Changes(Vec<Request>),
     /// Of the facts with these revisions.
     End(Vec<Revision>),
 }
@@ -69,7 +69,7 @@ impl Job {
         let product = match std::mem::replace(&mut self.task, Task::Plan) {
             Task::Plan => self.produce(&[]),
             Task::Changes(changes) => {
-                let must_fit = changes.iter().any(Change::must_fit);
+                let must_fit = changes.iter().any(|request| request.change.must_fit());
                 let product = self.decide(changes).and_then(|edits| self.produce_most(&edits));
                 product.and_then(|it| if must_fit && !it.unfit.is_empty() { Err(it.unfit) } else { Ok(it) })
             }
@@ -79,7 +79,7 @@ impl Job {
     }
 
     /// As many as can share a compile. One that is refused, or that would hide an earlier one from the compiler, ends them.
-    fn decide(&self, changes: Vec<Change>) -> Result<Vec<Edit>, Diagnostics> {
+    fn decide(&self, changes: Vec<Request>) -> Result<Vec<Edit>, Diagnostics> {
         let mut edits: Vec<Edit> = Vec::new();
         for (change, revision) in changes.into_iter().zip(self.revisions()) {
             match (Judge { content: &self.after(&edits), revision, time: self.time }).decide(change) {
@@ -105,7 +105,9 @@ impl Job {
 
     fn after(&self, edits: &[Edit]) -> Content {
         let mut content = (*self.content).clone();
-        edits.iter().zip(self.revisions()).for_each(|(edit, revision)| content.edit(edit.clone(), revision));
+        for (edit, next) in edits.iter().zip(self.revisions()) {
+            content.edit(edit.clone(), content.revision_for(edit, next));
+        }
         content
     }
 
@@ -122,7 +124,7 @@ impl Job {
             _ => {
                 let plan = compile(&content)?;
                 product.lineage = LineageChange::between(&content.lineage, &plan.lineage);
-                product.slices = Some(self.seal_all(&plan.slices));
+                product.slices = Some(self.seal_all(&plan.slices, &content));
                 if edits.iter().any(Edit::is_deploy) {
                     product.warned = plan.warnings.0.iter().map(|warning| warning.title.clone()).collect();
                     product.warnings = self.news(plan.warnings, &content);
@@ -144,7 +146,7 @@ impl Job {
         warnings.to_string()
     }
 
-    fn seal_all(&self, slices: &[Slice]) -> Arc<[SealedSlice]> {
+    fn seal_all(&self, slices: &[Slice], content: &Content) -> Arc<[SealedSlice]> {
         let before: BTreeMap<_, _> = self.sealed.iter().map(|sealed| (sealed.label.site, sealed)).collect();
         let mut revoked = slices.first().map(|slice| slice.revoked.clone()).unwrap_or_default();
         if !revoked.controllers.is_empty() {
@@ -152,7 +154,8 @@ impl Job {
         }
         let seal = |slice: &Slice| match before.get(&slice.label.site) {
             Some(&sealed) if sealed.label == slice.label => sealed.clone(),
-            _ => Slice { revoked: revoked.clone(), ..slice.clone() }.seal(&*self.seal),
+            _ => Slice { revoked: revoked.clone(), revocations: content.revoked.clone(), ..slice.clone() }
+                .seal(&*self.seal),
         };
         slices.par_iter().map(seal).collect::<Vec<_>>().into()
     }
@@ -164,7 +167,7 @@ pub(crate) fn compile(content: &Content) -> Result<Plan, Diagnostics> {
         revision: content.planned,
         lineage: (*content.lineage).clone(),
         keepers: content.keepers.iter().map(|keeper| keeper.name.to_string()).collect(),
-        revoked: content.revoked.clone(),
+        revoked: content.revoked_names().map(str::to_owned).collect(),
     };
     poletop_compiler::compile(&program, &facts::apply(&program, model, &content.facts)?, &options)
 }

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use poletop_compiler::Lineage;
 use poletop_language::{Diagnostic, Diagnostics, Grid, NamedRow, Program};
-use poletop_plan::{Contact, Revision};
+use poletop_plan::{Contact, Revision, SignedRevocation};
 use serde::{Deserialize, Serialize};
 
 use super::Fact;
@@ -25,7 +25,7 @@ pub struct Content {
     pub shadow: Option<(Revision, Arc<ProgramText>)>,
     /// As operators have named them. The seats follow.
     pub keepers: Vec<Contact>,
-    pub revoked: Vec<String>,
+    pub revoked: Vec<SignedRevocation>,
     pub revoked_operators: Vec<String>,
     /// The last revision that could change the plan.
     pub planned: Revision,
@@ -70,7 +70,7 @@ pub enum Edit {
     /// Of the facts with these revisions.
     End(Vec<Revision>),
     Keepers(Vec<Contact>),
-    Revoke(String),
+    Revoke(SignedRevocation),
     RevokeOperator(String),
     /// The rows of one file. No two have the same key.
     Facts(Vec<Arc<Fact>>),
@@ -86,6 +86,20 @@ pub struct LineageChange {
 impl Content {
     pub fn new(keepers: Vec<Contact>) -> Content {
         Content { keepers, ..Content::default() }
+    }
+
+    /// What an edit is saved as, if `next` is the first unused revision. A revocation begins a new generation of them.
+    pub fn revision_for(&self, edit: &Edit, next: Revision) -> Revision {
+        if matches!(edit, Edit::Revoke(_)) { next.max(self.next_generation()) } else { next }
+    }
+
+    /// Controllers accept only revisions below this, until there is another revocation.
+    pub fn next_generation(&self) -> Revision {
+        Revision::first_of(self.revoked.len() as u64 + 1)
+    }
+
+    pub fn revoked_names(&self) -> impl Iterator<Item = &str> {
+        self.revoked.iter().map(|revocation| revocation.name.as_str())
     }
 
     pub fn edit(&mut self, edit: Edit, revision: Revision) {
@@ -115,7 +129,11 @@ impl Content {
             Edit::Forget { relation, key } => self.facts.retain(|fact| !fact.is(&relation, &key)),
             Edit::End(ended) => self.facts.retain(|fact| !ended.contains(&fact.revision)),
             Edit::Keepers(keepers) => self.keepers = keepers,
-            Edit::Revoke(controller) => self.revoked.push(controller),
+            Edit::Revoke(revocation) => {
+                self.revoked.push(revocation);
+                // With no lineage, every part is of this revision, and so is newer than any that a thief made.
+                self.lineage = Arc::default();
+            }
             Edit::RevokeOperator(operator) => self.revoked_operators.push(operator),
         }
     }

@@ -162,6 +162,19 @@ impl Ledger {
         self.content.keepers.iter().chain(self.seats.all().map(|seat| &seat.keeper))
     }
 
+    /// What is wrong with the log, for as long as it is.
+    pub fn alarms(&self) -> impl Iterator<Item = String> {
+        let is_out_of_reach = self.revision >= self.content.next_generation();
+        let out_of_reach = is_out_of_reach.then(|| {
+            format!(
+                "controllers may refuse revision {}, since it needs more revocations than the keepers have. Either a \
+                 stolen substation controller has used the revisions up, or a revocation was lost: `poletop revoke` it",
+                self.revision
+            )
+        });
+        self.loss.map(|loss| loss.to_string()).into_iter().chain(out_of_reach)
+    }
+
     pub fn next_revision(&self) -> Revision {
         Revision(self.revision.0.saturating_add(1))
     }

@@ -325,3 +325,22 @@ fn a_plan_that_the_boards_cannot_run_is_saved_only_if_the_operator_insists() {
     cluster.assert_refuses(Change::Promote { insist: false }, "--insist");
     cluster.save(Change::Promote { insist: true });
 }
+
+#[test]
+fn a_revocation_overtakes_every_revision_that_a_thief_can_show_the_keepers() {
+    let mut cluster = Cluster::of(3);
+    let forged = Revision(Revision::first_of(1).0 - 1);
+    cluster.plans.insert(forged, Vec::new());
+    cluster.assert_refuses(put("exempt inverter=f1i0"), "LOST");
+    let revoke = Change::Revoke { controller: "p1".into() };
+    let revoked = cluster.save(revoke.clone());
+    assert_eq!(cluster.plans.keys().next_back(), Some(&forged), "nothing goes out until the loss is answered");
+
+    let deployed = Revision(cluster.save(Change::Rollback { to: Some(revoked) }));
+    assert_eq!(deployed.generation(), 1);
+    for slice in cluster.plans[&deployed].iter().map(|slice| slice.open().unwrap()) {
+        assert!(slice.label.revision > forged && slice.parts.iter().all(|part| part.revision > forged));
+        let [revocation] = &slice.revocations[..] else { panic!("one is revoked") };
+        assert_eq!(revocation.statement(), revoke.statement(&revocation.request));
+    }
+}

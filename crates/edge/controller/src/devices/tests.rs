@@ -47,7 +47,7 @@ impl Bench {
     /// Holding every device under `SUMS`, at epoch 7.
     fn new() -> Bench {
         let (contacts, keepers, routes, trace) = Default::default();
-        let (id, check_seal) = (ControllerId::of("a"), Box::new(|_: &_| true));
+        let (id, check_seal) = (ControllerId::of("a"), Box::new(crate::stock::tests::ByName));
         let config = Config { id, boot: 1, contacts, keepers, routes, trace, check_seal };
         let (sums, mut gateway) = (part(SUMS), Gateway::default());
         let names = sums.inputs.iter().map(|input| &input.device).chain(sums.outputs.iter().map(|it| &it.device));

@@ -2,6 +2,7 @@ use poletop_plan::{Contact, Label, Revision, Slice};
 
 use super::*;
 use crate::Config;
+use crate::stock::tests::ByName;
 
 const ME: ControllerId = ControllerId(1);
 const KEEPER: ControllerId = ControllerId(2);
@@ -12,10 +13,10 @@ fn controller() -> Controller {
     let label = Label { site: ME.home_site(), revision: Revision(1), hosts: vec![ME, POLE], depots: vec![DEPOT] };
     let (parts, neighbours, revoked, contacts): (_, _, _, Vec<Contact>) = Default::default();
     let (keeps, keepers) = (vec![label.site], vec![KEEPER]);
-    let slice = Slice { label, parts, neighbours, keeps, keepers, revoked, contacts };
+    let slice = Slice { label, parts, neighbours, keeps, keepers, revoked, revocations: Vec::new(), contacts };
     let (contacts, keepers, routes, trace) = Default::default();
-    let config = Config { id: ME, boot: 7, contacts, keepers, routes, trace, check_seal: Box::new(|_| true) };
-    Controller::new(Instant(0), config, vec![slice.seal(|_| Vec::new())])
+    let config = Config { id: ME, boot: 7, contacts, keepers, routes, trace, check_seal: Box::new(ByName) };
+    Controller::new(Instant(0), config, vec![slice.seal(|_| "keeper".into())])
 }
 
 /// Whom it sends anything to within a batch's time. What it gives its own keeper counts as to itself.

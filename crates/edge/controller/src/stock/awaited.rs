@@ -1,7 +1,11 @@
 //! Slices that are on their way. The receiver decides when to ask again, and asks one source at a time: when each
 //! source resent on its own, a large slice on a slow link was sent faster than it could arrive, and never did.
+//!
+//! The source with the highest offer is asked first. But anyone can offer anything, so after a while the sources take
+//! turns, and a liar can then cost each slice no more than one turn.
 
-use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use poletop_plan::{ControllerId, Revision, SiteId};
@@ -20,20 +24,28 @@ const LEAST_WAIT: Duration = Duration::from_millis(700);
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
 /// A low guess at what a link carries in one round trip.
 const BYTES_PER_ROUND_TRIP: u32 = 2_500;
-/// Offers are not sealed, so what they can make a controller remember is bounded.
-const MOST_AWAITED: usize = 10_000;
+/// Offers are not sealed, so what one source can make a controller remember is bounded.
+const MOST_AWAITED_FROM_ONE: usize = 2_000;
+/// When a slice has been awaited this long, no source is favoured for what it claims, and all take turns.
+const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct Awaited {
     slices: BTreeMap<SiteId, Wait>,
+    /// How many of them each source is to send, as of the last `ask`, and how many it has offered since.
+    counts: BTreeMap<ControllerId, usize>,
 }
 
+/// The wait for one site's slice. It is one source's turn to send it.
 struct Wait {
+    /// When the wait began, or a slice of this site last came.
+    since: Instant,
     from: ControllerId,
-    revision: Revision,
-    bytes: u32,
+    offer: Offer,
     tries: u32,
     state: State,
+    /// The other sources that have offered it, each with its last offer, in the order that their turns will come.
+    queue: VecDeque<(ControllerId, Offer)>,
 }
 
 #[derive(Clone, Copy)]
@@ -44,40 +56,51 @@ enum State {
 
 impl Awaited {
     pub fn hear_offer(&mut self, from: ControllerId, offer: &Offer, was_asked: bool, out: &Outside) {
-        let known = self.slices.get(&offer.site);
-        let is_busy = known.is_some_and(|wait| match wait.state {
-            State::AskAt { asks, .. } => asks < DOUBTFUL_ASKS && !offer.is_coming && wait.revision >= offer.revision,
-            // A source that lied about a revision must not keep the true one away for ever, so this always ends.
-            State::ComingUntil(until) => out.now < until && wait.revision >= offer.revision,
-        });
-        if is_busy || self.slices.len() >= MOST_AWAITED {
-            return;
-        }
-        let tries = known.filter(|wait| wait.revision == offer.revision).map_or(0, |wait| wait.tries);
         let state = State::AskAt { at: if was_asked { out.now } else { out.now + PUSH_TIME }, asks: 0 };
-        let mut wait = Wait { from, revision: offer.revision, bytes: offer.bytes, tries, state };
-        if offer.is_coming {
-            wait.begin(self.bytes_coming(out.now), out);
+        let ahead = if offer.is_coming { self.bytes_coming(out.now) } else { 0 };
+        let wait = match self.slices.entry(offer.site) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(unknown) => {
+                let count = self.counts.entry(from).or_default();
+                if *count < MOST_AWAITED_FROM_ONE {
+                    *count += 1;
+                    let wait = Wait { since: out.now, from, offer: *offer, tries: 0, state, queue: VecDeque::new() };
+                    unknown.insert(wait).begin_if_coming(ahead, out);
+                }
+                return;
+            }
+        };
+        if wait.gives_way_to(from, offer, out.now) {
+            wait.pass_turn(from, *offer, state);
+            wait.begin_if_coming(ahead, out);
+        } else {
+            wait.enqueue(from, *offer);
         }
-        self.slices.insert(offer.site, wait);
     }
 
-    pub fn arrived(&mut self, site: SiteId, revision: Revision) {
-        self.slices.retain(|&awaited, wait| awaited != site || wait.revision > revision);
+    pub fn arrived(&mut self, now: Instant, site: SiteId, revision: Revision) {
+        let Entry::Occupied(mut wait) = self.slices.entry(site) else { return };
+        if wait.get().offer.revision <= revision {
+            wait.remove();
+        } else {
+            wait.get_mut().since = now;
+            wait.get_mut().queue.retain(|(_, offer)| offer.revision > revision);
+        }
     }
 
     /// The peer has restarted, so nothing that it was sending will come.
-    pub fn give_up_on(&mut self, peer: ControllerId) {
-        self.slices.retain(|_, wait| wait.from != peer);
+    pub fn give_up_on(&mut self, now: Instant, peer: ControllerId) {
+        self.slices.retain(|_, wait| wait.from != peer || wait.next_turn(now));
     }
 
     pub fn ask(&mut self, out: &mut Outside) {
         let now = out.now;
         let mut wants: BTreeMap<ControllerId, Vec<SiteId>> = BTreeMap::new();
         self.slices.retain(|&site, wait| match wait.state {
+            State::ComingUntil(until) if now >= until && wait.is_contested(now) => wait.next_turn(now),
             State::ComingUntil(until) => now - until <= LONGEST_WAIT,
             State::AskAt { at, .. } if !out.due(at) => true,
-            State::AskAt { asks: MOST_ASKS, .. } => false,
+            State::AskAt { asks: MOST_ASKS, .. } => wait.next_turn(now),
             State::AskAt { asks, .. } => {
                 wait.state = State::AskAt { at: now + out.peers.round_trip(wait.from) + PUSH_TIME, asks: asks + 1 };
                 out.behind |= asks + 1 >= DOUBTFUL_ASKS;
@@ -86,18 +109,65 @@ impl Awaited {
             }
         });
         wants.into_iter().for_each(|(source, sites)| out.send_copies(source, Message::Want(sites), true));
+        self.counts.clear();
+        self.slices.values().for_each(|wait| *self.counts.entry(wait.from).or_default() += 1);
     }
 
     fn bytes_coming(&self, now: Instant) -> u32 {
         let coming = self.slices.values().filter(|wait| matches!(wait.state, State::ComingUntil(until) if now < until));
-        coming.fold(0, |sum, wait| sum.saturating_add(wait.bytes))
+        coming.fold(0, |sum, wait| sum.saturating_add(wait.offer.bytes))
     }
 }
 
 impl Wait {
+    /// Whether it has taken so long, with other sources waiting, that turns go strictly by the queue.
+    fn is_contested(&self, now: Instant) -> bool {
+        now - self.since >= PATIENCE && !self.queue.is_empty()
+    }
+
+    /// Whether this offer is to begin a new turn at once.
+    fn gives_way_to(&self, from: ControllerId, offer: &Offer, now: Instant) -> bool {
+        if now - self.since >= PATIENCE && (from != self.from || !self.queue.is_empty()) {
+            // The source that is being asked may say, once, that the slice is coming.
+            return from == self.from && offer.is_coming && matches!(self.state, State::AskAt { .. });
+        }
+        offer.revision > self.offer.revision
+            || match self.state {
+                State::AskAt { asks, .. } => asks >= DOUBTFUL_ASKS || offer.is_coming,
+                State::ComingUntil(until) => now >= until,
+            }
+    }
+
+    /// A source that loses its turn to another goes to the back of the queue.
+    fn pass_turn(&mut self, to: ControllerId, offer: Offer, state: State) {
+        let (last, last_offer) = (self.from, self.offer);
+        self.tries = if offer.revision == last_offer.revision { self.tries } else { 0 };
+        (self.from, self.offer, self.state) = (to, offer, state);
+        self.queue.retain(|(source, _)| *source != to);
+        self.enqueue(last, last_offer);
+    }
+
+    fn enqueue(&mut self, from: ControllerId, offer: Offer) {
+        match self.queue.iter_mut().find(|(source, _)| *source == from) {
+            Some(place) => place.1 = offer,
+            None if from != self.from => self.queue.push_back((from, offer)),
+            None => {}
+        }
+    }
+
+    /// Ends a turn that has brought nothing. That source must offer again to get another. False if nobody is next.
+    fn next_turn(&mut self, now: Instant) -> bool {
+        let Some((next, offer)) = self.queue.pop_front() else { return false };
+        (self.from, self.offer, self.state) = (next, offer, State::AskAt { at: now, asks: 0 });
+        true
+    }
+
     /// `ahead` is the bytes that share the link with it.
-    fn begin(&mut self, ahead: u32, out: &Outside) {
-        let round_trips = 2 + self.bytes.saturating_add(ahead) / BYTES_PER_ROUND_TRIP;
+    fn begin_if_coming(&mut self, ahead: u32, out: &Outside) {
+        if !self.offer.is_coming {
+            return;
+        }
+        let round_trips = 2 + self.offer.bytes.saturating_add(ahead) / BYTES_PER_ROUND_TRIP;
         let wait = (LEAST_WAIT + out.peers.round_trip(self.from) * round_trips) * (2 + self.tries.min(6)) / 2;
         self.tries += 1;
         self.state = State::ComingUntil(out.now + wait.min(LONGEST_WAIT));

@@ -5,13 +5,15 @@
 
 mod awaited;
 mod sources;
+#[cfg(test)]
+pub mod tests;
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use awaited::Awaited;
-use poletop_plan::{ControllerId, Label, Revision, SealedSlice, SiteId, Slice};
+use poletop_plan::{ControllerId, Label, Revision, Revocations, SealedSlice, SiteId, Slice};
 use sources::Poll;
 pub use sources::Sources;
 
@@ -23,6 +25,8 @@ use crate::{Action, Instant};
 const BATCH_BYTES: usize = 8_000;
 /// A peer that asks again this soon has only not heard that the slice is coming. Its link is probably full.
 const SAME_WANT: Duration = Duration::from_secs(2);
+/// How often a peer that has missed a revocation is reminded of its slices: about every five seconds.
+const TICKS_PER_REMINDER: u64 = 25;
 
 pub struct Stock {
     /// Those that this controller hosts or is a depot for.
@@ -32,6 +36,9 @@ pub struct Stock {
     published_for: BTreeMap<ControllerId, Vec<SiteId>>,
     is_pushing: bool,
     pub highest_revision: Revision,
+    pub revocations: Revocations,
+    /// The newest revision that each peer has said it has, when it last polled.
+    polled_with: BTreeMap<ControllerId, Revision>,
     pub sources: Sources,
     awaited: Awaited,
     /// When each slice that was lately asked for was sent, and to whom.
@@ -42,6 +49,11 @@ pub struct Stock {
 
 fn audience(label: &Label) -> impl Iterator<Item = ControllerId> + '_ {
     label.depots.iter().chain(label.hosts.iter().filter(|host| !label.depots.contains(host))).copied()
+}
+
+/// Those that get the slice straight from the keepers.
+fn first_stops(label: &Label) -> &[ControllerId] {
+    if label.depots.is_empty() { &label.hosts } else { &label.depots }
 }
 
 fn offer(slice: &SealedSlice, is_coming: bool) -> Offer {
@@ -66,6 +78,8 @@ impl Stock {
             published_for: BTreeMap::new(),
             is_pushing: false,
             highest_revision: Revision(0),
+            revocations: Revocations::default(),
+            polled_with: BTreeMap::new(),
             sources,
             awaited: Awaited::default(),
             granted: BTreeMap::new(),
@@ -92,7 +106,7 @@ impl Stock {
                 _ => label.hosts.iter().for_each(|&to| self.mention(to, &slice)),
             }
         }
-        self.awaited.arrived(label.site, label.revision);
+        self.awaited.arrived(out.now, label.site, label.revision);
         self.kept.insert(label.site, slice);
     }
 
@@ -119,8 +133,7 @@ impl Stock {
             let has_changed = before.get(&label.site).is_none_or(|old| old.label.revision < label.revision);
             if before.is_empty() || (push && !was_pushing) {
                 // A keeper that has just started, or begun to lead, cannot tell what the depots lack.
-                let upstream = if label.depots.is_empty() { &label.hosts } else { &label.depots };
-                upstream.iter().for_each(|&to| self.mention(to, &slice));
+                first_stops(label).iter().for_each(|&to| self.mention(to, &slice));
             } else if push && has_changed {
                 match label.depots.split_first() {
                     Some((&first, others)) => {
@@ -164,7 +177,7 @@ impl Stock {
             known.map(|&(site, revision)| Offer { site, revision, bytes: 0, is_coming: false }).collect();
         self.hear_offers(from, &offers, true, out);
         if let Some(&newest) = theirs.iter().max_by_key(|had| had.1) {
-            self.ask_for_proof(from, newest, out);
+            self.hear_newest(from, newest, out);
         }
         let theirs: BTreeMap<_, _> = theirs.into_iter().collect();
         let ours = self.meant_for(from);
@@ -175,8 +188,14 @@ impl Stock {
     }
 
     /// A digest does not say which slices differ, so all are offered, and the peer asks for those that it lacks.
-    pub fn hear_have_still(&self, from: ControllerId, theirs: [u8; 4], newest: (SiteId, Revision), out: &mut Outside) {
-        self.ask_for_proof(from, newest, out);
+    pub fn hear_have_still(
+        &mut self,
+        from: ControllerId,
+        theirs: [u8; 4],
+        newest: (SiteId, Revision),
+        out: &mut Outside,
+    ) {
+        self.hear_newest(from, newest, out);
         let ours = self.meant_for(from);
         if !ours.is_empty() && digest(ours.values().copied()) != theirs {
             let newer = ours.values().map(|slice| offer(slice, false)).collect();
@@ -185,7 +204,9 @@ impl Stock {
     }
 
     /// Keepers that have lost their log must not use a revision again, but must not take a pole's word for one.
-    fn ask_for_proof(&self, from: ControllerId, (site, revision): (SiteId, Revision), out: &mut Outside) {
+    /// So they ask for the slice as proof.
+    fn hear_newest(&mut self, from: ControllerId, (site, revision): (SiteId, Revision), out: &mut Outside) {
+        self.polled_with.insert(from, revision);
         if revision > self.highest_revision && (self.kept.is_empty() || !self.published.is_empty()) {
             out.send(from, Message::Want(vec![site]));
         }
@@ -222,7 +243,7 @@ impl Stock {
     }
 
     pub fn hear_new_session(&mut self, peer: ControllerId, out: &mut Outside) {
-        self.awaited.give_up_on(peer);
+        self.awaited.give_up_on(out.now, peer);
         self.granted.retain(|(to, _), _| *to != peer);
         // What was said of these as they were published went nowhere.
         let published: Vec<_> = self.published_to(peer).cloned().collect();
@@ -234,6 +255,9 @@ impl Stock {
 
     pub fn advance(&mut self, out: &mut Outside) {
         self.awaited.ask(out);
+        if out.tick.is_some_and(|tick| tick % TICKS_PER_REMINDER == 0) {
+            self.remind(out.me);
+        }
         match self.sources.due(out) {
             Poll::None => {}
             Poll::Routine(source) => self.poll_briefly(source, out),
@@ -253,6 +277,21 @@ impl Stock {
                 batch + next.body.len() <= BATCH_BYTES || std::mem::take(&mut batch) == 0
             }) {
                 out.actions.push_back(Action::Bulk { to, bytes: wire::encode(&slices) });
+            }
+        }
+    }
+
+    /// A thief's slice can tell a controller to poll nobody but the thief. So after a revocation, those upstream go on
+    /// offering each slice until the peer has polled them with a revision of the new generation.
+    fn remind(&mut self, me: ControllerId) {
+        let from_leader = self.published.values().filter(|_| self.is_pushing).map(|it| (it, first_stops(&it.label)));
+        let as_depot = self.kept.values().filter(|it| it.label.depots.contains(&me)).map(|it| (it, &*it.label.hosts));
+        for (slice, peers) in from_leader.chain(as_depot) {
+            for peer in peers {
+                let shown = self.polled_with.get(peer).copied().unwrap_or_default();
+                if shown.generation() < slice.label.revision.generation() {
+                    self.offers.entry(*peer).or_default().push(offer(slice, false));
+                }
             }
         }
     }

@@ -87,7 +87,7 @@ fn a_replayed_or_altered_packet_is_dropped_and_counted() {
 fn a_revoked_controller_is_cut_off_and_refused_even_after_a_restart() {
     let mut rig = Rig::started();
     let (mut keeper, mut stolen) = (connected(&rig, "s", Role::Substation), connected(&rig, "stolen", Role::Pole));
-    keeper.send_slice(1, &["stolen"]);
+    keeper.send_slice(1, &[rig.revocation("stolen", poletop_trust::Access::Administer)]);
     keeper.pump_until("the slice is in force", |_| rig.totals().revision == 1);
     stolen.pump_until("it is cut off", |stolen| stolen.transport.connection_count() == 0);
 
@@ -107,7 +107,7 @@ fn a_revoked_controller_is_cut_off_and_refused_even_after_a_restart() {
 fn a_slice_sealed_by_a_pole_or_by_a_revoked_keeper_is_dropped_and_counted() {
     let rig = Rig::started();
     let mut keeper = connected(&rig, "s", Role::Substation);
-    keeper.send_slice(1, &["stolen"]);
+    keeper.send_slice(1, &[rig.revocation("stolen", poletop_trust::Access::Administer)]);
     keeper.pump_until("the slice is in force", |_| rig.totals().revision == 1);
 
     let mut pole = connected(&rig, "p", Role::Pole);
@@ -118,6 +118,17 @@ fn a_slice_sealed_by_a_pole_or_by_a_revoked_keeper_is_dropped_and_counted() {
     pole.transport.send_bulk(Instant::now(), node_id(), vec![1, 0]);
     pole.pump_until("all are counted", |_| (rig.totals().controller.forged, rig.totals().misdirected) == (2, 1));
     assert_eq!(rig.totals().revision, 1);
+}
+
+#[test]
+fn only_an_administrators_signature_revokes() {
+    let rig = Rig::started();
+    let mut thief = connected(&rig, "stolen", Role::Substation);
+    thief.send_slice(1, &[rig.revocation("honest", poletop_trust::Access::Operate)]);
+    thief.pump_until("the slice is in force", |_| rig.totals().revision == 1);
+    let mut keeper = connected(&rig, "honest", Role::Substation);
+    keeper.send_slice(2, &[]);
+    keeper.pump_until("it is still believed", |_| rig.totals().revision == 2);
 }
 
 #[test]

@@ -9,8 +9,8 @@ use std::time::{Duration, Instant};
 use poletop_edge::config::{Gateway, Link, Peer};
 use poletop_edge::transport::{Event, PROTOCOL, Transport};
 use poletop_edge::{Config, Node, Stopper, Totals};
-use poletop_plan::{Contact, ControllerId, Label, Revision, Revocation, Slice};
-use poletop_trust::{Authority, Credentials, Identity, Purpose, Role};
+use poletop_plan::{Contact, ControllerId, Label, Revision, Revocation, SignedRevocation, Slice};
+use poletop_trust::{Access, Authority, Credentials, Identity, Purpose, Role};
 use quinn_proto::crypto::rustls::QuicClientConfig;
 use quinn_proto::{ClientConfig, DatagramEvent, Endpoint};
 
@@ -84,6 +84,12 @@ impl Rig {
             stopper.stop();
             thread.join().unwrap().unwrap();
         }
+    }
+
+    pub fn revocation(&self, name: &str, access: Access) -> SignedRevocation {
+        let operator = self.authority.issue(&Identity::operator("ann", access)).unwrap();
+        let unsigned = SignedRevocation { name: name.into(), request: "1".into(), signature: Vec::new() };
+        SignedRevocation { signature: operator.sign(Purpose::Change, unsigned.statement().as_bytes()), ..unsigned }
     }
 
     pub fn issue(&self, name: &str, role: Role) -> Credentials {
@@ -191,7 +197,7 @@ impl Caller {
     }
 
     /// Sends the node an empty slice of its own site.
-    pub fn send_slice(&mut self, revision: u64, revoked: &[&str]) {
+    pub fn send_slice(&mut self, revision: u64, revoked: &[SignedRevocation]) {
         let site = node_id().home_site();
         let slice = Slice {
             label: Label { site, revision: Revision(revision), hosts: vec![node_id()], depots: Vec::new() },
@@ -199,7 +205,8 @@ impl Caller {
             neighbours: Default::default(),
             keeps: vec![site],
             keepers: Vec::new(),
-            revoked: Revocation::unsealed(revoked.iter().map(|name| ControllerId::of(name)).collect()),
+            revoked: Revocation::unsealed(revoked.iter().map(|it| ControllerId::of(&it.name)).collect()),
+            revocations: revoked.to_vec(),
             contacts: Vec::new(),
         };
         let sealed = vec![slice.seal(|body| self.sealer.sign(Purpose::Seal, body))];

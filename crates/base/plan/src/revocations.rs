@@ -1,0 +1,102 @@
+//! Who is revoked, and so which seals a controller or a gateway may still believe.
+//!
+//! A thief with a substation controller's key can seal anything, and newer revisions always replace older ones. If it
+//! could choose any revision, it would choose the highest, and nothing could replace what it sealed. So revisions come in
+//! *generations* of a billion, and only an administrator can begin the next one, by signing a revocation.
+//!
+//! For example, nobody is revoked and the grid is at revision 40. A thief seals revision 999,999,999, which is the most
+//! that anyone accepts. An administrator revokes it, and the keepers save that as revision 1,000,000,000. Every slice of
+//! that revision carries the signed revocation, which both shuts the thief out and makes the revision acceptable. It is
+//! newer than all that the thief sealed, so it replaces that as any deploy would, and no revision ever has to go back.
+//!
+//! The thief cannot follow. To reach the new generation it must show every revocation, and one of them is its own.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ControllerId, Revision};
+
+/// Checks signatures against the grid's authority. The keys are the caller's, so that a simulation needs none.
+pub trait Signatures {
+    /// The substation controller that sealed `body`, if one did.
+    fn sealed_by(&self, body: &[u8], seal: &[u8]) -> Option<ControllerId>;
+
+    /// Whether an operator with the role `administer` signed this statement of a change.
+    fn is_an_administrators(&self, statement: &str, signature: &[u8]) -> bool;
+}
+
+/// An administrator's order to shut out a controller or a gateway, just as they signed it. No keeper can forge one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SignedRevocation {
+    /// The name in the certificate that is revoked.
+    pub name: String,
+    /// The id of the administrator's request.
+    pub request: String,
+    /// Over [`SignedRevocation::statement`].
+    pub signature: Vec<u8>,
+}
+
+impl SignedRevocation {
+    /// The text that an operator signs to ask the keepers for this change.
+    pub fn statement(&self) -> String {
+        let quoted = |text: &str| serde_json::Value::from(text).to_string();
+        format!(r#"[{},{{"do":"revoke","controller":{}}}]"#, quoted(&self.request), quoted(&self.name))
+    }
+}
+
+impl Revision {
+    const GENERATION: u64 = 1_000_000_000;
+
+    /// How many revocations a node must know of before it accepts this revision.
+    pub fn generation(self) -> u64 {
+        self.0 / Revision::GENERATION
+    }
+
+    /// The revision at which the keepers save their `generation`th revocation.
+    pub fn first_of(generation: u64) -> Revision {
+        Revision(generation.saturating_mul(Revision::GENERATION))
+    }
+}
+
+/// All whom one node knows to be revoked. It only grows, and need not be stored: every slice carries the whole list.
+///
+/// For each sealed thing that arrives, first [`learn`](Revocations::learn) from it, and then ask whether this
+/// [`admits`](Revocations::admits) it. Whatever is running may go on until a newer revision replaces it.
+#[derive(Clone, Debug, Default)]
+pub struct Revocations {
+    revoked: BTreeSet<ControllerId>,
+}
+
+impl Revocations {
+    /// Adds those of `list` that an administrator signed, and says whether any was new.
+    pub fn learn(&mut self, list: &[SignedRevocation], signatures: &dyn Signatures) -> bool {
+        let known = self.revoked.len();
+        for revocation in list {
+            let id = ControllerId::of(&revocation.name);
+            if self.contains(id) {
+                continue;
+            }
+            // No keeper lists a bad signature, so the rest of such a list is not worth the cost of checking.
+            if !signatures.is_an_administrators(&revocation.statement(), &revocation.signature) {
+                break;
+            }
+            self.revoked.insert(id);
+        }
+        self.revoked.len() > known
+    }
+
+    /// Whether to believe what `sealer` has sealed as `revision`. The caller must also refuse it if anything inside
+    /// has a higher revision than that.
+    pub fn admits(&self, sealer: ControllerId, revision: Revision) -> bool {
+        !self.contains(sealer) && revision.generation() <= self.revoked.len() as u64
+    }
+
+    pub fn contains(&self, node: ControllerId) -> bool {
+        self.revoked.contains(&node)
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = ControllerId> {
+        self.revoked.iter().copied()
+    }
+}

@@ -1,0 +1,172 @@
+//! What a thief can and cannot do to the slices of one pole, by sealing them or by offering them.
+
+use std::time::Duration;
+
+use poletop_plan::{ControllerId, Label, Revision, Revocation, SealedSlice, Signatures, SignedRevocation, Slice};
+
+use crate::wire::{GREETING, Greeting, Message, Offer, encode, tag};
+use crate::{Action, Config, Controller, Instant};
+
+/// A seal is its sealer's name, which begins with `keeper` if it is a substation controller. An administrator's
+/// signature is the statement itself.
+pub struct ByName;
+
+impl Signatures for ByName {
+    fn sealed_by(&self, _: &[u8], seal: &[u8]) -> Option<ControllerId> {
+        str::from_utf8(seal).ok().filter(|name| name.starts_with("keeper")).map(ControllerId::of)
+    }
+
+    fn is_an_administrators(&self, statement: &str, signature: &[u8]) -> bool {
+        statement.as_bytes() == signature
+    }
+}
+
+const BOOT: u64 = 7;
+const THIEF: &str = "keeper-stolen";
+
+fn id(name: &str) -> ControllerId {
+    ControllerId::of(name)
+}
+
+fn signed(name: &str) -> SignedRevocation {
+    let unsigned = SignedRevocation { name: name.into(), request: "1".into(), signature: Vec::new() };
+    SignedRevocation { signature: unsigned.statement().into(), ..unsigned }
+}
+
+/// An empty slice of the site `pole`.
+fn slice(revision: u64, revocations: &[SignedRevocation]) -> Slice {
+    let site = id("pole").home_site();
+    Slice {
+        label: Label { site, revision: Revision(revision), hosts: vec![id("pole")], depots: vec![id("depot")] },
+        parts: Vec::new(),
+        neighbours: Default::default(),
+        keeps: vec![site],
+        keepers: Vec::new(),
+        revoked: Revocation::unsealed(revocations.iter().map(|revocation| id(&revocation.name)).collect()),
+        revocations: revocations.to_vec(),
+        contacts: Vec::new(),
+    }
+}
+
+fn sealed(sealer: &str, revision: u64, revocations: &[SignedRevocation]) -> SealedSlice {
+    slice(revision, revocations).seal(|_| sealer.into())
+}
+
+struct Board {
+    controller: Controller,
+    now: Instant,
+}
+
+impl Board {
+    fn start(name: &str, stored: Vec<SealedSlice>) -> Board {
+        let (contacts, keepers, routes, trace) = Default::default();
+        let config =
+            Config { id: id(name), boot: BOOT, contacts, keepers, routes, trace, check_seal: Box::new(ByName) };
+        Board { controller: Controller::new(Instant(0), config, stored), now: Instant(0) }
+    }
+
+    /// Gives back the revision that the board then keeps.
+    fn receive(&mut self, slice: SealedSlice) -> u64 {
+        self.controller.handle_bulk(self.now, id("anyone"), &encode(&vec![slice]));
+        self.revision()
+    }
+
+    fn revision(&self) -> u64 {
+        self.controller.stock.kept.values().map(|kept| kept.label.revision.0).sum()
+    }
+
+    fn hear(&mut self, from: &str, message: &Message) {
+        let greeting = encode(&Greeting { boot: id(from).0, clock: self.now.0, knows: Some(BOOT) });
+        for (tag, rest) in [(GREETING, greeting), (tag(id(from).0, BOOT), encode(message))] {
+            self.controller.handle_packet(self.now, id(from), &[&tag.to_le_bytes()[..], &rest].concat());
+        }
+    }
+
+    /// Lets a tenth of a second pass, and says whether the board sent this message to that peer.
+    fn step_sends(&mut self, peer: &str, message: &Message) -> bool {
+        self.now = self.now + Duration::from_millis(100);
+        self.controller.advance(self.now);
+        let (actions, message): (Vec<_>, _) =
+            (std::iter::from_fn(|| self.controller.poll_action()).collect(), encode(message));
+        actions.iter().any(|action| {
+            matches!(action, Action::Packet { to, bytes }
+                if *to == id(peer) && bytes.windows(message.len()).any(|it| it == message))
+        })
+    }
+}
+
+#[test]
+fn whatever_revision_a_thief_seals_its_revocation_is_newer() {
+    let (last, next) = (Revision::first_of(1).0 - 1, Revision::first_of(1).0);
+    for name in ["pole", "depot"] {
+        let mut board = Board::start(name, vec![sealed("keeper", 40, &[])]);
+        assert_eq!(board.receive(sealed(THIEF, u64::MAX, &[])), 40);
+        assert_eq!(board.receive(sealed(THIEF, next, &[])), 40);
+        assert_eq!(board.receive(sealed(THIEF, last, &[])), last);
+        assert_eq!(board.controller.highest_revision_seen().0, last);
+
+        assert_eq!(board.receive(sealed("keeper", next, &[signed(THIEF)])), next);
+        assert_eq!(board.receive(sealed(THIEF, next + 1, &[])), next);
+        assert_eq!(board.receive(sealed("keeper", next + 1, &[signed(THIEF)])), next + 1);
+    }
+}
+
+#[test]
+fn a_thief_cannot_use_revocations_to_reach_the_newest_generation() {
+    let mut board = Board::start("pole", Vec::new());
+    let newest = Revision::first_of(2).0;
+    assert_eq!(board.receive(sealed(THIEF, newest, &[signed("other"), signed("other")])), 0);
+    assert_eq!(board.receive(sealed(THIEF, newest, &[signed("other"), signed(THIEF)])), 0);
+    assert_eq!(board.receive(sealed("keeper", newest, &[signed("other"), signed(THIEF)])), newest);
+}
+
+#[test]
+fn a_revocation_that_no_administrator_signed_shuts_nobody_out() {
+    let mut board = Board::start("pole", Vec::new());
+    board.receive(sealed(THIEF, 41, &[SignedRevocation { name: "keeper".into(), ..signed("other") }]));
+    assert!(board.controller.admits(id("keeper")));
+    assert_eq!(board.receive(sealed("keeper", 42, &[])), 42);
+}
+
+#[test]
+fn a_stored_slice_is_dropped_if_another_revokes_its_sealer() {
+    let mut other = slice(Revision::first_of(1).0, &[signed(THIEF)]);
+    other.label.site = id("other").home_site();
+    let board = Board::start("pole", vec![sealed(THIEF, 41, &[]), other.seal(|_| "keeper".into())]);
+    assert_eq!(board.revision(), other.label.revision.0);
+}
+
+#[test]
+fn a_depot_reminds_a_pole_of_a_revocation_until_the_pole_polls_with_it() {
+    let newest = sealed("keeper", Revision::first_of(1).0, &[signed(THIEF)]);
+    let reminder = Message::Offers(vec![super::offer(&newest, false)]);
+    let mut depot = Board::start("depot", vec![newest.clone()]);
+    depot.hear("pole", &Message::Want(Vec::new()));
+    assert!((0..100).any(|_| depot.step_sends("pole", &reminder)));
+    depot.hear("pole", &Message::Have(vec![super::version(&newest)]));
+    assert!(!(0..100).any(|_| depot.step_sends("pole", &reminder)));
+}
+
+#[test]
+fn no_stream_of_offers_keeps_a_pole_from_asking_its_depot() {
+    let site = id("pole").home_site();
+    let offer = |site, revision, is_coming| Offer { site, revision: Revision(revision), bytes: u32::MAX, is_coming };
+    let junk = |step: u64| (0..60).map(move |at| offer(ControllerId(step * 60 + at).home_site(), 1, true));
+    let lies: [&dyn Fn(u64) -> Vec<Offer>; 4] = [
+        &|step| vec![offer(site, 100 + step, false)],
+        &|step| vec![offer(site, 100 + step, true)],
+        &|_| vec![offer(site, 41, true)],
+        &|step| junk(step).collect(),
+    ];
+    for (case, lie) in lies.into_iter().enumerate() {
+        let mut pole = Board::start("pole", vec![sealed("keeper", 40, &[])]);
+        let is_asked = (0..650).any(|step| {
+            if step >= 200 && step % 12 == 0 {
+                pole.hear("depot", &Message::Offers(vec![offer(site, 41, false)]));
+            }
+            pole.hear("liar", &Message::Offers(lie(step)));
+            pole.step_sends("depot", &Message::Want(vec![site]))
+        });
+        assert!(is_asked, "lie {case}");
+    }
+}
