@@ -93,8 +93,8 @@ fn check_rule(program: &Program, rule: &Rule) {
         assert!(match term {
             HeadTerm::Expr(expr) =>
                 fits(rule, expr, column.ty) && (column.measured || !expr.is_measured(&rule.variables)),
-            HeadTerm::Aggregate(Aggregate::Min(of) | Aggregate::Max(of)) => rule.variables[*of].ty == column.ty,
-            HeadTerm::Aggregate(_) => column.ty == Type::Number,
+            HeadTerm::Aggregate(Aggregate::Min | Aggregate::Max, of) => fits(rule, of, column.ty),
+            HeadTerm::Aggregate(..) => column.ty == Type::Number,
         });
     }
 }

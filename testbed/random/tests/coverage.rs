@@ -15,7 +15,7 @@ fn seeds() -> u64 {
 }
 
 fn aggregates(rule: &Rule) -> impl Iterator<Item = Aggregate> {
-    rule.terms.iter().filter_map(|term| if let HeadTerm::Aggregate(it) = term { Some(*it) } else { None })
+    rule.terms.iter().filter_map(HeadTerm::aggregate)
 }
 
 /// Only the rules that some output depends on count.
@@ -48,16 +48,16 @@ fn constructs(program: &Program) -> Vec<(&'static str, bool)> {
         aggregated(rule.head) && columns.any(|(term, column)| matches!(term, HeadTerm::Expr(_)) && column.measured)
     };
     let extreme_of_text = |rule: &Rule| {
-        aggregates(rule)
-            .any(|it| matches!(it, Aggregate::Min(of) | Aggregate::Max(of) if rule.variables[of].ty != Type::Number))
+        let columns = rule.terms.iter().zip(&program.relations[rule.head].columns);
+        columns.into_iter().any(|(term, column)| term.aggregate().is_some() && column.ty != Type::Number)
     };
     let negates_readings = |rule: &Rule| {
         rule.negated.iter().any(|atom| !live(atom.relation) && atom.terms.iter().any(|term| measured(rule, term)))
     };
     vec![
-        ("sum", aggregate(|it| matches!(it, Aggregate::Sum(_)))),
-        ("avg", aggregate(|it| matches!(it, Aggregate::Avg(_)))),
-        ("min or max", aggregate(|it| matches!(it, Aggregate::Min(_) | Aggregate::Max(_)))),
+        ("sum", aggregate(|it| matches!(it, Aggregate::Sum))),
+        ("avg", aggregate(|it| matches!(it, Aggregate::Avg))),
+        ("min or max", aggregate(|it| matches!(it, Aggregate::Min | Aggregate::Max))),
         ("count", aggregate(|it| it == Aggregate::Count)),
         ("min or max of text or ids", rule(&extreme_of_text)),
         (

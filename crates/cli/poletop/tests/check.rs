@@ -19,7 +19,12 @@ fn every_refused_case_is_refused_with_its_place_and_without_colour() {
         let shown = String::from_utf8(output.stderr).unwrap();
         assert_eq!(output.status.code(), Some(1), "{shown}");
         let error = &shown[shown.find("error: ").unwrap()..];
-        assert!(error.contains(&format!("--> {}:", program.display())) && !shown.contains('\x1b'), "{shown}");
+        let at_fault = if program.ends_with("second-fact-out-of-range.rules") {
+            Path::new(GRID).join("ceiling.csv")
+        } else {
+            program
+        };
+        assert!(error.contains(&format!("--> {}:", at_fault.display())) && !shown.contains('\x1b'), "{shown}");
     }
 }
 

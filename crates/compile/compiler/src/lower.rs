@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use poletop_engine::Evaluator;
-use poletop_language::{Kind, Number};
+use poletop_language::{Column, Kind, Number, Relation, Role};
 use poletop_plan::{
-    CellId, Child, Circuit, DeviceName, Field, Input, Neighbour, Output, OutputKind, Part, PlanName, Revision, Step,
-    View,
+    CellId, Child, Circuit, DeviceName, Field, Input, Neighbour, Output, OutputKind, Part, PlanName, Revision,
+    StateColumn, StateSpec, Step, View,
 };
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -26,6 +26,8 @@ pub struct Lowering<'a> {
     /// By relation, so that parts share them.
     names: Vec<Arc<str>>,
     columns: Vec<Arc<[Arc<str>]>>,
+    /// For the commands of each state.
+    states: Vec<Option<Arc<StateSpec>>>,
 }
 
 /// A part before its plan is named.
@@ -40,7 +42,8 @@ impl<'a> Lowering<'a> {
         let names = relations.iter().map(|relation| relation.name.as_str().into()).collect();
         let columns =
             relations.iter().map(|it| measured(it, &it.columns).map(|it| it.name.as_str().into()).collect()).collect();
-        Lowering { ground, roster, failsafes, names, columns }
+        let states = relations.iter().map(|relation| state_spec(relations, relation).map(Arc::new)).collect();
+        Lowering { ground, roster, failsafes, names, columns, states }
     }
 
     /// One for each node.
@@ -112,18 +115,29 @@ impl<'a> Lowering<'a> {
 
     fn output(&self, cell: CellId) -> Output {
         let relation = self.ground.family(cell).relation;
-        let failsafe = self.failsafes[relation][self.ground.row(cell) as usize];
-        Output { device: self.device(cell), name: self.names[relation].clone(), kind: OutputKind::Leased { failsafe } }
+        let (named, kind) = match (self.ground.relation(cell).role, &self.states[relation]) {
+            (Role::Commands { state }, Some(spec)) => (state, OutputKind::State(spec.clone())),
+            (Role::Hold, _) => (relation, OutputKind::Hold),
+            _ => (relation, OutputKind::Leased { failsafe: self.failsafes[relation][self.ground.row(cell) as usize] }),
+        };
+        Output { device: self.device(cell), name: self.names[named].clone(), kind }
     }
 
     fn view(&self, id: CellId, cell: CellId) -> View {
-        View {
-            name: self.names[self.ground.family(id).relation].clone(),
-            key: self.ground.show_key(id),
-            cell,
-            alarm: false,
-        }
+        let alarm = self.ground.relation(id).role == Role::Alarm;
+        View { name: self.names[self.ground.family(id).relation].clone(), key: self.ground.show_key(id), cell, alarm }
     }
+}
+
+/// The state that these commands are for, if they are a state's.
+fn state_spec(relations: &[Relation], commands: &Relation) -> Option<StateSpec> {
+    let Role::Commands { state } = commands.role else { return None };
+    let column = |column: &Column| {
+        let (range, start) = column.range.zip(column.start).expect("a state's values have ranges and starts");
+        StateColumn { name: column.name.as_str().into(), low: range.low, high: range.high, start }
+    };
+    let kept = relations[state].role == Role::State { kept: true };
+    Some(StateSpec { columns: relations[state].columns[1..].iter().map(column).collect(), kept })
 }
 
 fn fields(crossings: &[Crossing], cell: impl Fn(usize, &Crossing) -> CellId) -> Vec<Field> {

@@ -1,7 +1,7 @@
 //! Small questions about a checked program.
 
 use poletop_language::{
-    Aggregate, Atom, Comparison, Expr, HeadTerm, Kind, Number, Program, Relation, Rule, Take, Term, Value, VariableId,
+    Aggregate, Atom, Comparison, Expr, HeadTerm, Kind, Program, Relation, Rule, Take, Term, VariableId,
 };
 use poletop_plan::Fold;
 
@@ -56,12 +56,12 @@ pub fn contribution(program: &Program, rule: &Rule, column: usize) -> (Expr, Fol
         (HeadTerm::Expr(expr), None) => (expr.clone(), Fold::Group),
         (HeadTerm::Expr(expr), Some(Take::Min)) => (expr.clone(), Fold::Min),
         (HeadTerm::Expr(expr), Some(Take::Max)) => (expr.clone(), Fold::Max),
-        (HeadTerm::Aggregate(aggregate), _) => match *aggregate {
-            Aggregate::Sum(variable) => (Expr::Variable(variable), Fold::Sum),
-            Aggregate::Avg(variable) => (Expr::Variable(variable), Fold::Avg),
-            Aggregate::Min(variable) => (Expr::Variable(variable), Fold::Min),
-            Aggregate::Max(variable) => (Expr::Variable(variable), Fold::Max),
-            Aggregate::Count => (Expr::Literal(Value::Number(Number::ZERO)), Fold::Count),
+        (HeadTerm::Aggregate(aggregate, expr), _) => match aggregate {
+            Aggregate::Sum => (expr.clone(), Fold::Sum),
+            Aggregate::Avg => (expr.clone(), Fold::Avg),
+            Aggregate::Min => (expr.clone(), Fold::Min),
+            Aggregate::Max => (expr.clone(), Fold::Max),
+            Aggregate::Count => (expr.clone(), Fold::Count),
         },
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use poletop_language::{Diagnostic, Diagnostics, Grid, Kind, Program, RelationId, counted};
+use poletop_language::{Diagnostic, Diagnostics, Grid, Kind, Program, RelationId, Role, counted};
 use poletop_plan::Derivation;
 
 use crate::cost::constants::OLDEST_INPUT_MS;
@@ -55,7 +55,7 @@ fn unruled<'a>(
 ) -> Option<Diagnostic> {
     let relation = &program.relations[output];
     // An output with only `failsafe` rules has had its warning.
-    if !relation.kind.is_output() || !program.rules.iter().any(|rule| rule.head == output && !rule.failsafe) {
+    if !relation.has_setpoints() || !program.rules.iter().any(|rule| rule.head == output && !rule.failsafe) {
         return None;
     }
     let first = devices.clone().min()?;
@@ -63,15 +63,16 @@ fn unruled<'a>(
         0 => format!("`{first}`"),
         more => format!("`{first}` and {more} more"),
     };
+    let stays = if relation.role == Role::Hold { "is left as it is" } else { "stays at its fail-safe" };
     let warning = Diagnostic::warning(format!("no rule can set `{}` for {devices}", relation.name))
-        .at(&program.source, relation.span, "it stays at its fail-safe, whatever the readings")
+        .at(&program.source, relation.span, format!("it {stays}, whatever the readings"))
         .help("each rule needs a row that is not there: a fact that nobody has put, say, or the sum of an empty group");
     Some(warning)
 }
 
 fn lone_sensor(ground: &Ground, scope: &Scope) -> Option<LoneSensor> {
     let last = scope.last_wanted();
-    if scope.sites.len() < 2 || !ground.relation(last).kind.is_output() {
+    if scope.sites.len() < 2 || !ground.relation(last).has_setpoints() {
         return None;
     }
     let output = ground.family(last).relation;

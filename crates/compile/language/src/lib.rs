@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 mod checks;
 mod diagnostic;
+mod files;
 mod grid;
 mod program;
 mod source;
@@ -22,7 +23,8 @@ pub use source::{Source, Span};
 /// The longest program, in bytes.
 pub const MAX_PROGRAM_BYTES: usize = 1 << 20;
 
-/// Parses and checks a program. `name` is the file name that diagnostics show.
+/// Parses and checks a program. `name` is the file name that diagnostics show. A program of several files is one
+/// text, as [`Source::read_program`] makes it.
 pub fn check(name: &str, text: &str) -> Result<Program, Diagnostics> {
     if text.len() > MAX_PROGRAM_BYTES {
         return Err(Diagnostic::error(format!("{name} is larger than {MAX_PROGRAM_BYTES} bytes")).into());
@@ -30,7 +32,7 @@ pub fn check(name: &str, text: &str) -> Result<Program, Diagnostics> {
     checks::check(&Arc::new(Source { name: name.to_owned(), text: text.to_owned() }))
 }
 
-/// Reads, parses and checks a program.
+/// Reads, parses and checks a program, with the files that it names with `use`.
 pub fn load(path: &Path) -> Result<Program, Diagnostics> {
-    checks::check(&Arc::new(Source::read(path, MAX_PROGRAM_BYTES)?))
+    checks::check(&Arc::new(Source::read_program(path)?))
 }

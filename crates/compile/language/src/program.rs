@@ -15,7 +15,7 @@ pub struct Program {
     pub source: Arc<Source>,
     /// Always includes the table `controller`.
     pub relations: Vec<Relation>,
-    /// In source order, `failsafe` rules included.
+    /// In source order, `failsafe` rules included; then those that `for` implies.
     pub rules: Vec<Rule>,
     /// Every view and output, each after all that its rules read. `failsafe` rules are in no stratum.
     pub strata: Vec<Stratum>,
@@ -55,8 +55,14 @@ impl Program {
 
     /// The line on which a rule starts, and its text with the full stop.
     pub fn quote(&self, rule: RuleId) -> (usize, String) {
-        let span = self.rules[rule].span;
-        (self.source.line_and_column(span.start).0, format!("{}.", &self.source.text[span.range()]))
+        let Rule { span, implied, .. } = &self.rules[rule];
+        let text = implied.as_deref().unwrap_or(&self.source.text[span.range()]);
+        (self.source.line_and_column(span.start).0, format!("{text}."))
+    }
+
+    /// For a state, the relation that holds its `rate` and `next` candidates.
+    pub fn commands_of(&self, state: RelationId) -> Option<RelationId> {
+        self.relations.iter().position(|relation| relation.role == Role::Commands { state })
     }
 
     pub fn relation_named(&self, name: &str) -> Option<RelationId> {
@@ -70,12 +76,17 @@ pub struct Stratum {
     pub relations: Vec<RelationId>,
     pub rules: Vec<RuleId>,
     pub recursive: bool,
+    /// Whether it is recursive through aggregates. Each row is then computed once, after those that it reads.
+    pub sweep: bool,
+    /// For a static sweep, its rules cut down to its skeleton, with zero in each aggregate's column.
+    pub outline: Vec<Rule>,
 }
 
 #[derive(Debug)]
 pub struct Relation {
     pub name: String,
     pub kind: Kind,
+    pub role: Role,
     pub columns: Vec<Column>,
     /// This many leading columns are the key.
     pub key_len: usize,
@@ -86,7 +97,44 @@ pub struct Relation {
     pub span: Span,
 }
 
+/// What sets a relation apart from others of its [`Kind`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Plain,
+    /// An output that has no fail-safe value: with no setpoint, its device is left as it is.
+    Hold,
+    /// A view whose rows operators are shown.
+    Alarm,
+    /// An input that the device's gateway holds. Each value column has a range and a start.
+    State {
+        kept: bool,
+    },
+    /// The hidden output that holds a state's candidates. It has the state's columns and then one more, which is 0
+    /// for a `rate` and 1 for a `next`. The two kinds share a relation because a mark on either stops both.
+    Commands {
+        state: RelationId,
+    },
+}
+
 impl Relation {
+    pub fn is_state(&self) -> bool {
+        matches!(self.role, Role::State { .. })
+    }
+
+    /// Whether it is an output that is written to equipment, and not the commands of a state.
+    pub fn has_setpoints(&self) -> bool {
+        self.kind.is_output() && !matches!(self.role, Role::Commands { .. })
+    }
+
+    /// The keyword that declares it.
+    pub fn noun(&self) -> &'static str {
+        match self.role {
+            Role::Alarm => "alarm",
+            Role::State { .. } => "state",
+            _ => self.kind.noun(),
+        }
+    }
+
     /// For an input or output, the table whose rows are its devices.
     pub fn device_table(&self) -> Option<RelationId> {
         match (self.kind, self.columns.first()?.ty) {
@@ -151,13 +199,15 @@ pub enum Home {
     Free,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Column {
     pub name: String,
     pub ty: Type,
     pub measured: bool,
     /// For a type written `LOW..HIGH`.
     pub range: Option<Bounds>,
+    /// For a value column of a state.
+    pub start: Option<Number>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -189,7 +239,7 @@ impl Value {
 pub struct Rule {
     pub head: RelationId,
     pub failsafe: bool,
-    /// One for each column of the head.
+    /// One for each column of the head. Outside an aggregate, the test of the column's range is part of the expression.
     pub terms: Vec<HeadTerm>,
     pub atoms: Vec<Atom>,
     pub negated: Vec<Atom>,
@@ -198,6 +248,8 @@ pub struct Rule {
     pub comparisons: Vec<Comparison>,
     pub variables: Vec<Variable>,
     pub span: Span,
+    /// The text of a rule that nobody wrote: one of the two that `for` stands for.
+    pub implied: Option<String>,
 }
 
 impl Rule {
@@ -207,11 +259,11 @@ impl Rule {
     }
 
     pub fn aggregates(&self) -> bool {
-        self.terms.iter().any(|term| matches!(term, HeadTerm::Aggregate(_)))
+        self.terms.iter().any(|term| matches!(term, HeadTerm::Aggregate(..)))
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Variable {
     /// `_` for each underscore of a positive atom.
     pub name: String,
@@ -222,19 +274,32 @@ pub struct Variable {
 #[derive(Debug)]
 pub enum HeadTerm {
     Expr(Expr),
-    Aggregate(Aggregate),
+    /// With what each binding brings to it. For `count` that is zero.
+    Aggregate(Aggregate, Expr),
+}
+
+impl HeadTerm {
+    /// What one binding gives this column.
+    pub fn expr(&self) -> &Expr {
+        let (HeadTerm::Expr(expr) | HeadTerm::Aggregate(_, expr)) = self;
+        expr
+    }
+
+    pub fn aggregate(&self) -> Option<Aggregate> {
+        if let HeadTerm::Aggregate(aggregate, _) = self { Some(*aggregate) } else { None }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Aggregate {
-    Sum(VariableId),
-    Avg(VariableId),
-    Min(VariableId),
-    Max(VariableId),
+    Sum,
+    Avg,
+    Min,
+    Max,
     Count,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Atom {
     pub relation: RelationId,
     pub terms: Vec<Term>,
@@ -249,14 +314,14 @@ pub enum Term {
     Any,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Assignment {
     pub variable: VariableId,
     pub value: Expr,
     pub span: Span,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Comparison {
     pub left: Expr,
     pub op: Compare,
@@ -274,6 +339,10 @@ pub enum Expr {
 }
 
 impl Expr {
+    pub fn number(number: Number) -> Expr {
+        Expr::Literal(Value::Number(number))
+    }
+
     /// Visits every use of a variable.
     pub fn each_variable(&self, visit: &mut impl FnMut(VariableId)) {
         match self {

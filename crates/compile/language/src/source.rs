@@ -37,9 +37,9 @@ impl Source {
         }
     }
 
-    /// The line and column of a byte offset, both counted from 1; columns are counted in characters.
+    /// The line and column of a byte offset in its file, both counted from 1; columns are counted in characters.
     pub fn line_and_column(&self, offset: usize) -> (usize, usize) {
-        let before = &self.text[..self.text.floor_char_boundary(offset)];
+        let before = &self.text[self.file_at(offset).1..self.text.floor_char_boundary(offset)];
         let line_start = before.rfind('\n').map_or(0, |newline| newline + 1);
         (before.bytes().filter(|byte| *byte == b'\n').count() + 1, before[line_start..].chars().count() + 1)
     }

@@ -4,10 +4,10 @@ use std::fmt::Write;
 use std::fs;
 use std::path::Path;
 
-use poletop_language::{Diagnostics, Expr, HeadTerm, Program, Relation, Rule, Type, Value, check};
+use poletop_language::{Diagnostics, Expr, HeadTerm, Program, Relation, Rule, Source, Type, Value, check};
 
 fn check_file(path: &Path) -> Result<Program, Diagnostics> {
-    check(&path.file_name().unwrap().to_string_lossy(), &fs::read_to_string(path).unwrap())
+    check(&path.file_name().unwrap().to_string_lossy(), &Source::read_program(path)?.text)
 }
 
 fn refusal(text: &str) -> String {
@@ -31,8 +31,8 @@ fn accepted() {
 #[test]
 fn refused_cases() {
     insta::glob!("../../../../cases/refused", "*.rules", |path| {
-        // Only evaluation can find this one.
-        if !path.ends_with("endless.rules") {
+        let needs_a_grid = ["endless.rules", "second-fact-out-of-range.rules", "second-sweep-loop.rules"];
+        if !needs_a_grid.iter().any(|name| path.ends_with(name)) {
             insta::assert_snapshot!(check_file(path).expect_err("it should be refused"));
         }
     });
@@ -132,7 +132,7 @@ fn signature(program: &Program, relation: &Relation) -> String {
 fn workings(rule: &Rule) -> String {
     let head = rule.terms.iter().map(|term| match term {
         HeadTerm::Expr(expr) => show(rule, expr),
-        HeadTerm::Aggregate(_) => "aggregate".to_owned(),
+        HeadTerm::Aggregate(..) => "aggregate".to_owned(),
     });
     let mut text = format!("({})", head.collect::<Vec<_>>().join(", "));
     for assignment in &rule.assignments {

@@ -2,7 +2,7 @@
 
 use std::ops::ControlFlow;
 
-use poletop_language::{Binary, Compare, Comparison, Expr, Fault, HeadTerm, Term, Unary, Value};
+use poletop_language::{Binary, Compare, Comparison, Expr, Fault, Term, Unary, Value};
 
 use crate::clause::{Clause, Lookup};
 use crate::table::{Cell, Key, Row, Tables};
@@ -97,12 +97,12 @@ impl<'p> Binding<'p> {
     }
 
     pub fn columns(&self, clause: &Clause<'p>) -> impl Iterator<Item = Result<Cell<'p>, Fault>> {
-        use poletop_language::Aggregate::{Avg, Count, Max, Min, Sum};
-        clause.head.iter().map(|term| match term {
-            Some(HeadTerm::Expr(expr)) => self.compute(expr),
-            Some(HeadTerm::Aggregate(Sum(of) | Avg(of) | Min(of) | Max(of))) => self.values[*of],
-            Some(HeadTerm::Aggregate(Count)) | None => Ok(Cell::DROPPED),
-        })
+        clause.head.iter().map(|term| term.map_or(Ok(Cell::DROPPED), |term| self.compute(term.expr())))
+    }
+
+    /// Tells this binding from the rule's others, whichever order of joining found it.
+    pub fn identity(&self) -> Row<'p> {
+        self.values.iter().map(|value| value.unwrap_or(Cell::DROPPED)).collect()
     }
 
     /// The variables that have a name and a value.

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::sync::Arc;
 
 use poletop_language::{
-    Assignment, Atom, Comparison, Expr, HeadTerm, Program, RelationId, Rule, RuleId, Term, VariableId,
+    Assignment, Atom, Column, Comparison, Expr, HeadTerm, Program, RelationId, Rule, RuleId, Term, VariableId,
 };
 
 use crate::table::Tables;
@@ -12,6 +12,8 @@ use crate::table::Tables;
 pub struct Clause<'p> {
     pub id: RuleId,
     pub rule: &'p Rule,
+    /// The columns of the head's relation.
+    pub columns: &'p [Column],
     /// `None` for a column that the skeleton drops.
     pub head: Vec<Option<&'p HeadTerm>>,
     /// The positive atoms, in the order to join them.
@@ -43,15 +45,19 @@ struct Pattern<'p> {
 
 impl<'p> Clause<'p> {
     pub fn whole(program: &'p Program, id: RuleId) -> Self {
-        Clause::new(program, id, false)
+        Clause::new(program, id, &program.rules[id], false)
     }
 
     pub fn skeleton(program: &'p Program, id: RuleId) -> Self {
-        Clause::new(program, id, true)
+        Clause::new(program, id, &program.rules[id], true)
     }
 
-    fn new(program: &'p Program, id: RuleId, skeleton: bool) -> Self {
-        let rule = &program.rules[id];
+    /// The skeleton of a static sweep's rule, which the checker has already cut down.
+    pub fn outline(program: &'p Program, id: RuleId, outline: &'p Rule) -> Self {
+        Clause::new(program, id, outline, false)
+    }
+
+    fn new(program: &'p Program, id: RuleId, rule: &'p Rule, skeleton: bool) -> Self {
         let keeps_column =
             |relation: RelationId, at: usize| !(skeleton && program.relations[relation].columns[at].measured);
         let keeps_variable = |variable: VariableId| !(skeleton && rule.variables[variable].measured);
@@ -72,6 +78,7 @@ impl<'p> Clause<'p> {
         Clause {
             id,
             rule,
+            columns: &program.relations[rule.head].columns,
             head: rule.terms.iter().enumerate().map(|(at, term)| keeps_column(rule.head, at).then_some(term)).collect(),
             join: join(None),
             recursive_joins: (0..atoms.len()).filter(recurs).map(|first| join(Some(first))).collect(),

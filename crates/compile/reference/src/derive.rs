@@ -1,10 +1,9 @@
-//! From bindings to rows: plain rules, aggregates, and recursion to a fixed point.
+//! From bindings to rows: plain rules, and recursion to a fixed point.
 
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
-use indexmap::IndexMap;
-use poletop_language::{Aggregate, Expr, Fault, HeadTerm, MAX_STATIC_ROWS, Number, Rule, RuleId, Value};
+use poletop_language::{Expr, Fault, HeadTerm, MAX_STATIC_ROWS, Rule, RuleId, Value};
 use rustc_hash::FxBuildHasher;
 
 use crate::binding::{self, Binding};
@@ -38,8 +37,11 @@ impl<'p> Derivation<'p> {
         Derivation { tables, faults: Vec::new(), bindings_left: usize::MAX }
     }
 
-    /// For a stratum that is sure to end.
+    /// For a stratum that is sure to end, and is no sweep.
     pub fn stratum(&mut self, clauses: &[Clause<'p>]) {
+        if clauses.iter().any(|clause| clause.head.iter().flatten().any(|term| term.aggregate().is_some())) {
+            return self.aggregate(clauses);
+        }
         let _ = self.fixed_point(clauses, usize::MAX, usize::MAX);
     }
 
@@ -57,13 +59,7 @@ impl<'p> Derivation<'p> {
         let mut old = sizes(&self.tables);
         let rows_before: usize = old.iter().sum();
         self.bindings_left = max_bindings;
-        for clause in clauses {
-            if clause.head.iter().any(|term| matches!(term, Some(HeadTerm::Aggregate(_)))) {
-                self.aggregate(clause);
-            } else {
-                self.apply(clause, &clause.join, 0);
-            }
-        }
+        clauses.iter().for_each(|clause| self.apply(clause, &clause.join, 0));
         loop {
             let new = sizes(&self.tables);
             if self.bindings_left == 0 || new.iter().sum::<usize>() - rows_before > max_rows {
@@ -89,50 +85,14 @@ impl<'p> Derivation<'p> {
         let head = Arc::make_mut(&mut self.tables[clause.rule.head]);
         rows.into_iter().for_each(|row| head.insert(row));
     }
-
-    fn aggregate(&mut self, clause: &Clause<'p>) {
-        let aggregate_at = |column: usize| match clause.head[column] {
-            Some(HeadTerm::Aggregate(aggregate)) => Some(*aggregate),
-            _ => None,
-        };
-        let mut groups: IndexMap<Row, Vec<Row>, FxBuildHasher> = IndexMap::default();
-        binding::for_each(clause, &self.tables, |binding| {
-            if let Some(row) = head_or_fault(clause, binding, &mut self.faults) {
-                let group = (0..row.len()).map(|at| aggregate_at(at).map_or(row[at], |_| Cell::DROPPED)).collect();
-                groups.entry(group).or_default().push(row);
-            }
-        });
-        for (group, members) in groups {
-            let column = |at: usize| match aggregate_at(at) {
-                Some(aggregate) => total(aggregate, members.iter().map(|member| member[at])),
-                None => Ok(group[at]),
-            };
-            match (0..group.len()).map(column).collect() {
-                Ok(row) => Arc::make_mut(&mut self.tables[clause.rule.head]).insert(row),
-                Err(fault) => self.faults.push(Faulted { rule: clause.id, fault, head: group, variables: Vec::new() }),
-            }
-        }
-    }
 }
 
-fn head_or_fault<'p>(clause: &Clause<'p>, binding: &Binding<'p>, faults: &mut Vec<Faulted<'p>>) -> Option<Row<'p>> {
+pub fn head_or_fault<'p>(clause: &Clause<'p>, binding: &Binding<'p>, faults: &mut Vec<Faulted<'p>>) -> Option<Row<'p>> {
     let note = |&fault: &Fault| {
         let head = binding.columns(clause).map(|cell| cell.unwrap_or(Cell::DROPPED)).collect();
         faults.push(Faulted { rule: clause.id, fault, head, variables: binding.named(clause) });
     };
     binding.head(clause).inspect_err(note).ok()
-}
-
-fn total<'p>(aggregate: Aggregate, cells: impl ExactSizeIterator<Item = Cell<'p>> + Clone) -> Result<Cell<'p>, Fault> {
-    let count = Number::from_integer(cells.len() as i64)?;
-    let sum = || Number::from_millionths(cells.clone().map(|cell| i128::from(cell.number().millionths())).sum());
-    match aggregate {
-        Aggregate::Count => Ok(Cell::Number(count)),
-        Aggregate::Sum(_) => sum().map(Cell::Number),
-        Aggregate::Avg(_) => sum()?.divided_by(count).map(Cell::Number),
-        Aggregate::Min(_) => Ok(cells.min().expect("a group has a member")),
-        Aggregate::Max(_) => Ok(cells.max().expect("a group has a member")),
-    }
 }
 
 /// Whether the head can hold a value that is in no table.

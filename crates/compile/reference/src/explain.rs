@@ -41,8 +41,9 @@ pub struct Candidate {
 impl<'p> Run<'_, 'p> {
     /// `None` if there is no such output or device. Runs the output's rules again, so it costs part of a run.
     pub fn explain(&self, output: &str, device: &str) -> Option<Explanation> {
-        let device = self.setpoint(output, device)?.device;
-        let output = self.reference.program.relation_named(output)?;
+        let program = self.reference.program;
+        let output = program.relation_named(output).filter(|&output| program.relations[output].has_setpoints())?;
+        let device = self.device(output, device)?;
         Some(match (self.mark(output, device), choose(self.reference.program, &self.tables, output, device)) {
             (Some(&Mark::Missing { input, device }), _) => Explanation::MissingReading { input, device: device.into() },
             (Some(Mark::Fault(faulted)), _) => {

@@ -5,8 +5,10 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod aggregate;
 mod binding;
 mod clause;
+mod command;
 mod derive;
 mod explain;
 mod prepare;
@@ -22,6 +24,7 @@ use poletop_language::{Kind, Number, Program, RelationId, Take, Type};
 use rustc_hash::FxBuildHasher;
 
 use clause::Clause;
+pub use command::Command;
 pub use explain::{Candidate, Explanation};
 pub use run::{Run, Setpoint, Source};
 use skeleton::Skeleton;
@@ -34,6 +37,8 @@ pub struct Reference<'p> {
     statics: Tables<'p>,
     /// The strata that each run evaluates: live views, and outputs.
     strata: Vec<Vec<Clause<'p>>>,
+    /// For each of those strata, the order of its groups if it is a sweep.
+    sweeps: Vec<Option<aggregate::Levels<'p>>>,
     skeleton: Skeleton<'p>,
     scopes: OnceLock<Vec<usize>>,
     failsafes: Failsafes<'p>,

@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use poletop_language::{
-    Diagnostic, Diagnostics, Kind, MAX_STATIC_ROWS, Model, Program, RelationId, RuleId, Stratum, Value,
+    Diagnostic, Diagnostics, Kind, MAX_STATIC_ROWS, Model, Program, RelationId, Role, RuleId, Stratum, Value,
 };
 
+use crate::aggregate::{Levels, levels};
+use crate::binding;
 use crate::clause::Clause;
-use crate::derive::{Derivation, Endless};
+use crate::derive::{Derivation, Endless, head_or_fault};
 use crate::skeleton::Skeleton;
 use crate::table::{Cell, Table, Tables};
 use crate::{Failsafes, Reference, Undecided, choose, devices};
@@ -34,7 +36,11 @@ impl<'p> Reference<'p> {
         refuse_faults_without_readings(program, &statics, &strata)?;
         let failsafes = failsafes(program, &statics, &failsafe_clauses)?;
         let skeleton = skeleton(program, &statics, &bare_strata)?;
-        Ok(Reference { program, statics, strata, skeleton, scopes: OnceLock::new(), failsafes })
+        let sweep = |(stratum, bare): (&&Stratum, &Vec<_>)| {
+            stratum.sweep.then(|| levels(program, stratum, bare, skeleton.tables())).transpose()
+        };
+        let sweeps = varying.iter().zip(&bare_strata).map(sweep).collect::<Result<_, _>>()?;
+        Ok(Reference { program, statics, strata, sweeps, skeleton, scopes: OnceLock::new(), failsafes })
     }
 }
 
@@ -42,11 +48,11 @@ fn is_output(program: &Program, relation: RelationId) -> bool {
     matches!(program.relations[relation].kind, Kind::Output { .. })
 }
 
-fn static_views<'p>(program: &'p Program, model: &'p Model, strata: &[&Stratum]) -> Result<Tables<'p>, Diagnostic> {
+fn static_views<'p>(program: &'p Program, model: &'p Model, strata: &[&'p Stratum]) -> Result<Tables<'p>, Diagnostic> {
     let load = |relation: RelationId| {
         let mut table = Table::default();
         model.rows[relation].iter().for_each(|row| table.insert(row.iter().map(Cell::of).collect()));
-        if is_output(program, relation) {
+        if is_output(program, relation) || program.is_type(relation) {
             table.index_by(&[0]);
         }
         Arc::new(table)
@@ -55,11 +61,32 @@ fn static_views<'p>(program: &'p Program, model: &'p Model, strata: &[&Stratum])
     for stratum in strata {
         let clauses: Vec<_> = stratum.rules.iter().map(|&rule| Clause::whole(program, rule)).collect();
         clauses.iter().for_each(|clause| clause.index(&mut derivation.tables));
+        if stratum.sweep {
+            let levels = static_levels(program, stratum, &mut derivation.tables)?;
+            derivation.sweep(&clauses, &levels);
+            refuse_faults(program, &derivation)?;
+            continue;
+        }
         let ended = derivation.static_stratum(&clauses);
         refuse_faults(program, &derivation)?;
         ended.map_err(|Endless| endless(program, &clauses))?;
     }
     Ok(derivation.tables)
+}
+
+/// Evaluates a static sweep's skeleton on the side, to learn the order of its groups.
+fn static_levels<'p>(
+    program: &'p Program,
+    stratum: &'p Stratum,
+    tables: &mut Tables<'p>,
+) -> Result<Levels<'p>, Diagnostic> {
+    let outline = stratum.rules.iter().zip(&stratum.outline).map(|(&id, rule)| Clause::outline(program, id, rule));
+    let outline: Vec<_> = outline.collect();
+    outline.iter().for_each(|clause| clause.index(tables));
+    let mut skeleton = Derivation::new(tables.clone());
+    skeleton.stratum(&outline);
+    refuse_faults(program, &skeleton)?;
+    levels(program, stratum, &outline, &skeleton.tables)
 }
 
 /// A live view or an output may have rules that read nothing live, and the skeleton computes only part of those.
@@ -71,7 +98,7 @@ fn refuse_faults_without_readings<'p>(
     let mut derivation = Derivation::new(statics.clone());
     for clause in strata.iter().flatten() {
         if !clause.rule.atoms.iter().chain(&clause.rule.negated).any(|atom| program.relations[atom.relation].live) {
-            derivation.stratum(std::slice::from_ref(clause));
+            binding::for_each(clause, statics, |binding| _ = head_or_fault(clause, binding, &mut derivation.faults));
         }
     }
     refuse_faults(program, &derivation)
@@ -93,7 +120,9 @@ fn failsafes<'p>(
         let sorted: Result<BTreeMap<_, _>, _> = devices(program, statics, output).map(of_device).collect();
         Ok((program.relations[output].name.as_str(), sorted?.into_iter().collect()))
     };
-    (0..program.relations.len()).filter(|&relation| is_output(program, relation)).map(of_output).collect()
+    let is_leased =
+        |&relation: &RelationId| is_output(program, relation) && program.relations[relation].role == Role::Plain;
+    (0..program.relations.len()).filter(is_leased).map(of_output).collect()
 }
 
 fn skeleton<'p>(

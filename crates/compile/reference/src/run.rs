@@ -43,7 +43,8 @@ impl fmt::Display for Source {
 }
 
 impl<'p> Reference<'p> {
-    /// Readings of devices that do not exist are ignored, and one with the wrong number of values is missing.
+    /// Readings of devices that do not exist are ignored, and one with the wrong number of values, or with a value
+    /// outside its range, is missing.
     pub fn evaluate(&self, readings: &Readings) -> Run<'_, 'p> {
         let mut derivation = Derivation::new(self.statics.clone());
         let mut marks = Vec::new();
@@ -51,8 +52,13 @@ impl<'p> Reference<'p> {
             let Kind::Input { optional } = relation.kind else { continue };
             let table = Arc::make_mut(&mut derivation.tables[input]);
             let heard = readings.inputs.get(&relation.name);
+            let fits = |values: &&Vec<Number>| {
+                let mut columns = relation.columns[1..].iter().zip(*values);
+                1 + values.len() == relation.columns.len()
+                    && columns.all(|(column, &value)| column.range.is_none_or(|range| range.contains(value)))
+            };
             for device in self.devices(input) {
-                match heard.and_then(|heard| heard.get(device)).filter(|it| 1 + it.len() == relation.columns.len()) {
+                match heard.and_then(|heard| heard.get(device)).filter(fits) {
                     Some(values) => table.insert(
                         [Cell::Text(device)].into_iter().chain(values.iter().copied().map(Cell::Number)).collect(),
                     ),
@@ -61,7 +67,12 @@ impl<'p> Reference<'p> {
                 }
             }
         }
-        self.strata.iter().for_each(|clauses| derivation.stratum(clauses));
+        for (clauses, levels) in self.strata.iter().zip(&self.sweeps) {
+            match levels {
+                Some(levels) => derivation.sweep(clauses, levels),
+                None => derivation.stratum(clauses),
+            }
+        }
         marks.extend(derivation.faults.into_iter().map(Mark::Fault));
         let marked = self.skeleton.spread(marks.iter().map(|mark| match mark {
             Mark::Missing { input, device } => self.skeleton.node(*input, &[Cell::Text(device)]),
@@ -72,7 +83,7 @@ impl<'p> Reference<'p> {
 }
 
 impl<'p> Run<'_, 'p> {
-    /// `None` if there is no such output or device.
+    /// `None` if there is no such output or device, or if it has no fail-safe value. [`Run::command`] covers those.
     pub fn setpoint(&self, output: &str, device: &str) -> Option<Setpoint<'p>> {
         let (&output, failsafes) = self.reference.failsafes.get_key_value(output)?;
         let (&device, &failsafe) = failsafes.get_key_value(device)?;
@@ -84,7 +95,7 @@ impl<'p> Run<'_, 'p> {
         Some(Setpoint { output, device, value, source })
     }
 
-    /// One for each device of each output, sorted by output and then device.
+    /// One for each device of each output that has fail-safes, sorted by output and then device.
     pub fn setpoints(&self) -> impl Iterator<Item = Setpoint<'p>> {
         let outputs = self.reference.failsafes.iter();
         outputs.flat_map(|(output, devices)| devices.keys().filter_map(|device| self.setpoint(output, device)))
@@ -96,17 +107,6 @@ impl<'p> Run<'_, 'p> {
         let mut rows: Vec<Row> = rows.map(|row| row.iter().map(|cell| cell.value()).collect()).collect();
         rows.sort();
         rows
-    }
-
-    /// The setpoints as `poletop eval` prints them.
-    pub fn to_csv(&self) -> String {
-        const IN_MEMORY: &str = "text is written to memory";
-        let mut csv = csv::Writer::from_writer(Vec::new());
-        csv.write_record(["output", "device", "value", "source"]).expect(IN_MEMORY);
-        for Setpoint { output, device, value, source } in self.setpoints() {
-            csv.write_record([output, device, &value.to_string(), &source.to_string()]).expect(IN_MEMORY);
-        }
-        String::from_utf8(csv.into_inner().expect(IN_MEMORY)).expect(IN_MEMORY)
     }
 
     /// A missing reading or a fault that this setpoint could depend on.

@@ -57,6 +57,10 @@ impl<'p> Skeleton<'p> {
         Skeleton { program, tables, first_nodes, dependents }
     }
 
+    pub fn tables(&self) -> &Tables<'p> {
+        &self.tables
+    }
+
     /// The skeleton row of a row, or of a device: measured columns may be left off the end.
     pub fn node(&self, relation: RelationId, row: &[Cell<'p>]) -> Option<Node> {
         let columns = self.program.relations[relation].columns.iter().enumerate();

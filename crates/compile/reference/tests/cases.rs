@@ -17,7 +17,7 @@ fn entries(folder: &Path) -> Vec<PathBuf> {
 }
 
 fn eval(program: &Path, grid: &Path, readings: &Grid) -> Result<String, Diagnostics> {
-    let program = poletop_language::check("program.rules", &fs::read_to_string(program).unwrap())?;
+    let program = poletop_language::load(program)?;
     let model = Model::bind(&program, &Grid::load(grid)?)?;
     let readings = Readings::bind(&program, &model, readings)?;
     Ok(Reference::prepare(&program, &model)?.evaluate(&readings).to_csv())

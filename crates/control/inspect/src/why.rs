@@ -106,7 +106,7 @@ impl Inspector {
 fn no_setpoint(world: &World, id: &str) -> Error {
     let (program, model) = (world.in_force.program(), world.in_force.model());
     let has_it = |&table: &usize| program.is_type(table) && model.row_of(table, id).is_some();
-    let output = program.relations.iter().find(|relation| relation.kind.is_output());
+    let output = program.relations.iter().find(|relation| relation.has_setpoints());
     match (0..program.relations.len()).find(has_it).zip(output) {
         Some((table, output)) => Error::NotFound(format!(
             "the {} `{id}` has no setpoint; `poletop watch {}` lists devices that have",

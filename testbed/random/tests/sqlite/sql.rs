@@ -93,11 +93,7 @@ impl<'a> Query<'a> {
         let cell = |(column, term): (usize, &HeadTerm)| {
             let value = match term {
                 _ if self.drops(self.rule.head, column) => None,
-                HeadTerm::Expr(expr) => self.expr(expr),
-                HeadTerm::Aggregate(Aggregate::Count) => None,
-                HeadTerm::Aggregate(
-                    Aggregate::Sum(of) | Aggregate::Avg(of) | Aggregate::Min(of) | Aggregate::Max(of),
-                ) => self.variables[*of].clone(),
+                _ => self.expr(term.expr()),
             };
             format!("{} AS c{column}", value.as_deref().unwrap_or("0"))
         };
@@ -119,12 +115,12 @@ impl<'a> Query<'a> {
         for (column, term) in self.rule.terms.iter().enumerate() {
             let cell = format!("c{column}");
             let value = match term {
-                HeadTerm::Aggregate(aggregate) if !self.drops(self.rule.head, column) => match aggregate {
+                HeadTerm::Aggregate(aggregate, _) if !self.drops(self.rule.head, column) => match aggregate {
                     Aggregate::Count => "count(*) * 1000000".into(),
-                    Aggregate::Sum(_) => format!("ranged(sum({cell}))"),
-                    Aggregate::Avg(_) => format!("ranged(sum({cell})) / count(*)"),
-                    Aggregate::Min(_) => format!("min({cell})"),
-                    Aggregate::Max(_) => format!("max({cell})"),
+                    Aggregate::Sum => format!("ranged(sum({cell}))"),
+                    Aggregate::Avg => format!("ranged(sum({cell})) / count(*)"),
+                    Aggregate::Min => format!("min({cell})"),
+                    Aggregate::Max => format!("max({cell})"),
                 },
                 _ => {
                     group.push(format!("b.{cell}"));

@@ -52,10 +52,12 @@ impl Files<'_> {
     }
 
     fn program(&self, fields: &mut Fields) -> Option<ProgramText> {
-        self.read(fields, "program", |path| {
+        let loaded = self.read(fields, "program", |path| {
             let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-            Ok(ProgramText { name, text: std::fs::read_to_string(path)? })
-        })
+            std::fs::File::open(path)?;
+            Ok(Source::read_program(path).map(|source| ProgramText { name, text: source.text }))
+        })?;
+        loaded.map_err(|refusal| self.mistakes.found.borrow_mut().extend(refusal.0)).ok()
     }
 
     /// One CSV file.

@@ -57,3 +57,33 @@ fn thermal() {
 fn voltvar() {
     ends_as_expected("voltvar");
 }
+
+#[test]
+fn second_alarms() {
+    ends_as_expected("second-alarms");
+}
+
+#[test]
+fn second_floor_mod() {
+    ends_as_expected("second-floor-mod");
+}
+
+#[test]
+fn second_pooled() {
+    ends_as_expected("second-pooled");
+}
+
+#[test]
+fn second_ranges() {
+    ends_as_expected("second-ranges");
+}
+
+#[test]
+fn second_sweeps() {
+    ends_as_expected("second-sweeps");
+}
+
+#[test]
+fn second_use() {
+    ends_as_expected("second-use");
+}

@@ -27,7 +27,10 @@ pub fn seconds(seconds: f64) -> Duration {
 }
 
 pub fn program_at(path: &Path) -> ProgramText {
-    ProgramText { name: path.file_name().unwrap().display().to_string(), text: std::fs::read_to_string(path).unwrap() }
+    ProgramText {
+        name: path.file_name().unwrap().display().to_string(),
+        text: poletop_language::Source::read_program(path).unwrap().text,
+    }
 }
 
 pub fn example(name: &str) -> ProgramText {

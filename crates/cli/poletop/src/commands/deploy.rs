@@ -4,7 +4,7 @@ use std::process::ExitCode;
 
 use anstream::eprintln;
 use poletop_inspect::api::{Comparison, GridModel};
-use poletop_language::{Diagnostics, Grid, MAX_PROGRAM_BYTES, Source};
+use poletop_language::{Diagnostics, Grid, Source};
 use poletop_operator::{Change, Client, ProgramText};
 use poletop_setup::init::with_addresses;
 
@@ -78,6 +78,6 @@ fn compare(client: &Client) -> Option<Comparison> {
 }
 
 fn read(path: &Path) -> Result<ProgramText, Diagnostics> {
-    let Source { name, text } = Source::read(path, MAX_PROGRAM_BYTES)?;
+    let Source { name, text } = Source::read_program(path)?;
     Ok(ProgramText { name: path.file_name().map_or(name, |name| name.to_string_lossy().into_owned()), text })
 }

@@ -20,13 +20,20 @@ fn every_case_with_loss_duplication_and_reordering() {
 }
 
 fn every_case(links: &str) {
-    let cases: Vec<String> = names_in("cases").into_iter().filter(|name| name != "refused").collect();
+    let cases: Vec<String> =
+        names_in("cases").into_iter().filter(|name| name != "refused" && !needs_a_gateway(name)).collect();
     assert!(cases.len() >= 6);
     std::thread::scope(|scope| {
         for case in &cases {
             scope.spawn(move || play(case, links));
         }
     });
+}
+
+/// Whether the case has a state or an output that holds. Only a gateway that keeps state can serve those.
+fn needs_a_gateway(case: &str) -> bool {
+    let program = poletop_language::load(&repository(&format!("cases/{case}/program.rules"))).unwrap();
+    program.relations.iter().any(|relation| relation.is_state() || relation.role == poletop_language::Role::Hold)
 }
 
 fn names_in(folder: &str) -> Vec<String> {

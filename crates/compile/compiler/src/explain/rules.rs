@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use poletop_language::{Program, Relation, RelationId, Rule, RuleId};
+use poletop_language::{Atom, Program, Relation, RelationId, Rule, RuleId};
 use poletop_plan::Fold;
 use serde::Serialize;
 
@@ -126,9 +126,16 @@ fn write(program: &Program, generated: Generated, tally: &Tally) -> (RelationId,
 
 /// The rule as it was written, with its head and its live atoms all at one site.
 fn located(program: &Program, rule: &Rule, split: bool) -> String {
-    let live = rule.reads().filter(|atom| is_live(program, atom));
+    let head = if split { ".share(@Site, Site" } else { "(@Site" };
+    if let Some(text) = &rule.implied {
+        let (name, rest) = text.split_once('(').unwrap_or_default();
+        return format!("{name}{head}, {}.", rest.replace('(', "(@Site, "));
+    }
+    // A timer's atom is written `for 30 s`, which has no place for a site.
+    let has_columns = |atom: &&Atom| program.source.text[atom.span.range()].contains('(');
+    let live = rule.reads().filter(|atom| is_live(program, atom)).filter(has_columns);
     let mut places: Vec<(usize, &str)> = live.map(|atom| (atom.span.start - rule.span.start, "(@Site")).collect();
-    places.push((0, if split { ".share(@Site, Site" } else { "(@Site" }));
+    places.push((0, head));
     places.sort_unstable();
     let mut text = format!("{}.", &program.source.text[rule.span.start..rule.span.end]);
     for (start, location) in places.into_iter().rev() {

@@ -1,18 +1,17 @@
 //! Works out each device's fail-safe value, and refuses a program that does not give it exactly one.
 
 use poletop_engine::Merger;
-use poletop_language::{Diagnostic, Number, RelationId};
+use poletop_language::{Diagnostic, Number, Relation, RelationId, Role};
 
 use super::texts::number;
 use super::{Join, Skeleton};
 use crate::syntax::contribution;
 
-/// For each relation that is an output, a value for each row of its skeleton.
+/// For each relation that is an output with fail-safes, a value for each row of its skeleton.
 pub fn failsafes(skeleton: &mut Skeleton) -> Result<Vec<Vec<Number>>, Diagnostic> {
     let relations = skeleton.program.relations.iter().enumerate();
-    relations
-        .map(|(id, relation)| if relation.kind.is_output() { of_output(skeleton, id) } else { Ok(Vec::new()) })
-        .collect()
+    let is_leased = |relation: &Relation| relation.kind.is_output() && relation.role == Role::Plain;
+    relations.map(|(id, relation)| if is_leased(relation) { of_output(skeleton, id) } else { Ok(Vec::new()) }).collect()
 }
 
 fn of_output(skeleton: &mut Skeleton, output: RelationId) -> Result<Vec<Number>, Diagnostic> {

@@ -1,5 +1,6 @@
 //! All that can be known before any reading: the static relations whole, and the structural columns of the live ones.
 
+mod aggregate;
 mod failsafe;
 mod join;
 mod order;
@@ -9,9 +10,7 @@ mod texts;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use poletop_engine::Merger;
 use poletop_language::{Diagnostic, Expr, MAX_STATIC_ROWS, Model, Program, Relation, Rule, Stratum};
-use poletop_plan::{Fold, Word};
 use rayon::prelude::*;
 
 pub use failsafe::failsafes;
@@ -39,7 +38,6 @@ pub struct Skeleton<'a> {
 struct Source<'a> {
     join: Join<'a>,
     head: Vec<Expr>,
-    folds: Vec<Fold>,
 }
 
 impl<'a> Skeleton<'a> {
@@ -58,17 +56,30 @@ impl<'a> Skeleton<'a> {
         let tables = program.relations.par_iter().enumerate().map(load).collect();
         let mut skeleton = Skeleton { program, texts, tables, most_visits: AtomicUsize::new(0) };
         for stratum in &program.strata {
-            if !stratum.relations.iter().any(|&relation| program.relations[relation].kind.is_output()) {
-                skeleton.saturate(stratum)?;
+            let (head, rules) = (&program.relations[stratum.relations[0]], skeleton.rules(stratum));
+            if head.kind.is_output() {
+                continue;
+            }
+            if !head.live && rules.iter().any(|rule| rule.aggregates()) {
+                skeleton.aggregate(stratum)?;
+                continue;
+            }
+            skeleton.saturate(stratum, &rules)?;
+            if stratum.sweep {
+                skeleton.levels(stratum, &rules)?;
             }
         }
         Ok(skeleton)
     }
 
+    fn rules(&self, stratum: &Stratum) -> Vec<&'a Rule> {
+        stratum.rules.iter().map(|&rule| &self.program.rules[rule]).collect()
+    }
+
     /// Semi-naive: after the first round, each recursive atom in turn reads only the rows that it has not yet seen.
-    fn saturate(&mut self, stratum: &Stratum) -> Result<(), Diagnostic> {
+    fn saturate(&mut self, stratum: &Stratum, rules: &[&'a Rule]) -> Result<(), Diagnostic> {
         let mut recursive = Vec::new();
-        for rule in stratum.rules.iter().map(|&rule| &self.program.rules[rule]) {
+        for &rule in rules {
             let before = recursive.len();
             for (at, atom) in rule.atoms.iter().enumerate().filter(|(_, it)| stratum.relations.contains(&it.relation)) {
                 recursive.push((self.source(rule, Some(at)), atom.relation, 0));
@@ -89,17 +100,12 @@ impl<'a> Skeleton<'a> {
     }
 
     fn source(&mut self, rule: &'a Rule, first: Option<usize>) -> Source<'a> {
-        let (head, folds) = contributions(self.program, rule, false);
-        Source { join: Join::plan(self, rule, first), head, folds }
+        Source { join: Join::plan(self, rule, first), head: contributions(self.program, rule, false).0 }
     }
 
     fn extend(&mut self, stratum: &Stratum, source: &Source, newest: Option<Range<u32>>) -> Result<(), Diagnostic> {
         let rule = source.join.rule;
-        let found = if source.folds.iter().all(|&fold| fold == Fold::Group) {
-            self.distinct(source, newest)?
-        } else {
-            self.aggregated(source)?
-        };
+        let found = self.distinct(source, newest)?;
         self.tables[rule.head].absorb(found);
         let size: usize = stratum.relations.iter().map(|&relation| self.tables[relation].len()).sum();
         if stratum.recursive && !self.program.relations[rule.head].live && size > MAX_STATIC_ROWS {
@@ -117,30 +123,6 @@ impl<'a> Skeleton<'a> {
             found.insert(&row);
             self.bound_size(source.join.rule, found.len())
         })?;
-        Ok(found)
-    }
-
-    fn aggregated(&self, Source { join, head, folds }: &Source) -> Result<Table, Diagnostic> {
-        let mut groups = Table::new(folds.iter().filter(|&&fold| fold == Fold::Group).count());
-        let (mut mergers, mut row, mut key) = (Vec::new(), Vec::new(), Vec::<Word>::new());
-        join.run(self, None, |binding| {
-            binding.require(head, &mut row)?;
-            key.clear();
-            key.extend(row.iter().zip(folds).filter(|(_, fold)| **fold == Fold::Group).map(|(word, _)| word));
-            let group = groups.insert(&key) as usize;
-            mergers.resize_with(groups.len(), || Merger::new(folds));
-            mergers[group].add_row(&row);
-            self.bound_size(join.rule, groups.len())
-        })?;
-        let mut found = Table::new(head.len());
-        for merger in mergers {
-            let cell = merger.into_whole().map_err(|fault| {
-                Diagnostic::error(format!("this rule meets {fault} on this grid, whatever the readings"))
-                    .at(&self.program.source, join.rule.span, "in a total")
-                    .help("sum in a larger unit")
-            })?;
-            found.insert(&cell.words);
-        }
         Ok(found)
     }
 

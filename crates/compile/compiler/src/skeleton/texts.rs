@@ -60,7 +60,7 @@ fn literals(rule: &Rule) -> Vec<&Value> {
             found.push(value);
         }
     }
-    let head = rule.terms.iter().filter_map(|term| if let HeadTerm::Expr(expr) = term { Some(expr) } else { None });
+    let head = rule.terms.iter().map(HeadTerm::expr);
     let assigned = rule.assignments.iter().map(|assignment| &assignment.value);
     let compared = rule.comparisons.iter().flat_map(|comparison| [&comparison.left, &comparison.right]);
     for leaf in head.chain(assigned).chain(compared).flat_map(crate::syntax::leaves) {

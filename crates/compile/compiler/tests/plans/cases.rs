@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 
 use poletop_compiler::{FAN_IN, Options, compile, compile_with_fan_in};
-use poletop_language::{Diagnostics, Grid, Model, Program, Readings, check};
+use poletop_language::{Grid, Model, Readings, load};
 
 use crate::wired::Wired;
 use crate::{case_grid, repository};
@@ -14,10 +14,6 @@ fn entries(folder: &Path) -> Vec<PathBuf> {
     entries.sort();
     assert!(!entries.is_empty());
     entries
-}
-
-fn load(path: &Path) -> Result<Program, Diagnostics> {
-    check("program.rules", &fs::read_to_string(path).unwrap())
 }
 
 #[test]

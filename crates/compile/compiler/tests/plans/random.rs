@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use poletop_compiler::{FAN_IN, Options, compile_with_fan_in};
 use poletop_language::{Model, Program, Readings, Type, Value, check};
-use poletop_plan::Word;
+use poletop_plan::{Command, Word};
 use poletop_random::{Shape, World};
-use poletop_reference::{Reference, Run, Source};
+use poletop_reference::{Reference, Run};
 use rayon::prelude::*;
 
 use crate::wired::{Round, Wired};
@@ -51,11 +51,16 @@ fn compare(seed: u64) -> bool {
 
 /// Above a silent site, its subtree's readings are missing. Below, whatever can still be computed is right.
 fn compare_silence(round: &Round, reference: &Reference, mut readings: Readings, context: &str) {
-    let computed = |run: &Run, output: &poletop_plan::Output| {
-        run.setpoint(&output.name, &output.device.id).filter(|it| it.source == Source::Rule).map(|it| it.value)
-    };
+    let computed =
+        |run: &Run, output: &poletop_plan::Output| match run.command(&output.name, &output.device.id).unwrap() {
+            poletop_reference::Command::Failsafe => Command::Failsafe,
+            poletop_reference::Command::Hold => Command::Hold,
+            poletop_reference::Command::Set(value) => Command::Set(value),
+            poletop_reference::Command::Next(values) => Command::Next(values.into()),
+            poletop_reference::Command::Rate(values) => Command::Rate(values.into()),
+        };
     let run = reference.evaluate(&readings);
-    for (output, value) in round.cut_off_setpoints.iter().filter(|(_, value)| value.is_some()) {
+    for (output, value) in round.cut_off_setpoints.iter().filter(|(_, value)| *value != Command::Failsafe) {
         assert_eq!(*value, computed(&run, output), "cut off: {output:?}, {context}");
     }
     for input in &round.cut_off_inputs {

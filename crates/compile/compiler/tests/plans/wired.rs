@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use poletop_compiler::Plan;
 use poletop_engine::{Choice, Evaluator};
-use poletop_language::{Number, Readings};
-use poletop_plan::{Cell, Input, Output, Part, PlanName, SiteId, View};
+use poletop_language::Readings;
+use poletop_plan::{Cell, Command, Input, Output, OutputKind, Part, PlanName, SiteId, View};
 
 pub struct Wired {
     /// Each scope's nodes, by position.
@@ -21,10 +21,10 @@ struct Node {
 
 #[derive(Default)]
 pub struct Round {
-    pub setpoints: Vec<(Output, Option<Number>)>,
+    pub setpoints: Vec<(Output, Command)>,
     pub views: Vec<(View, Cell)>,
     /// Those of the silent site, and of the sites below it.
-    pub cut_off_setpoints: Vec<(Output, Option<Number>)>,
+    pub cut_off_setpoints: Vec<(Output, Command)>,
     pub cut_off_inputs: Vec<Input>,
     pub largest_frame: usize,
 }
@@ -89,7 +89,7 @@ impl Down<'_> {
         let (part, choice) = (nodes[at].part.clone(), &self.choices[&at]);
         let mut answer = nodes[at].evaluator.answer(choice, from_parent).unwrap();
         let frames: Vec<_> = (0..part.children.len()).map(|child| answer.rows_down(child).bytes).collect();
-        let setpoints = part.outputs.iter().cloned().zip(answer.setpoints());
+        let setpoints = part.outputs.iter().cloned().zip(answer.commands(&part));
         if cut_off {
             self.round.cut_off_setpoints.extend(setpoints);
             self.round.cut_off_inputs.extend(part.inputs.iter().cloned());
@@ -110,12 +110,26 @@ impl Down<'_> {
 impl Round {
     /// As the reference run prints it.
     pub fn to_csv(&self) -> String {
-        let mut setpoints: Vec<_> = self.setpoints.iter().collect();
-        setpoints.sort_by_key(|(output, _)| (&output.name, &output.device.id));
-        let line = |(output, value): &(Output, Option<Number>)| {
-            let source = if value.is_some() { "rule" } else { "failsafe" };
-            format!("{},{},{},{source}\n", output.name, output.device.id, value.or(output.kind.failsafe()).unwrap())
-        };
-        "output,device,value,source\n".to_owned() + &setpoints.into_iter().map(line).collect::<String>()
+        let mut lines = Vec::new();
+        for (output, command) in &self.setpoints {
+            let (values, source) = match command {
+                Command::Failsafe => (Vec::from_iter(output.kind.failsafe()), "failsafe"),
+                Command::Hold => (Vec::new(), "hold"),
+                Command::Set(value) => (vec![*value], "rule"),
+                Command::Next(values) => (values.to_vec(), "next"),
+                Command::Rate(values) => (values.to_vec(), "rate"),
+            };
+            let names = match &output.kind {
+                OutputKind::State(state) => {
+                    state.columns.iter().map(|it| format!("{}.{}", output.name, it.name)).collect()
+                }
+                _ => vec![output.name.to_string()],
+            };
+            let value = |at: usize| values.get(at).map(|value| value.to_string()).unwrap_or_default();
+            lines.extend(names.into_iter().enumerate().map(|(at, name)| (name, &output.device.id, value(at), source)));
+        }
+        lines.sort();
+        let lines = lines.iter().map(|(name, device, value, source)| format!("{name},{device},{value},{source}\n"));
+        "output,device,value,source\n".to_owned() + &lines.collect::<String>()
     }
 }

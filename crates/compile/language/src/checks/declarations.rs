@@ -5,23 +5,26 @@ use rustc_hash::FxHashMap;
 use super::Checker;
 use crate::diagnostic::words::{closest, counted, with_article};
 use crate::syntax::tree::{self, Clause, Declaration, Form};
-use crate::{CONTROLLER, Column, Diagnostic, Home, Kind, Relation, RelationId, Span, Type};
+use crate::{CONTROLLER, Column, Diagnostic, Home, Kind, Relation, RelationId, Role, Span, Type};
 
 impl<'a> Checker<'a> {
     pub(super) fn declare(&mut self) {
         self.add("controller", Kind::Table, vec!["id".to_owned()], Span::default());
+        self.names.insert("controller", CONTROLLER);
         self.program.relations[CONTROLLER].home = Home::At(0);
         self.set_type(CONTROLLER, 0, Type::Id(CONTROLLER));
         self.tree.declarations.iter().for_each(|declaration| self.add_declared(declaration));
         for rule in &self.tree.rules {
             let name = rule.head.name.text;
-            if !rule.failsafe && !self.names.contains_key(name) && !self.is_damaged(name) {
-                self.add(name, Kind::View, view_columns(&rule.head), rule.head.span);
+            let is_plain = !rule.failsafe && rule.verb.is_none();
+            if is_plain && self.lookup(rule.head.name).is_none() && !self.is_damaged(name) {
+                self.add_private(&rule.head);
             }
         }
         for (relation, declaration) in self.declared() {
             self.type_columns(relation, declaration);
             self.check_shape(relation, declaration);
+            self.check_ranges(relation, declaration);
         }
     }
 
@@ -29,19 +32,31 @@ impl<'a> Checker<'a> {
         self.declarations.iter().enumerate().filter_map(|(relation, written)| Some((relation, (*written)?))).collect()
     }
 
-    fn add(&mut self, name: &'a str, kind: Kind, columns: Vec<String>, span: Span) {
-        self.names.insert(name, self.program.relations.len());
+    /// Operators name relations in `watch`, so a second file's `near` is shown as `near@volts.rules`.
+    fn add_private(&mut self, head: &tree::Atom<'a>) {
+        let (name, file) = (head.name.text, self.file_of(head.span));
+        let is_taken = (0..file).any(|earlier| self.private.contains_key(&(earlier, name)));
+        let shown = if is_taken { format!("{name}@{}", self.files[file].path) } else { name.to_owned() };
+        let view = self.add(&shown, Kind::View, view_columns(head), head.span);
+        self.private.insert((file, name), view);
+    }
+
+    pub(super) fn add(&mut self, name: &str, kind: Kind, columns: Vec<String>, span: Span) -> RelationId {
         self.declarations.push(None);
         self.declared_types.push(vec![None; columns.len()]);
         self.program.relations.push(relation(name, kind, columns, span));
+        self.program.relations.len() - 1
     }
 
     fn add_declared(&mut self, declaration: &'a Declaration<'a>) {
         let Declaration { name, span, .. } = *declaration;
         let columns: Vec<_> = declaration.columns.iter().map(|column| column.name.text.to_owned()).collect();
-        let kind = self.kind_with_clauses(declaration);
+        let (kind, role) = self.kind_with_clauses(declaration);
         match self.names.get(name.text) {
-            None => self.add(name.text, kind, columns, span),
+            None => {
+                let id = self.add(name.text, kind, columns, span);
+                self.names.insert(name.text, id);
+            }
             Some(&CONTROLLER) if self.declarations[CONTROLLER].is_none() => {
                 if kind != Kind::Table || !is_keyed_by_id(declaration) {
                     return self.refuse(|c| {
@@ -61,11 +76,12 @@ impl<'a> Checker<'a> {
         }
         let id = self.names[name.text];
         self.declarations[id] = Some(declaration);
+        self.program.relations[id].role = role;
         self.program.relations[id].key_len = key_len(declaration);
     }
 
-    fn kind_with_clauses(&mut self, declaration: &Declaration) -> Kind {
-        let mut kind = declaration.kind;
+    fn kind_with_clauses(&mut self, declaration: &Declaration) -> (Kind, Role) {
+        let (mut kind, mut role) = (declaration.kind, declaration.role);
         for &(clause, span) in &declaration.clauses {
             let problem = match (clause, &mut kind) {
                 (Clause::At(_) | Clause::Everywhere, _) => continue,
@@ -77,17 +93,29 @@ impl<'a> Checker<'a> {
                     *take = Some(which);
                     continue;
                 }
+                (Clause::Hold, Kind::Output { .. }) if role == Role::Plain => {
+                    role = Role::Hold;
+                    continue;
+                }
+                (Clause::Kept, _) if role == (Role::State { kept: false }) => {
+                    role = Role::State { kept: true };
+                    continue;
+                }
+                (Clause::Hold, Kind::Output { .. }) => "`hold` is said twice",
+                (Clause::Kept, _) if role == (Role::State { kept: true }) => "`kept` is said twice",
+                (Clause::Hold, _) => "only an output can `hold`",
+                (Clause::Kept, _) => "only a state can be `kept`",
                 (Clause::Optional, Kind::Input { .. }) => "`optional` is said twice",
                 (Clause::Take(_), Kind::Output { .. }) => "an output has only one `take`",
-                (Clause::Optional, _) => "only an input can be `optional`",
+                (Clause::Optional, _) => "only an input or a state can be `optional`",
                 (Clause::Take(_), _) => "only an output can `take` the least or greatest of its candidates",
             };
             self.refuse(|c| c.error(problem, span, "").fix("remove it", span, ""));
         }
-        kind
+        (kind, role)
     }
 
-    fn set_type(&mut self, relation: RelationId, column: usize, ty: Type) {
+    pub(super) fn set_type(&mut self, relation: RelationId, column: usize, ty: Type) {
         self.declared_types[relation][column] = Some(ty);
         self.program.relations[relation].columns[column].ty = ty;
     }
@@ -137,8 +165,8 @@ impl<'a> Checker<'a> {
         let tables = (0..self.program.relations.len()).filter(|id| self.is_type(*id)).map(|id| self.name(id));
         let suggestion = closest(name.text, tables.chain(["number", "text"]));
         let help = "a type is `number`, `text`, or the name of a table whose key is `id`";
-        match self.names.get(name.text) {
-            Some(&other) if column.ty.is_some() || self.kind(other).is_stored() => {
+        match self.lookup(name) {
+            Some(other) if column.ty.is_some() || self.kind(other).is_stored() => {
                 let error = self.error(format!("`{}` cannot be a type", name.text), name.span, "").help(help);
                 match self.declarations[other].and_then(borrowed_id).filter(|_| self.kind(other) == Kind::Table) {
                     Some(ty) => self
@@ -170,8 +198,15 @@ impl<'a> Checker<'a> {
     fn check_shape(&mut self, relation: RelationId, declaration: &Declaration) {
         match (self.kind(relation), declaration.semicolon) {
             (Kind::View, Some((_, span))) => self.refuse(|c| {
-                c.error("a view has no key", span, "").fix("separate all its columns with commas", span, ",")
+                c.error(format!("{} has no key", with_article(c.program.relations[relation].noun())), span, "").fix(
+                    "separate all its columns with commas",
+                    span,
+                    ",",
+                )
             }),
+            (Kind::Input { .. }, _) if self.program.relations[relation].is_state() => {
+                self.check_device(relation, declaration, "share(inverter; x: 0..1 starts 0)");
+            }
             (Kind::Input { .. }, _) => self.check_device(relation, declaration, "voltage(bus; pu: number)"),
             (Kind::Output { .. }, _) => self.check_device(relation, declaration, "limit(inverter; kw: number)"),
             _ => {}
@@ -180,7 +215,7 @@ impl<'a> Checker<'a> {
 
     fn check_device(&mut self, relation: RelationId, declaration: &Declaration, example: &str) {
         let (kind, keys) = (self.kind(relation), key_len(declaration));
-        let (noun, values) = (with_article(kind.noun()), declaration.columns.len() - keys);
+        let (noun, values) = (with_article(self.program.relations[relation].noun()), declaration.columns.len() - keys);
         let (wanted, enough) = if kind.is_output() { ("one", values == 1) } else { ("one or more", values >= 1) };
         if keys != 1 || !enough {
             let label = format!("has {} and {}", counted(keys, "key column"), counted(values, "value"));
@@ -207,9 +242,20 @@ impl<'a> Checker<'a> {
 
 fn relation(name: &str, kind: Kind, columns: Vec<String>, span: Span) -> Relation {
     let key_len = columns.len();
-    let columns =
-        columns.into_iter().map(|name| Column { name, ty: Type::Number, measured: false, range: None }).collect();
-    Relation { name: name.to_owned(), kind, columns, key_len, home: Home::Free, live: kind.is_input(), span }
+    let columns = columns
+        .into_iter()
+        .map(|name| Column { name, ty: Type::Number, measured: false, range: None, start: None })
+        .collect();
+    Relation {
+        name: name.to_owned(),
+        kind,
+        role: Role::Plain,
+        columns,
+        key_len,
+        home: Home::Free,
+        live: kind.is_input(),
+        span,
+    }
 }
 
 fn key_len(declaration: &Declaration) -> usize {

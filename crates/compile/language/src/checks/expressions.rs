@@ -9,20 +9,23 @@ use crate::{Aggregate, Binary, Diagnostic, Expr, HeadTerm, Number, Span, Unary, 
 
 /// Everything that walks an [`Expr`] recurses, and a long sum is deep without any brackets.
 const MAX_DEPTH: usize = 200;
-const FUNCTIONS: [(&str, usize); 5] = [("abs", 1), ("sqrt", 1), ("min", 2), ("max", 2), ("clamp", 3)];
+const FUNCTIONS: [(&str, usize); 7] =
+    [("abs", 1), ("sqrt", 1), ("floor", 1), ("mod", 2), ("min", 2), ("max", 2), ("clamp", 3)];
+
+/// What people write when they want the time.
+pub(super) const CLOCK_WORDS: [&str; 7] = ["now", "time", "today", "date", "hour", "day", "clock"];
 
 impl Checker<'_> {
     pub(super) fn head_term(&mut self, term: &tree::Expr, scope: &Scope) -> Option<HeadTerm> {
-        let (aggregate, of): (fn(_) -> _, _) = match &term.form {
-            Form::Word("count") => return Some(HeadTerm::Aggregate(Aggregate::Count)),
+        let (aggregate, of) = match &term.form {
+            Form::Word("count") => return Some(HeadTerm::Aggregate(Aggregate::Count, Expr::number(Number::ZERO))),
             Form::Aggregate("sum", of) => (Aggregate::Sum, of),
             Form::Aggregate("avg", of) => (Aggregate::Avg, of),
             Form::Aggregate("min", of) => (Aggregate::Min, of),
             Form::Aggregate("max", of) => (Aggregate::Max, of),
             _ => return self.expression(term, scope).map(HeadTerm::Expr),
         };
-        let Expr::Variable(variable) = self.expression(of, scope)? else { return None };
-        Some(HeadTerm::Aggregate(aggregate(variable)))
+        Some(HeadTerm::Aggregate(aggregate, self.expression(of, scope)?))
     }
 
     pub(super) fn expression(&mut self, expr: &tree::Expr, scope: &Scope) -> Option<Expr> {
@@ -73,7 +76,7 @@ impl Checker<'_> {
         None
     }
 
-    fn number(&mut self, digits: &str, span: Span) -> Option<Number> {
+    pub(super) fn number(&mut self, digits: &str, span: Span) -> Option<Number> {
         let number = digits.parse::<Number>().ok();
         let places = digits.split_once('.').map_or(0, |(_, fraction)| fraction.trim_end_matches('0').len());
         match number {
@@ -89,7 +92,10 @@ impl Checker<'_> {
     fn bare_word(&self, word: &str, span: Span, scope: &Scope) -> Diagnostic {
         let error = self.error(format!("`{word}` is not a value"), span, "");
         if matches!(word, "sum" | "avg" | "min" | "max") {
-            return error.help(format!("an aggregate is followed by one variable, as in `{word} X`"));
+            return error.help(format!("an aggregate is followed by what it ranges over, as in `{word} X`"));
+        }
+        if CLOCK_WORDS.contains(&word) {
+            return calendar(error);
         }
         // An id like `f1` is one edit from `F`, and is no slip for it.
         let likely = scope.names.keys().copied().filter(|variable| variable.len() > 1 || word.len() == 1);
@@ -109,6 +115,8 @@ impl Checker<'_> {
         Some(match name.text {
             "abs" => Expr::Unary(Unary::Abs, Box::new(first)),
             "sqrt" => Expr::Unary(Unary::Sqrt, Box::new(first)),
+            "floor" => Expr::Unary(Unary::Floor, Box::new(first)),
+            "mod" => binary(Binary::Mod, first, operands.next()?),
             "min" => binary(Binary::Min, first, operands.next()?),
             "max" => binary(Binary::Max, first, operands.next()?),
             _ => binary(Binary::Min, binary(Binary::Max, first, operands.next()?), operands.next()?),
@@ -120,25 +128,31 @@ impl Checker<'_> {
         let aggregate = || self.error(format!("the aggregate `{text}` is written without brackets"), span, "");
         match (text, arguments, FUNCTIONS.iter().find(|(function, _)| *function == text)) {
             ("count", ..) => aggregate().fix("it counts a group's rows", span, "count"),
-            ("sum" | "avg" | "min" | "max", [only], _) => match only.as_variable() {
-                Some(variable) => aggregate().fix("in a view's head, write", span, format!("{text} {}", variable.text)),
-                None => {
-                    aggregate().help(format!("add `X = {}` to the body, and write `{text} X`", self.text(only.span)))
-                }
-            },
+            ("sum" | "avg" | "min" | "max", [only], _) => {
+                aggregate().fix("as a column of a view's head, write", span, format!("{text} {}", self.text(only.span)))
+            }
             (.., Some((_, wanted))) => {
                 self.error(format!("`{text}` takes {}, not {}", counted(*wanted, "number"), arguments.len()), span, "")
             }
-            _ if self.names.contains_key(text) => self
+            _ if self.lookup(name).is_some() => self
                 .error(format!("`{text}` is a relation, not a function"), span, "")
                 .help("make it a condition of its own, with a variable for the value that you need"),
+            _ if CLOCK_WORDS.contains(&text) => {
+                calendar(self.error(format!("there is no function called `{text}`"), span, ""))
+            }
             _ => self.error(format!("there is no function called `{text}`"), name.span, "").suggest_or(
                 name.span,
                 closest(text, FUNCTIONS.map(|(function, _)| function)),
-                "the functions are `abs`, `sqrt`, `min`, `max` and `clamp`",
+                "the functions are `abs`, `sqrt`, `floor`, `mod`, `min`, `max` and `clamp`",
             ),
         }
     }
+}
+
+pub(super) fn calendar(error: Diagnostic) -> Diagnostic {
+    error
+        .help("the time is a reading: declare `input clock(inverter; day: number, hour: number) at inverter.`")
+        .help("then read it with `clock(I, Day, Hour)`; for a delay, write `low(I) for 30 s`")
 }
 
 fn binary(op: Binary, left: Expr, right: Expr) -> Expr {

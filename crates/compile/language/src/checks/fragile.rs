@@ -18,7 +18,7 @@ impl Checker<'_> {
             let cause = atoms.find_map(|atom| causes[atom.relation]);
             stratum.relations.iter().for_each(|relation| causes[*relation] = cause);
         }
-        (0..self.program.rules.len()).for_each(|rule| self.lint_untied_atom(rule, &causes));
+        (0..self.written.len()).for_each(|rule| self.lint_untied_atom(rule, &causes));
     }
 
     fn lint_untied_atom(&mut self, id: RuleId, causes: &[Option<RelationId>]) {
@@ -28,7 +28,7 @@ impl Checker<'_> {
             rule,
             rule.terms.iter().filter_map(|term| match term {
                 HeadTerm::Expr(expr) => Some(expr),
-                HeadTerm::Aggregate(_) => None,
+                HeadTerm::Aggregate(..) => None,
             }),
         );
         let mut tied = vec![false; rule.variables.len()];

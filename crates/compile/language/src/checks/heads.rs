@@ -3,63 +3,86 @@
 use super::Checker;
 use crate::diagnostic::words::{closest, with_article};
 use crate::syntax::tree::{self, Form};
-use crate::{Diagnostic, Kind, RelationId, Span, Type};
+use crate::{Diagnostic, Kind, RelationId, Role, Span, Type};
 
 impl Checker<'_> {
     pub(super) fn check_heads(&mut self) {
         let mut rules = vec![Vec::new(); self.program.relations.len()];
         for rule in &self.tree.rules {
-            match self.names.get(rule.head.name.text) {
-                Some(&relation) => rules[relation].push(rule),
+            match self.lookup(rule.head.name) {
+                Some(relation) => rules[relation].push(rule),
                 None if self.is_damaged(rule.head.name.text) => {}
-                None => self.refuse(|c| c.unknown_output(rule.head.name)),
+                None => self.refuse(|c| c.unknown_head(rule)),
             }
         }
         for (relation, rules) in rules.iter().enumerate() {
             rules.iter().for_each(|rule| self.check_head(relation, rule));
-            match self.kind(relation) {
-                Kind::View => self.check_single_aggregate(relation, rules),
-                Kind::Output { .. } if !rules.iter().any(|rule| rule.failsafe) => self.lacks_failsafe(relation),
+            match (self.kind(relation), self.program.relations[relation].role) {
+                (Kind::View, _) => self.check_same_aggregates(relation, rules),
+                (Kind::Output { .. }, Role::Plain) if !rules.iter().any(|rule| rule.failsafe) => {
+                    self.lacks_failsafe(relation)
+                }
                 _ => {}
             }
         }
     }
 
-    fn unknown_output(&self, name: tree::Name) -> Diagnostic {
-        let outputs = self.program.relations.iter().filter(|relation| relation.kind.is_output());
-        self.error(format!("there is no output called `{}`", name.text), name.span, "").suggest_or(
+    /// For a `failsafe`, `rate` or `next` rule. Any other head makes a view.
+    fn unknown_head(&self, rule: &tree::Rule) -> Diagnostic {
+        let (name, word) = (rule.head.name, rule.verb.map_or("failsafe", tree::Verb::word));
+        let noun = if rule.failsafe { "output" } else { "state" };
+        let known = self.program.relations.iter().filter(|relation| relation.noun() == noun);
+        self.error(format!("there is no {noun} called `{}`", name.text), name.span, "").suggest_or(
             name.span,
-            closest(name.text, outputs.map(|output| output.name.as_str())),
-            "a `failsafe` rule is for a relation declared with `output`",
+            closest(name.text, known.map(|relation| relation.name.as_str())),
+            format!("a `{word}` rule is for a relation declared with `{noun}`"),
         )
     }
 
     fn check_head(&mut self, relation: RelationId, rule: &tree::Rule) {
-        let (kind, name) = (self.kind(relation), rule.head.name);
-        let (title, span, help) = match (kind, aggregate_in(rule)) {
+        let (head, name) = (&self.program.relations[relation], rule.head.name);
+        let (title, span, help) = match (head.kind, aggregate_in(rule)) {
+            _ if head.is_state() && rule.verb.is_none() => (
+                "a state's rules begin with `rate` or `next`",
+                name.span,
+                "`rate` changes each column by so much a second, and `next` sets them all at once",
+            ),
+            _ if !head.is_state() && rule.verb.is_some() => {
+                ("only a state has `rate` and `next` rules", name.span, "remove that word, or declare a `state`")
+            }
+            (_, Some(span)) if head.is_state() => {
+                ("a state's rule cannot aggregate", span, "aggregate in a view, and read that view here")
+            }
+            _ if head.is_state() => return,
             (Kind::View, _) if rule.failsafe => {
                 ("only an output has `failsafe` rules", name.span, "remove `failsafe`, or declare an `output`")
             }
+            _ if head.role == Role::Hold && rule.failsafe => (
+                "an output that holds has no `failsafe` rules",
+                name.span,
+                "`hold` leaves the device as it is when readings are missing: remove this rule, or `hold`",
+            ),
             (Kind::Output { .. }, Some(span)) => {
                 ("an output cannot aggregate", span, "aggregate in a view, and read that view here")
             }
             (Kind::View | Kind::Output { .. }, _) => return,
             _ => ("only views and outputs have rules", name.span, "give this head a name of its own"),
         };
-        self.refuse(|c| {
-            let label = format!("`{}` is {}", name.text, with_article(kind.noun()));
-            c.with_origin(c.error(title, span, ""), relation, label).help(help)
-        });
+        let label = format!("`{}` is {}", name.text, with_article(head.noun()));
+        self.refuse(|c| c.with_origin(c.error(title, span, ""), relation, label).help(help));
     }
 
-    fn check_single_aggregate(&mut self, view: RelationId, rules: &[&tree::Rule]) {
-        let aggregating = rules.iter().enumerate().find_map(|(index, rule)| Some((index, aggregate_in(rule)?)));
-        let Some((index, aggregate)) = aggregating else { return };
-        let Some(other) = rules.get(usize::from(index == 0)) else { return };
+    /// The bindings of all a view's rules are pooled, so they must agree on what to do with each column.
+    fn check_same_aggregates(&mut self, view: RelationId, rules: &[&tree::Rule]) {
+        let Some((first, others)) = rules.split_first() else { return };
+        let mut pairs = others.iter().flat_map(|other| other.head.arguments.iter().zip(&first.head.arguments));
+        let Some((here, there)) = pairs.find(|(here, there)| aggregate_of(here) != aggregate_of(there)) else { return };
         self.refuse(|c| {
-            c.error(format!("`{}` aggregates, so it can have only one rule", c.name(view)), other.head.span, "another")
-                .at(&c.program.source, aggregate, "the aggregate")
-                .help("collect the rows in one view with several rules, and aggregate over that in a second view")
+            let label = |expr| aggregate_of(expr).map_or("no aggregate".to_owned(), |name| format!("`{name}`"));
+            let title = format!("the rules of `{}` must have the same aggregates in the same columns", c.name(view));
+            c.error(title, here.span, format!("this has {}", label(here)))
+                .at(&c.program.source, there.span, format!("this has {}", label(there)))
+                .help("their bindings are pooled, and each column is totalled in one way")
         });
     }
 
@@ -83,8 +106,9 @@ impl Checker<'_> {
 }
 
 fn aggregate_in(rule: &tree::Rule) -> Option<Span> {
-    let mut arguments = rule.head.arguments.iter();
-    arguments
-        .find(|argument| matches!(argument.form, Form::Aggregate(..) | Form::Word("count")))
-        .map(|found| found.span)
+    rule.head.arguments.iter().find(|argument| aggregate_of(argument).is_some()).map(|found| found.span)
+}
+
+fn aggregate_of<'a>(argument: &tree::Expr<'a>) -> Option<&'a str> {
+    if let Form::Aggregate(name, _) | Form::Word(name @ "count") = argument.form { Some(name) } else { None }
 }

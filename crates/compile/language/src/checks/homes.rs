@@ -3,7 +3,7 @@
 use super::Checker;
 use crate::diagnostic::words::{closest, listed, with_article};
 use crate::syntax::tree::{Clause, Declaration, Name};
-use crate::{CONTROLLER, Diagnostic, Home, Kind, RelationId, Span, Type};
+use crate::{CONTROLLER, Diagnostic, Home, Kind, RelationId, Role, Span, Type};
 
 impl Checker<'_> {
     pub(super) fn check_homes(&mut self) {
@@ -28,7 +28,7 @@ impl Checker<'_> {
         let key = declaration.columns.first().map(|column| column.name.text);
         match first {
             None if fixed => return key.map(|_| Home::At(0)),
-            None if kind == Kind::View => {}
+            None if kind == Kind::View && declaration.role != Role::Alarm => {}
             None => self.refuse(|c| c.homeless(relation, declaration)),
             Some(&(Clause::At(name), _)) if !fixed || Some(name.text) == key => {
                 return self.at_column(relation, declaration, name);
@@ -55,6 +55,9 @@ impl Checker<'_> {
                 let column = declaration.columns[column].name.text;
                 error.fix(format!("keep each row with its `{column}`"), end, format!(" at {column}"))
             }
+            None if declaration.role == Role::Alarm => {
+                error.help("give it a column that names a row of a table, such as `feeder`, and declare it `at` that")
+            }
             None => error.fix("copy it to whoever needs it", end, " everywhere"),
         }
     }
@@ -80,7 +83,7 @@ impl Checker<'_> {
     }
 
     /// Each broken chain is reported once, by a relation next to the break.
-    fn check_chain(&mut self, relation: RelationId) {
+    pub(super) fn check_chain(&mut self, relation: RelationId) {
         let next = |relation: &RelationId| {
             let Home::At(column) = self.program.relations[*relation].home else { return None };
             let Some(Type::Id(table)) = self.declared_types[*relation][column] else { return None };

@@ -5,7 +5,7 @@ use rustc_hash::FxHashMap;
 use super::Checker;
 use crate::diagnostic::words::closest;
 use crate::syntax::tree;
-use crate::{CONTROLLER, Kind, Type};
+use crate::{CONTROLLER, Kind, Role, Type};
 
 impl Checker<'_> {
     pub(super) fn lint(&mut self) {
@@ -64,7 +64,14 @@ impl Checker<'_> {
             }
         }
         for relation in 0..count {
+            let role = self.program.relations[relation].role;
+            let is_commanded = || self.program.commands_of(relation).is_some_and(|commands| derived[commands]);
             let (problem, help) = match self.kind(relation) {
+                _ if matches!(role, Role::Commands { .. }) || (role == Role::Alarm && derived[relation]) => continue,
+                _ if matches!(role, Role::State { .. }) && !is_commanded() => {
+                    ("has no `rate` or `next` rule", "it will never leave its start")
+                }
+                _ if role == Role::Hold && !derived[relation] => ("has no rules", "its devices will never be set"),
                 Kind::Output { .. } if derived[relation] => continue,
                 Kind::Output { .. } => ("has only `failsafe` rules", "its devices will never leave fail-safe"),
                 Kind::View if !derived[relation] => ("has no rules", "it will always be empty"),
@@ -73,11 +80,11 @@ impl Checker<'_> {
             };
             self.warn(|c| {
                 let idle = &c.program.relations[relation];
-                let warning = c.error(format!("the {} `{}` {problem}", idle.kind.noun(), idle.name), idle.span, "");
+                let warning = c.error(format!("the {} `{}` {problem}", idle.noun(), idle.name), idle.span, "");
                 // A slip in a head quietly makes a new view.
                 let heads = c.program.relations.iter().filter(|other| other.kind.is_derived());
                 let meant = closest(&idle.name, heads.map(|other| other.name.as_str()));
-                let name = (idle.span.start..idle.span.start + idle.name.len()).into();
+                let name = (idle.span.start..idle.span.start + idle.name.find('@').unwrap_or(idle.name.len())).into();
                 warning.suggest_or(name, meant.filter(|_| c.declarations[relation].is_none()), help)
             });
         }

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use super::Checker;
 use crate::syntax::tree;
-use crate::{Diagnostic, HeadTerm, Home, Kind, Relation, Rule, RuleId, Term};
+use crate::{Diagnostic, HeadTerm, Home, Kind, Relation, RelationId, Rule, RuleId, Term, Variable};
 
 impl Checker<'_> {
     pub(super) fn find_measured(&mut self) {
@@ -21,7 +21,7 @@ impl Checker<'_> {
         let mut pending: BTreeSet<RuleId> = (0..rules.len()).collect();
         while let Some(id) = pending.pop_first() {
             let rule = &mut rules[id];
-            mark_variables(rule, relations);
+            rule.variables = mark_variables(rule, |relation, column| relations[relation].columns[column].measured);
             if mark_head(rule, &mut relations[rule.head]) {
                 pending.extend(&readers[rule.head]);
             }
@@ -41,10 +41,19 @@ impl Checker<'_> {
 
     fn measured_home(&self, id: RuleId, column: usize) -> Diagnostic {
         let rule = &self.program.rules[id];
-        let (head, argument) = (&self.program.relations[rule.head], &self.written[id].head.arguments[column]);
+        let Some(written) = self.written.get(id) else {
+            return self
+                .error(
+                    "which device is timed must not come from readings",
+                    rule.span,
+                    "only known once readings arrive",
+                )
+                .help("in the rules of this view, also take the device from its table, so that readings only choose");
+        };
+        let (head, argument) = (&self.program.relations[rule.head], &written.head.arguments[column]);
         let title = match head.kind {
             Kind::View => format!("where a row of `{}` lives must not come from readings", head.name),
-            _ => format!("which device gets this `{}` must not come from readings", head.name),
+            _ => format!("which device gets this `{}` must not come from readings", written.head.name.text),
         };
         let mut error = self.error(title, argument.span, "only known once readings arrive");
         let Some(variable) = argument.as_variable() else {
@@ -58,18 +67,21 @@ impl Checker<'_> {
     }
 }
 
-fn mark_variables(rule: &mut Rule, relations: &[Relation]) {
-    rule.variables.iter_mut().for_each(|variable| variable.measured = true);
+/// The rule's variables, each marked as measured or not, given which columns of which relations are.
+pub(super) fn mark_variables(rule: &Rule, is_measured: impl Fn(RelationId, usize) -> bool) -> Vec<Variable> {
+    let mut variables = rule.variables.clone();
+    variables.iter_mut().for_each(|variable| variable.measured = true);
     for atom in &rule.atoms {
-        for (term, column) in atom.terms.iter().zip(&relations[atom.relation].columns) {
+        for (column, term) in atom.terms.iter().enumerate() {
             if let Term::Variable(variable) = term {
-                rule.variables[*variable].measured &= column.measured;
+                variables[*variable].measured &= is_measured(atom.relation, column);
             }
         }
     }
     for assignment in &rule.assignments {
-        rule.variables[assignment.variable].measured = assignment.value.is_measured(&rule.variables);
+        variables[assignment.variable].measured = assignment.value.is_measured(&variables);
     }
+    variables
 }
 
 /// Returns whether any column turned.
@@ -86,7 +98,7 @@ fn mark_head(rule: &Rule, head: &mut Relation) -> bool {
 
 fn is_measured(term: &HeadTerm, rule: &Rule, head: &Relation) -> bool {
     match term {
-        HeadTerm::Aggregate(_) => head.live,
+        HeadTerm::Aggregate(..) => head.live,
         HeadTerm::Expr(expr) => expr.is_measured(&rule.variables),
     }
 }

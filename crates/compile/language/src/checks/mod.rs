@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::files::File;
 use crate::syntax::tree::{self, Tree};
 use crate::{Diagnostic, Diagnostics, Kind, Program, RelationId, Source, Span, Type, syntax};
 
@@ -17,48 +18,69 @@ mod heads;
 mod homes;
 mod lints;
 mod measured;
+mod ranges;
 mod rules;
+mod states;
 mod strata;
+mod sweeps;
+mod timers;
 mod types;
+mod uses;
 
 struct Checker<'a> {
     tree: &'a Tree<'a>,
     program: Program,
+    files: Vec<File<'a>>,
+    /// The declared relations, which all files share.
     names: FxHashMap<&'a str, RelationId>,
+    /// The views that are not declared, by file.
+    private: FxHashMap<(usize, &'a str), RelationId>,
+    timers: Vec<timers::Timer>,
     /// All that declared columns are typed by.
     type_names: FxHashSet<&'a str>,
     /// For each relation, its declaration if it has one.
     declarations: Vec<Option<&'a tree::Declaration<'a>>>,
     /// For each column of each relation, the type that it was properly declared with.
     declared_types: Vec<Vec<Option<Type>>>,
-    /// For each of the program's rules, how it was written.
+    /// For each of the program's rules, how it was written. The rules that `for` implies come after these.
     written: Vec<&'a tree::Rule<'a>>,
     errors: Diagnostics,
 }
 
 pub fn check(source: &Arc<Source>) -> Result<Program, Diagnostics> {
     let mut errors = Diagnostics::default();
-    let tree = syntax::parse(source, &mut errors);
+    let files = source.files();
+    let tree = syntax::parse(source, &files, &mut errors);
     let columns = tree.declarations.iter().flat_map(|declaration| &declaration.columns);
     let mut checker = Checker {
         tree: &tree,
         program: Program::empty(source.clone()),
+        files,
         names: FxHashMap::default(),
+        private: FxHashMap::default(),
+        timers: Vec::new(),
         type_names: columns.map(|column| column.ty.unwrap_or(column.name).text).collect(),
         declarations: Vec::new(),
         declared_types: Vec::new(),
         written: Vec::new(),
         errors,
     };
+    checker.check_uses();
     checker.declare();
     checker.check_homes();
+    checker.declare_commands();
     checker.check_heads();
     checker.lower_rules();
+    checker.add_timer_rules();
     checker.stratify();
     checker.infer_types();
+    checker.type_timers();
     checker.find_measured();
+    checker.check_sweeps();
     if checker.errors.is_empty() {
         checker.lint();
+        checker.enforce_ranges();
+        checker.outline_static_sweeps();
     }
     let Checker { mut program, errors, .. } = checker;
     program.warnings = program.warnings.in_source_order();

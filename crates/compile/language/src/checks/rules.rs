@@ -5,6 +5,7 @@ use petgraph::graphmap::DiGraphMap;
 use rustc_hash::FxHashMap;
 
 use super::Checker;
+use super::expressions::{CLOCK_WORDS, calendar};
 use crate::diagnostic::words::{closest, counted, listed};
 use crate::syntax::tree::{self, Form, Name};
 use crate::{Assignment, Atom, Compare, Comparison, Diagnostic, Expr, RelationId, Rule, Term, Type};
@@ -63,9 +64,14 @@ impl<'a> Checker<'a> {
         }
         self.check_bound(rule, &scope);
 
-        let head = self.head(&rule.head);
+        let head = self.head(rule);
         let terms = all(rule.head.arguments.iter().map(|term| self.head_term(term, &scope)));
         let atoms = all(rule.positive_atoms().map(|atom| self.atom(atom, &mut scope, false)));
+        let timers = atoms.as_ref().and_then(|atoms| {
+            let timed =
+                rule.positive_atoms().zip(atoms).filter_map(|(written, atom)| Some((written, written.lasting?, atom)));
+            all(timed.map(|(written, lasting, atom)| self.timer_atom(written, lasting, atom)))
+        });
         let negated = all(rule.negated_atoms().map(|atom| self.atom(atom, &mut scope, true)));
         let assignments = all(assignments.into_iter().map(|(variable, left, right)| {
             Some(Assignment { variable, value: self.expression(right, &scope)?, span: left.span.to(right.span) })
@@ -79,12 +85,13 @@ impl<'a> Checker<'a> {
             assignments: self.in_order(assignments?, &scope)?,
             head: head?,
             failsafe: rule.failsafe,
-            terms: terms?,
-            atoms: atoms?,
+            terms: terms?.into_iter().chain(rule.verb.map(tree::Verb::term)).collect(),
+            atoms: [atoms?, timers?].concat(),
             negated: negated?,
             comparisons: comparisons?,
             variables: scope.variables,
             span: rule.span,
+            implied: None,
         })
     }
 
@@ -116,13 +123,16 @@ impl<'a> Checker<'a> {
     }
 
     /// What is wrong with the kind of a head has been said already.
-    fn head(&mut self, head: &tree::Atom) -> Option<RelationId> {
-        let relation = *self.names.get(head.name.text)?;
-        let derived = self.kind(relation).is_derived();
-        (derived && self.check_arity(relation, head)).then_some(relation)
+    fn head(&mut self, rule: &tree::Rule) -> Option<RelationId> {
+        let named = self.lookup(rule.head.name)?;
+        let head = if rule.verb.is_some() { self.program.commands_of(named)? } else { named };
+        (self.kind(head).is_derived() && self.check_arity(named, &rule.head)).then_some(head)
     }
 
     fn atom(&mut self, atom: &tree::Atom, scope: &mut Scope, negated: bool) -> Option<Atom> {
+        if let Some(lasting) = atom.lasting.filter(|_| negated) {
+            self.refuse(|c| c.negated_timer(atom, lasting));
+        }
         let relation = self.readable(atom.name).filter(|relation| self.check_arity(*relation, atom))?;
         let terms = all(atom.arguments.iter().map(|argument| match argument.form {
             Form::Variable("_") if negated => Some(Term::Any),
@@ -145,23 +155,32 @@ impl<'a> Checker<'a> {
     }
 
     fn readable(&mut self, name: Name) -> Option<RelationId> {
-        match self.names.get(name.text) {
-            Some(&output) if self.kind(output).is_output() => self.refuse(|c| {
+        match self.lookup(name) {
+            Some(output) if self.kind(output).is_output() => self.refuse(|c| {
                 let error = c.error(format!("`{}` is an output, and outputs cannot be read", name.text), name.span, "");
                 c.with_origin(error, output, "")
                     .help("work the value out in a view that both rules read, or read what the device reports back")
             }),
-            Some(&relation) => return Some(relation),
+            Some(relation) => return Some(relation),
             None if self.is_damaged(name.text) => {}
             None => self.refuse(|c| {
+                if let Some(error) = c.private_elsewhere(name) {
+                    return error;
+                }
                 let help = match name.text {
                     "not" => "`not` takes one relation and no brackets, as in `not exempt(I)`",
-                    "min" | "max" | "abs" | "sqrt" | "clamp" => "this gives a number: compare it, or assign it",
+                    "min" | "max" | "abs" | "sqrt" | "clamp" | "floor" | "mod" => {
+                        "this gives a number: compare it, or assign it"
+                    }
                     _ => "declare it as a `table`, `fact` or `input`, or write a rule with it as the head",
                 };
-                let suggestion = closest(name.text, c.names.keys().copied()).filter(|_| name.text != "not");
+                let suggestion = closest(name.text, c.visible_names(name.span)).filter(|_| name.text != "not");
                 let error = c.error(format!("there is no relation called `{}`", name.text), name.span, "");
-                error.suggest_or(name.span, suggestion, help)
+                if CLOCK_WORDS.contains(&name.text) {
+                    calendar(error)
+                } else {
+                    error.suggest_or(name.span, suggestion, help)
+                }
             }),
         }
         None

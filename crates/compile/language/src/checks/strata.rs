@@ -4,7 +4,7 @@ use petgraph::algo::{astar, kosaraju_scc};
 use petgraph::graph::{DiGraph, NodeIndex};
 
 use super::Checker;
-use crate::diagnostic::words::listed;
+use crate::diagnostic::words::{listed, with_article};
 use crate::{Atom, Diagnostic, Expr, HeadTerm, RelationId, RuleId, Span, Stratum, Term};
 
 /// An edge from each relation to each that its rules read. Nodes are numbered as the relations are.
@@ -39,15 +39,19 @@ impl Checker<'_> {
         let recursive = atoms().any(inside);
         let live = atoms().any(|atom| self.program.relations[atom.relation].live);
         relations.iter().for_each(|relation| self.program.relations[*relation].live = live);
+        let all = || rules.iter().map(|id| &self.program.rules[*id]);
+        let negated = all()
+            .find_map(|rule| rule.negated.iter().find(|it| inside(it)).map(|it| (rule.head, it.relation, it.span)));
+        let sweep = recursive && negated.is_none() && all().all(|rule| rule.aggregates());
+        let aggregating = all().find(|rule| recursive && rule.aggregates()).map(|rule| (rule.head, rule.span));
         // One circle has one error, however many rules are on it.
-        let circle = rules.iter().map(|id| &self.program.rules[*id]).find_map(|rule| {
-            let negated = rule.negated.iter().find(|atom| inside(atom)).map(|atom| (atom, "`not`"));
-            let aggregated = rule.atoms.iter().find(|atom| rule.aggregates() && inside(atom));
-            let (atom, through) = negated.or(aggregated.map(|atom| (atom, "an aggregate")))?;
-            Some((rule.head, atom.relation, atom.span, through))
-        });
-        if let Some((head, read, span, through)) = circle {
-            self.refuse(|c| c.circle(head, read, span, through, reads));
+        if let Some((head, read, span)) = negated {
+            self.refuse(|c| c.circle(head, read, span, reads));
+        } else if let Some((total, span)) = aggregating {
+            let aggregates = |view: &&RelationId| all().any(|rule| rule.head == **view && rule.aggregates());
+            if let Some(&plain) = relations.iter().find(|view| !aggregates(view)) {
+                self.refuse(|c| c.half_a_sweep(plain, total, span));
+            }
         } else if live {
             for &id in &rules {
                 if self.program.rules[id].atoms.iter().any(inside) {
@@ -55,10 +59,10 @@ impl Checker<'_> {
                 }
             }
         }
-        self.program.strata.push(Stratum { relations, rules, recursive });
+        self.program.strata.push(Stratum { relations, rules, recursive, sweep, outline: Vec::new() });
     }
 
-    fn circle(&self, head: RelationId, read: RelationId, span: Span, through: &str, reads: &Reads) -> Diagnostic {
+    fn circle(&self, head: RelationId, read: RelationId, span: Span, reads: &Reads) -> Diagnostic {
         let path = astar(reads, NodeIndex::new(read), |node| node.index() == head, |_| 1, |_| 0);
         let path = path.map(|(_, path)| path).unwrap_or_default();
         let name = self.name(head);
@@ -68,8 +72,16 @@ impl Checker<'_> {
             }
             _ => format!("this rule also makes `{name}`"),
         };
-        self.error(format!("`{name}` is recursive through {through}"), span, label)
-            .help(format!("{through} needs all of `{}` first, so break the circle with another view", self.name(read)))
+        self.error(format!("`{name}` is recursive through `not`"), span, label)
+            .help(format!("`not` needs all of `{}` first, so break the circle with another view", self.name(read)))
+    }
+
+    fn half_a_sweep(&self, plain: RelationId, total: RelationId, span: Span) -> Diagnostic {
+        let (plain_name, total) = (self.name(plain), self.name(total));
+        let title = format!("`{total}` is recursive through an aggregate, so `{plain_name}` must aggregate too");
+        self.with_origin(self.error(title, span, ""), plain, "this is in the same circle, and has no aggregate")
+            .help("in a sweep each group has one row; `min X` or `sum X` of a single value is that value")
+            .help(format!("or do without `{plain_name}`: `{total}` may have several rules, whose bindings are pooled"))
     }
 
     fn check_live_recursion(&mut self, id: RuleId) {
@@ -89,6 +101,7 @@ impl Checker<'_> {
                     c.error(title, argument.span, "this is computed")
                         .help("put in the head only literals, and variables taken straight from relations in the body")
                         .help("recursion over tables and facts alone may compute: try moving this part there")
+                        .help("so may a sweep, in which every rule aggregates, as in `below(A, sum X)`")
                 });
             }
         }
@@ -99,7 +112,12 @@ impl Checker<'_> {
         let live = rule.reads().find(|atom| rule.failsafe && self.program.relations[atom.relation].live);
         let Some((span, relation)) = live.map(|atom| (atom.span, atom.relation)) else { return };
         self.refuse(|c| {
-            let why = if c.kind(relation).is_input() { "is an input" } else { "depends on an input" };
+            let read = &c.program.relations[relation];
+            let why = if read.kind.is_input() {
+                format!("is {}", with_article(read.noun()))
+            } else {
+                "depends on an input".to_owned()
+            };
             c.error("a `failsafe` rule cannot depend on readings", span, format!("`{}` {why}", c.name(relation)))
                 .help("it applies when readings are missing, so work it out from tables and facts alone")
         });

@@ -81,6 +81,7 @@ impl Checker<'_> {
         // A view's rules come before those that read it, so that a conflict is blamed on the reader.
         let mut order: Vec<_> = self.program.strata.iter().flat_map(|stratum| stratum.rules.clone()).collect();
         order.extend((0..self.program.rules.len()).filter(|rule| self.program.rules[*rule].failsafe));
+        order.retain(|rule| *rule < self.written.len());
         let (variables, literals) = Default::default();
         let mut inference = Inference { checker: self, classes, columns, variables, literals, rule: 0 };
         order.into_iter().for_each(|rule| inference.rule(rule));
@@ -117,7 +118,7 @@ impl<'a> Inference<'_, 'a> {
     }
 
     fn atom(&mut self, atom: &tree::Atom<'a>) {
-        let relation = self.checker.names[atom.name.text];
+        let relation = self.checker.lookup(atom.name).expect("a rule with an unknown name was left out");
         for (column, argument) in atom.arguments.iter().enumerate() {
             let slot = self.expression(argument);
             if let Err((given, wanted)) = self.classes.unify(slot, self.columns[relation][column].0) {
@@ -217,7 +218,9 @@ impl<'a> Inference<'_, 'a> {
             // Each `_` has its column's type.
             for atom in &rule.atoms {
                 for (term, column) in atom.terms.iter().zip(&program.relations[atom.relation].columns) {
-                    if let Term::Variable(variable) = term {
+                    if let Term::Variable(variable) = term
+                        && rule.variables[*variable].name == "_"
+                    {
                         rule.variables[*variable].ty = column.ty;
                     }
                 }

@@ -25,7 +25,12 @@ fn groups(diagnostic: &Diagnostic) -> Vec<Group<'_>> {
     let level = if diagnostic.is_error { Level::ERROR } else { Level::WARNING };
     let mut main = Group::with_title(level.primary_title(&diagnostic.title));
     let mut kinds = std::iter::once(AnnotationKind::Primary).chain(std::iter::repeat(AnnotationKind::Context));
-    for labels in diagnostic.labels.chunk_by(|a, b| Arc::ptr_eq(&a.0, &b.0) && a.1.start.abs_diff(b.1.start) < NEAR) {
+    let are_near = |(source, a, _): &(Arc<Source>, Span, _), (other, b, _): &(_, Span, _)| {
+        Arc::ptr_eq(source, other)
+            && a.start.abs_diff(b.start) < NEAR
+            && source.file_at(a.start) == source.file_at(b.start)
+    };
+    for labels in diagnostic.labels.chunk_by(are_near) {
         let excerpt = Excerpt::around(&labels[0].0, labels.iter().map(|(_, span, _)| *span));
         let annotations = labels.iter().zip(&mut kinds).map(|((_, span, label), kind)| {
             kind.span(excerpt.range(*span)).label((!label.is_empty()).then_some(label))
@@ -66,7 +71,9 @@ impl<'a> Excerpt<'a> {
     }
 
     fn snippet<T: Clone>(&self) -> Snippet<'a, T> {
-        Snippet::source(self.text).path(&self.source.name).line_start(self.source.line_and_column(self.start).0)
+        Snippet::source(self.text)
+            .path(self.source.file_at(self.start).0)
+            .line_start(self.source.line_and_column(self.start).0)
     }
 
     /// The renderer panics on a range that is not within its text.

@@ -31,7 +31,7 @@ impl Location {
     fn new(source: &Source, span: Span, text: &str) -> Location {
         let (line, column) = source.line_and_column(span.start);
         let (end_line, end_column) = source.line_and_column(span.end);
-        Location { file: source.name.clone(), line, column, end_line, end_column, text: text.to_owned() }
+        Location { file: source.file_at(span.start).0, line, column, end_line, end_column, text: text.to_owned() }
     }
 }
 

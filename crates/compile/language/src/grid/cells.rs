@@ -69,7 +69,8 @@ pub fn rows(
         let mut values = Vec::with_capacity(columns.len());
         for (column, &at) in relation.columns.iter().zip(columns) {
             let cell = sheet.cell(row, at);
-            match value(cell, column.ty, ids) {
+            // A reading outside its range is no error. It only counts as missing.
+            match value(cell, column.ty, ids).filter(|_| relation.kind.is_input() || is_in_range(column, cell)) {
                 Some(value) => values.push(value),
                 // The empty id has been reported by `ids`.
                 None if cell.is_empty() && values.is_empty() && program.is_type(id) => {}
@@ -111,7 +112,11 @@ pub fn number(cell: &str) -> Result<Number, &'static str> {
     cell.trim_ascii().parse()
 }
 
-/// Why `cell` is not a number, or not one of the `known` ids.
+pub fn is_in_range(column: &Column, cell: &str) -> bool {
+    column.range.is_none_or(|range| number(cell).is_ok_and(|number| range.contains(number)))
+}
+
+/// Why `cell` is not a number in its range, or not one of the `known` ids.
 pub fn bad_value<'a>(
     program: &Program,
     column: &Column,
@@ -119,6 +124,10 @@ pub fn bad_value<'a>(
     known: impl Iterator<Item = &'a str>,
 ) -> Diagnostic {
     let name = &column.name;
+    if let (Some(range), Ok(_)) = (column.range, number(cell)) {
+        return Diagnostic::error(format!("`{name}` must be in the range {range}, and {} is not", cell.trim_ascii()))
+            .help("correct the value, or widen the range in the program");
+    }
     match column.ty {
         _ if cell.is_empty() => Diagnostic::error(format!("`{name}` is empty")).help("every row needs a value for it"),
         Type::Id(table) => {

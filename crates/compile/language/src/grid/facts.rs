@@ -106,7 +106,7 @@ impl Grid {
                     Diagnostic::error(format!("`{}` is not given", column.name))
                         .help(format!("give {}", listed(needed.iter().map(|column| &column.name))))
                 }),
-                Some(cell) if self.holds(program, column.ty, cell) => {}
+                Some(cell) if self.holds(program, column.ty, cell) && cells::is_in_range(column, cell) => {}
                 Some(cell) => errors.add(|| cells::bad_value(program, column, cell, self.ids(program, column.ty))),
             }
         }
@@ -140,7 +140,7 @@ fn find_fact<'p>(program: &'p Program, name: &str) -> Result<&'p Relation, Diagn
     let facts = program.relations.iter().filter(|relation| relation.kind == Kind::Fact);
     let title = match program.relation_named(name).map(|id| &program.relations[id]) {
         Some(fact) if fact.kind == Kind::Fact => return Ok(fact),
-        Some(other) => format!("`{name}` is {}, and only facts can be changed", with_article(other.kind.noun())),
+        Some(other) => format!("`{name}` is {}, and only facts can be changed", with_article(other.noun())),
         None => format!("the program has no fact called `{name}`"),
     };
     Err(Diagnostic::error(title).help(suggestion(name, facts.map(|fact| fact.name.as_str()), "its facts")).into())

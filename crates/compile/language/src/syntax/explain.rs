@@ -9,7 +9,8 @@ use super::token::{STOP, Spanned, Token};
 use crate::diagnostic::words::{closest, joined};
 use crate::{Diagnostic, Source, Span};
 
-const STATEMENT_KEYWORDS: [&str; 6] = ["table", "fact", "input", "output", "view", "failsafe"];
+const STATEMENT_KEYWORDS: [&str; 11] =
+    ["table", "fact", "input", "output", "view", "failsafe", "state", "alarm", "rate", "next", "use"];
 
 pub fn missing_stop(source: &Arc<Source>, statement: &[Spanned]) -> Diagnostic {
     let end = Span::point(statement.last().map_or(0, |(_, span)| span.end));
@@ -111,7 +112,9 @@ fn unsupported(found: &str) -> Option<&'static str> {
         "||" | "|" | "or" | "else" => "for a choice, write one rule for each case",
         "'" | "“" | "”" => "text is written in plain double quotes, as in `\"f1\"`",
         "#" => "a comment starts with `//`",
-        "%" => "write a percentage as a fraction, like 1.05; a comment starts with `//`",
+        "%" => {
+            "write a percentage as a fraction, like 1.05, and a remainder as `mod(A, B)`; a comment starts with `//`"
+        }
         "^" => "there are no powers: write `X * X`, or `sqrt(X)`",
         _ => return None,
     })

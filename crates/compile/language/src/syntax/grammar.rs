@@ -4,8 +4,10 @@ use chumsky::input::MappedInput;
 use chumsky::prelude::*;
 
 use super::token::{Spanned, Token};
-use super::tree::{Atom, Clause, Column, Condition, Declaration, Expr, Form, Name, Rule, Statement};
-use crate::{Binary, Compare, Kind, Span, Take};
+use super::tree::{
+    Atom, Clause, Column, Condition, Declaration, Expr, Form, Lasting, Name, Rule, Signed, Statement, Verb,
+};
+use crate::{Binary, Compare, Kind, Role, Span, Take};
 
 pub type Error<'t, 'a> = Rich<'t, Token<'a>, Span>;
 type Tokens<'t, 'a> = MappedInput<'t, Token<'a>, Span, &'t [Spanned<'a>]>;
@@ -36,7 +38,9 @@ impl chumsky::span::Span for Span {
 pub fn statement<'t, 'a>(tokens: &'t [Spanned<'a>]) -> Result<Statement<'a>, Vec<Error<'t, 'a>>> {
     let end = Span::point(tokens.last().map_or(0, |(_, span)| span.end));
     let declaration = declaration().then_ignore(chumsky::primitive::end()).map(Statement::Declaration);
-    declaration.or(rule().map(Statement::Rule)).parse(tokens.split_token_span(end)).into_result()
+    let path = select! { Token::Text(text) = e => Name { text, span: e.span() } }.labelled("a file's name in quotes");
+    let uses = select! { Token::Word("use") => () }.ignore_then(path).map(Statement::Use);
+    choice((declaration, uses, rule().map(Statement::Rule))).parse(tokens.split_token_span(end)).into_result()
 }
 
 fn symbol<'t, 'a: 't>(text: &'static str) -> impl Grammar<'t, 'a, ()> {
@@ -67,38 +71,81 @@ fn bracketed<'t, 'a: 't, T: 't>(inner: impl Grammar<'t, 'a, T>) -> impl Grammar<
 
 fn declaration<'t, 'a: 't>() -> impl Grammar<'t, 'a, Declaration<'a>> {
     let kind = select! {
-        Token::Word("table") => Kind::Table,
-        Token::Word("fact") => Kind::Fact,
-        Token::Word("input") => Kind::Input { optional: false },
-        Token::Word("output") => Kind::Output { take: None },
-        Token::Word("view") => Kind::View,
+        Token::Word("table") => (Kind::Table, Role::Plain),
+        Token::Word("fact") => (Kind::Fact, Role::Plain),
+        Token::Word("input") => (Kind::Input { optional: false }, Role::Plain),
+        Token::Word("state") => (Kind::Input { optional: false }, Role::State { kept: false }),
+        Token::Word("output") => (Kind::Output { take: None }, Role::Plain),
+        Token::Word("view") => (Kind::View, Role::Plain),
+        Token::Word("alarm") => (Kind::View, Role::Alarm),
     };
-    let column = column_name().then(symbol(":").ignore_then(word("a type")).or_not());
-    let columns = list(column.map(|(name, ty)| Column { name, ty })).boxed();
+    let columns = list(column()).boxed();
     let take = keyword("min").to(Take::Min).or(keyword("max").to(Take::Max));
     let clause = choice((
         keyword("at").ignore_then(column_name()).map(Clause::At),
         keyword("everywhere").to(Clause::Everywhere),
         keyword("optional").to(Clause::Optional),
+        keyword("hold").to(Clause::Hold),
+        keyword("kept").to(Clause::Kept),
         keyword("take").ignore_then(take).map(Clause::Take),
     ));
     kind.labelled("a declaration")
         .then(word("a relation's name"))
         .then(bracketed(columns.clone().then(symbol(";").to_span().then(columns).or_not())))
         .then(clause.map_with(|clause, e| (clause, e.span())).repeated().collect())
-        .map_with(|(((kind, name), (mut columns, values)), clauses), e| {
+        .map_with(|((((kind, role), name), (mut columns, values)), clauses), e| {
             let semicolon = values.as_ref().map(|(span, _)| (columns.len(), *span));
             columns.extend(values.into_iter().flat_map(|(_, values)| values));
-            Declaration { kind, name, columns, semicolon, clauses, span: e.span() }
+            Declaration { kind, role, name, columns, semicolon, clauses, span: e.span() }
         })
+}
+
+fn column<'t, 'a: 't>() -> impl Grammar<'t, 'a, Column<'a>> {
+    let signed = (symbol("-").or_not().then(select! { Token::Number(digits) => digits }))
+        .map_with(|(sign, digits), e| Signed { negative: sign.is_some(), digits, span: e.span() })
+        .labelled("a number");
+    let range = (signed.clone().then_ignore(symbol("..")).then(signed.clone()))
+        .map_with(|(low, high), e| (Name { text: "number", span: e.span() }, Some([low, high])));
+    let ty = word("").map(|name| (name, None)).or(range).labelled("a type");
+    // Few columns have a start, so it is left out of what an error says was expected.
+    let start = select! { Token::Word("starts") => () }.ignore_then(signed);
+    group((column_name(), symbol(":").ignore_then(ty).or_not(), start.or_not())).map(|(name, ty, start)| Column {
+        name,
+        ty: ty.map(|(name, _)| name),
+        range: ty.and_then(|(_, range)| range),
+        start,
+    })
+}
+
+fn atom<'t, 'a: 't>(argument: impl Grammar<'t, 'a, Expr<'a>>) -> impl Grammar<'t, 'a, Atom<'a>> {
+    word("a relation's name")
+        .then(bracketed(list(argument)).or_not())
+        .map_with(|(name, list), e| Atom { name, arguments: list.unwrap_or_default(), lasting: None, span: e.span() })
+        .boxed()
+}
+
+/// A column of a head. `min(` and `max(` always begin functions, while `sum (A + B) / 2` is an aggregate.
+fn head_term<'t, 'a: 't>(expr: impl Grammar<'t, 'a, Expr<'a>>) -> impl Grammar<'t, 'a, Expr<'a>> {
+    let extreme = select! { Token::Word(name @ ("min" | "max")) => name }.then_ignore(symbol("(").not());
+    let name = select! { Token::Word(name @ ("sum" | "avg")) => name }.or(extreme);
+    let aggregate = name.then(expr.clone());
+    let aggregate =
+        aggregate.map_with(|(name, of), e| Expr { form: Form::Aggregate(name, Box::new(of)), span: e.span() });
+    aggregate.or(expr).labelled("a value")
+}
+
+fn lasting<'t, 'a: 't>() -> impl Grammar<'t, 'a, Lasting<'a>> {
+    let unit = choice((keyword("s").to(1), keyword("min").to(60), keyword("h").to(3600)));
+    select! { Token::Word("for") => () }
+        .ignore_then(select! { Token::Number(digits) => digits }.labelled("a length of time, such as `30 s`"))
+        .then(unit)
+        .map_with(|(digits, seconds_per_unit), e| Lasting { digits, seconds_per_unit, span: e.span() })
 }
 
 fn rule<'t, 'a: 't>() -> impl Grammar<'t, 'a, Rule<'a>> {
     let expr = expression();
-    let atom = word("a relation's name")
-        .then(bracketed(list(expr.clone())).or_not())
-        .map_with(|(name, arguments), e| Atom { name, arguments: arguments.unwrap_or_default(), span: e.span() })
-        .boxed();
+    let head = atom(head_term(expr.clone()));
+    let atom = atom(expr.clone()).then(lasting().or_not()).map(|(atom, lasting)| Atom { lasting, ..atom });
     let compare = select! {
         Token::Symbol("=") => Compare::Eq,
         Token::Symbol("!=") => Compare::Ne,
@@ -113,11 +160,25 @@ fn rule<'t, 'a: 't>() -> impl Grammar<'t, 'a, Rule<'a>> {
         atom.clone().map(Condition::Holds),
     ));
     let body = condition.labelled("a condition").separated_by(symbol(",")).at_least(1).collect();
-    let head =
-        keyword("failsafe").ignore_then(atom.clone()).map(|head| (true, head)).or(atom.map(|head| (false, head)));
-    head.labelled("a rule")
+    // These words are not reserved: in `next(A, B)` and `rate if hot(_)`, they name views.
+    let prefix = select! {
+        Token::Word("failsafe") => (true, None),
+        Token::Word("rate") => (false, Some(Verb::Rate)),
+        Token::Word("next") => (false, Some(Verb::Next)),
+    };
+    let starts_body = keyword("if").then(symbol("(").not());
+    let prefixed = prefix.then_ignore(starts_body.not()).then(head.clone());
+    prefixed
+        .or(head.map(|head| ((false, None), head)))
+        .labelled("a rule")
         .then(keyword("if").ignore_then(body).or_not())
-        .map_with(|((failsafe, head), body), e| Rule { failsafe, head, body: body.unwrap_or_default(), span: e.span() })
+        .map_with(|(((failsafe, verb), head), body), e| Rule {
+            failsafe,
+            verb,
+            head,
+            body: body.unwrap_or_default(),
+            span: e.span(),
+        })
 }
 
 fn expression<'t, 'a: 't>() -> impl Grammar<'t, 'a, Expr<'a>> {

@@ -1,7 +1,9 @@
 //! From text to a syntax tree. Statements are parsed one by one, so a slip in one hides nothing in the others.
 
+use std::ops::Range;
 use std::sync::Arc;
 
+use crate::files::File;
 use crate::{Diagnostic, Diagnostics, Source, Span};
 
 mod explain;
@@ -18,20 +20,32 @@ const MAX_STATEMENT_TOKENS: usize = 4_000;
 /// The parser recurses once for each open bracket.
 const MAX_BRACKETS: usize = 48;
 
-pub fn parse<'a>(source: &'a Arc<Source>, errors: &mut Diagnostics) -> Tree<'a> {
-    let tokens = token::tokens(&source.text);
+pub fn parse<'a>(source: &'a Arc<Source>, files: &[File], errors: &mut Diagnostics) -> Tree<'a> {
     let mut reader = Reader { source, errors, tree: Tree::default() };
-    let mut rest = &tokens[..];
-    for _ in 0..MAX_STATEMENTS {
-        if rest.is_empty() || reader.errors.is_full() {
-            return reader.tree;
+    let mut statements = 0;
+    for file in files {
+        let tokens = token::tokens(&source.text, file.range.clone());
+        let mut rest = &tokens[..];
+        while !rest.is_empty() && !reader.errors.is_full() {
+            if statements == MAX_STATEMENTS {
+                let error = Diagnostic::error(format!("the program has more than {MAX_STATEMENTS} statements"));
+                errors.push(error.at(source, rest[0].1, "").help("keep data in a table, not in rules"));
+                return Tree::default();
+            }
+            rest = &rest[reader.statement(rest)..];
+            statements += 1;
         }
-        rest = &rest[reader.statement(rest)..];
     }
-    let Some(&(_, span)) = rest.first() else { return reader.tree };
-    let error = Diagnostic::error(format!("the program has more than {MAX_STATEMENTS} statements"));
-    errors.push(error.at(source, span, "").help("keep data in a table, not in rules"));
-    Tree::default()
+    reader.tree
+}
+
+/// The paths that one file names with `use`, however broken the rest of it is.
+pub fn uses(text: &str, file: Range<usize>) -> Vec<(String, Span)> {
+    let path = |pair: &[Spanned]| match *pair {
+        [(Token::Word("use"), _), (Token::Text(literal), span)] => Some((unquote(literal), span)),
+        _ => None,
+    };
+    token::tokens(text, file).windows(2).filter_map(path).collect()
 }
 
 struct Reader<'a, 'e> {
@@ -76,6 +90,7 @@ impl<'a> Reader<'a, '_> {
         match statement {
             Statement::Declaration(declaration) => self.tree.declarations.push(declaration),
             Statement::Rule(rule) => self.tree.rules.push(rule),
+            Statement::Use(path) => self.tree.uses.push(path),
         }
     }
 

@@ -1,5 +1,7 @@
 //! The lexer. It knows no keywords, so `count` or `input` can also name a column or a relation, and it never fails.
 
+use std::ops::Range;
+
 use logos::Logos;
 
 use crate::Span;
@@ -18,7 +20,7 @@ pub enum Token<'a> {
     #[regex(r#""([^"\\\n]|\\[^\n])*""#)]
     Text(&'a str),
     /// Anything else. The pairs that are not ours come from other languages, and get a hint of their own.
-    #[regex(r"!=|<=|>=|==|=<|=>|<>|:-|:=|&&|\|\||/")]
+    #[regex(r"!=|<=|>=|==|=<|=>|<>|:-|:=|&&|\|\||/|\.\.")]
     Symbol(&'a str),
 }
 
@@ -26,8 +28,10 @@ pub type Spanned<'a> = (Token<'a>, Span);
 
 pub const STOP: Token = Token::Symbol(".");
 
-pub fn tokens(text: &str) -> Vec<Spanned<'_>> {
-    let lexer = Token::lexer(text).spanned();
+/// The tokens of one file of a program's text.
+pub fn tokens(text: &str, file: Range<usize>) -> Vec<Spanned<'_>> {
+    let lexer = Token::lexer(&text[file.clone()]).spanned();
+    let lexer = lexer.map(|(token, range)| (token, file.start + range.start..file.start + range.end));
     lexer.map(|(token, range)| (token.unwrap_or_else(|()| Token::Symbol(&text[range.clone()])), range.into())).collect()
 }
 

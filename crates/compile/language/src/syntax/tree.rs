@@ -2,12 +2,14 @@
 
 use rustc_hash::FxHashSet;
 
-use crate::{Binary, Compare, Kind, Span, Take};
+use crate::{Binary, Compare, Kind, Role, Span, Take};
 
 #[derive(Debug, Default)]
 pub struct Tree<'a> {
     pub declarations: Vec<Declaration<'a>>,
     pub rules: Vec<Rule<'a>>,
+    /// The path of each `use`, with its quotes.
+    pub uses: Vec<Name<'a>>,
     /// What the statements that did not parse were about. Nothing is said to be missing for these.
     pub damaged: FxHashSet<&'a str>,
 }
@@ -22,12 +24,14 @@ pub struct Name<'a> {
 pub enum Statement<'a> {
     Declaration(Declaration<'a>),
     Rule(Rule<'a>),
+    Use(Name<'a>),
 }
 
 #[derive(Debug)]
 pub struct Declaration<'a> {
     /// Without what the clauses add.
     pub kind: Kind,
+    pub role: Role,
     pub name: Name<'a>,
     pub columns: Vec<Column<'a>>,
     /// How many columns come before the `;`, and where it is.
@@ -39,7 +43,18 @@ pub struct Declaration<'a> {
 #[derive(Debug)]
 pub struct Column<'a> {
     pub name: Name<'a>,
+    /// For a range it is `number`.
     pub ty: Option<Name<'a>>,
+    pub range: Option<[Signed<'a>; 2]>,
+    pub start: Option<Signed<'a>>,
+}
+
+/// A number literal in a declaration.
+#[derive(Clone, Copy, Debug)]
+pub struct Signed<'a> {
+    pub negative: bool,
+    pub digits: &'a str,
+    pub span: Span,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -48,11 +63,29 @@ pub enum Clause<'a> {
     Everywhere,
     Optional,
     Take(Take),
+    Hold,
+    Kept,
+}
+
+/// The word before the head of a state's rule.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verb {
+    Rate,
+    Next,
+}
+
+/// `for 30 s`, after an atom.
+#[derive(Clone, Copy, Debug)]
+pub struct Lasting<'a> {
+    pub digits: &'a str,
+    pub seconds_per_unit: i64,
+    pub span: Span,
 }
 
 #[derive(Debug)]
 pub struct Rule<'a> {
     pub failsafe: bool,
+    pub verb: Option<Verb>,
     pub head: Atom<'a>,
     pub body: Vec<Condition<'a>>,
     pub span: Span,
@@ -62,6 +95,7 @@ pub struct Rule<'a> {
 pub struct Atom<'a> {
     pub name: Name<'a>,
     pub arguments: Vec<Expr<'a>>,
+    pub lasting: Option<Lasting<'a>>,
     pub span: Span,
 }
 
@@ -86,7 +120,7 @@ pub enum Form<'a> {
     Text(&'a str),
     /// `count`, or a slip.
     Word(&'a str),
-    /// `sum X`
+    /// `sum X`, or in a head `sum X * 2`
     Aggregate(&'a str, Box<Expr<'a>>),
     Call(Name<'a>, Vec<Expr<'a>>),
     Negate(Box<Expr<'a>>),

@@ -1,0 +1,100 @@
+//! What each device is told, for every kind of output and for states; and how `poletop eval` prints that.
+
+use poletop_language::{Number, RelationId, Role};
+
+use crate::table::Cell;
+use crate::{Run, Undecided, choose};
+
+/// The outcome for one device of an output or a state.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Command {
+    /// An output goes to its fail-safe value if it has one. Anything else is left as it is.
+    Failsafe,
+    Hold,
+    Set(Number),
+    Next(Vec<Number>),
+    Rate(Vec<Number>),
+}
+
+impl<'p> Run<'_, 'p> {
+    /// `None` if there is no such output, state or device.
+    pub fn command(&self, name: &str, device: &str) -> Option<Command> {
+        let program = self.reference.program;
+        let named = program.relation_named(name)?;
+        let output = program.commands_of(named).or(program.relations[named].has_setpoints().then_some(named))?;
+        Some(self.command_of(output, self.device(output, device)?))
+    }
+
+    /// The device's name as the model holds it, if there is such a device.
+    pub(crate) fn device(&self, output: RelationId, device: &str) -> Option<&'p str> {
+        let table = &self.tables[self.reference.program.relations[output].device_table()?];
+        table.matching(&[0], &[Cell::Text(device)]).first().map(|&number| table.rows[number][0].text())
+    }
+
+    fn command_of(&self, output: RelationId, device: &'p str) -> Command {
+        let program = self.reference.program;
+        if self.mark(output, device).is_some() {
+            return Command::Failsafe;
+        }
+        match (program.relations[output].role, choose(program, &self.tables, output, device)) {
+            (Role::Hold | Role::Commands { .. }, Err(Undecided::NoCandidate)) => Command::Hold,
+            (Role::Commands { .. }, _) => self.state_command(output, device),
+            (_, Ok(value)) => Command::Set(value),
+            (_, Err(_)) => Command::Failsafe,
+        }
+    }
+
+    fn state_command(&self, commands: RelationId, device: &'p str) -> Command {
+        let table = &self.tables[commands];
+        let (mut nexts, mut rates) = (Vec::new(), Vec::new());
+        for &number in table.matching(&[0], &[Cell::Text(device)]) {
+            let mut values: Vec<Number> = table.rows[number][1..].iter().map(|cell| cell.number()).collect();
+            if values.pop() == Some(Number::ONE) { nexts.push(values) } else { rates.push(values) }
+        }
+        match (&nexts[..], &rates[..]) {
+            ([next], _) => Command::Next(next.clone()),
+            ([], [rate]) => Command::Rate(rate.clone()),
+            _ => Command::Failsafe,
+        }
+    }
+
+    /// The setpoints and commands as `poletop eval` prints them.
+    pub fn to_csv(&self) -> String {
+        const IN_MEMORY: &str = "text is written to memory";
+        let mut csv = csv::Writer::from_writer(Vec::new());
+        csv.write_record(["output", "device", "value", "source"]).expect(IN_MEMORY);
+        for (name, device, value, source) in self.lines() {
+            let value = value.map(|value| value.to_string()).unwrap_or_default();
+            csv.write_record([&name, device, &value, source]).expect(IN_MEMORY);
+        }
+        String::from_utf8(csv.into_inner().expect(IN_MEMORY)).expect(IN_MEMORY)
+    }
+
+    /// Each output or column of a state, with a device, its value and the source of that; sorted.
+    pub fn lines(&self) -> Vec<(String, &'p str, Option<Number>, &'static str)> {
+        let (program, mut lines) = (self.reference.program, Vec::new());
+        for (output, relation) in program.relations.iter().enumerate().filter(|(_, it)| it.kind.is_output()) {
+            let names: Vec<String> = match relation.role {
+                Role::Commands { state } => {
+                    let state = &program.relations[state];
+                    state.columns[1..].iter().map(|column| format!("{}.{}", state.name, column.name)).collect()
+                }
+                _ => vec![relation.name.clone()],
+            };
+            for device in self.reference.devices(output) {
+                let (values, source) = match self.command_of(output, device) {
+                    Command::Failsafe => (Vec::from_iter(self.reference.failsafe(&relation.name, device)), "failsafe"),
+                    Command::Hold => (Vec::new(), "hold"),
+                    Command::Set(value) => (vec![value], "rule"),
+                    Command::Next(values) => (values, "next"),
+                    Command::Rate(values) => (values, "rate"),
+                };
+                lines.extend(
+                    names.iter().enumerate().map(|(at, name)| (name.clone(), device, values.get(at).copied(), source)),
+                );
+            }
+        }
+        lines.sort();
+        lines
+    }
+}
