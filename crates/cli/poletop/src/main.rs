@@ -25,7 +25,14 @@ fn help_template() -> String {
 }
 
 fn main() -> ExitCode {
-    match Cli::parse().command.run() {
+    // Keepers start this command, and people have no use for it. So it is not in the help or the completions.
+    let is_compiler = std::env::args_os().skip(1).eq(["compiler"]);
+    let result = if is_compiler {
+        poletop_operator::serve_as_compiler().map(|()| ExitCode::SUCCESS)
+    } else {
+        Cli::parse().command.run()
+    };
+    match result {
         Ok(code) => code,
         Err(error) => {
             terminal::show_error(&error);

@@ -65,13 +65,6 @@ impl Inspector {
         (Inspector { post, surveys: Surveys::default(), world: Mutex::default() }, mailbox)
     }
 
-    /// Frees all that is kept between questions.
-    pub fn forget(&self) {
-        *lock(&self.world) = None;
-        self.surveys.forget();
-        self.post.forget();
-    }
-
     /// Prepared once for each revision, while the other callers wait.
     fn world(&self, snapshot: &Snapshot) -> Result<Arc<World>, Error> {
         let mut known = lock(&self.world);

@@ -123,12 +123,6 @@ impl Post {
             std::thread::sleep(LOOK_EVERY);
         }
     }
-
-    pub fn forget(&self) {
-        let mut state = lock(&self.state);
-        state.collect();
-        state.pending.clear();
-    }
 }
 
 impl State {

@@ -26,12 +26,6 @@ const POLE_BYTES_PER_S: f64 = 8_000.0;
 #[derive(Default)]
 pub struct Surveys(Mutex<BTreeMap<ControllerId, Arc<Inquiry>>>);
 
-impl Surveys {
-    pub fn forget(&self) {
-        lock(&self.0).clear();
-    }
-}
-
 /// What the hosts of some sites have said.
 pub struct Picture<'w> {
     pub world: &'w World,

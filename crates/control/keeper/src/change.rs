@@ -70,7 +70,7 @@ pub enum Change {
     RevokeOperator { operator: String },
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Request {
     /// Chosen by the client, and kept for its retries. One id is applied once.
     pub id: String,
@@ -105,6 +105,10 @@ impl Change {
     /// emergency calls for, so those are only warned of.
     pub(crate) fn must_fit(&self) -> bool {
         matches!(self, Change::Deploy { insist: false, .. } | Change::Promote { insist: false })
+    }
+
+    pub(crate) fn is_shadow(&self) -> bool {
+        matches!(self, Change::Shadow { .. })
     }
 
     pub(crate) fn is_of_a_fact(&self) -> bool {

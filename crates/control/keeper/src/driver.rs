@@ -33,7 +33,8 @@ pub enum Action {
     /// A disk is a list of records. Append this one, or with `replace` make it the only one; sync; and answer with
     /// `handle_written`. A crash may lose or tear an append, but must leave a replacement done or not done.
     Write { record: Vec<u8>, replace: bool },
-    /// Run it where it holds nothing up, and answer with `handle_compiled`. There is one at a time.
+    /// Run it where it holds nothing up, and answer with `handle_compiled`. There are two at a time at most: one
+    /// that judges a shadow program, and one other.
     Compile(Job),
     /// For `Controller::publish`: every slice of a saved revision.
     Publish { revision: Revision, slices: Vec<SealedSlice>, push: bool },

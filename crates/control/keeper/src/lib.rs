@@ -34,12 +34,12 @@ use std::time::Duration;
 
 pub use change::{Change, ProgramText, Request, spell};
 pub use driver::{Action, Answer, Config, Seal, Ticket, Unavailable};
-pub use job::{Compiled, Job};
+pub use job::{Compiled, Job, Transfer};
 pub use ledger::{FactRow, Record, Snapshot};
 use poletop_controller::Instant;
 use poletop_plan::{Contact, ControllerId, Revision};
 use raft::RawNode;
-pub use status::{Deployed, Role, SeatStatus, Status};
+pub use status::{Compiling, Deployed, Role, SeatStatus, Status};
 
 use crate::clock::Clock;
 use crate::desk::Desk;
@@ -159,7 +159,7 @@ impl Keeper {
 
     /// The answer to [`Action::Compile`].
     pub fn handle_compiled(&mut self, compiled: Compiled) {
-        self.desk.compiled = Some(compiled);
+        self.desk.take_result(compiled);
     }
 
     /// What the controller on this board knows: its `highest_revision_seen` and its `keepers`.

@@ -28,6 +28,15 @@ pub struct Status {
     pub revoked_operators: Vec<String>,
     /// What has gone wrong since this keeper started, and any loss that no operator has answered.
     pub alarms: Vec<String>,
+    /// What this keeper has been compiling for two seconds or more.
+    #[serde(default)]
+    pub compiling: Vec<Compiling>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Compiling {
+    pub what: String,
+    pub for_s: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -109,6 +118,7 @@ impl Keeper {
             program: content.deploys.last().map(|deploy| deployed(deploy.revision, &deploy.program)),
             shadow: content.shadow.as_ref().map(|(revision, program)| deployed(*revision, program)),
             keepers: ledger.everyone().filter(|keeper| listed.insert(&keeper.name)).map(seat).collect(),
+            compiling: self.desk.compiling(self.now),
             revoked: content.revoked_names().map(str::to_owned).collect(),
             revoked_operators: content.revoked_operators.clone(),
             alarms: self.alarms.iter().cloned().chain(ledger.alarms()).collect(),

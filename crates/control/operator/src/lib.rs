@@ -6,7 +6,7 @@ mod service;
 
 pub use client::{Client, Error, Outcome, default_profile};
 pub use poletop_keeper::{Change, ProgramText, Role, Status, spell};
-pub use service::{ConsoleFile, Output, Service, ServiceConfig, openapi, start_keeper};
+pub use service::{ConsoleFile, Limits, Output, Service, ServiceConfig, openapi, serve_as_compiler, start_keeper};
 
 /// Unpredictable enough for an id or a seed: the standard library keys each of these from the system.
 fn random() -> u64 {

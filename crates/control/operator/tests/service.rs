@@ -12,7 +12,9 @@ use std::{fs, thread};
 use poletop_edge::keeper::Keeper;
 use poletop_language::Grid;
 use poletop_operator::api::SignedChange;
-use poletop_operator::{Change, Client, Outcome, Output, ProgramText, Role as KeeperRole, Service, ServiceConfig};
+use poletop_operator::{
+    Change, Client, Limits, Outcome, Output, ProgramText, Role as KeeperRole, Service, ServiceConfig,
+};
 use poletop_plan::{Contact, ControllerId};
 use poletop_trust::{Access, Authority, Credentials, Identity, KeeperApi, Profile, Purpose, Role, server_name};
 use tokio_rustls::rustls::{ClientConnection, StreamOwned};
@@ -63,7 +65,9 @@ impl Cluster {
     fn start(&self, at: usize) {
         let credentials = self.authority.issue(&Identity::controller(NAMES[at], Role::Substation, "s")).unwrap();
         let keepers = NAMES[..3].iter().map(|&name| Contact { name: name.into(), address: "".into() }).collect();
-        let config = ServiceConfig { credentials, keepers, api: self.addresses[at], folder: self.data(at) };
+        let (compiler, limits) = (env!("CARGO_BIN_EXE_keeper-test-compiler").into(), Limits::new(None, None));
+        let config =
+            ServiceConfig { credentials, keepers, api: self.addresses[at], folder: self.data(at), compiler, limits };
         let (id, outputs) = (ControllerId::of(NAMES[at]), self.outputs.clone());
         let service = Service::start(config, move |output| drop(outputs.send((id, output)))).unwrap();
         self.services.lock().unwrap().insert(id, service);

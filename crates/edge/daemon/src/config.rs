@@ -24,6 +24,10 @@ pub struct Config {
     pub listen: SocketAddr,
     /// TCP, for the operator's API. Without it this controller cannot be a keeper.
     pub api: Option<SocketAddr>,
+    /// How long a keeper lets a new program take to compile.
+    pub compile_deadline_s: Option<u32>,
+    /// How much memory a keeper lets each of its compiler processes have.
+    pub compile_memory_mb: Option<u32>,
     /// TCP, for Prometheus.
     pub metrics: Option<SocketAddr>,
     /// A file to hold the [`Totals`](crate::Totals), rewritten each second.

@@ -46,6 +46,7 @@ fn lines(Shown { status, sites }: &Shown) -> Vec<String> {
     lines.push(format!("program   {}", status.program.as_ref().map_or("none yet".to_owned(), deployed)));
     lines.extend(status.shadow.as_ref().map(|shadow| format!("shadow    {}", deployed(shadow))));
     lines.extend(status.keepers.iter().map(|keeper| format!("keeper    {}", seat(keeper))));
+    lines.extend(status.compiling.iter().map(|job| format!("compiling {}, since {} s ago", job.what, job.for_s)));
     lines.extend(sites.iter().map(|sites| format!("sites     {sites}")));
     lines.extend(status.revoked.iter().map(|controller| format!("revoked   {controller}")));
     lines.extend(status.revoked_operators.iter().map(|operator| format!("revoked   the operator {operator}")));

@@ -82,6 +82,31 @@ impl Cluster {
         node.kill().and_then(|()| node.wait()).unwrap();
     }
 
+    /// Restarts every controller with this line at the top of its configuration.
+    pub fn restart_with(&mut self, setting: &str) {
+        for name in self.nodes.keys().cloned().collect::<Vec<_>>() {
+            self.kill(&name);
+            let config = self.layout().config(&name);
+            fs::write(&config, format!("{setting}\n{}", fs::read_to_string(&config).unwrap())).unwrap();
+            self.boot(&name);
+        }
+    }
+
+    pub fn are_all_running(&mut self) -> bool {
+        self.nodes.values_mut().all(|node| node.try_wait().unwrap().is_none())
+    }
+
+    /// The compiler processes that these controllers have started.
+    pub fn compilers(&self) -> Vec<Pid> {
+        let parents: Vec<_> = self.nodes.values().map(|node| format!("PPid:\t{}\n", node.id())).collect();
+        let child = |entry: fs::DirEntry| {
+            let status = fs::read_to_string(entry.path().join("status")).ok()?;
+            parents.iter().find(|parent| status.contains(*parent))?;
+            Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)
+        };
+        fs::read_dir("/proc").unwrap().flatten().filter_map(child).collect()
+    }
+
     pub fn set_disks_full(&self, are_full: bool) {
         for node in self.nodes.values() {
             let limit = Rlimit { current: are_full.then_some(0), maximum: None };

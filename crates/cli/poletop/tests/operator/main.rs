@@ -1,6 +1,7 @@
 //! The operator's commands against real controller processes.
 
 mod cluster;
+mod costly_programs;
 mod upkeep;
 
 use cluster::{Cluster, PROGRAM};

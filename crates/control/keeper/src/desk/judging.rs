@@ -19,13 +19,11 @@ impl Keeper {
             let step = Step::Lose { seen: self.seen, unix_s: self.clock.wall.as_secs() };
             return self.desk.proposals.is_empty() && self.propose_for(Vec::new(), step, None);
         }
-        if self.end_facts() {
+        if self.end_facts() || self.finish_shadow() {
             return true;
         }
-        let Some((ticket, request)) = self.take_request(&[], |_, _| true) else { return false };
-        if self.ledger().seats.voters.len() < 2 {
-            self.answer(ticket, Answer::Refused { reason: ALONE.to_owned() });
-        } else if let Some(reason) = self.objection(&request) {
+        let Some((ticket, request)) = self.take_request(&[], |_, _| true) else { return self.end_overdue_facts() };
+        if let Some(reason) = self.objection(&request) {
             self.refuse((ticket, request), reason);
         } else {
             let batch = self.gather((ticket, request));
@@ -36,8 +34,11 @@ impl Keeper {
     }
 
     /// A reason to refuse it that needs no compile.
-    fn objection(&self, request: &Request) -> Option<String> {
+    pub(super) fn objection(&self, request: &Request) -> Option<String> {
         let ahead = self.ahead();
+        if self.ledger().seats.voters.len() < 2 {
+            return Some(ALONE.to_owned());
+        }
         ahead.content.bars(&request.operator).or_else(|| match &request.change {
             // So that someone is always left to administer.
             Change::RevokeOperator { operator } if *operator == request.operator => {

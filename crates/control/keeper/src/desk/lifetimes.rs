@@ -1,5 +1,9 @@
 //! Ends the facts whose time is up.
+//!
+//! They are tried all together first. If the program would be refused without them, each half is tried, and so on. So
+//! one fact that cannot end yet, which is called *overdue*, does not keep the others in force.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use poletop_plan::Revision;
@@ -15,38 +19,68 @@ const MARK_EVERY: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Lifetimes {
-    /// The revision at which the program could not do without the facts that should have ended.
-    stuck_at: Option<Revision>,
+    /// The plan's revision, and the facts whose time was up, when `untried` was begun. Facts go by their revisions.
+    case: (Revision, Vec<Revision>),
+    /// The groups of those facts that are still to be tried, the next one last.
+    untried: Vec<Vec<Revision>>,
+    overdue: BTreeSet<Revision>,
 }
 
 impl Keeper {
+    /// Goes before operators' changes.
     pub(super) fn end_facts(&mut self) -> bool {
         let ledger = self.ahead();
-        let mut mortal = ledger.content.facts.iter().filter_map(|fact| Some((fact.ends?, fact))).peekable();
-        if mortal.peek().is_none() || ledger.loss.is_some() || self.desk.lifetimes.stuck_at == Some(ledger.revision) {
+        let mut mortal = ledger.content.facts.iter().filter_map(|fact| Some((fact.ends?, fact.revision))).peekable();
+        if mortal.peek().is_none() || ledger.loss.is_some() {
+            self.desk.lifetimes = Lifetimes::default();
             return false;
         }
-        let over: Vec<_> = mortal.filter(|(ends, _)| *ends <= self.clock.time).map(|(_, fact)| fact).collect();
-        // The rows of one file have one revision, and lie together.
-        let puts = over.chunk_by(|a, b| a.revision == b.revision).map(|rows| match rows {
-            [row] => (row.revision, spell(&row.relation, &row.key)),
-            _ => (rows[0].revision, format!("{} rows of {}", rows.len(), rows[0].relation)),
-        });
-        let (revisions, rows): (Vec<_>, Vec<_>) = puts.unzip();
-        if revisions.is_empty() {
-            let is_marked = self.is_within(self.desk.proposals.latest_at, MARK_EVERY);
-            return !is_marked && self.propose_for(Vec::new(), Step::Mark, None);
+        let (over, running): (Vec<_>, Vec<_>) = mortal.partition(|(ends, _)| *ends <= self.clock.time);
+        let mut over: Vec<_> = over.into_iter().map(|(_, revision)| revision).collect();
+        over.dedup();
+        let case = (ledger.content.planned, over);
+        let lifetimes = &mut self.desk.lifetimes;
+        if lifetimes.case != case {
+            lifetimes.overdue.retain(|fact| case.1.contains(fact));
+            lifetimes.untried = Vec::from_iter((!case.1.is_empty()).then(|| case.1.clone()));
+            lifetimes.case = case;
         }
-        self.start_job(Task::End(revisions), Purpose::End(format!("end of {}", rows.join(", "))));
+        let has_news = |group: &Vec<Revision>| group.iter().any(|fact| !lifetimes.overdue.contains(fact));
+        if let Some(next) = lifetimes.untried.iter().rposition(has_news) {
+            let facts = lifetimes.untried.remove(next);
+            self.start_job(Task::End(facts.clone()), Purpose::End(facts));
+            return true;
+        }
+        let needs_mark = !running.is_empty() && !self.is_within(self.desk.proposals.latest_at, MARK_EVERY);
+        needs_mark && self.propose_for(Vec::new(), Step::Mark, None)
+    }
+
+    /// Goes after operators' changes, since it is tried again after each of them and most likely fails again.
+    pub(super) fn end_overdue_facts(&mut self) -> bool {
+        let Some(facts) = self.desk.lifetimes.untried.pop() else { return false };
+        self.start_job(Task::End(facts.clone()), Purpose::End(facts));
         true
     }
 
-    pub(super) fn finish_ending(&mut self, what: String, result: Result<Product, String>) {
-        match result {
-            Ok(product) => self.save(vec![(None, self.record(what))], product),
-            Err(reason) => {
-                self.desk.lifetimes.stuck_at = Some(self.ahead().revision);
-                self.alarm(format!("the {what} is put off, because the program would be refused:\n{reason}"));
+    pub(super) fn finish_ending(&mut self, facts: Vec<Revision>, result: Result<Product, String>) {
+        let ending = self.ahead().content.facts.iter().filter(|fact| facts.contains(&fact.revision));
+        let ending: Vec<_> = ending.collect();
+        // The rows of one file have one revision, and lie together.
+        let puts = ending.chunk_by(|a, b| a.revision == b.revision).map(|rows| match rows {
+            [row] => spell(&row.relation, &row.key),
+            _ => format!("{} rows of {}", rows.len(), rows[0].relation),
+        });
+        let what = format!("end of {}", puts.collect::<Vec<_>>().join(", "));
+        match (result, &facts[..]) {
+            (Ok(product), _) => self.save(vec![(None, self.record(what))], product),
+            (Err(reason), &[fact]) => {
+                if self.desk.lifetimes.overdue.insert(fact) {
+                    self.alarm(format!("the {what} is put off, because the program would be refused:\n{reason}"));
+                }
+            }
+            (Err(_), _) => {
+                let (first, second) = facts.split_at(facts.len() / 2);
+                self.desk.lifetimes.untried.extend([second.to_vec(), first.to_vec()]);
             }
         }
     }

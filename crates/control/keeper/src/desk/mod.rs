@@ -1,7 +1,8 @@
 //! Operators' changes and reads, and the plan that follows from them.
 //!
 //! A change waits in `requests`, is compiled in `judging` against the last that the leader logged, and is answered once
-//! `proposals` has seen it committed and confirmed. `publishing` hands out the slices. One job runs at a time.
+//! `proposals` has seen it committed and confirmed. `publishing` hands out the slices. One job runs at a time,
+//! apart from that of a shadow program (`shadows`).
 
 mod judging;
 mod lifetimes;
@@ -9,6 +10,9 @@ mod proposals;
 mod publishing;
 mod reads;
 mod requests;
+mod shadows;
+
+use std::time::Duration;
 
 use poletop_controller::Instant;
 use poletop_plan::Revision;
@@ -18,11 +22,14 @@ use self::proposals::Proposals;
 use self::publishing::Publishing;
 use self::reads::Reads;
 use self::requests::{Asked, Requests};
+use self::shadows::ShadowJob;
 use crate::job::{Product, Task};
-use crate::{Action, Compiled, Job, Keeper, Seal, Unavailable};
+use crate::{Action, Compiled, Compiling, Job, Keeper, Seal, Unavailable};
 
-/// Of changes, and again of reads.
+/// Of changes, again of shadow programs, and again of reads.
 const MAX_WAITING: usize = 64;
+/// A job that has run for this long appears in the status.
+const LONG_COMPILE: Duration = Duration::from_secs(2);
 
 pub struct Desk {
     seal: Seal,
@@ -31,7 +38,8 @@ pub struct Desk {
     requests: Requests,
     reads: Reads,
     job: Option<(Purpose, Instant)>,
-    pub compiled: Option<Compiled>,
+    compiled: Option<Result<Product, String>>,
+    shadow: Option<ShadowJob>,
     proposals: Proposals,
     lifetimes: Lifetimes,
     publishing: Publishing,
@@ -41,16 +49,43 @@ pub struct Desk {
 enum Purpose {
     Plan(Revision),
     Judge(Vec<Asked>),
-    /// With its words for the history.
-    End(String),
+    /// Of the facts with these revisions.
+    End(Vec<Revision>),
     /// No longer for anything.
     Moot,
 }
 
 impl Desk {
     pub fn new(seal: Seal) -> Desk {
-        let (office, requests, reads, job, compiled, proposals, lifetimes, publishing) = Default::default();
-        Desk { seal, office, requests, reads, job, compiled, proposals, lifetimes, publishing }
+        let (office, requests, reads, job, compiled, shadow, proposals, lifetimes, publishing) = Default::default();
+        Desk { seal, office, requests, reads, job, compiled, shadow, proposals, lifetimes, publishing }
+    }
+
+    pub fn take_result(&mut self, Compiled { is_of_a_shadow, result }: Compiled) {
+        if !is_of_a_shadow {
+            self.compiled = Some(result);
+        } else if let Some(shadow) = &mut self.shadow {
+            shadow.result = Some(result);
+        }
+    }
+
+    /// The jobs that have been running for long.
+    pub fn compiling(&self, now: Instant) -> Vec<Compiling> {
+        let asked_for = |asked: Option<&Asked>| match asked {
+            Some((_, request)) => format!("{}, for {}", request.change, request.operator),
+            None => "a change that is no longer wanted".to_owned(),
+        };
+        let describe = |purpose: &Purpose| match purpose {
+            Purpose::Plan(revision) => format!("revision {revision}"),
+            Purpose::Judge(batch) => asked_for(batch.first()),
+            Purpose::End(_) => "the end of a temporary fact".to_owned(),
+            Purpose::Moot => asked_for(None),
+        };
+        let is_long = |began: Instant| now - began >= LONG_COMPILE;
+        let main = self.job.iter().filter(|job| is_long(job.1)).map(|(purpose, began)| (describe(purpose), *began));
+        let shadow = self.shadow.iter().filter(|job| job.result.is_none() && is_long(job.began));
+        let both = main.chain(shadow.map(|job| (asked_for(job.asked.as_ref()), job.began)));
+        both.map(|(what, began)| Compiling { what, for_s: (now - began).as_secs() }).collect()
     }
 
     /// After a loss, another log may use the same revisions for other plans.
@@ -63,12 +98,12 @@ impl Desk {
 impl Keeper {
     /// Does one thing, if there is one to do.
     pub(crate) fn serve(&mut self) -> bool {
-        if let Some(Compiled(result)) = self.desk.compiled.take() {
+        if let Some(result) = self.desk.compiled.take() {
             self.finish_job(result);
             return true;
         }
         let is_idle = self.desk.job.is_none() && self.desk.proposals.has_room();
-        self.begin_read() || self.confirm() || (is_idle && (self.publish() || self.judge_next()))
+        self.begin_read() || self.confirm() || self.begin_shadow() || (is_idle && (self.publish() || self.judge_next()))
     }
 
     /// Sends everyone away if this keeper no longer leads in the term in which they came.
@@ -78,6 +113,7 @@ impl Keeper {
             return;
         }
         self.desk.publishing.is_pushed = false;
+        self.desk.lifetimes = Lifetimes::default();
         self.peers.values_mut().for_each(|peer| peer.applicant = None);
         self.abandon_proposals(u64::MAX);
         if let Some((purpose, _)) = self.desk.job.as_mut().filter(|(purpose, _)| !matches!(purpose, Purpose::Plan(_)))
@@ -85,6 +121,8 @@ impl Keeper {
         {
             self.desk.requests.put_back(batch);
         }
+        let shadow = self.desk.shadow.as_mut().and_then(|shadow| shadow.asked.take());
+        self.desk.requests.put_back(Vec::from_iter(shadow));
         self.turn_requests_away();
         self.turn_reads_away();
     }
@@ -99,8 +137,13 @@ impl Keeper {
     }
 
     fn start_job(&mut self, task: Task, purpose: Purpose) {
+        self.desk.job = Some((purpose, self.now));
+        self.actions.push_back(Action::Compile(self.job(task)));
+    }
+
+    fn job(&self, task: Task) -> Job {
         let ahead = self.ahead();
-        let job = Job {
+        Job {
             task,
             content: ahead.content.clone(),
             revision: ahead.next_revision(),
@@ -108,9 +151,7 @@ impl Keeper {
             seal: self.desk.seal.clone(),
             sealed: self.desk.proposals.newest_slices().unwrap_or(&self.desk.publishing.sealed).clone(),
             warned: ahead.warned.clone(),
-        };
-        self.desk.job = Some((purpose, self.now));
-        self.actions.push_back(Action::Compile(job));
+        }
     }
 
     fn finish_job(&mut self, result: Result<Product, String>) {
@@ -119,7 +160,7 @@ impl Keeper {
         match purpose {
             Purpose::Plan(revision) => self.finish_plan(revision, result),
             Purpose::Judge(batch) => self.finish_judging(batch, result),
-            Purpose::End(what) => self.finish_ending(what, result),
+            Purpose::End(facts) => self.finish_ending(facts, result),
             Purpose::Moot => {}
         }
     }

@@ -22,7 +22,10 @@ impl Keeper {
     /// Asks for a change. [`Action::Answer`] says what became of it.
     pub fn submit(&mut self, ticket: Ticket, request: Request) {
         let settled = self.settled(&request);
-        match settled.or_else(|| self.why_not(self.desk.requests.waiting.len()).map(Answer::Unavailable)) {
+        // Shadow programs may wait for long, and must leave room for the rest.
+        let waiting = self.desk.requests.waiting.iter();
+        let alike = waiting.filter(|(_, other)| other.change.is_shadow() == request.change.is_shadow()).count();
+        match settled.or_else(|| self.why_not(alike).map(Answer::Unavailable)) {
             Some(answer) => self.answer(ticket, answer),
             None => self.desk.requests.waiting.push_back((ticket, request)),
         }
@@ -37,14 +40,24 @@ impl Keeper {
         answer.filter(|answer| self.may_give(answer))
     }
 
-    /// The next request in turn, if it `fits`. A copy of one that is in the `batch` or in the log waits for that.
+    pub(super) fn is_logged(&self, id: &str) -> bool {
+        self.ledger().knows(id) || self.ahead().knows(id)
+    }
+
+    /// The next request in turn, shadow programs apart, if it `fits`. A copy of one that is in the `batch` or in the log
+    /// waits for that.
     pub(super) fn take_request(&mut self, batch: &[Asked], fits: impl Fn(&Keeper, &Request) -> bool) -> Option<Asked> {
-        let is_copy = |id: &str| {
-            self.ledger().knows(id) || self.ahead().knows(id) || batch.iter().any(|(_, first)| first.id == id)
-        };
+        let is_copy = |id: &str| self.is_logged(id) || batch.iter().any(|(_, first)| first.id == id);
         let waiting = &self.desk.requests.waiting;
-        let next = waiting.iter().position(|(_, it)| !is_copy(&it.id)).filter(|&at| fits(self, &waiting[at].1))?;
+        let next = waiting.iter().position(|(_, it)| !it.change.is_shadow() && !is_copy(&it.id));
+        let next = next.filter(|&at| fits(self, &waiting[at].1))?;
         self.desk.requests.waiting.remove(next)
+    }
+
+    pub(super) fn take_shadow_request(&mut self) -> Option<Asked> {
+        let next =
+            self.desk.requests.waiting.iter().position(|(_, it)| it.change.is_shadow() && !self.is_logged(&it.id));
+        self.desk.requests.waiting.remove(next?)
     }
 
     /// Only the first copy's answer has the warnings, and its client may have hung up.

@@ -2,6 +2,7 @@
 
 mod decide;
 mod departures;
+mod transfer;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,49 +12,63 @@ use poletop_compiler::{Options, Plan};
 use poletop_language::Diagnostics;
 use poletop_plan::{Contact, Revision, Revocation, SealedSlice, Slice};
 use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
 use self::decide::{Judge, locate_keepers};
 use self::departures::departures;
+pub use self::transfer::Transfer;
 use crate::ledger::{Content, Edit, LineageChange, facts};
-use crate::{Request, Seal};
+use crate::{Change, Request, Seal};
 
+/// The fields that serde skips are large, and [`Transfer`] carries them.
+#[derive(Serialize, Deserialize)]
 pub struct Job {
     pub(crate) task: Task,
+    #[serde(skip)]
     pub(crate) content: Arc<Content>,
     /// What the first change would be saved as.
     pub(crate) revision: Revision,
     /// On the keepers' clock.
     pub(crate) time: Duration,
+    #[serde(skip, default = "transfer::no_seal")]
     pub(crate) seal: Seal,
     /// Of an earlier revision in the same log. Most will do again.
+    #[serde(skip)]
     pub(crate) sealed: Arc<[SealedSlice]>,
     /// The titles of the warnings about what is in force.
     pub(crate) warned: Vec<String>,
 }
 
+#[derive(Serialize, Deserialize)]
 pub(crate) enum Task {
     /// Makes the plan of what is saved already.
     Plan,
     /// Accepts the first few, or refuses the very first. If there are several, all are of facts.
-    Changes(Vec<Request>),
+    Changes(#[serde(with = "transfer::as_json")] Vec<Request>),
     /// Of the facts with these revisions.
     End(Vec<Revision>),
 }
 
-#[derive(Clone)]
-pub struct Compiled(pub(crate) Result<Product, String>);
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Compiled {
+    /// The job judged a shadow program.
+    pub(crate) is_of_a_shadow: bool,
+    pub(crate) result: Result<Product, String>,
+}
 
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Product {
     pub edits: Vec<Edit>,
     pub lineage: LineageChange,
     pub keepers: Vec<Contact>,
     /// `None` if the plan stays as it is.
+    #[serde(skip)]
     pub slices: Option<Arc<[SealedSlice]>>,
     pub warnings: String,
     /// For a deploy, the titles of all its warnings, old and new.
     pub warned: Vec<String>,
-    /// Why the boards cannot keep the promises with the plan, if they cannot.
+    /// Why the boards cannot keep the promises with the plan, if they cannot. Only the job itself reads it.
+    #[serde(skip)]
     pub unfit: Diagnostics,
 }
 
@@ -64,8 +79,25 @@ impl Job {
         Some(blake3::hash(&content.ok()?))
     }
 
+    /// Such a job may run beside one other, and must not delay it.
+    pub fn is_of_a_shadow(&self) -> bool {
+        matches!(&self.task, Task::Changes(changes) if changes.iter().any(|request| request.change.is_shadow()))
+    }
+
+    /// Whether it compiles a program or a grid model that is not in force, and so is not known to compile in good time.
+    pub fn is_of_a_new_program(&self) -> bool {
+        let is_new = |request: &Request| matches!(request.change, Change::Deploy { .. } | Change::Shadow { .. });
+        matches!(&self.task, Task::Changes(changes) if changes.iter().any(is_new))
+    }
+
+    /// The result of a job that could not be run to its end. Its first change is refused for this reason.
+    pub fn failed(&self, reason: String) -> Compiled {
+        Compiled { is_of_a_shadow: self.is_of_a_shadow(), result: Err(reason) }
+    }
+
     /// The same job always gives the same result.
     pub fn run(mut self) -> Compiled {
+        let is_of_a_shadow = self.is_of_a_shadow();
         let product = match std::mem::replace(&mut self.task, Task::Plan) {
             Task::Plan => self.produce(&[]),
             Task::Changes(changes) => {
@@ -75,7 +107,7 @@ impl Job {
             }
             Task::End(facts) => self.produce(&[Edit::End(facts)]),
         };
-        Compiled(product.map_err(|refusal| refusal.to_string()))
+        Compiled { is_of_a_shadow, result: product.map_err(|refusal| refusal.to_string()) }
     }
 
     /// As many as can share a compile. One that is refused, or that would hide an earlier one from the compiler, ends them.

@@ -13,10 +13,14 @@ use super::{Content, Fact, Ledger, Line, facts};
 use crate::ProgramText;
 
 /// It shares nearly all its memory with the ledger. Working through it is for another thread than the keeper's.
+#[derive(Serialize, Deserialize)]
 pub struct Snapshot {
     pub revision: Revision,
-    content: Arc<Content>,
+    #[serde(skip)]
+    pub(crate) content: Arc<Content>,
+    #[serde(skip)]
     history: Vec<Arc<Line>>,
+    #[serde(skip)]
     certificates: Vec<Arc<[u8]>>,
     time: Duration,
 }

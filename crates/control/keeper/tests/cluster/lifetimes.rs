@@ -92,3 +92,17 @@ fn a_fact_that_the_program_cannot_do_without_stays_until_it_can() {
     cluster.save(delete("ceiling feeder=f2"));
     assert!(!cluster.has(BRIEF));
 }
+
+#[test]
+fn a_fact_that_cannot_end_does_not_keep_the_others_from_ending() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(put("ceiling feeder=f2 pu=0"));
+    cluster.save(put_for(BRIEF, Some(10)));
+    cluster.save(deploy("inverse.rules", &format!("{CURTAIL} inverse(F, 1 / Pu) if ceiling(F, Pu).")));
+    cluster.run_for(seconds(20));
+    cluster.save(put_for("exempt inverter=f1i0", Some(2)));
+    cluster.save(put_for("exempt inverter=f1i1", Some(2)));
+    cluster.run_for(seconds(4));
+    assert!(!cluster.has("exempt inverter=f1i0") && !cluster.has("exempt inverter=f1i1"));
+    assert!(cluster.has(BRIEF) && cluster.alarms.len() == 1, "{:?}", cluster.alarms);
+}

@@ -113,6 +113,7 @@ mod tests {
             shadow: None,
             keepers: Vec::new(),
             revoked: Vec::new(),
+            compiling: Vec::new(),
             revoked_operators: Vec::new(),
             alarms: alarms.iter().map(|&alarm| alarm.into()).collect(),
         })

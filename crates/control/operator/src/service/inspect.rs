@@ -3,27 +3,21 @@
 use axum::Json;
 use axum::extract::rejection::JsonRejection;
 use axum::extract::{Path, Query, State};
-use axum::http::{StatusCode, Uri};
-use axum::response::Response;
-use poletop_inspect::Inspector;
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use poletop_inspect::api::{
     Checked, Comparison, Deploys, Devices, DevicesQuery, Draft, GridModel, ModelQuery, Relations, Rows, RowsQuery,
     ShadowQuery, Sites, Why,
 };
-use poletop_keeper::Snapshot;
-use serde::Serialize;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::auth::{Caller, Changer, Refusal, refusal};
+use super::compiler::Question;
 use super::routes::Api;
-use super::viewers::Worked;
+use super::viewers::Encoded;
 use super::worker::Input;
 use crate::api::{Answer, ProgramText};
-
-/// For what changes only with the revision, which is part of the question.
-const STATIC_MS: u32 = 2_000;
-const WHY_MS: u32 = 1_000;
 
 type Looked = Result<Response, Refusal>;
 
@@ -43,8 +37,8 @@ pub fn paths() -> OpenApiRouter<Api> {
 
 /// The relations of the program in force.
 #[utoipa::path(get, path = "/v1/relations", responses((status = 200, body = Relations), (status = 422, body = Answer)))]
-async fn relations(State(api): State<Api>, _: Caller, uri: Uri) -> Looked {
-    look(api, uri, |inspector, now| Ok((STATIC_MS, inspector.relations(now)?))).await
+async fn relations(State(api): State<Api>, _: Caller) -> Looked {
+    look(api, Question::Relations).await
 }
 
 /// The live rows of any relation, as if the grid were one database.
@@ -56,14 +50,10 @@ async fn relations(State(api): State<Api>, _: Caller, uri: Uri) -> Looked {
 async fn rows(
     State(api): State<Api>,
     _: Caller,
-    uri: Uri,
     Path(relation): Path<String>,
     Query(query): Query<RowsQuery>,
 ) -> Looked {
-    look(api, uri, move |inspector, now| {
-        inspector.rows(now, &relation, query.key.as_deref()).map(|rows| (rows.freshness.refresh_ms, rows))
-    })
-    .await
+    look(api, Question::Rows { relation, key: query.key }).await
 }
 
 /// The latest readings and the setpoints in force, of all devices or some.
@@ -72,11 +62,8 @@ async fn rows(
     (status = 404, body = Answer),
     (status = 422, body = Answer),
 ))]
-async fn devices(State(api): State<Api>, _: Caller, uri: Uri, Query(query): Query<DevicesQuery>) -> Looked {
-    look(api, uri, move |inspector, now| {
-        inspector.devices(now, query.of.as_deref()).map(|devices| (devices.freshness.refresh_ms, devices))
-    })
-    .await
+async fn devices(State(api): State<Api>, _: Caller, Query(query): Query<DevicesQuery>) -> Looked {
+    look(api, Question::Devices { of: query.of }).await
 }
 
 /// The grid model in force.
@@ -85,8 +72,8 @@ async fn devices(State(api): State<Api>, _: Caller, uri: Uri, Query(query): Quer
     (status = 404, body = Answer),
     (status = 422, body = Answer),
 ))]
-async fn model(State(api): State<Api>, _: Caller, uri: Uri, Query(query): Query<ModelQuery>) -> Looked {
-    look(api, uri, move |inspector, now| Ok((STATIC_MS, inspector.model(now, query.only.as_deref())?))).await
+async fn model(State(api): State<Api>, _: Caller, Query(query): Query<ModelQuery>) -> Looked {
+    look(api, Question::Model { only: query.only }).await
 }
 
 /// Why a device has its setpoints. It takes a second or two.
@@ -95,14 +82,14 @@ async fn model(State(api): State<Api>, _: Caller, uri: Uri, Query(query): Query<
     (status = 404, body = Answer),
     (status = 422, body = Answer),
 ))]
-async fn why(State(api): State<Api>, _: Caller, uri: Uri, Path(device): Path<String>) -> Looked {
-    look(api, uri, move |inspector, now| Ok((WHY_MS, inspector.why(now, &device)?))).await
+async fn why(State(api): State<Api>, _: Caller, Path(device): Path<String>) -> Looked {
+    look(api, Question::Why { device }).await
 }
 
 /// Who holds each site, and what is stale or unreachable.
 #[utoipa::path(get, path = "/v1/sites", responses((status = 200, body = Sites), (status = 422, body = Answer)))]
-async fn sites(State(api): State<Api>, _: Caller, uri: Uri) -> Looked {
-    look(api, uri, |inspector, now| inspector.sites(now).map(|sites| (sites.refresh_ms, sites))).await
+async fn sites(State(api): State<Api>, _: Caller) -> Looked {
+    look(api, Question::Sites).await
 }
 
 /// How the shadow program's setpoints would differ, on live readings.
@@ -111,15 +98,14 @@ async fn sites(State(api): State<Api>, _: Caller, uri: Uri) -> Looked {
     (status = 404, body = Answer, description = "There is no shadow program"),
     (status = 422, body = Answer, description = "It no longer fits the grid model or the facts"),
 ))]
-async fn shadow(State(api): State<Api>, _: Caller, uri: Uri, Query(query): Query<ShadowQuery>) -> Looked {
-    look(api, uri, move |inspector, now| inspector.shadow(now, query.most).map(|it| (it.freshness.refresh_ms, it)))
-        .await
+async fn shadow(State(api): State<Api>, _: Caller, Query(query): Query<ShadowQuery>) -> Looked {
+    look(api, Question::Shadow { most: query.most }).await
 }
 
 /// The deploys that the keepers still have.
 #[utoipa::path(get, path = "/v1/deploys", responses((status = 200, body = Deploys)))]
-async fn deploys(State(api): State<Api>, _: Caller, uri: Uri) -> Looked {
-    look(api, uri, |_, now| Ok((STATIC_MS, poletop_inspect::deploys(now)))).await
+async fn deploys(State(api): State<Api>, _: Caller) -> Looked {
+    Ok(Json(poletop_inspect::deploys(&api.ask(Input::Snapshot).await?)).into_response())
 }
 
 /// The text of the program that was in force at a revision.
@@ -127,8 +113,9 @@ async fn deploys(State(api): State<Api>, _: Caller, uri: Uri) -> Looked {
     (status = 200, body = ProgramText),
     (status = 404, body = Answer),
 ))]
-async fn program(State(api): State<Api>, _: Caller, uri: Uri, Path(revision): Path<u64>) -> Looked {
-    look(api, uri, move |_, now| Ok((STATIC_MS, poletop_inspect::program_at(now, revision)?))).await
+async fn program(State(api): State<Api>, _: Caller, Path(revision): Path<u64>) -> Looked {
+    let program = poletop_inspect::program_at(&api.ask(Input::Snapshot).await?, revision);
+    Ok(Encoded::of(program.map(|program| (0, program))).into_response())
 }
 
 /// Checks a draft and, if asked, plans it. Nothing is saved. It needs the role operate, since compiling is real work.
@@ -139,15 +126,10 @@ async fn program(State(api): State<Api>, _: Caller, uri: Uri, Path(revision): Pa
 ))]
 async fn check(State(api): State<Api>, _: Changer, body: Result<Json<Draft>, JsonRejection>) -> Looked {
     let Json(draft) = body.map_err(|error| refusal(StatusCode::BAD_REQUEST, error.body_text()))?;
-    look(api, format!("{draft:?}"), move |_, now| Ok((0, poletop_inspect::check(now, &draft)))).await
+    look(api, Question::Check(draft)).await
 }
 
-async fn look<T: Serialize>(
-    api: Api,
-    question: impl std::fmt::Display,
-    work: impl FnOnce(&Inspector, &Snapshot) -> Worked<T> + Send + 'static,
-) -> Looked {
+async fn look(api: Api, question: Question) -> Looked {
     let snapshot = api.ask(Input::Snapshot).await?;
-    let question = format!("{} {question}", snapshot.revision);
-    Ok(api.viewers.answer(question, move |inspector| work(inspector, &snapshot)).await)
+    Ok(api.inspectors.answer(snapshot, question).await)
 }

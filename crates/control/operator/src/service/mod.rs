@@ -1,10 +1,10 @@
 //! The keeper as a daemon runs it, away from the thread that controls devices.
 //!
-//! One thread drives the [`Keeper`](poletop_keeper::Keeper) and writes to its store. Compiling has a few threads,
-//! and the API has one. On a controller that is not a keeper there is only the first, asleep, with no port or file.
+//! One thread drives the [`Keeper`](poletop_keeper::Keeper) and writes to its store. The API has another, and
+//! compiling has processes of its own. On a controller that is not a keeper there is only the first, asleep, with no port or file.
 
 mod auth;
-mod compilers;
+mod compiler;
 mod console;
 mod inspect;
 mod routes;
@@ -16,24 +16,24 @@ mod worker;
 use std::io;
 use std::net::SocketAddr;
 use std::path::PathBuf;
+use std::sync::Mutex;
 use std::sync::mpsc::{self, SyncSender};
-use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 
 use anyhow::Context;
+pub use compiler::{Limits, serve_as_compiler};
 pub use console::ConsoleFile;
 use poletop_controller::inspect::Letter;
 use poletop_edge::keeper::Keeper;
 pub use poletop_edge::keeper::Output;
-use poletop_inspect::{Inspector, Mailbox};
 use poletop_plan::{Contact, ControllerId, Revision};
 use poletop_trust::Credentials;
 pub use routes::openapi;
 
-use self::viewers::Viewers;
 use self::worker::Input;
 
-const MAX_QUEUED: usize = 256;
+/// Mostly controllers' replies, of which a look at a large grid brings hundreds at once.
+const MAX_QUEUED: usize = 2_048;
 
 pub struct ServiceConfig {
     /// Of the substation controller on this board.
@@ -44,13 +44,15 @@ pub struct ServiceConfig {
     pub api: SocketAddr,
     /// Where to put `keeper.redb`.
     pub folder: PathBuf,
+    /// A program that calls [`serve_as_compiler`] when it is given the argument `compiler`.
+    pub compiler: PathBuf,
+    pub limits: Limits,
 }
 
 /// No method waits. Dropping it stops the service.
 pub struct Service {
     inputs: SyncSender<Input>,
     observed: Mutex<(Revision, Vec<ControllerId>)>,
-    mailbox: Mailbox,
     worker: Option<JoinHandle<()>>,
 }
 
@@ -58,13 +60,10 @@ impl Service {
     /// `output` is called on the service's thread.
     pub fn start(config: ServiceConfig, output: impl Fn(Output) + Send + 'static) -> io::Result<Service> {
         let (inputs, queue) = mpsc::sync_channel(MAX_QUEUED);
-        let (own_inputs, errands) = (inputs.clone(), inputs.clone());
-        let me = ControllerId::of(&config.credentials.identity().name);
-        let (inspector, mailbox) = Inspector::new(me, move |all| drop(errands.try_send(Input::Errands(all))));
-        let viewers = Arc::new(Viewers::new(inspector));
-        let run = move || worker::run(config, Box::new(output), own_inputs, viewers, &queue);
+        let own_inputs = inputs.clone();
+        let run = move || worker::run(config, Box::new(output), own_inputs, &queue);
         let worker = thread::Builder::new().name("keeper".to_owned()).spawn(run)?;
-        Ok(Service { inputs, observed: Mutex::default(), mailbox, worker: Some(worker) })
+        Ok(Service { inputs, observed: Mutex::default(), worker: Some(worker) })
     }
 }
 
@@ -76,7 +75,11 @@ pub fn start_keeper(
 ) -> anyhow::Result<Box<dyn Keeper>> {
     let api = config.api.context("a keeper needs an `api` address")?;
     let keepers = config.keepers.iter().map(|keeper| keeper.contact()).collect();
-    let config = ServiceConfig { credentials: credentials.clone(), keepers, api, folder: config.data.clone() };
+    // On Linux this names the very build that is running, even after an upgrade has replaced its file.
+    let compiler = if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
+    let limits = Limits::new(config.compile_deadline_s, config.compile_memory_mb);
+    let (credentials, folder) = (credentials.clone(), config.data.clone());
+    let config = ServiceConfig { credentials, keepers, api, folder, compiler, limits };
     Ok(Box::new(Service::start(config, output)?))
 }
 
@@ -86,7 +89,7 @@ impl Keeper for Service {
     }
 
     fn deliver_replies(&self, relay: ControllerId, replies: Vec<Letter<Vec<u8>>>) {
-        self.mailbox.deliver(relay, replies);
+        self.inputs.try_send(Input::Replies { relay, replies }).ok();
     }
 
     fn observe(&self, seen: Revision, keepers: &[ControllerId]) {

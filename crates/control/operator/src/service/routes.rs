@@ -17,7 +17,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::auth::{Caller, Changer, Refusal, refusal};
-use super::viewers::Viewers;
+use super::viewers::Inspectors;
 use super::worker::Input;
 use crate::api::{
     Answer, Facts, History, HistoryQuery, MAX_BODY_BYTES, MAX_ID_BYTES, Programs, SignedChange, Status, Unavailable,
@@ -31,7 +31,7 @@ struct Document;
 pub struct Api {
     keeper: SyncSender<Input>,
     trust: Trust,
-    pub viewers: Arc<Viewers>,
+    pub inspectors: Arc<Inspectors>,
 }
 
 fn paths() -> OpenApiRouter<Api> {
@@ -59,10 +59,10 @@ pub fn openapi() -> utoipa::openapi::OpenApi {
     document
 }
 
-pub fn router(keeper: SyncSender<Input>, trust: Trust, viewers: Arc<Viewers>) -> Router {
+pub fn router(keeper: SyncSender<Input>, trust: Trust, inspectors: Arc<Inspectors>) -> Router {
     let router = Router::from(paths()).route("/openapi.json", get(async |_: Caller| Json(openapi())));
     let router = router.route("/console/{file}", get(super::console::file));
-    router.layer(DefaultBodyLimit::max(MAX_BODY_BYTES)).with_state(Api { keeper, trust, viewers })
+    router.layer(DefaultBodyLimit::max(MAX_BODY_BYTES)).with_state(Api { keeper, trust, inspectors })
 }
 
 /// Saves a change: a deploy, a fact, a rollback, a shadow program, a new keeper or a revocation.

@@ -20,7 +20,7 @@ use tokio_rustls::TlsAcceptor;
 
 use super::auth::{self, Caller};
 use super::routes;
-use super::viewers::Viewers;
+use super::viewers::Inspectors;
 use super::worker::Input;
 
 const MAX_CONNECTIONS: usize = 256;
@@ -37,12 +37,12 @@ impl Server {
         address: SocketAddr,
         credentials: &Credentials,
         keeper: SyncSender<Input>,
-        viewers: Arc<Viewers>,
+        inspectors: Arc<Inspectors>,
     ) -> io::Result<Server> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(2).build()?;
         let listener = runtime.block_on(TcpListener::bind(address))?;
         let acceptor = TlsAcceptor::from(Arc::new(auth::tls_config(credentials)));
-        runtime.spawn(accept(listener, acceptor, routes::router(keeper, credentials.trust().clone(), viewers)));
+        runtime.spawn(accept(listener, acceptor, routes::router(keeper, credentials.trust().clone(), inspectors)));
         let (stop, stopped) = oneshot::channel();
         let thread = thread::Builder::new().name("api".to_owned()).spawn(move || drop(runtime.block_on(stopped)))?;
         Ok(Server { stop: Some((stop, thread)) })

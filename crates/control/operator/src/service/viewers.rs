@@ -9,126 +9,192 @@ use std::time::Duration;
 use axum::body::Bytes;
 use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
-use poletop_inspect::{Error, Inspector};
-use serde::Serialize;
+use poletop_controller::inspect::Letter;
+use poletop_inspect::Error;
+use poletop_keeper::Snapshot;
+use poletop_plan::ControllerId;
+use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
 
-use super::compilers::{COMPILER_STACK_BYTES, give_way_to_control};
+use super::compiler::{Launcher, Process, Question};
 use crate::api::{Answer, Unavailable};
 
-/// They mostly wait for controllers.
+/// For what changes only with the revision, which is part of the question.
+pub const STATIC_MS: u32 = 2_000;
+/// They only wait for a compiler process.
 const MAX_THREADS: usize = 16;
 const MAX_QUESTIONS: usize = 128;
-const FORGET_AFTER: Duration = Duration::from_secs(120);
+/// A process that has had no question for this long is ended, to free its memory.
+const STOP_AFTER: Duration = Duration::from_secs(120);
 
-type Encoded = (StatusCode, Bytes);
-/// An answer, and for how many milliseconds it is as good as a new one.
-pub type Worked<T> = Result<(u32, T), Error>;
+type Shared = (StatusCode, Bytes);
 
-pub struct Viewers {
-    inspector: Inspector,
-    answers: Mutex<HashMap<String, watch::Receiver<Option<Encoded>>>>,
+/// An answer as it goes to the client.
+#[derive(Serialize, Deserialize)]
+pub struct Encoded {
+    /// For how long it is as good as a new one.
+    good_ms: u32,
+    code: u16,
+    json: Vec<u8>,
+}
+
+/// One process for each kind of program, so that a bad shadow or draft leaves the view of the grid as it is.
+pub struct Inspectors {
+    in_force: Viewers,
+    shadow: Viewers,
+    drafts: Viewers,
+}
+
+impl Inspectors {
+    pub fn new(launcher: &Launcher) -> Inspectors {
+        let viewers = || Viewers { process: Arc::new(Process::new(launcher.clone())), answers: Arc::default() };
+        Inspectors { in_force: viewers(), shadow: viewers(), drafts: viewers() }
+    }
+
+    pub async fn answer(&self, snapshot: Snapshot, question: Question) -> Response {
+        let Viewers { process, answers } = match question {
+            Question::Shadow { .. } => &self.shadow,
+            Question::Check(_) => &self.drafts,
+            _ => &self.in_force,
+        };
+        let (key, asked, idle) = (format!("{} {question:?}", snapshot.revision), process.clone(), process.clone());
+        let refuse = |reason| Encoded::of::<()>(Err(Error::Refused(reason)));
+        let work = move || asked.ask(&snapshot, &question).unwrap_or_else(refuse);
+        answers.clone().share(key, work, move || idle.stop()).await
+    }
+
+    /// Each process knows the replies to its own errands, and ignores the rest.
+    pub fn deliver(&self, relay: ControllerId, replies: &[Letter<Vec<u8>>]) {
+        self.in_force.process.deliver(relay, replies);
+        self.shadow.process.deliver(relay, replies);
+    }
+}
+
+struct Viewers {
+    process: Arc<Process>,
+    answers: Arc<Answers>,
+}
+
+/// Those that are being worked out or are still good, by their questions.
+struct Answers {
+    by_question: Mutex<HashMap<String, watch::Receiver<Option<Shared>>>>,
     threads: Semaphore,
     begun: AtomicU64,
 }
 
-impl Viewers {
-    pub fn new(inspector: Inspector) -> Viewers {
-        Viewers { inspector, answers: Mutex::default(), threads: Semaphore::new(MAX_THREADS), begun: AtomicU64::new(0) }
+impl Default for Answers {
+    fn default() -> Answers {
+        Answers { by_question: Mutex::default(), threads: Semaphore::new(MAX_THREADS), begun: AtomicU64::new(0) }
     }
+}
 
-    pub async fn answer<T: Serialize>(
+impl Answers {
+    /// `when_idle` is called if no other question follows this one for a long time.
+    async fn share(
         self: Arc<Self>,
         question: String,
-        work: impl FnOnce(&Inspector) -> Worked<T> + Send + 'static,
+        work: impl FnOnce() -> Encoded + Send + 'static,
+        when_idle: impl FnOnce() + Send + 'static,
     ) -> Response {
-        let mut encoded = None;
-        if let Some(mut shared) = self.join(question, |inspector| encode_result(work(inspector))) {
-            encoded = shared.wait_for(Option::is_some).await.ok().and_then(|answer| answer.clone());
+        let mut answer = None;
+        if let Some(mut shared) = self.join(question, work, when_idle) {
+            answer = shared.wait_for(Option::is_some).await.ok().and_then(|answer| answer.clone());
         }
-        let (code, body) = encoded.unwrap_or_else(busy);
-        (code, [(header::CONTENT_TYPE, "application/json")], body).into_response()
+        respond(answer.unwrap_or_else(|| Encoded::busy().into_shared()))
     }
 
     /// The work is a task of its own, so that it goes on for the others if the first viewer leaves.
     fn join(
         self: Arc<Self>,
         question: String,
-        work: impl FnOnce(&Inspector) -> (u32, Encoded) + Send + 'static,
-    ) -> Option<watch::Receiver<Option<Encoded>>> {
-        let mut answers = self.answers();
-        if answers.len() >= MAX_QUESTIONS || answers.contains_key(&question) {
-            return answers.get(&question).cloned();
+        work: impl FnOnce() -> Encoded + Send + 'static,
+        when_idle: impl FnOnce() + Send + 'static,
+    ) -> Option<watch::Receiver<Option<Shared>>> {
+        let mut by_question = self.by_question();
+        if by_question.len() >= MAX_QUESTIONS || by_question.contains_key(&question) {
+            return by_question.get(&question).cloned();
         }
         let (tell, told) = watch::channel(None);
-        answers.insert(question.clone(), told.clone());
-        let (viewers, number) = (self.clone(), self.begun.fetch_add(1, Ordering::Relaxed) + 1);
+        by_question.insert(question.clone(), told.clone());
+        let (answers, number) = (self.clone(), self.begun.fetch_add(1, Ordering::Relaxed) + 1);
         tokio::spawn(async move {
             let began = Instant::now();
-            let (good_ms, encoded) = viewers.on_a_thread(work).await.unwrap_or_else(|| (0, busy()));
-            tell.send_replace(Some(encoded));
+            let encoded = answers.on_a_thread(work).await.unwrap_or_else(Encoded::busy);
             // A little less, so that a viewer who keeps to the period gets a new answer each time.
-            sleep_until(began + Duration::from_millis(good_ms.into()) * 9 / 10).await;
-            drop((tell, viewers.answers().remove(&question)));
-            sleep(FORGET_AFTER).await;
-            if viewers.begun.load(Ordering::Relaxed) == number {
-                viewers.inspector.forget();
+            let good_until = began + Duration::from_millis(encoded.good_ms.into()) * 9 / 10;
+            tell.send_replace(Some(encoded.into_shared()));
+            sleep_until(good_until).await;
+            drop((tell, answers.by_question().remove(&question)));
+            drop(question);
+            sleep(STOP_AFTER).await;
+            if answers.begun.load(Ordering::Relaxed) == number {
+                when_idle();
             }
         });
         Some(told)
     }
 
-    async fn on_a_thread<T: Send + 'static>(
-        self: &Arc<Self>,
-        work: impl FnOnce(&Inspector) -> T + Send + 'static,
-    ) -> Option<T> {
+    async fn on_a_thread(&self, work: impl FnOnce() -> Encoded + Send + 'static) -> Option<Encoded> {
         let _permit = self.threads.acquire().await.ok()?;
-        let ((tell, told), viewers) = (oneshot::channel(), self.clone());
-        let run = move || {
-            give_way_to_control();
-            tell.send(work(&viewers.inspector)).ok();
-        };
-        thread::Builder::new().name("inspect".to_owned()).stack_size(COMPILER_STACK_BYTES).spawn(run).ok()?;
+        let (tell, told) = oneshot::channel();
+        thread::Builder::new().name("inspect".to_owned()).spawn(move || drop(tell.send(work()))).ok()?;
         told.await.ok()
     }
 
-    fn answers(&self) -> MutexGuard<'_, HashMap<String, watch::Receiver<Option<Encoded>>>> {
-        self.answers.lock().unwrap_or_else(PoisonError::into_inner)
+    fn by_question(&self) -> MutexGuard<'_, HashMap<String, watch::Receiver<Option<Shared>>>> {
+        self.by_question.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
-fn encode_result<T: Serialize>(worked: Worked<T>) -> (u32, Encoded) {
-    match worked {
-        Ok((good_ms, answer)) => (good_ms, encode(StatusCode::OK, &answer)),
-        Err(Error::NotFound(reason)) => (0, encode(StatusCode::NOT_FOUND, &Answer::Refused { reason })),
-        Err(Error::Refused(reason)) => (0, encode(StatusCode::UNPROCESSABLE_ENTITY, &Answer::Refused { reason })),
+impl Encoded {
+    /// From an answer with the milliseconds for which it is good.
+    pub fn of<T: Serialize>(answer: Result<(u32, T), Error>) -> Encoded {
+        match answer {
+            Ok((good_ms, answer)) => Encoded { good_ms, ..Encoded::new(StatusCode::OK, &answer) },
+            Err(Error::NotFound(reason)) => Encoded::new(StatusCode::NOT_FOUND, &Answer::Refused { reason }),
+            Err(Error::Refused(reason)) => Encoded::new(StatusCode::UNPROCESSABLE_ENTITY, &Answer::Refused { reason }),
+        }
+    }
+
+    fn busy() -> Encoded {
+        let reason = "the keeper has too many questions in hand".to_owned();
+        Encoded::new(StatusCode::SERVICE_UNAVAILABLE, &Answer::Unavailable(Unavailable { reason, leader: None }))
+    }
+
+    fn new(code: StatusCode, answer: &impl Serialize) -> Encoded {
+        Encoded { good_ms: 0, code: code.as_u16(), json: serde_json::to_vec(answer).expect("an answer always encodes") }
+    }
+
+    fn into_shared(self) -> Shared {
+        (StatusCode::from_u16(self.code).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR), self.json.into())
     }
 }
 
-fn busy() -> Encoded {
-    let reason = "the keeper has too many questions in hand".to_owned();
-    encode(StatusCode::SERVICE_UNAVAILABLE, &Answer::Unavailable(Unavailable { reason, leader: None }))
+impl IntoResponse for Encoded {
+    fn into_response(self) -> Response {
+        respond(self.into_shared())
+    }
 }
 
-fn encode(code: StatusCode, answer: &impl Serialize) -> Encoded {
-    (code, serde_json::to_vec(answer).expect("an answer always encodes").into())
+fn respond((code, json): Shared) -> Response {
+    (code, [(header::CONTENT_TYPE, "application/json")], json).into_response()
 }
 
 #[cfg(test)]
 mod tests {
-    use poletop_plan::ControllerId;
     use tokio::task::JoinSet;
 
     use super::*;
 
     #[test]
     fn viewers_share_an_answer_while_it_is_good_and_no_longer() {
-        let viewers = Arc::new(Viewers::new(Inspector::new(ControllerId(1), drop).0));
+        let answers = Arc::new(Answers::default());
         let runs = Arc::new(AtomicU64::new(0));
         let ask = |question: &str, good_ms| {
             let runs = runs.clone();
-            viewers.clone().answer(question.to_owned(), move |_| Ok((good_ms, runs.fetch_add(1, Ordering::SeqCst))))
+            let work = move || Encoded::of(Ok((good_ms, runs.fetch_add(1, Ordering::SeqCst))));
+            answers.clone().share(question.to_owned(), work, || {})
         };
         tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap().block_on(async {
             let twenty: JoinSet<_> = (0..20).map(|_| ask("lasting", 600_000)).collect();

@@ -7,16 +7,16 @@ use std::thread;
 use std::time::{self, Duration, SystemTime};
 
 use poletop_controller::Instant;
-use poletop_inspect::Errand;
+use poletop_controller::inspect::{Errand, Letter};
 use poletop_keeper::{Action, Answer, Compiled, Config, Job, Keeper, Request, Snapshot, Status, Ticket, Unavailable};
 use poletop_plan::{ControllerId, Revision};
 use poletop_trust::Purpose;
 use tokio::sync::oneshot;
 
-use super::compilers::Compilers;
+use super::compiler::{Launcher, Process};
 use super::server::Server;
 use super::store::Store;
-use super::viewers::Viewers;
+use super::viewers::Inspectors;
 use super::{Output, ServiceConfig};
 
 const RETRY: Duration = Duration::from_secs(2);
@@ -38,6 +38,10 @@ pub enum Input {
     Status(oneshot::Sender<Status>),
     Snapshot(oneshot::Sender<Snapshot>),
     Errands(Vec<Errand>),
+    Replies {
+        relay: ControllerId,
+        replies: Vec<Letter<Vec<u8>>>,
+    },
     Stop,
 }
 
@@ -45,10 +49,12 @@ struct Worker {
     config: ServiceConfig,
     output: Box<dyn Fn(Output) + Send>,
     inputs: SyncSender<Input>,
-    viewers: Arc<Viewers>,
+    inspectors: Arc<Inspectors>,
     keeper: Keeper,
     store: Store,
-    compilers: Compilers,
+    launcher: Launcher,
+    /// For the plan in force. It lasts from job to job.
+    planner: Arc<Process>,
     server: Option<Server>,
     /// When the API's port was last found taken.
     refused_at: Option<time::Instant>,
@@ -62,7 +68,6 @@ pub fn run(
     config: ServiceConfig,
     output: Box<dyn Fn(Output) + Send>,
     inputs: SyncSender<Input>,
-    viewers: Arc<Viewers>,
     queue: &Receiver<Input>,
 ) {
     let mut store = Store::new(&config.folder);
@@ -75,16 +80,25 @@ pub fn run(
         seal: Arc::new(move |body| sealer.sign(Purpose::Seal, body)),
     };
     let keeper = Keeper::new(Instant(0), wall(), keeper_config, disk);
-    let (compilers, server, refused_at, tickets, changes, reads) = Default::default();
+    let errands = inputs.clone();
+    let launcher = Launcher {
+        program: config.compiler.clone(),
+        limits: config.limits,
+        credentials: config.credentials.clone(),
+        send_errands: Arc::new(move |all| drop(errands.try_send(Input::Errands(all)))),
+    };
+    let (planner, inspectors) = (Arc::new(Process::new(launcher.clone())), Arc::new(Inspectors::new(&launcher)));
+    let (server, refused_at, tickets, changes, reads) = Default::default();
     let started = time::Instant::now();
     let mut worker = Worker {
         config,
         output,
         inputs,
-        viewers,
+        inspectors,
         keeper,
         store,
-        compilers,
+        launcher,
+        planner,
         server,
         refused_at,
         started,
@@ -142,6 +156,7 @@ impl Worker {
             Input::Status(reply) => drop(reply.send(self.keeper.status())),
             Input::Snapshot(reply) => drop(reply.send(self.keeper.snapshot())),
             Input::Errands(errands) => errands.into_iter().map(Output::Inquire).for_each(&self.output),
+            Input::Replies { relay, replies } => self.inspectors.deliver(relay, &replies),
             Input::Stop => return false,
         }
         true
@@ -177,16 +192,22 @@ impl Worker {
         }
     }
 
-    fn compile(&self, job: Job) {
-        let inputs = self.inputs.clone();
-        self.compilers.run(move || drop(inputs.send(Input::Compiled(job.run()))));
+    /// A shadow program gets a process of its own, which ends with the job.
+    fn compile(&mut self, job: Job) {
+        let process =
+            if job.is_of_a_shadow() { Arc::new(Process::new(self.launcher.clone())) } else { self.planner.clone() };
+        let (inputs, no_thread) = (self.inputs.clone(), job.failed("error: the keeper cannot start a thread".into()));
+        let wait = move || drop(inputs.send(Input::Compiled(process.compile(&job))));
+        if thread::Builder::new().name("job".to_owned()).spawn(wait).is_err() {
+            self.keeper.handle_compiled(no_thread);
+        }
     }
 
     fn open_api(&mut self) {
         if self.server.is_some() || self.keeper.is_dormant() || self.refused_at.is_some_and(|at| at.elapsed() < RETRY) {
             return;
         }
-        match Server::start(self.config.api, &self.config.credentials, self.inputs.clone(), self.viewers.clone()) {
+        match Server::start(self.config.api, &self.config.credentials, self.inputs.clone(), self.inspectors.clone()) {
             Ok(server) => self.server = Some(server),
             Err(error) if self.refused_at.replace(time::Instant::now()).is_none() => {
                 (self.output)(Output::Alarm(format!(

@@ -57,6 +57,8 @@ impl Writer<'_> {
             data: layout::DATA.into(),
             listen: addresses.peers.listen,
             api: self.api(member).map(|api| api.listen),
+            compile_deadline_s: None,
+            compile_memory_mb: None,
             metrics: None,
             counters: self.options.counters.then(|| layout::COUNTERS.into()),
             traces: self.options.traces.as_deref().map(std::path::absolute).transpose()?,

@@ -141,7 +141,7 @@ impl InputReadings {
 }
 
 /// For `Controller::inquire`, once the transport has been given the contacts.
-#[derive(Debug)]
+#[derive(Debug, Serialize, Deserialize)]
 pub struct Errand {
     pub relay: ControllerId,
     pub contacts: Vec<poletop_plan::Contact>,

@@ -54,6 +54,8 @@ impl Rig {
             data: folder.path().join("data"),
             listen: socket().local_addr().unwrap(),
             api: None,
+            compile_deadline_s: None,
+            compile_memory_mb: None,
             metrics: None,
             counters: Some(folder.path().join("counters.json")),
             traces: None,

@@ -1,0 +1,130 @@
+//! Carries jobs and snapshots to another process, and results back, without what that process already has.
+//!
+//! A grid model is megabytes, and so are its slices, while a typical change touches a few slices. Each end of the pipe
+//! keeps a [`Transfer`]. They stay alike as long as everything that one packs is unpacked by the other, in order.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use poletop_plan::SealedSlice;
+use serde::{Deserialize, Serialize};
+
+use super::{Compiled, Job};
+use crate::ledger::Content;
+use crate::{Seal, Snapshot};
+
+/// What was last sent to the other process, or received from it.
+#[derive(Default)]
+pub struct Transfer {
+    content: Arc<Content>,
+    slices: Arc<[SealedSlice]>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum SentSlice {
+    /// Its place in the list that both ends have.
+    Known(usize),
+    New(SealedSlice),
+}
+
+impl Transfer {
+    pub fn pack_job(&mut self, job: &Job) -> Vec<u8> {
+        let slices = pack_slices(&job.sealed, &self.slices);
+        self.slices = job.sealed.clone();
+        encode(&(job, self.pack_content(&job.content), slices))
+    }
+
+    pub fn unpack_job(&mut self, bytes: &[u8], seal: Seal) -> Option<Job> {
+        let (job, content, slices): (Job, _, _) = postcard::from_bytes(bytes).ok()?;
+        self.slices = unpack_slices(slices, &self.slices)?;
+        Some(Job { content: self.unpack_content(content)?, sealed: self.slices.clone(), seal, ..job })
+    }
+
+    /// The history is left out.
+    pub fn pack_snapshot(&mut self, snapshot: &Snapshot) -> Vec<u8> {
+        encode(&(snapshot, self.pack_content(&snapshot.content)))
+    }
+
+    pub fn unpack_snapshot(&mut self, bytes: &[u8]) -> Option<Snapshot> {
+        let (mut snapshot, content): (Snapshot, _) = postcard::from_bytes(bytes).ok()?;
+        snapshot.content = self.unpack_content(content)?;
+        Some(snapshot)
+    }
+
+    /// `None` if it is the same as last time.
+    fn pack_content(&mut self, content: &Arc<Content>) -> Option<Content> {
+        let known = std::mem::replace(&mut self.content, content.clone());
+        (!Arc::ptr_eq(&known, content)).then(|| {
+            let mut sent = (**content).clone();
+            sent.leave_out(&known.model_hashes());
+            sent
+        })
+    }
+
+    fn unpack_content(&mut self, sent: Option<Content>) -> Option<Arc<Content>> {
+        if let Some(mut content) = sent {
+            content.fill_in(&self.content)?;
+            self.content = Arc::new(content);
+        }
+        Some(self.content.clone())
+    }
+}
+
+impl Job {
+    /// Calls `run`, and packs its result without the slices that came with the job.
+    pub fn run_and_pack(self, run: impl FnOnce(Job) -> Compiled) -> Vec<u8> {
+        let known = self.sealed.clone();
+        let compiled = run(self);
+        let slices = compiled.result.as_ref().ok().and_then(|product| product.slices.as_ref());
+        encode(&(&compiled, slices.map(|slices| pack_slices(slices, &known))))
+    }
+
+    pub fn unpack_result(&self, bytes: &[u8]) -> Option<Compiled> {
+        let (mut compiled, slices): (Compiled, Option<_>) = postcard::from_bytes(bytes).ok()?;
+        if let (Ok(product), Some(slices)) = (&mut compiled.result, slices) {
+            product.slices = Some(unpack_slices(slices, &self.sealed)?);
+        }
+        Some(compiled)
+    }
+}
+
+fn pack_slices(slices: &[SealedSlice], known: &[SealedSlice]) -> Vec<SentSlice> {
+    let places: BTreeMap<_, _> = known.iter().enumerate().map(|(place, slice)| (slice.label.site, place)).collect();
+    let pack = |slice: &SealedSlice| match places.get(&slice.label.site) {
+        Some(&place) if known[place] == *slice => SentSlice::Known(place),
+        _ => SentSlice::New(slice.clone()),
+    };
+    slices.iter().map(pack).collect()
+}
+
+fn unpack_slices(sent: Vec<SentSlice>, known: &[SealedSlice]) -> Option<Arc<[SealedSlice]>> {
+    let unpack = |slice| match slice {
+        SentSlice::Known(place) => known.get(place).cloned(),
+        SentSlice::New(slice) => Some(slice),
+    };
+    sent.into_iter().map(unpack).collect()
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("a job, a result or a snapshot always encodes")
+}
+
+/// Stands in until [`Transfer::unpack_job`] supplies the receiver's own.
+pub(super) fn no_seal() -> Seal {
+    Arc::new(|_| Vec::new())
+}
+
+/// A change names its kind in a field, as the API's JSON does, and postcard cannot read that.
+pub(super) mod as_json {
+    use serde::{Deserialize, Deserializer, Serializer, de, ser};
+
+    use crate::Request;
+
+    pub fn serialize<S: Serializer>(changes: &[Request], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&serde_json::to_string(changes).map_err(ser::Error::custom)?)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<Request>, D::Error> {
+        serde_json::from_str(&String::deserialize(deserializer)?).map_err(de::Error::custom)
+    }
+}

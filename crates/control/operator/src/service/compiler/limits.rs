@@ -1,0 +1,119 @@
+//! How much time, memory and CPU a compiler process may have.
+
+use std::time::Duration;
+use std::{fs, thread};
+
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+/// As much as the main thread of a command has, so that what compiles there compiles here.
+pub const STACK_BYTES: usize = 8 << 20;
+/// More are hardly faster, and the allocator keeps a heap for each.
+const MOST_THREADS: usize = 4;
+/// Less than the 30 s for which a command waits by default, so that the operator sees the refusal.
+const DEFAULT_DEADLINE_S: u32 = 25;
+const MOST_DEFAULT_MEMORY_MB: u32 = 4_096;
+/// The program in force once met the deadline. A busy board must not be a reason to refuse a revocation.
+const LONGER_IN_FORCE: u32 = 4;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// For a program that is not in force: a deploy, a shadow or a draft.
+    pub deadline: Duration,
+    /// For each process.
+    pub memory_mb: u32,
+}
+
+impl Limits {
+    /// With no `memory_mb`, a process may have half of the board's memory, up to 4 GB.
+    pub fn new(deadline_s: Option<u32>, memory_mb: Option<u32>) -> Limits {
+        let by_default = || board_memory_mb().map_or(u32::MAX, |mb| mb / 2).min(MOST_DEFAULT_MEMORY_MB);
+        let deadline = Duration::from_secs(deadline_s.unwrap_or(DEFAULT_DEADLINE_S).into());
+        Limits { deadline, memory_mb: memory_mb.unwrap_or_else(by_default) }
+    }
+
+    pub fn deadline_for(&self, is_new_program: bool) -> Duration {
+        if is_new_program { self.deadline } else { self.deadline * LONGER_IN_FORCE }
+    }
+}
+
+fn board_memory_mb() -> Option<u32> {
+    let text = fs::read_to_string("/proc/meminfo").ok()?;
+    let kb = text.lines().find_map(|line| line.strip_prefix("MemTotal:")?.strip_suffix("kB"))?;
+    (kb.trim().parse::<u64>().ok()? >> 10).try_into().ok()
+}
+
+/// The limit that a new process will really have, since it inherits any lower one from this process.
+pub fn memory_allowed_mb(wanted_mb: u32) -> u64 {
+    getrlimit(Resource::Data).current.map_or(u64::MAX, |bytes| bytes >> 20).min(wanted_mb.into())
+}
+
+/// Puts this process under the limit, and makes it give way to control. Call it before starting any thread.
+pub fn confine(memory_mb: u64) -> anyhow::Result<()> {
+    let at_most = |bytes| Rlimit { current: Some(bytes), maximum: Some(bytes) };
+    setrlimit(Resource::Data, at_most(memory_mb << 20))?;
+    setrlimit(Resource::Core, at_most(0))?;
+    rustix::process::nice(5).ok();
+    // If the whole board runs short of memory, Linux is to end this process and not the controller.
+    fs::write("/proc/self/oom_score_adj", "1000").ok();
+    heap::keep_little();
+    let threads = thread::available_parallelism().map_or(1, |cores| cores.get().min(MOST_THREADS));
+    Ok(rayon::ThreadPoolBuilder::new().num_threads(threads).stack_size(STACK_BYTES).build_global()?)
+}
+
+/// A compile needs ten times the memory that is kept between jobs, and only for a moment.
+pub fn give_back_freed_memory() {
+    heap::trim();
+}
+
+/// Left alone, glibc keeps tens of megabytes at the top of each thread's heap, and every page below what is in use.
+#[cfg(all(target_os = "linux", target_env = "gnu"))]
+#[allow(unsafe_code)]
+mod heap {
+    use std::ffi::c_int;
+
+    const M_TRIM_THRESHOLD: c_int = -1;
+    const M_MMAP_THRESHOLD: c_int = -3;
+
+    // SAFETY: these are their signatures in malloc.h. They take no pointers, and lock the heaps that they change.
+    unsafe extern "C" {
+        safe fn mallopt(setting: c_int, bytes: c_int) -> c_int;
+        safe fn malloc_trim(keep: usize) -> c_int;
+    }
+
+    pub fn keep_little() {
+        mallopt(M_TRIM_THRESHOLD, 1 << 20);
+        mallopt(M_MMAP_THRESHOLD, 4 << 20);
+    }
+
+    pub fn trim() {
+        malloc_trim(0);
+    }
+}
+
+#[cfg(not(all(target_os = "linux", target_env = "gnu")))]
+mod heap {
+    pub fn keep_little() {}
+
+    pub fn trim() {}
+}
+
+#[cfg(all(test, target_os = "linux", target_env = "gnu"))]
+mod tests {
+    use super::*;
+
+    fn resident_mb() -> usize {
+        let status = std::fs::read_to_string("/proc/self/status").unwrap();
+        let kb = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.strip_suffix("kB")).unwrap();
+        kb.trim().parse::<usize>().unwrap() / 1024
+    }
+
+    #[test]
+    fn what_a_job_frees_goes_back_to_the_system() {
+        let before = resident_mb();
+        let all: Vec<Vec<u8>> = (0..200_000).map(|_| vec![1; 1_000]).collect();
+        let _kept: Vec<_> = all.into_iter().step_by(1_000).collect();
+        give_back_freed_memory();
+        let mut samples = (0..300).map(|_| (thread::sleep(Duration::from_millis(100)), resident_mb()).1);
+        assert!(samples.any(|mb| mb < before + 50));
+    }
+}

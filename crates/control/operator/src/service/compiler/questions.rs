@@ -1,0 +1,44 @@
+//! The operators' questions that need a compile or a run of the reference, and how a compiler process answers each.
+
+use poletop_inspect::api::Draft;
+use poletop_inspect::{Error, Inspector};
+use poletop_keeper::Snapshot;
+use serde::{Deserialize, Serialize};
+
+use crate::service::viewers::{Encoded, STATIC_MS};
+
+const WHY_MS: u32 = 1_000;
+
+/// Each stands for one path of the API.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Question {
+    Relations,
+    Rows { relation: String, key: Option<String> },
+    Devices { of: Option<String> },
+    Model { only: Option<String> },
+    Why { device: String },
+    Sites,
+    Shadow { most: Option<usize> },
+    Check(Draft),
+}
+
+impl Question {
+    pub(super) fn answer(&self, inspector: &Inspector, now: &Snapshot) -> Encoded {
+        match self {
+            Question::Relations => encode(inspector.relations(now), |_| STATIC_MS),
+            Question::Rows { relation, key } => {
+                encode(inspector.rows(now, relation, key.as_deref()), |rows| rows.freshness.refresh_ms)
+            }
+            Question::Devices { of } => encode(inspector.devices(now, of.as_deref()), |it| it.freshness.refresh_ms),
+            Question::Model { only } => encode(inspector.model(now, only.as_deref()), |_| STATIC_MS),
+            Question::Why { device } => encode(inspector.why(now, device), |_| WHY_MS),
+            Question::Sites => encode(inspector.sites(now), |sites| sites.refresh_ms),
+            Question::Shadow { most } => encode(inspector.shadow(now, *most), |it| it.freshness.refresh_ms),
+            Question::Check(draft) => encode(Ok(poletop_inspect::check(now, draft)), |_| 0),
+        }
+    }
+}
+
+fn encode<T: Serialize>(answer: Result<T, Error>, good_for_ms: impl FnOnce(&T) -> u32) -> Encoded {
+    Encoded::of(answer.map(|answer| (good_for_ms(&answer), answer)))
+}

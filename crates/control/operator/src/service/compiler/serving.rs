@@ -1,0 +1,74 @@
+//! The inside of a compiler process. It lasts until its standard input closes.
+
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver};
+use std::{io, panic, process, thread};
+
+use anyhow::Context;
+use poletop_inspect::Inspector;
+use poletop_keeper::{Job, Seal, Transfer};
+use poletop_plan::ControllerId;
+use poletop_trust::{Credentials, Purpose};
+
+use super::limits;
+use super::messages::{self, FromCompiler, Setup, ToCompiler};
+
+/// The whole of the command `poletop compiler`.
+pub fn serve_as_compiler() -> anyhow::Result<()> {
+    // A panic on any thread must end the process, or the keeper would wait out the deadline.
+    panic::set_hook(Box::new(|panic| {
+        eprintln!("{panic}");
+        process::abort();
+    }));
+    let mut input = io::stdin().lock();
+    let setup: Setup = messages::read(&mut input).context("this command is only for a keeper to start")?;
+    limits::confine(setup.memory_mb)?;
+
+    let credentials = Credentials::parse(&setup.credentials)?;
+    let me = ControllerId::of(&credentials.identity().name);
+    let seal: Seal = Arc::new(move |body| credentials.sign(Purpose::Seal, body));
+    let (inspector, mailbox) = Inspector::new(me, |errands| tell_keeper(&FromCompiler::Errands(errands)));
+    let inspector = Arc::new(inspector);
+    let (jobs, queue) = mpsc::channel();
+    spawn(move || run_jobs(queue))?;
+
+    let mut transfer = Transfer::default();
+    while let Some(message) = messages::read(&mut input) {
+        match message {
+            ToCompiler::Job { id, job } => {
+                let job = transfer.unpack_job(&job, seal.clone()).context("a job cannot be read")?;
+                jobs.send((id, job)).ok();
+            }
+            // Each has a thread, since they mostly wait for controllers.
+            ToCompiler::Question { id, snapshot, question } => {
+                let snapshot = transfer.unpack_snapshot(&snapshot).context("a snapshot cannot be read")?;
+                let inspector = inspector.clone();
+                spawn(move || {
+                    let answer = question.answer(&inspector, &snapshot);
+                    let result = postcard::to_stdvec(&answer).expect("an answer always encodes");
+                    tell_keeper(&FromCompiler::Done { id, result });
+                })?;
+            }
+            ToCompiler::Replies { relay, replies } => mailbox.deliver(relay, replies),
+        }
+    }
+    Ok(())
+}
+
+/// One at a time and on one thread, so that whatever is worth keeping from job to job can be kept here.
+fn run_jobs(jobs: Receiver<(u64, Job)>) {
+    for (id, job) in jobs {
+        tell_keeper(&FromCompiler::Done { id, result: job.run_and_pack(Job::run) });
+        limits::give_back_freed_memory();
+    }
+}
+
+fn spawn(work: impl FnOnce() + Send + 'static) -> anyhow::Result<()> {
+    let thread = thread::Builder::new().stack_size(limits::STACK_BYTES).spawn(work);
+    thread.map(drop).context("memory allocation for a thread failed")
+}
+
+/// If the keeper has gone, standard input has closed too, and that ends the process.
+fn tell_keeper(message: &FromCompiler) {
+    messages::write(&mut io::stdout().lock(), message).ok();
+}
