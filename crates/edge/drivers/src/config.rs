@@ -1,0 +1,189 @@
+//! The part of `gateway.toml` that lists equipment, and the checks on it.
+
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use poletop_plan::DeviceName;
+use serde::{Deserialize, Serialize};
+
+use crate::interface::parse_device;
+use crate::map::RegisterMap;
+use crate::modbus::Link;
+use crate::{socket, sunspec};
+
+/// ```toml
+/// socket = "equipment.sock"
+///
+/// [[sunspec]]
+/// device = "inverter/i7"
+/// address = "10.0.3.7:502"
+///
+/// [[modbus]]
+/// device = "bus/b3"
+/// serial = "/dev/ttyUSB0"
+/// map = "meter.toml"
+/// ```
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DriverConfig {
+    /// Where to listen for clients that speak JSON lines: the path of a Unix socket, or a loopback `address:port`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub socket: Option<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub sunspec: Vec<EquipmentConfig>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub modbus: Vec<EquipmentConfig>,
+}
+
+/// One Modbus unit. `docs/drivers.md` gives the defaults.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EquipmentConfig {
+    /// The row that it stands for, as `table/id`.
+    pub device: String,
+    /// `host:port`, for Modbus TCP.
+    pub address: Option<String>,
+    /// The serial port, for Modbus RTU.
+    pub serial: Option<PathBuf>,
+    pub baud: Option<u32>,
+    pub parity: Option<Parity>,
+    pub stop_bits: Option<u8>,
+    pub unit: Option<u8>,
+    /// How long it may take to answer.
+    pub timeout_ms: Option<u32>,
+    /// The least time between two write requests.
+    pub write_gap_ms: Option<u32>,
+    /// For how long registers that have not changed still count as new measurements.
+    pub steady_ms: Option<u32>,
+    /// The register map. Only for `[[modbus]]`.
+    pub map: Option<PathBuf>,
+    /// Line to neutral. Without it there is no `voltage`. Only for `[[sunspec]]`, as are the rest.
+    pub nominal_v: Option<f64>,
+    /// Another row that is given the same `voltage`, usually the inverter's bus.
+    pub voltage_for: Option<String>,
+    /// The reversion timer.
+    pub revert_s: Option<u16>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Parity {
+    None,
+    Even,
+    Odd,
+}
+
+/// An [`EquipmentConfig`] that has been checked, with its defaults filled in and its map read.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Unit {
+    pub device: DeviceName,
+    pub link: Link,
+    pub id: u8,
+    pub timeout: Duration,
+    pub write_gap: Duration,
+    pub steady: Duration,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) enum Kind {
+    SunSpec(sunspec::Options),
+    Map(RegisterMap),
+}
+
+impl DriverConfig {
+    /// Finds every mistake that can be found without opening a port or a socket. Paths are relative to `folder`.
+    pub fn check(&self, folder: &Path) -> Result<()> {
+        self.socket.as_deref().map(|text| socket::Address::parse(text, folder)).transpose()?;
+        self.units(folder).map(drop)
+    }
+
+    pub(crate) fn units(&self, folder: &Path) -> Result<Vec<Unit>> {
+        let sunspec = self.sunspec.iter().map(|entry| ("sunspec", entry, entry.sunspec()));
+        let mapped = self.modbus.iter().map(|entry| ("modbus", entry, entry.mapped(folder)));
+        let mut units: Vec<Unit> = Vec::new();
+        for (section, entry, kind) in sunspec.chain(mapped) {
+            let unit = kind.and_then(|kind| entry.checked(kind, folder));
+            let unit = unit.and_then(|unit| units.iter().try_for_each(|other| unit.fits_beside(other)).map(|()| unit));
+            units.push(unit.with_context(|| format!("in the [[{section}]] entry for {}", entry.device))?);
+        }
+        Ok(units)
+    }
+}
+
+impl Unit {
+    fn fits_beside(&self, other: &Unit) -> Result<()> {
+        ensure!(self.device != other.device, "the device is listed twice");
+        if let (Link::Serial { path, .. }, Link::Serial { path: other_path, .. }) = (&self.link, &other.link) {
+            let agrees = path != other_path || self.link == other.link;
+            ensure!(agrees, "{} is on the same port with another baud, parity or stop_bits", other.device);
+        }
+        if let (Kind::SunSpec(_), Kind::SunSpec(_)) = (&self.kind, &other.kind) {
+            let is_same = self.link == other.link && self.id == other.id;
+            ensure!(!is_same, "{} is the same unit; to share its voltage, use `voltage_for`", other.device);
+        }
+        Ok(())
+    }
+}
+
+impl EquipmentConfig {
+    fn sunspec(&self) -> Result<Kind> {
+        ensure!(self.map.is_none(), "`map` belongs in a [[modbus]] entry");
+        ensure!(self.nominal_v.is_none_or(|volts| volts.is_finite() && volts > 0.0), "`nominal_v` must be above 0");
+        ensure!(self.voltage_for.is_none() || self.nominal_v.is_some(), "`voltage_for` needs `nominal_v`");
+        // The timer must outlast a round of requests, which is three for each of two outputs at worst.
+        let gap_ms = u64::from(self.write_gap_ms.unwrap_or(0));
+        let revert_s = self.revert_s.unwrap_or((3 + (6 * gap_ms).div_ceil(1_000)).min(3_600) as u16);
+        ensure!(u64::from(revert_s) * 1_000 > 2 * gap_ms, "`revert_s` must be above 0, and above two write gaps");
+        ensure!(revert_s <= 3_600, "`revert_s` may be 3600 at most");
+        let voltage_for = self.voltage_for.as_deref().map(parse_device).transpose()?;
+        Ok(Kind::SunSpec(sunspec::Options { nominal_v: self.nominal_v, voltage_for, revert_s }))
+    }
+
+    fn mapped(&self, folder: &Path) -> Result<Kind> {
+        let is_plain = self.nominal_v.is_none() && self.voltage_for.is_none() && self.revert_s.is_none();
+        ensure!(is_plain, "`nominal_v`, `voltage_for` and `revert_s` belong in a [[sunspec]] entry");
+        let path = folder.join(self.map.as_ref().context("`map` must name a register map")?);
+        let map = RegisterMap::load(&path).with_context(|| format!("in the register map {}", path.display()))?;
+        Ok(Kind::Map(map))
+    }
+
+    fn checked(&self, kind: Kind, folder: &Path) -> Result<Unit> {
+        let (link, id) = (self.link(folder)?, self.unit.unwrap_or(1));
+        let is_serial = matches!(link, Link::Serial { .. });
+        ensure!(!is_serial || (1..=247).contains(&id), "on a serial line `unit` must be from 1 to 247");
+        ensure!(self.timeout_ms != Some(0), "`timeout_ms` must be above 0");
+        let millis = |setting: Option<u32>, default| Duration::from_millis(setting.unwrap_or(default).into());
+        Ok(Unit {
+            device: parse_device(&self.device)?,
+            // Every unit on a serial line waits while one is silent, so patience there is shorter.
+            timeout: millis(self.timeout_ms, if is_serial { 300 } else { 1_000 }),
+            write_gap: millis(self.write_gap_ms, 0),
+            steady: millis(self.steady_ms, 0),
+            link,
+            id,
+            kind,
+        })
+    }
+
+    fn link(&self, folder: &Path) -> Result<Link> {
+        match (&self.address, &self.serial) {
+            (Some(address), None) => {
+                let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+                ensure!(has_port, "`address` must be host:port, as in 10.0.3.7:502");
+                let is_plain = self.baud.is_none() && self.parity.is_none() && self.stop_bits.is_none();
+                ensure!(is_plain, "`baud`, `parity` and `stop_bits` go with `serial`, not with `address`");
+                Ok(Link::Tcp(address.clone()))
+            }
+            (None, Some(path)) => {
+                let (baud, stop_bits) = (self.baud.unwrap_or(9_600), self.stop_bits.unwrap_or(1));
+                ensure!(baud >= 300, "`baud` must be at least 300");
+                ensure!(matches!(stop_bits, 1 | 2), "`stop_bits` must be 1 or 2");
+                let parity = self.parity.unwrap_or(Parity::None);
+                Ok(Link::Serial { path: folder.join(path), baud, parity, stop_bits })
+            }
+            _ => bail!("give either `address`, for Modbus TCP, or `serial`, for Modbus RTU"),
+        }
+    }
+}

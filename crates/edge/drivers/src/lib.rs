@@ -1,0 +1,118 @@
+//! The gateway's drivers: SunSpec inverters, any other Modbus device by a register map, and a socket of JSON lines.
+//!
+//! The gateway decides every value, version and lapse. Drivers carry them out on a thread of their own, and report what
+//! they measure. For each output only the newest [`Write`] matters: slow equipment skips to it, never goes back, and is
+//! never sent a computed value whose lease has ended. `docs/drivers.md` describes them for users.
+//!
+//! ```no_run
+//! # use poletop_drivers::{DriverConfig, Drivers, Event};
+//! let config: DriverConfig = toml::from_str("socket = 'equipment.sock'")?;
+//! let mut drivers = Drivers::start(&config, "/etc/poletop".as_ref(), || { /* wake the event loop */ })?;
+//! while let Some(event) = drivers.poll_event() {
+//!     match event {
+//!         Event::Samples(samples) => println!("{samples:?}"),
+//!         Event::Status { device, output, status } => println!("{device} {output}: {status}"),
+//!     }
+//! }
+//! # anyhow::Ok(())
+//! ```
+
+mod config;
+mod hub;
+mod interface;
+mod ledger;
+mod map;
+mod modbus;
+mod socket;
+mod sunspec;
+
+use std::path::Path;
+use std::sync::Arc;
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use anyhow::Result;
+pub use config::{DriverConfig, EquipmentConfig, Parity};
+use hub::{Command, Hub};
+pub use interface::{Event, Sample, Source, Status, Write, now};
+use ledger::Ledger;
+use poletop_plan::DeviceName;
+use tokio::sync::mpsc::{Receiver, UnboundedReceiver, UnboundedSender, channel, unbounded_channel};
+
+/// If the gateway falls this many polls behind, further samples are dropped. Statuses never are.
+const MOST_WAITING_POLLS: usize = 4_096;
+
+/// The handle to the drivers' thread. No call waits for equipment.
+///
+/// Dropping it closes every connection and writes nothing more, so the equipment is left to its own timers.
+pub struct Drivers {
+    commands: UnboundedSender<Command>,
+    samples: Receiver<Vec<Sample>>,
+    statuses: UnboundedReceiver<Event>,
+    socket: Option<socket::Address>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Drivers {
+    /// Paths in `config` are relative to `folder`. `wake` is called, on another thread, after each event is queued.
+    pub fn start(config: &DriverConfig, folder: &Path, wake: impl Fn() + Send + 'static) -> Result<Drivers> {
+        let (commands, inbox) = unbounded_channel();
+        let ((sample_sender, samples), (status_sender, statuses)) = (channel(MOST_WAITING_POLLS), unbounded_channel());
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let thread = std::thread::Builder::new().name("drivers".into()).spawn(move || {
+            let hub = Hub::new(Ledger::new(sample_sender, status_sender, Box::new(wake)));
+            tokio::task::LocalSet::new().block_on(&runtime, hub.run(inbox));
+            // A name lookup may still be under way, and is not worth waiting for.
+            runtime.shutdown_background();
+        })?;
+        let mut drivers = Drivers { commands, samples, statuses, socket: None, thread: Some(thread) };
+        drivers.reconfigure(config, folder)?;
+        Ok(drivers)
+    }
+
+    /// Adds, changes and removes equipment. What is unchanged keeps its connection, and what is added is given the
+    /// writes in force. After an error nothing has changed. This reads the register maps from disk.
+    pub fn reconfigure(&mut self, config: &DriverConfig, folder: &Path) -> Result<()> {
+        let units = config.units(folder)?;
+        let socket = config.socket.as_deref().map(|text| socket::Address::parse(text, folder)).transpose()?;
+        if socket != self.socket {
+            self.send(Command::Listen(socket.as_ref().map(socket::Address::listen).transpose()?));
+            self.socket = socket;
+        }
+        self.send(Command::Units(units));
+        Ok(())
+    }
+
+    /// Replaces what is in force for one output. It is kept even if no equipment is there for it yet.
+    pub fn write(&self, write: Write) {
+        self.send(Command::Write(write));
+    }
+
+    /// Moves the end of the last write's lease.
+    pub fn renew(&self, device: &DeviceName, output: &Arc<str>, expires: Duration) {
+        self.send(Command::Renew((device.clone(), output.clone()), expires));
+    }
+
+    /// Stops looking after an output that no program has any longer. The equipment keeps what it has, so write the
+    /// fail-safe first, and leave it time to arrive.
+    pub fn forget(&self, device: &DeviceName, output: &Arc<str>) {
+        self.send(Command::Forget((device.clone(), output.clone())));
+    }
+
+    /// Call this after each wake-up, until it gives `None`.
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.statuses.try_recv().or_else(|_| self.samples.try_recv().map(Event::Samples)).ok()
+    }
+
+    fn send(&self, command: Command) {
+        assert!(self.commands.send(command).is_ok(), "the drivers' thread outlives its handle");
+    }
+}
+
+impl Drop for Drivers {
+    /// Waits for the sockets and ports to close, so that a successor can open them.
+    fn drop(&mut self) {
+        let _ = self.commands.send(Command::Stop);
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}

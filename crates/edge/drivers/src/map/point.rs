@@ -1,0 +1,164 @@
+//! One value in a register map: where it is, and how its registers turn into a number and back.
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+
+use anyhow::{Result, ensure};
+use poletop_number::Number;
+use serde::Deserialize;
+
+use crate::modbus::{Table, Turn};
+
+pub type Registers = BTreeMap<(Table, u16), u16>;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum WordOrder {
+    #[default]
+    HighFirst,
+    LowFirst,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum Type {
+    #[default]
+    U16,
+    I16,
+    U32,
+    I32,
+    U64,
+    I64,
+    F32,
+    F64,
+}
+
+/// Its value is what the registers hold, times `scale`, plus `offset`.
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Point {
+    #[serde(default)]
+    pub table: Table,
+    /// As on the wire, counting from 0.
+    pub address: u16,
+    #[serde(default, rename = "type")]
+    kind: Type,
+    scale: Option<f64>,
+    offset: Option<f64>,
+    /// Takes one bit of a status register. Bit 0 is the lowest.
+    bit: Option<u8>,
+    /// A reading outside these is dropped, and a setpoint is brought within them.
+    min: Option<f64>,
+    max: Option<f64>,
+    /// False for an output whose register does not show what was written.
+    read_back: Option<bool>,
+    /// The function code that writes a single register: 6 or 16.
+    function: Option<u8>,
+}
+
+impl Point {
+    pub fn check(&self, is_output: bool) -> Result<()> {
+        let is_bit = matches!(self.table, Table::Coil | Table::Discrete);
+        let is_plain = self.kind == Type::U16 && self.scale.or(self.offset).is_none() && self.bit.is_none();
+        ensure!(
+            !is_bit || is_plain,
+            "a coil or discrete input is 0 or 1, and has no `type`, `scale`, `offset` or `bit`"
+        );
+        ensure!(self.address.checked_add(self.length() - 1).is_some(), "it runs past address 65535");
+        let mut numbers = [self.scale, self.offset, self.min, self.max].into_iter().flatten();
+        ensure!(numbers.all(f64::is_finite), "`scale`, `offset`, `min` and `max` must be finite");
+        ensure!(self.scale != Some(0.0), "`scale` cannot be 0");
+        ensure!(!self.bounds().is_empty(), "`min` is above `max`");
+        let bits = 16 * self.length();
+        ensure!(self.bit.is_none_or(|bit| u16::from(bit) < bits), "`bit` must be below {bits}");
+        if !is_output {
+            ensure!(
+                self.read_back.is_none() && self.function.is_none(),
+                "only outputs have `read_back` and `function`"
+            );
+            return Ok(());
+        }
+        ensure!(matches!(self.table, Table::Holding | Table::Coil), "only `holding` and `coil` can be written");
+        ensure!(self.bit.is_none(), "an output cannot be one `bit` of a register");
+        let is_one_register = !is_bit && self.length() == 1;
+        let is_possible = |function| is_one_register && matches!(function, 6 | 16);
+        ensure!(self.function.is_none_or(is_possible), "`function` is 6 or 16, and only for a single holding register");
+        Ok(())
+    }
+
+    pub fn length(&self) -> u16 {
+        match self.kind {
+            Type::U16 | Type::I16 => 1,
+            Type::U32 | Type::I32 | Type::F32 => 2,
+            Type::U64 | Type::I64 | Type::F64 => 4,
+        }
+    }
+
+    pub fn addresses(&self) -> RangeInclusive<u16> {
+        self.address..=self.address + (self.length() - 1)
+    }
+
+    pub fn reads_back(&self) -> bool {
+        self.read_back.unwrap_or(true)
+    }
+
+    fn bounds(&self) -> RangeInclusive<f64> {
+        self.min.unwrap_or(f64::MIN)..=self.max.unwrap_or(f64::MAX)
+    }
+
+    /// The point must be one of those that were read into `registers`.
+    pub fn words(&self, registers: &Registers) -> Vec<u16> {
+        self.addresses().map(|address| registers[&(self.table, address)]).collect()
+    }
+
+    /// `None` if the value is out of bounds or not a number, which is how many meters say that they have none.
+    pub fn decode(&self, registers: &Registers, order: WordOrder) -> Option<Number> {
+        let bits = ordered(self.words(registers), order).iter().fold(0, |bits, &word| bits << 16 | u64::from(word));
+        let raw = match (self.bit, self.kind) {
+            (Some(bit), _) => (bits >> bit & 1) as f64,
+            (None, Type::U16 | Type::U32 | Type::U64) => bits as f64,
+            (None, Type::I16) => (bits as i16).into(),
+            (None, Type::I32) => (bits as i32).into(),
+            (None, Type::I64) => bits as i64 as f64,
+            (None, Type::F32) => f32::from_bits(bits as u32).into(),
+            (None, Type::F64) => f64::from_bits(bits),
+        };
+        let value = raw * self.scale.unwrap_or(1.0) + self.offset.unwrap_or(0.0);
+        (self.bounds().contains(&value) && value.abs() < 1e12).then(|| Number::from_f64(value))
+    }
+
+    /// The nearest value that the point can hold. A coil is on for anything but 0.
+    pub fn encode(&self, value: Number, order: WordOrder) -> Vec<u16> {
+        let value = value.to_f64().clamp(*self.bounds().start(), *self.bounds().end());
+        let raw = (value - self.offset.unwrap_or(0.0)) / self.scale.unwrap_or(1.0);
+        // A cast from a float saturates, so a value that is too large never wraps round.
+        let bits = match self.kind {
+            _ if self.table == Table::Coil => u64::from(value != 0.0),
+            Type::U16 => (raw.round() as u16).into(),
+            Type::I16 => raw.round() as i16 as u64,
+            Type::U32 => (raw.round() as u32).into(),
+            Type::I32 => raw.round() as i32 as u64,
+            Type::U64 => raw.round() as u64,
+            Type::I64 => raw.round() as i64 as u64,
+            Type::F32 => (raw as f32).to_bits().into(),
+            Type::F64 => raw.to_bits(),
+        };
+        ordered((0..self.length()).rev().map(|word| (bits >> (16 * word)) as u16).collect(), order)
+    }
+
+    pub async fn write(&self, turn: &mut Turn<'_>, words: &[u16]) -> Result<()> {
+        match *words {
+            [word] if self.table == Table::Coil => turn.write_coil(self.address, word != 0).await,
+            [word] if self.function != Some(16) => turn.write_register(self.address, word).await,
+            _ => turn.write_registers(self.address, words).await,
+        }
+    }
+}
+
+/// Turns the device's order into high word first, or back.
+fn ordered(mut words: Vec<u16>, order: WordOrder) -> Vec<u16> {
+    if order == WordOrder::LowFirst {
+        words.reverse();
+    }
+    words
+}

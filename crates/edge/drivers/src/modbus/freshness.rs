@@ -1,0 +1,56 @@
+//! Dates a poll by when its registers were last seen to change.
+//!
+//! Modbus has no timestamps, and a logger goes on answering from its cache after the inverter behind it has died. But
+//! live measurements flicker in their last digits. So registers that changed between two polls were measured after the
+//! first of them, and registers that did not change say nothing new: the last sample stands, and grows old.
+
+use std::time::Duration;
+
+pub struct Freshness {
+    /// For this long after a change, the device is trusted to answer with new measurements.
+    steady: Duration,
+    last_poll: Option<(Duration, Vec<u16>)>,
+    changed: Duration,
+}
+
+impl Freshness {
+    pub fn new(steady: Duration) -> Freshness {
+        Freshness { steady, last_poll: None, changed: Duration::ZERO }
+    }
+
+    /// The time that the samples of a poll begun at `asked` may claim, or `None` if they must be dropped.
+    pub fn date(&mut self, asked: Duration, registers: Vec<u16>) -> Option<Duration> {
+        let is_same = self.last_poll.as_ref().is_some_and(|(_, last)| *last == registers);
+        let last_asked = self.last_poll.replace((asked, registers)).map(|(last_asked, _)| last_asked);
+        if !is_same {
+            self.changed = asked;
+        }
+        if self.unchanged_for(asked) < self.steady { Some(asked) } else { last_asked.filter(|_| !is_same) }
+    }
+
+    pub fn unchanged_for(&self, now: Duration) -> Duration {
+        now.saturating_sub(self.changed)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Polls one register once a second.
+    fn dates(steady_s: u64, registers: [u16; 6]) -> Vec<Option<u64>> {
+        let mut freshness = Freshness::new(Duration::from_secs(steady_s));
+        let date = |(at, register)| freshness.date(Duration::from_secs(at), vec![register]).map(|at| at.as_secs());
+        (0..).zip(registers).map(date).collect()
+    }
+
+    #[test]
+    fn a_change_is_dated_by_the_poll_before_it_and_a_repeat_is_dropped() {
+        assert_eq!(dates(0, [7, 8, 8, 8, 9, 7]), [None, Some(0), None, None, Some(3), Some(4)]);
+    }
+
+    #[test]
+    fn a_steady_device_is_believed_for_a_while() {
+        assert_eq!(dates(2, [7, 7, 7, 7, 9, 9]), [Some(0), Some(1), None, None, Some(4), Some(5)]);
+    }
+}

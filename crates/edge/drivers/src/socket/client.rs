@@ -1,0 +1,183 @@
+//! What is sent to one client of the socket.
+//!
+//! A client that keeps up is sent every write and renewal at once. For one that does not, nothing is queued but the names
+//! of the outputs that it is behind on, and each line is made from the ledger when the socket has room for it.
+
+use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io::{self, ErrorKind};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use poletop_plan::DeviceName;
+use socket2::Socket;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::sync::Notify;
+
+use super::protocol::ToClient;
+use crate::interface::OutputName;
+use crate::ledger::Ledger;
+use crate::{Status, Write, now};
+
+/// Errors beyond this many bytes are dropped, for a client that causes them and does not read them.
+const MOST_UNSENT: usize = 64 << 10;
+
+pub struct Client {
+    pub socket: AsyncFd<Socket>,
+    ledger: Rc<Ledger>,
+    state: RefCell<State>,
+    is_behind: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// Each device that it offers, with its outputs. `None` accepts any output.
+    devices: BTreeMap<DeviceName, Option<Arc<[Arc<str>]>>>,
+    is_watching: bool,
+    /// What it has said about outputs that are not getting through.
+    troubles: BTreeMap<OutputName, Status>,
+    /// The last write that it knows of for each output, and whether it has been sent that write yet. One that has not
+    /// been sent was in force before it asked, and so is not new.
+    known: BTreeMap<OutputName, (Write, bool)>,
+    /// Outputs to bring it up to date on, oldest first, and the same as a set.
+    queue: VecDeque<OutputName>,
+    queued: BTreeSet<OutputName>,
+    /// Bytes that must go first: the rest of a line, and any notices.
+    unsent: Vec<u8>,
+}
+
+impl State {
+    fn accepts(&self, (device, output): &OutputName) -> bool {
+        self.devices.get(device).is_some_and(|outputs| outputs.as_ref().is_none_or(|outputs| outputs.contains(output)))
+    }
+}
+
+impl Client {
+    pub fn new(socket: Socket, ledger: Rc<Ledger>) -> io::Result<Client> {
+        socket.set_nonblocking(true)?;
+        if !socket.local_addr()?.is_unix() {
+            socket.set_tcp_nodelay(true)?;
+        }
+        Ok(Client { socket: super::register(socket)?, ledger, state: RefCell::default(), is_behind: Notify::new() })
+    }
+
+    pub fn offers(&self, device: &DeviceName) -> bool {
+        self.state.borrow().devices.contains_key(device)
+    }
+
+    pub fn offer(&self, device: DeviceName, outputs: Option<Arc<[Arc<str>]>>) {
+        self.state.borrow_mut().devices.insert(device.clone(), outputs);
+        self.introduce(self.ledger.outputs_of(&device));
+    }
+
+    pub fn watch(&self) {
+        self.state.borrow_mut().is_watching = true;
+        self.introduce(self.ledger.outputs());
+    }
+
+    pub fn withdraw(&self, device: &DeviceName, reason: &str) {
+        self.state.borrow_mut().devices.remove(device);
+        self.say(&ToClient::Withdrawn { device: device.to_string(), reason });
+    }
+
+    /// The client's own word on an output, which stands until it gives another.
+    pub fn set_status(&self, output: OutputName, status: Status) {
+        self.ledger.set_status(&output, status.clone());
+        let troubles = &mut self.state.borrow_mut().troubles;
+        match status {
+            Status::Written => troubles.remove(&output),
+            trouble => troubles.insert(output, trouble),
+        };
+    }
+
+    /// Tells it what is already in force.
+    fn introduce(&self, outputs: Vec<OutputName>) {
+        for output in outputs {
+            if let Some(write) = self.ledger.newest(&output) {
+                self.state.borrow_mut().known.insert(output.clone(), (write, false));
+                self.announce(&output);
+            }
+        }
+    }
+
+    pub fn announce(&self, output: &OutputName) {
+        let state = &mut *self.state.borrow_mut();
+        let accepts = state.accepts(output);
+        if !accepts && state.devices.contains_key(&output.0) {
+            self.ledger.set_status(output, Status::Unsupported("its client does not offer this output".into()));
+        }
+        if !accepts && !state.is_watching {
+            return;
+        }
+        if state.queued.insert(output.clone()) {
+            state.queue.push_back(output.clone());
+        }
+        if self.flush(state).is_err() {
+            self.is_behind.notify_one();
+            if accepts {
+                self.ledger.set_status(output, Status::Unreachable("its client is not reading".into()));
+            }
+        }
+    }
+
+    pub fn say(&self, message: &ToClient<'_>) {
+        let state = &mut *self.state.borrow_mut();
+        if state.unsent.len() < MOST_UNSENT {
+            state.unsent.extend(message.to_line());
+        }
+        if self.flush(state).is_err() {
+            self.is_behind.notify_one();
+        }
+    }
+
+    /// Sends what the socket had no room for, whenever it has. A broken socket is noticed by the task that reads it.
+    pub async fn catch_up(self: Rc<Self>) {
+        loop {
+            self.is_behind.notified().await;
+            let _ = self.socket.async_io(Interest::WRITABLE, |_| self.flush(&mut self.state.borrow_mut())).await;
+        }
+    }
+
+    /// Sends until there is nothing left, or fails with [`ErrorKind::WouldBlock`].
+    fn flush(&self, state: &mut State) -> io::Result<()> {
+        loop {
+            while !state.unsent.is_empty() {
+                let sent = self.send(&state.unsent)?;
+                state.unsent.drain(..sent);
+            }
+            let Some(output) = state.queue.front().cloned() else { return Ok(()) };
+            self.update(state, &output)?;
+            state.queue.pop_front();
+            state.queued.remove(&output);
+        }
+    }
+
+    fn update(&self, state: &mut State, output: &OutputName) -> io::Result<()> {
+        // A value whose lease has ended is not sent. The gateway's lapse follows, and is.
+        let Some(write) = self.ledger.newest(output).filter(|write| !write.has_expired(now())) else { return Ok(()) };
+        if !state.accepts(output) && !state.is_watching {
+            return Ok(());
+        }
+        let is_same = |known: &Write| Write { expires: write.expires, ..known.clone() } == write;
+        let message = match state.known.get(output).filter(|(known, _)| is_same(known)) {
+            Some((_, true)) => ToClient::renew(&write),
+            known => ToClient::write(&write, known.is_none()),
+        };
+        let mut line = message.to_line();
+        let sent = self.send(&line)?;
+        state.unsent = line.split_off(sent);
+        state.known.insert(output.clone(), (write, true));
+        if state.accepts(output) {
+            self.ledger.set_status(output, state.troubles.get(output).cloned().unwrap_or(Status::Written));
+        }
+        Ok(())
+    }
+
+    fn send(&self, bytes: &[u8]) -> io::Result<usize> {
+        match self.socket.get_ref().send(bytes)? {
+            0 => Err(ErrorKind::WriteZero.into()),
+            sent => Ok(sent),
+        }
+    }
+}

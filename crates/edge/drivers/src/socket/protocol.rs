@@ -1,0 +1,133 @@
+//! The lines that pass over the socket. Times are seconds on `CLOCK_BOOTTIME`.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use poletop_number::Number;
+use poletop_plan::{DeviceName, Revision};
+use serde::{Deserialize, Serialize};
+
+use crate::{Sample, Source, Status, Write, now};
+
+pub const VERSION: u32 = 1;
+/// A time that was rounded to milliseconds may be this far ahead.
+const ROUNDING: Duration = Duration::from_millis(1);
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "lowercase", deny_unknown_fields)]
+pub enum FromClient {
+    Offer { devices: Vec<String>, outputs: Option<Arc<[Arc<str>]>> },
+    Watch {},
+    Readings { taken: f64, readings: Vec<Reading> },
+    Status { device: String, output: Arc<str>, status: StatusName, reason: Option<String> },
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Reading {
+    pub device: String,
+    input: Arc<str>,
+    values: BTreeMap<Arc<str>, f64>,
+}
+
+impl Reading {
+    pub fn into_sample(self, device: DeviceName, taken: Duration) -> Result<Sample> {
+        for (column, value) in &self.values {
+            ensure!(value.abs() < 1e12, "`{column}` of {device} must be below 10^12 in size");
+        }
+        let values = self.values.values().map(|&value| Number::from_f64(value)).collect();
+        Ok(Sample { device, input: self.input, columns: self.values.into_keys().collect(), values, taken })
+    }
+}
+
+pub fn past_time(seconds: f64) -> Result<Duration> {
+    let now = now();
+    let time = Duration::try_from_secs_f64(seconds).ok().filter(|&time| time <= now + ROUNDING);
+    time.map(|time| time.min(now)).with_context(|| {
+        format!("`taken` must be a past time in seconds on CLOCK_BOOTTIME, which now reads {:.3}", now.as_secs_f64())
+    })
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum StatusName {
+    Written,
+    Unreachable,
+    Unsupported,
+}
+
+impl StatusName {
+    pub fn with(self, reason: Option<String>) -> Status {
+        let reason = reason.as_deref().unwrap_or("its client gave no reason").chars().take(200).collect();
+        match self {
+            StatusName::Written => Status::Written,
+            StatusName::Unreachable => Status::Unreachable(reason),
+            StatusName::Unsupported => Status::Unsupported(reason),
+        }
+    }
+}
+
+#[derive(Serialize)]
+#[serde(tag = "type", rename_all = "lowercase")]
+pub enum ToClient<'a> {
+    Hello {
+        protocol: u32,
+        now: f64,
+    },
+    Write {
+        device: String,
+        output: &'a str,
+        value: f64,
+        source: Source,
+        revision: Revision,
+        version: u64,
+        host: &'a str,
+        failsafe: Option<f64>,
+        expires: Option<f64>,
+        new: bool,
+    },
+    Renew {
+        device: String,
+        output: &'a str,
+        version: u64,
+        expires: Option<f64>,
+    },
+    Withdrawn {
+        device: String,
+        reason: &'a str,
+    },
+    Error {
+        line: Option<u64>,
+        message: &'a str,
+    },
+}
+
+impl<'a> ToClient<'a> {
+    pub fn write(write: &'a Write, new: bool) -> ToClient<'a> {
+        ToClient::Write {
+            device: write.device.to_string(),
+            output: &write.output,
+            value: write.value.to_f64(),
+            source: write.source,
+            revision: write.revision,
+            version: write.version,
+            host: &write.host,
+            failsafe: write.failsafe.map(Number::to_f64),
+            expires: write.expires.map(|expires| expires.as_secs_f64()),
+            new,
+        }
+    }
+
+    pub fn renew(write: &'a Write) -> ToClient<'a> {
+        let expires = write.expires.map(|expires| expires.as_secs_f64());
+        ToClient::Renew { device: write.device.to_string(), output: &write.output, version: write.version, expires }
+    }
+
+    pub fn to_line(&self) -> Vec<u8> {
+        let mut line = serde_json::to_vec(self).expect("these messages have only strings for keys");
+        line.push(b'\n');
+        line
+    }
+}

@@ -1,0 +1,230 @@
+//! Decides which registers to write next, to bring one control to the newest write. There is no I/O here.
+//!
+//! Where the device implements every register between a control's points, one request sets them all. Otherwise it takes
+//! several, and the link may be lost, or the write replaced, after any of them. So each [`Step`] has a condition that
+//! keeps one invariant: **a computed value is never in the device without a running timer.**
+
+use std::time::Duration;
+
+use poletop_number::Number;
+use tokio_modbus::ExceptionCode;
+
+use super::layout::{Field, Layout};
+use super::models::Block;
+use crate::modbus::{ReadBack, refusal};
+use crate::{Status, Write};
+
+const ON: i64 = 1;
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Step {
+    ReversionValue,
+    ReversionSwitch,
+    StartTimer,
+    Mode,
+    Value,
+    StopTimer,
+    SwitchOn,
+}
+
+/// Steps are tried in a ring, starting after the last one sent. On a device that takes one write a second, a value that
+/// keeps changing then cannot starve the timer, nor the timer the value.
+const STEPS: [Step; 7] = {
+    use Step::*;
+    [ReversionValue, ReversionSwitch, StartTimer, Mode, Value, StopTimer, SwitchOn]
+};
+
+/// What the device should hold, in its own steps.
+#[derive(Clone, Copy)]
+struct Target {
+    value: i64,
+    failsafe: i64,
+    /// `None` for a value that may stay for ever, and so needs no timer.
+    lease: Option<Duration>,
+}
+
+pub struct Request {
+    pub address: u16,
+    pub words: Vec<u16>,
+    target: Target,
+    /// The place in [`STEPS`], or `None` for a request that sets everything.
+    step: Option<usize>,
+}
+
+pub struct Control {
+    layout: Layout,
+    /// The registers as last read, with the writes since.
+    block: Block,
+    revert_s: u16,
+    memory: Memory,
+}
+
+/// What the registers do not show.
+#[derive(Default)]
+struct Memory {
+    next_step: usize,
+    timer_started: Option<Duration>,
+    /// Whether the switch has been written since anything else was.
+    is_committed: bool,
+    last_written: Option<Target>,
+    read_back: ReadBack,
+    /// The device has refused a request that sets everything, so it is sent one point at a time.
+    wants_single_points: bool,
+    is_whole_pending: bool,
+    is_refusing: bool,
+}
+
+impl Control {
+    /// `last` is the same control at the previous poll.
+    pub fn new(layout: Layout, block: Block, revert_s: u16, last: Option<Control>) -> Control {
+        let memory = last.filter(|last| last.layout == layout).map(|last| last.memory).unwrap_or_default();
+        Control { layout, block, revert_s, memory }
+    }
+
+    /// The value that the device holds, or `None` if the control is switched off.
+    ///
+    /// While that is the step of what was asked, this is exactly what was asked. Otherwise a program that raises a limit
+    /// by less than a step at a time would never raise it.
+    pub fn in_force(&self, write: Option<Write>) -> Option<Number> {
+        let Layout { value, switch, scale, .. } = &self.layout;
+        let mut asked = write.into_iter().flat_map(|write| [Some(write.value), write.failsafe]).flatten();
+        let exact = asked.find(|&asked| self.holds(*value, scale.to_steps(asked)));
+        let steps = self.block.words[value.offset].into();
+        self.holds(*switch, ON).then(|| exact.unwrap_or(scale.to_value(steps)))
+    }
+
+    /// The status, going by registers that have just been read.
+    pub fn judge(&mut self, write: &Write, now: Duration) -> Option<Status> {
+        let wanted = self.target(write, now);
+        let shows = |target: Option<Target>| target.is_some_and(|target| self.shows(target));
+        let holds = shows(wanted) || shows(self.memory.last_written);
+        // A refusal has been reported already, and a device that has not been written to has not yet failed to obey.
+        let can_tell = !self.memory.is_refusing && (holds || self.memory.last_written.is_some());
+        if can_tell { self.memory.read_back.judge(holds) } else { None }
+    }
+
+    pub fn next_request(&mut self, write: &Write, now: Duration) -> Option<Request> {
+        let target = self.target(write, now)?;
+        let request = self.whole(target).or_else(|| self.single_point(target, now));
+        self.memory.is_whole_pending = request.as_ref().is_some_and(|request| request.step.is_none());
+        if request.is_none() {
+            (self.memory.next_step, self.memory.is_refusing) = (0, false);
+        }
+        request
+    }
+
+    /// `sent` is a time from before the request left.
+    pub fn acknowledged(&mut self, request: Request, sent: Duration) {
+        let start = usize::from(request.address - self.block.address);
+        self.block.words[start..start + request.words.len()].copy_from_slice(&request.words);
+        let includes = |step| request.step.is_none_or(|at| STEPS[at] == step);
+        let memory = &mut self.memory;
+        if includes(Step::StartTimer) || includes(Step::StopTimer) {
+            memory.timer_started = request.target.lease.map(|_| sent);
+        }
+        if includes(Step::Value) {
+            memory.last_written = Some(request.target);
+        }
+        memory.is_refusing &= !includes(Step::Value) && !includes(Step::SwitchOn);
+        memory.is_committed = includes(Step::SwitchOn);
+        memory.next_step = request.step.map_or(0, |at| at + 1);
+    }
+
+    pub fn failed(&mut self, error: &anyhow::Error) {
+        if refusal(error).is_some_and(|code| code != ExceptionCode::ServerDeviceBusy) {
+            self.memory.wants_single_points |= self.memory.is_whole_pending;
+            self.memory.is_refusing = true;
+        }
+    }
+
+    fn target(&self, write: &Write, now: Duration) -> Option<Target> {
+        let value = self.layout.scale.to_steps(write.value_at(now)?);
+        let failsafe = write.failsafe.map_or(value, |failsafe| self.layout.scale.to_steps(failsafe));
+        Some(Target { value, failsafe, lease: write.lease().filter(|_| value != failsafe) })
+    }
+
+    fn holds(&self, field: Field, value: i64) -> bool {
+        self.block.words[field.offset..field.offset + field.length] == encode(field, value)
+    }
+
+    fn shows(&self, target: Target) -> bool {
+        let Layout { value, switch, mode, .. } = self.layout;
+        self.holds(value, target.value) && self.holds(switch, ON) && mode.is_none_or(|(at, mode)| self.holds(at, mode))
+    }
+
+    /// The point that a step writes and what it writes there, if the device and the target call for that step.
+    fn setting(&self, step: Step, target: Target) -> Option<(Field, i64)> {
+        let layout = &self.layout;
+        match step {
+            Step::ReversionValue => layout.reversion.map(|(value, _)| (value, target.failsafe)),
+            Step::ReversionSwitch => layout.reversion.map(|(_, switch)| (switch, ON)),
+            Step::StartTimer => layout.timer.filter(|_| target.lease.is_some()).zip(Some(self.revert_s.into())),
+            Step::Mode => layout.mode,
+            Step::Value => Some((layout.value, target.value)),
+            Step::StopTimer => layout.timer.filter(|_| target.lease.is_none()).zip(Some(0)),
+            Step::SwitchOn => Some((layout.switch, ON)),
+        }
+    }
+
+    /// One request for the whole control, which gives the registers between its points what they already hold.
+    fn whole(&self, target: Target) -> Option<Request> {
+        if self.shows(target) || self.memory.wants_single_points {
+            return None;
+        }
+        let settings: Vec<_> = STEPS.into_iter().filter_map(|step| self.setting(step, target)).collect();
+        let start = settings.iter().map(|(field, _)| field.offset).min()?;
+        let end = settings.iter().map(|(field, _)| field.offset + field.length).max()?;
+        let is_implemented = |word: &u16| !matches!(word, 0xffff | 0x8000);
+        let mut words: Vec<_> =
+            self.block.words[start..end].iter().map(|&word| Some(word).filter(is_implemented)).collect();
+        for (field, value) in settings {
+            let at = field.offset - start;
+            words.splice(at..at + field.length, encode(field, value).into_iter().map(Some));
+        }
+        let words = words.into_iter().collect::<Option<_>>()?;
+        Some(Request { address: self.block.address + start as u16, words, target, step: None })
+    }
+
+    fn single_point(&self, target: Target, now: Duration) -> Option<Request> {
+        (0..STEPS.len()).map(|ahead| (self.memory.next_step + ahead) % STEPS.len()).find_map(|at| {
+            let (field, value) = self.setting(STEPS[at], target)?;
+            let address = self.block.address + field.offset as u16;
+            let request = Request { address, words: encode(field, value), target, step: Some(at) };
+            self.is_due(STEPS[at], target, now).then_some(request)
+        })
+    }
+
+    fn is_due(&self, step: Step, target: Target, now: Duration) -> bool {
+        let is_set = |step| self.setting(step, target).is_none_or(|(field, value)| self.holds(field, value));
+        let revert = Duration::from_secs(self.revert_s.into());
+        let started_within =
+            |span| is_set(Step::StartTimer) && self.memory.timer_started.is_some_and(|started| now < started + span);
+        let is_guarded = self.setting(Step::StartTimer, target).is_none() || started_within(revert);
+        let is_uncommitted = self.layout.needs_commit && !self.memory.is_committed;
+        match step {
+            Step::ReversionValue | Step::ReversionSwitch => !is_set(step),
+            // The device must know where to revert to before its timer can end.
+            Step::StartTimer => {
+                is_set(Step::ReversionValue) && is_set(Step::ReversionSwitch) && !started_within(revert / 3)
+            }
+            Step::Mode => !is_set(step) && is_guarded,
+            Step::Value => !is_set(step) && is_guarded && is_set(Step::Mode),
+            // The timer stops last, once the value that may stay is in force.
+            Step::StopTimer => !is_set(step) && self.shows(target) && !is_uncommitted,
+            Step::SwitchOn => {
+                // The value in the register may have been replaced since it was written, but must still be in its lease.
+                let is_recent = self.memory.last_written.is_some_and(|last| {
+                    self.holds(self.layout.value, last.value) && last.lease.is_some_and(|end| now < end)
+                });
+                let is_sound = is_set(Step::Value) || is_recent && target.lease.is_some();
+                let is_needed = !is_set(step) || is_uncommitted;
+                is_needed && is_sound && is_guarded && is_set(Step::Mode)
+            }
+        }
+    }
+}
+
+/// In two's complement, with the high word first.
+fn encode(field: Field, value: i64) -> Vec<u16> {
+    (0..field.length).rev().map(|word| (value >> (16 * word)) as u16).collect()
+}

@@ -1,0 +1,162 @@
+//! Where models 704 and 123 keep the active and the reactive control, and which of their optional points a device has.
+
+use std::ops::RangeInclusive;
+
+use poletop_number::Number;
+use sunspec::models::model123::Model123;
+use sunspec::models::model704::Model704;
+use sunspec::{Model, Point, Value};
+
+use super::models::Block;
+
+const NO_CONTROLS: &str = "it has neither model 704 nor model 123";
+const NO_LIMIT: &str = "it does not implement WMaxLimPct with its switch, a usable scale factor and a maximum power";
+const NO_REACTIVE: &str = "it does not implement a reactive setpoint with its switch, its mode and a usable scale";
+
+/// A point of one or two registers.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Field {
+    pub offset: usize,
+    pub length: usize,
+}
+
+/// How a setpoint in kW or kvar maps to the device's integers: `steps` of them make `amount`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Scale {
+    pub amount: Number,
+    pub steps: i64,
+    pub range: RangeInclusive<i64>,
+}
+
+impl Scale {
+    /// Rounded towards zero, so that the device is never asked for more than the program said.
+    pub fn to_steps(&self, value: Number) -> i64 {
+        let steps = i128::from(value.millionths()) * i128::from(self.steps) / i128::from(self.amount.millionths());
+        steps.clamp((*self.range.start()).into(), (*self.range.end()).into()) as i64
+    }
+
+    pub fn to_value(&self, steps: i64) -> Number {
+        Number::from_f64(self.amount.to_f64() * steps.min(*self.range.end()) as f64 / self.steps as f64)
+    }
+
+    fn percent_of(amount: Option<Number>, factor: Option<i16>, is_signed: bool) -> Option<Scale> {
+        let steps = 10i64.pow((2 - factor.filter(|factor| (-2..=1).contains(factor))?) as u32);
+        Some(Scale { amount: amount?, steps, range: if is_signed { -steps..=steps } else { 0..=steps } })
+    }
+
+    fn vars(factor: Option<i16>) -> Option<Scale> {
+        let factor = factor.filter(|factor| (-3..=6).contains(factor))?;
+        let amount = Number::from_millionths(10i128.pow((3 + factor) as u32)).ok()?;
+        Some(Scale { amount, steps: 1, range: (-i32::MAX).into()..=i32::MAX.into() })
+    }
+}
+
+/// One control's points. Those that the device does not implement are `None`, and are never written.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Layout {
+    pub switch: Field,
+    pub value: Field,
+    pub scale: Scale,
+    /// The point that says what the value is a share of, and what it must hold.
+    pub mode: Option<(Field, i64)>,
+    pub timer: Option<Field>,
+    /// The value that the device goes to when the timer ends, and whether it stays switched on.
+    pub reversion: Option<(Field, Field)>,
+    /// Many devices with model 123 act on nothing until the switch is written again.
+    pub needs_commit: bool,
+}
+
+/// The point, if the device implements it.
+fn field<M: Model, T>(block: &Block, point: Point<M, Option<T>>) -> Option<Field>
+where
+    Option<T>: Value,
+{
+    let field = Field { offset: point.offset.into(), length: point.length.into() };
+    block.optional(point).map(|_| field)
+}
+
+/// The same for a required point of one unsigned register.
+fn required_field<M: Model, T: Value>(block: &Block, point: Point<M, T>) -> Option<Field> {
+    Some(Field { offset: point.offset.into(), length: 1 }).filter(|field| block.words[field.offset] != 0xffff)
+}
+
+type Found<'a> = Result<(Layout, &'a Block), &'static str>;
+
+pub fn limit(block: Option<&Block>, max_kw: Option<Number>) -> Found<'_> {
+    let block = block.ok_or(NO_CONTROLS)?;
+    let layout = if block.model == 704 { limit_704(block, max_kw) } else { limit_123(block, max_kw) };
+    Ok((layout.ok_or(NO_LIMIT)?, block))
+}
+
+pub fn reactive(block: Option<&Block>, max_kw: Option<Number>, max_kvar: Option<Number>) -> Found<'_> {
+    let block = block.ok_or(NO_CONTROLS)?;
+    let layout = if block.model == 704 { reactive_704(block, max_kw) } else { reactive_123(block, max_kw, max_kvar) };
+    Ok((layout.ok_or(NO_REACTIVE)?, block))
+}
+
+fn limit_704(block: &Block, max_kw: Option<Number>) -> Option<Layout> {
+    Some(Layout {
+        switch: field(block, Model704::W_MAX_LIM_PCT_ENA)?,
+        value: field(block, Model704::W_MAX_LIM_PCT)?,
+        scale: Scale::percent_of(max_kw, block.optional(Model704::W_MAX_LIM_PCT_SF), false)?,
+        mode: None,
+        timer: field(block, Model704::W_MAX_LIM_PCT_RVRT_TMS),
+        reversion: field(block, Model704::W_MAX_LIM_PCT_RVRT).zip(field(block, Model704::W_MAX_LIM_PCT_ENA_RVRT)),
+        needs_commit: false,
+    })
+}
+
+fn limit_123(block: &Block, max_kw: Option<Number>) -> Option<Layout> {
+    Some(Layout {
+        switch: required_field(block, Model123::W_MAX_LIM_ENA)?,
+        value: required_field(block, Model123::W_MAX_LIM_PCT)?,
+        scale: Scale::percent_of(max_kw, block.required(Model123::W_MAX_LIM_PCT_SF), false)?,
+        mode: None,
+        timer: field(block, Model123::W_MAX_LIM_PCT_RVRT_TMS),
+        reversion: None,
+        needs_commit: true,
+    })
+}
+
+/// In vars if the device takes them, and otherwise as a percentage of its maximum active power.
+fn reactive_704(block: &Block, max_kw: Option<Number>) -> Option<Layout> {
+    const W_MAX_PCT: i64 = 0;
+    const VARS: i64 = 4;
+    let in_vars = field(block, Model704::VAR_SET).zip(Scale::vars(block.optional(Model704::VAR_SET_SF)));
+    let ((value, scale), mode, then) = match in_vars {
+        Some(found) => (found, VARS, field(block, Model704::VAR_SET_RVRT)),
+        None => {
+            let scale = Scale::percent_of(max_kw, block.optional(Model704::VAR_SET_PCT_SF), true);
+            (field(block, Model704::VAR_SET_PCT).zip(scale)?, W_MAX_PCT, field(block, Model704::VAR_SET_PCT_RVRT))
+        }
+    };
+    Some(Layout {
+        switch: field(block, Model704::VAR_SET_ENA)?,
+        value,
+        scale,
+        mode: Some((field(block, Model704::VAR_SET_MOD)?, mode)),
+        timer: field(block, Model704::VAR_SET_RVRT_TMS),
+        reversion: then.zip(field(block, Model704::VAR_SET_ENA_RVRT)),
+        needs_commit: false,
+    })
+}
+
+/// As a percentage of the maximum active power if the device takes that, and otherwise of the maximum reactive power.
+fn reactive_123(block: &Block, max_kw: Option<Number>, max_kvar: Option<Number>) -> Option<Layout> {
+    const W_MAX: i64 = 1;
+    const VAR_MAX: i64 = 2;
+    let percent_of = |amount| Scale::percent_of(amount, block.optional(Model123::V_AR_PCT_SF), true);
+    let ((value, scale), mode) = match field(block, Model123::V_AR_W_MAX_PCT).zip(percent_of(max_kw)) {
+        Some(found) => (found, W_MAX),
+        None => (field(block, Model123::V_AR_MAX_PCT).zip(percent_of(max_kvar))?, VAR_MAX),
+    };
+    Some(Layout {
+        switch: required_field(block, Model123::V_AR_PCT_ENA)?,
+        value,
+        scale,
+        mode: field(block, Model123::V_AR_PCT_MOD).map(|field| (field, mode)),
+        timer: field(block, Model123::V_AR_PCT_RVRT_TMS),
+        reversion: None,
+        needs_commit: true,
+    })
+}

@@ -1,0 +1,180 @@
+//! Finds a device's models, and reads its ratings and measurements.
+//!
+//! The `sunspec` crate supplies the offsets. Its client is not used, because it panics on a short answer.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail, ensure};
+use poletop_number::Number;
+use sunspec::models::model101::Model101;
+use sunspec::models::model120::Model120;
+use sunspec::models::model121::Model121;
+use sunspec::models::model122::Model122;
+use sunspec::models::model123::Model123;
+use sunspec::models::model701::Model701;
+use sunspec::models::model702::Model702;
+use sunspec::models::model704::Model704;
+use sunspec::{FixedSize, Model, Point, SUNS_IDENTIFIER, Value};
+
+use crate::modbus::{Table, Turn, refusal};
+
+const BASES: [u16; 3] = [40_000, 0, 50_000];
+const END_OF_MODELS: u16 = 0xffff;
+/// A broken device could make the list endless.
+const MOST_MODELS: usize = 64;
+
+/// Some of a model's registers. They come in one request, because some devices change a scale factor with its value.
+#[derive(Clone, Debug)]
+pub struct Block {
+    pub model: u16,
+    /// The address of offset 0.
+    pub address: u16,
+    /// By offset. Those before the first that was read are 0.
+    pub words: Vec<u16>,
+}
+
+impl Block {
+    /// A point that the standard makes optional.
+    pub fn optional<M: Model, T>(&self, point: Point<M, Option<T>>) -> Option<T>
+    where
+        Option<T>: Value,
+    {
+        point.from_data(&self.words).ok().flatten()
+    }
+
+    /// A point that the standard requires, and a device may still leave out.
+    pub fn required<M: Model, T: FixedSize>(&self, point: Point<M, T>) -> Option<T> {
+        point.from_data(&self.words).ok().filter(|value| !value.is_invalid())
+    }
+}
+
+pub struct Measured {
+    pub kw: Option<Number>,
+    pub available_kw: Option<Number>,
+    /// Line to neutral.
+    pub volts: Option<Number>,
+    /// All that was read with them, including currents and frequency.
+    pub registers: Vec<u16>,
+}
+
+#[derive(Default)]
+pub struct Models {
+    /// The address and length of each model's body.
+    places: BTreeMap<u16, (u16, u16)>,
+    pub max_kw: Option<Number>,
+    pub max_kvar: Option<Number>,
+    reports_available: bool,
+}
+
+impl Models {
+    pub async fn discover(turn: &mut Turn<'_>) -> Result<Models> {
+        let (mut models, mut address) = (Models::default(), Self::find_first(turn).await?);
+        for _ in 0..MOST_MODELS {
+            let (model, length) = match turn.read(Table::Holding, address, 2).await {
+                Ok(header) if header[0] != END_OF_MODELS && header[0] != 0 => (header[0], header[1]),
+                Err(error) if !is_unmapped(&error) => return Err(error),
+                // Some devices leave the end marker out.
+                _ => break,
+            };
+            let next = address.checked_add(2).and_then(|body| body.checked_add(length));
+            address = next.context("its list of models runs past the last register")?;
+            models.places.entry(model).or_insert((address - length, length));
+        }
+        models.read_ratings(turn).await?;
+        models.reports_available = models.read_available_kw(turn).await?.is_some();
+        Ok(models)
+    }
+
+    async fn find_first(turn: &mut Turn<'_>) -> Result<u16> {
+        for base in BASES {
+            match turn.read(Table::Holding, base, 2).await {
+                Ok(marker) if marker == SUNS_IDENTIFIER => return Ok(base + 2),
+                Err(error) if !is_unmapped(&error) => return Err(error),
+                _ => {}
+            }
+        }
+        bail!("it has no SunSpec marker at address 40000, 0 or 50000")
+    }
+
+    /// From `first` to `last` of a model, or `None` if the device has no such model.
+    async fn read<M: Model, A: Value, B: Value>(
+        &self,
+        turn: &mut Turn<'_>,
+        model: u16,
+        (first, last): (Point<M, A>, Point<M, B>),
+    ) -> Result<Option<Block>> {
+        let Some(&(address, length)) = self.places.get(&model) else { return Ok(None) };
+        let (start, end) = (first.offset, last.offset + last.length);
+        ensure!(end <= length, "its model {model} is too short");
+        let words = turn.read(Table::Holding, address + start, end - start).await?;
+        Ok(Some(Block { model, address, words: [vec![0; start.into()], words].concat() }))
+    }
+
+    /// Takes the setting if there is one, and otherwise the rating.
+    async fn read_ratings(&mut self, turn: &mut Turn<'_>) -> Result<()> {
+        let (mut kw, mut kvar) = (Vec::new(), Vec::new());
+        if let Some(block) = self.read(turn, 702, (Model702::W_MAX_RTG, Model702::W_SF)).await? {
+            let watts = block.optional(Model702::W_MAX).or(block.optional(Model702::W_MAX_RTG));
+            kw.push(kilo(watts, block.optional(Model702::W_SF))?);
+        }
+        if let Some(block) = self.read(turn, 121, (Model121::W_MAX, Model121::V_AR_MAX_SF)).await? {
+            kw.push(kilo(block.required(Model121::W_MAX), block.required(Model121::W_MAX_SF))?);
+            kvar.push(kilo(block.optional(Model121::V_AR_MAX_Q1), block.optional(Model121::V_AR_MAX_SF))?);
+        }
+        if let Some(block) = self.read(turn, 120, (Model120::W_RTG, Model120::V_AR_RTG_SF)).await? {
+            kw.push(kilo(block.required(Model120::W_RTG), block.required(Model120::W_RTG_SF))?);
+            kvar.push(kilo(block.required(Model120::V_AR_RTG_Q1), block.required(Model120::V_AR_RTG_SF))?);
+        }
+        [self.max_kw, self.max_kvar] = [kw, kvar].map(|all| all.into_iter().flatten().find(|&max| max > Number::ZERO));
+        Ok(())
+    }
+
+    async fn read_available_kw(&self, turn: &mut Turn<'_>) -> Result<Option<Number>> {
+        let Some(block) = self.read(turn, 122, (Model122::W_AVAL, Model122::W_AVAL_SF)).await? else { return Ok(None) };
+        kilo(block.optional(Model122::W_AVAL), block.optional(Model122::W_AVAL_SF))
+    }
+
+    pub async fn measure(&self, turn: &mut Turn<'_>) -> Result<Measured> {
+        let available_kw = if self.reports_available { self.read_available_kw(turn).await? } else { None };
+        if let Some(block) = self.read(turn, 701, (Model701::W, Model701::W_SF)).await? {
+            let kw = kilo(block.optional(Model701::W), block.optional(Model701::W_SF))?;
+            let volts = block.optional(Model701::LNV).or(block.optional(Model701::VL1));
+            let volts = scaled(volts, block.optional(Model701::V_SF), 0)?;
+            return Ok(Measured { kw, available_kw, volts, registers: block.words });
+        }
+        // These three are laid out alike.
+        for model in [101, 102, 103] {
+            if let Some(block) = self.read(turn, model, (Model101::A, Model101::WH)).await? {
+                let kw = kilo(block.required(Model101::W), block.required(Model101::W_SF))?;
+                let volts = scaled(block.required(Model101::PH_VPH_A), block.required(Model101::V_SF), 0)?;
+                return Ok(Measured { kw, available_kw, volts, registers: block.words });
+            }
+        }
+        bail!("it has none of the models 701, 101, 102 and 103")
+    }
+
+    pub async fn read_controls(&self, turn: &mut Turn<'_>) -> Result<Option<Block>> {
+        match self.read(turn, 704, (Model704::W_MAX_LIM_PCT_ENA, Model704::VAR_SET_PCT_SF)).await? {
+            None => self.read(turn, 123, (Model123::W_MAX_LIM_PCT, Model123::V_AR_PCT_SF)).await,
+            newer => Ok(newer),
+        }
+    }
+}
+
+fn is_unmapped(error: &anyhow::Error) -> bool {
+    refusal(error) == Some(tokio_modbus::ExceptionCode::IllegalDataAddress)
+}
+
+fn kilo(value: Option<impl Into<i128>>, scale: Option<i16>) -> Result<Option<Number>> {
+    scaled(value, scale, 3)
+}
+
+/// `value` times ten to the `scale`, in units of ten to the `unit`.
+fn scaled(value: Option<impl Into<i128>>, scale: Option<i16>, unit: i16) -> Result<Option<Number>> {
+    let Some((value, scale)) = value.zip(scale) else { return Ok(None) };
+    ensure!((-10..=10).contains(&scale), "{scale} is not a scale factor");
+    let exponent = scale - unit + 6;
+    let power = 10i128.pow(exponent.unsigned_abs().into());
+    let millionths = if exponent < 0 { value.into() / power } else { value.into() * power };
+    Number::from_millionths(millionths).ok().context("a value is out of range").map(Some)
+}

@@ -1,0 +1,35 @@
+//! Mistakes in the configuration and in register maps.
+
+use poletop_drivers::DriverConfig;
+
+fn error(config: &str, map: &str) -> String {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("m.toml"), map).unwrap();
+    format!("{:#}", toml::from_str::<DriverConfig>(config).unwrap().check(folder.path()).unwrap_err())
+}
+
+#[test]
+fn each_mistake_is_named_with_its_place() {
+    for (config, wanted) in [
+        ("socket = '0.0.0.0:7500'", "no authentication"),
+        ("sunspec = [{device = 'i7', address = 'h:1'}]", "entry for i7: `i7` is not a device"),
+        ("sunspec = [{device = 'd/a'}]", "either `address`"),
+        ("sunspec = [{device = 'd/a', address = 'h'}]", "host:port"),
+        ("sunspec = [{device = 'd/a', address = 'h:1'}, {device = 'd/a', address = 'h:2'}]", "listed twice"),
+        ("sunspec = [{device = 'd/a', address = 'h:1'}, {device = 'd/b', address = 'h:1'}]", "d/a is the same unit"),
+        ("sunspec = [{device = 'd/a', serial = 's'}, {device = 'd/b', serial = 's', baud = 300}]", "same port"),
+        ("modbus = [{device = 'd/a', address = 'h:1', map = 'none.toml'}]", "none.toml: No such file"),
+    ] {
+        assert!(error(config, "").contains(wanted), "{}", error(config, ""));
+    }
+    for (map, wanted) in [
+        ("", "no [input.NAME]"),
+        ("[input.v]\npu = {adress = 1}", "line 2"),
+        ("[input.v]\npu = {address = 65535, type = 'f32'}", "column `pu` of the input `v`: it runs past"),
+        ("[output.o]\ntable = 'input'\naddress = 1", "output `o`: only `holding` and `coil`"),
+        ("[output.a]\naddress = 1\ntype = 'u32'\n[output.b]\naddress = 2", "`a` and `b` write to the same"),
+    ] {
+        let error = error("modbus = [{device = 'd/a', address = 'h:1', map = 'm.toml'}]", map);
+        assert!(error.contains(wanted) && error.contains("m.toml"), "{error}");
+    }
+}

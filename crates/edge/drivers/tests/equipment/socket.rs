@@ -1,0 +1,146 @@
+//! The socket of JSON lines.
+
+use std::io::{BufRead, BufReader, Write as _};
+use std::os::unix::net::UnixStream;
+use std::process::Command;
+use std::time::Duration;
+
+use poletop_drivers::{Source, Write, now};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::rig::{CRATE, Gateway, LONG, Process, name, rule};
+
+fn start() -> (TempDir, Gateway) {
+    let folder = tempfile::tempdir().unwrap();
+    let gateway = Gateway::start(&format!("socket = '{}/s'", folder.path().display()));
+    (folder, gateway)
+}
+
+struct Client(BufReader<UnixStream>);
+
+impl Client {
+    fn connect(folder: &TempDir, first: Value) -> Client {
+        let stream = UnixStream::connect(folder.path().join("s")).unwrap();
+        stream.set_read_timeout(Some(Duration::from_secs(40))).unwrap();
+        let mut client = Client(BufReader::new(stream));
+        assert_eq!(client.receive()["type"], "hello");
+        client.send(first);
+        client
+    }
+
+    fn offering(folder: &TempDir, device: &str) -> Client {
+        Client::connect(folder, json!({"type": "offer", "devices": [device], "outputs": ["limit"]}))
+    }
+
+    fn send(&mut self, line: impl std::fmt::Display) {
+        writeln!(self.0.get_ref(), "{line}").unwrap();
+    }
+
+    fn receive(&mut self) -> Value {
+        let mut line = String::new();
+        self.0.read_line(&mut line).unwrap();
+        serde_json::from_str(&line).unwrap()
+    }
+}
+
+fn readings(device: &str, taken: f64, kw: f64) -> Value {
+    json!({"type": "readings", "taken": taken, "readings": [{"device": device, "input": "power", "values": {"kw": kw}}]})
+}
+
+#[test]
+fn clients_are_told_what_is_in_force_and_then_every_write_and_renewal() {
+    let (folder, mut gateway) = start();
+    let expires = Duration::from_secs(now().as_secs() + 600);
+    gateway.drivers.write(Write { expires: Some(expires), ..rule("a", "limit", 3.25, LONG) });
+    gateway.await_status("a limit", "unreachable");
+    let mut clients = [Client::offering(&folder, "d/a"), Client::connect(&folder, json!({"type": "watch"}))];
+    let in_force = json!({
+        "type": "write", "device": "d/a", "output": "limit", "value": 3.25, "source": "rule", "revision": 3,
+        "version": 1, "host": "p1", "failsafe": 1.5, "expires": expires.as_secs_f64(), "new": false,
+    });
+    clients.iter_mut().for_each(|client| assert_eq!(client.receive(), in_force));
+    gateway.await_status("a limit", "written");
+
+    gateway.drivers.renew(&name("a"), &"limit".into(), expires + LONG);
+    gateway.drivers.write(Write { version: 2, ..rule("a", "limit", 4.0, Duration::ZERO) });
+    gateway.drivers.write(Write { version: 2, source: Source::Lapse, ..rule("a", "limit", 1.5, Duration::ZERO) });
+    for client in &mut clients {
+        let (renewal, lapse) = (client.receive(), client.receive());
+        assert_eq!((&renewal["type"], &renewal["expires"]), (&json!("renew"), &json!((expires + LONG).as_secs_f64())));
+        assert_eq!((&lapse["source"], &lapse["new"]), (&json!("lapse"), &json!(true)), "the expired value is skipped");
+    }
+
+    let [mut first, _watcher] = clients;
+    gateway.drivers.write(rule("a", "reactive", 1.0, LONG));
+    gateway.await_status("a reactive", "unsupported");
+    first
+        .send(json!({"type": "status", "device": "d/a", "output": "limit", "status": "unreachable", "reason": "fuse"}));
+    gateway.await_status("a limit", "unreachable: fuse");
+    let second = Client::offering(&folder, "d/a");
+    assert_eq!(first.receive()["type"], "withdrawn");
+    gateway.await_status("a limit", "written");
+    drop(second);
+    gateway.await_status("a limit", "unreachable: the client that offered it has disconnected");
+}
+
+#[test]
+fn a_bad_line_gets_an_error_and_a_reading_keeps_its_own_time() {
+    let (folder, mut gateway) = start();
+    let mut client = Client::offering(&folder, "d/a");
+    let future = (now() + LONG).as_secs_f64();
+    let bad = [
+        readings("d/b", 1.0, 1.0),
+        readings("d/a", future, 1.0),
+        readings("d/a", -1.0, 1.0),
+        readings("d/a", 1.0, 1e13),
+    ];
+    let junk = ["{".into(), "[".repeat(9_999), "x".repeat(5 << 20), r#"{"type": "offer", "devices": ["a"]}"#.into()];
+    for (number, line) in (2..).zip(bad.map(|line| line.to_string()).into_iter().chain(junk)) {
+        client.send(line);
+        let answer = client.receive();
+        assert_eq!((&answer["type"], &answer["line"]), (&json!("error"), &json!(number)));
+    }
+    client.send(readings("d/a", 0.5, 2.5));
+    gateway.await_sample("a power kw=2.5");
+    assert_eq!((gateway.samples.len(), gateway.samples[0].taken), (1, Duration::from_millis(500)));
+}
+
+#[test]
+fn a_client_that_does_not_read_holds_up_no_other_and_then_skips_to_the_newest() {
+    const WRITES: u64 = 20_000;
+    let (folder, mut gateway) = start();
+    let (mut slow, mut quick) = (Client::offering(&folder, "d/a"), Client::offering(&folder, "d/b"));
+    gateway.drivers.write(Write { version: 0, ..rule("a", "limit", 1.0, LONG) });
+    gateway.await_status("a limit", "written");
+    (1..=WRITES).for_each(|version| gateway.drivers.write(Write { version, ..rule("a", "limit", 1.0, LONG) }));
+    gateway.drivers.write(rule("b", "limit", 2.0, LONG));
+    assert_eq!(quick.receive()["value"], 2.0);
+    gateway.await_status("a limit", "unreachable: its client is not reading");
+    let versions: Vec<_> =
+        std::iter::repeat_with(|| slow.receive()["version"].as_u64().unwrap()).take_while(|&at| at < WRITES).collect();
+    assert!(versions.is_sorted_by(|a, b| a < b) && versions.len() < WRITES as usize / 2);
+    gateway.await_status("a limit", "written");
+}
+
+#[test]
+fn the_python_example_obeys_and_finds_a_restarted_gateway() {
+    let (folder, mut gateway) = start();
+    let (script, path) = (format!("{CRATE}/examples/battery.py"), folder.path().join("s"));
+    let _battery = Process(Command::new("python3").arg(script).arg(&path).arg("d/a").spawn().unwrap());
+    gateway.drivers.write(rule("a", "charge", -2.5, LONG));
+    gateway.await_sample("a storage kw=-2.5 kwh=");
+    drop(gateway);
+    let mut gateway = Gateway::start(&format!("socket = '{}'", path.display()));
+    gateway.drivers.write(Write { source: Source::Lapse, ..rule("a", "charge", 1.5, LONG) });
+    gateway.await_sample("a storage kw=1.5 kwh=");
+}
+
+#[test]
+fn it_listens_on_loopback_too() {
+    let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let mut gateway = Gateway::start(&format!("socket = '{address}'"));
+    let mut stream = std::net::TcpStream::connect(address).unwrap();
+    writeln!(stream, "{}\n{}", json!({"type": "offer", "devices": ["d/a"]}), readings("d/a", 1.0, 2.0)).unwrap();
+    gateway.await_sample("a power kw=2");
+}

@@ -1,0 +1,175 @@
+//! Every inverter here can make 5 kW and is making 4. The fail-safe is 1.5 kW, which is 30%.
+
+use std::time::Duration;
+
+use poletop_drivers::{Source, Write, now};
+use serde_json::{Value, json};
+
+use crate::rig::{Equipment, Gateway, LONG, name, rule, until};
+
+fn lapse(id: &str) -> Write {
+    Write { source: Source::Lapse, expires: None, ..rule(id, "limit", 1.5, LONG) }
+}
+
+/// Each value that was written to a point, in order.
+fn written(log: &[Value], point: &str) -> Vec<i64> {
+    let requests = log.iter().filter(|request| request["wrote"].as_array().unwrap().contains(&json!(point)));
+    requests.map(|request| request["after"][point].as_i64().unwrap()).collect()
+}
+
+fn four_kinds_on_one_line(rtu: bool) -> (Equipment, Gateway) {
+    let mut line = Equipment::start(rtu, &["704", "704-vars", "123", "123-sparse"]);
+    let entries = [("a", 1, "nominal_v = 230\nvoltage_for = 'd/bus'"), ("b", 2, ""), ("c", 3, ""), ("d", 4, "")];
+    let mut gateway = Gateway::start(&entries.map(|(id, unit, more)| line.entry("sunspec", id, unit, more)).concat());
+    for id in ["a", "b", "c", "d"] {
+        gateway.drivers.write(rule(id, "limit", 3.249, LONG));
+        gateway.drivers.write(Write { failsafe: Some(Default::default()), ..rule(id, "reactive", -1.0, LONG) });
+    }
+    gateway.drivers.write(rule("a", "colour", 1.0, LONG));
+
+    let limit = json!({"WMaxLimPctEna": 1, "WMaxLimPct": 649, "WMaxLimPctRvrt": 300, "WMaxLimPctRvrtTms": 3});
+    line.await_points(1, limit);
+    line.await_points(1, json!({"VarSetEna": 1, "VarSetMod": 0, "VarSetPct": -20, "VarSetRvrtTms": 3}));
+    line.await_points(2, json!({"VarSetEna": 1, "VarSetMod": 4, "VarSet": -1000, "VarSetEnaRvrt": 1}));
+    line.await_points(3, json!({"WMaxLim_Ena": 1, "WMaxLimPct": 64, "WMaxLimPct_RvrtTms": 3}));
+    line.await_points(4, json!({"VArPct_Ena": 1, "VArPct_Mod": 2, "VArMaxPct": -50, "VArPct_RvrtTms": 3}));
+    for sample in ["a power kw=4 limit_kw=3.249", "a voltage pu=1.05", "bus voltage pu=1.05"] {
+        gateway.await_sample(sample);
+    }
+    gateway.await_sample("d power kw=4 limit_kw=3.249 available_kw=4.5");
+    for output in ["a limit", "a reactive", "b reactive", "c limit", "d limit", "d reactive"] {
+        gateway.await_status(output, "written");
+    }
+    gateway.await_status("c reactive", "unsupported: it does not implement a reactive");
+    gateway.await_status("a colour", "unsupported");
+    (1..=4).for_each(|unit| assert_eq!(line.state(unit)["refused"], 0, "an unimplemented point was written"));
+    (line, gateway)
+}
+
+#[test]
+fn over_tcp_units_share_one_connection_and_revert_when_the_gateway_dies() {
+    let (mut line, gateway) = four_kinds_on_one_line(false);
+    until(|| written(&line.log(1), "WMaxLimPctRvrtTms").len() >= 5);
+    assert_eq!(written(&line.log(1), "WMaxLimPct"), [649], "restarting the timer writes no value");
+    assert_eq!(line.state(1)["connections"], 1);
+    drop(gateway);
+    line.await_points(1, json!({"WMaxLimPctEna": 1, "WMaxLimPct": 300}));
+    line.await_points(4, json!({"WMaxLim_Ena": 0, "VArPct_Ena": 0}));
+}
+
+#[test]
+fn over_rtu_units_share_one_port() {
+    four_kinds_on_one_line(true);
+}
+
+#[test]
+fn a_missing_unit_on_a_serial_line_is_unreachable_and_the_other_carries_on() {
+    let mut line = Equipment::start(true, &["704"]);
+    let mut gateway = Gateway::start(&(line.entry("sunspec", "gone", 9, "") + &line.entry("sunspec", "a", 1, "")));
+    gateway.drivers.write(rule("gone", "limit", 2.0, LONG));
+    gateway.await_status("gone limit", "unreachable");
+    gateway.drivers.write(rule("a", "limit", 2.0, LONG));
+    line.await_points(1, json!({"WMaxLimPct": 400}));
+    gateway.await_more("a", 5);
+}
+
+/// The link may be lost after any request, so the registers must be safe after every one.
+#[test]
+fn on_model_123_no_request_leaves_a_computed_limit_without_a_timer() {
+    let mut line = Equipment::start(false, &["123", "123-sparse"]);
+    let gateway = Gateway::start(&(line.entry("sunspec", "a", 1, "") + &line.entry("sunspec", "b", 2, "")));
+    for (unit, id) in [(1, "a"), (2, "b")] {
+        for (kw, percent) in [(4.0, 80), (1.0, 20)] {
+            gateway.drivers.write(rule(id, "limit", kw, LONG));
+            line.await_points(unit, json!({"WMaxLimPct": percent, "WMaxLim_Ena": 1}));
+            gateway.drivers.write(lapse(id));
+            line.await_points(unit, json!({"WMaxLimPct": 30, "WMaxLim_Ena": 1, "WMaxLimPct_RvrtTms": 0}));
+        }
+        // Some devices act on the limit as it is written, and some only when the switch is.
+        let mut committed = json!(30);
+        for request in line.log(unit) {
+            let after = &request["after"];
+            if request["wrote"].as_array().unwrap().contains(&json!("WMaxLim_Ena")) {
+                committed = after["WMaxLimPct"].clone();
+            }
+            assert!(after["WMaxLimPct_RvrtTms"] != 0 || after["WMaxLimPct"] == 30 && committed == 30, "{request}");
+        }
+    }
+}
+
+#[test]
+fn an_inverter_that_takes_one_write_a_second_skips_to_the_newest_value() {
+    let mut line = Equipment::start(false, &["704", "123-sparse"]);
+    (1..=2).for_each(|unit| line.set(unit, "write_gap", json!(1)));
+    // The first is left to say that it is busy. The second is known to be slow.
+    let config = line.entry("sunspec", "a", 1, "") + &line.entry("sunspec", "b", 2, "write_gap_ms = 1000");
+    let gateway = Gateway::start(&config);
+    for percent in 31..=99 {
+        for id in ["a", "b"] {
+            gateway.drivers.write(rule(id, "limit", f64::from(percent) / 20.0, LONG));
+        }
+        std::thread::sleep(Duration::from_millis(70));
+    }
+    line.await_points(1, json!({"WMaxLimPct": 990}));
+    line.await_points(2, json!({"WMaxLimPct": 99, "WMaxLim_Ena": 1}));
+    for unit in 1..=2 {
+        let values = written(&line.log(unit), "WMaxLimPct");
+        assert!(values.len() >= 2 && values.is_sorted_by(|a, b| a < b), "{values:?}");
+    }
+    assert_eq!(line.state(2)["refused"], 0);
+}
+
+#[test]
+fn a_value_whose_lease_ended_while_the_inverter_was_busy_is_never_written() {
+    let mut line = Equipment::start(false, &["704"]);
+    line.set(1, "write_gap", json!(1e12));
+    let gateway = Gateway::start(&line.entry("sunspec", "a", 1, ""));
+    gateway.drivers.write(rule("a", "limit", 4.0, LONG));
+    until(|| line.state(1)["refused"] != 0);
+    gateway.drivers.renew(&name("a"), &"limit".into(), now());
+    let refused = line.state(1)["refused"].as_u64().unwrap();
+    until(|| line.state(1)["refused"].as_u64().unwrap() >= refused + 2);
+    line.set(1, "write_gap", json!(0));
+    line.await_points(1, json!({"WMaxLimPct": 300, "WMaxLimPctEna": 1, "WMaxLimPctRvrtTms": 0}));
+    assert_eq!(written(&line.log(1), "WMaxLimPct"), [300]);
+}
+
+#[test]
+fn frozen_registers_give_no_samples_and_ignored_writes_are_reported() {
+    let mut line = Equipment::start(false, &["704", "704"]);
+    let mut gateway = Gateway::start(&(line.entry("sunspec", "a", 1, "") + &line.entry("sunspec", "b", 2, "")));
+    gateway.await_more("a", 1);
+    line.set(1, "frozen", json!(true));
+    let froze = now();
+    line.set(2, "ignores_writes", json!(true));
+    gateway.drivers.write(rule("b", "limit", 2.0, LONG));
+    gateway.await_status("b limit", "unsupported: it acknowledges the value");
+    assert!(gateway.samples.iter().all(|sample| sample.device != name("a") || sample.taken < froze));
+    line.set(1, "frozen", json!(false));
+    gateway.await_more("a", 2);
+    line.set(2, "ignores_writes", json!(false));
+    gateway.await_status("b limit", "written");
+}
+
+#[test]
+fn equipment_comes_and_goes_without_disturbing_the_rest_and_a_restart_repeats_nothing() {
+    let mut line = Equipment::start(false, &["704", "704"]);
+    let (a, b) = (line.entry("sunspec", "a", 1, "revert_s = 600"), line.entry("sunspec", "b", 2, ""));
+    let mut gateway = Gateway::start(&a);
+    ["a", "b"].iter().for_each(|id| gateway.drivers.write(rule(id, "limit", 2.0, LONG)));
+    gateway.await_status("a limit", "written");
+    gateway.await_status("b limit", "unreachable: it is not in the gateway's configuration");
+    gateway.reconfigure(&(a.clone() + &b));
+    line.await_points(2, json!({"WMaxLimPct": 400}));
+    assert_eq!(line.state(1)["connections"], 1);
+    gateway.await_status("b limit", "written");
+    gateway.reconfigure(&a);
+    gateway.await_status("b limit", "unreachable");
+
+    drop(gateway);
+    let mut gateway = Gateway::start(&a);
+    gateway.drivers.write(rule("a", "limit", 2.0, LONG));
+    gateway.await_status("a limit", "written");
+    gateway.await_more("a", 2);
+    assert_eq!(written(&line.log(1), "WMaxLimPct"), [400]);
+}
