@@ -13,4 +13,5 @@ mod shared_pole;
 mod simulator;
 mod splits;
 mod stage;
+mod switching;
 mod unwitnessed;

@@ -6,6 +6,7 @@ mod join;
 mod order;
 mod table;
 mod texts;
+mod too_large;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -141,11 +142,5 @@ impl<'a> Skeleton<'a> {
             return Ok(());
         }
         Err(self.too_large(rule, format!("it takes the plan past {MAX_SKELETON_SIZE} rows")))
-    }
-
-    fn too_large(&self, rule: &Rule, why: String) -> Diagnostic {
-        Diagnostic::error("this rule is too large to plan on this grid")
-            .at(&self.program.source, rule.span, why)
-            .help("atoms that share no variable pair every row with every other: join them, or aggregate first")
     }
 }

@@ -3,7 +3,7 @@
 use poletop_compiler::{Options, compile};
 use poletop_language::check;
 
-use crate::case_grid;
+use crate::{case_grid, example, lakeshore, with_sheet};
 
 const DECLARATIONS: &str = "\
 table bus(id; controller) at controller.
@@ -50,6 +50,21 @@ fn a_product_too_large_to_plan() {
     let rule = "limit(I, V) if inverter(I, B, _), voltage(B, V), inverter(J, _, _), inverter(K, _, _), \
                 inverter(L, _, _), inverter(M, _, _), J < K, K < L, L < M, M < J.";
     insta::assert_snapshot!(messages(&[FAILSAFE, rule]));
+}
+
+#[test]
+fn a_live_input_that_makes_a_plan_too_large_is_named_with_the_remedy() {
+    // Each feeder is tied to the next, so any bus could be on any of them.
+    let grid = lakeshore(1000);
+    let ties = (1..grid.sheets["feeder"].row_count()).map(|it| format!("t{it},f{it}b0,f{}b1,0\n", it + 1));
+    let grid = with_sheet(grid, "switch", &format!("id,near,far,normal\n{}", ties.collect::<String>()));
+    let with_facts = example("switching");
+    assert!(compile(&with_facts, &grid, &Options::default()).is_ok());
+
+    let live = with_facts.source.text.replace("fact position", "input position");
+    let refusal = compile(&check("live.rules", &live).unwrap(), &grid, &Options::default()).err().unwrap().to_string();
+    assert!(refusal.contains("`position` is a live input, and it decides the rows of `on`"), "{refusal}");
+    assert!(refusal.contains("declare it as a `fact`") && !refusal.contains("share no variable"), "{refusal}");
 }
 
 #[test]
