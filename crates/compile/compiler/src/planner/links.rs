@@ -79,10 +79,13 @@ impl Links {
         }
         let is_linked = |atom: &Atom| self.variables(atom).any(|it| linked.contains(&it));
         let head: Vec<_> = self.of(rule.head).iter().map(|link| contribution(program, rule, link.column)).collect();
+        // A sweep is ordered before its aggregates are known, so there an aggregated id would join with any other.
+        let is_sweep = program.strata.iter().any(|stratum| stratum.sweep && stratum.relations.contains(&rule.head));
+        let groups = head.iter().filter(|(_, fold)| *fold == Fold::Group).count();
         apart.is_empty()
             && rule.negated.iter().filter(is_local).all(is_linked)
             && head.iter().all(|(expr, _)| matches!(expr, Expr::Variable(it) if linked.contains(it)))
-            && head.iter().any(|(_, fold)| *fold == Fold::Group)
+            && groups >= if is_sweep { head.len() } else { 1 }
     }
 
     /// Those in the atom's link columns.

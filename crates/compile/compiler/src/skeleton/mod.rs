@@ -33,6 +33,8 @@ pub struct Skeleton<'a> {
     pub tables: Vec<Table>,
     /// The most rows that any one join has looked at.
     most_visits: AtomicUsize,
+    /// The greatest size that has been tested against the limit.
+    most_rows: AtomicUsize,
 }
 
 /// One way to find rows of a rule's head.
@@ -55,7 +57,8 @@ impl<'a> Skeleton<'a> {
             table
         };
         let tables = program.relations.par_iter().enumerate().map(load).collect();
-        let mut skeleton = Skeleton { program, texts, tables, most_visits: AtomicUsize::new(0) };
+        let mut skeleton =
+            Skeleton { program, texts, tables, most_visits: AtomicUsize::new(0), most_rows: AtomicUsize::new(0) };
         for stratum in &program.strata {
             let (head, rules) = (&program.relations[stratum.relations[0]], skeleton.rules(stratum));
             if head.kind.is_output() {
@@ -131,13 +134,15 @@ impl<'a> Skeleton<'a> {
     pub fn fullness(&self) -> f64 {
         let of_stratum = |stratum: &Stratum| {
             let size: usize = stratum.relations.iter().map(|&relation| self.tables[relation].len()).sum();
-            size as f64 / if stratum.recursive { MAX_STATIC_ROWS } else { MAX_SKELETON_SIZE } as f64
+            size as f64 / MAX_STATIC_ROWS as f64
         };
         let visits = self.most_visits.load(Ordering::Relaxed) as f64 / join::MOST_VISITS as f64;
-        self.program.strata.iter().map(of_stratum).fold(visits, f64::max)
+        let rows = self.most_rows.load(Ordering::Relaxed) as f64 / MAX_SKELETON_SIZE as f64;
+        self.program.strata.iter().filter(|it| it.recursive).map(of_stratum).fold(visits.max(rows), f64::max)
     }
 
     pub fn bound_size(&self, rule: &Rule, size: usize) -> Result<(), Diagnostic> {
+        self.most_rows.fetch_max(size, Ordering::Relaxed);
         if size <= MAX_SKELETON_SIZE {
             return Ok(());
         }
