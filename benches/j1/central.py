@@ -42,7 +42,7 @@ def main(poletop, master, grid, program, seconds, out):
     grid, program, out = (Path(path).resolve() for path in (grid, program, out))
     buses, inverters = [bus["id"] for bus in read(grid / "bus.csv")], read(grid / "inverter.csv")
     names, source = [inverter["id"] for inverter in inverters], float(read(grid / "feeder.csv")[0]["source_pu"])
-    physics = Physics(master, buses, inverters, source)
+    physics = Physics(master, buses, inverters, source, {"response_s": RESPONSE_S})
     physics.settle(sun=CLOUDY, load=LOAD, source=source)
 
     extremes = {"voltage": [], "power": []}
@@ -55,7 +55,7 @@ def main(poletop, master, grid, program, seconds, out):
         extremes["power"].append((at, "all", output.sum(), physics.limit.sum()))
         weather = {"sun": CLOUDY if at < SUNRISE_S else 1.0, "load": LOAD, "source": source}
         for _ in range(SOLVES_IN_A_PERIOD):
-            physics.respond(PERIOD_S / SOLVES_IN_A_PERIOD, RESPONSE_S, True, **weather)
+            physics.respond(PERIOD_S / SOLVES_IN_A_PERIOD, True, **weather)
 
     # As much of a record as plot.py reads.
     (out / "readings").mkdir(parents=True, exist_ok=True)

@@ -1,10 +1,11 @@
 //! Lakeshore Distribution Co-op: an uneven grid, made from a seed.
 //!
 //! [`Size`] fixes the totals. `layout` shares them among areas and feeders, `feeder` grows and sizes the lines of
-//! each, and `sheets` names everything and writes the CSV.
+//! each, `map` places its buses, and `sheets` names everything and writes the CSV.
 
 mod feeder;
 mod layout;
+mod map;
 mod sheets;
 mod size;
 

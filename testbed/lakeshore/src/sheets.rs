@@ -8,11 +8,12 @@ use rand::RngExt;
 use crate::Random;
 use crate::feeder::Feeder;
 use crate::layout::{Area, Kind};
+use crate::map::Sector;
 
 const HEADERS: [(&str, &str); 6] = [
     ("controller", "id,substation,kind"),
     ("feeder", "id,controller,base_kv,source_pu"),
-    ("bus", "id,feeder,controller,load_kw,load_kvar"),
+    ("bus", "id,feeder,controller,load_kw,load_kvar,x,y"),
     ("line", "from_bus,to_bus,r_ohm,x_ohm"),
     ("inverter", "id,bus,rated_kw"),
     ("rating", "bus,kw"),
@@ -47,7 +48,7 @@ impl Sheets {
         }
 
         let mut neighbour: Option<String> = None;
-        for (outline, head) in area.feeders.iter().zip(heads.iter().cycle()) {
+        for (feeder, (outline, head)) in area.feeders.iter().zip(heads.iter().cycle()).enumerate() {
             let mut owners: Vec<_> = (0..outline.poles).map(|_| self.add_pole(&name)).collect();
             if outline.kind == Kind::Ordinary {
                 let borrowed = std::mem::replace(&mut neighbour, owners.last().cloned());
@@ -57,7 +58,8 @@ impl Sheets {
                 owners.push(head.clone());
             }
             let head = if outline.kind == Kind::SingleBoard { &owners[0] } else { head };
-            self.add_feeder(&Feeder::grow(*outline, owners.len(), random), head, &owners);
+            let sector = Sector { area: self.areas - 1, feeder, feeders: area.feeders.len() };
+            self.add_feeder(&Feeder::grow(*outline, owners.len(), random), &sector, head, &owners);
         }
     }
 
@@ -69,15 +71,24 @@ impl Sheets {
     }
 
     /// `owners` has a controller for each stretch.
-    fn add_feeder(&mut self, feeder: &Feeder, head: &str, owners: &[String]) {
+    fn add_feeder(&mut self, feeder: &Feeder, sector: &Sector, head: &str, owners: &[String]) {
         self.feeders += 1;
         let name = format!("f{}", self.feeders);
         self.row("feeder", format!("{name},{head},{},{}", feeder.base_kv, feeder.source_pu));
         let mut inverters = 0..;
-        for (index, bus) in feeder.buses.iter().enumerate() {
+        for (index, (bus, (x, y))) in feeder.buses.iter().zip(sector.places(feeder)).enumerate() {
             let id = format!("{name}b{index}");
             let owner = bus.stretch.map_or(head, |stretch| &owners[stretch]);
-            self.row("bus", format!("{id},{name},{owner},{:.2},{:.2}", bus.load_kw, bus.load_kvar));
+            self.row(
+                "bus",
+                format!(
+                    "{id},{name},{owner},{:.2},{:.2},{},{}",
+                    bus.load_kw,
+                    bus.load_kvar,
+                    x.round() as i64,
+                    y.round() as i64
+                ),
+            );
             if index > 0 {
                 self.row("line", format!("{name}b{},{id},{:.6},{:.6}", bus.parent, bus.r_ohm, bus.x_ohm));
             }

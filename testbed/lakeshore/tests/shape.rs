@@ -89,6 +89,13 @@ fn every_small_size_is_made_exactly_or_refused() {
 }
 
 #[test]
+fn each_bus_has_a_place_of_its_own_on_the_map() {
+    let grid = generate(Size::of(100), 1).unwrap();
+    let places: BTreeSet<_> = cells(&grid, "bus", ["x", "y"]).into_iter().collect();
+    assert_eq!(places.len(), grid.sheets["bus"].row_count());
+}
+
+#[test]
 fn one_seed_gives_one_grid() {
     let lines = |seed| generate(Size::of(30), seed).unwrap().sheets["line"].text().to_owned();
     assert_eq!(lines(1), lines(1));

@@ -47,7 +47,7 @@ impl Facts {
         }
     }
 
-    pub(crate) fn ceiling_pu(&self, feeder: &str) -> Number {
+    pub fn ceiling_pu(&self, feeder: &str) -> Number {
         self.ceilings.get(feeder).copied().unwrap_or(Number::from_f64(DEFAULT_CEILING_PU))
     }
 }

@@ -26,10 +26,12 @@ const MODULES: &[(&str, &str)] = modules![
     "feeder",
     "gateway",
     "importer",
+    "inverters",
     "model",
     "network",
     "physics",
     "plant",
+    "quality",
     "wire"
 ];
 

@@ -9,6 +9,7 @@ from .episodes import Episodes
 from .events import Events
 from .gateway import Device, Gateway
 from .physics import Physics
+from .quality import Quality
 
 MILLION = 1_000_000
 TICK = 10_000
@@ -16,7 +17,6 @@ TICKS_IN_A_PERIOD = 20
 SOLVE_EVERY = 50_000
 SILENCE = 1_000_000
 NOTHING_KW = 0.001
-INPUTS = {"bus": {"voltage": ["pu"]}, "inverter": {"power": ["kw", "limit_kw"], "stamp": ["at_s"]}}
 
 
 class Feeder:
@@ -24,7 +24,11 @@ class Feeder:
         grid, self.options, self.keeps_record = briefing["grid"], briefing["devices"], keeps_record
         (feeder,) = grid["feeder"]
         self.name, source_pu = feeder["id"], float(feeder["source_pu"])
-        self.physics = Physics(briefing["model"], [bus["id"] for bus in grid["bus"]], grid["inverter"], source_pu)
+        buses, inverters = ([row["id"] for row in grid[table]] for table in ("bus", "inverter"))
+        self.physics = Physics(briefing["model"], buses, grid["inverter"], source_pu, self.options)
+        self.quality = Quality(self.physics, buses, inverters, briefing["moment_s"])
+        # By table and input, the columns that devices report; and the tables and inputs to record.
+        self.meters, self.recorded = briefing["meters"], {tuple(pair) for pair in briefing["inputs"]}
         self.events = Events(briefing["events"], briefing["sun"], source_pu)
         self.events.advance(0)
         self.physics.settle(**self.events.weather())
@@ -41,7 +45,7 @@ class Feeder:
         self.zero, self.solved = None, 0
         self.stopped, self.cut = set(), set()
         self.controlled, self.in_failsafe = set(), defaultdict(set)
-        self.readings = {name: defaultdict(lambda: array("q")) for name in briefing["inputs"]}
+        self.readings = {name: defaultdict(lambda: array("q")) for _, name in self.recorded}
         self.writes = []
         self.totals = {"failsafe_inverter_s": 0.0, "over_limit_bus_s": 0.0, "energy_kwh": 0.0}
         self.lag = Counter()
@@ -53,7 +57,7 @@ class Feeder:
         rows, turns = {}, [[] for _ in range(TICKS_IN_A_PERIOD)]
         for table, at in (("bus", "id"), ("inverter", "bus")):
             for index, row in enumerate(grid[table]):
-                device = Device(table, row["id"], self.areas[owners[row[at]]], INPUTS[table])
+                device = Device(table, row["id"], self.areas[owners[row[at]]], self.meters[table])
                 rows[device] = index
                 turns[phases[owners[row[at]]]].append(device)
         return rows, turns
@@ -96,7 +100,7 @@ class Feeder:
             return
         for name, values in readings.items():
             device.offer(now, name, values)
-            if self.keeps_record and name in self.readings:
+            if self.keeps_record and (device.table, name) in self.recorded:
                 self.readings[name][device.id].extend((now, *values))
 
     def _measure(self, now, device):
@@ -106,14 +110,21 @@ class Feeder:
             return {"voltage": (round(self.events.forced.get(device.id, pu) * MILLION),)}
         kw = self.random.gauss(physics.output.item(row).real, self.options["noise_kw"])
         limit = (physics.limit if self.has_begun(now) else physics.rated).item(row)
-        return {"power": (round(kw * MILLION), round(limit * MILLION)), "stamp": (now,)}
+        power = (round(kw * MILLION), round(limit * MILLION), round(physics.available.item(row) * MILLION))
+        meters = self.meters["inverter"]
+        readings = {"power": power[: len(meters["power"])], "stamp": (now,)}
+        if "voltage" in meters:
+            pu = self.random.gauss(physics.inverter_voltage.item(row), self.options["noise_pu"])
+            readings["voltage"] = (round(pu * MILLION),)
+        return readings
 
     def solve_if_due(self, now):
         if now - self.solved < SOLVE_EVERY:
             return
         seconds, self.solved = (now - self.solved) / MILLION, now
-        self.physics.respond(seconds, self.options["response_s"], self.has_begun(now), **self.events.weather())
+        self.physics.respond(seconds, self.has_begun(now), **self.events.weather())
         if self.has_begun(now):
+            self.quality.add(seconds)
             self.totals["failsafe_inverter_s"] += seconds * self._failsafe_inverters()
             self.totals["over_limit_bus_s"] += seconds * int((self.physics.voltage > self.ceiling_pu).sum())
             self.totals["energy_kwh"] += seconds * float(self.physics.output.real.sum()) / 3600
@@ -173,7 +184,7 @@ class Feeder:
 
     def record(self):
         """As docs/opendss.md lays it out."""
-        columns = INPUTS["bus"] | INPUTS["inverter"]
+        columns = self.meters["bus"] | self.meters["inverter"]
         readings = {
             name: {"columns": columns[name], "devices": {device: flat.tolist() for device, flat in devices.items()}}
             for name, devices in self.readings.items()
@@ -183,11 +194,11 @@ class Feeder:
             "writes": [_write(*write) for write in self.writes],
             "lag": list(self.lag.items()),
         }
-        return record | {"episodes": self.episodes.timed()} | self.totals
+        return record | {"episodes": self.episodes.timed(), "quality": self.quality.record()} | self.totals
 
 
 def _reported_kw(inverter):
-    _, (kw, _) = inverter.latest.get("power", (0, (0, 0)))
+    _, (kw, *_) = inverter.latest.get("power", (0, (0, 0)))
     return kw / MILLION
 
 

@@ -39,15 +39,17 @@ def main(master, out, feeder, controllers, solar, solar_kw, solar_on_primary, se
     for load in loads:
         demand[load.bus] += complex(load.kw, load.kvar)
     source_pu = fmean(model.phase_voltages(radial.head).values())
+    root, places = model.INFINITE_BUS, _places(radial)
     sheets = {
         "controller": [("id", "substation", "kind")]
         + [(name, "s1", "substation") for name in AT_THE_SUBSTATION]
         + [(name, "s1", "pole") for name in poles],
         "feeder": [("id", "controller", "base_kv", "source_pu")]
         + [(feeder, owners[radial.head], round(radial.base_kv, 4), round(source_pu, 4))],
-        "bus": [("id", "feeder", "controller", "load_kw", "load_kvar")]
-        + [(bus, feeder, owners[bus], *_parts(demand[bus])) for bus in radial.buses],
-        "line": [("from_bus", "to_bus", "r_ohm", "x_ohm")]
+        "bus": [("id", "feeder", "controller", "load_kw", "load_kvar", *(("x", "y") if places[radial.head] else ()))]
+        + [(root, feeder, owners[radial.head], *_parts(0j), *places[radial.head])]
+        + [(bus, feeder, owners[bus], *_parts(demand[bus]), *places[bus]) for bus in radial.buses],
+        "line": [("from_bus", "to_bus", "r_ohm", "x_ohm"), (root, radial.head, *_parts(radial.source_ohms))]
         + [(parent, bus, *_parts(ohms)) for bus, (parent, ohms) in radial.lines.items()],
         "inverter": [("id", "bus", "rated_kw", "opendss")]
         + [(inverter.name, inverter.bus, f"{inverter.kw:.3f}", inverter.connection) for inverter in inverters],
@@ -102,6 +104,15 @@ def _place_controllers(radial, inverters, controllers):
     return poles, owners
 
 
+def _places(radial):
+    """Each bus's x and y, or nothing if the model has no coordinates. One without its own is put with its parent."""
+    own = {bus: model.coordinates(bus) for bus in radial.buses}
+    places = {radial.head: next(filter(None, own.values()), ())}
+    for bus, (parent, _) in radial.lines.items():
+        places[bus] = own[bus] or places[parent]
+    return places
+
+
 def _parts(number):
     return f"{number.real:.6f}", f"{number.imag:.6f}"
 
@@ -126,7 +137,7 @@ def _warnings(radial, inverters):
     }
     if others := [f"{name} ({kind.Count()})" for name, kind in kinds.items() if kind.Count()]:
         yield (
-            f"the built-in plant has no {' or '.join(others)}; "
+            f"the grid leaves out the model's {' and '.join(others)}; "
             'for the whole model as the physics, give a scenario `[plant] opendss = "MASTER.dss"`'
         )
     if not inverters:

@@ -5,6 +5,8 @@ import tempfile
 from opendssdirect import DSSException, dss
 
 PHASE_NODES = (1, 2, 3)
+# The ideal source behind the impedance of the model's own. It is the root of an imported feeder.
+INFINITE_BUS = "infinite_bus"
 # A model's own Show and Export commands write here, not beside it.
 _scratch = tempfile.TemporaryDirectory(prefix="poletop-opendss-")
 
@@ -56,6 +58,12 @@ def base_kv(bus):
             f"bus {bus} has no base voltage: end the model with `Set VoltageBases=[...]` and `CalcVoltageBases`"
         )
     return dss.Bus.kVBase() * 3**0.5
+
+
+def coordinates(bus):
+    """`None` if the model gives it none."""
+    dss.Circuit.SetActiveBus(bus)
+    return (dss.Bus.X(), dss.Bus.Y()) if dss.Bus.Coorddefined() else None
 
 
 def phase_voltages(bus):

@@ -28,6 +28,8 @@ class Branch:
 class Network:
     head: str
     base_kv: float
+    # Of the source and the substation, in ohms at `base_kv`.
+    source_ohms: complex
     # By bus, depth first from the head: its parent, and the ohms to it at `base_kv`.
     lines: dict
     # Each element that was opened to break a loop.
@@ -43,12 +45,14 @@ def reduce(loaded_buses):
     branches = _branches()
     dss.Vsources.First()
     source = model.bus_of(dss.CktElement.BusNames()[0])
+    upstream = complex(*(float(dss.Properties.Value(part)) for part in ("r1", "x1"))) / dss.Vsources.BasekV() ** 2
     children, loops = _span(source, branches)
     reached = {source}.union(*children.values())
 
-    # The substation's transformer and regulator are left out: what they do is hold the head's voltage.
+    # The substation's transformer and regulator hold the head's voltage, and add to the source's impedance.
     head = source
     while len(children[head]) == 1 and head not in loaded_buses and branches[head][children[head][0]].is_transformer():
+        upstream += 1 / branches[head][children[head][0]].admittance
         head = children[head][0]
     if not children[head]:
         raise model.Refusal("the model has no lines beyond its source")
@@ -59,7 +63,8 @@ def reduce(loaded_buses):
         parent, bus = waiting.pop()
         lines[bus] = (parent, base_kv**2 / branches[parent][bus].admittance)
         waiting.extend((bus, child) for child in children[bus])
-    return Network(head, base_kv, lines, loops, sorted(set(dss.Circuit.AllBusNames()) - reached))
+    islanded = sorted(set(dss.Circuit.AllBusNames()) - reached)
+    return Network(head, base_kv, upstream * base_kv**2, lines, loops, islanded)
 
 
 def _span(source, branches):

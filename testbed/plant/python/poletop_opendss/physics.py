@@ -6,17 +6,18 @@ import numpy as np
 from opendssdirect import DSSException, dss
 
 from . import model
+from .inverters import Inverters
 
 # Smaller changes of output are not worth a call into the engine.
 WATT = 0.001
 
 
 class Physics:
-    """Arrays are in the order of the grid's rows."""
+    """Arrays are in the order of the grid's rows. `options` is the scenario's `[devices]`."""
 
-    def __init__(self, master, buses, inverters, source_pu):
+    def __init__(self, master, buses, inverters, source_pu, options):
         model.load(master)
-        if missing := sorted(set(buses) - set(dss.Circuit.AllBusNames())):
+        if missing := sorted(set(buses) - {model.INFINITE_BUS, *dss.Circuit.AllBusNames()}):
             raise model.Refusal(
                 f"{master} has no bus `{missing[0]}`: make the grid from it with `poletop import opendss`"
             )
@@ -30,26 +31,38 @@ class Physics:
 
         place = {bus: index for index, bus in enumerate(buses)}
         self.node_buses = np.array([place.get(model.bus_of(node), len(buses)) for node in dss.Circuit.AllNodeNames()])
-        self.voltage = np.zeros(len(buses))
+        self.infinite_bus = place.get(model.INFINITE_BUS)
+        self.terminals = self._terminals(len(inverters))
+        self.voltage, self.inverter_voltage = np.zeros(len(buses)), np.zeros(len(inverters))
         self.rated = np.array([float(inverter["rated_kw"]) for inverter in inverters])
         self.limit, self.reactive = self.rated.copy(), np.zeros_like(self.rated)
-        self.output = np.zeros(len(inverters), complex)
+        self.inverters = Inverters(self.rated, options)
+        self.output, self.available = self.inverters.output, np.zeros_like(self.rated)
         self.given = self.output.copy()
 
-    def settle(self, **weather):
+    def _terminals(self, count):
+        """For each inverter, the places among the model's nodes of three phases that it is on, with repeats."""
+        place = {node: index for index, node in enumerate(dss.Circuit.AllNodeNames())}
+        terminals = np.zeros((count, 3), int)
+        for number in range(count):
+            dss.Generators.Idx(self.first_generator + number)
+            bus = model.bus_of(dss.CktElement.BusNames()[0])
+            nodes = [place[f"{bus}.{node}"] for node in dss.CktElement.NodeOrder() if node in model.PHASE_NODES]
+            terminals[number] = np.resize(nodes, 3)
+        return terminals
+
+    def settle(self, sun, load, source):
         """Lets regulators and capacitors find their places, and holds them there: they take minutes to move."""
-        self.step(1.0, is_controlled=False, **weather)
+        self.respond(math.inf, False, sun, load, source)
         dss.Text.Command("set controlmode=off")
 
-    def respond(self, seconds, response_s, is_controlled, **weather):
-        self.step(-math.expm1(-seconds / response_s) if response_s else 1.0, is_controlled, **weather)
-
-    def step(self, share, is_controlled, sun, load, source):
-        """Moves each output this share of the way to where it is going."""
-        target = sun * self.rated
+    def respond(self, seconds, is_controlled, sun, load, source):
+        """Moves on by this long."""
         if is_controlled:
-            target = np.clip(self.limit, 0, target) + 1j * np.clip(self.reactive, -self.rated, self.rated)
-        self.output += share * (target - self.output)
+            self.inverters.obey(seconds, sun, self.limit, self.reactive, self.inverter_voltage)
+        else:
+            self.inverters.run_free(seconds, sun)
+        self.available = self.inverters.lagging_sun * self.rated
         self._give_outputs()
         dss.Solution.LoadMult(load)
         if source != self.source_pu:
@@ -58,9 +71,12 @@ class Physics:
             self.source_pu = source
         model.solve()
         # A bus reports its highest phase. The last place is for the buses that the grid leaves out.
-        highest = np.zeros(len(self.voltage) + 1)
-        np.maximum.at(highest, self.node_buses, dss.Circuit.AllBusMagPu())
-        self.voltage = highest[:-1]
+        highest, nodes = np.zeros(len(self.voltage) + 1), np.asarray(dss.Circuit.AllBusMagPu())
+        np.maximum.at(highest, self.node_buses, nodes)
+        if self.infinite_bus is not None:
+            # It is no real place, so it repeats the feeder head, which the importer puts in the next row.
+            highest[self.infinite_bus] = highest[self.infinite_bus + 1]
+        self.voltage, self.inverter_voltage = highest[:-1], nodes[self.terminals].max(axis=1)
 
     def _give_outputs(self):
         changed = np.flatnonzero(abs(self.output - self.given) > WATT)

@@ -9,12 +9,13 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use poletop_language::{Number, Sheet};
 use poletop_plan::{ControllerId, Revision};
-use poletop_record::{ByDevice, Episode, InputRecord, Outcome, PlantRecord, Series, Source, Time, Write};
+use poletop_record::{ByDevice, Episode, InputRecord, Outcome, PlantRecord, Quality, Series, Source, Time, Write};
 use poletop_scenario::{PlantEvent, Scenario};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
 use crate::Facts;
+use crate::inputs::Input;
 use crate::inventory::Inventory;
 
 const SHEETS: [&str; 4] = ["controller", "feeder", "bus", "inverter"];
@@ -31,14 +32,20 @@ impl Briefing {
     pub fn new(scenario: &Scenario, model: &Path) -> Result<Briefing> {
         ensure!(scenario.readings.is_none(), NO_PLAYBACK);
         let events: Vec<_> = scenario.plant_events().map(|(at, event)| describe(at, event)).collect::<Result<_>>()?;
-        let keys = keys(scenario)?;
+        let inputs = inputs(scenario)?;
+        let keys = inputs.iter().filter_map(|it| Some((it.offered.name.to_string(), it.key.clone()?))).collect();
+        let recorded = inputs.iter().filter(|it| it.key.is_some()).map(|it| (&it.table, &it.offered.name));
+        let mut meters = json!({});
+        inputs.iter().for_each(|it| meters[&it.table][&*it.offered.name] = json!(it.offered.columns));
         let grid: BTreeMap<_, _> =
             SHEETS.map(|name| (name, scenario.grid.sheets.get(name).map_or(Vec::new(), rows))).into();
         let devices = scenario.devices;
         let json = json!({
             "model": model,
             "grid": grid,
-            "inputs": keys.keys().collect::<Vec<_>>(),
+            "inputs": recorded.collect::<Vec<_>>(),
+            "meters": meters,
+            "moment_s": Quality::moment_for(scenario.length).as_secs_f64(),
             "facts": Facts::of(&scenario.grid),
             "seed": scenario.seed,
             "sun": scenario.sun,
@@ -47,6 +54,9 @@ impl Briefing {
                 "noise_kw": devices.noise_kw,
                 "loss": devices.loss,
                 "response_s": devices.response_s,
+                "delay_s": devices.delay_s,
+                "kva_per_kw": devices.kva_per_kw,
+                "curves": devices.curves,
             },
             "events": events,
         });
@@ -68,26 +78,25 @@ impl Briefing {
         }
         let totals = &mut record.totals;
         (totals.failsafe_inverter_s, totals.over_limit_bus_s) = (plain.failsafe_inverter_s, plain.over_limit_bus_s);
-        totals.energy_kwh = plain.energy_kwh;
+        (totals.energy_kwh, totals.quality) = (plain.energy_kwh, plain.quality);
         plain.lag.into_iter().for_each(|(late, count)| totals.lag.add(Duration::from_micros(late), count));
         Ok(record)
     }
 }
 
-fn keys(scenario: &Scenario) -> Result<BTreeMap<String, String>> {
-    let Inventory { areas, devices, feeders, inputs, .. } = Inventory::of(scenario)?;
+/// Those that its devices report.
+fn inputs(scenario: &Scenario) -> Result<Vec<Input>> {
+    let Inventory { areas, devices, feeders, mut inputs, .. } = Inventory::of(scenario)?;
     let is_one = areas.len() == 1 && feeders.len() == 1;
     ensure!(is_one, "the OpenDSS plant has one feeder in one area, as `poletop import opendss` makes them");
     if let Some(device) = devices.keys().find(|device| !["bus", "inverter"].contains(&&*device.table)) {
         bail!("the OpenDSS plant has only buses and inverters, and a program needs {device}");
     }
-    let mut keys = BTreeMap::new();
-    for input in inputs {
-        let (name, Some(key)) = (&input.offered.name, input.key) else { continue };
-        ensure!(input.meter.is_some(), "the OpenDSS plant cannot measure `{name}`");
-        keys.insert(name.to_string(), key);
+    if let Some(unknown) = inputs.iter().find(|input| input.key.is_some() && input.meter.is_none()) {
+        bail!("the OpenDSS plant cannot measure `{}`", unknown.offered.name);
     }
-    Ok(keys)
+    inputs.retain(|input| input.meter.is_some());
+    Ok(inputs)
 }
 
 fn rows(sheet: &Arc<Sheet>) -> Vec<BTreeMap<&str, &str>> {
@@ -127,6 +136,8 @@ struct PlainRecord {
     failsafe_inverter_s: f64,
     over_limit_bus_s: f64,
     energy_kwh: f64,
+    #[serde(default)]
+    quality: Quality,
     /// Microseconds late, and how many devices' turns were.
     lag: Vec<(u64, u64)>,
 }

@@ -12,7 +12,7 @@ use poletop_scenario::{Traffic, cells};
 pub use reaction::{Apart, Reaction, Reactions, Slowest};
 use serde::Serialize;
 
-use crate::{Answer, Operation, Outcome, Record, Source, Time, Write};
+use crate::{Answer, Customer, Moment, Operation, Outcome, Peak, Record, Source, Time, Write};
 
 /// A plant later than this with its readings was too busy to time anything.
 const MOST_LAG_MS: f64 = 20.0;
@@ -41,6 +41,11 @@ pub struct Report {
     pub failsafe_inverter_s: f64,
     pub over_limit_bus_s: f64,
     pub energy_kwh: f64,
+    /// What the inverters would have produced if nothing had held them back, and how much of that they did not.
+    pub available_kwh: f64,
+    pub energy_lost_kwh: f64,
+    pub peak_voltage: Option<Peak>,
+    pub worst_customer: Option<Customer>,
     pub writes_per_inverter_s: f64,
     pub plant_lag_p99_ms: f64,
     /// By how much the relay overshot the delays that it was asked for.
@@ -49,6 +54,9 @@ pub struct Report {
     pub startup_s: Option<f64>,
     pub changes: Vec<Change>,
     pub memory: Vec<Memory>,
+    /// The highest voltage and the total power through the run, in moments that each last `moment_s`.
+    pub moment_s: f64,
+    pub course: Vec<Moment>,
 }
 
 /// A count for each check.
@@ -126,13 +134,24 @@ impl Report {
             failsafe_inverter_s: totals.failsafe_inverter_s,
             over_limit_bus_s: totals.over_limit_bus_s,
             energy_kwh: totals.energy_kwh,
+            available_kwh: totals.quality.available_kwh,
+            energy_lost_kwh: (totals.quality.available_kwh - totals.energy_kwh).max(0.0),
+            peak_voltage: totals.quality.peak.clone(),
+            worst_customer: totals.quality.worst_customer.clone(),
             writes_per_inverter_s: rate(writes.count() as f64, inverters as f64 * seconds),
             plant_lag_p99_ms: totals.lag.p99_ms(),
             relay_lag_p99_ms: run.relay_lag.p99_ms(),
             startup_s: startup(record).map(Time::seconds),
             changes: changes(record),
             memory: Memory::over_time(run),
+            moment_s: totals.quality.moment_s,
+            course: totals.quality.course.clone(),
         }
+    }
+
+    /// The energy lost, as a percentage of what was available.
+    pub fn lost_percent(&self) -> f64 {
+        100.0 * rate(self.energy_lost_kwh, self.available_kwh)
     }
 }
 

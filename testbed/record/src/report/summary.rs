@@ -3,6 +3,7 @@
 use std::fmt::{self, Formatter};
 
 use super::{Apart, Change, Reaction, Report, Slowest, Spread};
+use crate::{Customer, Peak};
 
 const MOST_CHANGES_SHOWN: usize = 8;
 
@@ -51,6 +52,21 @@ impl Report {
             "\n{:.2} kWh produced; {:.1} bus-seconds over the limit; {:.1} inverter-seconds in fail-safe",
             self.energy_kwh, self.over_limit_bus_s, self.failsafe_inverter_s
         )?;
+        if let Some(Peak { pu, bus, at_s }) = &self.peak_voltage {
+            writeln!(f, "The voltage peaked at {pu:.4} pu, on bus {bus} at {at_s:.1} s.")?;
+        }
+        if let Some(Customer { inverter, lost_share, .. }) = &self.worst_customer {
+            write!(
+                f,
+                "{:.2} kWh were lost, {:.1}% of what the sun offered.",
+                self.energy_lost_kwh,
+                self.lost_percent()
+            )?;
+            match 100.0 * lost_share {
+                percent @ 0.05.. => writeln!(f, " The worst-treated customer, {inverter}, lost {percent:.1}%.")?,
+                _ => writeln!(f)?,
+            }
+        }
         match self.late_answers {
             0 => Ok(()),
             late => writeln!(f, "{late} answers came back too old to act on: links or controllers were too slow."),

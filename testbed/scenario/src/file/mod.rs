@@ -36,6 +36,14 @@ impl Scenario {
     }
 }
 
+impl ProgramText {
+    /// With every file that it uses.
+    pub fn read(path: &Path) -> Result<ProgramText, Diagnostics> {
+        let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
+        Ok(ProgramText { name, text: Source::read_program(path)?.text })
+    }
+}
+
 /// Reads the files that a scenario names, from the scenario's own folder.
 struct Files<'a> {
     folder: &'a Path,
@@ -52,11 +60,7 @@ impl Files<'_> {
     }
 
     fn program(&self, fields: &mut Fields) -> Option<ProgramText> {
-        let loaded = self.read(fields, "program", |path| {
-            let name = path.file_name().unwrap_or_default().to_string_lossy().into_owned();
-            std::fs::File::open(path)?;
-            Ok(Source::read_program(path).map(|source| ProgramText { name, text: source.text }))
-        })?;
+        let loaded = self.read(fields, "program", |path| std::fs::File::open(path).map(|_| ProgramText::read(path)))?;
         loaded.map_err(|refusal| self.mistakes.found.borrow_mut().extend(refusal.0)).ok()
     }
 

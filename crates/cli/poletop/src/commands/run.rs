@@ -19,7 +19,7 @@ pub struct Run {
     #[command(flatten)]
     outputs: Outputs,
     /// Show each feeder as it goes, and keep and check nothing, so that it can run for any time
-    #[arg(long, conflicts_with_all = ["report", "record", "of"])]
+    #[arg(long, conflicts_with_all = ["report", "record", "plot", "of"])]
     live: bool,
     /// Keep an administrator's profile here while it runs [default: where the operator's commands look]
     #[arg(long, value_name = "FILE", requires = "live")]

@@ -1,6 +1,8 @@
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anstream::eprintln;
+use poletop_scenario::{ProgramText, Scenario};
 use poletop_sim::Options;
 
 use super::conclude::Outputs;
@@ -12,6 +14,9 @@ pub struct Sim {
     scenario: ScenarioFile,
     #[command(flatten)]
     outputs: Outputs,
+    /// Also run the scenario with this program in place of its own, and set the results side by side. May be repeated
+    #[arg(long, value_name = "PROGRAM")]
+    compare: Vec<PathBuf>,
     /// Report this machine's time on each controller as its CPU. Those figures alone differ between runs of one seed
     #[arg(long)]
     cpu: bool,
@@ -26,6 +31,7 @@ pub struct Sim {
 impl Sim {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let scenario = self.scenario.load()?;
+        let rivals: Vec<_> = self.compare.iter().map(|path| with_program(&scenario, path)).collect::<Result<_, _>>()?;
         if self.log {
             // Its complaint about a closed pipe would go to that same pipe, and panic.
             let log = tracing_subscriber::fmt().without_time().with_target(false).log_internal_errors(false);
@@ -33,7 +39,16 @@ impl Sim {
         }
         self.outputs.prepare()?;
         let complain: Option<fn(&str)> = Some(|complaint| eprintln!("{complaint}"));
-        let options = Options { time_controllers: self.cpu, regions: self.regions, complain, ..Options::default() };
-        self.outputs.conclude(&poletop_sim::simulate(&scenario, options)?)
+        let options = || Options { time_controllers: self.cpu, regions: self.regions, complain, ..Options::default() };
+        let record = poletop_sim::simulate(&scenario, options())?;
+        let others: Vec<_> =
+            rivals.iter().map(|rival| poletop_sim::simulate(rival, options())).collect::<Result<_, _>>()?;
+        self.outputs.conclude_beside(&record, &others)
     }
+}
+
+fn with_program(scenario: &Scenario, path: &Path) -> anyhow::Result<Scenario> {
+    let rival = Scenario { program: ProgramText::read(path)?, ..scenario.clone() };
+    crate::terminal::show(&poletop_plant::unserved(&rival));
+    Ok(rival)
 }

@@ -2,6 +2,7 @@
 
 mod cases;
 mod closed_loop;
+mod compare;
 mod documents;
 mod inspect;
 mod machines;

@@ -44,11 +44,15 @@ fn impedances_are_referred_to_one_balanced_base() {
     assert_eq!(cells(&grid, "feeder", ["base_kv"]), [["12.47"]]);
     assert_eq!(cells(&grid, "inverter", ["id", "bus", "rated_kw"]), [["packhouse_roof", "packhouse", "300.000"]]);
 
+    assert!(cells(&grid, "bus", ["id", "x", "y"]).contains(&["farm", "9900.0", "3950.0"]));
+
     // Worked by hand from the model. One per cent on 1 MVA is this many ohms:
     let percent = 12.47 * 12.47 / 100.0;
     let lines = cells(&grid, "line", ["from_bus", "to_bus", "r_ohm"]);
-    assert_eq!(lines.len(), 9);
+    assert_eq!(lines.len(), 10);
     for (from, to, ohms) in [
+        // The transformer, and a source of 800 MVA whose reactance is four times its resistance.
+        ("infinite_bus", "head", (0.8 / 5.0 + 100.0 / 800.0 / 17_f64.sqrt()) * percent),
         ("head", "school", 3.0 * 0.9),
         ("church", "orchard", 4.0 * 0.9),
         ("school", "lane", 3.0 * 2.0 * 1.4),
@@ -166,4 +170,22 @@ fn an_inverter_that_a_new_model_retires_is_counted_and_not_awaited() {
     }
     let [episode] = &trial.run().plant.episodes[..] else { panic!("there must be one episode") };
     assert_eq!((episode.end.is_some(), episode.inverters, episode.not_in_model), (true, 14, 1));
+}
+
+#[test]
+fn inverters_measure_their_own_voltage_and_put_vars_first() {
+    let trial = scenario("seconds = 2\nsun = 1.0\ndevices = { kva_per_kw = 1.0, response_s = 0.1, delay_s = 0.5 }");
+    let program = "table bus(id; controller) at controller. table inverter(id; bus, rated_kw: number) at bus.
+        input voltage(inverter; pu: number) at inverter. input power(inverter; available_kw: number) at inverter.
+        output reactive(inverter; kvar: number) at inverter. failsafe reactive(I, 0) if inverter(I, _, _).
+        reactive(I, -0.6 * Kw) if power(I, Kw), voltage(I, _).";
+    fs::write(trial.path("absorb.rules"), program).unwrap();
+    let text = fs::read_to_string(trial.path("scenario.toml")).unwrap();
+    let curtail = format!("{:?}", repository("examples/programs/curtail.rules"));
+    fs::write(trial.path("scenario.toml"), text.replace(&curtail, "'absorb.rules'")).unwrap();
+    let record = trial.run();
+    assert!(peak_pu(&record, 2.0) < peak_pu(&record, 0.2) - 0.01);
+    let course = &record.plant.totals.quality.course;
+    let shares = [course[0], course[course.len() - 1]].map(|it| it.output_w as f64 / it.available_w as f64);
+    assert!(shares[0] > 0.999 && (shares[1] - 0.8).abs() < 0.002, "{shares:?}");
 }
