@@ -99,7 +99,8 @@ impl Panel {
             .build_cartesian_2d(0.0..runs[0].report.seconds, self.span(values))?;
         let mut mesh = chart.configure_mesh();
         mesh.max_light_lines(0).bold_line_style(GREY.mix(0.15)).label_style(("sans-serif", 15)).y_labels(8);
-        mesh.x_label_formatter(&|seconds| format!("{} s", (seconds * 1000.0).round() / 1000.0)).draw()?;
+        let plain = |number: &f64| ((number * 1e6).round() / 1e6 + 0.0).to_string();
+        mesh.x_label_formatter(&|seconds| plain(seconds) + " s").y_label_formatter(&plain).draw()?;
 
         let colours = COLOURS.iter().cycle().map(|colour| (colour.stroke_width(2), false));
         let guides = self.guides.iter().map(|guide| (guide, (GREY.stroke_width(1), true)));
