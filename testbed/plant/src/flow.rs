@@ -81,9 +81,11 @@ impl Flow {
         let mut change: f64 = 0.0;
         for index in 1..self.buses.len() {
             let upstream = self.buses[self.buses[index].parent].voltage;
+            let is_fed = !self.is_dead(self.buses[index].parent);
             let bus = &mut self.buses[index];
             let voltage = (upstream - bus.impedance * bus.current * bus.ratio) * bus.ratio;
             let voltage = if voltage.norm_sqr() < MAX_PU * MAX_PU { voltage } else { MAX_PU.into() };
+            let voltage = if is_fed { voltage } else { Complex64::ZERO };
             change = change.max((voltage - bus.voltage).l1_norm());
             bus.voltage = voltage;
         }

@@ -118,6 +118,13 @@ fn a_battery_charges_at_no_more_than_its_rating_until_it_is_full() {
 #[test]
 fn an_open_switch_leaves_what_is_behind_it_dead_until_it_closes() {
     let mut scenario = with("switch", "id,near,far,closed\nd,b1,b0,1\n", "position", "closed", "close");
+    // The inverters are one line further on than the switch.
+    let longer = files(&[
+        ("bus", "id,feeder,controller,load_kw,load_kvar\nb0,f,head,0,0\nb1,f,pole,0,0\nb2,f,pole,5,0\n"),
+        ("line", "from_bus,to_bus,r_ohm,x_ohm\nb0,b1,0.2,0.2\nb1,b2,0.2,0.2\n"),
+        ("inverter", "id,bus,rated_kw\ni1,b2,10\ni2,b2,10\n"),
+    ]);
+    scenario.grid.sheets.extend(longer.sheets);
     scenario.events.push(event(1.0, PlantEvent::Switch { switches: vec!["d".into()], closed: false }));
     let mut rig = Rig::new(&scenario);
     rig.run_to(2.0);
