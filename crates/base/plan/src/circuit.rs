@@ -56,6 +56,11 @@ impl Cell {
         Cell { marked: true, ..Cell::default() }
     }
 
+    pub fn row(&self, row: usize) -> &[Word] {
+        let width = self.words.len() / self.count.max(1) as usize;
+        &self.words[row * width..][..width]
+    }
+
     pub fn rows(&self) -> impl Iterator<Item = &[Word]> {
         let count = self.count as usize;
         let width = if count > 1 { self.words.len() / count } else { self.words.len() };
@@ -96,6 +101,13 @@ pub struct Step {
     pub derivations: Vec<Derivation>,
 }
 
+impl Step {
+    /// Every cell that its result depends on, some perhaps more than once.
+    pub fn reads(&self) -> impl Iterator<Item = CellId> {
+        self.shares.iter().copied().chain(self.derivations.iter().flat_map(Derivation::reads))
+    }
+}
+
 /// What becomes of a column when two rows agree in all their [`Fold::Group`] columns.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fold {
@@ -105,13 +117,30 @@ pub enum Fold {
     Count,
     Sum,
     Avg,
+    /// The first column of a cell of *running totals*, and its only group column. In the whole cell the rows are in this
+    /// order, each includes all those before it, and they stay in the form of a share.
+    Rising,
+    Falling,
 }
 
 impl Fold {
+    pub fn is_group(self) -> bool {
+        matches!(self, Fold::Group | Fold::Rising | Fold::Falling)
+    }
+
+    pub fn are_running(folds: &[Fold]) -> bool {
+        matches!(folds.first(), Some(Fold::Rising | Fold::Falling))
+    }
+
+    /// The words in each row of a whole cell, or of a share.
+    pub fn width(folds: &[Fold], whole: bool) -> usize {
+        if whole && !Fold::are_running(folds) { folds.len() } else { folds.iter().map(|it| it.share_width()).sum() }
+    }
+
     /// The words that it takes in a share. A total has two, since only the final one must be in range.
     pub fn share_width(self) -> usize {
         match self {
-            Fold::Group | Fold::Min | Fold::Max | Fold::Count => 1,
+            Fold::Group | Fold::Rising | Fold::Falling | Fold::Min | Fold::Max | Fold::Count => 1,
             Fold::Sum => 2,
             Fold::Avg => 3,
         }
@@ -156,6 +185,51 @@ pub struct Template {
     pub negations: Vec<Negation>,
     /// For each measured column.
     pub head: Vec<Formula>,
+    /// For each atom and then each negation: whether its cells are in the order of their first column.
+    pub ordered: Vec<bool>,
+    pub mode: Mode,
+}
+
+/// An aggregate over an inequality, `Key <= Threshold`, is planned as two rules. One collects rows into a cell of running
+/// totals by key, and the other looks up each threshold there.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Mode {
+    #[default]
+    Plain,
+    /// Its head is the key, the values, and a last column for [`Trouble`]. A fault must reach only the thresholds that
+    /// its key passes, so it gives a row that says so, and does not mark the cell.
+    Collect {
+        /// The key, if the skeleton decides the inequality. Then a mark is treated in the same way.
+        structural_key: Option<Formula>,
+    },
+    /// Its last atom is the cell of running totals. It gives rows in the form of a share.
+    LookUp {
+        test: Compare,
+        threshold: Formula,
+        /// Whether the skeleton decides the inequality.
+        is_structural: bool,
+        /// For each column of the head.
+        sources: Vec<Source>,
+    },
+}
+
+/// Where a rule that looks up running totals gets one column of its head.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Source {
+    /// From the column's formula.
+    Own,
+    /// The next running total, which has this fold.
+    Total(Fold),
+    /// From the column's formula, to be folded in as many times as the next running total counts.
+    Repeated(Fold),
+}
+
+/// The last column of a cell of running totals, which keeps the greatest. It is 0 if all is well.
+pub enum Trouble {
+    /// It counts if the rest of the rule that looks it up holds.
+    Fault = 1,
+    /// It always counts.
+    Mark = 2,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

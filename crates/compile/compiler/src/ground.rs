@@ -125,8 +125,13 @@ impl<'a> Ground<'a> {
         let program = self.skeleton.program;
         let relation = &program.relations[id];
         let stratum = program.strata.iter().position(|stratum| stratum.relations.contains(&id));
-        let text_columns: Vec<bool> = measured(relation, &relation.columns).map(|it| it.ty != Type::Number).collect();
+        let mut text_columns: Vec<bool> =
+            measured(relation, &relation.columns).map(|it| it.ty != Type::Number).collect();
         let folds = program.rules.iter().find(|rule| rule.head == id).map(|rule| contributions(program, rule, true).1);
+        if let Some(folds) = folds.as_ref().filter(|folds| Fold::are_running(folds)) {
+            let words = |(&is_text, fold): (&bool, &Fold)| std::iter::repeat_n(is_text, fold.share_width());
+            text_columns = text_columns.iter().zip(folds).flat_map(words).collect();
+        }
         let ranges = measured(relation, &relation.columns).map(|it| it.range).collect();
         let family = Family {
             relation: id,

@@ -1,6 +1,7 @@
 //! Splits a central program into parts placed where their data lives.
 //!
-//! The passes, in order: `skeleton` evaluates all that no reading can change; `ground` turns the live rules into a
+//! The passes, in order: `running` turns aggregates over inequalities into running totals;
+//! `skeleton` evaluates all that no reading can change; `ground` turns the live rules into a
 //! graph of cells; `split` cuts it into scopes; `tree` gives each a tree of sites; `place` and `localize` give each
 //! node its work and its sends; `lower` writes them as parts; `slices` gathers those by site. `planner` runs them on only
 //! the piece of the grid that a change touches.
@@ -18,6 +19,7 @@ mod place;
 mod planner;
 mod residual;
 mod roster;
+mod running;
 mod scope;
 mod skeleton;
 mod slices;
@@ -34,6 +36,7 @@ use poletop_plan::{Revision, Slice};
 use rayon::prelude::*;
 
 use cost::boards::Board;
+pub use cost::constants;
 use cost::sizes::Sizes;
 use ground::Ground;
 use layout::{Layout, ScopeLayout};
@@ -125,6 +128,18 @@ impl Passes<'_> {
     /// Plans every scope of `grid`. That may be only some pieces of the real grid, whose other scopes are `kept`. So
     /// **a scope's plan may depend on other scopes only through their outlines**.
     fn plan_scopes(
+        &self,
+        grid: &Grid,
+        links: Option<&Links>,
+        kept: &[(&Outline, &Tree)],
+    ) -> Result<PlannedScopes, Diagnostics> {
+        // Half of a rule may meet a fault on rows that the whole rule never pairs. The program as written decides that.
+        let rewritten = running::rewrite(self.program);
+        let planned = rewritten.and_then(|it| Passes { program: &it, ..*self }.run(grid, links, kept).ok());
+        planned.map_or_else(|| self.run(grid, links, kept), Ok)
+    }
+
+    fn run(
         &self,
         grid: &Grid,
         links: Option<&Links>,

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use poletop_plan::Derivation;
+use poletop_plan::{Derivation, Fold};
 use rustc_hash::FxHashMap;
 
 use crate::cost::constants::{
@@ -303,8 +303,7 @@ impl<'a> Placer<'a> {
             }
             for (node, way, derivation) in crossed.drain(..) {
                 let folds = &self.ground.family(scope.cells[cell].id).folds;
-                let width =
-                    if way == Way::Share { folds.iter().map(|fold| fold.share_width()).sum() } else { folds.len() };
+                let width = Fold::width(folds, way != Way::Share);
                 let columns = 1u64.unbounded_shl(width as u32).wrapping_sub(1);
                 let unread = columns & !read_beyond[node][way as usize].take().unwrap_or(0);
                 let rule = scope.derivations.items[derivation].template;

@@ -2,8 +2,8 @@
 
 use std::sync::Arc;
 
-use poletop_language::{Atom, Expr, Program, Rule, Term, Type, Value, VariableId};
-use poletop_plan::{Formula, Negation, Pattern, Register, Template};
+use poletop_language::{Atom, Expr, Program, RelationId, Rule, Term, Type, Value, VariableId};
+use poletop_plan::{Fold, Formula, Mode, Negation, Pattern, Register, Source, Template};
 
 use crate::skeleton::is_structural_negation;
 use crate::syntax::{
@@ -41,15 +41,53 @@ impl Residual {
         let atoms: Vec<usize> = (0..rule.atoms.len()).filter(|&at| is_live(program, &rule.atoms[at])).collect();
         let negated: Vec<usize> =
             (0..rule.negated.len()).filter(|&at| !is_structural_negation(program, rule, &rule.negated[at])).collect();
-        let template = splitter.template(&atoms, &negated);
+        let mut template = splitter.template(&atoms, &negated);
+        give_mode(program, rule, &mut template);
 
         let is_text = |&register: &Register| rule.variables[splitter.measured[register as usize]].ty != Type::Number;
         let text_keys = template.negations.iter().map(|negation| negation.key.iter().map(is_text).collect()).collect();
         let positive = template.atoms.iter().map(|patterns| bits(patterns.iter().map(|it| *it != Pattern::Any)));
         let negative = template.negations.iter().map(|negation| bits(negation.columns.iter().map(Option::is_some)));
-        let reads = positive.chain(negative).collect();
+        let mut reads: Vec<u64> = positive.chain(negative).collect();
+        if let Mode::LookUp { .. } = template.mode {
+            reads[atoms.len() - 1] = u64::MAX;
+        }
         Residual { template: Arc::new(template), constants: splitter.constants, atoms, negated, text_keys, reads }
     }
+}
+
+/// For the two rules that [`crate::running`] makes of an aggregate over an inequality.
+fn give_mode(program: &Program, rule: &Rule, template: &mut Template) {
+    let looks_up =
+        |rule: &Rule| rule.atoms.last().map(|it| it.relation).filter(|&it| program.relations[it].running.is_some());
+    let is_structural = |totals: RelationId| {
+        let collector = program.rules.iter().find(|it| it.head == totals).expect("running totals have a rule");
+        let reader = program.rules.iter().find(|it| looks_up(it) == Some(totals)).expect("and a reader");
+        !contributions(program, collector, true).0[0].is_measured(&collector.variables)
+            && reader.comparisons.last().is_some_and(|search| !search.right.is_measured(&reader.variables))
+    };
+    if program.relations[rule.head].running.is_some() {
+        template.mode = Mode::Collect { structural_key: is_structural(rule.head).then(|| template.head[0].clone()) };
+    } else if let Some(totals) = looks_up(rule) {
+        let (_, test, threshold) = template.tests.pop().expect("its last comparison is the search");
+        let found: Vec<VariableId> = rule.atoms[rule.atoms.len() - 1].terms.iter().filter_map(variable_of).collect();
+        let (values, folds) = contributions(program, rule, true);
+        let mut sources = vec![Source::Own; folds.len()];
+        for (at, term) in measured(&program.relations[rule.head], &rule.terms).enumerate() {
+            if term.aggregate().is_some() && variables(&values[at]).all(|it| found.contains(&it)) {
+                (sources[at], template.head[at]) = (Source::Total(folds[at]), Formula::Literal(0));
+            } else if matches!(folds[at], Fold::Sum | Fold::Avg) {
+                sources[at] = Source::Repeated(folds[at]);
+            }
+        }
+        template.mode = Mode::LookUp { test, threshold, is_structural: is_structural(totals), sources };
+    }
+}
+
+/// Whether the rows of the atom's cells are in the order of their first column. Rows are ordered by their groups.
+fn is_ordered(program: &Program, atom: &Atom) -> bool {
+    let mut rules = program.rules.iter().filter(|rule| rule.head == atom.relation);
+    !is_live(program, atom) || rules.all(|rule| contributions(program, rule, true).1.first() == Some(&Fold::Group))
 }
 
 fn bits(flags: impl Iterator<Item = bool>) -> u64 {
@@ -71,6 +109,10 @@ impl Splitter<'_> {
             tests: tests.map(|test| (self.formula(&test.left), test.op, self.formula(&test.right))).collect(),
             negations: negated.iter().map(|&at| self.negation(&rule.negated[at])).collect(),
             head: contributions(self.program, rule, true).0.iter().map(|expr| self.formula(expr)).collect(),
+            ordered: (atoms.iter().map(|&at| &rule.atoms[at]).chain(negated.iter().map(|&at| &rule.negated[at])))
+                .map(|atom| is_ordered(self.program, atom))
+                .collect(),
+            mode: Mode::Plain,
         }
     }
 

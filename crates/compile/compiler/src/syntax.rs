@@ -1,7 +1,7 @@
 //! Small questions about a checked program.
 
 use poletop_language::{
-    Aggregate, Atom, Comparison, Expr, HeadTerm, Kind, Program, Relation, Rule, Take, Term, VariableId,
+    Aggregate, Atom, Compare, Comparison, Expr, HeadTerm, Kind, Program, Relation, Rule, Take, Term, VariableId,
 };
 use poletop_plan::Fold;
 
@@ -51,6 +51,13 @@ pub fn is_live(program: &Program, atom: &Atom) -> bool {
 
 /// The value that a binding gives to a column of the head, and how those of many bindings combine.
 pub fn contribution(program: &Program, rule: &Rule, column: usize) -> (Expr, Fold) {
+    if let (Some(test), HeadTerm::Expr(expr)) = (program.relations[rule.head].running, &rule.terms[column])
+        && program.relations[rule.head].columns[column].measured
+    {
+        // Beside their aggregates, running totals have a key, and a last column for trouble.
+        let order = if matches!(test, Compare::Lt | Compare::Le) { Fold::Rising } else { Fold::Falling };
+        return (expr.clone(), if column + 1 == rule.terms.len() { Fold::Max } else { order });
+    }
     let take = if let (Kind::Output { take }, 1) = (program.relations[rule.head].kind, column) { take } else { None };
     match (&rule.terms[column], take) {
         (HeadTerm::Expr(expr), None) => (expr.clone(), Fold::Group),

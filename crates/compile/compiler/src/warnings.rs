@@ -121,6 +121,8 @@ impl LoneSensor {
 /// Adds a warning for each way in which the plan asks too much of the boards that the grid declares. Returns those that
 /// break the promises again, as errors.
 pub fn costs(program: &Program, layout: &Layout, warnings: &mut Diagnostics) -> Diagnostics {
+    let rewritten = crate::running::rewrite(program);
+    let program = rewritten.as_ref().unwrap_or(program);
     let outlook = Outlook::new(program, layout, None, Links::STANDARD);
     let mut unfit = Diagnostics::default();
     let mut report = |title: String, blame: &Origin, label: &str, breaks_promises: bool| {

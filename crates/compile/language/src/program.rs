@@ -10,7 +10,7 @@ use crate::{Bounds, Diagnostics, Number, Source, Span};
 /// Static recursion that computes is refused once one stratum has derived this many rows.
 pub const MAX_STATIC_ROWS: usize = 2_000_000;
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Program {
     pub source: Arc<Source>,
     /// Always includes the table `controller`.
@@ -24,7 +24,7 @@ pub struct Program {
     pub warnings: Diagnostics,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct NamedId {
     pub table: RelationId,
     pub id: String,
@@ -71,7 +71,7 @@ impl Program {
 }
 
 /// Relations that depend on each other, with their rules.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Stratum {
     pub relations: Vec<RelationId>,
     pub rules: Vec<RuleId>,
@@ -82,7 +82,7 @@ pub struct Stratum {
     pub outline: Vec<Rule>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Relation {
     pub name: String,
     pub kind: Kind,
@@ -93,6 +93,8 @@ pub struct Relation {
     pub home: Home,
     /// An input, or one of its rules reads a live relation.
     pub live: bool,
+    /// Only on the views of running totals that the compiler adds for itself: how a key is compared with a threshold.
+    pub running: Option<Compare>,
     /// The declaration, or the head of the first rule.
     pub span: Span,
 }
@@ -235,7 +237,7 @@ impl Value {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Rule {
     pub head: RelationId,
     pub failsafe: bool,
@@ -271,7 +273,7 @@ pub struct Variable {
     pub measured: bool,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum HeadTerm {
     Expr(Expr),
     /// With what each binding brings to it. For `count` that is zero.

@@ -1,8 +1,11 @@
 //! Fires one derivation: a small join over the measured rows of its cells.
 
-use poletop_plan::{Cell, CellId, Derivation, FAULT, Formula, Negated, Pattern, Template, Word};
+use poletop_number::Compare;
+use poletop_plan::{Cell, CellId, Derivation, FAULT, Formula, Mode, Negated, Pattern, Source, Template, Trouble, Word};
 
 use crate::arithmetic::{binary, holds, unary};
+use crate::merge::repeated;
+use crate::search::{FEW_ROWS, Index, running_total};
 
 /// The derivation read a marked cell, or faulted.
 #[derive(Debug, PartialEq, Eq)]
@@ -26,26 +29,53 @@ impl<'a> Cells<'a> {
 pub struct Scratch {
     registers: Vec<Word>,
     head: Vec<Word>,
+    /// For each atom, and then for each negated cell.
+    indexes: Vec<Index>,
 }
 
-/// Calls `emit` with the head's measured columns, once for each binding.
+/// Calls `emit` with the head's measured columns, once for each binding. For [`Mode::LookUp`] they are a share.
 pub fn derive(
     template: &Template,
     derivation: &Derivation,
     cells: Cells,
     scratch: &mut Scratch,
-    emit: impl FnMut(&[Word]),
+    mut emit: impl FnMut(&[Word]),
 ) -> Result<(), Marked> {
-    if derivation.reads().any(|cell| cells.get(cell).marked) {
-        return Err(Marked);
-    }
     scratch.registers.resize(template.variables as usize, 0);
     scratch.registers.extend(derivation.constants.iter().copied());
-    Firing { template, derivation, cells, scratch, emit }.join(0)
+    let mut is_marked = derivation.reads().any(|cell| cells.get(cell).marked);
+    match &template.mode {
+        Mode::Collect { structural_key: Some(key) } if is_marked => {
+            scratch.head.clear();
+            scratch.head.resize(template.head.len(), 0);
+            scratch.head[0] = compute(key, &scratch.registers);
+            scratch.head[template.head.len() - 1] = Trouble::Mark as Word;
+            emit(&scratch.head);
+            return Ok(());
+        }
+        Mode::LookUp { test, threshold, is_structural: true, .. } => {
+            let totals = cells.get(derivation.cells[derivation.cells.len() - 1]);
+            let total = running_total(totals, *test, compute(threshold, &scratch.registers));
+            is_marked |= total.and_then(<[_]>::last) == Some(&(Trouble::Mark as Word));
+        }
+        _ => {}
+    }
+    if is_marked {
+        return Err(Marked);
+    }
+    let searched = derivation.cells.len() + derivation.negated.len();
+    if scratch.indexes.len() < searched {
+        scratch.indexes.resize_with(searched, Index::default);
+    }
+    scratch.indexes[..searched].iter_mut().for_each(Index::clear);
+    let joined = template.atoms.len() - usize::from(matches!(template.mode, Mode::LookUp { .. }));
+    Firing { template, atoms: &template.atoms[..joined], derivation, cells, scratch, emit }.join(0)
 }
 
 struct Firing<'a, Emit> {
     template: &'a Template,
+    /// Those to join, which leaves out a cell of running totals.
+    atoms: &'a [Vec<Pattern>],
     derivation: &'a Derivation,
     cells: Cells<'a>,
     scratch: &'a mut Scratch,
@@ -54,13 +84,18 @@ struct Firing<'a, Emit> {
 
 impl<Emit: FnMut(&[Word])> Firing<'_, Emit> {
     fn join(&mut self, atom: usize) -> Result<(), Marked> {
-        let Some(patterns) = self.template.atoms.get(atom) else { return self.conclude() };
-        for row in self.cells.get(self.derivation.cells[atom]).rows() {
-            if bind(patterns, row, &mut self.scratch.registers) {
-                self.join(atom + 1)?;
-            }
-        }
-        Ok(())
+        let Some(patterns) = self.atoms.get(atom) else { return self.conclude() };
+        let cell = self.cells.get(self.derivation.cells[atom]);
+        let Some((column, register)) = (cell.count > FEW_ROWS).then(|| known_column(patterns)).flatten() else {
+            return cell.rows().try_for_each(|row| self.try_row(atom, row));
+        };
+        let (word, is_ordered) = (self.scratch.registers[register as usize], self.template.ordered[atom]);
+        let mut places = self.scratch.indexes[atom].find(cell, is_ordered, column, word);
+        places.try_for_each(|place| self.try_row(atom, self.scratch.indexes[atom].row_at(cell, place)))
+    }
+
+    fn try_row(&mut self, atom: usize, row: &[Word]) -> Result<(), Marked> {
+        if bind(&self.atoms[atom], row, &mut self.scratch.registers) { self.join(atom + 1) } else { Ok(()) }
     }
 
     /// A fault counts only if everything that can be computed holds.
@@ -79,28 +114,79 @@ impl<Emit: FnMut(&[Word])> Firing<'_, Emit> {
                 return Ok(());
             }
         }
-        if self.derivation.negated.iter().any(|negated| self.matches(negated)) {
+        if (0..self.derivation.negated.len()).any(|at| self.matches(at)) {
             return Ok(());
         }
-        let Scratch { registers, head } = &mut *self.scratch;
+        let Scratch { registers, head, .. } = &mut *self.scratch;
         head.clear();
         head.extend(self.template.head.iter().map(|formula| compute(formula, registers)));
-        if faulted || head.contains(&FAULT) {
-            return Err(Marked);
+        faulted |= head.contains(&FAULT);
+        match &self.template.mode {
+            Mode::Plain if faulted => return Err(Marked),
+            Mode::Collect { .. } if faulted => {
+                // A key that cannot be computed stays a fault, which the cell puts first, so that every threshold finds it.
+                head[1..].fill(0);
+                *head.last_mut().expect("it has a key") = Trouble::Fault as Word;
+            }
+            Mode::LookUp { test, threshold, sources, .. } => {
+                let threshold = compute(threshold, registers);
+                return self.look_up(*test, threshold, sources, faulted);
+            }
+            Mode::Plain | Mode::Collect { .. } => {}
         }
         (self.emit)(head);
         Ok(())
     }
 
-    /// No row holds [`FAULT`], so a negation that cannot be computed matches nothing.
-    fn matches(&self, negated: &Negated) -> bool {
-        let negation = &self.template.negations[negated.negation as usize];
-        let equal = |register: u32, word: Word| self.scratch.registers[register as usize] == word;
-        negation.key.iter().zip(&negated.key).all(|(&register, &word)| equal(register, word))
-            && self.cells.get(negated.cell).rows().any(|row| {
-                negation.columns.iter().zip(row).all(|(column, &word)| column.is_none_or(|it| equal(it, word)))
-            })
+    /// Pairs the binding with all the collected rows whose keys pass, at once.
+    fn look_up(&mut self, test: Compare, threshold: Word, sources: &[Source], faulted: bool) -> Result<(), Marked> {
+        let totals = self.cells.get(self.derivation.cells[self.atoms.len()]);
+        if threshold == FAULT {
+            return if totals.count > 0 { Err(Marked) } else { Ok(()) };
+        }
+        let mut words = match running_total(totals, test, threshold) {
+            None => return Ok(()),
+            Some([_key, words @ .., 0]) if !faulted => words.iter().copied(),
+            Some(_) => return Err(Marked),
+        };
+        let mut share = smallvec::SmallVec::<[Word; 8]>::new();
+        for (&own, source) in self.scratch.head.iter().zip(sources) {
+            match *source {
+                Source::Own => share.push(own),
+                Source::Total(fold) => share.extend(words.by_ref().take(fold.share_width())),
+                Source::Repeated(fold) => share.extend(repeated(fold, own, words.next().unwrap_or(0))),
+            }
+        }
+        (self.emit)(&share);
+        Ok(())
     }
+
+    /// No row holds [`FAULT`], so a negation that cannot be computed matches nothing.
+    fn matches(&mut self, at: usize) -> bool {
+        let Negated { negation, cell, key } = &self.derivation.negated[at];
+        let is_ordered = self.template.ordered[self.template.atoms.len() + *negation as usize];
+        let (negation, cell) = (&self.template.negations[*negation as usize], self.cells.get(*cell));
+        let Scratch { registers, indexes, .. } = &mut *self.scratch;
+        let equal = |register: u32, word: Word| registers[register as usize] == word;
+        if !negation.key.iter().zip(key).all(|(&register, &word)| equal(register, word)) {
+            return false;
+        }
+        let fits = |row: &[Word]| {
+            negation.columns.iter().zip(row).all(|(column, &word)| column.is_none_or(|it| equal(it, word)))
+        };
+        let known = negation.columns.iter().enumerate().find_map(|(column, register)| Some((column, (*register)?)));
+        let Some((column, register)) = known.filter(|_| cell.count > FEW_ROWS) else { return cell.rows().any(fits) };
+        let index = &mut indexes[self.derivation.cells.len() + at];
+        index.find(cell, is_ordered, column, registers[register as usize]).any(|place| fits(index.row_at(cell, place)))
+    }
+}
+
+/// The first column whose value is known before the atom is read, and the register that holds it.
+pub fn known_column(patterns: &[Pattern]) -> Option<(usize, u32)> {
+    patterns.iter().enumerate().find_map(|(column, pattern)| match *pattern {
+        Pattern::Equal(register) if !patterns.contains(&Pattern::Bind(register)) => Some((column, register)),
+        _ => None,
+    })
 }
 
 /// Whether the row fits the patterns, whose variables it then sets.

@@ -8,6 +8,7 @@ mod derive;
 mod frame;
 mod merge;
 mod pass;
+mod search;
 mod soundness;
 mod watch;
 
@@ -19,6 +20,7 @@ pub use soundness::is_sound;
 
 pub use command::{cells_of, command, is_within, reading_cell};
 use derive::Scratch;
+pub use derive::known_column;
 pub use derive::{Cells, bind};
 pub use merge::Merger;
 use pass::Pass;

@@ -1,8 +1,9 @@
 //! Runs the steps of one pass, in order.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
-use poletop_plan::{Cell, Circuit, Step};
+use poletop_plan::{Cell, Circuit, Mode, Step};
 
 use crate::command::is_within;
 use crate::derive::{Cells, Marked, Scratch, derive};
@@ -29,16 +30,19 @@ impl Pass<'_> {
         step + cycle.max(1)
     }
 
-    /// Starts from nothing, so that rows cannot keep each other alive. Sweeps go back and forth, because a fact may
-    /// have to travel either way along a chain.
+    /// Starts from nothing, so that rows cannot keep each other alive. Each step runs once, and again only when a cell
+    /// that it reads has changed.
     fn settle(&mut self, cycle: Range<usize>) {
         let first = self.own.len() - self.steps.len();
         self.own[first..][cycle.clone()].fill(Cell::default());
-        while self.sweep(cycle.clone()) && self.sweep(cycle.clone().rev()) {}
-    }
-
-    fn sweep(&mut self, steps: impl Iterator<Item = usize>) -> bool {
-        steps.fold(false, |changed, step| self.update(step) | changed)
+        let readers = Readers::within(&self.steps[cycle.clone()], self.earlier.len() + first + cycle.start);
+        let (mut waiting, mut is_waiting) = (VecDeque::from_iter(0..cycle.len()), vec![true; cycle.len()]);
+        while let Some(at) = waiting.pop_front() {
+            is_waiting[at] = false;
+            if self.update(cycle.start + at) {
+                waiting.extend(readers.of(at).filter(|&reader| !std::mem::replace(&mut is_waiting[reader], true)));
+            }
+        }
     }
 
     /// Whether the step's cell changed.
@@ -61,12 +65,42 @@ impl Pass<'_> {
         }
         for derivation in &step.derivations {
             let template = &self.circuit.templates[derivation.template as usize];
-            derive(template, derivation, cells, self.scratch, |row| merger.add_row(row))?;
+            let gives_shares = matches!(template.mode, Mode::LookUp { .. });
+            let add = |row: &[_]| if gives_shares { merger.add_share(row) } else { merger.add_row(row) };
+            derive(template, derivation, cells, self.scratch, add)?;
         }
         if !step.whole {
             return Ok(merger.into_share());
         }
         let ranges = &self.circuit.merge_ranges[step.merge as usize];
         merger.into_whole().ok().filter(|cell| cell.rows().all(|row| is_within(ranges, row))).ok_or(Marked)
+    }
+}
+
+/// For each step of a cycle, the steps of that cycle that read it, as linked lists in one allocation.
+struct Readers {
+    /// By step: its first link.
+    first: Vec<Option<u32>>,
+    /// A reader, and the next link.
+    links: Vec<(u32, Option<u32>)>,
+}
+
+impl Readers {
+    /// `first_cell` is the cell of the first step.
+    fn within(steps: &[Step], first_cell: usize) -> Readers {
+        let mut readers = Readers { first: vec![None; steps.len()], links: Vec::new() };
+        for (step, reader) in steps.iter().zip(0..) {
+            for read in step.reads().filter_map(|cell| (cell as usize).checked_sub(first_cell)) {
+                if let Some(first) = readers.first.get_mut(read) {
+                    readers.links.push((reader, first.replace(readers.links.len() as u32)));
+                }
+            }
+        }
+        readers
+    }
+
+    fn of(&self, step: usize) -> impl Iterator<Item = usize> {
+        let links = std::iter::successors(self.first[step], |&link| self.links[link as usize].1);
+        links.map(|link| self.links[link as usize].0 as usize)
     }
 }

@@ -1,6 +1,6 @@
 //! Whether a part can be run without a panic. A seal says who made a slice, not that they made it well.
 
-use poletop_plan::{Circuit, Derivation, Field, Formula, Part, Pattern, Step, Template};
+use poletop_plan::{Circuit, Derivation, Field, Fold, Formula, Mode, Part, Pattern, Source, Step, Template};
 
 use crate::frame;
 
@@ -58,7 +58,7 @@ fn add_fields(fields: &[Field], widths: &mut Widths) -> Option<()> {
 fn add_steps(circuit: &Circuit, steps: &[Step], widths: &mut Widths) -> Option<()> {
     for step in steps {
         let folds = circuit.merges.get(step.merge as usize)?;
-        widths.push(Some(folds.iter().map(|fold| if step.whole { 1 } else { fold.share_width() }).sum()));
+        widths.push(Some(Fold::width(folds, step.whole)));
     }
     Some(())
 }
@@ -70,16 +70,38 @@ fn has_width(widths: &[Option<usize>], cell: u32, wanted: usize) -> bool {
 fn is_sound_pass(circuit: &Circuit, steps: &[Step], widths: &[Option<usize>]) -> bool {
     steps.iter().enumerate().all(|(at, step)| {
         let folds = &circuit.merges[step.merge as usize];
-        let share_width = folds.iter().map(|fold| fold.share_width()).sum();
+        let share_width = Fold::width(folds, false);
         let is_sound = |derivation: &Derivation| {
             let template = circuit.templates.get(derivation.template as usize);
             derivation.reads().all(|cell| (cell as usize) < widths.len())
-                && template.is_some_and(|template| template.head.len() == folds.len() && fits(template, derivation))
+                && template.is_some_and(|template| {
+                    template.head.len() == folds.len()
+                        && fits(template, derivation)
+                        && suits_mode(template, derivation, folds, widths)
+                })
         };
         step.cycle as usize <= steps.len() - at
             && step.shares.iter().all(|&share| has_width(widths, share, share_width))
             && step.derivations.iter().all(is_sound)
     })
+}
+
+/// A rule that collects has a key and a column for trouble. One that looks up makes shares of the right width.
+fn suits_mode(template: &Template, derivation: &Derivation, folds: &[Fold], widths: &[Option<usize>]) -> bool {
+    match &template.mode {
+        Mode::Plain => true,
+        Mode::Collect { .. } => folds.len() >= 2,
+        Mode::LookUp { sources, .. } => {
+            let taken_and_given = sources.iter().map(|source| match source {
+                Source::Own => (0, 1),
+                Source::Total(fold) => (fold.share_width(), fold.share_width()),
+                Source::Repeated(fold) => (1, fold.share_width()),
+            });
+            let taken: usize = taken_and_given.clone().map(|(taken, _)| taken).sum();
+            taken_and_given.map(|(_, given)| given).eq(folds.iter().map(|fold| fold.share_width()))
+                && derivation.cells.last().is_some_and(|&totals| has_width(widths, totals, 2 + taken))
+        }
+    }
 }
 
 fn fits(template: &Template, derivation: &Derivation) -> bool {
@@ -91,8 +113,14 @@ fn fits(template: &Template, derivation: &Derivation) -> bool {
     let assigned = template.assignments.iter().map(|(register, _)| register);
     let tested = template.tests.iter().flat_map(|(left, _, right)| [left, right]);
     let formulas = template.assignments.iter().map(|(_, formula)| formula).chain(tested).chain(&template.head);
+    let formulas = formulas.chain(match &template.mode {
+        Mode::Plain => None,
+        Mode::Collect { structural_key } => structural_key.as_ref(),
+        Mode::LookUp { threshold, .. } => Some(threshold),
+    });
     let mut registers = patterns.chain(negations.chain(assigned).copied()).chain(formulas.filter_map(highest_register));
     template.variables <= MOST_VARIABLES
+        && template.ordered.len() == template.atoms.len() + template.negations.len()
         && derivation.cells.len() == template.atoms.len()
         && derivation.negated.iter().all(|negated| (negated.negation as usize) < template.negations.len())
         && registers.all(|register| (register as usize) < template.variables as usize + derivation.constants.len())

@@ -5,6 +5,7 @@
 
 mod body;
 mod expression;
+mod inequality;
 mod outputs;
 mod recursion;
 mod views;
@@ -23,13 +24,23 @@ impl World {
     /// The text of a program that is valid on this grid. Nine in ten are chosen for having mostly computed setpoints
     /// that depend on other sites; the rest are taken as they come.
     pub fn program(&self, seed: u64) -> String {
+        self.best_draft(seed, false)
+    }
+
+    /// As [`World::program`], but it also aggregates over inequalities, and its outputs have both rules that read what is
+    /// near and rules that read a total over the whole grid. It is apart so that a seed of `program` keeps its meaning.
+    pub fn mixed_program(&self, seed: u64) -> String {
+        self.best_draft(seed, true)
+    }
+
+    fn best_draft(&self, seed: u64, is_mixed: bool) -> String {
         let dice = &mut Dice::new("program", seed);
         if dice.percent(10) {
-            return Draft::write(self, dice);
+            return Draft::write(self, dice, is_mixed);
         }
         let mut best = (0, String::new());
         for _ in 0..DRAFTS {
-            let text = Draft::write(self, dice);
+            let text = Draft::write(self, dice, is_mixed);
             // Out of one more than there are, so that a lone setpoint does not pass by luck.
             let survey = self.survey(&text, seed);
             let percent = 100 * survey.remote / (survey.setpoints + 1);
@@ -63,17 +74,18 @@ struct Draft<'a> {
     /// In the order they were made.
     relations: Vec<Rc<Relation>>,
     statements: Vec<String>,
+    is_mixed: bool,
 }
 
 impl Draft<'_> {
-    fn write(world: &World, dice: &mut Dice) -> String {
-        let mut draft = Draft { world, dice, relations: Vec::new(), statements: Vec::new() };
+    fn write(world: &World, dice: &mut Dice, is_mixed: bool) -> String {
+        let mut draft = Draft { world, dice, relations: Vec::new(), statements: Vec::new(), is_mixed };
         draft.declarations();
         for _ in 0..draft.dice.within(0..=2) {
             draft.static_view();
         }
         for _ in 0..draft.dice.within(1..=6) {
-            draft.live_view();
+            if is_mixed && draft.dice.percent(30) { draft.inequality() } else { draft.live_view() }
         }
         draft.outputs();
         if draft.dice.percent(20) {

@@ -14,11 +14,17 @@ impl Draft<'_> {
             let take = self.dice.pick(&["", " take min", " take max"]);
             self.statements.push(format!("output {}{take}", output.signature()));
             self.failsafe(output, take);
-            if self.dice.percent(50) {
+            if self.is_mixed && self.dice.percent(70) {
+                self.inequality();
+            } else if self.dice.percent(50) {
                 self.aggregate(true);
             }
             let source = self.sources(true).pop().expect("there is an input");
             self.candidates(output, &source, take);
+            if self.is_mixed && !take.is_empty() && self.dice.percent(50) {
+                let total = self.grid_wide_total();
+                self.candidates(output, &total, take);
+            }
         }
     }
 

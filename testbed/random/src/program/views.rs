@@ -179,7 +179,7 @@ impl Draft<'_> {
         self.join(body, &self.table(table), &[])[column]
     }
 
-    fn rows(&self, head: &Head, body: &Body) -> f64 {
+    pub fn rows(&self, head: &Head, body: &Body) -> f64 {
         let values =
             head.iter().map(|(column, _)| if column.sort == Number { body.size } else { self.count(column.sort) });
         values.product::<f64>().min(body.size)

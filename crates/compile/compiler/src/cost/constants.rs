@@ -1,6 +1,6 @@
 //! Every number that the cost model takes from measurement or from the controller's design.
 //!
-//! `cargo run --release -p poletop-compiler --example engine_load` compares the engine's times with the model's.
+//! `cargo run --release -p poletop-compiler --example cost_model` compares the engine's times with the model's.
 
 /// A busy edge of a tree carries one frame each way this often. So does the link to a gateway.
 pub const FRAMES_PER_S: f64 = 5.0;

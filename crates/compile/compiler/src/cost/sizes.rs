@@ -3,7 +3,8 @@
 //! For example, `stack(Price, sum Kw) if offer(_, Price, Kw)` has one cell, with a derivation for each inverter. Each
 //! gives at most one row, and all prices may differ, so the cell has at most as many rows as there are inverters.
 
-use poletop_plan::{Derivation, Fold, Formula, Pattern, Template};
+use poletop_engine::known_column;
+use poletop_plan::{Derivation, Fold, Formula, Mode, Pattern, Template};
 
 use super::constants::{DERIVATION_OPERATIONS, ROW_OPERATIONS, RUNS_IN_A_CYCLE};
 use crate::ground::Ground;
@@ -59,9 +60,18 @@ impl Sizes {
     fn measure(&self, ground: &Ground, scope: &Scope, derivation: &Derivation, conclusion: f64) -> DerivationSize {
         let template = &ground.residuals[derivation.template as usize].template;
         let (mut bindings, mut operations) = (1.0, DERIVATION_OPERATIONS);
-        for (patterns, &cell) in template.atoms.iter().zip(&derivation.cells) {
+        for (at, (patterns, &cell)) in template.atoms.iter().zip(&derivation.cells).enumerate() {
             let rows = self.rows[cell as usize];
-            operations += bindings * rows;
+            if matches!(template.mode, Mode::LookUp { .. }) && at + 1 == template.atoms.len() {
+                operations += bindings * search_operations(rows);
+                break;
+            }
+            // A search by any column but the first of an ordered cell has to sort it first.
+            operations += match known_column(patterns) {
+                Some((0, _)) if template.ordered[at] => bindings * search_operations(rows),
+                Some(_) if bindings > 1.0 => (bindings + rows) * search_operations(rows),
+                _ => bindings * rows,
+            };
             let folds = ground.family(scope.cells[cell as usize].id).folds.iter();
             let is_known = |(fold, pattern): (&Fold, &Pattern)| *fold != Fold::Group || is_equal(pattern);
             // No two rows agree in all their group columns.
@@ -69,7 +79,7 @@ impl Sizes {
                 bindings = (bindings * rows).min(MOST_ROWS);
             }
         }
-        let negated: f64 = derivation.negated.iter().map(|negated| self.rows[negated.cell as usize]).sum();
+        let negated: f64 = derivation.negated.iter().map(|it| search_operations(self.rows[it.cell as usize])).sum();
         DerivationSize { rows: bindings, operations: operations + bindings * (conclusion + negated) }
     }
 }
@@ -80,7 +90,11 @@ fn is_equal(pattern: &Pattern) -> bool {
 
 /// A cell with no measured group column has one row at most.
 fn has_groups(ground: &Ground, scope: &Scope, cell: usize) -> bool {
-    ground.family(scope.cells[cell].id).folds.contains(&Fold::Group)
+    ground.family(scope.cells[cell].id).folds.iter().any(|fold| fold.is_group())
+}
+
+fn search_operations(rows: f64) -> f64 {
+    1.0 + 2.0 * rows.max(1.0).log2()
 }
 
 /// To merge one row into a cell that has this many, which are sorted.

@@ -94,7 +94,8 @@ impl Origin {
 
 impl Report {
     pub fn new(program: &Program, plan: &Plan, site: Option<&str>, links: Links) -> Result<Report, Diagnostic> {
-        let layout = &plan.layout;
+        let (layout, rewritten) = (&plan.layout, crate::running::rewrite(program));
+        let program = rewritten.as_ref().unwrap_or(program);
         let unknown = |name| Diagnostic::error(format!("there is no controller `{name}` in controller.csv"));
         let only = site
             .map(|name| layout.roster.sites_by_name().get(name).copied().ok_or_else(|| unknown(name)))

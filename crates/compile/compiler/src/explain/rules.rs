@@ -70,7 +70,9 @@ pub fn idle(program: &Program, layout: &Layout) -> Vec<Origin> {
 fn unplaced(program: &Program, layout: &Layout) -> impl Iterator<Item = RuleId> {
     let nodes = layout.scopes.iter().flat_map(|scope| &scope.nodes);
     let placed: BTreeSet<RuleId> = nodes.flat_map(|node| node.work.keys()).map(|work| work.rule).collect();
-    (0..program.rules.len()).filter(move |rule| !placed.contains(rule))
+    // The views that the compiler adds have a dot in their names.
+    let is_own = |rule: RuleId| !program.relations[program.rules[rule].head].name.contains('.');
+    (0..program.rules.len()).filter(move |rule| !placed.contains(rule) && is_own(*rule))
 }
 
 fn reads_live(program: &Program, rule: RuleId) -> bool {
@@ -126,6 +128,19 @@ fn write(program: &Program, generated: Generated, tally: &Tally) -> (RelationId,
 
 /// The rule as it was written, with its head and its live atoms all at one site.
 fn located(program: &Program, rule: &Rule, split: bool) -> String {
+    let quote = |atom: &Atom| &program.source.text[atom.span.range()];
+    let (made, last_read) =
+        (&program.relations[rule.head], rule.atoms.last().map(|it| &program.relations[it.relation]));
+    if made.running.is_some() {
+        let body = Vec::from_iter(rule.atoms.iter().map(quote)).join(", ");
+        return format!(
+            "{} if {body}.  // sorted by Key, with running totals",
+            atom(&made.name, "@Site", &variables(made))
+        );
+    }
+    if let Some(totals) = last_read.filter(|it| it.running.is_some()) {
+        return format!("{}.  // by a search of {}", &program.source.text[rule.span.range()], totals.name);
+    }
     let head = if split { ".share(@Site, Site" } else { "(@Site" };
     if let Some(text) = &rule.implied {
         let (name, rest) = text.split_once('(').unwrap_or_default();
@@ -182,7 +197,7 @@ fn merge(program: &Program, rule: &Rule) -> String {
     let mut folds = contributions(program, rule, true).1.into_iter();
     let merged =
         |(term, column): (&String, &poletop_language::Column)| match column.measured.then(|| folds.next()).flatten() {
-            None | Some(Fold::Group) => term.clone(),
+            None | Some(Fold::Group | Fold::Rising | Fold::Falling) => term.clone(),
             Some(Fold::Min) => format!("min {term}"),
             Some(Fold::Max) => format!("max {term}"),
             Some(Fold::Count | Fold::Sum) => format!("sum {term}"),

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use poletop_compiler::{FAN_IN, Options, compile_with_fan_in};
 use poletop_language::{Model, Program, Readings, Type, Value, check};
-use poletop_plan::{Command, Word};
+use poletop_plan::{Command, Fold, Word};
 use poletop_random::{Shape, World};
 use poletop_reference::{Reference, Run};
 use rayon::prelude::*;
@@ -17,22 +17,33 @@ use crate::wired::{Round, Wired};
 #[test]
 fn slices_agree_with_the_reference() {
     let programs: u64 = std::env::var("POLETOP_PROGRAMS").map_or(300, |count| count.parse().unwrap());
-    let remote = (0..programs).into_par_iter().filter(|&seed| compare(seed)).count() as u64;
+    let remote = (0..programs).into_par_iter().filter(|&seed| compare(seed, World::program).0).count() as u64;
     println!("{programs} programs agreed; {remote} had setpoints that depended on another site's readings");
     assert!(remote > programs / 4);
 }
 
-/// Whether any setpoint depended on another site.
-fn compare(seed: u64) -> bool {
+#[test]
+fn slices_agree_with_the_reference_over_inequalities_and_grid_wide_totals() {
+    let programs: u64 = std::env::var("POLETOP_PROGRAMS").map_or(300, |count| count.parse().unwrap());
+    let sorted = (0..programs).into_par_iter().filter(|&seed| compare(seed, World::mixed_program).1).count() as u64;
+    println!("{programs} programs agreed; {sorted} were planned with running totals");
+    assert!(sorted > programs / 4, "only {sorted} were planned with running totals");
+}
+
+/// Whether any setpoint depended on another site, and whether the plan had running totals.
+fn compare(seed: u64, write: fn(&World, u64) -> String) -> (bool, bool) {
     let wide = Shape { poles: 20, buses: 24, ..Shape::small(seed) };
     let world = if seed.is_multiple_of(5) { World::with_shape(seed, wide) } else { World::new(seed) };
-    let text = world.program(seed);
+    let text = write(&world, seed);
     let program = check("random.rules", &text).unwrap();
     let model = Model::bind(&program, world.grid()).unwrap();
     let reference = Reference::prepare(&program, &model).unwrap();
+    let mut is_sorted = false;
     for fan_in in [2, FAN_IN] {
         let context = format!("seed {seed}, fan-in {fan_in}:\n{text}");
         let plan = compile_with_fan_in(&program, world.grid(), &Options::default(), fan_in).expect(&context);
+        let mut parts = plan.slices.iter().flat_map(|slice| &slice.parts);
+        is_sorted |= parts.any(|part| part.circuit.merges.iter().any(|folds| Fold::are_running(folds)));
         let mut wired = Wired::new(&plan);
         for turn in 0..6 {
             let files = if turn % 2 == 0 { world.complete_readings(seed + turn) } else { world.readings(seed + turn) };
@@ -46,7 +57,7 @@ fn compare(seed: u64) -> bool {
             compare_silence(&wired.round(&readings, Some(silent)), &reference, readings, &context);
         }
     }
-    world.survey(&text, seed).remote > 0
+    (world.survey(&text, seed).remote > 0, is_sorted)
 }
 
 /// Above a silent site, its subtree's readings are missing. Below, whatever can still be computed is right.

@@ -47,8 +47,8 @@ fn fail_safes_that_miss_a_device_or_disagree() {
 
 #[test]
 fn a_product_too_large_to_plan() {
-    let rule = "limit(I, V) if inverter(I, B, _), voltage(B, V), inverter(J, _, _), inverter(K, _, _), \
-                inverter(L, _, _), inverter(M, _, _), J < K, K < L, L < M, M < J.";
+    let rule = "limit(I, V) if inverter(I, B, _), voltage(B, V), inverter(_, _, J), inverter(_, _, K), \
+                inverter(_, _, L), inverter(_, _, M), J + K + L + M < 0.";
     insta::assert_snapshot!(messages(&[FAILSAFE, rule]));
 }
 

@@ -254,6 +254,7 @@ fn relation(name: &str, kind: Kind, columns: Vec<String>, span: Span) -> Relatio
         key_len,
         home: Home::Free,
         live: kind.is_input(),
+        running: None,
         span,
     }
 }
