@@ -82,6 +82,8 @@ pub struct Child {
 pub struct Field {
     pub cell: CellId,
     pub width: u32,
+    /// No readings can give the cell more rows than this, so a frame that does is refused.
+    pub most_rows: u32,
     /// A bit for each column that nobody beyond reads. It arrives as zero, and rows that then look alike stay apart,
     /// so that an aggregate still counts each.
     pub unread: u64,

@@ -7,6 +7,7 @@ mod command;
 mod names;
 mod part;
 mod revocations;
+mod rows;
 mod slice;
 
 pub use circuit::*;

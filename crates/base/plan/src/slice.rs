@@ -87,6 +87,18 @@ impl Slice {
 }
 
 impl SealedSlice {
+    /// The longest message that a pole can be sent. A slice must fit in one.
+    pub const LONGEST_MESSAGE: usize = 4 << 20;
+    /// The longest body that keepers accept. It leaves room for the seal, and for revocations, which are never refused.
+    pub const LONGEST_BODY: usize = SealedSlice::LONGEST_MESSAGE - (256 << 10);
+
+    /// Whether a pole could be sent it, and could then open it.
+    pub fn can_be_delivered(&self) -> bool {
+        // Deflating never makes anything 1,100 times smaller, so most need not be opened to know that they will fit.
+        let size = self.body.len();
+        size <= SealedSlice::LONGEST_BODY && (size < LARGEST_SLICE / 1_100 || self.open().is_some())
+    }
+
     /// Whether the label is the one that the body begins with.
     pub fn is_truly_labelled(&self) -> bool {
         postcard::take_from_bytes(&self.body).is_ok_and(|(label, _): (Label, _)| label == self.label)

@@ -57,6 +57,7 @@ impl<'a> Lowering<'a> {
             ..self.part(scope, &locals[node], &Vec::from_iter(children[node].iter().map(|&child| &locals[child])))
         };
         let mut parts: Vec<Part> = (0..locals.len()).into_par_iter().map(part).collect();
+        bound_rows(&mut parts, &children);
         for node in (1..parts.len()).rev() {
             let silent = Evaluator::new(Arc::new(parts[node].clone())).choose().rows_up().bytes.clone();
             let parent = tree.parents[node];
@@ -140,8 +141,34 @@ fn state_spec(relations: &[Relation], commands: &Relation) -> Option<StateSpec> 
     Some(StateSpec { columns: relations[state].columns[1..].iter().map(column).collect(), kept })
 }
 
+/// Gives both ends of every edge the most rows of each field. Parents come before their children, so the bounds go up
+/// the tree from the last node, and then down it, just as the rows do.
+fn bound_rows(parts: &mut [Part], children: &[Vec<Node>]) {
+    let bound =
+        |fields: &mut [Field], rows: &[u32]| fields.iter_mut().for_each(|it| it.most_rows = rows[it.cell as usize]);
+    let copy =
+        |from: &[Field], to: &mut [Field]| to.iter_mut().zip(from).for_each(|(to, from)| to.most_rows = from.most_rows);
+    for node in (0..parts.len()).rev() {
+        for (at, &child) in children[node].iter().enumerate() {
+            let [parent, child] = parts.get_disjoint_mut([node, child]).expect("no node is its own child");
+            let rows = child.circuit.most_rows();
+            bound(&mut child.circuit.to_parent, &rows);
+            copy(&child.circuit.to_parent, &mut parent.circuit.children[at].up);
+        }
+    }
+    for node in (0..parts.len()).filter(|&node| !children[node].is_empty()) {
+        let rows = parts[node].circuit.most_rows();
+        for (at, &child) in children[node].iter().enumerate() {
+            let [parent, child] = parts.get_disjoint_mut([node, child]).expect("no node is its own child");
+            bound(&mut parent.circuit.children[at].down, &rows);
+            copy(&parent.circuit.children[at].down, &mut child.circuit.from_parent);
+        }
+    }
+}
+
 fn fields(crossings: &[Crossing], cell: impl Fn(usize, &Crossing) -> CellId) -> Vec<Field> {
-    let field = |(at, it): (usize, &Crossing)| Field { cell: cell(at, it), width: it.width, unread: it.unread };
+    let field =
+        |(at, it): (usize, &Crossing)| Field { cell: cell(at, it), width: it.width, most_rows: 0, unread: it.unread };
     crossings.iter().enumerate().map(field).collect()
 }
 

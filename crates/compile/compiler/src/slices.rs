@@ -74,6 +74,8 @@ impl<'a> Custody<'a> {
         let revoked: Vec<Site> = sites(&options.revoked);
         let trusted = |site: &Site| !revoked.contains(site);
         let mut hosts = standbys::hosts(roster);
+        // A host's place is its rank of preference, so those after a revoked one move up. Nobody is added in its stead,
+        // which would move standbys all over the area just when the operator wants the least change.
         hosts.iter_mut().for_each(|hosts| hosts.retain(trusted));
         let depots = |area| roster.substations(area).filter(trusted).take(DEPOTS).collect();
         let depots: Vec<Vec<Site>> = (0..roster.areas.len()).map(depots).collect();

@@ -18,6 +18,7 @@ mod socket;
 mod totals;
 mod traces;
 pub mod transport;
+mod watchdog;
 
 pub use address::Address;
 pub use config::Config;

@@ -21,6 +21,7 @@ use crate::socket::Socket;
 use crate::totals::{Totals, Watchers};
 use crate::traces::TraceWriter;
 use crate::transport::{Event, Transport};
+use crate::watchdog::Watchdog;
 
 /// The tokens below these are the device links'.
 const PEERS: Token = Token(usize::MAX - 1);
@@ -123,7 +124,9 @@ impl Node {
     pub fn run(mut self) -> Result<()> {
         tracing::info!("running");
         let (mut events, mut due) = (Events::with_capacity(4_096), self.clock.now());
+        let watchdog = Watchdog::start().context("cannot start the watchdog")?;
         while !self.stopper.stopped.load(Ordering::Acquire) {
+            watchdog.note_turn();
             match self.wait(&mut events, due) {
                 // As after a pause. What came meanwhile must be read before any timer runs.
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,

@@ -60,6 +60,9 @@ fn take_rows(field: &Field, status: u8, bytes: &mut &[u8]) -> Result<Cell, Malfo
         ONE => 1,
         _ => u32::try_from(take(bytes)?).ok().filter(|&count| count > 1 && field.width > 0).ok_or(Malformed)?,
     };
+    if count > field.most_rows {
+        return Err(Malformed);
+    }
     let mut cell = Cell { count, ..Cell::default() };
     for column in (0..count).flat_map(|_| 0..field.width as usize) {
         cell.words.push(if travels(field, column, status) { take(bytes)? } else { 0 });

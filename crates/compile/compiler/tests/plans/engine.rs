@@ -97,3 +97,41 @@ fn a_damaged_frame_is_refused_whole_or_does_no_harm() {
         }
     }
 }
+
+#[test]
+fn a_frame_with_more_rows_than_any_readings_could_give_is_refused() {
+    let program = "table bus(id; controller) at controller.
+        input voltage(bus; pu: number) at bus optional.
+        output spread(bus; pu: number) at bus take max.
+        failsafe spread(B, 0) if bus(B, _).
+        level(V) if voltage(_, V).
+        spread(B, V - W) if bus(B, _), level(V), level(W).";
+    // The same program on more buses makes frames of the same form, with more rows.
+    let ends = |buses: usize| {
+        let rows: String = (0..buses).map(|bus| format!("r{bus},root\nc{bus},child\n")).collect();
+        let files = [
+            ("controller", "id,kind\nroot,substation\nchild,pole\n".into()),
+            ("bus", format!("id,controller\n{rows}")),
+        ];
+        let grid = Grid::parse(files.map(|(name, text): (&str, String)| (name.to_owned(), text))).unwrap();
+        let plan = plan(&check("test.rules", program).unwrap(), &grid);
+        let mut ends = [0, 1].map(|site| Evaluator::new(plan.slices[site].parts[0].clone()));
+        for (end, bus) in (0..2).flat_map(|end| (0..buses).map(move |bus| (end, bus))) {
+            read(&mut ends[end], bus, &format!("1.{end}{bus}"));
+        }
+        ends
+    };
+    let frames = |[mut root, mut child]: [Evaluator; 2]| {
+        let up = child.choose().rows_up().bytes.clone();
+        root.set_child(0, Some(&up)).unwrap();
+        let choice = root.choose();
+        (up, root.answer(&choice, None).unwrap().rows_down(0).bytes)
+    };
+    let [mut root, mut child] = ends(4);
+    let choice = child.choose();
+    for (buses, fits) in [(4, true), (5, false)] {
+        let (up, down) = frames(ends(buses));
+        assert_eq!(root.set_child(0, Some(&up)).is_ok(), fits);
+        assert_eq!(child.answer(&choice, Some(&down)).is_ok(), fits);
+    }
+}

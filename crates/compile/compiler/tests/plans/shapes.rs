@@ -127,3 +127,18 @@ fn a_revoked_controller_holds_nothing_and_its_site_lives_on() {
     }
     assert_eq!((plan.slices[0].label.site.home(), plan.slices[0].label.hosts.len()), (revoked, 2));
 }
+
+#[test]
+fn the_hosts_that_are_left_after_a_revocation_keep_their_order_and_nobody_joins_them() {
+    let (program, grid) = (example("curtail"), case_grid("curtail"));
+    let before = plan(&program, &grid);
+    for name in before.slices.iter().map(|slice| slice.name()) {
+        let after = compile(&program, &grid, &Options { revoked: vec![name.into()], ..Options::default() }).unwrap();
+        for (before, after) in before.slices.iter().zip(&after.slices) {
+            let left = before.label.hosts.iter().filter(|&&host| host != ControllerId::of(name));
+            assert!(left.eq(&after.label.hosts) && !after.label.hosts.is_empty());
+            let hosts_of = |site| &before.neighbours[site];
+            assert!(after.neighbours.iter().all(|(site, hosts)| hosts.iter().all(|it| hosts_of(site).contains(it))));
+        }
+    }
+}

@@ -22,7 +22,7 @@ impl Limits {
     /// Between substations, for the keepers' log and whole areas' slices.
     const WIDE: Limits = Limits { window: 32 << 10, held: 64 << 20 };
     /// To or from a pole. The window is a quarter of a second at 256 kbit/s.
-    const NARROW: Limits = Limits { window: 8 << 10, held: 4 << 20 };
+    const NARROW: Limits = Limits { window: 8 << 10, held: poletop_plan::SealedSlice::LONGEST_MESSAGE };
 
     pub fn between(ours: Role, theirs: Role) -> Limits {
         if ours == Role::Substation && theirs == Role::Substation { Limits::WIDE } else { Limits::NARROW }
