@@ -26,7 +26,7 @@ export type Change =
   | { do: "put"; relation: string; row: NamedRow; for_s: number | null }
   | { do: "delete"; relation: string; row: NamedRow }
   | { do: "rollback"; to: number }
-  | { do: "promote"; insist?: boolean }
+  | { do: "promote"; fingerprint: string; insist?: boolean }
   | { do: "drop" };
 
 export type Outcome =
@@ -87,6 +87,8 @@ export type Source = "rule" | "failsafe" | "lapsed";
 export type Computed = { value: number; source: Source };
 export type Totals = { sum: number; failsafes: number };
 export type Comparison = {
+  shadow: string;
+  fingerprint: string;
   outputs: { output: string; devices: number; different: number; in_force: Totals | null; shadow: Totals | null }[];
   differences: { output: string; device: string; in_force: Computed | null; shadow: Computed | null }[];
   missing_readings: Record<string, number>;

@@ -17,10 +17,14 @@ type Props = { change: Change; what: string; disabled?: boolean; primary?: boole
 /** Whatever can move a device is confirmed first. A shadow cannot. */
 export function ChangeButton({ change, what, disabled, primary, children }: Props) {
   const { operator, save } = useCluster();
-  const [isAsking, setAsking] = useState(false);
+  // The change is kept as it was at the click, so that it cannot become another while the question is open.
+  const [asked, setAsked] = useState<{ change: Change; what: string }>();
   const needed = ROLE_NEEDED[change.do];
   const mayInsist = change.do === "deploy" || change.do === "promote";
-  const send = (insist = false) => save(mayInsist && insist ? { ...change, insist } : change, what);
+  const send = (insist = false) => {
+    const it = asked ?? { change, what };
+    save(insist ? ({ ...it.change, insist } as Change) : it.change, it.what);
+  };
   return (
     <>
       <button
@@ -28,17 +32,17 @@ export function ChangeButton({ change, what, disabled, primary, children }: Prop
         class={primary ? "primary" : ""}
         disabled={disabled || !may(operator, needed)}
         title={may(operator, needed) ? undefined : `This needs the role ${needed}`}
-        onClick={() => (change.do === "shadow" || change.do === "drop" ? send() : setAsking(true))}
+        onClick={() => (change.do === "shadow" || change.do === "drop" ? send() : setAsked({ change, what }))}
       >
         {children}
       </button>
-      {isAsking && (
+      {asked && (
         <Confirmation
-          what={what}
+          what={asked.what}
           who={operator.name}
           mayInsist={mayInsist}
           confirm={send}
-          close={() => setAsking(false)}
+          close={() => setAsked(undefined)}
         />
       )}
     </>

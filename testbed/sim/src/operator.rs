@@ -148,7 +148,7 @@ impl Operator {
                 }
             }
             Reply::Read(Ok(snapshot)) => {
-                self.history = Some(history_of(&snapshot));
+                self.history = Some(history_of(&snapshot, world));
                 self.calls.remove(at);
             }
             Reply::Answer(KeeperAnswer::Unavailable(unavailable)) | Reply::Read(Err(unavailable)) => {
@@ -200,10 +200,13 @@ fn change_of(request: &Request) -> Change {
     }
 }
 
-fn history_of(snapshot: &Snapshot) -> Vec<HistoryEntry> {
+fn history_of(snapshot: &Snapshot, world: &World) -> Vec<HistoryEntry> {
     let entry = |line: poletop_keeper::Record| {
         let (request, _): (String, serde_json::Value) = serde_json::from_str(&line.statement).ok()?;
         Some(HistoryEntry { revision: Revision(line.revision), request })
     };
-    snapshot.history().filter_map(entry).collect()
+    let begins = snapshot.history().next().map_or(0, |first| first.revision);
+    let archived = world.regions.iter().flat_map(|region| &region.around.archive).filter(|it| it.revision < begins);
+    let archived: std::collections::BTreeMap<_, _> = archived.map(|record| (record.revision, record)).collect();
+    archived.into_values().cloned().chain(snapshot.history()).filter_map(entry).collect()
 }

@@ -34,6 +34,8 @@ pub struct Surroundings {
     pub compiling: Compiling,
     /// From keepers, for the operator.
     pub replies: Vec<(Ticket, Reply)>,
+    /// What keepers have trimmed from their history. One copy stands for all of their archives.
+    pub archive: Vec<poletop_keeper::Record>,
     pub options: Options,
     pub directory: Arc<Directory>,
 }

@@ -60,6 +60,7 @@ impl World {
                 field: Some(Field::new(plant, members.clone())),
                 compiling: Compiling::new(scenario),
                 replies: Vec::new(),
+                archive: Vec::new(),
                 options,
                 directory: directory.clone(),
             };

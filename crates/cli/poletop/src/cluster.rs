@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::Context;
-use poletop_operator::{Client, default_profile};
+use poletop_operator::{Client, default_profile, printable};
 use poletop_trust::Profile;
 use serde::Serialize;
 
@@ -48,7 +48,9 @@ impl Cluster {
 
     /// Says whether anyone is still reading.
     pub fn print<T: Serialize>(&self, answer: &T, lines: impl FnOnce(&T) -> Vec<String>) -> anyhow::Result<bool> {
-        let lines = if self.json { vec![serde_json::to_string_pretty(answer)?] } else { lines(answer) };
+        // Names and values come from other operators. None may start a line of its own or steer the terminal.
+        let escaped = |lines: Vec<String>| lines.iter().map(|line| printable(line)).collect();
+        let lines = if self.json { vec![serde_json::to_string_pretty(answer)?] } else { escaped(lines(answer)) };
         match lines.iter().try_for_each(|line| writeln!(io::stdout(), "{line}")) {
             // As when piped into `head`.
             Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),

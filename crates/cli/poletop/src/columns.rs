@@ -2,11 +2,16 @@
 
 use std::io::Write;
 
+use poletop_operator::printable;
+
 /// Each line's cells, padded to line up.
 pub fn align(lines: impl IntoIterator<Item = Vec<String>>) -> Vec<String> {
     const IN_MEMORY: &str = "text is written to memory";
     let mut writer = tabwriter::TabWriter::new(Vec::new());
-    lines.into_iter().for_each(|cells| writeln!(writer, "{}", cells.join("\t")).expect(IN_MEMORY));
+    for cells in lines {
+        let cells: Vec<_> = cells.iter().map(|cell| printable(cell)).collect();
+        writeln!(writer, "{}", cells.join("\t")).expect(IN_MEMORY);
+    }
     let text = writer.into_inner().expect(IN_MEMORY);
     String::from_utf8_lossy(&text).lines().map(|line| line.trim_end().to_owned()).collect()
 }

@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use anstream::eprintln;
 use anyhow::bail;
 use poletop_language::NamedRow;
-use poletop_operator::{Change, Client, Outcome};
+use poletop_operator::{Change, Client, Outcome, printable};
 use serde::Serialize;
 
 use crate::cluster::Cluster;
@@ -80,7 +80,7 @@ impl Saving {
                     &format!("Unknown: this may yet take effect. To find out, repeat it with --id {id}\n{reason}"),
                 ),
             };
-            remarks.lines().for_each(|line| eprintln!("{line}"));
+            remarks.lines().for_each(|line| eprintln!("{}", printable(line)));
             news.into_iter().chain(effect.iter().flat_map(lines)).collect()
         })?;
         Ok(match outcome {

@@ -6,6 +6,7 @@ use std::io::Write;
 
 use anstream::eprintln;
 use poletop_language::Diagnostics;
+use poletop_operator::printable;
 
 /// Writes to standard error, in colour only if that is a terminal.
 pub fn show(diagnostics: &Diagnostics) {
@@ -18,7 +19,7 @@ pub fn show_error(error: &anyhow::Error) {
     let is_diagnostics = |cause: &(dyn std::error::Error + 'static)| cause.is::<Diagnostics>();
     let causes: Vec<_> = error.chain().take_while(|cause| !is_diagnostics(*cause)).map(ToString::to_string).collect();
     if !causes.is_empty() {
-        eprintln!("error: {}", causes.join(": "));
+        format!("error: {}", causes.join(": ")).lines().for_each(|line| eprintln!("{}", printable(line)));
     }
     error.chain().filter_map(|cause| cause.downcast_ref()).for_each(show);
 }

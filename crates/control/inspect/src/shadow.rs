@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use poletop_keeper::Snapshot;
+use poletop_keeper::{ProgramText, Snapshot};
 use poletop_reference::{Setpoint, Source};
 
 use crate::api::{self, Comparison, Computed, Difference, OutputChange, OutputTotals};
@@ -35,6 +35,7 @@ impl Inspector {
             revision: world.revision.0,
             in_force: in_force.program().source.name.clone(),
             shadow: shadow.program().source.name.clone(),
+            fingerprint: ProgramText { name: String::new(), text: shadow.program().source.text.clone() }.fingerprint(),
             outputs: totals(&pairs),
             differences: largest_differences(pairs, most.unwrap_or(LISTED)),
             missing_readings: missing(shadow, &live[1]),

@@ -3,9 +3,16 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
-use poletop_language::{Grid, NamedRow};
+use poletop_language::{Grid, MAX_PROGRAM_BYTES, NamedRow};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+
+use crate::text::printable;
+
+/// Of a change's statement, which the history keeps. Files are not in it, so this limits names and single rows.
+const MAX_STATEMENT_BYTES: usize = 16 << 10;
+/// Hex digits. With fewer, the author of two programs could find a pair with the same fingerprint.
+const FINGERPRINT_DIGITS: usize = 32;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -13,6 +20,13 @@ pub struct ProgramText {
     /// The file name that diagnostics and the history show.
     pub name: String,
     pub text: String,
+}
+
+impl ProgramText {
+    /// What `promote` names a program by: the start of its text's BLAKE3 hash, in hex.
+    pub fn fingerprint(&self) -> String {
+        blake3::hash(self.text.as_bytes()).to_hex()[..FINGERPRINT_DIGITS].to_owned()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -54,8 +68,10 @@ pub enum Change {
     Rollback { to: Option<u64> },
     /// Checks and stores a program without running it.
     Shadow { program: ProgramText },
-    /// Deploys the shadow program.
+    /// Deploys the shadow program, if it is still the one that was reviewed.
     Promote {
+        /// Of the program that was reviewed: the first 32 hex digits of its text's BLAKE3 hash.
+        fingerprint: String,
         /// As for a deploy.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         insist: bool,
@@ -95,7 +111,7 @@ impl Change {
 
     /// Makes a deploy or a promotion insist, or not. Other changes stay as they are.
     pub fn insisting(mut self, wanted: bool) -> Change {
-        if let Change::Deploy { insist, .. } | Change::Promote { insist } = &mut self {
+        if let Change::Deploy { insist, .. } | Change::Promote { insist, .. } = &mut self {
             *insist = wanted;
         }
         self
@@ -104,7 +120,7 @@ impl Change {
     /// Whether it is refused if the boards cannot keep the promises with its plan. A rollback or a fact may be what an
     /// emergency calls for, so those are only warned of.
     pub(crate) fn must_fit(&self) -> bool {
-        matches!(self, Change::Deploy { insist: false, .. } | Change::Promote { insist: false })
+        matches!(self, Change::Deploy { insist: false, .. } | Change::Promote { insist: false, .. })
     }
 
     pub(crate) fn is_shadow(&self) -> bool {
@@ -113,6 +129,25 @@ impl Change {
 
     pub(crate) fn is_of_a_fact(&self) -> bool {
         matches!(self, Change::Put { .. } | Change::Delete { .. })
+    }
+
+    /// Says why it is too large to be asked for, if it is. The API also limits the size of a whole request.
+    pub fn check_size(&self) -> Result<(), String> {
+        let at_most = |what, bytes, limit| {
+            if bytes <= limit { Ok(()) } else { Err(format!("{what} may have {limit} bytes, and this has {bytes}")) }
+        };
+        if let Change::Deploy { program: Some(program), .. } | Change::Shadow { program } = self {
+            at_most("a program", program.text.len(), MAX_PROGRAM_BYTES)?;
+        }
+        at_most("apart from its files, a change", self.statement("").len(), MAX_STATEMENT_BYTES)
+    }
+
+    /// The fingerprint of the program that a statement stores as the shadow, if that is what it does.
+    pub fn shadow_stored_by(statement: &str) -> Option<String> {
+        let (_, Change::Shadow { program }) = serde_json::from_str::<(String, Change)>(statement).ok()? else {
+            return None;
+        };
+        program.text.get(..FINGERPRINT_DIGITS).map(str::to_owned)
     }
 
     /// What the operator signs: the id and the change as compact JSON, with each file's BLAKE3 hash in place of its
@@ -136,8 +171,15 @@ impl Change {
     }
 }
 
+/// Always one line, whatever the operator has put in it.
 impl fmt::Display for Change {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&printable(&fmt::from_fn(|f| self.describe(f)).to_string()))
+    }
+}
+
+impl Change {
+    fn describe(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Change::Deploy { program: None, .. } => write!(f, "deploy a grid model"),
             Change::Deploy { program: Some(program), grid: None, .. } => write!(f, "deploy {}", program.name),
@@ -150,7 +192,7 @@ impl fmt::Display for Change {
             Change::Rollback { to: None } => write!(f, "roll back the last deploy"),
             Change::Rollback { to: Some(revision) } => write!(f, "roll back to revision {revision}"),
             Change::Shadow { program } => write!(f, "shadow {}", program.name),
-            Change::Promote { .. } => write!(f, "promote the shadow program"),
+            Change::Promote { fingerprint, .. } => write!(f, "promote the shadow program {fingerprint}"),
             Change::Drop => write!(f, "drop the shadow program"),
             Change::ReplaceKeeper { old, new } => write!(f, "replace keeper {old} with {new}"),
             Change::Revoke { controller } => write!(f, "revoke {controller}"),
@@ -161,5 +203,5 @@ impl fmt::Display for Change {
 
 /// A row as it is typed on the command line.
 pub fn spell(relation: &str, row: &NamedRow) -> String {
-    row.iter().fold(relation.to_owned(), |text, (column, value)| format!("{text} {column}={value}"))
+    printable(&row.iter().fold(relation.to_owned(), |text, (column, value)| format!("{text} {column}={value}")))
 }

@@ -161,6 +161,10 @@ impl Keeper {
         }
         self.raft.advance_apply();
         self.raft.mut_store().trim();
+        let trimmed = if committed.is_empty() { Vec::new() } else { self.raft.mut_store().ledger.trim_history() };
+        if !trimmed.is_empty() {
+            self.actions.push_back(Action::Archive(trimmed));
+        }
         reads.iter().for_each(|read| self.finish_read(&read.request_ctx));
     }
 

@@ -17,7 +17,7 @@ use crate::log::Log;
 use crate::wire::{Entry, Question};
 use crate::{Action, Keeper};
 
-const FORMAT: &str = "poletop keeper disk 2";
+const FORMAT: &str = "poletop keeper disk 3";
 const RETRY: Duration = Duration::from_secs(2);
 /// The log is compacted once it is longer than the ledger, and than this. So a byte is written about twice at most.
 const MIN_LOG_BYTES: usize = 64 * 1024;

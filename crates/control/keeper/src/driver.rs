@@ -6,7 +6,7 @@ use poletop_plan::{Contact, ControllerId, Revision, SealedSlice};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Job, Snapshot};
+use crate::{Job, Record, Snapshot};
 
 /// Signs the body of a slice.
 pub type Seal = Arc<dyn Fn(&[u8]) -> Vec<u8> + Send + Sync>;
@@ -33,6 +33,9 @@ pub enum Action {
     /// A disk is a list of records. Append this one, or with `replace` make it the only one; sync; and answer with
     /// `handle_written`. A crash may lose or tear an append, but must leave a replacement done or not done.
     Write { record: Vec<u8>, replace: bool },
+    /// The oldest records of the history, which the keeper no longer has. They must be synced before any later
+    /// [`Action::Write`], since that may take them off the disk. After a restart some may come again.
+    Archive(Vec<Record>),
     /// Run it where it holds nothing up, and answer with `handle_compiled`. There are two at a time at most: one
     /// that judges a shadow program, and one other.
     Compile(Job),

@@ -26,6 +26,7 @@ mod seating;
 mod sending;
 mod standing;
 mod status;
+mod text;
 mod wire;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -35,11 +36,12 @@ use std::time::Duration;
 pub use change::{Change, ProgramText, Request, spell};
 pub use driver::{Action, Answer, Config, Seal, Ticket, Unavailable};
 pub use job::{Compiled, Job, Transfer};
-pub use ledger::{FactRow, Record, Snapshot};
+pub use ledger::{FactRow, HISTORY_RECORDS, Record, Snapshot};
 use poletop_controller::Instant;
 use poletop_plan::{Contact, ControllerId, Revision};
 use raft::RawNode;
 pub use status::{Compiling, Deployed, Role, SeatStatus, Status};
+pub use text::printable;
 
 use crate::clock::Clock;
 use crate::desk::Desk;

@@ -11,6 +11,8 @@ use crate::ledger::{Ledger, Step, Tip};
 
 /// Applied entries kept for a slow follower, which would otherwise need a snapshot.
 const TRAIL: usize = 256;
+/// An entry may hold a grid model, so their size is limited too.
+const TRAIL_BYTES: usize = 16 << 20;
 
 #[derive(Default)]
 pub struct Log {
@@ -44,9 +46,12 @@ impl Log {
     }
 
     pub fn trim(&mut self) {
-        while self.ledger.tip.index - self.base.index > TRAIL as u64
+        let applied = |log: &Log| (log.ledger.tip.index - log.base.index) as usize;
+        let mut bytes: usize = self.entries.iter().take(applied(self)).map(|entry| entry.context.len()).sum();
+        while (applied(self) > TRAIL || bytes > TRAIL_BYTES)
             && let Some(first) = self.entries.pop_front()
         {
+            bytes -= first.context.len();
             (self.base.term, self.base.index) = (first.term, first.index);
         }
     }

@@ -130,6 +130,11 @@ impl Keeper {
         self.ledger().snapshot(self.clock.time)
     }
 
+    /// The records before this revision are only in the keepers' archives.
+    pub fn history_begins(&self) -> Revision {
+        self.ledger().history_begins()
+    }
+
     /// Why this operator is to be shown nothing, as far as this keeper knows.
     pub fn bars(&self, operator: &str) -> Option<String> {
         self.ledger().content.bars(operator)

@@ -6,8 +6,10 @@ use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
 pub const MAX_ID_BYTES: usize = 64;
-/// Lakeshore's grid model is about 2 MB.
-pub const MAX_BODY_BYTES: usize = 32 << 20;
+/// Of a whole request. Lakeshore's grid model is about 2 MB, and a row for each of its inverters about 1 MB.
+pub const MAX_BODY_BYTES: usize = 64 << 20;
+/// Of a draft: a program of the largest size, with room for JSON's escapes.
+pub const MAX_DRAFT_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -38,6 +40,8 @@ pub struct History {
     pub revision: u64,
     /// Oldest first.
     pub records: Vec<Record>,
+    /// Set if one answer could not hold all that was asked for. Ask again with this as `before`.
+    pub more_before: Option<u64>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Deserialize, IntoParams)]
@@ -46,6 +50,8 @@ pub struct History {
 pub struct HistoryQuery {
     /// Only this many of the newest records.
     pub last: Option<usize>,
+    /// Only the records before this revision.
+    pub before: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -5,7 +5,7 @@ mod client;
 mod service;
 
 pub use client::{Client, Error, Outcome, default_profile};
-pub use poletop_keeper::{Change, ProgramText, Role, Status, spell};
+pub use poletop_keeper::{Change, HISTORY_RECORDS, ProgramText, Role, Status, printable, spell};
 pub use service::{ConsoleFile, Limits, Output, Service, ServiceConfig, openapi, serve_as_compiler, start_keeper};
 
 /// Unpredictable enough for an id or a seed: the standard library keys each of these from the system.

@@ -171,6 +171,7 @@ impl Board {
                 self.disk.write_record(record, replace);
                 self.tell_keeper(Duration::from_micros(around.random.u64(SYNC_MICROS)), KeeperInput::Synced, around);
             }
+            KeeperAction::Archive(records) => around.archive.extend(records),
             KeeperAction::Compile(job) => {
                 let (takes, compiled) = around.compiling.run(job, &mut around.random);
                 self.tell_keeper(takes, KeeperInput::Compiled(compiled), around);

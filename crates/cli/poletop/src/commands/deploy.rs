@@ -77,7 +77,7 @@ fn compare(client: &Client) -> Option<Comparison> {
     client.shadow(shadow::LISTED).inspect_err(|error| eprintln!("Try `poletop shadow` later: {error}")).ok()
 }
 
-fn read(path: &Path) -> Result<ProgramText, Diagnostics> {
+pub fn read(path: &Path) -> Result<ProgramText, Diagnostics> {
     let Source { name, text } = Source::read_program(path)?;
     Ok(ProgramText { name: path.file_name().map_or(name, |name| name.to_string_lossy().into_owned()), text })
 }

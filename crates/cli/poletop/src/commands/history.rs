@@ -22,7 +22,16 @@ impl History {
         let history = self.cluster.client()?.history(self.last)?;
         self.cluster.print(&history, |history| {
             let heading = format!("{:>8}  {:20}  {:12}  change", "revision", "when", "who");
-            [heading].into_iter().chain(history.records.iter().map(line)).collect()
+            let (mut lines, mut shown) = (vec![heading], self.last.is_none().then_some(0));
+            for record in &history.records {
+                if let Some(shown) = shown.filter(|&shown| shown < record.previous) {
+                    let (from, to) = (shown + 1, record.previous);
+                    lines.push(format!("(no keeper that answered has the records of revisions {from} to {to})"));
+                }
+                lines.push(line(record));
+                shown = Some(record.revision);
+            }
+            lines
         })?;
         Ok(ExitCode::SUCCESS)
     }

@@ -1,11 +1,16 @@
+use std::path::Path;
 use std::process::ExitCode;
 
-use poletop_operator::Change;
+use anyhow::Context;
+use poletop_operator::{Change, HISTORY_RECORDS};
 
 use crate::saving::Saving;
 
 #[derive(clap::Args)]
 pub struct Promote {
+    /// The program that you reviewed: its file, or the fingerprint that `poletop shadow` shows. It is refused if the
+    /// shadow is another by now [default: the last shadow that you stored yourself]
+    program: Option<String>,
     /// Go ahead even if the boards that controller.csv declares cannot keep the promises with this plan
     #[arg(long)]
     insist: bool,
@@ -15,6 +20,27 @@ pub struct Promote {
 
 impl Promote {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        self.saving.save(Change::Promote { insist: self.insist })
+        let fingerprint = match &self.program {
+            Some(word) if word.len() == 32 && word.bytes().all(|digit| digit.is_ascii_hexdigit()) => {
+                word.to_lowercase()
+            }
+            Some(file) => super::deploy::read(Path::new(file))?.fingerprint(),
+            None => match self.own_last_shadow() {
+                Ok(fingerprint) => fingerprint,
+                Err(error) => return self.saving.give_up(error),
+            },
+        };
+        self.saving.save(Change::Promote { fingerprint, insist: self.insist })
+    }
+
+    /// Taking whichever shadow is there now would let the role `operate` choose what an administrator deploys.
+    fn own_last_shadow(&self) -> anyhow::Result<String> {
+        let client = self.saving.client()?;
+        let records = client.history(Some(HISTORY_RECORDS))?.records;
+        let mut own = records.iter().rev().filter(|record| record.operator == client.identity().name);
+        own.find_map(|record| Change::shadow_stored_by(&record.statement)).context(
+            "you have stored no shadow program lately, so name the one that you reviewed: `poletop promote FILE`, or \
+             the command that `poletop shadow` ends with",
+        )
     }
 }

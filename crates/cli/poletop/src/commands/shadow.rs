@@ -46,7 +46,7 @@ pub fn lines(comparison: &Comparison) -> Vec<String> {
     if unlisted > 0 {
         lines.push(format!("... and {unlisted} more; `poletop shadow --most {different}` lists them"));
     }
-    lines.push("`poletop promote` deploys it, and `poletop drop` forgets it.".to_owned());
+    lines.push(format!("`poletop promote {}` deploys it, and `poletop drop` forgets it.", comparison.fingerprint));
     lines
 }
 

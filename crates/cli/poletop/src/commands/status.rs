@@ -50,7 +50,10 @@ fn lines(Shown { status, sites }: &Shown) -> Vec<String> {
     lines.extend(sites.iter().map(|sites| format!("sites     {sites}")));
     lines.extend(status.revoked.iter().map(|controller| format!("revoked   {controller}")));
     lines.extend(status.revoked_operators.iter().map(|operator| format!("revoked   the operator {operator}")));
-    lines.extend(status.alarms.iter().map(|alarm| format!("ALARM     {alarm}")));
+    for alarm in &status.alarms {
+        let labels = ["ALARM"].into_iter().chain(std::iter::repeat(""));
+        lines.extend(labels.zip(alarm.lines()).map(|(label, line)| format!("{label:10}{line}")));
+    }
     lines
 }
 

@@ -92,7 +92,7 @@ fn reason(program: &str, reason: &Reason) -> Vec<String> {
 
 fn quote(heading: String, rule: &Rule, variables: &[Variable]) -> Vec<String> {
     let values = (!variables.is_empty()).then(|| format!("where {}", values(variables)));
-    let body = rule.text.lines().map(str::to_owned).chain(values).map(|line| format!("    {line}"));
+    let body = rule.text.lines().map(|line| line.replace('\t', "    ")).chain(values).map(|line| format!("    {line}"));
     [heading].into_iter().chain(body).collect()
 }
 

@@ -92,6 +92,18 @@ impl Cluster {
         }
     }
 
+    /// The folder of a controller's slices, and of its keeper's store and archive.
+    pub fn data(&self, name: &str) -> PathBuf {
+        poletop_edge::Config::load(&self.layout().config(name)).unwrap().data
+    }
+
+    /// A controller's memory, apart from the program's own code.
+    pub fn heap_kb(&self, name: &str) -> u64 {
+        let status = fs::read_to_string(format!("/proc/{}/status", self.nodes[name].id())).unwrap();
+        let kb = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.strip_suffix("kB"));
+        kb.unwrap().trim().parse().unwrap()
+    }
+
     pub fn are_all_running(&mut self) -> bool {
         self.nodes.values_mut().all(|node| node.try_wait().unwrap().is_none())
     }

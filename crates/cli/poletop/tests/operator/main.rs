@@ -2,6 +2,8 @@
 
 mod cluster;
 mod costly_programs;
+mod long_life;
+mod mischief;
 mod upkeep;
 
 use cluster::{Cluster, PROGRAM};

@@ -55,6 +55,8 @@ pub struct Comparison {
     pub revision: u64,
     pub in_force: String,
     pub shadow: String,
+    /// Of the shadow program that was compared. `promote` takes it.
+    pub fingerprint: String,
     pub outputs: Vec<OutputChange>,
     /// The largest first.
     pub differences: Vec<Difference>,

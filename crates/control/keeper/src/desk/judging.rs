@@ -6,8 +6,11 @@ use super::Purpose;
 use super::requests::Asked;
 use crate::job::{Product, Task};
 use crate::ledger::{Refusal, Saved, Saving, Step};
+use crate::text::shortened;
 use crate::{Answer, Change, Keeper, Record, Request, Ticket};
 
+/// Of a record's description. Its statement has the whole change.
+const WHAT_BYTES: usize = 1_000;
 const ALONE: &str = "there is only one keeper, and a change is saved only when it is on the disks of two controllers";
 
 impl Keeper {
@@ -78,7 +81,7 @@ impl Keeper {
     /// The keepers do not know whom the authority has certified, so they cannot refuse a misspelt name.
     fn doubt(&self, change: &Change) -> Option<String> {
         let Change::RevokeOperator { operator } = change else { return None };
-        let warning = || format!("warning: nobody named {operator} has ever saved a change. Check the spelling.\n");
+        let warning = || format!("warning: nobody named {operator} has saved a change lately. Check the spelling.\n");
         (!self.ledger().has_a_change_by(operator)).then(warning)
     }
 
@@ -91,7 +94,7 @@ impl Keeper {
 
     /// It gets its revision when it is saved.
     pub(super) fn record(&self, what: String) -> Record {
-        Record::by_keepers(Revision(0), self.clock.wall.as_secs(), what)
+        Record::by_keepers(Revision(0), self.clock.wall.as_secs(), shortened(&what, WHAT_BYTES))
     }
 
     /// For each of the product's edits: who asked for it, with which id, and its line in the history.
@@ -111,7 +114,7 @@ impl Keeper {
 
     fn refuse(&mut self, (ticket, Request { id, change, .. }): Asked, reason: String) {
         let answer = Answer::Refused { reason: reason.clone() };
-        let refusal = Refusal { statement: change.statement(&id), id, reason };
+        let refusal = Refusal::new(id.clone(), &change.statement(&id), &reason);
         self.propose_for(vec![(ticket, answer)], Step::Refuse(refusal), None);
     }
 }

@@ -21,7 +21,8 @@ impl Requests {
 impl Keeper {
     /// Asks for a change. [`Action::Answer`] says what became of it.
     pub fn submit(&mut self, ticket: Ticket, request: Request) {
-        let settled = self.settled(&request);
+        let oversize = || request.change.check_size().err().map(|reason| Answer::Refused { reason });
+        let settled = self.settled(&request).or_else(oversize);
         // Shadow programs may wait for long, and must leave room for the rest.
         let waiting = self.desk.requests.waiting.iter();
         let alike = waiting.filter(|(_, other)| other.change.is_shadow() == request.change.is_shadow()).count();

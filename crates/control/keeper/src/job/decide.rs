@@ -39,7 +39,7 @@ impl Judge<'_> {
             Change::Rollback { to } => self.roll_back(to.map(Revision)),
             Change::Shadow { program } => Ok(Edit::Shadow(Some(Arc::new(program)))),
             Change::Promote { .. } | Change::Drop if content.shadow.is_none() => refuse("there is no shadow program"),
-            Change::Promote { .. } => Ok(Edit::Promote),
+            Change::Promote { fingerprint, .. } => self.promote(&fingerprint),
             Change::Drop => Ok(Edit::Shadow(None)),
             Change::ReplaceKeeper { old, new } => self.replace_keeper(&old, &new),
             Change::Revoke { controller } => self.revoke(SignedRevocation { name: controller, request: id, signature }),
@@ -86,6 +86,22 @@ impl Judge<'_> {
             return Ok(Edit::Fact(Arc::new(Fact { revision: self.revision, relation, key, row: None, ends: None })));
         }
         Ok(Edit::Forget { relation, key })
+    }
+
+    /// The role `operate` may replace the shadow at any time, and must not get its own program into force that way.
+    fn promote(&self, reviewed: &str) -> Result<Edit, Diagnostics> {
+        match &self.content.shadow {
+            Some((revision, shadow)) if shadow.fingerprint() != reviewed => {
+                let name = &shadow.name;
+                let title = format!(
+                    "the shadow program is not the one that you named: it is {name}, since revision {revision}"
+                );
+                Err(Diagnostic::error(title)
+                    .help("see who stored it in `poletop history`, and review it with `poletop shadow`")
+                    .into())
+            }
+            _ => Ok(Edit::Promote),
+        }
     }
 
     fn roll_back(&self, to: Option<Revision>) -> Result<Edit, Diagnostics> {

@@ -4,6 +4,7 @@ mod content;
 pub mod facts;
 mod seats;
 mod snapshot;
+mod trimming;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -14,11 +15,15 @@ use poletop_plan::{Contact, Revision};
 pub use seats::{Incarnation, Seat, Seats};
 use serde::{Deserialize, Serialize};
 pub use snapshot::{FactRow, Record, Snapshot};
+pub use trimming::HISTORY_RECORDS;
 
 use crate::Answer;
+use crate::text::shortened;
 
 /// A retry comes within seconds. After this many later refusals it is judged afresh.
 const REFUSALS_KEPT: usize = 256;
+/// Of the reason for a refusal, as it is kept for retries. The first answer has all of it.
+const REASON_BYTES: usize = 4 << 10;
 /// After a loss, revisions go on from the next multiple of this. Some controller may have seen more than we know.
 const LEAP: u64 = 1_000_000;
 
@@ -37,6 +42,7 @@ pub struct Ledger {
     pub content: Arc<Content>,
     /// The titles of the last deploy's warnings.
     pub warned: Vec<String>,
+    /// The newest records. See `trimming`.
     history: Vec<Arc<Line>>,
     /// Most changes are by a few operators, whose certificates would otherwise be most of the history.
     certificates: Vec<Arc<[u8]>>,
@@ -101,9 +107,9 @@ pub struct Saved {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Refusal {
-    pub id: String,
-    pub statement: String,
-    pub reason: String,
+    id: String,
+    statement_hash: String,
+    reason: String,
 }
 
 /// A record whose signature stops where the certificate begins.
@@ -200,6 +206,7 @@ impl Ledger {
             (self.loss, self.warned) = (None, warned);
         }
         for Saved { id, record, edit } in changes {
+            let record = Record { previous: self.revision.0, ..record };
             self.revision = Revision(record.revision);
             Arc::make_mut(&mut self.content).edit(edit, self.revision);
             self.saved.extend(id.map(|id| (id, self.history.len())));
@@ -211,13 +218,14 @@ impl Ledger {
     }
 
     fn lose(&mut self, seen: Revision, unix_s: u64) {
+        let previous = self.revision.0;
         let kept = self.loss.map_or(self.revision, |loss| loss.kept);
         self.loss = Some(Loss { kept, seen });
         self.revision = Revision((seen.0 / LEAP + 1).saturating_mul(LEAP));
         // With no lineage, every slice of the next plan is newer than any that is out there.
         Arc::make_mut(&mut self.content).lineage = Arc::default();
         let what = format!("LOST: the revisions after {kept}, up to {seen} or more");
-        self.record(Record::by_keepers(self.revision, unix_s, what));
+        self.record(Record { previous, ..Record::by_keepers(self.revision, unix_s, what) });
     }
 
     fn record(&mut self, mut record: Record) {
@@ -232,18 +240,35 @@ impl Ledger {
 
     /// What became of a request, if its id has been here before.
     pub fn answer(&self, id: &str, statement: impl FnOnce() -> String) -> Option<Answer> {
-        let (earlier, answer) = match self.saved.get(id).and_then(|&line| self.history.get(line)) {
-            Some(line) => {
-                (&line.record.statement, Answer::Saved { revision: line.record.revision, warnings: String::new() })
-            }
-            None => {
-                let refusal = self.refusals.iter().find(|refusal| refusal.id == id)?;
-                (&refusal.statement, Answer::Refused { reason: refusal.reason.clone() })
-            }
-        };
-        let reused = || Answer::Refused { reason: format!("the request id {id} has been used for another change") };
-        Some(if *earlier == statement() { answer } else { reused() })
+        if let Some(line) = self.saved.get(id).and_then(|&line| self.history.get(line)) {
+            return Some(line.record.answer_to(id, &statement()));
+        }
+        let refusal = self.refusals.iter().find(|refusal| refusal.id == id)?;
+        let is_same = refusal.statement_hash == hash_of(&statement());
+        Some(if is_same { Answer::Refused { reason: refusal.reason.clone() } } else { reused(id) })
     }
+}
+
+impl Record {
+    /// The answer to a later request that has the id of the one in this record.
+    pub fn answer_to(&self, id: &str, statement: &str) -> Answer {
+        let saved = Answer::Saved { revision: self.revision, warnings: String::new() };
+        if self.statement == statement { saved } else { reused(id) }
+    }
+}
+
+impl Refusal {
+    pub fn new(id: String, statement: &str, reason: &str) -> Refusal {
+        Refusal { id, statement_hash: hash_of(statement), reason: shortened(reason, REASON_BYTES) }
+    }
+}
+
+fn reused(id: &str) -> Answer {
+    Answer::Refused { reason: format!("the request id {id} has been used for another change") }
+}
+
+fn hash_of(statement: &str) -> String {
+    blake3::hash(statement.as_bytes()).to_string()
 }
 
 impl Step {

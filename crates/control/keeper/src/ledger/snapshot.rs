@@ -29,6 +29,10 @@ pub struct Snapshot {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Record {
     pub revision: u64,
+    /// The revision of the record before it, or 0. Revisions jump at a revocation or a loss, so this is how to tell
+    /// that no record is missing.
+    #[serde(default)]
+    pub previous: u64,
     /// By the leader's calendar, which nothing checks.
     pub unix_s: u64,
     /// Empty for what the keepers did by themselves.
@@ -57,9 +61,14 @@ pub struct FactRow {
 impl Record {
     pub(super) const SIGNATURE_BYTES: usize = 64;
 
+    /// The id of the request that it is the record of. What the keepers did by themselves has none.
+    pub fn request_id(&self) -> Option<String> {
+        serde_json::from_str::<(String, serde::de::IgnoredAny)>(&self.statement).ok().map(|(id, _)| id)
+    }
+
     pub(crate) fn by_keepers(revision: Revision, unix_s: u64, what: String) -> Record {
         let (operator, statement, signature) = Default::default();
-        Record { revision: revision.0, unix_s, operator, what, statement, signature }
+        Record { revision: revision.0, previous: 0, unix_s, operator, what, statement, signature }
     }
 }
 
@@ -71,13 +80,9 @@ impl Ledger {
 }
 
 impl Snapshot {
-    /// Oldest first.
+    /// The records that have not been trimmed, oldest first.
     pub fn history(&self) -> impl DoubleEndedIterator<Item = Record> {
-        self.history.iter().map(|line| {
-            let mut record = line.record.clone();
-            record.signature.extend(self.certificates.get(line.certificate).into_iter().flat_map(|bytes| bytes.iter()));
-            record
-        })
+        self.history.iter().map(|line| line.whole(&self.certificates))
     }
 
     pub fn program(&self) -> Option<&ProgramText> {

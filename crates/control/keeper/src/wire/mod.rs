@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::clock::Source;
 use crate::ledger::{Incarnation, ModelHash, Tip};
 
-const VERSION: u8 = 2;
+const VERSION: u8 = 3;
 
 #[derive(Serialize, Deserialize)]
 pub struct Envelope {

@@ -199,7 +199,7 @@ impl Cluster {
         let (soon, boot) = (self.now + Duration::from_millis(self.random.u64(1..20)), Some(self.boards[at].boots));
         match action {
             Action::Send { to, bytes } => self.send(at, to, bytes),
-            Action::Contact(_) => {}
+            Action::Contact(_) | Action::Archive(_) => {}
             Action::Write { record, replace } => {
                 assert!(self.boards[at].writing.replace((record, replace)).is_none(), "two writes at once");
                 self.schedule(soon, at, boot, Event::Written);

@@ -5,7 +5,7 @@ use poletop_keeper::{Answer, Change, Request, Role, Ticket};
 use poletop_plan::{ControllerId, Revision};
 
 use crate::bench::{Cluster, NAMES, STANDARD, seconds};
-use crate::operator::{CURTAIL, delete, deploy, grid, grid_with, program, put, replace};
+use crate::operator::{CURTAIL, delete, deploy, grid, grid_with, program, promote, put, replace};
 
 const LOW: &str = "ceiling feeder=f1 pu=1.03";
 
@@ -41,7 +41,7 @@ fn a_bad_change_is_refused_with_the_compilers_words_and_changes_nothing() {
     cluster.assert_refuses(put("bus id=b"), "only facts");
     cluster.assert_refuses(delete("celing feeder=f1"), "did you mean `ceiling`");
     cluster.assert_refuses(Change::Rollback { to: None }, "no deploy before revision 1");
-    cluster.assert_refuses(Change::Promote { insist: false }, "no shadow");
+    cluster.assert_refuses(promote(CURTAIL), "no shadow");
     assert_eq!((cluster.read().revision, cluster.plans.len()), (Revision(1), 1));
 }
 
@@ -154,7 +154,9 @@ fn a_shadow_program_is_checked_and_kept_from_the_controllers_until_promoted() {
     cluster.settle(3);
     assert_eq!(cluster.plans.len(), 1);
 
-    let promoted = Revision(cluster.save(Change::Promote { insist: false }));
+    let reviewed = cluster.read().shadow().unwrap().text.clone();
+    cluster.assert_refuses(promote(&format!("{reviewed} ")), "not the one that you named");
+    let promoted = Revision(cluster.save(promote(&reviewed)));
     assert!(cluster.plans[&promoted].iter().any(|slice| slice.label.revision == promoted));
     assert!(cluster.read().shadow().is_none());
 }
@@ -296,7 +298,7 @@ fn a_warning_is_given_only_by_the_deploy_that_brings_it() {
     cluster.crash(0..3);
     cluster.start(0..3);
     assert!(!warns(&mut cluster, Change::Shadow { program: program("again.rules", &fragile) }));
-    assert!(!warns(&mut cluster, Change::Promote { insist: false }));
+    assert!(!warns(&mut cluster, promote(&fragile)));
     assert!(!warns(&mut cluster, Change::Rollback { to: None }));
     assert!(!warns(&mut cluster, deploy("curtail.rules", CURTAIL)));
     assert!(warns(&mut cluster, Change::Rollback { to: None }));
@@ -322,8 +324,8 @@ fn a_plan_that_the_boards_cannot_run_is_saved_only_if_the_operator_insists() {
     // A fact is still taken, and a shadow is stored. Putting the shadow in force is a deploy.
     assert_eq!(cluster.save(put(LOW)), 4);
     cluster.save(Change::Shadow { program: program("again.rules", CURTAIL) });
-    cluster.assert_refuses(Change::Promote { insist: false }, "--insist");
-    cluster.save(Change::Promote { insist: true });
+    cluster.assert_refuses(promote(CURTAIL), "--insist");
+    cluster.save(promote(CURTAIL).insisting(true));
 }
 
 #[test]

@@ -51,6 +51,10 @@ pub fn delete(words: &str) -> Change {
     Change::Delete { relation, row }
 }
 
+pub fn promote(text: &str) -> Change {
+    Change::Promote { fingerprint: program("", text).fingerprint(), insist: false }
+}
+
 pub fn replace(old: &str, new: &str) -> Change {
     Change::ReplaceKeeper { old: old.into(), new: new.into() }
 }

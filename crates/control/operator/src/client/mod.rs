@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 
 use self::http::{Call, Connection};
 use self::search::Search;
-use crate::api::{Answer, Change, Facts, History, Programs, SignedChange, Status};
+use crate::api::{Answer, Change, Facts, History, MAX_BODY_BYTES, Programs, SignedChange, Status};
 
 const PATIENCE: Duration = Duration::from_secs(30);
 /// For an answer from one that said it leads. It doubles, in case the leader is only slow.
@@ -86,7 +86,13 @@ impl Client {
 
     fn submit(&self, id: String, change: Change, maybe_sent: bool) -> Outcome {
         let signed = SignedChange::new(id, change, &self.profile.credentials);
-        let body = serde_json::to_vec(&signed).expect("a change always encodes").into();
+        let body = serde_json::to_vec(&signed).expect("a change always encodes");
+        // A keeper would hang up in the middle of it, and the outcome would seem unknown.
+        if body.len() > MAX_BODY_BYTES {
+            let reason = format!("a request may have {MAX_BODY_BYTES} bytes, and this has {}", body.len());
+            return Outcome::Refused { reason };
+        }
+        let body = body.into();
         match self.call(&Call { method: Method::POST, path: "/v1/changes".to_owned(), body }) {
             Ok(Answer::Saved { revision, warnings }) => Outcome::Saved { revision, warnings },
             Ok(Answer::Refused { reason }) => Outcome::Refused { reason },
@@ -102,7 +108,15 @@ impl Client {
 
     /// All of it, or its last so many records.
     pub fn history(&self, last: Option<usize>) -> Result<History, Error> {
-        self.call(&Call::get(last.map_or("/v1/history".to_owned(), |last| format!("/v1/history?last={last}"))))
+        let page = |last: usize, before: u64| self.call(&Call::get(format!("/v1/history?last={last}&before={before}")));
+        let last = last.unwrap_or(u32::MAX as usize);
+        let mut history: History = page(last, u64::MAX)?;
+        while let Some(before) = history.more_before {
+            let earlier: History = page(last.saturating_sub(history.records.len()), before)?;
+            history.records.splice(..0, earlier.records);
+            history.more_before = earlier.more_before.filter(|&next| next < before);
+        }
+        Ok(history)
     }
 
     pub fn programs(&self) -> Result<Programs, Error> {

@@ -17,7 +17,7 @@ pub type Refusal = (StatusCode, Json<Answer>);
 /// An operator who is not revoked. A handler that takes one is for operators only.
 #[derive(Clone)]
 pub struct Caller {
-    name: String,
+    pub name: String,
     access: Access,
 }
 

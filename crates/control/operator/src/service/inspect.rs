@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::rejection::JsonRejection;
-use axum::extract::{Path, Query, State};
+use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use poletop_inspect::api::{
@@ -17,7 +17,7 @@ use super::compiler::Question;
 use super::routes::Api;
 use super::viewers::Encoded;
 use super::worker::Input;
-use crate::api::{Answer, ProgramText};
+use crate::api::{Answer, MAX_DRAFT_BYTES, ProgramText};
 
 type Looked = Result<Response, Refusal>;
 
@@ -32,7 +32,7 @@ pub fn paths() -> OpenApiRouter<Api> {
         .routes(routes!(shadow))
         .routes(routes!(deploys))
         .routes(routes!(program))
-        .routes(routes!(check))
+        .merge(OpenApiRouter::new().routes(routes!(check)).layer(DefaultBodyLimit::max(MAX_DRAFT_BYTES)))
 }
 
 /// The relations of the program in force.

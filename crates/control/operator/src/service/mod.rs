@@ -3,9 +3,13 @@
 //! One thread drives the [`Keeper`](poletop_keeper::Keeper) and writes to its store. The API has another, and
 //! compiling has processes of its own. On a controller that is not a keeper there is only the first, asleep, with no port or file.
 
+mod archive;
 mod auth;
 mod compiler;
+mod connections;
 mod console;
+mod heap;
+mod history;
 mod inspect;
 mod routes;
 mod server;
@@ -42,7 +46,7 @@ pub struct ServiceConfig {
     pub keepers: Vec<Contact>,
     /// Where to serve the API while this controller is a keeper.
     pub api: SocketAddr,
-    /// Where to put `keeper.redb`.
+    /// Where to put `keeper.redb` and `history.redb`.
     pub folder: PathBuf,
     /// A program that calls [`serve_as_compiler`] when it is given the argument `compiler`.
     pub compiler: PathBuf,

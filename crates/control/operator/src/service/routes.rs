@@ -104,12 +104,9 @@ async fn history(
     _: Caller,
     Query(query): Query<HistoryQuery>,
 ) -> Result<Json<History>, Refusal> {
-    api.read(move |now| {
-        let mut records: Vec<_> = now.history().rev().take(query.last.unwrap_or(usize::MAX)).collect();
-        records.reverse();
-        History { revision: now.revision.0, records }
-    })
-    .await
+    let now = api.ask(Input::Read).await?.map_err(|unavailable| respond(Answer::Unavailable(unavailable)))?;
+    let page = api.ask(|reply| Input::History(now, query, reply)).await?;
+    page.map(Json).map_err(|reason| respond(Answer::Unavailable(Unavailable { reason, leader: None })))
 }
 
 /// The text of the program in force, and of the shadow program.

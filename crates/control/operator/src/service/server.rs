@@ -2,8 +2,8 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
+use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
@@ -14,15 +14,17 @@ use hyper_util::service::TowerToHyperService;
 use poletop_trust::Credentials;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
-use tokio::task::JoinSet;
+use tokio::task::yield_now;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::auth::{self, Caller};
+use super::connections::Connections;
 use super::routes;
 use super::viewers::Inspectors;
 use super::worker::Input;
 
+/// Of those that are shaking hands, and again of operators'.
 const MAX_CONNECTIONS: usize = 256;
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(5);
 const IDLE_FOR: Duration = Duration::from_secs(30);
@@ -58,26 +60,38 @@ impl Drop for Server {
     }
 }
 
+/// Those who have shown no certificate yet are counted apart, so that they cannot take an operator's place.
 async fn accept(listener: TcpListener, acceptor: TlsAcceptor, router: Router) {
-    let mut connections = JoinSet::new();
+    let mut strangers = Connections::at_most(MAX_CONNECTIONS);
+    let operators = Arc::new(Mutex::new(Connections::at_most(MAX_CONNECTIONS)));
     loop {
-        while connections.try_join_next().is_some() {}
-        if connections.len() >= MAX_CONNECTIONS {
-            connections.join_next().await;
-        }
         match listener.accept().await {
-            Ok((stream, _)) => drop(connections.spawn(serve(stream, acceptor.clone(), router.clone()))),
+            Ok((stream, from)) => {
+                let handshake = shake_hands(stream, acceptor.clone(), router.clone(), operators.clone());
+                strangers.add(from.ip(), tokio::spawn(handshake).abort_handle());
+                // Handshakes under way go first, however fast new connections come.
+                yield_now().await;
+            }
             // Most likely the process is out of files for now.
             Err(_) => sleep(Duration::from_millis(100)).await,
         }
     }
 }
 
-async fn serve(stream: TcpStream, acceptor: TlsAcceptor, router: Router) -> Option<()> {
+async fn shake_hands(
+    stream: TcpStream,
+    acceptor: TlsAcceptor,
+    router: Router,
+    operators: Arc<Mutex<Connections<String>>>,
+) -> Option<()> {
     stream.set_nodelay(true).ok()?;
     let stream = timeout(HANDSHAKE_WITHIN, acceptor.accept(stream)).await.ok()?.ok()?;
-    let service = TowerToHyperService::new(router.layer(Extension(Caller::of(stream.get_ref().1))));
+    let caller = Caller::of(stream.get_ref().1);
+    let name = caller.as_ref().map(|caller| caller.name.clone()).unwrap_or_default();
+    let service = TowerToHyperService::new(router.layer(Extension(caller)));
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_FOR);
-    http.serve_connection(TokioIo::new(stream), service).await.ok()
+    let serving = tokio::spawn(http.serve_connection(TokioIo::new(stream), service));
+    operators.lock().ok()?.add(name, serving.abort_handle());
+    Some(())
 }

@@ -17,15 +17,28 @@ pub struct Store {
 
 impl Store {
     pub fn new(folder: &Path) -> Store {
-        Store { path: folder.join("keeper.redb"), database: None }
+        Store::at(folder.join("keeper.redb"))
     }
 
-    /// A damaged store is set aside, and counts as empty.
+    /// For another file that needs the same care: the archive.
+    pub fn at(path: PathBuf) -> Store {
+        Store { path, database: None }
+    }
+
     pub fn read(&mut self, alarm: impl FnOnce(String)) -> io::Result<Vec<Vec<u8>>> {
+        self.first_read(read_all, alarm)
+    }
+
+    /// A damaged store is set aside, and counts as empty. A missing one is not created.
+    pub fn first_read<T>(
+        &mut self,
+        read: impl FnOnce(&Database) -> Result<Vec<T>, redb::Error>,
+        alarm: impl FnOnce(String),
+    ) -> io::Result<Vec<T>> {
         if !self.path.try_exists()? {
             return Ok(Vec::new());
         }
-        let error = match self.with_database(read_all) {
+        let error = match self.with_database(read) {
             Err(error) if !is_passing(&error) => error,
             other => return other,
         };
@@ -50,7 +63,7 @@ impl Store {
         })
     }
 
-    fn with_database<T>(&mut self, work: impl FnOnce(&Database) -> Result<T, redb::Error>) -> io::Result<T> {
+    pub fn with_database<T>(&mut self, work: impl FnOnce(&Database) -> Result<T, redb::Error>) -> io::Result<T> {
         let result = self.database.take().map_or_else(|| self.open(), Ok).and_then(|database| {
             let value = work(&database)?;
             self.database = Some(database);

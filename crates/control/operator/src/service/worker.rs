@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender};
-use std::thread;
 use std::time::{self, Duration, SystemTime};
+use std::{io, thread};
 
 use poletop_controller::Instant;
 use poletop_controller::inspect::{Errand, Letter};
@@ -13,11 +13,13 @@ use poletop_plan::{ControllerId, Revision};
 use poletop_trust::Purpose;
 use tokio::sync::oneshot;
 
+use super::archive::{Archive, Copying};
 use super::compiler::{Launcher, Process};
 use super::server::Server;
 use super::store::Store;
 use super::viewers::Inspectors;
-use super::{Output, ServiceConfig};
+use super::{Output, ServiceConfig, heap, history};
+use crate::api::{History, HistoryQuery};
 
 const RETRY: Duration = Duration::from_secs(2);
 
@@ -33,6 +35,7 @@ pub enum Input {
     Compiled(Compiled),
     Change(Box<Request>, oneshot::Sender<Answer>),
     Read(oneshot::Sender<Result<Snapshot, Unavailable>>),
+    History(Snapshot, HistoryQuery, oneshot::Sender<Result<History, String>>),
     /// Why this operator is to be turned away, if so.
     Bars(String, oneshot::Sender<Option<String>>),
     Status(oneshot::Sender<Status>),
@@ -52,6 +55,8 @@ struct Worker {
     inspectors: Arc<Inspectors>,
     keeper: Keeper,
     store: Store,
+    archive: Archive,
+    copying: Copying,
     launcher: Launcher,
     /// For the plan in force. It lasts from job to job.
     planner: Arc<Process>,
@@ -70,8 +75,11 @@ pub fn run(
     inputs: SyncSender<Input>,
     queue: &Receiver<Input>,
 ) {
+    heap::keep_little();
     let mut store = Store::new(&config.folder);
-    let Some(disk) = read_disk(&mut store, &output, queue) else { return };
+    let alarm = |alarm| output(Output::Alarm(alarm));
+    let Some(disk) = open_patiently(|| store.read(alarm), alarm, queue) else { return };
+    let Some(archive) = open_patiently(|| Archive::open(&config.folder, alarm), alarm, queue) else { return };
     let sealer = config.credentials.clone();
     let keeper_config = Config {
         name: config.credentials.identity().name.clone(),
@@ -97,6 +105,8 @@ pub fn run(
         inspectors,
         keeper,
         store,
+        archive,
+        copying: Copying::default(),
         launcher,
         planner,
         server,
@@ -118,17 +128,26 @@ pub fn run(
 }
 
 /// A store that is sound but cannot be opened now is waited for: to go on without it would throw a good disk away.
-fn read_disk(store: &mut Store, output: &dyn Fn(Output), queue: &Receiver<Input>) -> Option<Vec<Vec<u8>>> {
+fn open_patiently<T>(
+    mut open: impl FnMut() -> io::Result<T>,
+    alarm: impl Fn(String),
+    queue: &Receiver<Input>,
+) -> Option<T> {
     loop {
-        match store.read(|alarm| output(Output::Alarm(alarm))) {
-            Ok(records) => return Some(records),
-            Err(error) => output(Output::Alarm(format!("the keeper cannot open its store yet: {error}"))),
+        match open() {
+            Ok(opened) => return Some(opened),
+            Err(error) => alarm(format!("the keeper cannot open its store yet: {error}")),
         }
         thread::sleep(RETRY);
         if queue.try_iter().any(|input| matches!(input, Input::Stop)) {
             return None;
         }
     }
+}
+
+fn other_keepers(keeper: &Keeper) -> Vec<ControllerId> {
+    let Status { name, keepers, .. } = keeper.status();
+    keepers.iter().filter(|seat| seat.name != name).map(|seat| ControllerId::of(&seat.name)).collect()
 }
 
 fn wall() -> Duration {
@@ -141,12 +160,25 @@ impl Worker {
         self.tickets += 1;
         let ticket = Ticket(self.tickets);
         match input {
+            Input::Message { from, bytes } if Copying::is_for_it(&bytes) => {
+                if other_keepers(&self.keeper).contains(&from)
+                    && let Some(bytes) = self.copying.receive(&mut self.archive, &bytes)
+                {
+                    (self.output)(Output::Send { to: from, bytes });
+                }
+            }
             Input::Message { from, bytes } => self.keeper.handle_message(from, bytes),
             Input::Controller { seen, keepers } => self.keeper.handle_controller(seen, &keepers),
             Input::Compiled(compiled) => self.keeper.handle_compiled(compiled),
-            Input::Change(request, reply) => {
-                self.changes.insert(ticket, reply);
-                self.keeper.submit(ticket, *request);
+            Input::Change(request, reply) => match self.answer_from_archive(&request) {
+                Some(answer) => drop(reply.send(answer)),
+                None => {
+                    self.changes.insert(ticket, reply);
+                    self.keeper.submit(ticket, *request);
+                }
+            },
+            Input::History(now, query, reply) => {
+                drop(reply.send(history::page(&now, query, &mut self.archive, self.copying.is_under_way())));
             }
             Input::Read(reply) => {
                 self.reads.insert(ticket, reply);
@@ -174,6 +206,7 @@ impl Worker {
             }
             if !acted {
                 self.open_api();
+                self.fill_archive();
                 return next.map(|next| next - now);
             }
         }
@@ -185,10 +218,33 @@ impl Worker {
             Action::Contact(contact) => (self.output)(Output::Contact(contact)),
             Action::Publish { slices, push, .. } => (self.output)(Output::Publish { slices, push }),
             Action::Alarm(alarm) => (self.output)(Output::Alarm(alarm)),
-            Action::Write { record, replace } => self.keeper.handle_written(self.store.write(&record, replace)),
+            // An error comes up again at the next write, which must not take unarchived records off the disk.
+            Action::Archive(records) => drop(self.archive.add(records)),
+            Action::Write { record, replace } => {
+                let written = self.archive.add(Vec::new()).and_then(|()| self.store.write(&record, replace));
+                self.keeper.handle_written(written);
+                if replace {
+                    heap::trim();
+                }
+            }
             Action::Compile(job) => self.compile(job),
             Action::Answer { ticket, answer } => drop(self.changes.remove(&ticket).map(|reply| reply.send(answer))),
             Action::Read { ticket, result } => drop(self.reads.remove(&ticket).map(|reply| reply.send(result))),
+        }
+    }
+
+    /// One id is applied once, even if its record has been trimmed from the keeper's own history.
+    fn answer_from_archive(&mut self, Request { id, change, .. }: &Request) -> Option<Answer> {
+        let record = self.archive.find(id).ok()??;
+        (Revision(record.revision) < self.keeper.history_begins()).then(|| record.answer_to(id, &change.statement(id)))
+    }
+
+    fn fill_archive(&mut self) {
+        let gaps = self.archive.gaps(self.keeper.history_begins().0);
+        if !self.keeper.is_dormant()
+            && let Some((to, bytes)) = self.copying.ask(gaps, || other_keepers(&self.keeper))
+        {
+            (self.output)(Output::Send { to, bytes });
         }
     }
 

@@ -12,6 +12,7 @@ use poletop_trust::{Credentials, Purpose};
 
 use super::limits;
 use super::messages::{self, FromCompiler, Setup, ToCompiler};
+use crate::service::heap;
 
 /// The whole of the command `poletop compiler`.
 pub fn serve_as_compiler() -> anyhow::Result<()> {
@@ -59,7 +60,7 @@ pub fn serve_as_compiler() -> anyhow::Result<()> {
 fn run_jobs(jobs: Receiver<(u64, Job)>) {
     for (id, job) in jobs {
         tell_keeper(&FromCompiler::Done { id, result: job.run_and_pack(Job::run) });
-        limits::give_back_freed_memory();
+        heap::trim();
     }
 }
 

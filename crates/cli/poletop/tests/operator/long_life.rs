@@ -1,0 +1,82 @@
+//! A keeper's memory and store must not grow with the number of changes that it has ever saved.
+
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use poletop_operator::{Change, Client, HISTORY_RECORDS, Outcome, Role};
+use poletop_trust::{Access, Profile};
+
+use crate::cluster::{Cluster, PROGRAM};
+
+const KEEPERS: [&str; 3] = ["a", "b", "c"];
+const PATIENCE: Duration = Duration::from_secs(120);
+/// Operators who put at once. Their facts share compiles and disk writes, which keeps the test short.
+const AT_ONCE: usize = 40;
+
+fn put(row: usize, value: usize) -> Change {
+    let row = [("id".into(), row.to_string()), ("value".into(), value.to_string())].into();
+    Change::Put { relation: "setting".into(), row, for_s: None }
+}
+
+#[track_caller]
+fn eventually(holds: impl Fn() -> bool) {
+    let began = Instant::now();
+    while !holds() {
+        assert!(began.elapsed() < PATIENCE);
+        thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// `--nocapture` shows the figures.
+#[test]
+fn ten_times_the_history_limit_in_puts_leaves_memory_and_disk_flat_and_the_history_whole() {
+    let mut cluster = Cluster::start(&KEEPERS.map(|name| (name, name)));
+    cluster.write("first.rules", &format!("{PROGRAM} fact setting(id: number; value: number) everywhere."));
+    cluster.write("second.rules", &format!("{PROGRAM} fact setting(id: number; value: number) everywhere. "));
+    cluster.says("deploy first.rules --grid cluster/grid");
+    cluster.says("deploy second.rules");
+    let profile = Profile::load(&cluster.layout().profile(Access::Operate)).unwrap();
+    let client = Client::new(profile).with_patience(PATIENCE);
+    let first_put = client.change_as("first".into(), put(0, 0));
+
+    let mut sizes = Vec::new();
+    for round in 0..10 {
+        thread::scope(|scope| {
+            for row in 0..AT_ONCE {
+                let is_saved = |change| matches!(client.change(change), Outcome::Saved { .. });
+                scope.spawn(move || assert!((0..HISTORY_RECORDS / AT_ONCE).all(|value| is_saved(put(row, value)))));
+            }
+        });
+        let store_kb = |name| fs::metadata(cluster.data(name).join("keeper.redb")).unwrap().len() >> 10;
+        let leader = client.status().unwrap().name;
+        sizes.push((cluster.heap_kb(&leader), KEEPERS.map(store_kb).into_iter().max().unwrap()));
+        println!(
+            "after {} puts, (kB of the leader's memory, kB of the largest store) = {:?}",
+            (round + 1) * HISTORY_RECORDS,
+            sizes[round]
+        );
+
+        // The leader goes last, so that its memory is watched for long and then no keeper has its first disk.
+        let followers: Vec<_> = KEEPERS.into_iter().filter(|&name| name != leader).collect();
+        let wiped = if round == 9 { &leader } else { followers[round % 2] };
+        cluster.kill(wiped);
+        fs::remove_dir_all(cluster.data(wiped)).unwrap();
+        cluster.boot(wiped);
+        let is_back =
+            |seat: &poletop_operator::api::SeatStatus| matches!(seat.role, Some(Role::Leader | Role::Follower));
+        eventually(|| cluster.data(wiped).join("history.redb").exists());
+        eventually(|| client.status().is_ok_and(|status| status.keepers.iter().all(is_back)));
+    }
+    let (early, late) = (sizes[..3].iter(), sizes[7..].iter());
+    assert!(
+        late.clone().map(|it| it.0).min().unwrap() < early.clone().map(|it| it.0).max().unwrap() + 2_048,
+        "{sizes:?}"
+    );
+    assert!(late.map(|it| it.1).min() <= early.map(|it| it.1).max(), "{sizes:?}");
+
+    let last = 3 + 10 * HISTORY_RECORDS as u64;
+    assert!(client.history(None).unwrap().records.iter().map(|record| record.revision).eq(1..=last));
+    assert_eq!(client.history(Some(2_500)).unwrap().records[0].revision, last - 2_499);
+    assert_eq!(client.change_as("first".into(), put(0, 0)), first_put, "one id is applied once");
+    assert!(cluster.says("rollback").ends_with(": first.rules\n"));
+}
