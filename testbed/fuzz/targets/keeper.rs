@@ -56,7 +56,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                         disks[at].push(record);
                         keepers[at].handle_written(Ok(()));
                     }
-                    Action::Compile(job) => keepers[at].handle_compiled(job.run()),
+                    Action::Compile(job) => keepers[at].handle_compiled(job.run(&mut Default::default())),
                     _ => {}
                 }
             }

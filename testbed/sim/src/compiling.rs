@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use poletop_keeper::{Compiled, Job};
+use poletop_keeper::{Compiled, Job, Planner};
 use poletop_scenario::Scenario;
 
 const SETTING_UP: Duration = Duration::from_millis(20);
@@ -13,19 +13,21 @@ pub struct Compiling {
     usual_time: Duration,
     /// Every follower makes the same plan of each revision. Only the host's time is saved by making it once.
     latest: Option<(blake3::Hash, Compiled)>,
+    /// Shared by the keepers for the same reason. A job is charged the time of a whole compile all the same.
+    planner: Planner,
 }
 
 impl Compiling {
     pub fn new(scenario: &Scenario) -> Compiling {
         let rows: usize = scenario.grid.sheets.values().map(|sheet| sheet.row_count()).sum();
-        Compiling { usual_time: SETTING_UP + FOR_A_ROW.mul_f64(rows as f64), latest: None }
+        Compiling { usual_time: SETTING_UP + FOR_A_ROW.mul_f64(rows as f64), latest: None, planner: Planner::default() }
     }
 
     pub fn run(&mut self, job: Job, random: &mut fastrand::Rng) -> (Duration, Compiled) {
         let compiled = match (job.fingerprint(), &self.latest) {
-            (None, _) => job.run(),
+            (None, _) => job.run(&mut self.planner),
             (Some(fingerprint), Some((known, compiled))) if fingerprint == *known => compiled.clone(),
-            (Some(fingerprint), _) => self.latest.insert((fingerprint, job.run())).1.clone(),
+            (Some(fingerprint), _) => self.latest.insert((fingerprint, job.run(&mut self.planner))).1.clone(),
         };
         (self.usual_time.mul_f64(0.8 + 0.4 * random.f64()), compiled)
     }

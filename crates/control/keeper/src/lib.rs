@@ -37,6 +37,7 @@ pub use change::{Change, ProgramText, Request, spell};
 pub use driver::{Action, Answer, Config, Seal, Ticket, Unavailable};
 pub use job::{Compiled, Job, Transfer};
 pub use ledger::{FactRow, HISTORY_RECORDS, Record, Snapshot};
+pub use poletop_compiler::Planner;
 use poletop_controller::Instant;
 use poletop_plan::{Contact, ControllerId, Revision};
 use raft::RawNode;

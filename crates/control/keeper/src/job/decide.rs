@@ -28,8 +28,10 @@ impl Judge<'_> {
             Change::Deploy { program, grid, .. } => {
                 let program = program.map(Arc::new).or(content.deploys.last().map(|deploy| deploy.program.clone()));
                 let Some(program) = program else { return refuse("the first deploy needs a program") };
-                let is_new = |model: &GridModel| content.model().is_none_or(|in_force| in_force.hash != model.hash);
-                Ok(Edit::Deploy { program, model: grid.map(GridModel::new).filter(is_new).map(Arc::new) })
+                Ok(match (content.model(), grid.map(GridModel::new)) {
+                    (Some(old), Some(new)) => Edit::Remodel { program, patch: Arc::new(old.patch_to(&new)) },
+                    (_, model) => Edit::Deploy { program, model: model.map(Arc::new) },
+                })
             }
             Change::Put { relation, row, for_s } => self.put(relation, row, for_s),
             Change::PutFile { relation, name, text, for_s } => {

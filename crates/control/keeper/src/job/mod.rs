@@ -8,8 +8,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_compiler::{Options, Plan};
-use poletop_language::Diagnostics;
+use poletop_compiler::{Options, Plan, Planner};
+use poletop_language::{Diagnostics, Grid, Program};
 use poletop_plan::{Contact, Revision, Revocation, SealedSlice, Slice};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -95,17 +95,18 @@ impl Job {
         Compiled { is_of_a_shadow: self.is_of_a_shadow(), result: Err(reason) }
     }
 
-    /// The same job always gives the same result.
-    pub fn run(mut self) -> Compiled {
+    /// The same job always gives the same result, with any planner. It is much quicker with the one that the job
+    /// before it had.
+    pub fn run(mut self, planner: &mut Planner) -> Compiled {
         let is_of_a_shadow = self.is_of_a_shadow();
         let product = match std::mem::replace(&mut self.task, Task::Plan) {
-            Task::Plan => self.produce(&[]),
+            Task::Plan => self.produce(&[], planner),
             Task::Changes(changes) => {
                 let must_fit = changes.iter().any(|request| request.change.must_fit());
-                let product = self.decide(changes).and_then(|edits| self.produce_most(&edits));
+                let product = self.decide(changes).and_then(|edits| self.produce_most(&edits, planner));
                 product.and_then(|it| if must_fit && !it.unfit.is_empty() { Err(it.unfit) } else { Ok(it) })
             }
-            Task::End(facts) => self.produce(&[Edit::End(facts)]),
+            Task::End(facts) => self.produce(&[Edit::End(facts)], planner),
         };
         Compiled { is_of_a_shadow, result: product.map_err(|refusal| refusal.to_string()) }
     }
@@ -124,9 +125,9 @@ impl Job {
     }
 
     /// The compiler does not say which of them it refuses, so they are halved until it takes them or only one is left.
-    fn produce_most(&self, edits: &[Edit]) -> Result<Product, Diagnostics> {
-        match self.produce(edits) {
-            Err(_) if edits.len() > 1 => self.produce_most(&edits[..edits.len() / 2]),
+    fn produce_most(&self, edits: &[Edit], planner: &mut Planner) -> Result<Product, Diagnostics> {
+        match self.produce(edits, planner) {
+            Err(_) if edits.len() > 1 => self.produce_most(&edits[..edits.len() / 2], planner),
             result => result,
         }
     }
@@ -143,7 +144,7 @@ impl Job {
         content
     }
 
-    fn produce(&self, edits: &[Edit]) -> Result<Product, Diagnostics> {
+    fn produce(&self, edits: &[Edit], planner: &mut Planner) -> Result<Product, Diagnostics> {
         let mut content = self.after(edits);
         let mut product = Product { edits: edits.to_vec(), keepers: locate_keepers(&content)?, ..Product::default() };
         match edits {
@@ -154,18 +155,19 @@ impl Job {
             }
             [edit] if !edit.changes_the_plan() => {}
             _ => {
-                let plan = compile(&content)?;
+                let (program, grid, options) = to_compile(&content)?;
+                let plan = planner.plan(&program, &grid, &options)?;
                 product.lineage = LineageChange::between(&content.lineage, &plan.lineage);
                 product.slices = Some(self.seal_all(&plan.slices, &content));
                 if edits.iter().any(Edit::is_deploy) {
                     product.warned = plan.warnings.0.iter().map(|warning| warning.title.clone()).collect();
-                    product.warnings = self.news(plan.warnings, &content);
+                    product.warnings = self.news(plan.warnings.clone(), &content);
                 } else {
-                    let mut warnings = plan.warnings;
+                    let mut warnings = plan.warnings.clone();
                     warnings.0.retain(|warning| plan.unfit.0.iter().any(|error| error.title == warning.title));
                     product.warnings = warnings.to_string();
                 }
-                product.unfit = plan.unfit;
+                product.unfit = plan.unfit.clone();
             }
         }
         Ok(product)
@@ -194,6 +196,11 @@ impl Job {
 }
 
 pub(crate) fn compile(content: &Content) -> Result<Plan, Diagnostics> {
+    let (program, grid, options) = to_compile(content)?;
+    poletop_compiler::compile(&program, &grid, &options)
+}
+
+fn to_compile(content: &Content) -> Result<(Program, Grid, Options), Diagnostics> {
     let (program, model) = content.open()?;
     let options = Options {
         revision: content.planned,
@@ -201,5 +208,6 @@ pub(crate) fn compile(content: &Content) -> Result<Plan, Diagnostics> {
         keepers: content.keepers.iter().map(|keeper| keeper.name.to_string()).collect(),
         revoked: content.revoked_names().map(str::to_owned).collect(),
     };
-    poletop_compiler::compile(&program, &facts::apply(&program, model, &content.facts)?, &options)
+    let grid = facts::apply(&program, model, &content.facts)?;
+    Ok((program, grid, options))
 }

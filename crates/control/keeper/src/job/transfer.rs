@@ -10,7 +10,7 @@ use poletop_plan::SealedSlice;
 use serde::{Deserialize, Serialize};
 
 use super::{Compiled, Job};
-use crate::ledger::Content;
+use crate::ledger::{Content, ModelPatch};
 use crate::{Seal, Snapshot};
 
 /// What was last sent to the other process, or received from it.
@@ -51,18 +51,24 @@ impl Transfer {
         Some(snapshot)
     }
 
-    /// `None` if it is the same as last time.
-    fn pack_content(&mut self, content: &Arc<Content>) -> Option<Content> {
+    /// `None` if it is the same as last time. A new grid model goes as a patch to the last, so that the other process
+    /// need not read again the files that have not changed.
+    fn pack_content(&mut self, content: &Arc<Content>) -> Option<(Content, Option<ModelPatch>)> {
         let known = std::mem::replace(&mut self.content, content.clone());
         (!Arc::ptr_eq(&known, content)).then(|| {
             let mut sent = (**content).clone();
             sent.leave_out(&known.model_hashes());
-            sent
+            let patch = known.model().zip(sent.model()).map(|(old, new)| (new.hash, old.patch_to(new)));
+            sent.leave_out(&Vec::from_iter(patch.as_ref().map(|(hash, _)| *hash)));
+            (sent, patch.map(|(_, patch)| patch))
         })
     }
 
-    fn unpack_content(&mut self, sent: Option<Content>) -> Option<Arc<Content>> {
-        if let Some(mut content) = sent {
+    fn unpack_content(&mut self, sent: Option<(Content, Option<ModelPatch>)>) -> Option<Arc<Content>> {
+        if let Some((mut content, patch)) = sent {
+            if let Some(patch) = patch {
+                content.add_model(self.content.model()?.patched(&patch)?);
+            }
             content.fill_in(&self.content)?;
             self.content = Arc::new(content);
         }

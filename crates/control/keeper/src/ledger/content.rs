@@ -1,14 +1,14 @@
 //! All that a plan is made from: the program, the grid model, and what operators have done to its facts.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
 use poletop_compiler::Lineage;
 use poletop_language::{Diagnostic, Diagnostics, Grid, NamedRow, Program};
 use poletop_plan::{Contact, Revision, SignedRevocation};
 use serde::{Deserialize, Serialize};
 
-use super::Fact;
+use super::{Fact, GridModel, ModelHash, ModelPatch};
 use crate::ProgramText;
 
 /// How far back a rollback can go. Every snapshot carries all of these, and a grid model is megabytes.
@@ -39,16 +39,6 @@ pub struct Deploy {
     model: ModelHash,
 }
 
-pub type ModelHash = [u8; 32];
-
-#[derive(Serialize, Deserialize)]
-pub struct GridModel {
-    pub hash: ModelHash,
-    files: BTreeMap<String, String>,
-    #[serde(skip)]
-    parsed: OnceLock<Result<Grid, Diagnostics>>,
-}
-
 /// A change with nothing left to decide.
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Edit {
@@ -74,6 +64,11 @@ pub enum Edit {
     RevokeOperator(String),
     /// The rows of one file. No two have the same key.
     Facts(Vec<Arc<Fact>>),
+    /// A deploy whose grid model is the one in force with this patch.
+    Remodel {
+        program: Arc<ProgramText>,
+        patch: Arc<ModelPatch>,
+    },
 }
 
 /// The few scopes and slices that one revision touches, out of thousands.
@@ -112,6 +107,10 @@ impl Content {
             Edit::Deploy { program, model: Some(model) } => {
                 let hash = self.models.entry(model.hash).or_insert(model).hash;
                 self.deploy(revision, program, hash);
+            }
+            Edit::Remodel { program, patch } => {
+                let model = self.model().and_then(|in_force| in_force.patched(&patch)).map(Arc::new);
+                self.edit(Edit::Deploy { program, model }, revision);
             }
             Edit::Restore(old) => {
                 if let Some(old) = self.deploys.iter().find(|deploy| deploy.revision == old).cloned() {
@@ -172,6 +171,10 @@ impl Content {
         self.models.retain(|hash, _| !models.contains(hash));
     }
 
+    pub fn add_model(&mut self, model: GridModel) {
+        self.models.insert(model.hash, Arc::new(model));
+    }
+
     /// Undoes [`Content::leave_out`], if `own` has what it takes.
     pub fn fill_in(&mut self, own: &Content) -> Option<()> {
         for Deploy { model, .. } in &self.deploys {
@@ -201,17 +204,6 @@ impl Content {
     }
 }
 
-impl GridModel {
-    pub fn new(files: BTreeMap<String, String>) -> GridModel {
-        let hash = blake3::hash(&postcard::to_stdvec(&files).expect("text always encodes")).into();
-        GridModel { hash, files, parsed: OnceLock::new() }
-    }
-
-    fn grid(&self) -> Result<Grid, Diagnostics> {
-        self.parsed.get_or_init(|| Grid::parse(self.files.clone())).clone()
-    }
-}
-
 impl Edit {
     pub fn changes_the_plan(&self) -> bool {
         !matches!(self, Edit::Shadow(_) | Edit::RevokeOperator(_))
@@ -227,7 +219,7 @@ impl Edit {
     }
 
     pub fn is_deploy(&self) -> bool {
-        matches!(self, Edit::Deploy { .. } | Edit::Restore(_) | Edit::Promote)
+        matches!(self, Edit::Deploy { .. } | Edit::Remodel { .. } | Edit::Restore(_) | Edit::Promote)
     }
 }
 

@@ -2,6 +2,7 @@
 
 mod content;
 pub mod facts;
+mod model;
 mod seats;
 mod snapshot;
 mod trimming;
@@ -9,8 +10,9 @@ mod trimming;
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-pub use content::{Content, Edit, GridModel, LineageChange, ModelHash};
+pub use content::{Content, Edit, LineageChange};
 pub use facts::Fact;
+pub use model::{GridModel, ModelHash, ModelPatch};
 use poletop_plan::{Contact, Revision};
 pub use seats::{Incarnation, Seat, Seats};
 use serde::{Deserialize, Serialize};

@@ -57,6 +57,8 @@ enum Event {
 }
 
 pub struct Cluster {
+    /// One for all the keepers, so that it meets their jobs in every order.
+    planner: poletop_keeper::Planner,
     pub now: Duration,
     pub random: fastrand::Rng,
     pub boards: Vec<Board>,
@@ -91,7 +93,7 @@ impl Cluster {
         #[rustfmt::skip]
         let mut cluster = Cluster {
             now, random, boards, links, cuts, first_keepers: keepers, plans, pushes, answers, reads, requests, alarms,
-            messages, bytes, events, scheduled, link_free_at, compile_time,
+            messages, bytes, events, scheduled, link_free_at, compile_time, planner: Default::default(),
         };
         cluster.start(0..NAMES.len());
         cluster
@@ -167,7 +169,7 @@ impl Cluster {
             }
             Event::Wake => board.wake_at = None,
             Event::Message(from, bytes) => keeper.handle_message(ControllerId::of(NAMES[from]), bytes),
-            Event::Compile(job) => keeper.handle_compiled(job.run()),
+            Event::Compile(job) => keeper.handle_compiled(job.run(&mut self.planner)),
             Event::Written => {
                 let (record, replace) = board.writing.take().expect("one write at a time");
                 keeper.handle_written(if board.disk_is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) });

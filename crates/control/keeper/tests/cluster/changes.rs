@@ -33,6 +33,27 @@ fn the_plan_is_that_of_the_grid_with_the_fact_put() {
 }
 
 #[test]
+fn one_more_inverter_is_logged_as_its_own_line_and_outlasts_a_restart() {
+    let mut cluster = Cluster::of(3);
+    let mut dice = fastrand::Rng::with_seed(1);
+    let notes: String = (0..20_000).map(|_| format!("{:x}\n", dice.u64(..))).collect();
+    let with_notes = |mut change: Change| {
+        let Change::Deploy { grid: Some(files), .. } = &mut change else { unreachable!() };
+        files.insert("notes".to_owned(), format!("text\n{notes}"));
+        change
+    };
+    cluster.save(with_notes(grid_with("inverter", str::to_owned)));
+    cluster.settle(3);
+    let before = cluster.bytes;
+    cluster.save(with_notes(grid_with("inverter", |text| format!("{text}added,f1b5,5\n"))));
+    assert!(cluster.bytes - before < notes.len() as u64 / 10, "{} bytes", cluster.bytes - before);
+
+    cluster.crash(0..3);
+    cluster.start(0..3);
+    cluster.save(put("exempt inverter=added"));
+}
+
+#[test]
 fn a_bad_change_is_refused_with_the_compilers_words_and_changes_nothing() {
     let mut cluster = Cluster::of(3);
     cluster.assert_refuses(deploy("typo.rules", &CURTAIL.replace("not exempt", "not exemtp")), "typo.rules:");

@@ -6,7 +6,7 @@ use std::{io, panic, process, thread};
 
 use anyhow::Context;
 use poletop_inspect::Inspector;
-use poletop_keeper::{Job, Seal, Transfer};
+use poletop_keeper::{Job, Planner, Seal, Transfer};
 use poletop_plan::ControllerId;
 use poletop_trust::{Credentials, Purpose};
 
@@ -56,10 +56,11 @@ pub fn serve_as_compiler() -> anyhow::Result<()> {
     Ok(())
 }
 
-/// One at a time and on one thread, so that whatever is worth keeping from job to job can be kept here.
+/// One at a time and on one thread, so that each job finds the plan of the one before in the planner.
 fn run_jobs(jobs: Receiver<(u64, Job)>) {
+    let mut planner = Planner::default();
     for (id, job) in jobs {
-        tell_keeper(&FromCompiler::Done { id, result: job.run_and_pack(Job::run) });
+        tell_keeper(&FromCompiler::Done { id, result: job.run_and_pack(|job| job.run(&mut planner)) });
         heap::trim();
     }
 }

@@ -1,0 +1,162 @@
+//! A grid model as the keepers hold it, and the difference between two.
+//!
+//! A model is megabytes, and most edits to it are a few lines. So the log holds only those lines, and two models share
+//! the files that are the same in both, which are then read only once.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, OnceLock};
+
+use imara_diff::{Algorithm, Diff, InternedInput};
+use poletop_language::{Diagnostics, Grid};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+pub type ModelHash = [u8; 32];
+
+#[derive(Serialize, Deserialize)]
+pub struct GridModel {
+    pub hash: ModelHash,
+    files: BTreeMap<String, Arc<File>>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+struct File {
+    text: String,
+    /// As a grid of this one file.
+    #[serde(skip)]
+    parsed: OnceLock<Result<Grid, Diagnostics>>,
+}
+
+/// Makes one model from another, byte for byte.
+#[derive(Serialize, Deserialize)]
+pub struct ModelPatch {
+    base: ModelHash,
+    result: ModelHash,
+    /// For every file of the result, in order, the bytes of the base's file to replace and what with.
+    files: BTreeMap<String, Vec<(Range<usize>, String)>>,
+}
+
+impl GridModel {
+    pub fn new(files: BTreeMap<String, String>) -> GridModel {
+        let hash = blake3::hash(&postcard::to_stdvec(&files).expect("text always encodes")).into();
+        GridModel { hash, files: files.into_iter().map(|(name, text)| (name, File::new(text))).collect() }
+    }
+
+    pub(super) fn grid(&self) -> Result<Grid, Diagnostics> {
+        let parse = |(name, file): (&String, &Arc<File>)| {
+            file.parsed.get_or_init(|| Grid::parse([(name.clone(), file.text.clone())])).clone()
+        };
+        let (mut grid, mut errors) = (Grid::default(), Diagnostics::default());
+        for parsed in self.files.par_iter().map(parse).collect::<Vec<_>>() {
+            match parsed {
+                Ok(one) => grid.sheets.extend(one.sheets),
+                Err(more) => errors.0.extend(more.0),
+            }
+        }
+        if errors.is_empty() { Ok(grid) } else { Err(errors) }
+    }
+
+    pub fn patch_to(&self, new: &GridModel) -> ModelPatch {
+        let of_file = |(name, file): (&String, &Arc<File>)| {
+            (name.clone(), splices(self.files.get(name).map_or("", |old| &old.text), &file.text))
+        };
+        ModelPatch { base: self.hash, result: new.hash, files: new.files.iter().map(of_file).collect() }
+    }
+
+    /// `None` if the patch was made for another model.
+    pub fn patched(&self, patch: &ModelPatch) -> Option<GridModel> {
+        let of_file = |(name, splices): (&String, &Vec<(Range<usize>, String)>)| {
+            let old = self.files.get(name).cloned().unwrap_or_default();
+            Some((name.clone(), if splices.is_empty() { old } else { File::new(spliced(&old.text, splices)?) }))
+        };
+        let files = (patch.base == self.hash).then(|| patch.files.iter().map(of_file).collect::<Option<_>>())??;
+        Some(GridModel { hash: patch.result, files })
+    }
+}
+
+impl File {
+    fn new(text: String) -> Arc<File> {
+        Arc::new(File { text, parsed: OnceLock::new() })
+    }
+}
+
+/// What turns `old` into `new`, in whole lines.
+fn splices(old: &str, new: &str) -> Vec<(Range<usize>, String)> {
+    if old == new {
+        return Vec::new();
+    }
+    // The diff hashes every line that it is given, so those with which both begin and end are set aside first.
+    let start = common_bytes(lines(old), lines(new));
+    let end = common_bytes(lines(&old[start..]).rev(), lines(&new[start..]).rev());
+    let (old, new) = (&old[start..old.len() - end], &new[start..new.len() - end]);
+    let (old_starts, new_starts) = (line_starts(old), line_starts(new));
+    let diff = Diff::compute(Algorithm::Myers, &InternedInput::new(old, new));
+    let bytes = |starts: &[usize], lines: Range<u32>| starts[lines.start as usize]..starts[lines.end as usize];
+    diff.hunks()
+        .map(|hunk| (bytes(&old_starts, hunk.before), new[bytes(&new_starts, hunk.after)].to_owned()))
+        .map(|(replaced, text)| (start + replaced.start..start + replaced.end, text))
+        .collect()
+}
+
+fn spliced(old: &str, splices: &[(Range<usize>, String)]) -> Option<String> {
+    let (mut parts, mut copied) = (Vec::new(), 0);
+    for (replaced, text) in splices {
+        parts.extend([old.get(copied..replaced.start)?, text]);
+        copied = replaced.end;
+    }
+    parts.push(old.get(copied..)?);
+    Some(parts.concat())
+}
+
+fn lines(text: &str) -> impl DoubleEndedIterator<Item = &str> {
+    text.split_inclusive('\n')
+}
+
+fn common_bytes<'a>(old: impl Iterator<Item = &'a str>, new: impl Iterator<Item = &'a str>) -> usize {
+    old.zip(new).take_while(|(old, new)| old == new).map(|(line, _)| line.len()).sum()
+}
+
+/// And then where the last line ends.
+fn line_starts(text: &str) -> Vec<usize> {
+    let mut starts = vec![0];
+    lines(text).for_each(|line| starts.push(starts[starts.len() - 1] + line.len()));
+    starts
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn texts(model: &GridModel) -> Vec<(&String, &String)> {
+        model.files.iter().map(|(name, file)| (name, &file.text)).collect()
+    }
+
+    #[test]
+    fn a_patch_gives_back_the_very_bytes_and_fits_only_its_own_base() {
+        let mut dice = fastrand::Rng::with_seed(1);
+        let mut random = || {
+            let file = |name: &str| {
+                let words = (0..dice.usize(..12)).map(|_| dice.choice(["a", "é", ",", "\n", "\r\n", "b\n"]).unwrap());
+                let text: String = words.collect::<Vec<_>>().concat();
+                (dice.u8(..5) > 0).then(|| (name.to_owned(), text))
+            };
+            GridModel::new(["bus", "line"].into_iter().filter_map(file).collect())
+        };
+        for _ in 0..2_000 {
+            let (old, new) = (random(), random());
+            let patch = old.patch_to(&new);
+            let patched = old.patched(&patch).unwrap();
+            assert_eq!((patched.hash, texts(&patched)), (new.hash, texts(&new)));
+            assert_eq!(new.patched(&patch).is_some(), new.hash == old.hash);
+        }
+    }
+
+    #[test]
+    fn edits_at_both_ends_of_a_large_file_make_a_small_patch() {
+        let rows: String = (0..10_000).map(|row| format!("i{row},b{},5\n", row / 4)).collect();
+        let model = |text: String| GridModel::new([("inverter".to_owned(), text)].into());
+        let patch = model(rows.clone()).patch_to(&model(rows.replace("i7,b1,5", "i7,b1,9") + "new,b3,5\n"));
+        assert!(postcard::to_stdvec(&patch).unwrap().len() < 150);
+    }
+}
