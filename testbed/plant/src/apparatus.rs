@@ -1,7 +1,7 @@
 //! Batteries, capacitors, regulators and switches: how each is read from the grid, and how it moves.
 //!
 //! A grid may use these tables' names for devices that are only played back. So a table is wired into the physics
-//! only if it has the column that marks it, such as a battery's `kwh`.
+//! only if it has every column that the physics needs, such as a battery's `kwh`.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -22,7 +22,7 @@ const BATTERY_EFFICIENCY: f64 = 0.95;
 
 type Read = fn(&Row, &Places, &[Wiring]) -> Result<Kind, Diagnostic>;
 
-/// Each table, with the columns that it needs. The second is the bus that it stands at, and the last marks it as wired.
+/// Each table, with the columns that it needs. The second is the bus that it stands at.
 const TABLES: [(&str, &[&str], Read); 4] = [
     ("battery", &["id", "bus", "rated_kw", "kwh"], battery),
     ("capacitor", &["id", "bus", "kvar"], capacitor),
@@ -55,8 +55,8 @@ pub enum Kind {
 
 /// Whether the grid gives this table what the physics needs. Buses and inverters always have it.
 pub fn is_wired(table: &str, grid: &Grid) -> bool {
-    let has_mark = |columns: &[&str]| grid.sheets.get(table)?.column(columns.last()?);
-    TABLES.iter().find(|(name, ..)| *name == table).is_none_or(|(_, columns, _)| has_mark(columns).is_some())
+    let has = |column: &&str| grid.sheets.get(table).is_some_and(|sheet| sheet.column(column).is_some());
+    TABLES.iter().find(|(name, ..)| *name == table).is_none_or(|(_, columns, _)| columns.iter().all(has))
 }
 
 /// Adds each wired table's rows to the feeders that they stand on.
