@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use crate::{CellId, Circuit, Derivation, Field, Fold, Step};
+use crate::{CellId, Circuit, Derivation, Field, Step};
 
 impl Circuit {
     /// By cell, given the [`Field::most_rows`] of what the circuit is sent. `u32::MAX` stands for that many or more.
@@ -27,13 +27,14 @@ impl Circuit {
             let values = (step.cycle > 0).then(|| self.most_values(together, rows));
             for step in together {
                 let folds = self.merges[step.merge as usize].iter();
-                let groups = folds.filter(|&&fold| fold == Fold::Group).count() as u32;
+                let groups = folds.filter(|fold| fold.is_group()).count() as u32;
                 let most = match values {
                     // All rows merge into one.
                     _ if groups == 0 => 1,
                     Some(values) => values.saturating_pow(groups),
                     None => {
-                        let derived = step.derivations.iter().map(|derivation| derivation.most_bindings(rows));
+                        // One that collects running totals gives a row for a mark, even if it has no bindings.
+                        let derived = step.derivations.iter().map(|derivation| derivation.most_bindings(rows).max(1));
                         total(derived.chain(step.shares.iter().map(|&share| rows[share as usize])))
                     }
                 };
