@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use crate::{CellId, Circuit, Derivation, Field, Step};
+use crate::{CellId, Circuit, Derivation, Field, Mode, Step};
 
 impl Circuit {
     /// By cell, given the [`Field::most_rows`] of what the circuit is sent. `u32::MAX` stands for that many or more.
@@ -41,6 +41,19 @@ impl Circuit {
                 rows.push(most);
             }
             steps = rest;
+        }
+    }
+
+    fn most_derived(&self, derivation: &Derivation, rows: &[u32]) -> u32 {
+        match self.templates[derivation.template as usize].mode {
+            Mode::Plain => derivation.most_bindings(rows),
+            // A mark gives a row too.
+            Mode::Collect { .. } => derivation.most_bindings(rows).max(1),
+            // It takes one row of its last cell, however many there are.
+            Mode::LookUp { .. } => {
+                let joined = derivation.cells.iter().rev().skip(1);
+                joined.fold(1, |product, &cell| product.saturating_mul(rows[cell as usize]))
+            }
         }
     }
 

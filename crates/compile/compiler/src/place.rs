@@ -28,6 +28,9 @@ const PROMPTNESS_BYTES: f64 = 10.0;
 /// The weight of all nodes' costs together, beside that of the busiest. It decides what does not touch the busiest.
 const WEIGHT_OF_ALL: f64 = 0.01;
 
+/// The bound on a share's rows supposes that no two merge. Some usually do, and readings that are gathered never can.
+const UNMERGED_ROWS: f64 = 0.75;
+
 /// Where one stratum is computed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Choice {
@@ -260,7 +263,10 @@ impl<'a> Placer<'a> {
         for &(node, _) in &placement.cells[self.scope.constants.len()..] {
             burdens[node] += burden(0.0, STEP_OPERATIONS);
         }
-        self.route(placement, |crossing| {
+        self.route(placement, |mut crossing| {
+            if crossing.way == Way::Share && crossing.rows > 1.0 {
+                crossing.rows *= UNMERGED_ROWS;
+            }
             let parent = self.tree.parents[crossing.node];
             // Each cell has two bits of status.
             let each_end = burden(0.25 + crossing.value_bytes(), crossing.operations());

@@ -27,7 +27,9 @@ pub const OPERATION_CPU_S: f64 = 5e-9;
 pub const STEP_OPERATIONS: f64 = 10.0;
 pub const DERIVATION_OPERATIONS: f64 = 4.0;
 /// The operations to merge one row into a cell, before any sorting.
-pub const ROW_OPERATIONS: f64 = 4.0;
+pub const ROW_OPERATIONS: f64 = 3.0;
+/// The operations that each doubling of a cell's rows adds to searching it, or to sorting one row into it.
+pub const HALVING_OPERATIONS: f64 = 0.3;
 /// The operations to encode or decode one value.
 pub const VALUE_OPERATIONS: f64 = 2.0;
 /// How often the engine runs each step of a recursion before it has settled.

@@ -97,6 +97,11 @@ impl Effort {
     /// The share of a core that it takes while every reading keeps changing.
     pub fn cores(&self) -> f64 {
         let each_frame = FRAMES_PER_S * self.rerun_operations * OPERATION_CPU_S;
-        each_frame.min(BATCHING_CORES).max(FRAMES_PER_S * self.pass_s())
+        each_frame.min(BATCHING_CORES).max(self.least_cores())
+    }
+
+    /// The share that it cannot do without, however many frames it takes in one pass.
+    pub fn least_cores(&self) -> f64 {
+        FRAMES_PER_S * self.pass_s()
     }
 }

@@ -27,6 +27,8 @@ pub struct Load {
     /// To run all its parts once.
     pub operations: f64,
     pub cpu_share: f64,
+    /// With less than this it cannot keep up, even by running one pass for many frames.
+    pub least_cpu_share: f64,
     /// Before compression.
     pub slice_bytes: f64,
     pub memory_mb: f64,
@@ -35,6 +37,11 @@ pub struct Load {
 impl Load {
     pub fn bytes_per_s(&self) -> f64 {
         self.bytes_in_per_s + self.bytes_out_per_s
+    }
+
+    fn add_packets(&mut self, per_s: f64) {
+        self.cpu_share += per_s * PACKET_CPU_S;
+        self.least_cpu_share += per_s * PACKET_CPU_S;
     }
 
     /// In the busier direction.
@@ -59,6 +66,7 @@ pub fn predict(layout: &Layout) -> Vec<Load> {
             let load = &mut loads[site as usize];
             load.operations += node.effort.pass_operations;
             load.cpu_share += node.effort.cores();
+            load.least_cpu_share += node.effort.least_cores();
             load.slice_bytes += node.effort.bytes;
             device_values[site as usize] += node.effort.device_values;
         }
@@ -73,7 +81,7 @@ pub fn predict(layout: &Layout) -> Vec<Load> {
                 loads[to].rows_in += node.sends(pass).map(|send| send.rows).sum::<f64>();
                 for end in [from, to] {
                     loads[end].calm_bytes_per_s += CALM_PACKETS_PER_S / 2.0 * bytes;
-                    loads[end].cpu_share += FRAMES_PER_S * packets(rows) * PACKET_CPU_S;
+                    loads[end].add_packets(FRAMES_PER_S * packets(rows));
                 }
             }
         }
@@ -82,7 +90,7 @@ pub fn predict(layout: &Layout) -> Vec<Load> {
         // There is a gateway for each bus, and at least one wherever there is a device.
         let packets = 2.0 * controller.buses.max(1).min(values) as f64;
         load.gateway_bytes_per_s = FRAMES_PER_S * (packets * PACKET_OVERHEAD_BYTES + values as f64 * VALUE_BYTES);
-        load.cpu_share += FRAMES_PER_S * packets * PACKET_CPU_S;
+        load.add_packets(FRAMES_PER_S * packets);
         load.memory_mb = (IDLE_MEMORY_BYTES + MEMORY_PER_SLICE_BYTE * load.slice_bytes) / 1e6;
     }
     loads

@@ -6,7 +6,7 @@
 use poletop_engine::known_column;
 use poletop_plan::{Derivation, Fold, Formula, Mode, Pattern, Template};
 
-use super::constants::{DERIVATION_OPERATIONS, ROW_OPERATIONS, RUNS_IN_A_CYCLE};
+use super::constants::{DERIVATION_OPERATIONS, HALVING_OPERATIONS, ROW_OPERATIONS, RUNS_IN_A_CYCLE};
 use crate::ground::Ground;
 use crate::scope::Scope;
 
@@ -94,12 +94,12 @@ fn has_groups(ground: &Ground, scope: &Scope, cell: usize) -> bool {
 }
 
 fn search_operations(rows: f64) -> f64 {
-    1.0 + 2.0 * rows.max(1.0).log2()
+    1.0 + HALVING_OPERATIONS * rows.max(1.0).log2()
 }
 
 /// To merge one row into a cell that has this many, which are sorted.
 pub fn merge_operations(rows: f64) -> f64 {
-    ROW_OPERATIONS * rows.max(2.0).log2()
+    ROW_OPERATIONS + HALVING_OPERATIONS * rows.max(1.0).log2()
 }
 
 /// To compute the assignments, tests and head for one binding.

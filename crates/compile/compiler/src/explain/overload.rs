@@ -51,7 +51,7 @@ impl Outlook<'_> {
         for (site, load) in self.sites() {
             let board = &self.layout.boards[site as usize];
             let demands = [
-                (Resource::Cpu, load.cpu_share, board.cores),
+                (Resource::Cpu, load.least_cpu_share, board.cores),
                 (Resource::Memory, load.memory_mb, board.memory_mb),
                 (Resource::Link, load.kbit_s(), board.kbit_s(self.links, load.is_pole).unwrap_or(f64::INFINITY)),
                 (Resource::Bytes, load.bytes_per_s(), BUDGET_BYTES_PER_S),

@@ -2,6 +2,7 @@
 
 mod cases;
 mod changes;
+mod costs;
 mod engine;
 mod explain;
 mod incremental;

@@ -1,0 +1,150 @@
+#!/usr/bin/env python3
+"""Measures one program on one grid, and prints a line of JSON.
+
+    measure.py plan NAME.rules [--controllers 1000] [--ties grid]   compile and explain
+    measure.py loop ...   sim, with the plant's voltage and power: a sunrise at 2 s, and a closing freeze
+    measure.py dead ...   sim, all inputs played back, with one sensor silent; final.csv is compared with eval
+    measure.py cut ...    as loop, in weak sun, with one substation's area (--area) cut off from the rest for 6 s; `none` is the control
+    measure.py real ...   as loop, on real processes
+
+Run it from the project's root, or set POLETOP (the binary) and WORK (a scratch folder).
+"""
+
+import argparse
+import json
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+POLETOP = os.environ.get("POLETOP", "target/release/poletop")
+WORK = Path(os.environ.get("WORK", "target/suite")).resolve()
+LINKS = {
+    "standard": "delay_ms = 20\njitter_ms = 10\nloss = 0.01",
+    "capped": "delay_ms = 20\njitter_ms = 10\nloss = 0.01\npole_kbit_s = 256",
+    "harsh": "delay_ms = 100\njitter_ms = 100\nloss = 0.05\nburst = 3\npole_kbit_s = 256",
+}
+# The sensor that dies is of the first of these inputs that the program has.
+VICTIMS = ["position", "clock", "voltage", "demand", "available", "offer"]
+
+
+def run(command, limit_s):
+    """Returns the exit code, standard output and error, and the cost."""
+    with tempfile.TemporaryFile("w+") as out, tempfile.TemporaryFile("w+") as err:
+        start = time.time()
+        child = subprocess.Popen(["timeout", str(limit_s), *map(str, command)], stdout=out, stderr=err)
+        _, status, usage = os.wait4(child.pid, 0)
+        cost = dict(s=round(time.time() - start, 2), cpu_s=round(usage.ru_utime + usage.ru_stime, 1), mb=usage.ru_maxrss // 1024)
+        out.seek(0), err.seek(0)
+        return os.waitstatus_to_exitcode(status), out.read(), err.read(), cost
+
+
+def make_grid(options):
+    grid = WORK / f"g{options.controllers}-{options.largest}-{options.ties}-{options.price_step}{f'-{options.inverters}' * bool(options.inverters)}"
+    if not grid.exists():
+        WORK.mkdir(parents=True, exist_ok=True)
+        size = ["--controllers", str(options.controllers)] + ["--largest", str(options.largest)] * bool(options.largest)
+        size += ["--inverters", str(options.inverters)] * bool(options.inverters)
+        subprocess.run([POLETOP, "generate", "lakeshore", *size, "--out", grid], check=True, stdout=sys.stderr)
+        extra = ["--ties", options.ties, "--price-step", str(options.price_step)]
+        subprocess.run([sys.executable, HERE / "data.py", grid, *extra], check=True)
+    return grid
+
+
+def root_of(scope, channels):
+    own = [it for it in channels if it["scope"] == scope]
+    return min({it["parent"] for it in own} - {it["child"] for it in own}, default=None)
+
+
+def plan(options, grid):
+    code, _, err, cost = run([POLETOP, "check", options.program, "--grid", grid, "--insist"], options.limit)
+    result = dict(code=code, compile=cost, says=re.findall(r"^(?:error|warning).*|(?<=\^ )it takes.*", err, re.M))
+    if code == 0:
+        links = ["--links", "harsh"] * (options.links == "harsh")
+        report = json.loads(run([POLETOP, "explain", options.program, "--grid", grid, "--json", *links], options.limit)[1])
+        total = lambda site: site["bytes_in_per_s"] + site["bytes_out_per_s"]
+        busiest, slowest = report["busiest"][0], report["slowest"] or {}
+        result |= dict(
+            scopes=report["scopes"],
+            root=root_of(slowest.get("scope"), report["channels"]),
+            slowest={key: slowest.get(key) for key in ["sites", "hops", "paced_ms", "verdict"]},
+            busiest=[busiest["site"], round(busiest["frames_in_per_s"]), round(total(busiest) / 1000, 1)],
+            most_cpu=(report["most_cpu"] or {}).get("cpu_share", 0),
+            median_pole=round(report["median_pole_bytes_per_s"] / 1000, 1),
+            largest_frame=max((max(it["up_bytes"], it["down_bytes"]) for it in report["channels"]), default=0),
+        )
+    return result
+
+
+def simulate(options, grid, is_dead):
+    text = options.program.read_text()
+    inputs = re.findall(r"^input\s+(\w+)", text, re.M)
+    folder = Path(tempfile.mkdtemp(dir=WORK))
+    played, result = folder / "readings", {}
+    played.mkdir()
+    for name in inputs:
+        if is_dead or name not in ("voltage", "power"):
+            shutil.copy(grid / "readings" / f"{name}.csv", played)
+    if is_dead:
+        sheet = played / f"{next(name for name in VICTIMS if name in inputs)}.csv"
+        rows = sheet.read_text().splitlines()
+        result["silent"] = sheet.stem + " " + rows.pop(min(2, len(rows) - 1)).split(",")[0]
+        sheet.write_text("\n".join(rows) + "\n")
+    sunrise = '[[event]]\nat = 2\ndo = "sun"\nto = 1.0\n[[event]]\nat = 7\ndo = "freeze"\n'
+    if options.what == "cut":
+        rows = (row.split(",") for row in (grid / "controller.csv").read_text().splitlines())
+        area = [name for name, substation, *_ in rows if substation == options.area]
+        sunrise = f'[[event]]\nat = 2\ndo = "cut"\ncontrollers = {json.dumps(area)}\nfor = 6\n' * bool(area)
+        result["area"] = options.area
+    (folder / "scenario.toml").write_text(
+        f'grid = "{grid}"\nprogram = "{options.program}"\nseconds = {7 if is_dead else 14}\nseed = {options.seed}\n'
+        + f"sun = 0.3\ntrace = false\n" + 'readings = "readings"\n' * any(played.iterdir())
+        + f"[links]\n{LINKS[options.links]}\n"
+        + ("" if is_dead else f"[devices]\nnoise_pu = 0.0002\nnoise_kw = 0.01\n{sunrise}")
+    )
+    how = ["run"] if options.what == "real" else ["sim", "--cpu"]
+    command = [POLETOP, *how, folder / "scenario.toml", "--report", folder / "report.json"]
+    code, _, err, cost = run(command + ["--record", folder / "record"] * is_dead, options.limit)
+    result |= dict(code=code, cost=cost)
+    if (folder / "report.json").exists():
+        report = json.loads((folder / "report.json").read_text())
+        result |= {key: report[key] for key in ["startup_s", "failsafe_inverter_s", "over_limit_bus_s", "energy_kwh", "controller", "void_reasons"]}
+        result["violations"] = {check: count for check, count in report["violations"].items() if count}
+        result["reaction"] = {key: report["reaction_ms"]["healthy"].get(key) for key in ["count", "p50", "p99"]}
+    else:
+        result["error"] = err[-400:]
+    if (folder / "record/final.csv").exists():
+        final = (folder / "record/final.csv").read_text().splitlines()
+        code, out, _, cost = run([POLETOP, "eval", options.program, "--grid", grid, "--readings", played], options.limit)
+        result |= dict(setpoints=len(final) - 1, failsafe=sum(row.endswith("failsafe") for row in final), eval=cost)
+        result["differ_from_eval"] = len(set(out.splitlines()) - set(final)) if code == 0 else f"eval exited with {code}"
+    shutil.rmtree(folder)
+    return result
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("what", choices=["plan", "loop", "dead", "cut", "real"])
+    parser.add_argument("program", type=lambda path: Path(path).resolve())
+    parser.add_argument("--controllers", type=int, default=1000)
+    parser.add_argument("--largest", type=int, default=0)
+    parser.add_argument("--inverters", type=int, default=0)
+    parser.add_argument("--ties", default="grid")
+    parser.add_argument("--price-step", type=float, default=0.1)
+    parser.add_argument("--links", default="standard", choices=LINKS)
+    parser.add_argument("--area", default="s8")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--limit", type=int, default=240, help="seconds for each command")
+    options = parser.parse_args()
+    grid = make_grid(options)
+    result = plan(options, grid) if options.what == "plan" else simulate(options, grid, options.what == "dead")
+    label = dict(what=options.what, program=options.program.stem, grid=grid.name, links=options.links, seed=options.seed)
+    print(json.dumps(label | result), flush=True)
+
+
+main()

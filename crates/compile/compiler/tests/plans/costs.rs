@@ -1,0 +1,129 @@
+//! The planner makes programs cheap as they are written, and the cost model says truly what they cost.
+
+use poletop_compiler::Plan;
+use poletop_compiler::explain::{Links, Load, Report, Resource};
+use poletop_language::{Grid, Model, Program, Readings, check};
+use poletop_reference::Reference;
+
+use crate::wired::Wired;
+use crate::{case_grid, example, lakeshore, plan, repository, with_sheet};
+
+fn suite(name: &str) -> Program {
+    poletop_language::load(&repository(&format!("benches/suite/{name}.rules"))).unwrap()
+}
+
+/// A file with a row for each row of a table, which is given its number and id.
+fn file(grid: &Grid, table: &str, header: &str, row: impl Fn(usize, &str) -> String) -> String {
+    let sheet = &grid.sheets[table];
+    let rows = (0..sheet.row_count()).map(|at| row(at, sheet.cell(at, sheet.column("id").unwrap())) + "\n");
+    format!("{header}\n") + &rows.collect::<String>()
+}
+
+/// With the tables that the suite reads, and the readings. Many values are equal, and some readings are missing.
+fn furnished(grid: Grid) -> (Grid, Grid) {
+    let controller = grid.sheets["controller"].cell(0, grid.sheets["controller"].column("id").unwrap());
+    let tables = [
+        ("substation", format!("id,controller,limit_kw\nall,{controller},300\n")),
+        ("supply", file(&grid, "feeder", "feeder,substation,limit_kw", |_, id| format!("{id},all,100"))),
+        ("export_limit", file(&grid, "feeder", "feeder,kw", |_, id| format!("{id},100"))),
+        ("queue", file(&grid, "inverter", "inverter,place,year", |at, id| format!("{id},{},2020", at * 37 % 101))),
+        ("dispatch", "kw\n60\n".to_owned()),
+    ];
+    let unless_silent = |at: usize, row: String| if at % 17 == 3 { String::new() } else { row };
+    let available = |at, id: &str| unless_silent(at, format!("{id},{}.5", 1 + at * 7 % 5));
+    let readings = [
+        ("available", file(&grid, "inverter", "inverter,kw", available)),
+        ("offer", file(&grid, "inverter", "inverter,price,kw", |at, id| format!("{id},{},2", 2 + at * 13 % 41))),
+        ("power", file(&grid, "inverter", "inverter,kw,limit_kw", |_, id| format!("{id},3,4"))),
+        ("voltage", file(&grid, "bus", "bus,pu", |at, id| unless_silent(at, format!("{id},1.0{}", 30 + at * 7 % 23)))),
+    ];
+    let readings = Grid::parse(readings.map(|(name, text)| (name.to_owned(), text))).unwrap();
+    (tables.iter().fold(grid, |grid, (name, text)| with_sheet(grid, name, text)), readings)
+}
+
+fn report(program: &Program, plan: &Plan) -> Report {
+    Report::new(program, plan, None, Links::STANDARD).unwrap()
+}
+
+fn busiest(program: &Program, grid: &Grid) -> Load {
+    report(program, &plan(program, grid)).busiest.remove(0)
+}
+
+fn derivations(plan: &Plan) -> usize {
+    let circuits = plan.slices.iter().flat_map(|slice| &slice.parts).map(|part| &part.circuit);
+    circuits.flat_map(|it| it.up.iter().chain(&it.down)).map(|step| step.derivations.len()).sum()
+}
+
+#[test]
+fn aggregates_over_inequalities_equal_the_reference_and_grow_with_the_grid_and_not_its_square() {
+    let (small, readings) = furnished(case_grid("curtail"));
+    let (large, _) = furnished(lakeshore(100));
+    for program in ["lifo", "percentile", "vpp", "waterfill"].map(suite).into_iter().chain([example("waterfill")]) {
+        let model = Model::bind(&program, &small).unwrap();
+        let readings = Readings::bind(&program, &model, &readings).unwrap();
+        let expected = Reference::prepare(&program, &model).unwrap().evaluate(&readings).to_csv();
+        assert!(expected.matches(",rule").count() > 90, "{expected}");
+        assert_eq!(Wired::new(&plan(&program, &small)).round(&readings, None).to_csv(), expected);
+
+        let (plan, inverters) = (plan(&program, &large), large.sheets["inverter"].row_count());
+        assert!(derivations(&plan) < 20 * inverters, "{}: {}", program.source.name, derivations(&plan));
+        assert!(plan.unfit.is_empty(), "{}", plan.unfit);
+    }
+}
+
+#[test]
+fn water_filling_gives_out_the_whole_limit() {
+    let ((grid, played), program) = (furnished(case_grid("curtail")), example("waterfill"));
+    let readings = Readings::bind(&program, &Model::bind(&program, &grid).unwrap(), &played).unwrap();
+    let csv = Wired::new(&plan(&program, &grid)).round(&readings, None).to_csv();
+    let rows =
+        csv.lines().map(|line| Vec::from_iter(line.split(','))).filter(|it| it[1].starts_with("f1") && it[3] == "rule");
+    let exported =
+        |row: Vec<&str>| row[2].parse::<f64>().unwrap().min(readings.inputs["available"][row[1]][0].to_f64());
+    let total: f64 = rows.map(exported).sum();
+    assert!((99.999..=100.0).contains(&total), "{total}");
+}
+
+#[test]
+fn nothing_is_gained_by_pinning_a_view_by_hand() {
+    let (grid, _) = furnished(lakeshore(100));
+    for name in ["lifo", "feedback"] {
+        let [free, pinned] = [name, &format!("{name}-pinned")].map(|name| busiest(&suite(name), &grid).bytes_per_s());
+        assert!(free <= 1.25 * pinned, "{name}: {free} against {pinned}");
+    }
+}
+
+#[test]
+fn a_few_thresholds_are_compared_beside_each_reading() {
+    let text = std::fs::read_to_string(repository("benches/suite/vpp.rules")).unwrap();
+    let declarations = &text[..text.find("stack(").unwrap()];
+    let rules = "step(10). step(20). step(30).\ncheaper(T, count) if step(T), offer(_, P, _), P < T.\n\
+                 limit(I, N) if inverter(I, _, _), cheaper(_, N).";
+    let program = check("steps.rules", &format!("{declarations}{rules}")).unwrap();
+    let load = busiest(&program, &furnished(lakeshore(100)).0);
+    assert!(load.rows_in <= 3.0 * load.frames_in_per_s / 5.0, "{load:?}");
+}
+
+#[test]
+fn a_join_that_no_board_could_run_is_unfit_and_its_rule_is_blamed() {
+    let text = std::fs::read_to_string(repository("benches/suite/vpp.rules")).unwrap();
+    // With both prices on one side, there is nothing to sort by.
+    let program = check("vpp.rules", &text.replace("Cheaper <= Price", "Cheaper * Price <= 100")).unwrap();
+    let plan = plan(&program, &furnished(lakeshore(100)).0);
+    let overload = report(&program, &plan).overloaded.remove(0);
+    assert_eq!(overload.resource, Resource::Cpu);
+    assert!(overload.blame.text.starts_with("supply("), "{}", overload.blame);
+    assert!(plan.unfit.to_string().contains("--insist"));
+}
+
+#[test]
+fn the_predicted_frames_are_near_the_real_ones() {
+    let (grid, played) = furnished(lakeshore(100));
+    for program in ["lifo", "feedback", "percentile"].map(suite) {
+        let plan = plan(&program, &grid);
+        let readings = Readings::bind(&program, &Model::bind(&program, &grid).unwrap(), &played).unwrap();
+        let real = Wired::new(&plan).round(&readings, None).largest_frame as f64;
+        let predicted = report(&program, &plan).channels.iter().map(|it| it.up_bytes.max(it.down_bytes)).max().unwrap();
+        assert!((1.0 / 1.5..1.5).contains(&(predicted as f64 / real)), "{predicted} against {real}");
+    }
+}
