@@ -33,8 +33,7 @@ impl Circuit {
                     _ if groups == 0 => 1,
                     Some(values) => values.saturating_pow(groups),
                     None => {
-                        // One that collects running totals gives a row for a mark, even if it has no bindings.
-                        let derived = step.derivations.iter().map(|derivation| derivation.most_bindings(rows).max(1));
+                        let derived = step.derivations.iter().map(|derivation| self.most_derived(derivation, rows));
                         total(derived.chain(step.shares.iter().map(|&share| rows[share as usize])))
                     }
                 };

@@ -77,7 +77,7 @@ pub struct Crossing {
     pub way: Way,
     /// In words, which for a share may be more than its columns.
     pub width: u32,
-    /// The columns that travel.
+    /// The words that travel and are numbers of full size. The others, such as a share's count, take about a byte.
     pub values: u32,
     pub unread: u64,
     /// The first rule for whose sake it crosses.
@@ -87,7 +87,6 @@ pub struct Crossing {
 }
 
 impl Crossing {
-    /// The further words of a total's share are small.
     pub fn value_bytes(&self) -> f64 {
         let further = self.width - self.values - self.unread.count_ones();
         self.rows * (f64::from(self.values) * VALUE_BYTES + f64::from(further))
@@ -313,7 +312,9 @@ impl<'a> Placer<'a> {
                 let columns = 1u64.unbounded_shl(width as u32).wrapping_sub(1);
                 let unread = columns & !read_beyond[node][way as usize].take().unwrap_or(0);
                 let rule = scope.derivations.items[derivation].template;
-                let values = folds.len() as u32 - unread.count_ones();
+                let is_running = Fold::are_running(folds);
+                let counts = folds.iter().filter(|&&fold| fold == Fold::Count && (is_running || way == Way::Share));
+                let values = (folds.len() - counts.count() - usize::from(is_running)) as u32 - unread.count_ones();
                 let beneath = if way == Way::Share { std::mem::take(&mut rows_beneath[node]) } else { f64::INFINITY };
                 let rows = self.sizes.rows[cell].min(beneath);
                 visit(Crossing { cell, node, way, width: width as u32, values, unread, rule, rows });

@@ -58,6 +58,9 @@ impl Residual {
 
 /// For the two rules that [`crate::running`] makes of an aggregate over an inequality.
 fn give_mode(program: &Program, rule: &Rule, template: &mut Template) {
+    if !crate::syntax::has_cells(&program.relations[rule.head]) {
+        return;
+    }
     let looks_up =
         |rule: &Rule| rule.atoms.last().map(|it| it.relation).filter(|&it| program.relations[it].running.is_some());
     let is_structural = |totals: RelationId| {

@@ -10,14 +10,14 @@ use crate::schema::Sort::*;
 
 impl Draft<'_> {
     /// Like `taken(I, sum W) if on(I, F, Mine), on(J, F, Theirs), Theirs <= Mine, available(J, W)`.
-    pub fn inequality(&mut self) {
+    pub fn inequality(&mut self, live: bool) {
         let mut body = Body::new();
-        let (outer, anchor) = self.ranked(&mut body);
+        let (outer, anchor) = self.ranked(&mut body, live);
         let sort = self.dice.pick(&[Feeder, Feeder, Zone, Area]);
         let group = anchor.filter(|_| self.dice.percent(70)).map(|anchor| self.walk(&mut body, anchor, sort));
         let own = 0..body.variables.len();
 
-        let inner = if outer.live && self.dice.percent(60) { outer } else { self.small_source() };
+        let inner = if !live || outer.live && self.dice.percent(60) { outer } else { self.small_source() };
         let shared =
             inner.key().zip(group).map(|(at, group)| (at, self.walk(&mut body, group, inner.columns[at].sort)));
         let variables = self.join(&mut body, &inner, shared.as_slice());
@@ -40,7 +40,7 @@ impl Draft<'_> {
         if hidden {
             let ((_, a), (_, b)) = (self.value_of(&mut body, &others), self.value_of(&mut body, &own));
             let total = format!("sum {}({a}, {b})", self.dice.pick(&["min", "max"]));
-            head.push((Column { sort: Number, measured: true }, total));
+            head.push((Column { sort: Number, measured: live }, total));
         } else {
             body.parts.push(format!("{key} {} {threshold}", self.dice.pick(&["<", "<=", ">", ">="])));
         }
@@ -53,7 +53,7 @@ impl Draft<'_> {
                 }
                 (aggregate, _) => (Number, format!("{aggregate} 0 + {}", self.value_of(&mut body, side).1)),
             };
-            head.push((Column { sort, measured: true }, text));
+            head.push((Column { sort, measured: live }, text));
         }
         self.conditions(&mut body);
         self.view(vec![(head, body)], rows);
@@ -69,8 +69,8 @@ impl Draft<'_> {
     }
 
     /// The things to be ranked: the rows of a live relation, or of a table.
-    fn ranked(&mut self, body: &mut Body) -> (Rc<Relation>, Option<Variable>) {
-        let source = if self.dice.percent(70) { self.small_source() } else { self.table("inverter") };
+    fn ranked(&mut self, body: &mut Body, live: bool) -> (Rc<Relation>, Option<Variable>) {
+        let source = if live && self.dice.percent(70) { self.small_source() } else { self.table("inverter") };
         let variables = self.join(body, &source, &[]);
         let anchor = source.key().map(|at| variables[at]);
         (source, anchor)

@@ -82,10 +82,10 @@ impl Draft<'_> {
         let mut draft = Draft { world, dice, relations: Vec::new(), statements: Vec::new(), is_mixed };
         draft.declarations();
         for _ in 0..draft.dice.within(0..=2) {
-            draft.static_view();
+            if is_mixed && draft.dice.percent(40) { draft.inequality(false) } else { draft.static_view() }
         }
         for _ in 0..draft.dice.within(1..=6) {
-            if is_mixed && draft.dice.percent(30) { draft.inequality() } else { draft.live_view() }
+            if is_mixed && draft.dice.percent(30) { draft.inequality(true) } else { draft.live_view() }
         }
         draft.outputs();
         if draft.dice.percent(20) {

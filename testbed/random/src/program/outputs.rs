@@ -15,7 +15,7 @@ impl Draft<'_> {
             self.statements.push(format!("output {}{take}", output.signature()));
             self.failsafe(output, take);
             if self.is_mixed && self.dice.percent(70) {
-                self.inequality();
+                self.inequality(true);
             } else if self.dice.percent(50) {
                 self.aggregate(true);
             }

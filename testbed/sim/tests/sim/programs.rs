@@ -8,10 +8,21 @@ use crate::stage::{Stage, UNRELIABLE, second_probe, seconds};
 
 #[test]
 fn every_setpoint_of_a_random_program_matches_its_cut() {
+    let checked = check_cuts(40, World::program);
+    assert!(checked > 10_000, "only {checked} setpoints were checked");
+}
+
+#[test]
+fn so_does_every_setpoint_of_a_program_with_inequalities_and_grid_wide_totals() {
+    let checked = check_cuts(15, World::mixed_program);
+    assert!(checked > 2_000, "only {checked} setpoints were checked");
+}
+
+fn check_cuts(seeds: u64, write: fn(&World, u64) -> String) -> u64 {
     let mut checked = 0;
-    for seed in 0..40 {
+    for seed in 0..seeds {
         let world = World::new(seed);
-        let program = ProgramText { name: "random.rules".into(), text: world.program(seed) };
+        let program = ProgramText { name: "random.rules".into(), text: write(&world, seed) };
         let mut stage = Stage::on(world.grid().clone(), program, 4.0);
         (stage.0.seed, stage.0.links, stage.0.readings) = (seed, UNRELIABLE, Some(world.complete_readings(seed)));
         for step in 0..25 {
@@ -22,7 +33,7 @@ fn every_setpoint_of_a_random_program_matches_its_cut() {
         assert_eq!(verdict.unchecked.phantom, 0, "seed {seed}");
         checked += verdict.checked.phantom;
     }
-    assert!(checked > 10_000, "only {checked} setpoints were checked");
+    checked
 }
 
 #[test]

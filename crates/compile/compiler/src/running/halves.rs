@@ -2,10 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use poletop_language::{Atom, Compare, Expr, HeadTerm, Home, Program, Rule, Type, VariableId};
+use poletop_language::{Aggregate, Atom, Compare, Expr, HeadTerm, Home, Program, Rule, Type, VariableId};
 
 use super::dependencies::{Dependencies, Variables, variables_in};
-use crate::syntax::{compared, is_live, structural, variable_of, variables};
+use crate::syntax::{compared, has_cells, is_live, structural, variable_of, variables};
 
 /// Every division of the atoms is tried, so a longer body is left as a join.
 const MOST_ATOMS: usize = 12;
@@ -24,7 +24,10 @@ pub struct Halves {
 impl Halves {
     /// Any division gives the same rows. The best shares least: the feeder, say, rather than a bus on it.
     pub fn best(program: &Program, rule: &Rule, dependencies: &mut Dependencies) -> Option<Halves> {
-        if rule.atoms.len() > MOST_ATOMS || !rule.reads().any(|atom| is_live(program, atom)) {
+        // A static table of totals holds finished numbers, and an average cannot be carried on from those.
+        let averages = rule.terms.iter().any(|term| term.aggregate() == Some(Aggregate::Avg));
+        let is_static = !has_cells(&program.relations[rule.head]) && !averages;
+        if rule.atoms.len() > MOST_ATOMS || !(is_static || rule.reads().any(|atom| is_live(program, atom))) {
             return None;
         }
         let mut candidates = Vec::new();

@@ -32,6 +32,7 @@ use poletop_language::{
 
 use self::dependencies::Dependencies;
 use self::halves::{Halves, is_pooled};
+use crate::syntax::has_cells;
 
 /// `None` if no rule gains by it. It depends on the program alone, never on the grid.
 pub fn rewrite(program: &Program) -> Option<Program> {
@@ -85,7 +86,7 @@ fn stratum_of(program: &Program, rule: RuleId) -> usize {
 
 fn divide_rule(program: &mut Program, id: RuleId, halves: Halves) {
     let Halves { inner, mut outer, shared, key, test, threshold } = halves;
-    let span = outer.span;
+    let (span, live) = (outer.span, has_cells(&program.relations[outer.head]));
     let key_type = if let Expr::Variable(variable) = key { inner.variables[variable].ty } else { Type::Number };
     let shared_columns = || shared.iter().map(|&it| column(&inner.variables[it].name, inner.variables[it].ty, false));
     let shared_head = || shared.iter().map(|&it| HeadTerm::Expr(Expr::Variable(it)));
@@ -104,34 +105,57 @@ fn divide_rule(program: &mut Program, id: RuleId, halves: Halves) {
     }
 
     let mut collect = inner.clone();
-    let found_key = add_variable(&mut outer, key_type, true);
+    let found_key = add_variable(&mut outer, key_type, live);
     collect.terms = shared_head().chain([HeadTerm::Expr(key)]).collect();
-    let mut columns: Vec<Column> = shared_columns().chain([column("key", key_type, true)]).collect();
+    let mut columns: Vec<Column> = shared_columns().chain([column("key", key_type, live)]).collect();
     let mut terms: Vec<Term> = shared_terms().chain([Term::Variable(found_key)]).collect();
     for at in 0..outer.terms.len() {
         let Some(aggregate) = outer.terms[at].aggregate() else { continue };
         if is_pooled(&inner, &outer.terms[at]) {
             let ty = program.relations[outer.head].columns[at].ty;
-            let total = add_variable(&mut outer, ty, true);
-            columns.push(column("total", ty, true));
+            let total = add_variable(&mut outer, ty, live);
+            columns.push(column("total", ty, live));
             terms.push(Term::Variable(total));
             collect.terms.push(replace(&mut outer.terms[at], HeadTerm::Aggregate(aggregate, Expr::Variable(total))));
         } else if matches!(aggregate, Aggregate::Sum | Aggregate::Avg) {
             // An outer value counts once for each inner row that it is paired with.
-            columns.push(column("count", Type::Number, true));
-            terms.push(Term::Any);
+            let count = add_variable(&mut outer, Type::Number, live);
+            columns.push(column("count", Type::Number, live));
+            terms.push(Term::Variable(count));
             collect.terms.push(HeadTerm::Aggregate(Aggregate::Count, Expr::number(Number::ZERO)));
+            if !live {
+                let [value, count] = [outer.terms[at].expr().clone(), Expr::Variable(count)].map(Box::new);
+                outer.terms[at] = HeadTerm::Aggregate(aggregate, Expr::Binary(Binary::Multiply, value, count));
+            }
         }
     }
-    columns.push(column("trouble", Type::Number, true));
-    collect.terms.push(HeadTerm::Expr(Expr::number(Number::ZERO)));
-    terms.push(Term::Any);
+    if live {
+        columns.push(column("trouble", Type::Number, true));
+        collect.terms.push(HeadTerm::Expr(Expr::number(Number::ZERO)));
+        terms.push(Term::Any);
+    }
 
-    // `Residual` knows a rule that looks up by its last atom, and takes its last comparison for the search.
+    // `Residual` and `Join` know a rule that looks up by its last atom, and take its last comparison for the search.
     let relation = add_view(program, id, "running", columns, Some(test), collect);
     outer.atoms.push(Atom { relation, terms, span });
     outer.comparisons.push(Comparison { left: Expr::Variable(found_key), op: test, right: threshold, span });
+    if !live {
+        sum_counts(program, &mut outer);
+    }
     program.rules[id] = outer;
+}
+
+/// A static rule adds up the counts that it looks up. The other rules of its view must then have a sum there too, of ones.
+fn sum_counts(program: &mut Program, outer: &mut Rule) {
+    let (head, one) = (outer.head, Expr::number(Number::from_integer(1).expect("it is in range")));
+    let siblings = program.rules.iter_mut().filter(|rule| rule.head == head).flat_map(|rule| &mut rule.terms);
+    let is_count = |term: &&mut HeadTerm| term.aggregate() == Some(Aggregate::Count);
+    siblings.filter(is_count).for_each(|term| *term = HeadTerm::Aggregate(Aggregate::Sum, one.clone()));
+    outer
+        .terms
+        .iter_mut()
+        .filter(is_count)
+        .for_each(|term| *term = HeadTerm::Aggregate(Aggregate::Sum, term.expr().clone()));
 }
 
 fn column(name: &str, ty: Type, measured: bool) -> Column {
@@ -153,7 +177,8 @@ fn add_view(
     rule: Rule,
 ) -> RelationId {
     let (head, name) = (program.relations.len(), format!("{}.{suffix}", program.relations[rule.head].name));
-    let (key_len, live, span) = (columns.len(), running.is_some(), rule.span);
+    let (key_len, live, span) =
+        (columns.len(), running.is_some() && has_cells(&program.relations[rule.head]), rule.span);
     program.relations.push(Relation {
         name,
         kind: Kind::View,

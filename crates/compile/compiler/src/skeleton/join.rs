@@ -10,6 +10,7 @@ use poletop_plan::{FAULT, Pattern, Word};
 
 use super::Skeleton;
 use super::order::{Join, Probe, Step};
+use super::running::search;
 
 /// The rows that one join may look at. It stops a runaway product after a few seconds.
 pub(super) const MOST_VISITS: usize = 100_000_000;
@@ -96,6 +97,14 @@ impl<Emit: FnMut(&Binding) -> Result<(), Diagnostic>> Search<'_, Emit> {
             let binding = &mut self.binding;
             match step {
                 Step::Scan { atom, probe } => return self.scan(*atom, probe, &steps[at + 1..], fault),
+                Step::Search { atom, probe, comparison } => {
+                    let threshold =
+                        binding.compute(&comparison.right).map_err(|it| binding.refusal(it, comparison.span))?;
+                    let shared: Vec<Word> = probe.key.iter().map(|&it| binding.registers[it as usize]).collect();
+                    self.newest =
+                        Some(search(&binding.skeleton.tables[probe.relation], &shared, comparison.op, threshold));
+                    return self.scan(*atom, probe, &steps[at + 1..], fault);
+                }
                 Step::Absent(probe) if binding.matching(probe).next().is_some() => return Ok(()),
                 Step::Absent(_) => {}
                 Step::Assign(assignment) => {

@@ -4,6 +4,7 @@ mod aggregate;
 mod failsafe;
 mod join;
 mod order;
+mod running;
 mod table;
 mod texts;
 mod too_large;
@@ -66,11 +67,14 @@ impl<'a> Skeleton<'a> {
             }
             if !head.live && rules.iter().any(|rule| rule.aggregates()) {
                 skeleton.aggregate(stratum)?;
-                continue;
+            } else {
+                skeleton.saturate(stratum, &rules)?;
+                if stratum.sweep {
+                    skeleton.levels(stratum, &rules)?;
+                }
             }
-            skeleton.saturate(stratum, &rules)?;
-            if stratum.sweep {
-                skeleton.levels(stratum, &rules)?;
+            if let Some(test) = head.running.filter(|_| !head.live) {
+                skeleton.accumulate(rules[0], test)?;
             }
         }
         Ok(skeleton)

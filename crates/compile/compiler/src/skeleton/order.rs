@@ -19,6 +19,12 @@ pub enum Step<'a> {
         atom: usize,
         probe: Probe,
     },
+    /// Reads the one row of static running totals that the comparison picks.
+    Search {
+        atom: usize,
+        probe: Probe,
+        comparison: &'a Comparison,
+    },
     Absent(Probe),
     Assign(&'a Assignment),
     Test(&'a Comparison),
@@ -54,11 +60,20 @@ impl<'a> Join<'a> {
             negated: rule.negated.iter().filter(|atom| is_structural_negation(program, rule, atom)).collect(),
         };
         let mut left: Vec<usize> = (0..rule.atoms.len()).filter(|&atom| Some(atom) != first).collect();
+        let is_searched = |atom: &mut usize| {
+            let relation = &program.relations[rule.atoms[*atom].relation];
+            relation.running.is_some() && !relation.live
+        };
+        let searched = left.pop_if(is_searched).zip(rule.comparisons.last());
         first.into_iter().for_each(|atom| planner.scan(atom));
         planner.filter();
         while let Some(at) = (0..left.len()).min_by_key(|&at| planner.cost(&rule.atoms[left[at]])) {
             planner.scan(left.remove(at));
             planner.filter();
+        }
+        if let Some((atom, comparison)) = searched {
+            let probe = planner.join.probe(planner.skeleton, &rule.atoms[atom], &mut planner.bound);
+            planner.join.steps.push(Step::Search { atom, probe, comparison });
         }
         planner.join
     }

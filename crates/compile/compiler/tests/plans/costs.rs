@@ -1,6 +1,7 @@
 //! The planner makes programs cheap as they are written, and the cost model says truly what they cost.
 
 use poletop_compiler::Plan;
+use poletop_compiler::constants::PACKET_OVERHEAD_BYTES;
 use poletop_compiler::explain::{Links, Load, Report, Resource};
 use poletop_language::{Grid, Model, Program, Readings, check};
 use poletop_reference::Reference;
@@ -124,6 +125,23 @@ fn the_predicted_frames_are_near_the_real_ones() {
         let readings = Readings::bind(&program, &Model::bind(&program, &grid).unwrap(), &played).unwrap();
         let real = Wired::new(&plan).round(&readings, None).largest_frame as f64;
         let predicted = report(&program, &plan).channels.iter().map(|it| it.up_bytes.max(it.down_bytes)).max().unwrap();
-        assert!((1.0 / 1.5..1.5).contains(&(predicted as f64 / real)), "{predicted} against {real}");
+        let ratio = (predicted as f64 + PACKET_OVERHEAD_BYTES) / (real + PACKET_OVERHEAD_BYTES);
+        assert!((1.0 / 1.5..1.5).contains(&ratio), "{predicted} against {real}");
     }
+}
+
+#[test]
+fn a_static_rank_over_the_whole_grid_is_sorted_too() {
+    let text = std::fs::read_to_string(repository("benches/suite/vpp.rules")).unwrap();
+    let rules = "ahead(I, count, sum Kw) if inverter(I, _, _), inverter(J, _, Kw), J <= I.\n\
+                 limit(I, Kw / N) if ahead(I, N, Kw).";
+    let program = check("ahead.rules", &format!("{}{rules}", &text[..text.find("stack(").unwrap()])).unwrap();
+    // As a join, it would look at more rows than the compiler allows.
+    assert!(plan(&program, &lakeshore(300)).warnings.is_empty());
+
+    let grid = case_grid("curtail");
+    let model = Model::bind(&program, &grid).unwrap();
+    let readings = Readings::bind(&program, &model, &Grid::default()).unwrap();
+    let expected = Reference::prepare(&program, &model).unwrap().evaluate(&readings).to_csv();
+    assert_eq!(Wired::new(&plan(&program, &grid)).round(&readings, None).to_csv(), expected);
 }
