@@ -16,5 +16,6 @@ mod survey;
 mod world;
 
 pub use facts::FactChange;
+pub use readings::with_states;
 pub use survey::Survey;
 pub use world::{Shape, World};

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use poletop_language::Grid;
+use poletop_language::{Grid, Model, Number, Program, Readings};
 
 use crate::World;
 use crate::dice::Dice;
@@ -47,6 +47,26 @@ impl World {
         }
         world::parse(files)
     }
+}
+
+/// Adds a reading of each of the program's states, timers included. A few are missing, and many are at an end of
+/// their range, where a timer has run out.
+pub fn with_states(mut readings: Readings, program: &Program, model: &Model, seed: u64) -> Readings {
+    let dice = &mut Dice::new("states", seed);
+    let missing = dice.pick(&[0, 0, 0, 10]);
+    for (id, state) in program.relations.iter().enumerate().filter(|(_, relation)| relation.is_state()) {
+        for device in model.devices(program, id) {
+            let mut value = |range: poletop_language::Bounds| {
+                let drawn: Number = dice.amount().parse().expect("an amount is a number");
+                dice.pick(&[range.high, range.high, range.low, drawn.min(range.high)])
+            };
+            let values = state.columns.iter().filter_map(|column| column.range.map(&mut value)).collect();
+            if !dice.percent(missing) {
+                readings.inputs.entry(state.name.clone()).or_default().insert(device.clone(), values);
+            }
+        }
+    }
+    readings
 }
 
 fn ordinary_value(input: &Declared, dice: &mut Dice) -> String {

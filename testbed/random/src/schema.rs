@@ -74,6 +74,12 @@ pub const INPUTS: &[Declared] = &[
     keyed("charge", &[("battery", Battery), ("kwh", Number)], "battery"),
 ];
 
+/// Only programs of the second edition declare these.
+pub const STATES: &[Declared] = &[
+    keyed("ramp", &[("inverter", Inverter), ("x", Number)], "inverter"),
+    keyed("log", &[("bus", Bus), ("day", Number), ("ops", Number)], "bus"),
+];
+
 pub const OUTPUTS: &[Declared] = &[
     keyed("limit", &[("inverter", Inverter), ("kw", Number)], "inverter"),
     keyed("reactive", &[("inverter", Inverter), ("kvar", Number)], "inverter"),

@@ -3,8 +3,8 @@
 use poletop_language::{Model, Readings};
 use poletop_reference::{Reference, Setpoint, Source};
 
-use crate::World;
 use crate::schema::{OUTPUTS, Sort};
+use crate::{World, with_states};
 
 /// Counts of setpoints, on one complete set of readings.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -24,11 +24,14 @@ impl World {
         self.try_survey(text, seed).unwrap_or_else(|why| panic!("{}", refused(why)))
     }
 
-    fn try_survey(&self, text: &str, seed: u64) -> Result<Survey, poletop_language::Diagnostics> {
+    pub(crate) fn try_survey(&self, text: &str, seed: u64) -> Result<Survey, poletop_language::Diagnostics> {
         let program = poletop_language::check("random.rules", text)?;
         let model = Model::bind(&program, self.grid())?;
         let reference = Reference::prepare(&program, &model)?;
-        let run = |files| Readings::bind(&program, &model, &files).map(|readings| reference.evaluate(&readings));
+        let run = |files| {
+            let readings = Readings::bind(&program, &model, &files);
+            readings.map(|readings| reference.evaluate(&with_states(readings, &program, &model, seed)))
+        };
         let first = run(self.complete_readings(seed))?;
         let mut survey = Survey { setpoints: first.setpoints().count(), ..Survey::default() };
         for site in (0..self.members(Sort::Controller).len()).map(Some) {

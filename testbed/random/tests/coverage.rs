@@ -5,9 +5,9 @@
 use std::collections::BTreeMap;
 
 use poletop_language::{
-    Aggregate, HeadTerm, Home, Kind, Model, Program, Readings, RelationId, Rule, Term, Type, check,
+    Aggregate, HeadTerm, Home, Kind, Model, Program, Readings, RelationId, Role, Rule, Term, Type, check,
 };
-use poletop_random::{Survey, World};
+use poletop_random::{Survey, World, with_states};
 use poletop_reference::{Explanation, Reference};
 
 fn seeds() -> u64 {
@@ -122,6 +122,47 @@ fn programs_cover_every_construct_and_depend_on_other_sites() {
     println!("{total:?}\nof {} programs: {programs:#?}", seeds());
     assert!(programs.values().all(|&count| 100 * count >= seeds()), "some construct is in under 1% of programs");
     assert!(2 * total.remote > total.setpoints);
+}
+
+#[test]
+fn programs_of_the_second_edition_cover_what_it_adds() {
+    let mut programs = BTreeMap::<&str, u64>::new();
+    for seed in 0..seeds() {
+        let world = World::new(seed);
+        let text = world.second_edition_program(seed);
+        let program = check("random.rules", &text).unwrap();
+        let model = Model::bind(&program, world.grid()).unwrap();
+        let readings =
+            with_states(Readings::bind(&program, &model, &world.readings(seed)).unwrap(), &program, &model, seed);
+        let printed = Reference::prepare(&program, &model).unwrap().evaluate(&readings).to_csv();
+        let sweep = |live, views| {
+            let mut sweeps = program.strata.iter().filter(|it| it.sweep && it.relations.len() >= views);
+            sweeps.any(|it| program.relations[it.relations[0]].live == live)
+        };
+        let is_pooled =
+            |it: &poletop_language::Stratum| !it.sweep && it.rules.len() > 1 && program.rules[it.rules[0]].aggregates();
+        let ranged = |kind: fn(Kind) -> bool| {
+            let mut relations = program.relations.iter().filter(|it| kind(it.kind) && !it.is_state());
+            relations.any(|it| it.columns.iter().any(|column| column.range.is_some()))
+        };
+        let found = [
+            ("live sweep", sweep(true, 1)),
+            ("static sweep", sweep(false, 1)),
+            ("sweep through two views", sweep(true, 2)),
+            ("pooled aggregate", program.strata.iter().any(is_pooled)),
+            ("ranged input", ranged(Kind::is_input)),
+            ("ranged output", ranged(Kind::is_output)),
+            ("ranged view", ranged(|kind| kind == Kind::View)),
+            ("alarm", program.relations.iter().any(|it| it.role == Role::Alarm)),
+        ];
+        let written = ["floor(", "mod(", ") for ", " hold.", "use "].map(|it| (it, text.contains(it)));
+        let commands = [",next\n", ",rate\n", ",hold\n", ",,failsafe\n"].map(|it| (it, printed.contains(it)));
+        for (name, present) in found.into_iter().chain(written).chain(commands) {
+            *programs.entry(name).or_default() += u64::from(present);
+        }
+    }
+    println!("of {} programs: {programs:#?}", seeds());
+    assert!(programs.values().all(|&count| 100 * count >= seeds()), "some construct is in under 1% of programs");
 }
 
 #[test]

@@ -45,6 +45,9 @@ impl Draft<'_> {
     fn binary(&mut self, body: &mut Body, left: Expression, right: Expression) -> Expression {
         let (a, b, measured) = (left.text, right.text, left.measured || right.measured);
         let text = match self.dice.within(0..=13) {
+            _ if self.newly(10) => {
+                format!("mod({a}, {})", if right.measured { &b } else { self.dice.pick(&["2", "-1.5"]) })
+            }
             0..=3 => format!("{a} + {b}"),
             4..=5 => format!("{a} - {b}"),
             6..=7 if measured => format!("({a}) * {b}"),
@@ -64,6 +67,7 @@ impl Draft<'_> {
 
     fn unary(&mut self, Expression { text, measured }: Expression) -> Expression {
         let text = match self.dice.within(0..=4) {
+            _ if self.newly(40) => format!("floor({text})"),
             0 => format!("-({text})"),
             1 => format!("abs({text})"),
             2 | 3 if measured => format!("sqrt({text})"),

@@ -8,6 +8,7 @@ mod expression;
 mod inequality;
 mod outputs;
 mod recursion;
+mod second_edition;
 mod views;
 mod walk;
 
@@ -36,11 +37,11 @@ impl World {
     fn best_draft(&self, seed: u64, is_mixed: bool) -> String {
         let dice = &mut Dice::new("program", seed);
         if dice.percent(10) {
-            return Draft::write(self, dice, is_mixed);
+            return Draft::write(self, dice, is_mixed, false);
         }
         let mut best = (0, String::new());
         for _ in 0..DRAFTS {
-            let text = Draft::write(self, dice, is_mixed);
+            let text = Draft::write(self, dice, is_mixed, false);
             // Out of one more than there are, so that a lone setpoint does not pass by luck.
             let survey = self.survey(&text, seed);
             let percent = 100 * survey.remote / (survey.setpoints + 1);
@@ -75,12 +76,15 @@ struct Draft<'a> {
     relations: Vec<Rc<Relation>>,
     statements: Vec<String>,
     is_mixed: bool,
+    /// Whether it may use the language's second edition. If not, that draws no dice, so a seed keeps its program.
+    second_edition: bool,
 }
 
 impl Draft<'_> {
-    fn write(world: &World, dice: &mut Dice, is_mixed: bool) -> String {
-        let mut draft = Draft { world, dice, relations: Vec::new(), statements: Vec::new(), is_mixed };
+    fn write(world: &World, dice: &mut Dice, is_mixed: bool, second_edition: bool) -> String {
+        let mut draft = Draft { world, dice, relations: Vec::new(), statements: Vec::new(), is_mixed, second_edition };
         draft.declarations();
+        let states = draft.declare_states();
         for _ in 0..draft.dice.within(0..=2) {
             if is_mixed && draft.dice.percent(40) { draft.inequality(false) } else { draft.static_view() }
         }
@@ -88,10 +92,15 @@ impl Draft<'_> {
             if is_mixed && draft.dice.percent(30) { draft.inequality(true) } else { draft.live_view() }
         }
         draft.outputs();
+        states.into_iter().for_each(|state| draft.commands(state));
         if draft.dice.percent(20) {
             draft.dice.shuffle(&mut draft.statements);
         }
-        draft.statements.iter().map(|statement| format!("{statement}.\n")).collect()
+        if draft.newly(20) {
+            draft.in_two_files()
+        } else {
+            draft.statements.iter().map(|it| format!("{it}.\n")).collect()
+        }
     }
 
     fn declarations(&mut self) {
@@ -107,8 +116,12 @@ impl Draft<'_> {
     }
 
     fn declare(&mut self, kind: &str, declared: &Declared, ending: &str) {
-        self.statements.push(format!("{kind} {}{ending}", declared.signature()));
-        let live = kind == "input";
+        let signature = if kind == "input" { self.ranged(declared.signature(), "0..3") } else { declared.signature() };
+        self.statements.push(format!("{kind} {signature}{ending}"));
+        self.add_declared(declared, kind == "input");
+    }
+
+    fn add_declared(&mut self, declared: &Declared, live: bool) {
         let columns = declared.columns.iter().map(|&(_, sort)| Column { sort, measured: live && sort == Sort::Number });
         let rows = declared.columns[..declared.key_len].iter().map(|&(_, sort)| self.count(sort)).product();
         self.relations.push(Rc::new(Relation { name: declared.name.into(), columns: columns.collect(), live, rows }));

@@ -12,8 +12,11 @@ impl Draft<'_> {
         self.dice.shuffle(&mut outputs);
         for output in outputs.into_iter().take(self.dice.pick(&[1, 1, 1, 2, 2, 3])) {
             let take = self.dice.pick(&["", " take min", " take max"]);
-            self.statements.push(format!("output {}{take}", output.signature()));
-            self.failsafe(output, take);
+            let (signature, holds) = (self.ranged(output.signature(), "-50..8"), self.newly(30));
+            self.statements.push(format!("output {signature}{take}{}", if holds { " hold" } else { "" }));
+            if !holds {
+                self.failsafe(output, take);
+            }
             if self.is_mixed && self.dice.percent(70) {
                 self.inequality(true);
             } else if self.dice.percent(50) {
@@ -77,7 +80,7 @@ impl Draft<'_> {
     }
 
     /// A body for each device that reads `source`, and perhaps more.
-    fn reading(&mut self, output: &Declared, source: &Relation) -> (Body, Variable) {
+    pub fn reading(&mut self, output: &Declared, source: &Relation) -> (Body, Variable) {
         let (mut body, device) = self.each_device(output);
         self.join_near(&mut body, source, Some(device));
         for _ in 0..self.dice.pick(&[0, 0, 1, 1, 2]) {

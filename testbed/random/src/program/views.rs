@@ -16,6 +16,7 @@ pub fn term(body: &Body, variable: Variable) -> (Column, String) {
 impl Draft<'_> {
     pub fn static_view(&mut self) {
         match self.dice.within(0..=3) {
+            _ if self.newly(40) => self.sweep(false),
             0 => self.aggregate(false),
             1 => self.formula(false),
             _ => self.static_recursion(),
@@ -24,6 +25,8 @@ impl Draft<'_> {
 
     pub fn live_view(&mut self) {
         match self.dice.within(0..=15) {
+            _ if self.newly(25) => self.sweep(true),
+            _ if self.newly(10) => self.timed(),
             0..=5 => self.aggregate(true),
             6..=8 => self.formula(true),
             9..=10 => self.arg_max(),
@@ -34,7 +37,7 @@ impl Draft<'_> {
     }
 
     /// A body that reads one relation, and up to two more near it.
-    fn opening(&mut self, live: bool) -> (Body, Option<Variable>) {
+    pub fn opening(&mut self, live: bool) -> (Body, Option<Variable>) {
         let (mut body, first) = (Body::new(), self.source(live));
         let variables = self.join(&mut body, &first, &[]);
         let mut anchor = first.key().map(|at| variables[at]);
@@ -71,8 +74,10 @@ impl Draft<'_> {
             let (sort, text) = self.aggregate_term(&mut body);
             head.push((Column { sort, measured: live }, text));
         }
-        self.conditions(&mut body);
-        self.view(vec![(head, body)], rows);
+        // Pooled with a second rule, which has many of the same bindings.
+        let mut rules = vec![(head, body); if self.newly(35) { 2 } else { 1 }];
+        rules.iter_mut().for_each(|(_, body)| self.conditions(body));
+        self.view(rules, rows);
     }
 
     fn aggregate_term(&mut self, body: &mut Body) -> (Sort, String) {
@@ -82,6 +87,7 @@ impl Draft<'_> {
             (1, Some(key), _) => {
                 (body.variables[key].sort, format!("{} {}", self.dice.pick(&["min", "max"]), body.name(key)))
             }
+            _ if self.newly(50) => (Number, self.aggregate_of_expression(body, None)),
             (_, _, number) => {
                 let number = number.filter(|_| self.dice.percent(60)).unwrap_or_else(|| self.assignment(body));
                 (Number, format!("{} {}", self.dice.pick(&["sum", "sum", "avg", "min", "max"]), body.name(number)))
@@ -202,7 +208,9 @@ impl Draft<'_> {
         let homes = (0..columns.len()).filter(|&at| columns[at].sort.is_id() && !columns[at].measured);
         if let Some(home) = self.dice.any(homes).filter(|_| self.dice.percent(25)) {
             let typed = columns.iter().enumerate().map(|(at, column)| format!("c{at}: {}", column.sort.type_name()));
-            self.statements.push(format!("view {name}({}) at c{home}", typed.collect::<Vec<_>>().join(", ")));
+            let typed = self.ranged(typed.collect::<Vec<_>>().join(", "), "-2..9");
+            let kind = if self.newly(30) { "alarm" } else { "view" };
+            self.statements.push(format!("{kind} {name}({typed}) at c{home}"));
         }
         let view = Rc::new(Relation { name, columns, live, rows });
         self.relations.push(view.clone());

@@ -1,6 +1,6 @@
 //! Runs a program in SQLite: each rule is a query, repeated until nothing changes.
 
-use poletop_language::{Kind, Model, Number, Program, Readings, RelationId, Row, Take, Type, Value};
+use poletop_language::{Column, Kind, Model, Number, Program, Readings, RelationId, Row, Take, Type, Value};
 use rusqlite::functions::FunctionFlags;
 use rusqlite::types::ValueRef;
 use rusqlite::{Connection, Result};
@@ -21,17 +21,37 @@ impl<'a> Database<'a> {
         }
         let query = |rule: usize, skeleton| Query::new(program, &program.rules[rule], skeleton);
         for stratum in &program.strata {
-            let rules = || stratum.rules.iter().copied();
-            database.repeat(rules().map(|rule| query(rule, false).derive("rows")))?;
+            let queries = |skeleton| stratum.rules.iter().map(|&rule| query(rule, skeleton)).collect::<Vec<_>>();
+            let (whole, bare) = (queries(false), queries(true));
+            if stratum.sweep {
+                database.sweep(&stratum.relations, &whole)?;
+            } else {
+                database.repeat(whole.iter().map(|rule| rule.derive("rows", &whole)))?;
+            }
             if program.relations[stratum.relations[0]].live {
-                database.repeat(rules().map(|rule| query(rule, true).derive("bones")))?;
-                database.repeat(rules().flat_map(|rule| query(rule, false).mark_faults()))?;
-                database.repeat(rules().map(|rule| query(rule, true).spread_marks()))?;
+                database.repeat(bare.iter().map(|rule| rule.derive("bones", &bare)))?;
+                database.repeat(whole.iter().flat_map(|rule| rule.mark_faults(&whole)))?;
+                database.repeat(bare.iter().map(Query::spread_marks))?;
             }
         }
         let failsafes = (0..program.rules.len()).filter(|&rule| program.rules[rule].failsafe);
-        database.repeat(failsafes.map(|rule| query(rule, false).derive("failsafes")))?;
+        database.repeat(failsafes.map(|rule| query(rule, false).derive("failsafes", &[])))?;
         Ok(database)
+    }
+
+    /// Works out every total afresh from the last round's, until none changes. The reference orders the groups instead.
+    fn sweep(&self, views: &[RelationId], rules: &[Query]) -> Result<()> {
+        let contents = || views.iter().map(|&view| self.rows(view)).collect::<Result<Vec<_>>>();
+        let replace =
+            |it| format!("DELETE FROM rows{it}; INSERT INTO rows{it} SELECT * FROM drafts{it}; DELETE FROM drafts{it}");
+        let round = list(rules.iter().map(|rule| rule.derive("drafts", rules)).chain(views.iter().map(replace)), ";");
+        loop {
+            let before = contents()?;
+            self.connection.execute_batch(&round)?;
+            if contents()? == before {
+                return Ok(());
+            }
+        }
     }
 
     /// SQLite's integers have 64 bits, and products need 128.
@@ -59,7 +79,7 @@ impl<'a> Database<'a> {
         let relation = &self.program.relations[id];
         let columns = list((0..relation.columns.len()).map(|column| format!("c{column}")), ", ");
         let create = |table| format!("CREATE TABLE {table}{id}({columns}, UNIQUE({columns}));");
-        let mut sql = list(["rows", "bones", "marks", "failsafes"].map(create), "");
+        let mut sql = list(["rows", "bones", "marks", "failsafes", "drafts"].map(create), "");
         let mut insert = |table: &str, row: &[Value]| {
             sql += &format!("INSERT INTO {table}{id} VALUES ({});", list(row.iter().map(literal), ", "));
         };
@@ -72,7 +92,11 @@ impl<'a> Database<'a> {
                 };
                 let bare = row(&vec![Number::ZERO; relation.columns.len() - 1]);
                 insert("bones", &bare);
-                match readings.inputs.get(&relation.name).and_then(|devices| devices.get(name)) {
+                let is_outside = |(column, value): (&Column, &Number)| {
+                    column.range.is_some_and(|it| !(it.low..=it.high).contains(value))
+                };
+                let reading = readings.inputs.get(&relation.name).and_then(|devices| devices.get(name));
+                match reading.filter(|values| !relation.columns[1..].iter().zip(*values).any(is_outside)) {
                     Some(values) => insert("rows", &row(values)),
                     None if optional => {}
                     None => insert("marks", &bare),
@@ -105,6 +129,27 @@ impl<'a> Database<'a> {
              LEFT JOIN (SELECT c0, {take}(c1) AS value FROM rows{output}
                         WHERE c0 NOT IN (SELECT c0 FROM marks{output}) GROUP BY c0 HAVING {agreed}) r USING (c0)"
         ))
+    }
+
+    /// The source of what a device is told, for an output that holds or for a state's commands.
+    pub fn source(&self, output: RelationId, device: &str) -> Result<String> {
+        let relation = &self.program.relations[output];
+        let count = |table: &str, test: &str| {
+            format!("(SELECT count(*) FROM {table}{output} WHERE c0 = '{device}' AND {test})")
+        };
+        let kind = |source: &str, test: &str| {
+            let agreed = if relation.kind == (Kind::Output { take: None }) {
+                format!("{} = 1", count("rows", test))
+            } else {
+                "1".into()
+            };
+            format!("WHEN {} THEN iif({agreed}, '{source}', 'failsafe')", count("rows", test))
+        };
+        let is_next = format!("c{}", relation.columns.len() - 1);
+        let kinds =
+            if relation.has_setpoints() { kind("rule", "1") } else { kind("next", &is_next) + &kind("rate", "1") };
+        let sql = format!("SELECT CASE WHEN {} THEN 'failsafe' {kinds} ELSE 'hold' END", count("marks", "1"));
+        self.connection.query_row(&sql, [], |row| row.get(0))
     }
 
     fn select(&self, sql: &str) -> Result<Vec<Row>> {

@@ -58,21 +58,21 @@ impl<'a> Query<'a> {
         }
     }
 
-    /// Adds what the rule derives to its head's table of this kind.
-    pub fn derive(&self, into: &str) -> String {
+    /// Adds what this rule derives to its head's table of this kind. An aggregate pools all its view's `rules`.
+    pub fn derive(&self, into: &str, rules: &[Query]) -> String {
         let columns = (0..self.rule.terms.len()).map(|column| format!("c{column} IS NOT NULL"));
-        format!("{} SELECT * FROM ({}) WHERE {}", self.insert(into), self.heads(), list(columns, " AND "))
+        format!("{} SELECT * FROM ({}) WHERE {}", self.insert(into), self.heads(rules), list(columns, " AND "))
     }
 
     /// Marks the heads of the bindings that fault, and of the groups whose total does.
-    pub fn mark_faults(&self) -> [String; 2] {
+    pub fn mark_faults(&self, rules: &[Query]) -> [String; 2] {
         let columns = &self.program.relations[self.rule.head].columns;
         let bones = columns.iter().enumerate().map(|(at, it)| if it.measured { "0".into() } else { format!("c{at}") });
         let start = format!("{} SELECT {}", self.insert("marks"), list(bones, ", "));
         let lacking = list((0..columns.len()).map(|column| format!("c{column} IS NULL")), " OR ");
         [
             format!("{start} FROM ({}) WHERE holds IS NULL OR {lacking}", self.bindings("1")),
-            format!("{start} FROM ({}) WHERE {lacking}", self.heads()),
+            format!("{start} FROM ({}) WHERE {lacking}", self.heads(rules)),
         ]
     }
 
@@ -110,7 +110,7 @@ impl<'a> Query<'a> {
     }
 
     /// The bindings that do not fault, grouped if the head has aggregates.
-    fn heads(&self) -> String {
+    fn heads(&self, rules: &[Query]) -> String {
         let (mut columns, mut group, mut sound) = (Vec::new(), vec!["holds".to_string()], vec!["holds".to_string()]);
         for (column, term) in self.rule.terms.iter().enumerate() {
             let cell = format!("c{column}");
@@ -127,11 +127,20 @@ impl<'a> Query<'a> {
                     cell.clone()
                 }
             };
+            let range = self.program.relations[self.rule.head].columns[column].range;
+            let value = match range.filter(|_| term.aggregate().is_some() && !self.drops(self.rule.head, column)) {
+                Some(it) => {
+                    format!("ordered(ordered({}, {value}, 1), {}, 0)", it.low.millionths(), it.high.millionths())
+                }
+                None => value,
+            };
             sound.push(format!("b.{cell} IS NOT NULL"));
             columns.push(format!("{value} AS {cell}"));
         }
         let (columns, sound, group) = (columns.join(", "), sound.join(" AND "), group.join(", "));
-        format!("SELECT {columns} FROM ({}) b WHERE {sound} GROUP BY {group}", self.bindings("1"))
+        let pooled = rules.iter().filter(|other| other.rule.head == self.rule.head).map(|it| it.bindings("1"));
+        let bindings = if self.rule.aggregates() { list(pooled, " UNION ALL ") } else { self.bindings("1") };
+        format!("SELECT {columns} FROM ({bindings}) b WHERE {sound} GROUP BY {group}")
     }
 
     fn exists(&self, table: &str, atom: &Atom) -> String {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use poletop_compiler::{FAN_IN, Options, compile_with_fan_in};
 use poletop_language::{Model, Program, Readings, Type, Value, check};
 use poletop_plan::{Command, Fold, Word};
-use poletop_random::{Shape, World};
+use poletop_random::{Shape, World, with_states};
 use poletop_reference::{Reference, Run};
 use rayon::prelude::*;
 
@@ -20,6 +20,33 @@ fn slices_agree_with_the_reference() {
     let remote = (0..programs).into_par_iter().filter(|&seed| compare(seed, World::program).0).count() as u64;
     println!("{programs} programs agreed; {remote} had setpoints that depended on another site's readings");
     assert!(remote > programs / 4);
+}
+
+#[test]
+fn slices_agree_with_the_reference_in_the_second_edition() {
+    let programs: u64 = std::env::var("POLETOP_PROGRAMS").map_or(300, |count| count.parse().unwrap());
+    let remote = (0..programs).into_par_iter().filter(|&seed| compare(seed, World::second_edition_program).0).count();
+    println!("{programs} programs agreed; {remote} had setpoints that depended on another site's readings");
+    assert!(remote as u64 > programs / 4);
+}
+
+#[test]
+fn the_compiler_and_the_reference_refuse_the_same_programs() {
+    let is_refused = |&seed: &u64| {
+        let world = World::new(seed);
+        let text = world.second_edition_draft(seed);
+        let program = check("random.rules", &text).unwrap_or_else(|errors| panic!("seed {seed}: {errors}\n{text}"));
+        let model = Model::bind(&program, world.grid()).unwrap();
+        let central = Reference::prepare(&program, &model).err();
+        let compiled = compile_with_fan_in(&program, world.grid(), &Options::default(), FAN_IN).err();
+        let reasons = central.iter().chain(&compiled).map(ToString::to_string).collect::<String>();
+        assert_eq!(central.is_some(), compiled.is_some(), "seed {seed}: {reasons}\n{text}");
+        central.is_some()
+    };
+    let programs: u64 = std::env::var("POLETOP_PROGRAMS").map_or(300, |count| count.parse().unwrap());
+    let refused = (0..programs).into_par_iter().filter(is_refused).count() as u64;
+    println!("both refused {refused} of {programs} drafts");
+    assert!(refused > programs / 50 && refused < programs / 2);
 }
 
 #[test]
@@ -47,7 +74,8 @@ fn compare(seed: u64, write: fn(&World, u64) -> String) -> (bool, bool) {
         let mut wired = Wired::new(&plan);
         for turn in 0..6 {
             let files = if turn % 2 == 0 { world.complete_readings(seed + turn) } else { world.readings(seed + turn) };
-            let readings = Readings::bind(&program, &model, &files).unwrap();
+            let readings =
+                with_states(Readings::bind(&program, &model, &files).unwrap(), &program, &model, seed + turn);
             let run = reference.evaluate(&readings);
             let round = wired.round(&readings, None);
             assert_eq!(round.to_csv(), run.to_csv(), "{context}");

@@ -13,6 +13,8 @@ impl Checker<'_> {
         self.lint_idle_relations();
         self.lint_facts_with_no_key();
         self.lint_fragility();
+        self.lint_disagreement();
+        self.lint_silence();
     }
 
     fn lint_lone_variables(&mut self, rule: &tree::Rule) {

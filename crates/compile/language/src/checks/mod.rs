@@ -12,6 +12,7 @@ use crate::syntax::tree::{self, Tree};
 use crate::{Diagnostic, Diagnostics, Kind, Program, RelationId, Source, Span, Type, syntax};
 
 mod declarations;
+mod disagreement;
 mod expressions;
 mod fragile;
 mod heads;
@@ -20,6 +21,7 @@ mod lints;
 mod measured;
 mod ranges;
 mod rules;
+mod silence;
 mod states;
 mod strata;
 mod sweeps;
