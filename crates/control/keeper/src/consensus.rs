@@ -75,10 +75,10 @@ impl Keeper {
         first + (last - first) * turn / rivals.count().max(1)
     }
 
-    pub(crate) fn tick_courier(&mut self) {
+    pub(crate) fn tick_parcels(&mut self) {
         let (leading, progress) = (self.is_leader(), self.raft.raft.prs());
         let lacks = |receiver: Incarnation, index| progress.get(receiver.0).is_some_and(|it| it.matched < index);
-        self.courier.tick(self.now, |receiver, index| leading && lacks(receiver, index));
+        self.parcels.tick(self.now, |receiver, index| leading && lacks(receiver, index));
         self.send_pieces();
     }
 
@@ -88,7 +88,7 @@ impl Keeper {
             let keeper = seat.keeper.id();
             let waits = self.raft.raft.prs().get(seat.holder.0).is_some_and(|it| it.state == ProgressState::Snapshot);
             let overdue = &mut self.peers.entry(keeper).or_default().snapshot_overdue;
-            if !waits || self.courier.is_carrying_to(keeper) {
+            if !waits || self.parcels.is_carrying_to(keeper) {
                 *overdue = None;
             } else if self.now - *overdue.get_or_insert(self.now) >= SNAPSHOT_WAIT {
                 *overdue = None;

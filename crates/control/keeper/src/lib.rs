@@ -52,7 +52,7 @@ use crate::ledger::{Incarnation, Ledger};
 use crate::log::Log;
 use crate::pace::Pace;
 use crate::seating::Outside;
-use crate::wire::{Application, Body, Courier, Envelope, Report};
+use crate::wire::{Application, Body, Envelope, Parcels, Report};
 
 const TICK: Duration = Duration::from_millis(100);
 /// Messages wait only while the disk is busy. Any of them may be lost, so the rest are dropped.
@@ -78,7 +78,7 @@ pub struct Keeper {
     promised: u64,
     disk: Disk,
     desk: Desk,
-    courier: Courier,
+    parcels: Parcels,
     inbox: VecDeque<(ControllerId, Vec<u8>)>,
     actions: VecDeque<Action>,
     peers: BTreeMap<ControllerId, Peer>,
@@ -130,7 +130,7 @@ impl Keeper {
             promised: found.promised,
             disk: Disk::default(),
             desk: Desk::new(config.seal),
-            courier: Courier::default(),
+            parcels: Parcels::default(),
             inbox: VecDeque::new(),
             actions: VecDeque::new(),
             peers: BTreeMap::new(),
@@ -201,7 +201,7 @@ impl Keeper {
 
     fn tick(&mut self) {
         self.tick_raft();
-        self.tick_courier();
+        self.tick_parcels();
         self.tick_disk();
         if !self.disk.is_busy() {
             self.tick_asking();
@@ -222,10 +222,11 @@ impl Keeper {
             Body::Ask { question, report } => self.receive_ask(from, question, report),
             Body::Report { question, report } => self.receive_report(from, question, report),
             Body::Apply(application) => self.receive_application(from, application),
-            Body::Receipt(receipt) => self.courier.handle_receipt(self.now, from, receipt),
+            Body::Receipt(receipt) => self.parcels.handle_receipt(self.now, from, receipt),
             Body::Piece(piece) => {
-                self.send(from, Body::Receipt(piece.receipt()));
-                if let Some(message) = self.courier.handle_piece(self.now, from, piece) {
+                let (receipt, message) = self.parcels.handle_piece(self.now, from, piece);
+                self.send(from, Body::Receipt(receipt));
+                if let Some(message) = message {
                     self.receive_raft(from, message);
                 }
             }
@@ -244,7 +245,7 @@ impl Keeper {
     }
 
     fn send_pieces(&mut self) {
-        while let Some((to, piece)) = self.courier.poll_piece(self.now) {
+        while let Some((to, piece)) = self.parcels.poll_piece(self.now) {
             self.send(to, Body::Piece(piece));
         }
     }

@@ -1,4 +1,4 @@
-//! How Raft's messages leave: at once if they fit a packet, and else by the courier, one to a follower at a time.
+//! How Raft's messages leave: at once if they fit a packet, and else as a parcel, one to a follower at a time.
 //!
 //! Messages overtake each other. A follower rejects one that is early, and Raft then sends all that follows again. That
 //! costs little while they are small, but programs sent so fill a slow link with copies. So large entries wait for the
@@ -23,18 +23,29 @@ impl Keeper {
         let bytes = message.entries.iter().map(|entry| entry.context.len()).sum::<usize>() + ledger.len();
         let is_large = bytes > PACKET_BYTES;
         if is_large {
-            self.tick_courier();
+            self.tick_parcels();
         }
-        if is_large && self.courier.is_carrying_to(to) {
+        if is_large && self.parcels.is_carrying_to(to) {
+            self.ask_if_it_has(message);
             return self.hold_back(Incarnation(message.to));
         }
         let Some(encoded) = RaftMessage::new(message, self.clock.time, ledger) else { return };
         if is_large {
             let last = message.entries.last().map_or(self.ledger().tip.index, |entry| entry.index);
-            self.courier.send(self.now, to, self.random.u64(..), &encoded, last);
+            self.parcels.send(self.now, to, self.random.u64(..), &encoded, last);
             self.send_pieces();
         } else {
             self.send(to, Body::Raft(encoded));
+        }
+    }
+
+    /// Sends an append with no entries that follows on from these. A follower that has them acknowledges it, so an
+    /// acknowledgement that was lost does not cost the whole parcel again.
+    fn ask_if_it_has(&mut self, append: &Message) {
+        let Message { msg_type, from, to, term, commit, .. } = *append;
+        if let Some(last) = append.entries.last() {
+            let (index, log_term) = (last.index, last.term);
+            self.send_raft(&Message { msg_type, from, to, term, commit, index, log_term, ..Message::default() });
         }
     }
 

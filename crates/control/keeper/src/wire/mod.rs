@@ -1,11 +1,11 @@
 //! What keepers say to each other.
 
-mod courier;
+mod parcels;
 mod raft_message;
 
 use std::time::Duration;
 
-pub use courier::{Courier, Piece, Receipt};
+pub use parcels::{Parcels, Piece, Receipt};
 use poletop_plan::Revision;
 pub use raft_message::{Entry, RaftMessage};
 use serde::{Deserialize, Serialize};

@@ -160,3 +160,22 @@ fn a_large_grid_model_crosses_harsh_links_about_once() {
     cluster.start([follower]);
     assert!(cluster.run_until(seconds(300), |cluster| cluster.role(follower) == Some(Role::Follower)));
 }
+
+/// A snapshot once had a limit of 64 MB when compressed, and a keeper whose ledger had outgrown it could never rejoin.
+#[test]
+fn a_keeper_with_an_empty_disk_is_sent_a_snapshot_of_over_64_megabytes() {
+    let mut cluster = Cluster::of(3);
+    cluster.links = Links { delay_ms: 1, jitter_ms: 0, loss: 0.0, ..STANDARD };
+    let mut random = fastrand::Rng::with_seed(1);
+    for _ in 0..3 {
+        let noise: String = (0..30_000_000).map(|_| random.alphanumeric()).collect();
+        cluster.save(grid_with("notes", |_| format!("text\n{noise}\n")));
+    }
+    let follower = (cluster.settle(3) + 1) % 3;
+    cluster.crash([follower]);
+    cluster.boards[follower].disk.clear();
+    let before = cluster.bytes;
+    cluster.start([follower]);
+    cluster.settle(3);
+    assert!(cluster.bytes - before > 64 << 20, "only {} bytes were sent", cluster.bytes - before);
+}

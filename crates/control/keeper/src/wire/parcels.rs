@@ -1,0 +1,130 @@
+//! Carries a large message, such as a grid model or a snapshot, to one follower. Compressed, it is called a *parcel*.
+//!
+//! The transport delivers bulk messages reliably and at the pace of the link, so neither is done again here. Two things
+//! are left. The transport holds only so much, while a snapshot may have any size: so a parcel goes in pieces, each
+//! after the receipt for the one before. And Raft would send an entry again at each heartbeat until it is acknowledged,
+//! which would fill a slow link with copies: so a follower has one parcel on its way at most.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use miniz_oxide::deflate::compress_to_vec;
+use miniz_oxide::inflate::decompress_to_vec;
+use poletop_controller::Instant;
+use poletop_plan::ControllerId;
+use serde::{Deserialize, Serialize};
+
+use super::RaftMessage;
+use crate::ledger::Incarnation;
+
+const PIECE_BYTES: usize = 16 * 1024;
+/// The transport drops what it holds when a connection breaks. So a piece is sent again if it has had no receipt for
+/// this long, plus the time that it would take on the slowest link.
+const PATIENCE: Duration = Duration::from_secs(1);
+const SLOWEST_BYTES_PER_MS: usize = 3;
+/// A parcel of which no piece has come for this long is forgotten.
+const FORGET_AFTER: Duration = Duration::from_secs(120);
+const FASTEST_COMPRESSION: u8 = 1;
+
+#[derive(Serialize, Deserialize)]
+pub struct Piece {
+    parcel: u64,
+    /// Where in the parcel it begins, and the size of the whole.
+    offset: usize,
+    total: usize,
+    bytes: Vec<u8>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Receipt {
+    parcel: u64,
+    /// How many bytes of it the receiver has.
+    received: usize,
+}
+
+#[derive(Default)]
+pub struct Parcels {
+    outgoing: BTreeMap<ControllerId, Outgoing>,
+    incoming: BTreeMap<ControllerId, Incoming>,
+}
+
+struct Outgoing {
+    parcel: u64,
+    receiver: Incarnation,
+    /// The parcel is of no more use once the receiver's log reaches this.
+    last_index: u64,
+    bytes: Vec<u8>,
+    received: usize,
+    /// When to send the piece that begins at `received`.
+    due: Instant,
+}
+
+struct Incoming {
+    parcel: u64,
+    bytes: Vec<u8>,
+    heard_at: Instant,
+}
+
+impl Parcels {
+    pub fn is_carrying_to(&self, peer: ControllerId) -> bool {
+        self.outgoing.contains_key(&peer)
+    }
+
+    pub fn send(&mut self, now: Instant, to: ControllerId, parcel: u64, message: &RaftMessage, last_index: u64) {
+        let plain = postcard::to_stdvec(message).expect("a message always encodes");
+        let bytes = compress_to_vec(&plain, FASTEST_COMPRESSION);
+        self.outgoing.insert(to, Outgoing { parcel, receiver: message.to, last_index, bytes, received: 0, due: now });
+    }
+
+    pub fn poll_piece(&mut self, now: Instant) -> Option<(ControllerId, Piece)> {
+        self.outgoing.iter_mut().filter(|(_, out)| out.due <= now).find_map(|(&to, out)| {
+            let bytes = out.bytes[out.received..].chunks(PIECE_BYTES).next()?.to_vec();
+            out.due = now + PATIENCE + Duration::from_millis((bytes.len() / SLOWEST_BYTES_PER_MS) as u64);
+            Some((to, Piece { parcel: out.parcel, offset: out.received, total: out.bytes.len(), bytes }))
+        })
+    }
+
+    pub fn handle_receipt(&mut self, now: Instant, from: ControllerId, Receipt { parcel, received }: Receipt) {
+        let Some(out) = self.outgoing.get_mut(&from).filter(|out| out.parcel == parcel) else { return };
+        // Zero means that the receiver has forgotten the parcel. Any other step back is a late copy of a receipt.
+        if (out.received < received || received == 0) && received <= out.bytes.len() {
+            out.received = received;
+            // A delivered parcel stays a little longer, while its receiver writes it down.
+            out.due = if received == out.bytes.len() { now + PATIENCE } else { now };
+        }
+    }
+
+    /// Returns the receipt to send, and the message if this was its last piece.
+    pub fn handle_piece(&mut self, now: Instant, from: ControllerId, piece: Piece) -> (Receipt, Option<RaftMessage>) {
+        let Piece { parcel, offset, total, mut bytes } = piece;
+        // A parcel of one piece leaves a longer one alone, since it may be a late copy.
+        if bytes.len() != total {
+            let known = self.incoming.get(&from).is_some_and(|incoming| incoming.parcel == parcel);
+            if !known && offset == 0 {
+                self.incoming.insert(from, Incoming { parcel, bytes: Vec::new(), heard_at: now });
+            }
+            let Some(incoming) = self.incoming.get_mut(&from).filter(|incoming| incoming.parcel == parcel) else {
+                return (Receipt { parcel, received: 0 }, None);
+            };
+            let is_next = offset == incoming.bytes.len();
+            incoming.heard_at = now;
+            if is_next {
+                incoming.bytes.append(&mut bytes);
+            }
+            if !is_next || incoming.bytes.len() < total {
+                return (Receipt { parcel, received: incoming.bytes.len() }, None);
+            }
+            bytes = self.incoming.remove(&from).map(|incoming| incoming.bytes).unwrap_or_default();
+        }
+        let message = decompress_to_vec(&bytes).ok().and_then(|plain| postcard::from_bytes(&plain).ok());
+        (Receipt { parcel, received: total }, message)
+    }
+
+    /// `is_needed` says whether a receiver still lacks the entries up to an index.
+    pub fn tick(&mut self, now: Instant, is_needed: impl Fn(Incarnation, u64) -> bool) {
+        self.incoming.retain(|_, incoming| now - incoming.heard_at < FORGET_AFTER);
+        self.outgoing.retain(|_, out| {
+            (out.received < out.bytes.len() || now < out.due) && is_needed(out.receiver, out.last_index)
+        });
+    }
+}
