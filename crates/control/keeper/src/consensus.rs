@@ -47,12 +47,6 @@ impl Keeper {
 
     pub(crate) fn tick_raft(&mut self) {
         self.raft.raft.set_randomized_election_timeout(self.election_ticks());
-        // Heartbeats keep their rate, and a silent leader is doubted as soon as ever: a pre-vote harms nothing.
-        let is_following = !self.is_leader() && self.raft.raft.leader_id != raft::INVALID_ID;
-        let elapsed = &mut self.raft.raft.election_elapsed;
-        if !self.pace.tick() && !is_following {
-            *elapsed = elapsed.saturating_sub(1);
-        }
         self.raft.tick();
         // Raft would take two timeouts to miss a majority that has restarted, and nobody founds an era while it leads.
         if self.is_leader() && !self.could_be_elected() {

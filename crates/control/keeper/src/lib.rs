@@ -21,7 +21,6 @@ mod founding;
 mod job;
 mod ledger;
 mod log;
-mod pace;
 mod seating;
 mod sending;
 mod standing;
@@ -50,7 +49,6 @@ use crate::disk::Disk;
 use crate::founding::Founding;
 use crate::ledger::{Incarnation, Ledger};
 use crate::log::Log;
-use crate::pace::Pace;
 use crate::seating::Outside;
 use crate::wire::{Application, Body, Envelope, Parcels, Report};
 
@@ -69,7 +67,6 @@ pub struct Keeper {
     clock: Clock,
     /// Its log is empty while `outside` is there.
     raft: RawNode<Log>,
-    pace: Pace,
     /// There until this incarnation has a leader's snapshot, or founds an era.
     outside: Option<Outside>,
     founding: Option<Founding>,
@@ -123,7 +120,6 @@ impl Keeper {
             clock: Clock::new(now, wall, found.mark),
             raft: consensus::member(Incarnation::draw(&mut random), Log::default()),
             random,
-            pace: Pace::default(),
             outside: Some(Outside::new(found.remnant)),
             founding: None,
             could_found_since: None,

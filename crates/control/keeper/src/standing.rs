@@ -3,7 +3,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use poletop_controller::Instant;
 use poletop_plan::{Contact, ControllerId};
 
 use crate::Keeper;
@@ -104,7 +103,7 @@ impl Keeper {
         let round = self.founding.as_ref().map_or(0, |founding| founding.round);
         let me = self.me;
         for to in self.circle().into_iter().filter(|&keeper| keeper != me) {
-            self.send(to, Body::Ask { question: Question { round, asked_at: self.now.0 }, report: self.report(to) });
+            self.send(to, Body::Ask { question: Question { round }, report: self.report(to) });
         }
     }
 
@@ -140,8 +139,7 @@ impl Keeper {
         if let Standing::Leading { founder, wanted, holder } = report.standing {
             self.apply_for_seat(from, founder, wanted, holder);
         }
-        if let Some(Question { round, asked_at }) = question {
-            self.pace.note(self.now - Instant(asked_at));
+        if let Some(Question { round }) = question {
             self.count_pledge(from, round, &report);
         }
         self.peers.entry(from).or_default().report = Some((self.now, report));

@@ -45,8 +45,6 @@ pub enum Body {
 pub struct Question {
     /// Of a founding.
     pub round: u64,
-    /// On the asker's own monotonic clock.
-    pub asked_at: i64,
 }
 
 /// How a keeper stands, for those who have no leader.
