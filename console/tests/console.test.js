@@ -140,6 +140,17 @@ test("a fact is put and deleted, and the history says by whom", async () => {
   await see("There are none.", panel("Facts in force"));
 });
 
+test("an error in a second file of a program is shown in that file", async () => {
+  const used = example("curtail.rules").replace("V)  if voltage(", "V)  if voltag(");
+  await draft("whole.rules", `use "curtail.rules".\n\n#file "curtail.rules"\n${used}`);
+  await see("1 error.");
+  await press("Line 30");
+  assert.equal(await page.locator(".cm-lintRange-error").innerText(), "voltag");
+  await press("Write voltage");
+  await see("The compiler accepts it.");
+  await press("Discard draft");
+});
+
 test("a compile error is shown in place, blocks a deploy, and is fixed", async () => {
   const lower = example("curtail.rules").replace("top(F, 1.05)", "top(F, 1.04)");
   await draft("lower.rules", lower.replace("V)  if voltage(", "V)  if voltag("));

@@ -9,6 +9,8 @@ import { tags } from "@lezer/highlight";
 import type { Diagnostic, Location } from "../api/types";
 
 const KEYWORD = /^(table|fact|input|output|failsafe|send|if|not|at|everywhere|optional|take|sum|min|max|avg|count)$/;
+/** These are also good names for relations, so they are keywords only where no bracket follows. */
+const SOFT_KEYWORD = /^(view|state|alarm|use|rate|next|for|starts|kept|hold)$/;
 
 const rules = StreamLanguage.define({
   languageData: { commentTokens: { line: "//" } },
@@ -16,7 +18,11 @@ const rules = StreamLanguage.define({
     if (stream.match(/^\/\/.*/)) return "comment";
     if (stream.match(/^("[^"]*"|\d[\d_]*(\.\d+)?)/)) return "literal";
     if (stream.match(/^@?[A-Z]\w*/)) return "variableName";
-    if (stream.match(/^\w+/)) return KEYWORD.test(stream.current()) ? "keyword" : null;
+    if (stream.sol() && stream.match(/^#file .*/)) return "keyword";
+    if (stream.match(/^\w+/)) {
+      const word = stream.current();
+      return KEYWORD.test(word) || (SOFT_KEYWORD.test(word) && stream.peek() !== "(") ? "keyword" : null;
+    }
     stream.next();
     return null;
   },
@@ -54,13 +60,14 @@ export class Editor {
     if (text !== doc.toString()) this.view.dispatch({ changes: { from: 0, to: doc.length, insert: text } });
   }
 
-  /** Only labels in `file` can be marked. The others are in the grid model. */
+  /** Only labels in `file`, or in a file that it uses, can be marked. The others are in the grid model. */
   mark(file: string, diagnostics: Diagnostic[]) {
     const marks = diagnostics.flatMap(({ severity, title, labels }) =>
       labels.flatMap((label, at): Mark[] => {
         const message = [title, label.text].filter(Boolean).join(": ");
         const place = range(this.view.state.doc, label);
-        return label.file === file ? [{ ...place, message, severity: at === 0 ? severity : "hint" }] : [];
+        const isHere = label.file === file || linesBefore(this.view.state.doc, label.file) > 0;
+        return isHere ? [{ ...place, message, severity: at === 0 ? severity : "hint" }] : [];
       }),
     );
     this.view.dispatch(setDiagnostics(this.view.state, marks));
@@ -81,10 +88,16 @@ export class Editor {
   }
 }
 
-/** The compiler counts characters from 1, and CodeMirror UTF-16 units from 0. */
-function range(doc: Text, { line, column, end_line, end_column }: Location) {
+/** A program's further files follow its first in one text, each after a line such as `#file "grid.rules"`. */
+function linesBefore(doc: Text, file: string) {
+  return [...doc.iterLines()].findIndex((line) => line.trimEnd() === `#file "${file}"`) + 1;
+}
+
+/** The compiler counts lines within each file, and characters from 1. CodeMirror counts UTF-16 units from 0. */
+function range(doc: Text, { file, line, column, end_line, end_column }: Location) {
+  const before = linesBefore(doc, file);
   const offset = (line: number, column: number) => {
-    const { from, text } = doc.line(Math.min(line, doc.lines));
+    const { from, text } = doc.line(Math.min(before + line, doc.lines));
     return from + [...text].slice(0, column - 1).join("").length;
   };
   const from = offset(line, column);

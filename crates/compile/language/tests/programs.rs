@@ -40,8 +40,9 @@ fn refused_cases() {
 
 #[test]
 fn the_examples_have_no_warnings() {
-    for entry in fs::read_dir("../../../examples/programs").unwrap() {
-        let program = check_file(&entry.unwrap().path()).unwrap_or_else(|errors| panic!("{errors}"));
+    let paths = fs::read_dir("../../../examples/programs").unwrap().map(|entry| entry.unwrap().path());
+    for path in paths.filter(|path| path.extension().is_some_and(|extension| extension == "rules")) {
+        let program = check_file(&path).unwrap_or_else(|errors| panic!("{errors}"));
         assert!(program.warnings.is_empty(), "{}", program.warnings);
     }
 }

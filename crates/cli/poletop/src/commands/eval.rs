@@ -1,41 +1,98 @@
-//! `poletop eval`: the reference run.
+//! `poletop eval`: the reference run, on a folder of readings or on one moment of a recorded run.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::Duration;
 
 use anstream::{eprintln, print};
-use poletop_language::{Grid, Model, Readings};
+use anyhow::Context;
+use poletop_language::{Grid, Model, Program, Readings};
+use poletop_record::{Answer, Record, Time};
 use poletop_reference::Reference;
+
+/// A running system counts a reading as missing by the time that it is this old.
+const OLDEST_READING: Duration = Duration::from_secs(2);
 
 #[derive(clap::Args)]
 pub struct Eval {
-    /// The program, a `.rules` file
-    program: PathBuf,
-    /// The grid's folder of CSV files
-    #[arg(long, value_name = "DIR")]
-    grid: PathBuf,
-    /// A folder with NAME.csv for each input; a device with no row is missing
-    #[arg(long, value_name = "DIR")]
-    readings: PathBuf,
+    /// The program, a `.rules` file [default with --record: the one that was saved at that time]
+    #[arg(required_unless_present = "record")]
+    program: Option<PathBuf>,
+    /// The grid's folder of CSV files [default with --record: the grid and facts of that time]
+    #[arg(long, value_name = "DIR", required_unless_present = "record")]
+    grid: Option<PathBuf>,
+    /// A folder with NAME.csv for each input and state; a device with no row is missing
+    #[arg(long, value_name = "DIR", required_unless_present = "record", conflicts_with = "record")]
+    readings: Option<PathBuf>,
+    /// Take the readings from the folder that `run` or `sim` wrote with --record
+    #[arg(long, value_name = "DIR", requires = "at")]
+    record: Option<PathBuf>,
+    /// The second of the recorded scenario, such as 12.5
+    #[arg(long, value_name = "SECONDS", requires = "record")]
+    at: Option<f64>,
 }
 
 impl Eval {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        let program = poletop_language::load(&self.program)?;
-        let model = Model::bind(&program, &Grid::load(&self.grid)?)?;
-        let reference = Reference::prepare(&program, &model)?;
-        let files = Grid::load(&self.readings)?;
-        let readings = Readings::bind(&program, &model, &files)?;
-        for input in program.relations.iter().filter(|relation| relation.kind.is_input()) {
-            if !files.sheets.contains_key(&input.name) {
-                eprintln!(
-                    "warning: {} has no {}.csv, so all such readings are missing",
-                    self.readings.display(),
-                    input.name
-                );
-            }
+        let program = self.program.as_deref().map(poletop_language::load).transpose()?;
+        let grid = self.grid.as_deref().map(Grid::load).transpose()?;
+        match (program, grid, self.readings, self.record.zip(self.at)) {
+            (program, grid, _, Some((record, at))) => on_record(program, grid, &Record::load(&record)?, at)?,
+            (Some(program), Some(grid), Some(readings), None) => on_files(&program, &grid, &readings)?,
+            _ => unreachable!("the options require each other"),
         }
-        print!("{}", reference.evaluate(&readings).to_csv());
         Ok(ExitCode::SUCCESS)
     }
+}
+
+fn on_files(program: &Program, grid: &Grid, folder: &Path) -> anyhow::Result<()> {
+    let model = Model::bind(program, grid)?;
+    let reference = Reference::prepare(program, &model)?;
+    let files = Grid::load(folder)?;
+    let readings = Readings::bind(program, &model, &files)?;
+    for input in program.relations.iter().filter(|it| it.kind.is_input() && !files.sheets.contains_key(&it.name)) {
+        eprintln!("warning: {} has no {}.csv, so all such readings are missing", folder.display(), input.name);
+    }
+    print!("{}", reference.evaluate(&readings).to_csv());
+    Ok(())
+}
+
+fn on_record(program: Option<Program>, grid: Option<Grid>, record: &Record, seconds: f64) -> anyhow::Result<()> {
+    let length = record.run.end - record.run.zero;
+    let since_zero = Duration::try_from_secs_f64(seconds).ok().filter(|&since_zero| since_zero <= length);
+    let at =
+        record.run.zero + since_zero.with_context(|| format!("--at must be from 0 to {}", length.as_secs_f64()))?;
+    let confirmed = record.operator.iter().filter(|operation| operation.answered <= at);
+    let newest =
+        confirmed.filter_map(|it| if let Answer::Saved(revision) = it.answer { Some(revision) } else { None }).max();
+    let saved = newest.and_then(|revision| record.revisions.get(&revision));
+    let saved = saved.with_context(|| format!("no program had been confirmed as saved by second {seconds}"))?;
+    let program = program.map_or_else(|| poletop_language::check(&saved.program.name, &saved.program.text), Ok)?;
+    let model = Model::bind(&program, grid.as_ref().unwrap_or(&saved.grid))?;
+    print!("{}", Reference::prepare(&program, &model)?.evaluate(&recorded_readings(&program, record, at)).to_csv());
+    Ok(())
+}
+
+/// Each device's latest reading as the plant took it, whether or not it ever reached a controller.
+fn recorded_readings(program: &Program, record: &Record, at: Time) -> Readings {
+    let mut readings = Readings::default();
+    for input in program.relations.iter().filter(|relation| relation.kind.is_input()) {
+        let found = record.plant.readings.get(&input.name).and_then(|recorded| {
+            let place = |name| recorded.columns.iter().position(|column| column == name);
+            Some((recorded, input.columns[1..].iter().map(|it| place(&it.name)).collect::<Option<Vec<usize>>>()?))
+        });
+        let Some((recorded, columns)) = found else {
+            eprintln!(
+                "warning: the record has no `{}` with these columns, so all such readings are missing",
+                input.name
+            );
+            continue;
+        };
+        let latest = recorded.devices.iter().filter_map(|(device, series)| {
+            let sample = series.latest(at).filter(|sample| at - sample.at < OLDEST_READING)?;
+            Some((device.clone(), columns.iter().filter_map(|&column| sample.values.get(column).copied()).collect()))
+        });
+        readings.inputs.insert(input.name.clone(), latest.collect());
+    }
+    readings
 }

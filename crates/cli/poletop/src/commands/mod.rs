@@ -30,6 +30,7 @@ mod shadow;
 mod sim;
 mod sites;
 mod status;
+mod test;
 mod verify;
 mod watch;
 mod why;
@@ -59,8 +60,10 @@ commands! {
     "Write a program" {
         /// Find a program's errors and likely mistakes, alone or on a grid
         Check(check::Check),
-        /// Evaluate a program centrally on one set of readings: the reference run
+        /// Evaluate a program centrally on one set of readings, or a moment of a recorded run: the reference run
         Eval(eval::Eval),
+        /// Run the tests beside a program: readings with the setpoints that they must give, and scenarios with bounds
+        Test(test::Test),
         /// Show the rules that each controller will run, what they send, and whether the deadline can be met
         Explain(explain::Explain),
         /// Make a grid from a model of a real feeder

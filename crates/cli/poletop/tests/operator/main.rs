@@ -45,3 +45,23 @@ fn an_operators_day() {
     cluster.write("controller.csv", "id\na\nb\nc\n");
     cluster.assert_fails("deploy --grid . --timeout 1s --id again", 3, "--id again");
 }
+
+#[test]
+fn a_program_of_several_files_is_kept_whole_when_they_change_on_disk() {
+    let cluster = Cluster::start(&[("a", "a"), ("b", "b"), ("c", "c")]);
+    cluster.write("whole.rules", "use \"first.rules\". use \"spare.rules\".");
+    cluster.write(
+        "spare.rules",
+        "use \"whole.rules\".\nfact spare(pump; kw: 0..5) at pump.\nlimit(P, Kw) if spare(P, Kw).",
+    );
+    cluster.says("deploy whole.rules --grid cluster/grid");
+    cluster.assert_fails("put spare pump=p1 kw=6", 1, "in the range 0..5");
+
+    cluster.write("spare.rules", "\n\nlimit(P, Kw) if spare(P, Kw).");
+    cluster.assert_fails("deploy whole.rules", 1, "spare.rules:3");
+    cluster.says("deploy first.rules");
+    cluster.assert_fails("put spare pump=p1 kw=1", 1, "no fact called `spare`");
+    cluster.says("rollback");
+    cluster.says("put spare pump=p1 kw=1");
+    assert!(cluster.says("history").contains("whole.rules"));
+}

@@ -142,3 +142,32 @@ fn the_hosts_that_are_left_after_a_revocation_keep_their_order_and_nobody_joins_
         }
     }
 }
+
+/// One feeder that is a single line of buses, with ten to a pole and an inverter on each.
+fn chain(buses: usize) -> Grid {
+    let sheet = |header: &str, rows: std::ops::Range<usize>, row: &dyn Fn(usize) -> String| {
+        rows.fold(format!("{header}\n"), |text, at| text + &row(at) + "\n")
+    };
+    let files = [
+        ("controller", sheet("id,substation,kind\ns,s,substation", 0..buses / 10, &|at| format!("p{at},s,pole"))),
+        ("feeder", "id,controller,base_kv,source_pu\nf,s,12.47,1.02\n".to_owned()),
+        ("bus", sheet("id,feeder,controller", 0..buses, &|at| format!("b{at},f,p{}", at / 10))),
+        ("line", sheet("to_bus,from_bus,r_ohm,x_ohm", 1..buses, &|at| format!("b{at},b{},0.02,0.03", at - 1))),
+        ("inverter", sheet("id,bus,rated_kw", 0..buses, &|at| format!("i{at},b{at},5"))),
+    ];
+    Grid::parse(files.map(|(name, text)| (name.to_owned(), text))).unwrap()
+}
+
+#[test]
+fn a_sweep_is_linear_in_the_feeder_and_takes_no_hop_for_each_line() {
+    for name in ["envelope", "prices"] {
+        let derivations = |buses| {
+            let plan = plan(&example(name), &chain(buses));
+            assert!(parts(&plan).all(|part| part.parent.is_none() || part.children.is_empty()), "{name}");
+            let steps = parts(&plan).flat_map(|part| part.circuit.up.iter().chain(&part.circuit.down));
+            steps.inspect(|step| assert_eq!(step.cycle, 0)).map(|step| step.derivations.len()).sum::<usize>()
+        };
+        let (short, long) = (derivations(250), derivations(500));
+        assert!(long.abs_diff(2 * short) < 10, "{name}: {short} and {long}");
+    }
+}

@@ -1,0 +1,67 @@
+//! Trying a program before it is deployed: `poletop test`, and `poletop eval` on a recorded run.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+const EXAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../examples");
+
+/// The exit code, and all that was printed.
+fn poletop(folder: &Path, args: &[&str]) -> (i32, String) {
+    let output = Command::new(env!("CARGO_BIN_EXE_poletop")).current_dir(folder).args(args).output().unwrap();
+    (output.status.code().unwrap(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+#[test]
+fn the_examples_pass_their_own_tests() {
+    for (program, summary) in [("curtail.rules", "5 of 5 tests passed."), ("fair.rules", "2 of 2 tests passed.")] {
+        let (code, shown) = poletop(&Path::new(EXAMPLES).join("programs"), &["test", program]);
+        assert!(code == 0 && shown.contains(summary), "{shown}");
+    }
+}
+
+#[test]
+fn a_wrong_expectation_or_a_slip_fails_and_says_why() {
+    let folder = tempfile::tempdir().unwrap();
+    let tests = format!(
+        r#"grid = "{EXAMPLES}/grids/village"
+        case = [
+            {{ name = "a", given.voltage."*" = 1, given.power."*" = [4, 100], expect.limit.f1i0 = 5.5 }},
+            {{ name = "b", given.power."*" = [4, 100], expect.limit.f1i0 = 1.5 }},
+            {{ name = "c", expect.limit.f1i00 = "failsafe" }},
+            {{ name = "d", given.voltag."*" = 1, expect.limit."*" = "failsafe" }},
+            {{ name = "e", given.power."*" = 1, expect.limit."*" = "failsafe" }},
+            {{ name = "f", expect = {{}} }},
+        ]
+        scenario = [{{ file = "{EXAMPLES}/scenarios/sunrise.toml", peak_voltage_pu.most = 1.0 }}]"#
+    );
+    fs::write(folder.path().join("wrong.toml"), tests).unwrap();
+    let (code, shown) =
+        poletop(folder.path(), &["test", &format!("{EXAMPLES}/programs/curtail.rules"), "--tests", "wrong.toml"]);
+    assert_eq!(code, 1);
+    for wanted in [
+        "limit of f1i0: expected 5.5, but got 6 (rule on line",
+        "expected 1.5, but got 1.5 (failsafe: `voltage` of f1b",
+        "there is no device of `limit` called `f1i00`",
+        "did you mean `voltage`?",
+        "a reading of `power` has 2 values",
+        "it expects nothing",
+        "peak_voltage_pu: expected at most 1, but got 1.0",
+        "0 of 7 tests passed.",
+    ] {
+        assert!(shown.contains(wanted), "{wanted}:\n{shown}");
+    }
+}
+
+#[test]
+fn eval_on_a_record_gives_what_the_devices_held_once_the_readings_froze() {
+    let folder = tempfile::tempdir().unwrap();
+    let run = |args: &[&str]| poletop(folder.path(), args);
+    assert_eq!(run(&["sim", &format!("{EXAMPLES}/scenarios/sunrise.toml"), "--record", "day"]).0, 0);
+    let held = fs::read_to_string(folder.path().join("day/final.csv")).unwrap();
+    assert_eq!(run(&["eval", "--record", "day", "--at", "14"]), (0, held.clone()));
+    assert_ne!(run(&["eval", "--record", "day", "--at", "1"]).1, held);
+    let (code, other) = run(&["eval", &format!("{EXAMPLES}/programs/voltvar.rules"), "--record", "day", "--at", "14"]);
+    assert!(code == 0 && other.contains("reactive,f1i0,"), "{other}");
+    assert_eq!(run(&["eval", "--record", "day", "--at", "99"]).0, 1);
+}
