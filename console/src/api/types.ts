@@ -95,7 +95,7 @@ export type Comparison = {
 };
 
 export type Variable = { name: string; value: Cell };
-export type Rule = { line: number; text: string };
+export type Rule = { file?: string; line: number; text: string };
 export type Candidate = { rule: Rule; value: number; variables: Variable[] };
 export type Missing = { input: string; device: string; site: string; site_silent: boolean };
 export type Reason =

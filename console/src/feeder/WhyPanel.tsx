@@ -93,7 +93,7 @@ function Derivation({ rule, variables, verdict }: { rule: Rule; variables: Varia
   return (
     <div class="derivation">
       <h3>
-        Line {rule.line} {verdict}
+        Line {rule.line} {rule.file && `of ${rule.file}`} {verdict}
       </h3>
       <pre>{rule.text}</pre>
       <dl>

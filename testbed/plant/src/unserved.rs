@@ -45,7 +45,7 @@ fn warning(program: &Program, relation: &Relation, scenario: &Scenario, playback
                 .help(format!("anything else is played back from {name}.csv, in the scenario's `readings` folder"))
         }
         // Where readings are played back, nobody expects the setpoints to move them.
-        Kind::Output { .. } if !is_obeyed && playbacks.is_empty() => {
+        Kind::Output { .. } if relation.has_setpoints() && !is_obeyed && playbacks.is_empty() => {
             Diagnostic::warning(format!("the plant records `{name}`, but it will have no effect on the grid"))
                 .help(ACTUATORS)
         }

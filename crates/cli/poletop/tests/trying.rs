@@ -54,6 +54,28 @@ fn a_wrong_expectation_or_a_slip_fails_and_says_why() {
 }
 
 #[test]
+fn a_states_command_is_traced_to_its_rule_in_the_file_that_holds_it() {
+    let folder = tempfile::tempdir().unwrap();
+    fs::copy(format!("{EXAMPLES}/programs/fair.rules"), folder.path().join("fair.rules")).unwrap();
+    fs::write(folder.path().join("mine.rules"), "use \"fair.rules\".\nnext share(I, 0) if voltage(I, V), V > 1.1.")
+        .unwrap();
+    let tests = format!(
+        r#"grid = "{EXAMPLES}/grids/village"
+        [[case]]
+        name = "a"
+        given = {{ voltage = {{ f1i0 = 1.2 }}, power."*" = 3, share."*" = 0.5 }}
+        expect."share.x" = {{ f1i0 = "hold", f1i1 = "hold" }}"#
+    );
+    fs::write(folder.path().join("mine.tests.toml"), tests).unwrap();
+    let (_, shown) = poletop(folder.path(), &["test", "mine.rules"]);
+    assert!(shown.contains("f1i0: expected hold, but got 0 (next on line 2)"), "{shown}");
+    assert!(
+        shown.contains("f1i1: expected hold, but got -0.5 (rate on line ") && shown.contains(" of fair.rules)"),
+        "{shown}"
+    );
+}
+
+#[test]
 fn eval_on_a_record_gives_what_the_devices_held_once_the_readings_froze() {
     let folder = tempfile::tempdir().unwrap();
     let run = |args: &[&str]| poletop(folder.path(), args);

@@ -53,11 +53,17 @@ impl Program {
         *key_len == 1 && columns[0].name == "id" && columns[0].ty == Type::Id(relation)
     }
 
-    /// The line on which a rule starts, and its text with the full stop.
+    /// The line of its file on which a rule starts, and its text with the full stop.
     pub fn quote(&self, rule: RuleId) -> (usize, String) {
         let Rule { span, implied, .. } = &self.rules[rule];
         let text = implied.as_deref().unwrap_or(&self.source.text[span.range()]);
         (self.source.line_and_column(span.start).0, format!("{text}."))
+    }
+
+    /// The file that a rule is in, unless that is the program's first.
+    pub fn used_file(&self, rule: RuleId) -> Option<String> {
+        let (name, start) = self.source.file_at(self.rules[rule].span.start);
+        (start > 0).then_some(name)
     }
 
     /// For a state, the relation that holds its `rate` and `next` candidates.

@@ -19,19 +19,19 @@ pub enum Command {
 impl<'p> Run<'_, 'p> {
     /// `None` if there is no such output, state or device.
     pub fn command(&self, name: &str, device: &str) -> Option<Command> {
+        self.find(name, device).map(|(output, device)| self.command_of(output, device))
+    }
+
+    /// The relation that holds the candidates of an output or a state, and the device's name as the model has it.
+    pub(crate) fn find(&self, name: &str, device: &str) -> Option<(RelationId, &'p str)> {
         let program = self.reference.program;
         let named = program.relation_named(name)?;
         let output = program.commands_of(named).or(program.relations[named].has_setpoints().then_some(named))?;
-        Some(self.command_of(output, self.device(output, device)?))
+        let table = &self.tables[program.relations[output].device_table()?];
+        table.matching(&[0], &[Cell::Text(device)]).first().map(|&number| (output, table.rows[number][0].text()))
     }
 
-    /// The device's name as the model holds it, if there is such a device.
-    pub(crate) fn device(&self, output: RelationId, device: &str) -> Option<&'p str> {
-        let table = &self.tables[self.reference.program.relations[output].device_table()?];
-        table.matching(&[0], &[Cell::Text(device)]).first().map(|&number| table.rows[number][0].text())
-    }
-
-    fn command_of(&self, output: RelationId, device: &'p str) -> Command {
+    pub(crate) fn command_of(&self, output: RelationId, device: &'p str) -> Command {
         let program = self.reference.program;
         if self.mark(output, device).is_some() {
             return Command::Failsafe;

@@ -4,7 +4,7 @@ use poletop_language::{Fault, Number, RelationId, RuleId, Value};
 
 use crate::run::Mark;
 use crate::table::Cell;
-use crate::{Run, Undecided, binding, choose};
+use crate::{Command, Run, binding};
 
 /// All but the first are reasons for a fail-safe.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -34,28 +34,33 @@ pub enum Explanation {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Candidate {
     pub rule: RuleId,
+    /// For a state, that of its first column.
     pub value: Number,
     pub variables: Vec<(String, Value)>,
 }
 
 impl<'p> Run<'_, 'p> {
-    /// `None` if there is no such output or device. Runs the output's rules again, so it costs part of a run.
-    pub fn explain(&self, output: &str, device: &str) -> Option<Explanation> {
-        let program = self.reference.program;
-        let output = program.relation_named(output).filter(|&output| program.relations[output].has_setpoints())?;
-        let device = self.device(output, device)?;
-        Some(match (self.mark(output, device), choose(self.reference.program, &self.tables, output, device)) {
-            (Some(&Mark::Missing { input, device }), _) => Explanation::MissingReading { input, device: device.into() },
+    /// For an output or a state; `None` if there is no such thing or device. Runs its rules again, so it costs part of
+    /// a run. A `next` hides every `rate`, and `NoCandidate` is the reason for a `hold` too.
+    pub fn explain(&self, name: &str, device: &str) -> Option<Explanation> {
+        let (output, device) = self.find(name, device)?;
+        let winner = match (self.mark(output, device), self.command_of(output, device)) {
+            (Some(&Mark::Missing { input, device }), _) => {
+                return Some(Explanation::MissingReading { input, device: device.into() });
+            }
             (Some(Mark::Fault(faulted)), _) => {
-                Explanation::Fault { rule: faulted.rule, fault: faulted.fault, variables: faulted.variables.clone() }
+                let variables = faulted.variables.clone();
+                return Some(Explanation::Fault { rule: faulted.rule, fault: faulted.fault, variables });
             }
-            (None, Err(Undecided::NoCandidate)) => Explanation::NoCandidate,
-            (None, Err(Undecided::Conflict)) => Explanation::Conflict(self.candidates(output, device)),
-            (None, Ok(value)) => {
-                let mut others = self.candidates(output, device);
-                let winner = others.remove(others.iter().position(|candidate| candidate.value == value)?);
-                Explanation::Rule { winner, others }
-            }
+            (None, Command::Set(value)) => Some(value),
+            (None, Command::Next(values) | Command::Rate(values)) => values.first().copied(),
+            (None, Command::Hold | Command::Failsafe) => None,
+        };
+        let mut others = self.candidates(output, device);
+        Some(match others.iter().position(|candidate| Some(candidate.value) == winner) {
+            Some(at) => Explanation::Rule { winner: others.remove(at), others },
+            None if others.is_empty() => Explanation::NoCandidate,
+            None => Explanation::Conflict(others),
         })
     }
 
@@ -66,9 +71,13 @@ impl<'p> Run<'_, 'p> {
                 if let Some(row) = binding.head(clause).ok().filter(|row| row[0] == Cell::Text(device)) {
                     let (rule, value) = (clause.id, row[1].number());
                     let candidate = || Candidate { rule, value, variables: binding.named(clause) };
-                    candidates.entry((rule, value)).or_insert_with(candidate);
+                    candidates.entry((rule, row)).or_insert_with(candidate);
                 }
             });
+        }
+        if !self.reference.program.relations[output].has_setpoints() {
+            let winning_kind = candidates.keys().filter_map(|(_, row)| row.last().copied()).max();
+            candidates.retain(|(_, row), _| row.last().copied() == winning_kind);
         }
         candidates.into_values().collect()
     }

@@ -38,14 +38,16 @@ impl Inspector {
         let relation = &program.relations[id];
         let key = Key::parse(prepared, relation, key)?;
 
-        let is_needed = |device: &Device| match relation.kind {
+        // A state's candidates are never sent anywhere, so `ramp.command` is worked out as a view is.
+        let kind = if relation.kind.is_output() && !relation.has_setpoints() { Kind::View } else { relation.kind };
+        let is_needed = |device: &Device| match kind {
             Kind::View => relation.live && program.relations[device.relation].kind.is_input(),
             _ => device.relation == id && key.matches(&[Cell::Text(device.id.to_string())]),
         };
         let devices: Vec<_> = prepared.all_devices().filter(is_needed).collect();
         let picture = self.survey(&world, devices.iter().map(|device| device.site));
         let live = self.read(&picture, prepared, &devices);
-        let mut table = match relation.kind {
+        let mut table = match kind {
             Kind::Input { .. } => readings_table(relation, live.0.get(&id)),
             Kind::Output { .. } => setpoints_table(program, id, &picture, &devices),
             _ => evaluated_table(prepared, id, &live.for_reference(prepared)),
@@ -71,6 +73,7 @@ impl Inspector {
             revision: world.revision.0,
             readings: of_kind(Kind::is_input).map(|(id, input)| readings_table(input, live.0.get(&id))).collect(),
             setpoints: of_kind(Kind::is_output)
+                .filter(|(_, output)| output.has_setpoints())
                 .map(|(id, _)| setpoints_table(program, id, &picture, &devices))
                 .collect(),
             freshness: live.freshness(&picture),

@@ -206,7 +206,7 @@ fn reason(program: &Program, explanation: Explanation, missing: &[Missing]) -> O
 
 fn quote(program: &Program, rule: RuleId) -> Rule {
     let (line, text) = program.quote(rule);
-    Rule { line, text }
+    Rule { file: program.used_file(rule), line, text }
 }
 
 fn variables(bound: Vec<(String, Value)>) -> Vec<Variable> {

@@ -60,7 +60,7 @@ impl Why {
 
 fn reason(program: &str, reason: &Reason) -> Vec<String> {
     let offer = |verb: &str, Candidate { rule, value, variables }: &Candidate| {
-        quote(format!("{program}:{} {verb} {value}:", rule.line), rule, variables)
+        quote(format!("{}:{} {verb} {value}:", rule.file.as_deref().unwrap_or(program), rule.line), rule, variables)
     };
     let offers = |candidates: &[Candidate]| candidates.iter().flat_map(|it| offer("offers", it)).collect();
     match reason {
@@ -68,9 +68,15 @@ fn reason(program: &str, reason: &Reason) -> Vec<String> {
         Reason::MissingReading { missing: it } => {
             vec![format!("It could depend on a missing reading: {}.", missing(it))]
         }
-        Reason::Fault { rule, fault, variables } => {
-            quote(format!("It could depend on a fault, {fault}, at {program}:{}:", rule.line), rule, variables)
-        }
+        Reason::Fault { rule, fault, variables } => quote(
+            format!(
+                "It could depend on a fault, {fault}, at {}:{}:",
+                rule.file.as_deref().unwrap_or(program),
+                rule.line
+            ),
+            rule,
+            variables,
+        ),
         Reason::NoCandidate => vec!["No rule gives it a value on these readings.".to_owned()],
         Reason::Conflict { candidates } => {
             [vec!["Rules give it different values, and its output has no `take`.".to_owned()], offers(candidates)]

@@ -53,6 +53,9 @@ pub struct Report {
 pub struct Origin {
     #[serde(skip)]
     pub rule: RuleId,
+    /// Only for a rule in a file that the program names with `use`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub file: Option<String>,
     pub line: usize,
     pub text: String,
 }
@@ -88,7 +91,12 @@ pub struct Peak {
 impl Origin {
     fn of(program: &Program, rule: RuleId) -> Origin {
         let (line, text) = program.quote(rule);
-        Origin { rule, line, text }
+        Origin { rule, file: program.used_file(rule), line, text }
+    }
+
+    /// `5`, or `5 of grid.rules`.
+    fn place(&self) -> String {
+        self.file.as_ref().map_or(self.line.to_string(), |file| format!("{} of {file}", self.line))
     }
 }
 

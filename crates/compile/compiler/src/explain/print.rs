@@ -36,7 +36,7 @@ impl Report {
             writeln!(f, "\n// ---- Run nowhere with the grid's present rows, and not counted below")?;
             writeln!(f, "// To see what a fact will cost, give it a row in a CSV file of its name.")?;
         }
-        self.idle.iter().try_for_each(|rule| writeln!(f, "{}  // line {}", rule.text, rule.line))
+        self.idle.iter().try_for_each(|rule| writeln!(f, "{}  // line {}", rule.text, rule.place()))
     }
 
     fn write_traffic(&self, f: &mut Formatter) -> fmt::Result {
@@ -98,7 +98,7 @@ impl Display for Report {
 
 impl Display for LocalRule {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        let (line, sites) = (self.origin.line, counted(self.sites, "site"));
+        let (line, sites) = (self.origin.place(), counted(self.sites, "site"));
         let (instances, rows) = (counted(self.instances, "instance"), counted(self.instances, "row"));
         match self.role {
             Role::Static => return writeln!(f, "{}  // line {line}", self.text),
@@ -132,7 +132,7 @@ impl Display for Slowest {
 
 impl Display for Origin {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
-        write!(f, "line {}: {}", self.line, self.text)
+        write!(f, "line {}: {}", self.place(), self.text)
     }
 }
 

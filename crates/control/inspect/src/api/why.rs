@@ -82,6 +82,9 @@ pub struct Candidate {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Rule {
     /// Counts from 1.
+    /// Only for a rule in a file that the program names with `use`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub file: Option<String>,
     pub line: usize,
     pub text: String,
 }

@@ -79,8 +79,14 @@ fn require_known(what: &str, name: &str, known: BTreeSet<&str>) -> anyhow::Resul
 
 /// What to add to a setpoint's source, so that the reader knows where to look.
 fn reason(program: &Program, run: &Run, output: &str, device: &str) -> Option<String> {
-    let line = |rule| program.quote(rule).0;
-    Some(match run.explain(output, device)? {
+    let line = |rule| {
+        format!(
+            "{}{}",
+            program.quote(rule).0,
+            program.used_file(rule).map(|it| format!(" of {it}")).unwrap_or_default()
+        )
+    };
+    Some(match run.explain(output.split('.').next()?, device)? {
         Explanation::Rule { winner, .. } => format!(" on line {}", line(winner.rule)),
         Explanation::MissingReading { input, device } => {
             format!(": `{}` of {device} is missing", program.relations[input].name)
