@@ -120,7 +120,7 @@ struct PlannedScopes {
     scopes: Vec<(PlannedScope, ScopeLayout)>,
     /// The anchors of the kept scopes that would come out differently beside these.
     disturbed: Vec<LinkId>,
-    /// The greatest share of any limit on size that was used.
+    /// The greatest share of any limit on size that was used. Scopes that are too full are not kept.
     fullness: f64,
 }
 
@@ -134,9 +134,10 @@ impl Passes<'_> {
         kept: &[(&Outline, &Tree)],
     ) -> Result<PlannedScopes, Diagnostics> {
         // Half of a rule may meet a fault on rows that the whole rule never pairs. The program as written decides that.
-        let rewritten = running::rewrite(self.program);
-        let planned = rewritten.and_then(|it| Passes { program: &it, ..*self }.run(grid, links, kept).ok());
-        planned.map_or_else(|| self.run(grid, links, kept), Ok)
+        let Some(rewritten) = running::rewrite(self.program) else { return self.run(grid, links, kept) };
+        // Which of the two is planned is one choice for the whole grid, so no scope of the second may be kept.
+        let as_written = |_| Ok(PlannedScopes { fullness: f64::INFINITY, ..self.run(grid, links, kept)? });
+        Passes { program: &rewritten, ..*self }.run(grid, links, kept).or_else(as_written)
     }
 
     fn run(
@@ -184,7 +185,10 @@ impl Plan {
         if let Some((plan, is_kept)) = earlier {
             let old = plan.scopes.into_iter().zip(plan.layout.scopes).zip(is_kept);
             scopes.extend(old.filter_map(|(scope, is_kept)| is_kept.then_some(scope)));
-            earlier_slices = plan.slice_hashes.into_iter().zip(plan.slices).collect();
+            // A bus that has moved can give a pole another head, and so other standbys.
+            if plan.layout.roster == roster {
+                earlier_slices = plan.slice_hashes.into_iter().zip(plan.slices).collect();
+            }
         }
         scopes.sort_by(|(a, _), (b, _)| a.outline.order().cmp(&b.outline.order()));
         let (mut scopes, layouts): (Vec<PlannedScope>, Vec<ScopeLayout>) = scopes.into_iter().unzip();

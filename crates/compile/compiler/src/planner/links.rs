@@ -30,6 +30,9 @@ impl Links {
     /// The fewest link tables that do, since each more can only tie pieces together. There are none for a program that
     /// sums over the whole grid, for example.
     pub fn find(program: &Program) -> Option<Links> {
+        // It is the rules as they are planned that must stay in one piece. The program's relations keep their numbers.
+        let rewritten = crate::running::rewrite(program);
+        let program = rewritten.as_ref().unwrap_or(program);
         let tables: Vec<RelationId> = (0..program.relations.len()).filter(|&it| program.is_type(it)).collect();
         let mut sets: Vec<u32> = (tables.len() <= MOST_TABLES).then(|| (1..1 << tables.len()).collect())?;
         // Among equals, those without the first table come first. It is `controller`, which ties most together.

@@ -19,7 +19,7 @@ pub(crate) use self::outline::{Outline, grow_trees};
 pub(crate) use self::pieces::LinkId;
 use self::pieces::{LinkedGrid, Numbers, Region};
 use crate::cost::boards::Board;
-use crate::layout::{Layout, ScopeLayout};
+use crate::layout::ScopeLayout;
 use crate::roster::Roster;
 use crate::{FAN_IN, Options, Passes, Plan, PlannedScopes};
 
@@ -39,7 +39,7 @@ pub struct Planner {
 }
 
 struct Last {
-    /// The program and the options that stay from one revision to the next, in any form that can be compared.
+    /// The program, the controllers and the options that stay from one revision to the next, in any form that can be compared.
     setting: String,
     /// `None` if the program's grid cannot be divided.
     division: Option<Division>,
@@ -67,12 +67,12 @@ impl Planner {
 
     pub fn plan(&mut self, program: &Program, grid: &Grid, options: &Options) -> Result<&Plan, Diagnostics> {
         let lasting = Options { revision: Default::default(), lineage: Default::default(), ..options.clone() };
-        let setting = format!("{program:?} {lasting:?}");
+        let controllers = grid.sheets.get("controller").map_or("", |sheet| sheet.text());
+        let setting = format!("{program:?} {lasting:?} {controllers}");
         let (roster, boards) = (Roster::read(grid), Board::read_all(grid)?);
         let passes = Passes { program, roster: &roster, options, fan_in: self.fan_in };
 
-        let has_same_controllers = |layout: &Layout| layout.roster == roster && layout.boards == boards;
-        let similar = self.last.as_mut().filter(|it| it.setting == setting && has_same_controllers(&it.plan.layout));
+        let similar = self.last.as_mut().filter(|last| last.setting == setting);
         let (scopes, earlier, division) = match similar.and_then(|last| last.replan(&passes, grid)) {
             Some((scopes, is_kept)) => {
                 let Last { plan, division, .. } = self.last.take().expect("it has just been planned again");
@@ -114,6 +114,9 @@ impl Last {
     /// the whole grid must be compiled, and the last plan is as good a start as it was.
     fn replan(&mut self, passes: &Passes, grid: &Grid) -> Option<(PlannedScopes, Vec<bool>)> {
         let Division { links, numbers, grid: last_grid, fullness } = self.division.as_mut()?;
+        if *fullness > MOST_FULLNESS {
+            return None;
+        }
         let difference = last_grid.compare(passes.program, links, grid, numbers)?;
         let mut region = Region::around(&difference, links, numbers);
         let old: Vec<(&Outline, &ScopeLayout)> =
