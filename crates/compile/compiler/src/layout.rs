@@ -1,6 +1,7 @@
 //! A summary of where a plan put each rule and what it sends, in the program's terms. Slices hold none of this.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use poletop_language::{RelationId, RuleId};
 
@@ -16,7 +17,7 @@ use crate::tree::Tree;
 
 #[derive(Debug)]
 pub struct Layout {
-    pub roster: Roster,
+    pub roster: Arc<Roster>,
     /// By site.
     pub boards: Vec<Board>,
     pub scopes: Vec<ScopeLayout>,

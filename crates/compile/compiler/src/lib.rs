@@ -30,6 +30,7 @@ mod tree;
 mod warnings;
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use poletop_language::{Diagnostics, Grid, Model, Program};
 use poletop_plan::{Revision, Slice};
@@ -96,7 +97,7 @@ pub fn compile_with_fan_in(
     options: &Options,
     fan_in: usize,
 ) -> Result<Plan, Diagnostics> {
-    let (roster, boards) = (Roster::read(grid), Board::read_all(grid)?);
+    let (roster, boards) = (Arc::new(Roster::read(grid)), Board::read_all(grid)?);
     let planned = Passes { program, roster: &roster, options, fan_in }.plan_scopes(grid, None, &[])?;
     Ok(Plan::assemble(program, grid, roster, boards, options, planned.scopes, None))
 }
@@ -175,7 +176,7 @@ impl Plan {
     fn assemble(
         program: &Program,
         grid: &Grid,
-        roster: Roster,
+        roster: Arc<Roster>,
         boards: Vec<Board>,
         options: &Options,
         mut scopes: Vec<(PlannedScope, ScopeLayout)>,
@@ -194,14 +195,14 @@ impl Plan {
         let (mut scopes, layouts): (Vec<PlannedScope>, Vec<ScopeLayout>) = scopes.into_iter().unzip();
         scopes.iter_mut().for_each(|scope| scope.plan.date(options));
 
-        let custody = Custody::new(&roster, options);
-        let plans: Vec<&ScopePlan> = scopes.iter().map(|scope| &scope.plan).collect();
-        let (slice_hashes, slices, lineage) = custody.slices(&layouts, &plans, earlier_slices);
         let layout = Layout { roster, boards, scopes: layouts };
-
+        let plans: Vec<&ScopePlan> = scopes.iter().map(|scope| &scope.plan).collect();
         let mut warnings = Model::warnings_of(program, grid);
         warnings.0.extend(warnings::doubts(program, grid, scopes.iter().map(|scope| &scope.doubts)));
-        let unfit = warnings::costs(program, &layout, &mut warnings);
+        let ((slice_hashes, slices, lineage), unfit) = rayon::join(
+            || Custody::new(&layout.roster, options).slices(&layout.scopes, &plans, earlier_slices),
+            || warnings::costs(program, &layout, &mut warnings),
+        );
         Plan { slices, lineage, warnings, unfit, layout, scopes, slice_hashes }
     }
 }

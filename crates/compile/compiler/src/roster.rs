@@ -27,9 +27,15 @@ pub struct Roster {
 }
 
 impl Roster {
+    /// The only files that a roster is read from.
+    pub fn files(grid: &Grid) -> Grid {
+        let file = |name: &str| Some((name.to_owned(), grid.sheets.get(name)?.clone()));
+        Grid { sheets: ["controller", "feeder", "bus"].into_iter().filter_map(file).collect() }
+    }
+
     /// Without the columns `substation` and `kind`, all are poles of one area.
     pub fn read(grid: &Grid) -> Roster {
-        let mut roster = Roster::default();
+        let (mut roster, grid) = (Roster::default(), &Roster::files(grid));
         let Some(sheet) = grid.sheets.get("controller") else { return roster };
         let columns = ["id", "substation", "kind", "address"].map(|name| sheet.column(name));
         let mut areas = BTreeMap::new();

@@ -18,6 +18,7 @@ const DEPOTS: usize = 3;
 #[derive(Debug)]
 pub struct ScopePlan {
     hash: u64,
+    revision: Revision,
     parts: Vec<Arc<Part>>,
 }
 
@@ -27,15 +28,16 @@ impl ScopePlan {
         let hash_of_all = hash(&each.collect::<Vec<u64>>());
         let (plan, revision) = name(hash_of_all, options);
         let parts = parts.into_iter().map(|part| Arc::new(Part { plan, revision, ..part })).collect();
-        ScopePlan { hash: hash_of_all, parts }
+        ScopePlan { hash: hash_of_all, revision, parts }
     }
 
     /// Makes a plan that was kept bear the revision that the lineage gives it. It has another only if the lineage is not
     /// that of the last plan, as when the last was never saved.
     pub fn date(&mut self, options: &Options) {
-        let (plan, revision) = name(self.hash, options);
-        for part in self.parts.iter_mut().filter(|part| part.revision != revision) {
-            *part = Arc::new(Part { plan, revision, ..Part::clone(part) });
+        if self.revision != since(self.hash, options) {
+            let (plan, revision) = name(self.hash, options);
+            self.parts.iter_mut().for_each(|part| *part = Arc::new(Part { plan, revision, ..Part::clone(part) }));
+            self.revision = revision;
         }
     }
 }
@@ -101,7 +103,7 @@ impl<'a> Custody<'a> {
         let mut neighbours = vec![BTreeSet::new(); self.hosts.len()];
         for (ScopeLayout { tree, .. }, plan) in layouts.iter().zip(plans) {
             for (&site, part) in tree.sites.iter().zip(&plan.parts) {
-                parts[site as usize].push((plan.hash, part.clone()));
+                parts[site as usize].push((plan.hash, part));
             }
             for (_, child, parent) in tree.links() {
                 neighbours[child as usize].insert(parent);
@@ -125,7 +127,7 @@ impl<'a> Custody<'a> {
         (hashes, slices, lineage)
     }
 
-    fn slice(&self, site: Site, parts: Vec<(u64, Arc<Part>)>, neighbours: &BTreeSet<Site>) -> (u64, Slice) {
+    fn slice(&self, site: Site, parts: Vec<(u64, &Arc<Part>)>, neighbours: &BTreeSet<Site>) -> (u64, Slice) {
         let roster = self.roster;
         let ids = |sites: &[Site]| sites.iter().map(|&site| roster.at(site).id).collect();
         let named = |names: &[String]| names.iter().map(|name| ControllerId::of(name)).collect();
@@ -151,7 +153,7 @@ impl<'a> Custody<'a> {
         let plans: Vec<(u64, Revision)> = parts.iter().map(|(hash, part)| (*hash, part.revision)).collect();
         let hash = hash(&(&slice, plans));
         slice.label.revision = since(hash, self.options);
-        slice.parts = parts.into_iter().map(|(_, part)| part).collect();
+        slice.parts = parts.into_iter().map(|(_, part)| part.clone()).collect();
         (hash, slice)
     }
 }

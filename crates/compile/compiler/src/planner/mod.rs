@@ -12,6 +12,8 @@ mod links;
 mod outline;
 mod pieces;
 
+use std::sync::Arc;
+
 use poletop_language::{Diagnostics, Grid, Program};
 
 pub(crate) use self::links::Links;
@@ -41,6 +43,7 @@ pub struct Planner {
 struct Last {
     /// The program, the controllers and the options that stay from one revision to the next, in any form that can be compared.
     setting: String,
+    roster_files: Grid,
     /// `None` if the program's grid cannot be divided.
     division: Option<Division>,
     plan: Plan,
@@ -69,7 +72,9 @@ impl Planner {
         let lasting = Options { revision: Default::default(), lineage: Default::default(), ..options.clone() };
         let controllers = grid.sheets.get("controller").map_or("", |sheet| sheet.text());
         let setting = format!("{program:?} {lasting:?} {controllers}");
-        let (roster, boards) = (Roster::read(grid), Board::read_all(grid)?);
+        let (roster_files, boards) = (Roster::files(grid), Board::read_all(grid)?);
+        let known = self.last.as_ref().filter(|last| texts(&last.roster_files).eq(texts(&roster_files)));
+        let roster = known.map_or_else(|| Arc::new(Roster::read(grid)), |last| last.plan.layout.roster.clone());
         let passes = Passes { program, roster: &roster, options, fan_in: self.fan_in };
 
         let similar = self.last.as_mut().filter(|last| last.setting == setting);
@@ -87,7 +92,7 @@ impl Planner {
         };
         self.compiled_scopes = scopes.scopes.len();
         let plan = Plan::assemble(program, grid, roster, boards, options, scopes.scopes, earlier);
-        Ok(&self.last.insert(Last { setting, division, plan }).plan)
+        Ok(&self.last.insert(Last { setting, roster_files, division, plan }).plan)
     }
 
     /// Whether the program's grids fall into pieces at all. If not, every change compiles the whole grid.
@@ -151,4 +156,8 @@ fn take_in_whole_scopes(region: &mut Region, scopes: &[(&Outline, &ScopeLayout)]
         }
     }
     is_outside
+}
+
+fn texts(grid: &Grid) -> impl Iterator<Item = (&String, &str)> {
+    grid.sheets.iter().map(|(name, sheet)| (name, sheet.text()))
 }

@@ -9,8 +9,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use petgraph::unionfind::UnionFind;
-use poletop_language::{Grid, Kind, Program, RelationId, Sheet};
-use rustc_hash::FxHashMap;
+use poletop_language::{CONTROLLER, Grid, Kind, Program, RelationId, Rule, Sheet, Type};
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::links::{Link, Links};
 
@@ -200,11 +200,36 @@ impl<'a> Region<'a> {
             let links = self.links.of(relation);
             let Some(sheet) = rows.sheet.as_ref().filter(|_| !links.is_empty()) else { continue };
             let inside = (0..rows.len()).filter(|&row| is_inside(rows.ids_of(row, links)[0]));
-            let records =
-                std::iter::once(Vec::from_iter(sheet.header())).chain(inside.map(|it| sheet.row(it).collect()));
-            let sheet = Sheet::from_records(sheet.source().name.clone(), records).ok()?;
-            excerpt.sheets.insert(program.relations[relation].name.clone(), Arc::new(sheet));
+            excerpt.sheets.insert(program.relations[relation].name.clone(), with_only(sheet, inside)?);
+        }
+        if self.links.of(CONTROLLER).is_empty() {
+            leave_out_idle_controllers(program, &mut excerpt)?;
         }
         Some(excerpt)
     }
+}
+
+/// Unless a rule reads the table of controllers, it serves only to check the ids in other rows. It is the one shared
+/// table that grows with the grid, and binding all of it would cost more than compiling a piece.
+fn leave_out_idle_controllers(program: &Program, grid: &mut Grid) -> Option<()> {
+    if program.rules.iter().flat_map(Rule::reads).any(|atom| atom.relation == CONTROLLER) {
+        return Some(());
+    }
+    let all = (0..program.relations.len()).map(|it| LinkedRows::find(program, it, grid)).collect::<Option<Vec<_>>>()?;
+    let mut named: FxHashSet<&str> = program.named_ids.iter().map(|named| named.id.as_str()).collect();
+    for (id, (relation, rows)) in program.relations.iter().zip(&all).enumerate() {
+        let columns = (0..relation.columns.len()).filter(|&at| relation.columns[at].ty == Type::Id(CONTROLLER));
+        for column in columns.filter(|&column| (id, column) != (CONTROLLER, 0)) {
+            named.extend((0..rows.len()).map(|row| rows.cell(row, column)));
+        }
+    }
+    let controllers = &all[CONTROLLER];
+    let needed = (0..controllers.len()).filter(|&row| named.contains(controllers.cell(row, 0)));
+    grid.sheets.insert(program.relations[CONTROLLER].name.clone(), with_only(controllers.sheet.as_ref()?, needed)?);
+    Some(())
+}
+
+fn with_only(sheet: &Sheet, rows: impl Iterator<Item = usize>) -> Option<Arc<Sheet>> {
+    let records = std::iter::once(Vec::from_iter(sheet.header())).chain(rows.map(|row| sheet.row(row).collect()));
+    Sheet::from_records(sheet.source().name.clone(), records).ok().map(Arc::new)
 }

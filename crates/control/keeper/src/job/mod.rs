@@ -23,6 +23,7 @@ use crate::{Change, Request, Seal};
 /// The fields that serde skips are large, and [`Transfer`] carries them.
 #[derive(Serialize, Deserialize)]
 pub struct Job {
+    #[serde(skip)]
     pub(crate) task: Task,
     #[serde(skip)]
     pub(crate) content: Arc<Content>,
@@ -39,9 +40,10 @@ pub struct Job {
     pub(crate) warned: Vec<String>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) enum Task {
     /// Makes the plan of what is saved already.
+    #[default]
     Plan,
     /// Accepts the first few, or refuses the very first. If there are several, all are of facts.
     Changes(#[serde(with = "transfer::as_json")] Vec<Request>),

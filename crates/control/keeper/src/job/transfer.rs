@@ -9,9 +9,9 @@ use std::sync::Arc;
 use poletop_plan::SealedSlice;
 use serde::{Deserialize, Serialize};
 
-use super::{Compiled, Job};
+use super::{Compiled, Job, Task};
 use crate::ledger::{Content, ModelPatch};
-use crate::{Seal, Snapshot};
+use crate::{Change, Request, Seal, Snapshot};
 
 /// What was last sent to the other process, or received from it.
 #[derive(Default)]
@@ -31,13 +31,21 @@ impl Transfer {
     pub fn pack_job(&mut self, job: &Job) -> Vec<u8> {
         let slices = pack_slices(&job.sealed, &self.slices);
         self.slices = job.sealed.clone();
-        encode(&(job, self.pack_content(&job.content), slices))
+        let (task, grid) = without_grid(&job.task, &job.content).unzip();
+        encode(&(job, task.as_ref().unwrap_or(&job.task), grid, self.pack_content(&job.content), slices))
     }
 
     pub fn unpack_job(&mut self, bytes: &[u8], seal: Seal) -> Option<Job> {
-        let (job, content, slices): (Job, _, _) = postcard::from_bytes(bytes).ok()?;
+        let (job, mut task, grid, content, slices): (Job, Task, Option<ModelPatch>, _, _) =
+            postcard::from_bytes(bytes).ok()?;
+        let content = self.unpack_content(content)?;
+        if let (Some(patch), Task::Changes(requests)) = (grid, &mut task)
+            && let [Request { change: Change::Deploy { grid, .. }, .. }] = &mut requests[..]
+        {
+            *grid = Some(content.model()?.patched(&patch)?.into_texts());
+        }
         self.slices = unpack_slices(slices, &self.slices)?;
-        Some(Job { content: self.unpack_content(content)?, sealed: self.slices.clone(), seal, ..job })
+        Some(Job { task, content, sealed: self.slices.clone(), seal, ..job })
     }
 
     /// The history is left out.
@@ -94,10 +102,25 @@ impl Job {
     }
 }
 
+/// A deploy with its grid taken out, and that grid as a patch to the model in force.
+fn without_grid(task: &Task, content: &Content) -> Option<(Task, ModelPatch)> {
+    let Task::Changes(requests) = task else { return None };
+    let [Request { id, change: Change::Deploy { program, grid: Some(files), insist }, operator, signature }] =
+        &requests[..]
+    else {
+        return None;
+    };
+    let change = Change::Deploy { program: program.clone(), grid: None, insist: *insist };
+    let request = Request { id: id.clone(), change, operator: operator.clone(), signature: signature.clone() };
+    Some((Task::Changes(vec![request]), content.model()?.patch_to_texts(files)))
+}
+
 fn pack_slices(slices: &[SealedSlice], known: &[SealedSlice]) -> Vec<SentSlice> {
     let places: BTreeMap<_, _> = known.iter().enumerate().map(|(place, slice)| (slice.label.site, place)).collect();
     let pack = |slice: &SealedSlice| match places.get(&slice.label.site) {
-        Some(&place) if known[place] == *slice => SentSlice::Known(place),
+        Some(&place) if Arc::ptr_eq(&known[place].body, &slice.body) || known[place] == *slice => {
+            SentSlice::Known(place)
+        }
         _ => SentSlice::New(slice.clone()),
     };
     slices.iter().map(pack).collect()

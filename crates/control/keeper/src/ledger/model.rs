@@ -57,11 +57,24 @@ impl GridModel {
         if errors.is_empty() { Ok(grid) } else { Err(errors) }
     }
 
+    pub fn into_texts(self) -> BTreeMap<String, String> {
+        let text = |file: Arc<File>| Arc::try_unwrap(file).map_or_else(|shared| shared.text.clone(), |file| file.text);
+        self.files.into_iter().map(|(name, file)| (name, text(file))).collect()
+    }
+
     pub fn patch_to(&self, new: &GridModel) -> ModelPatch {
-        let of_file = |(name, file): (&String, &Arc<File>)| {
-            (name.clone(), splices(self.files.get(name).map_or("", |old| &old.text), &file.text))
-        };
-        ModelPatch { base: self.hash, result: new.hash, files: new.files.iter().map(of_file).collect() }
+        self.patch(new.hash, new.files.iter().map(|(name, file)| (name, &file.text)))
+    }
+
+    /// For files that are not yet a model. The result has no true hash, and is good only for its texts.
+    pub fn patch_to_texts(&self, files: &BTreeMap<String, String>) -> ModelPatch {
+        self.patch(ModelHash::default(), files.iter())
+    }
+
+    fn patch<'a>(&self, result: ModelHash, files: impl Iterator<Item = (&'a String, &'a String)>) -> ModelPatch {
+        let old = |name| self.files.get(name).map_or("", |file| &file.text);
+        let files = files.map(|(name, new)| (name.clone(), splices(old(name), new))).collect();
+        ModelPatch { base: self.hash, result, files }
     }
 
     /// `None` if the patch was made for another model.
