@@ -32,6 +32,8 @@ empty disk after each thousand. Debug build, on a busy machine. For the last two
 | the leader's memory, kB | 8,176 | 10,128 | 9,548 | 11,068 | 11,136 |
 | the largest store, kB | 2,180 | 2,956 | 2,956 | 2,324 | 2,324 |
 
+The archive was 35 MB after 10,000 puts. Each record repeats the certificate of its operator, in hex.
+
 **A wrong guess:** with compiling gone from the controller's process, we removed the settings that make glibc give memory
 back. Memory then rose steadily from 8.2 to 12.3 MB in 10,000 puts. With the settings back it stays between 9 and 11.5 MB.
 

@@ -73,6 +73,9 @@ fn ten_times_the_history_limit_in_puts_leaves_memory_and_disk_flat_and_the_histo
     assert!(late(|it| it.0) < early(|it| it.0) * 5 / 4, "memory: {sizes:?}");
     assert!(late(|it| it.1) < early(|it| it.1) * 3 / 2, "store: {sizes:?}");
 
+    let archive_kb = |name| fs::metadata(cluster.data(name).join("history.redb")).unwrap().len() >> 10;
+    println!("kB of the largest archive = {:?}", KEEPERS.map(archive_kb).into_iter().max());
+
     let last = 3 + 10 * HISTORY_RECORDS as u64;
     assert!(client.history(None).unwrap().records.iter().map(|record| record.revision).eq(1..=last));
     assert_eq!(client.history(Some(2_500)).unwrap().records[0].revision, last - 2_499);
