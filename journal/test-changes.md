@@ -294,3 +294,8 @@ The two tests of `80d5634` fail on the code before it. They and the last two of 
 
 Its author corrected it after seeing results. A reviewer agreed that the old rule was wrong, and **refused the new one as less strict** in two cases. The second replacement closes both, and another reader
 found it at least as strict as the first. It has judged only simulations so far. [Its result](../checks/independent/sixth/result.md) has the details.
+
+## Idle connections
+
+The first form of `idle_connections_make_room_for_a_revocation` also passed on the code from before the fix, since it was content with any
+one of 256 connections being open. It now asks that an early one still be open, and fails on that code. This has not been reviewed.

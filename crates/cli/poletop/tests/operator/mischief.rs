@@ -79,10 +79,10 @@ fn idle_connections_make_room_for_a_revocation() {
     let idle: Vec<_> = (0..300).map(|_| TcpStream::connect(address).unwrap()).collect();
     cluster.says("revoke --operator operate");
 
-    // Had the revocation waited for room, the first 256 would all have timed out by now.
+    // Only the oldest have been closed. Had the revocation waited for room, all the early ones would have timed out.
     let is_open = |stream: &TcpStream| {
         stream.set_read_timeout(Some(Duration::from_millis(1))).unwrap();
         stream.peek(&mut [0]).is_err_and(|error| error.kind() == std::io::ErrorKind::WouldBlock)
     };
-    assert!(idle[..256].iter().rev().any(is_open) && !is_open(&idle[0]));
+    assert!(!is_open(&idle[0]) && is_open(&idle[80]));
 }
