@@ -5,6 +5,7 @@
 mod circuit;
 mod command;
 mod names;
+pub mod packing;
 mod part;
 mod revocations;
 mod rows;

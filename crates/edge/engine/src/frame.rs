@@ -1,9 +1,10 @@
-//! Cells on the wire: two bits of status for each, then the values as variable-length integers.
+//! Cells on the wire: two bits of status for each, then its values, [packed](poletop_plan::packing).
 //!
 //! Both ends know the skeleton, so no keys travel.
 
 use std::hash::Hasher;
 
+use poletop_plan::packing::{pack, unpack};
 use poletop_plan::{Cell, Field, Word};
 use smallvec::SmallVec;
 
@@ -25,13 +26,11 @@ pub fn encode(fields: &[Field], cells: Cells) -> Rows {
         bytes[index / 4] |= status << (index % 4 * 2);
         shape.write_u8(presence(cell));
         if status == MANY {
-            put(&mut bytes, cell.count.into());
+            pack(&[cell.count.into()], &mut bytes);
         }
-        for (column, &word) in cell.rows().flat_map(|row| row.iter().enumerate()) {
-            if travels(field, column, status) {
-                put(&mut bytes, word);
-            }
-        }
+        let sent =
+            cell.rows().flat_map(|row| row.iter().enumerate()).filter(|(column, _)| travels(field, *column, status));
+        pack(&SmallVec::<[Word; 8]>::from_iter(sent.map(|(_, &word)| word)), &mut bytes);
     }
     Rows { bytes: bytes.as_slice().into(), shape: shape.finish() }
 }
@@ -63,20 +62,19 @@ fn take_rows(field: &Field, status: u8, bytes: &mut &[u8]) -> Result<Cell, Malfo
     if count > field.most_rows {
         return Err(Malformed);
     }
-    let mut cell = Cell { count, ..Cell::default() };
+    let sent = (0..field.width as usize).filter(|&column| travels(field, column, status)).count();
+    let mut words = SmallVec::<[Word; 8]>::new();
+    unpack(bytes, sent.saturating_mul(count as usize), &mut words).ok_or(Malformed)?;
+    let (mut cell, mut words) = (Cell { count, ..Cell::default() }, words.into_iter());
     for column in (0..count).flat_map(|_| 0..field.width as usize) {
-        cell.words.push(if travels(field, column, status) { take(bytes)? } else { 0 });
+        cell.words.push(if travels(field, column, status) { words.next().ok_or(Malformed)? } else { 0 });
     }
     Ok(cell)
 }
 
-/// Each of many rows costs at least a byte, so that a short frame cannot claim millions of them.
+/// Each of many rows costs at least a bit, so that a short frame cannot claim millions of them.
 fn travels(field: &Field, column: usize, status: u8) -> bool {
     column >= 64 || field.unread >> column & 1 == 0 || (column == 0 && status == MANY)
-}
-
-fn put(bytes: &mut SmallVec<[u8; 64]>, word: Word) {
-    bytes.extend_from_slice(postcard::to_slice(&word, &mut [0; 10]).expect("ten bytes hold any word"));
 }
 
 fn take(bytes: &mut &[u8]) -> Result<Word, Malformed> {
