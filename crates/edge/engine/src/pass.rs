@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use poletop_plan::{Cell, Circuit, Mode, Step};
+use poletop_plan::{Cell, CellId, Circuit, Derivation, Mode, Step};
 
 use crate::command::is_within;
 use crate::derive::{Cells, Marked, Scratch, derive};
@@ -30,19 +30,54 @@ impl Pass<'_> {
         step + cycle.max(1)
     }
 
-    /// Starts from nothing, so that rows cannot keep each other alive. Each step runs once, and again only when a cell
-    /// that it reads has changed.
     fn settle(&mut self, cycle: Range<usize>) {
         let first = self.own.len() - self.steps.len();
-        self.own[first..][cycle.clone()].fill(Cell::default());
-        let readers = Readers::within(&self.steps[cycle.clone()], self.earlier.len() + first + cycle.start);
-        let (mut waiting, mut is_waiting) = (VecDeque::from_iter(0..cycle.len()), vec![true; cycle.len()]);
+        // Each cell of a cycle depends on all the others, so one mark is a mark on all.
+        if self.fill(cycle.clone()).is_err() {
+            self.own[first..][cycle].fill(Cell::mark());
+        }
+    }
+
+    /// Starts from nothing, so that rows cannot keep each other alive. A step runs when a cell that it reads has changed,
+    /// and at first only if it can give a row while the cycle has none.
+    fn fill(&mut self, cycle: Range<usize>) -> Result<(), Marked> {
+        let (first, steps) = (self.own.len() - self.steps.len() + cycle.start, &self.steps[cycle.clone()]);
+        self.own[first..][..steps.len()].fill(Cell::default());
+        let cells = Cells { earlier: self.earlier, own: self.own };
+        let place =
+            |cell: CellId| (cell as usize).checked_sub(cells.earlier.len() + first).filter(|&at| at < steps.len());
+        let (mut readers, mut waiting) = (Readers::new(steps.len()), VecDeque::new());
+        for (at, step) in steps.iter().enumerate() {
+            for read in step.reads() {
+                match place(read) {
+                    Some(read) => readers.add(read, at),
+                    None if cells.get(read).marked => return Err(Marked),
+                    None => {}
+                }
+            }
+            let is_a_start = |derivation: &Derivation| derivation.cells.iter().all(|&cell| place(cell).is_none());
+            waiting.extend((!step.shares.is_empty() || step.derivations.iter().any(is_a_start)).then_some(at));
+        }
+        let mut is_waiting = vec![false; steps.len()];
+        waiting.iter().for_each(|&at| is_waiting[at] = true);
         while let Some(at) = waiting.pop_front() {
-            is_waiting[at] = false;
-            if self.update(cycle.start + at) {
+            let changed = self.update(cycle.start + at);
+            if self.own[first + at].marked {
+                return Err(Marked);
+            }
+            // A step that counts as still waiting is never queued again.
+            is_waiting[at] = self.own[first + at].count == 1 && self.is_only_a_flag(&steps[at]);
+            if changed {
                 waiting.extend(readers.of(at).filter(|&reader| !std::mem::replace(&mut is_waiting[reader], true)));
             }
         }
+        Ok(())
+    }
+
+    /// Whether its one row has no values, and no rule of it can fault. Once that row is there, nothing can change it.
+    fn is_only_a_flag(&self, step: &Step) -> bool {
+        let mut templates = step.derivations.iter().map(|it| &self.circuit.templates[it.template as usize]);
+        templates.all(|it| it.head.is_empty() && it.assignments.is_empty() && it.tests.is_empty())
     }
 
     /// Whether the step's cell changed.
@@ -86,17 +121,12 @@ struct Readers {
 }
 
 impl Readers {
-    /// `first_cell` is the cell of the first step.
-    fn within(steps: &[Step], first_cell: usize) -> Readers {
-        let mut readers = Readers { first: vec![None; steps.len()], links: Vec::new() };
-        for (step, reader) in steps.iter().zip(0..) {
-            for read in step.reads().filter_map(|cell| (cell as usize).checked_sub(first_cell)) {
-                if let Some(first) = readers.first.get_mut(read) {
-                    readers.links.push((reader, first.replace(readers.links.len() as u32)));
-                }
-            }
-        }
-        readers
+    fn new(steps: usize) -> Readers {
+        Readers { first: vec![None; steps], links: Vec::with_capacity(2 * steps) }
+    }
+
+    fn add(&mut self, step: usize, reader: usize) {
+        self.links.push((reader as u32, self.first[step].replace(self.links.len() as u32)));
     }
 
     fn of(&self, step: usize) -> impl Iterator<Item = usize> {
