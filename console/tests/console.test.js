@@ -26,8 +26,9 @@ function seeFeeder(state) {
   return page.waitForFunction((state) => document.querySelector(".title .tag")?.textContent === state, state);
 }
 
-async function confirm(name, within = page) {
+async function confirm(name, within = page, leave = undefined) {
   await press(name, within);
+  if (leave) await page.getByPlaceholder("OUTPUT=VALUE").fill(leave);
   await press("Sign and save");
 }
 
@@ -151,6 +152,22 @@ test("an error in a second file of a program is shown in that file", async () =>
   await press("Discard draft");
 });
 
+test("the editor keeps every keystroke, however quickly they come", async () => {
+  await draft("quick.rules", "// ");
+  const typed = "1.05 0123456789 ".repeat(8).trim();
+  await page.getByRole("textbox", { name: "Program" }).press("ControlOrMeta+End");
+  // Each key is rendered before the next comes, but the effects of that render have not yet run.
+  await page.getByRole("textbox", { name: "Program" }).evaluate(async (_, typed) => {
+    for (const key of typed) {
+      document.execCommand("insertText", false, key);
+      await new Promise((resume) => setTimeout(resume));
+    }
+    await new Promise((resume) => setTimeout(resume, 300));
+  }, typed);
+  assert.equal(await page.getByRole("textbox", { name: "Program" }).innerText(), `// ${typed}`);
+  await press("Discard draft");
+});
+
 test("a compile error is shown in place, blocks a deploy, and is fixed", async () => {
   const lower = example("curtail.rules").replace("top(F, 1.05)", "top(F, 1.04)");
   await draft("lower.rules", lower.replace("V)  if voltage(", "V)  if voltag("));
@@ -185,8 +202,11 @@ oldest(I, 7) if stamp(I, _).
 `;
   await draft("bare.rules", program);
   await confirm("Deploy");
+  await see("this drops the output `limit`");
+  await confirm("Deploy", page, "limit=unwritten");
   await seeInForce("bare.rules");
   await follow("Grid");
+  await see(/^150$/, page.getByRole("group", { name: "In fail-safe" }));
   await follow("f1", row("f1"));
   await see("7.00", row("f1i0"));
   assert.equal(await page.getByText(/voltage/i).count(), 0);
@@ -195,7 +215,7 @@ oldest(I, 7) if stamp(I, _).
 
 test("a rollback brings back the first program", async () => {
   await follow("Program");
-  await confirm("Roll back", row(1, panel("Deploys")));
+  await confirm("Roll back", row(1, panel("Deploys")), "oldest=unwritten");
   await seeInForce("curtail.rules");
   await see("Fair over-voltage curtailment", panel("Program in force"));
 });

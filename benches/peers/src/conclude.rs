@@ -58,7 +58,7 @@ pub fn new_record(scenario: &Scenario, roster: Roster) -> Record {
     (record.run.seed, record.run.roster) = (scenario.seed, roster);
     record.run.links.push((Time(0), scenario.links));
     record.revisions.insert(REVISION, Saved { program: scenario.program.clone(), grid: scenario.grid.clone() });
-    let deploy = Request::Deploy { program: scenario.program.clone(), grid: None };
+    let deploy = Request::Deploy { program: scenario.program.clone(), grid: None, leave: Default::default() };
     record
         .operator
         .push(Operation { answer: Answer::Saved(REVISION), ..Operation::sent(Time(0), &deploy, "start".into()) });

@@ -21,12 +21,12 @@ export type Status = {
 };
 
 export type Change =
-  | { do: "deploy"; program: ProgramText; insist?: boolean }
+  | { do: "deploy"; program: ProgramText; insist?: boolean; leave?: NamedRow }
   | { do: "shadow"; program: ProgramText }
   | { do: "put"; relation: string; row: NamedRow; for_s: number | null }
   | { do: "delete"; relation: string; row: NamedRow }
-  | { do: "rollback"; to: number }
-  | { do: "promote"; fingerprint: string; insist?: boolean }
+  | { do: "rollback"; to: number; leave?: NamedRow }
+  | { do: "promote"; fingerprint: string; insist?: boolean; leave?: NamedRow }
   | { do: "drop" };
 
 export type Outcome =
@@ -62,6 +62,7 @@ export type Site = {
   latest_revision: number;
   silent_neighbours: string[];
   missing_readings: number;
+  missing_optional_readings: number;
   failsafes: number;
 };
 export type Sites = { sites: Site[]; refresh_ms: number };
@@ -83,7 +84,7 @@ export type Diagnostic = {
 };
 export type Checked = { accepted: boolean; diagnostics: Diagnostic[]; rendered: string; plan_text: string | null };
 
-export type Source = "rule" | "failsafe" | "lapsed";
+export type Source = "rule" | "failsafe" | "lapsed" | "presumed" | "dropped";
 export type Computed = { value: number; source: Source };
 export type Totals = { sum: number; failsafes: number };
 export type Comparison = {
@@ -106,6 +107,8 @@ export type Reason =
   | { kind: "conflict"; candidates: Candidate[] }
   | { kind: "lapsed"; silent: string[] }
   | { kind: "unreachable"; hosts: string[] }
+  | { kind: "dropped"; revision: number }
+  | { kind: "unwritable" }
   | { kind: "untraced"; why: string };
 export type Account = {
   output: string;

@@ -102,6 +102,7 @@ const KILL: Column<Site> = {
 
 /** Within a state, those with something wrong come first. */
 function severity(site: Site) {
-  const isTroubled = site.failsafes + site.missing_readings + site.silent_neighbours.length > 0;
+  const missing = site.missing_readings - site.missing_optional_readings;
+  const isTroubled = site.failsafes + missing + site.silent_neighbours.length > 0;
   return STATES[site.state].severity + (isTroubled ? 0.5 : 0);
 }

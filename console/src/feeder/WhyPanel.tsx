@@ -5,7 +5,13 @@ import { Answered, Notice, Panel, Tag } from "../parts/basics";
 import { DataTable, numberColumn, textColumn } from "../parts/DataTable";
 import { cell, count, number, some } from "../parts/format";
 
-const SOURCES = { rule: "by rule", failsafe: "fail-safe", lapsed: "lease lapsed: fail-safe" };
+const SOURCES = {
+  rule: "by rule",
+  failsafe: "fail-safe",
+  lapsed: "lease lapsed: fail-safe",
+  presumed: "presumed fail-safe",
+  dropped: "dropped: fail-safe",
+};
 
 export function WhyPanel({ device }: { device?: string }) {
   if (device) return <WhyDevice key={device} device={device} />;
@@ -44,7 +50,7 @@ function Explanation({ account }: { account: Account }) {
         {output} = <b>{setpoint ? number(setpoint.value, 3, 0) : "unknown"}</b>{" "}
         {setpoint && <Tag tone={setpoint.source !== "rule" && "warning"}>{SOURCES[setpoint.source]}</Tag>}
       </p>
-      <p class="quiet">
+      <p class="quiet" hidden={account.reason.kind === "dropped" || account.reason.kind === "unwritable"}>
         Site {site}, held by {holder ?? "nobody"}
         {setpoint && `, on the plan of revision ${setpoint.revision}`}
       </p>
@@ -84,6 +90,10 @@ function Because({ reason }: { reason: Reason }) {
       return <p>No fresh answer reaches its site. {reason.silent.length > 0 && `Silent: ${some(reason.silent)}.`}</p>;
     case "unreachable":
       return <p>None of the site's hosts ({some(reason.hosts)}) both holds it and answers.</p>;
+    case "dropped":
+      return <p>Revision {reason.revision} dropped this output, and left it unwritten.</p>;
+    case "unwritable":
+      return <p>The program sets it, but the device's driver cannot write it.</p>;
     case "untraced":
       return <p>It could not be traced: {reason.why}</p>;
   }

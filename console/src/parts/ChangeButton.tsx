@@ -21,9 +21,11 @@ export function ChangeButton({ change, what, disabled, primary, children }: Prop
   const [asked, setAsked] = useState<{ change: Change; what: string }>();
   const needed = ROLE_NEEDED[change.do];
   const mayInsist = change.do === "deploy" || change.do === "promote";
-  const send = (insist = false) => {
+  const mayLeave = mayInsist || change.do === "rollback";
+  const send = (insist = false, leave = "") => {
     const it = asked ?? { change, what };
-    save(insist ? ({ ...it.change, insist } as Change) : it.change, it.what);
+    const extras = { ...(insist && { insist }), ...(leave.trim() && { leave: byOutput(leave) }) };
+    save({ ...it.change, ...extras } as Change, it.what);
   };
   return (
     <>
@@ -41,6 +43,7 @@ export function ChangeButton({ change, what, disabled, primary, children }: Prop
           what={asked.what}
           who={operator.name}
           mayInsist={mayInsist}
+          mayLeave={mayLeave}
           confirm={send}
           close={() => setAsked(undefined)}
         />
@@ -49,10 +52,29 @@ export function ChangeButton({ change, what, disabled, primary, children }: Prop
   );
 }
 
-type Asking = { what: string; who: string; mayInsist: boolean; confirm: (insist: boolean) => void; close: () => void };
+/** From text such as `limit=rated_kw, reactive=0`. The keepers say what is wrong with a name or a value. */
+function byOutput(text: string) {
+  const pairs = text
+    .replace(/--leave/g, "")
+    .trim()
+    .replace(/\s*=\s*/g, "=")
+    .split(/[\s,]+/)
+    .filter(Boolean);
+  return Object.fromEntries(pairs.map((pair) => [pair.split("=")[0], pair.split("=")[1] ?? ""]));
+}
+
+type Asking = {
+  what: string;
+  who: string;
+  mayInsist: boolean;
+  mayLeave: boolean;
+  confirm: (insist: boolean, leave: string) => void;
+  close: () => void;
+};
 
 function Confirmation(props: Asking) {
   const [insist, setInsist] = useState(false);
+  const [leave, setLeave] = useState("");
   const dialog = useRef<HTMLDialogElement>(null);
   useEffect(() => dialog.current?.showModal(), []);
   return (
@@ -62,6 +84,14 @@ function Confirmation(props: Asking) {
       <p class="quiet">
         It takes effect as soon as it is saved, and is kept in the history, signed by <b>{props.who}</b>.
       </p>
+      {props.mayLeave && (
+        <p>
+          <label>
+            If it drops an output, leave that at{" "}
+            <input placeholder="OUTPUT=VALUE" value={leave} onInput={(it) => setLeave(it.currentTarget.value)} />
+          </label>
+        </p>
+      )}
       {props.mayInsist && (
         <p>
           <label>
@@ -72,7 +102,7 @@ function Confirmation(props: Asking) {
       )}
       <form method="dialog" class="actions">
         <button>Cancel</button>
-        <button class="primary" onClick={() => props.confirm(insist)}>
+        <button class="primary" onClick={() => props.confirm(insist, leave)}>
           Sign and save
         </button>
       </form>

@@ -24,7 +24,7 @@ function Workbench({ inForce }: { inForce: ProgramText }) {
   const [draft, setDraft] = useDraft(inForce);
   const program = draft ?? inForce;
   const mayEdit = may(operator, "operate");
-  const onEdit = (text: string) => text !== program.text && setDraft({ ...program, text });
+  const onEdit = (text: string) => setDraft({ ...program, text });
   const { frame, editor } = useEditor("Program", program.text, mayEdit ? onEdit : undefined);
   const check = useCheck(mayEdit ? { program } : undefined);
   useEffect(() => editor?.mark(program.name, check.value?.diagnostics ?? []), [editor, check.value]);

@@ -8,7 +8,15 @@ export function useEditor(label: string, text: string, onEdit?: (text: string) =
   const latest = useRef({ text, onEdit });
   latest.current = { text, onEdit };
   useEffect(() => {
-    const edited = onEdit && ((text: string) => latest.current.onEdit?.(text));
+    const edited =
+      onEdit &&
+      ((text: string) => {
+        // An editor that has just been given its text reports that too.
+        if (text === latest.current.text) return;
+        // The effect of an earlier keystroke can run before this one is rendered, and must not bring back the older text.
+        latest.current.text = text;
+        latest.current.onEdit?.(text);
+      });
     import("./editor").then(({ Editor }) => frame.current && setEditor(new Editor(frame.current, label, edited)));
   }, []);
   useEffect(() => () => editor?.destroy(), [editor]);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use poletop_language::{Grid, Program};
+use poletop_language::{Grid, Program, check, leave};
 use poletop_plan::Revision;
 use poletop_scenario::Request;
 
@@ -35,9 +35,12 @@ impl Replay {
     /// What is in force after this request; `None` if no valid program is.
     pub fn apply(&mut self, request: &Request) -> Option<&Saved> {
         match request.clone() {
-            Request::Deploy { program, grid } => {
+            Request::Deploy { mut program, grid, leave } => {
+                if let (Some((old, _)), Ok(new)) = (&self.in_force, check(&program.name, &program.text)) {
+                    program.text += &leave::rules(old, &new, &leave).unwrap_or_default();
+                }
                 self.model = grid.unwrap_or_else(|| self.model.clone());
-                self.in_force = poletop_language::check(&program.name, &program.text).ok().map(|checked| {
+                self.in_force = check(&program.name, &program.text).ok().map(|checked| {
                     let mut grid = self.model.clone();
                     self.facts.iter().for_each(|fact| change(fact, &checked, &mut grid));
                     (checked, Saved { program, grid })

@@ -8,6 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::Result;
+use poletop_language::leave::{ALL_OTHERS, UNWRITTEN};
 use poletop_operator::{Change, Client, Outcome, ProgramText, Status, api};
 use poletop_plan::Revision;
 use poletop_plant::{Facts, GridModel};
@@ -175,9 +176,13 @@ impl Desk {
 
 fn change(request: Request) -> Change {
     match request {
-        Request::Deploy { program, grid } => {
+        Request::Deploy { program, grid, mut leave } => {
+            // A scenario's operator accepts that an output which it does not name is left at its fail-safe.
+            leave.insert(ALL_OTHERS.into(), UNWRITTEN.into());
             // A scenario may mean to show what an overloaded board does.
-            Change::deploy(Some(ProgramText { name: program.name, text: program.text }), grid.as_ref()).insisting(true)
+            Change::deploy(Some(ProgramText { name: program.name, text: program.text }), grid.as_ref())
+                .insisting(true)
+                .leaving(leave)
         }
         Request::Put { relation, row } => Change::Put { relation, row, for_s: None },
         Request::PutFile { relation, file } => {

@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 use std::time::Duration;
 
+use poletop_language::leave::Leave;
 use poletop_language::{Grid, NamedRow, Sheet};
 
 use crate::{ConditionsChange, ProgramText};
@@ -119,6 +120,7 @@ pub enum Request {
     Deploy {
         program: ProgramText,
         grid: Option<Grid>,
+        leave: Leave,
     },
     Put {
         relation: String,

@@ -136,7 +136,7 @@ impl Scenario {
     pub fn deployments(&self) -> Vec<(&ProgramText, &Grid)> {
         let mut all = vec![(&self.program, &self.grid)];
         for event in &self.events {
-            if let Happening::Operator(Request::Deploy { program, grid }) = &event.happening {
+            if let Happening::Operator(Request::Deploy { program, grid, .. }) = &event.happening {
                 all.push((program, grid.as_ref().unwrap_or(all[all.len() - 1].1)));
             }
         }

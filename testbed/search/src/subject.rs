@@ -93,9 +93,11 @@ impl Subject {
     /// `program` is the one that was last deployed.
     pub fn request(&mut self, program: &ProgramText, dice: &mut Dice) -> Request {
         match dice.0.u32(..10) {
-            0..2 => Request::Deploy { program: program.clone(), grid: Some(self.remodel(dice)) },
+            0..2 => {
+                Request::Deploy { program: program.clone(), grid: Some(self.remodel(dice)), leave: Default::default() }
+            }
             2..7 if let Some(fact) = self.fact(dice) => fact,
-            _ => Request::Deploy { program: self.program(dice), grid: None },
+            _ => Request::Deploy { program: self.program(dice), grid: None, leave: Default::default() },
         }
     }
 

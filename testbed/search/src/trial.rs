@@ -110,7 +110,8 @@ fn add_requests(scenario: &mut Scenario, subject: &mut Subject, dice: &mut Dice)
 fn add_quick_remodels(scenario: &mut Scenario, subject: &mut Subject, faults: &Faults, dice: &mut Dice) {
     let (program, began) = (subject.program(dice), scenario.length);
     for _ in 0..dice.0.u32(2..7) {
-        let request = Request::Deploy { program: program.clone(), grid: Some(subject.shuffle(dice)) };
+        let request =
+            Request::Deploy { program: program.clone(), grid: Some(subject.shuffle(dice)), leave: Default::default() };
         scenario.add(scenario.length, Happening::Operator(request));
         let within_ms = dice.pick(&[300, 4_000]);
         scenario.length += dice.ms(1..within_ms);
@@ -122,7 +123,10 @@ fn add_quick_remodels(scenario: &mut Scenario, subject: &mut Subject, faults: &F
 fn add_save_and_power_cut(scenario: &mut Scenario, subject: &mut Subject, faults: &Faults, dice: &mut Dice) {
     let (at, program) = (scenario.length, subject.program(dice));
     faults.add_worst_power_cut(at, scenario);
-    scenario.add(at + dice.ms(1..500), Happening::Operator(Request::Deploy { program, grid: None }));
+    scenario.add(
+        at + dice.ms(1..500),
+        Happening::Operator(Request::Deploy { program, grid: None, leave: Default::default() }),
+    );
     add_lull(scenario);
 }
 

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use poletop_keeper::{Answer as KeeperAnswer, Change, ProgramText, Snapshot, Ticket, Unavailable};
+use poletop_language::leave::{ALL_OTHERS, UNWRITTEN};
 use poletop_plan::Revision;
 use poletop_record::{Answer, HistoryEntry, Operation, Time};
 use poletop_scenario::Request;
@@ -188,9 +189,13 @@ impl Call {
 
 fn change_of(request: &Request) -> Change {
     match request.clone() {
-        Request::Deploy { program, grid } => {
+        Request::Deploy { program, grid, mut leave } => {
+            // A scenario's operator accepts that an output which it does not name is left at its fail-safe.
+            leave.insert(ALL_OTHERS.into(), UNWRITTEN.into());
             // A scenario may mean to show what an overloaded board does.
-            Change::deploy(Some(ProgramText { name: program.name, text: program.text }), grid.as_ref()).insisting(true)
+            Change::deploy(Some(ProgramText { name: program.name, text: program.text }), grid.as_ref())
+                .insisting(true)
+                .leaving(leave)
         }
         Request::Put { relation, row } => Change::Put { relation, row, for_s: None },
         Request::PutFile { relation, file } => {

@@ -56,7 +56,10 @@ impl Story<'_> {
 
     fn start_up(&mut self) -> anyhow::Result<()> {
         let Scenario { program, grid, .. } = self.scenario;
-        self.operator.send(Time(0), Request::Deploy { program: program.clone(), grid: Some(grid.clone()) });
+        self.operator.send(
+            Time(0),
+            Request::Deploy { program: program.clone(), grid: Some(grid.clone()), leave: Default::default() },
+        );
         let limit = Time::from(START_LIMIT);
         while self.world.now() < limit && !self.record.run.all_controlled {
             self.step(limit);

@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use anstream::eprintln;
 use anyhow::bail;
 use poletop_language::NamedRow;
+use poletop_language::leave::Leave;
 use poletop_operator::{Change, Client, Outcome, printable};
 use serde::Serialize;
 
@@ -30,6 +31,24 @@ pub struct FactRow {
     /// As in feeder=f1
     #[arg(value_name = "COLUMN=VALUE", value_parser = cell)]
     cells: Vec<(String, String)>,
+}
+
+#[derive(clap::Args)]
+pub struct Leaving {
+    /// What becomes of an output that this drops: a number or a column of its devices' table to hold it at, or
+    /// `unwritten` to let it stay at its fail-safe. `unwritten` also accepts an output that some driver cannot write
+    #[arg(long, value_name = "OUTPUT=VALUE", value_parser = output_and_value)]
+    leave: Vec<(String, String)>,
+}
+
+impl Leaving {
+    pub fn outputs(&self) -> anyhow::Result<Leave> {
+        by_name(self.leave.clone())
+    }
+}
+
+fn output_and_value(text: &str) -> Result<(String, String), &'static str> {
+    cell(text).map_err(|_| "give the output and its value, as in limit=rated_kw")
 }
 
 #[derive(Serialize)]
@@ -93,14 +112,18 @@ impl Saving {
 
 impl FactRow {
     pub fn into_parts(self) -> anyhow::Result<(String, NamedRow)> {
-        let mut row = NamedRow::new();
-        for (column, value) in self.cells {
-            if row.insert(column.clone(), value).is_some() {
-                bail!("`{column}` is given twice");
-            }
-        }
-        Ok((self.relation, row))
+        Ok((self.relation, by_name(self.cells)?))
     }
+}
+
+fn by_name(values: Vec<(String, String)>) -> anyhow::Result<NamedRow> {
+    let mut named = NamedRow::new();
+    for (name, value) in values {
+        if named.insert(name.clone(), value).is_some() {
+            bail!("`{name}` is given twice");
+        }
+    }
+    Ok(named)
 }
 
 fn cell(text: &str) -> Result<(String, String), &'static str> {

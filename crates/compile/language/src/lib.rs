@@ -9,6 +9,7 @@ mod checks;
 mod diagnostic;
 mod files;
 mod grid;
+pub mod leave;
 mod program;
 mod source;
 mod syntax;

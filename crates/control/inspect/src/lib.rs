@@ -11,6 +11,7 @@ mod post;
 mod readings;
 mod rows;
 mod selection;
+mod setpoints;
 mod shadow;
 mod sites;
 mod survey;

@@ -3,10 +3,10 @@
 use poletop_keeper::Snapshot;
 use poletop_language::Kind;
 
-use crate::api::{Cell, Devices, GridModel, Relations, Rows};
+use crate::api::{Cell, Devices, Freshness, GridModel, Relations, Rows};
 use crate::readings::{Device, Live};
 use crate::selection::{Key, members};
-use crate::tables::{describe, evaluated_table, readings_table, setpoints_table, sheet_table};
+use crate::tables::{describe, dropped_table, evaluated_table, readings_table, setpoints_table, sheet_table};
 use crate::{Error, Inspector};
 
 impl Inspector {
@@ -33,6 +33,13 @@ impl Inspector {
     pub fn rows(&self, snapshot: &Snapshot, name: &str, key: Option<&str>) -> Result<Rows, Error> {
         let world = self.world(snapshot)?;
         let (prepared, program) = (&world.in_force, world.in_force.program());
+        if let Some(output) = world.dropped.iter().find(|it| it.name == name && program.relation_named(name).is_none())
+        {
+            let wanted = key.map(|key| key.trim_matches('"')).filter(|&key| !matches!(key, "" | "_"));
+            let table = dropped_table(&world, output, |device| wanted.is_none_or(|wanted| wanted == device));
+            let freshness = Freshness { refresh_ms: 2_000, ..Freshness::default() };
+            return Ok(Rows { revision: world.revision.0, table, freshness });
+        }
         let names = program.relations.iter().map(|relation| relation.name.as_str());
         let id = program.relation_named(name).ok_or_else(|| Error::unknown("relation", name, names))?;
         let relation = &program.relations[id];
@@ -61,11 +68,16 @@ impl Inspector {
         let world = self.world(snapshot)?;
         let (prepared, program) = (&world.in_force, world.in_force.program());
         let mut devices: Vec<_> = prepared.all_devices().collect();
-        if let Some(of) = of {
-            let members = members(prepared, of)?;
-            let is_member = |table, id| prepared.model().row_of(table, id).is_some_and(|row| members[table][row]);
-            devices.retain(|it| program.relations[it.relation].device_table().is_some_and(|of| is_member(of, it.id)));
-        }
+        let members = of.map(|of| members(prepared, of)).transpose()?;
+        let is_wanted = |table: Option<usize>, id: &str| {
+            let Some(members) = &members else { return true };
+            let table = table.filter(|&table| program.is_type(table));
+            table.is_some_and(|table| prepared.model().row_of(table, id).is_some_and(|row| members[table][row]))
+        };
+        devices.retain(|it| is_wanted(program.relations[it.relation].device_table(), it.id));
+        let dropped = world.dropped.iter();
+        let dropped =
+            dropped.map(|it| dropped_table(&world, it, |id| is_wanted(program.relation_named(&it.table), id)));
         let picture = self.survey(&world, devices.iter().map(|device| device.site));
         let live: Live = self.read(&picture, prepared, &devices);
         let of_kind = |is: fn(Kind) -> bool| program.relations.iter().enumerate().filter(move |(_, it)| is(it.kind));
@@ -75,6 +87,7 @@ impl Inspector {
             setpoints: of_kind(Kind::is_output)
                 .filter(|(_, output)| output.has_setpoints())
                 .map(|(id, _)| setpoints_table(program, id, &picture, &devices))
+                .chain(dropped)
                 .collect(),
             freshness: live.freshness(&picture),
         })

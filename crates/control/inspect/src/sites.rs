@@ -1,8 +1,10 @@
 //! Who holds each site, and how it is doing.
 
 use poletop_keeper::Snapshot;
+use poletop_plan::{ControllerId, Label, Revision};
+use rustc_hash::FxHashSet;
 
-use crate::api::{Setpoint, Site, SiteState, Sites, Source};
+use crate::api::{Site, SiteState, Sites};
 use crate::survey::{Holder, Picture};
 use crate::world::SiteIndex;
 use crate::{Error, Inspector};
@@ -12,12 +14,12 @@ impl Inspector {
         let world = self.world(snapshot)?;
         let picture = self.survey(&world, 0..world.sites.len());
         picture.wait_for_all(self);
-        let sites = picture.sites.iter().map(|&site| describe(&picture, site)).collect();
+        let sites = picture.sites.iter().map(|&site| describe(&picture, site, snapshot.due)).collect();
         Ok(Sites { revision: world.revision.0, sites, refresh_ms: picture.refresh.as_millis() as u32 })
     }
 }
 
-fn describe(picture: &Picture, index: SiteIndex) -> Site {
+fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
     let (world, site, holder) = (picture.world, &picture.world.sites[index], picture.holder(index));
     let home = site.label.site.home();
     let at_home = picture.surveys_by(home);
@@ -32,7 +34,10 @@ fn describe(picture: &Picture, index: SiteIndex) -> Site {
         None => SiteState::Idle,
     };
     let held = holder.as_ref().map(|holder| holder.held);
-    let setpoints = held.iter().flat_map(|held| &held.setpoints).flat_map(|output| &output.setpoints);
+    let readings = held.iter().flat_map(|held| &held.readings);
+    let read: FxHashSet<_> =
+        readings.flat_map(|of| of.readings.iter().map(|it| (&of.input.name, &it.device))).collect();
+    let unread = site.optional_inputs.iter().filter(|(input, device)| !read.contains(&(input, device)));
     let silent = holder.iter().flat_map(|holder| silent_neighbours(picture, holder));
     Site {
         name: world.name(index),
@@ -45,8 +50,41 @@ fn describe(picture: &Picture, index: SiteIndex) -> Site {
         latest_revision: site.label.revision.0,
         silent_neighbours: itertools::Itertools::unique(silent).map(|site| world.name(site)).collect(),
         missing_readings: held.map_or(0, |held| held.missing),
-        failsafes: setpoints.filter(|&&(_, in_force)| Setpoint::from(in_force).source != Source::Rule).count(),
+        missing_optional_readings: held.map_or(0, |held| unread.count().min(held.missing)),
+        failsafes: picture.failsafes(index),
+        overdue: (site.label.revision <= due).then(|| why_overdue(picture, &site.label, revision)).flatten(),
     }
+}
+
+/// Why a site runs `running` and not the slice with this label. `None` if it has that, or none of its hosts answers.
+fn why_overdue(picture: &Picture, label: &Label, running: Option<Revision>) -> Option<String> {
+    let world = picture.world;
+    let answers = |controller: &&ControllerId| picture.surveys_by(**controller).is_some();
+    let revision_at = |host: &ControllerId| {
+        Some(picture.surveys_by(*host)?.iter().find(|survey| survey.site == label.site)?.revision)
+    };
+    let running = running.or_else(|| label.hosts.iter().filter_map(revision_at).max());
+    if let Some(running) = running.filter(|running| *running >= label.revision) {
+        // One that is newer than this keeper's newest may have been saved a moment ago.
+        let is_unknown = running > label.revision && running <= world.revision;
+        return is_unknown.then(|| format!("it has revision {running}, which this keeper has never saved"));
+    }
+    label.hosts.iter().find(answers)?;
+    // A depot does not say what it stocks, but its own site's slice comes to it by the same way.
+    let is_current = |depot: &&ControllerId| {
+        let own = picture.surveys_by(**depot).into_iter().flatten().find(|survey| survey.site == depot.home_site());
+        own.zip(world.site_of(**depot)).is_some_and(|(has, site)| has.revision >= site.label.revision)
+    };
+    let depots = world.names(&label.depots).join(", ");
+    Some(if label.hosts.iter().any(|host| revision_at(host) >= Some(label.revision)) {
+        "another of its hosts has the slice, so the link to this one may be too slow".to_owned()
+    } else if !label.depots.is_empty() && !label.depots.iter().any(|depot| answers(&depot)) {
+        format!("none of the depots that pass it on ({depots}) answers")
+    } else if !label.depots.is_empty() && !label.depots.iter().any(|depot| is_current(&depot)) {
+        format!("its depots ({depots}) are behind too, so they refuse the keepers' slices or are not sent them")
+    } else {
+        "none of its hosts has taken the slice: their links are too slow for it, or their logs say why".to_owned()
+    })
 }
 
 pub fn silent_neighbours(picture: &Picture, holder: &Holder) -> impl Iterator<Item = SiteIndex> {

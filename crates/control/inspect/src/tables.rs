@@ -2,13 +2,14 @@
 
 use poletop_controller::inspect::Reading;
 use poletop_device::InForce;
+use poletop_keeper::DroppedOutput;
 use poletop_language::{Number, Program, Readings, Relation, RelationId, Sheet, Type, Value};
 use rustc_hash::FxHashMap;
 
 use crate::api::{self, Cell, Setpoint, Source, Table};
 use crate::readings::Device;
 use crate::survey::Picture;
-use crate::world::Prepared;
+use crate::world::{Prepared, World};
 
 pub fn describe(program: &Program, relation: &Relation) -> api::Relation {
     let column = |column: &poletop_language::Column| {
@@ -54,18 +55,25 @@ pub fn readings_table(input: &Relation, readings: Option<&Vec<Reading>>) -> Tabl
 }
 
 pub fn setpoints_table(program: &Program, id: RelationId, picture: &Picture, devices: &[Device]) -> Table {
-    let (output, mut in_force) = (&program.relations[id], FxHashMap::default());
-    for (site, holder) in picture.sites.iter().filter_map(|&site| Some((site, picture.holder(site)?))) {
-        let setpoints =
-            holder.held.setpoints.iter().filter(|it| *it.output == output.name).flat_map(|it| &it.setpoints);
-        in_force.extend(setpoints.map(|(device, setpoint)| ((site, device), *setpoint)));
-    }
-    let row = |device: &Device| {
-        let Setpoint { value, source, .. } = (*in_force.get(&(device.site, device.id))?).into();
-        Some(vec![Cell::Text(device.id.to_string()), Cell::Number(value), Cell::Text(source.to_string())])
-    };
+    let output = &program.relations[id];
+    let all = picture.sites.iter().flat_map(|&site| picture.setpoints(site));
+    let in_force: FxHashMap<_, _> =
+        all.filter(|(port, _)| *port.0 == output.name).map(|(port, it)| (&port.1, it)).collect();
+    let row = |device: &Device| Some(setpoint_row(device.id, in_force.get(device.id)?));
     let rows = devices.iter().filter(|device| device.relation == id).filter_map(row).collect();
     Table { name: output.name.clone(), columns: column_names(output, Some("source")), rows }
+}
+
+/// Of the devices that are wanted, by id.
+pub fn dropped_table(world: &World, output: &DroppedOutput, is_wanted: impl Fn(&str) -> bool) -> Table {
+    let all = world.sites.iter().flat_map(|site| &site.dropped);
+    let wanted = all.filter(|((name, device), _)| **name == output.name && is_wanted(device));
+    let rows = wanted.map(|((_, device), setpoint)| setpoint_row(device, setpoint)).collect();
+    Table { name: output.name.clone(), columns: [&output.columns[..], &["source".to_owned()]].concat(), rows }
+}
+
+fn setpoint_row(device: &str, Setpoint { value, source, .. }: &Setpoint) -> Vec<Cell> {
+    vec![Cell::Text(device.to_owned()), Cell::Number(*value), Cell::Text(source.to_string())]
 }
 
 impl From<InForce> for Setpoint {

@@ -35,7 +35,8 @@ impl Inspector {
         let ports = world.outputs.iter().filter(|((_, id), _)| **id == *device);
         let mut subjects: Vec<_> =
             ports.map(|(port, &(site, plan))| Subject { world: &world, port, site, plan }).collect();
-        if subjects.is_empty() {
+        let dropped = dropped_accounts(&world, device);
+        if subjects.is_empty() && dropped.is_empty() {
             return Err(no_setpoint(&world, device));
         }
         subjects.sort_by_key(|subject| subject.port);
@@ -43,7 +44,7 @@ impl Inspector {
             revision: world.revision.0,
             program: world.in_force.program().source.name.clone(),
             device: device.to_owned(),
-            outputs: subjects.iter().map(|subject| self.account(subject)).collect(),
+            outputs: subjects.iter().map(|subject| self.account(subject)).chain(dropped).collect(),
         })
     }
 
@@ -61,19 +62,23 @@ impl Inspector {
 
     fn attempt(&self, subject: &Subject) -> Account {
         let &Subject { world, port, site, plan } = subject;
+        if world.unwritable.contains(port) {
+            return subject.account(None, None, Reason::Unwritable);
+        }
         let scope = &world.scopes[&plan];
         let picture = self.survey(world, scope.inputs.keys().copied());
+        let in_force = picture.setpoints(site).into_iter().find(|(it, _)| *it == port).map(|(_, setpoint)| setpoint);
         let Some(holder) = picture.holder(site) else {
             return subject.account(
                 None,
-                None,
+                in_force,
                 Reason::Unreachable { hosts: world.names(&world.sites[site].label.hosts) },
             );
         };
-        let setpoints = holder.held.setpoints.iter().filter(|it| it.output == port.0).flat_map(|it| &it.setpoints);
-        let in_force = setpoints.filter(|(device, _)| *device == port.1).map(|&(_, it)| Setpoint::from(it)).next();
         let why = match in_force {
-            None => "its site cannot reach the device, or has yet to give it a setpoint".to_owned(),
+            None | Some(Setpoint { source: Source::Presumed, .. }) => {
+                "its site cannot reach the device, or has yet to give it a setpoint".to_owned()
+            }
             Some(Setpoint { source: Source::Lapsed, .. }) => {
                 return subject.account(Some(holder.controller), in_force, lapse(&picture));
             }
@@ -100,6 +105,18 @@ impl Inspector {
             _ => None,
         }
     }
+}
+
+/// For each output of the device that an earlier program set, and that nothing writes now.
+fn dropped_accounts(world: &World, device: &str) -> Vec<Account> {
+    let all = world.sites.iter().enumerate().flat_map(|(at, site)| site.dropped.iter().map(move |it| (at, it)));
+    let account = |(site, (port, setpoint)): (SiteIndex, &(Port, Setpoint))| {
+        let (output, site, reason) =
+            (port.0.to_string(), world.name(site), Reason::Dropped { revision: setpoint.revision });
+        let (holder, readings, missing, disagreement) = Default::default();
+        Account { output, site, holder, setpoint: Some(*setpoint), reason, readings, missing, disagreement }
+    };
+    all.filter(|(_, (port, _))| *port.1 == *device).map(account).collect()
 }
 
 /// A feeder or a bus is a likelier thing to ask about than a slip in a device's name.

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
-use poletop_keeper::Snapshot;
+use poletop_keeper::{DroppedOutput, Snapshot, cannot_write};
 use poletop_language::{CONTROLLER, Diagnostics, Grid, Model, Program, RelationId};
 use poletop_plan::{Contact, ControllerId, Input, Label, PlanName, Revision, SiteId, Slice};
 use poletop_reference::Reference;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Error;
+use crate::api::{Setpoint, Source};
 
 /// An index into [`World::sites`], and a row of `controller.csv`.
 pub type SiteIndex = usize;
@@ -27,12 +28,21 @@ pub struct World {
     /// The columns that the controllers read. An input that no setpoint or declared view needs is not here.
     pub inputs: FxHashMap<Port, Arc<[Arc<str>]>>,
     pub outputs: FxHashMap<Port, (SiteIndex, PlanName)>,
+    /// Of the outputs, those that the device's driver cannot write.
+    pub unwritable: FxHashSet<Port>,
+    /// Those that an earlier program set, and that nothing writes now.
+    pub dropped: Vec<Arc<DroppedOutput>>,
 }
 
 pub struct Site {
     pub home: Contact,
     pub label: Label,
     pub has_work: bool,
+    pub optional_inputs: Vec<Port>,
+    /// Those that its devices can take, each with its fail-safe if it has one.
+    pub outputs: Vec<(Port, Option<Setpoint>)>,
+    /// Its devices' share of [`World::dropped`].
+    pub dropped: Vec<(Port, Setpoint)>,
 }
 
 #[derive(Default)]
@@ -82,15 +92,45 @@ impl World {
     pub fn prepare(snapshot: &Snapshot) -> Result<World, Diagnostics> {
         let (program, grid) = snapshot.in_force()?;
         let (in_force, revision) = (Prepared::on(program, &grid)?, snapshot.revision);
-        let (shadow, sites, by_id, scopes, inputs, outputs) = Default::default();
-        let mut world = World { revision, grid, in_force, shadow, sites, by_id, scopes, inputs, outputs };
+        let (shadow, sites, by_id, scopes, inputs, outputs, dropped) = Default::default();
+        let unwritable = unwritable(in_force.program(), &grid);
+        let mut world =
+            World { revision, grid, in_force, shadow, sites, by_id, scopes, inputs, outputs, unwritable, dropped };
         snapshot.plan()?.slices.into_iter().for_each(|slice| world.add(slice));
+        snapshot.dropped_outputs().for_each(|output| world.add_dropped(output));
         Ok(world)
     }
 
+    /// A device that has since left the grid model is left out. One whose site has left is shown with the first.
+    fn add_dropped(&mut self, output: &Arc<DroppedOutput>) {
+        if self.in_force.program().relations.iter().any(|it| it.has_setpoints() && it.name == output.name) {
+            return;
+        }
+        let Some((sheet, id)) = self.grid.sheets.get(&output.table).and_then(|it| Some((it, it.column("id")?))) else {
+            return;
+        };
+        let present: FxHashSet<&str> = (0..sheet.row_count()).map(|row| sheet.cell(row, id)).collect();
+        let name: Arc<str> = output.name.as_str().into();
+        for device in output.devices.iter().filter(|device| present.contains(&*device.id)) {
+            let (value, site) = (device.failsafe.to_f64(), self.index_of(device.site).unwrap_or(0));
+            let setpoint = Setpoint { value, source: Source::Dropped, version: 0, revision: output.since.0 };
+            self.sites[site].dropped.push(((name.clone(), device.id.clone()), setpoint));
+        }
+        self.dropped.push(output.clone());
+    }
+
     fn add(&mut self, slice: Slice) {
-        let site = self.sites.len();
+        let (site, mut optional_inputs, mut outputs) = (self.sites.len(), Vec::new(), Vec::new());
         for part in &slice.parts {
+            let optional = part.inputs.iter().zip(&part.circuit.optional).filter(|(_, is_optional)| **is_optional);
+            optional_inputs.extend(optional.map(|(it, _)| (it.name.clone(), it.device.id.clone())));
+            for output in &part.outputs {
+                let (port, revision) = ((output.name.clone(), output.device.id.clone()), part.revision.0);
+                let presumed = |value| Setpoint { value, source: Source::Presumed, version: 0, revision };
+                if !self.unwritable.contains(&port) {
+                    outputs.push((port, output.kind.failsafe().map(|failsafe| presumed(failsafe.to_f64()))));
+                }
+            }
             let scope = self.scopes.entry(part.plan).or_default();
             scope.revision = part.revision;
             scope.inputs.insert(site, part.inputs.clone());
@@ -104,7 +144,8 @@ impl World {
         let name = self.in_force.model().rows[CONTROLLER][site][0].as_text().cloned().unwrap_or_default();
         self.by_id.insert(slice.label.site, site);
         let home = home.unwrap_or(Contact { name, address: "".into() });
-        self.sites.push(Site { home, label: slice.label, has_work: !slice.parts.is_empty() });
+        let (label, has_work) = (slice.label, !slice.parts.is_empty());
+        self.sites.push(Site { home, label, has_work, optional_inputs, outputs, dropped: Vec::new() });
     }
 
     pub fn shadow(&self, snapshot: &Snapshot) -> Result<&Prepared, Error> {
@@ -138,4 +179,13 @@ impl World {
     pub fn name_of(&self, controller: ControllerId) -> Option<String> {
         Some(self.site_of(controller)?.home.name.to_string())
     }
+}
+
+fn unwritable(program: &Program, grid: &Grid) -> FxHashSet<Port> {
+    let outputs = program.relations.iter().filter(|relation| relation.has_setpoints());
+    let ports = outputs.filter_map(|output| {
+        let devices = cannot_write(grid, &program.relations[output.device_table()?].name, &output.name);
+        Some(devices.into_iter().map(|id| (output.name.as_str().into(), id.into())))
+    });
+    ports.flatten().collect()
 }

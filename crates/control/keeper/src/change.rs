@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 
+use poletop_language::leave::{ALL_OTHERS, Leave};
 use poletop_language::{Grid, MAX_PROGRAM_BYTES, NamedRow};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -40,6 +41,11 @@ pub enum Change {
         /// Save it even if the boards that the grid declares cannot keep the promises with its plan.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         insist: bool,
+        /// For each output that it drops: a number or a column of the devices' table to hold it at, or `unwritten`.
+        /// For each that some device's driver cannot write: `unwritten`. The name `*` stands for all others.
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        #[schema(value_type = BTreeMap<String, String>)]
+        leave: Leave,
     },
     /// Adds a row to a fact, or replaces the row with its key.
     Put {
@@ -65,7 +71,13 @@ pub enum Change {
         row: NamedRow,
     },
     /// Deploys again the program and grid model of a revision: by default, those before the last deploy.
-    Rollback { to: Option<u64> },
+    Rollback {
+        to: Option<u64>,
+        /// As for a deploy.
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        #[schema(value_type = BTreeMap<String, String>)]
+        leave: Leave,
+    },
     /// Checks and stores a program without running it.
     Shadow { program: ProgramText },
     /// Deploys the shadow program, if it is still the one that was reviewed.
@@ -75,6 +87,10 @@ pub enum Change {
         /// As for a deploy.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         insist: bool,
+        /// As for a deploy.
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        #[schema(value_type = BTreeMap<String, String>)]
+        leave: Leave,
     },
     /// Forgets the shadow program.
     Drop,
@@ -106,7 +122,11 @@ impl Request {
 impl Change {
     pub fn deploy(program: Option<ProgramText>, grid: Option<&Grid>) -> Change {
         let files = |grid: &Grid| grid.sheets.iter().map(|(name, sheet)| (name.clone(), sheet.text().into())).collect();
-        Change::Deploy { program, grid: grid.map(files), insist: false }
+        Change::Deploy { program, grid: grid.map(files), insist: false, leave: Leave::new() }
+    }
+
+    pub fn rollback(to: Option<u64>) -> Change {
+        Change::Rollback { to, leave: Leave::new() }
     }
 
     /// Makes a deploy or a promotion insist, or not. Other changes stay as they are.
@@ -115,6 +135,25 @@ impl Change {
             *insist = wanted;
         }
         self
+    }
+
+    /// Says how a deploy, a rollback or a promotion is to leave outputs. Other changes stay as they are.
+    pub fn leaving(mut self, outputs: Leave) -> Change {
+        if let Change::Deploy { leave, .. } | Change::Rollback { leave, .. } | Change::Promote { leave, .. } = &mut self
+        {
+            *leave = outputs;
+        }
+        self
+    }
+
+    /// `None` for a change that cannot put another program in force.
+    pub(crate) fn leave(&self) -> Option<&Leave> {
+        match self {
+            Change::Deploy { leave, .. } | Change::Rollback { leave, .. } | Change::Promote { leave, .. } => {
+                Some(leave)
+            }
+            _ => None,
+        }
     }
 
     /// Whether it is refused if the boards cannot keep the promises with its plan. A rollback or a fact may be what an
@@ -156,7 +195,8 @@ impl Change {
         let hash = |text: &str| blake3::hash(text.as_bytes()).to_string();
         let digest = |program: &ProgramText| ProgramText { name: program.name.clone(), text: hash(&program.text) };
         let change = match self {
-            Change::Deploy { program, grid, insist } => Change::Deploy {
+            Change::Deploy { program, grid, insist, leave } => Change::Deploy {
+                leave: leave.clone(),
                 insist: *insist,
                 program: program.as_ref().map(digest),
                 grid: grid.as_ref().map(|files| files.iter().map(|(name, text)| (name.clone(), hash(text))).collect()),
@@ -189,15 +229,17 @@ impl Change {
             Change::PutFile { relation, name, for_s: None, .. } => write!(f, "put {relation} from {name}"),
             Change::PutFile { relation, name, for_s: Some(s), .. } => write!(f, "put {relation} from {name} for {s} s"),
             Change::Delete { relation, row } => write!(f, "delete {}", spell(relation, row)),
-            Change::Rollback { to: None } => write!(f, "roll back the last deploy"),
-            Change::Rollback { to: Some(revision) } => write!(f, "roll back to revision {revision}"),
+            Change::Rollback { to: None, .. } => write!(f, "roll back the last deploy"),
+            Change::Rollback { to: Some(revision), .. } => write!(f, "roll back to revision {revision}"),
             Change::Shadow { program } => write!(f, "shadow {}", program.name),
             Change::Promote { fingerprint, .. } => write!(f, "promote the shadow program {fingerprint}"),
             Change::Drop => write!(f, "drop the shadow program"),
             Change::ReplaceKeeper { old, new } => write!(f, "replace keeper {old} with {new}"),
             Change::Revoke { controller } => write!(f, "revoke {controller}"),
             Change::RevokeOperator { operator } => write!(f, "revoke the operator {operator}"),
-        }
+        }?;
+        let mut named = self.leave().into_iter().flatten().filter(|(output, _)| *output != ALL_OTHERS);
+        named.try_for_each(|(output, how)| write!(f, ", leaving {output}={how}"))
     }
 }
 

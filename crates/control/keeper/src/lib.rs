@@ -17,10 +17,12 @@ mod consensus;
 mod desk;
 mod disk;
 mod driver;
+mod drivers;
 mod founding;
 mod job;
 mod ledger;
 mod log;
+mod rollout;
 mod seating;
 mod sending;
 mod standing;
@@ -34,8 +36,9 @@ use std::time::Duration;
 
 pub use change::{Change, ProgramText, Request, spell};
 pub use driver::{Action, Answer, Config, Seal, Ticket, Unavailable};
+pub use drivers::cannot_write;
 pub use job::{Compiled, Job, Transfer};
-pub use ledger::{FactRow, HISTORY_RECORDS, Record, Snapshot};
+pub use ledger::{DroppedOutput, FactRow, HISTORY_RECORDS, Record, Snapshot};
 pub use poletop_compiler::Planner;
 use poletop_controller::Instant;
 use poletop_plan::{Contact, ControllerId, Revision};
@@ -49,6 +52,7 @@ use crate::disk::Disk;
 use crate::founding::Founding;
 use crate::ledger::{Incarnation, Ledger};
 use crate::log::Log;
+use crate::rollout::Rollout;
 use crate::seating::Outside;
 use crate::wire::{Application, Body, Envelope, Parcels, Report};
 
@@ -90,6 +94,7 @@ pub struct Keeper {
     seen: Revision,
     /// The keepers, by the slice of the controller on this board.
     rumoured: Vec<ControllerId>,
+    rollout: Rollout,
     alarms: VecDeque<String>,
 }
 
@@ -136,6 +141,7 @@ impl Keeper {
             next_ask: now,
             seen: Revision(0),
             rumoured: Vec::new(),
+            rollout: Rollout::default(),
             alarms: VecDeque::new(),
         };
         if found.unreadable > 0 {
@@ -196,6 +202,7 @@ impl Keeper {
     }
 
     fn tick(&mut self) {
+        self.rollout.note(self.now, self.ledger().revision);
         self.tick_raft();
         self.tick_parcels();
         self.tick_disk();

@@ -127,7 +127,7 @@ impl Keeper {
 
     /// What this keeper has, with no check that it is the newest. It is for looking at a grid that has no leader.
     pub fn snapshot(&self) -> Snapshot {
-        self.ledger().snapshot(self.clock.time)
+        self.ledger().snapshot(self.clock.time, self.rollout.due)
     }
 
     /// The records before this revision are only in the keepers' archives.

@@ -24,7 +24,8 @@ fn grid(buses: &str, inverters: &str) -> Grid {
 /// `b1` reads over the limit from second 2 to second 5, and the scenario deploys `later` at some time.
 fn scenario(first: Grid, later: &Grid) -> Scenario {
     let mut scenario = Scenario { grid: first, events: vec![over(2.0, 3.0)], ..tiny("curtail", 0.5) };
-    let deploy = Request::Deploy { program: scenario.program.clone(), grid: Some(later.clone()) };
+    let deploy =
+        Request::Deploy { program: scenario.program.clone(), grid: Some(later.clone()), leave: Default::default() };
     scenario.add(at(9.0) - Time(0), Happening::Operator(deploy));
     scenario
 }

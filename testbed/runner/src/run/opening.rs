@@ -21,7 +21,7 @@ impl Run<'_> {
         self.display.stage("starting the controllers".to_owned());
         if self.placement.is_first() {
             let (program, grid) = (self.scenario.program.clone(), Some(self.scenario.grid.clone()));
-            self.operator.send(vec![Request::Deploy { program, grid }], self.cluster)?;
+            self.operator.send(vec![Request::Deploy { program, grid, leave: Default::default() }], self.cluster)?;
         }
         let left_down = self.catch_up()?;
         self.fleet.start(&left_down)

@@ -168,7 +168,8 @@ impl Reader<'_> {
         if let Some(grid) = &grid {
             self.learn(grid, &["feeder", "bus", "inverter", "switch"]);
         }
-        Some(Happening::Operator(Request::Deploy { program: self.files.program(fields)?, grid }))
+        let leave = fields.row("leave").unwrap_or_default();
+        Some(Happening::Operator(Request::Deploy { program: self.files.program(fields)?, grid, leave }))
     }
 }
 

@@ -108,8 +108,9 @@ impl Files<'_> {
             Happening::Fault { who, fault, lasting } => {
                 fault_fields(*fault).with("controllers", controllers(who)).lasting(*lasting)
             }
-            Happening::Operator(Request::Deploy { program, grid }) => Fields::doing("deploy")
+            Happening::Operator(Request::Deploy { program, grid, leave }) => Fields::doing("deploy")
                 .with("program", self.program(program)?)
+                .maybe("leave", Some(leave.clone()).filter(|leave| !leave.is_empty()))
                 .maybe("grid", grid.as_ref().map(|grid| self.sheets("grid", grid)).transpose()?),
             Happening::Operator(Request::Put { relation, row }) => Fields::doing("put").fact(relation, row),
             Happening::Operator(Request::PutFile { relation, file }) => {

@@ -12,7 +12,7 @@ fn remodel(stage: Stage, sheet: &str, from: &str, to: &str) -> Stage {
     assert!(grid.sheets[sheet].text().contains(from));
     let text = grid.sheets[sheet].text().replacen(from, to, 1);
     grid.sheets.extend(Grid::parse([(sheet.to_owned(), text)]).unwrap().sheets);
-    stage.ask(2.0, Request::Deploy { program, grid: Some(grid) })
+    stage.ask(2.0, Request::Deploy { program, grid: Some(grid), leave: Default::default() })
 }
 
 #[test]
@@ -128,7 +128,8 @@ fn a_site_with_a_higher_epoch_does_not_take_back_a_bus_that_has_left_it() {
             text.replacen(from, to, 1)
         });
         grid.sheets.extend(Grid::parse([("bus".to_owned(), text)]).unwrap().sheets);
-        stage = stage.ask(at, Request::Deploy { program: program.clone(), grid: Some(grid.clone()) });
+        stage = stage
+            .ask(at, Request::Deploy { program: program.clone(), grid: Some(grid.clone()), leave: Default::default() });
     }
     stage.fault(1.0, Fault::Kill { disk: Disk::Keep }, named(&["p2"]), 1.0).play().assert_no_failsafe();
 }
@@ -150,4 +151,15 @@ fn a_takeover_does_not_keep_a_dropped_output_any_longer() {
     let saved = outcome.record.operator[1].answered;
     let last = outcome.writes("oldest", "f1i1").filter(|write| write.source == Source::Rule).last().unwrap();
     assert!(outcome.seconds(last.at) - outcome.seconds(saved) < 4.0, "{last:?}");
+}
+
+#[test]
+fn an_output_that_a_deploy_leaves_at_a_value_is_set_to_it_and_never_lapses() {
+    let text = "table bus(id; controller) at controller. table inverter(id; bus) at bus.".to_owned();
+    let (program, leave) = (ProgramText { name: "none.rules".into(), text }, [("limit".into(), "2.5".into())].into());
+    let outcome = Stage::village("curtail", 8.0).ask(2.0, Request::Deploy { program, grid: None, leave }).play();
+    for writes in outcome.record.plant.writes["limit"].values() {
+        let last = writes.last().unwrap();
+        assert_eq!((last.value.to_f64(), last.source), (2.5, poletop_record::Source::Rule));
+    }
 }

@@ -74,7 +74,7 @@ impl Stage {
     }
 
     pub fn deploy(self, at: f64, program: ProgramText) -> Stage {
-        self.ask(at, Request::Deploy { program, grid: None })
+        self.ask(at, Request::Deploy { program, grid: None, leave: Default::default() })
     }
 
     pub fn put_ceiling(self, at: f64, pu: f64) -> Stage {

@@ -9,7 +9,7 @@ use poletop_operator::{Change, Client, ProgramText};
 use poletop_setup::init::with_addresses;
 
 use super::shadow;
-use crate::saving::Saving;
+use crate::saving::{Leaving, Saving};
 
 #[derive(clap::Args)]
 pub struct Deploy {
@@ -20,17 +20,20 @@ pub struct Deploy {
     #[arg(long, value_name = "DIR")]
     grid: Option<PathBuf>,
     /// Only store the program and show how its setpoints would differ, until `poletop promote` or `poletop drop`
-    #[arg(long, conflicts_with = "grid")]
+    #[arg(long, conflicts_with_all = ["grid", "leave"])]
     shadow: bool,
     /// Go ahead even if the boards that controller.csv declares cannot keep the promises with this plan
     #[arg(long, conflicts_with = "shadow")]
     insist: bool,
+    #[command(flatten)]
+    leaving: Leaving,
     #[command(flatten)]
     saving: Saving,
 }
 
 impl Deploy {
     pub fn run(self) -> anyhow::Result<ExitCode> {
+        let leave = self.leaving.outputs()?;
         let program = self.program.as_deref().map(read).transpose()?;
         let grid = self.grid.as_deref().map(Grid::load).transpose()?;
         let grid = match grid.map(|grid| self.addressed(grid)).transpose() {
@@ -41,7 +44,7 @@ impl Deploy {
             Some(program) if self.shadow => {
                 self.saving.save_and_show(Change::Shadow { program }, compare, shadow::lines)
             }
-            program => self.saving.save(Change::deploy(program, grid.as_ref()).insisting(self.insist)),
+            program => self.saving.save(Change::deploy(program, grid.as_ref()).insisting(self.insist).leaving(leave)),
         }
     }
 

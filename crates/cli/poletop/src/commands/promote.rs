@@ -4,7 +4,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use poletop_operator::{Change, HISTORY_RECORDS};
 
-use crate::saving::Saving;
+use crate::saving::{Leaving, Saving};
 
 #[derive(clap::Args)]
 pub struct Promote {
@@ -14,6 +14,8 @@ pub struct Promote {
     /// Go ahead even if the boards that controller.csv declares cannot keep the promises with this plan
     #[arg(long)]
     insist: bool,
+    #[command(flatten)]
+    leaving: Leaving,
     #[command(flatten)]
     saving: Saving,
 }
@@ -30,7 +32,7 @@ impl Promote {
                 Err(error) => return self.saving.give_up(error),
             },
         };
-        self.saving.save(Change::Promote { fingerprint, insist: self.insist })
+        self.saving.save(Change::Promote { fingerprint, insist: self.insist, leave: self.leaving.outputs()? })
     }
 
     /// Taking whichever shadow is there now would let the role `operate` choose what an administrator deploys.

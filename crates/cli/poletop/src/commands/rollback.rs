@@ -3,19 +3,22 @@ use std::process::ExitCode;
 use poletop_operator::api::Deployed;
 use poletop_operator::{Change, Client, Role};
 
-use crate::saving::Saving;
+use crate::saving::{Leaving, Saving};
 
 #[derive(clap::Args)]
 pub struct Rollback {
     /// A revision from `poletop history` [default: the one before the last deploy or rollback, so twice comes back]
     revision: Option<u64>,
     #[command(flatten)]
+    leaving: Leaving,
+    #[command(flatten)]
     saving: Saving,
 }
 
 impl Rollback {
     pub fn run(self) -> anyhow::Result<ExitCode> {
-        self.saving.save_and_show(Change::Rollback { to: self.revision }, in_force, |Deployed { name, revision }| {
+        let change = Change::Rollback { to: self.revision, leave: self.leaving.outputs()? };
+        self.saving.save_and_show(change, in_force, |Deployed { name, revision }| {
             vec![format!("In force since revision {revision}: {name}")]
         })
     }

@@ -42,6 +42,20 @@ pub fn summary(answer: &api::Sites) -> String {
     format!("{}; setpoints at fail-safe: {failsafes}", by_state.iter().map(part).collect::<Vec<_>>().join(", "))
 }
 
+/// One sentence for each reason why live sites still lack a saved revision.
+pub fn overdue(answer: &api::Sites) -> Vec<String> {
+    let mut by_reason: BTreeMap<&str, Vec<&Site>> = BTreeMap::new();
+    for site in &answer.sites {
+        site.overdue.iter().for_each(|reason| by_reason.entry(reason).or_default().push(site));
+    }
+    let sentence = |(reason, sites): (&str, Vec<&Site>)| {
+        let revision = sites.iter().map(|site| site.latest_revision).max().unwrap_or_default();
+        let names: Vec<String> = sites.iter().map(|site| site.name.clone()).collect();
+        format!("after ten seconds, revision {revision} is not in force at {}: {reason}", some_of(&names))
+    };
+    by_reason.into_iter().map(sentence).collect()
+}
+
 fn is_well(state: SiteState) -> bool {
     matches!(state, SiteState::Home | SiteState::Idle)
 }
@@ -55,12 +69,13 @@ fn row(site: &Site) -> Vec<String> {
 
 fn remarks(site: &Site) -> Vec<String> {
     let is_behind = site.slice_revision.is_some_and(|revision| revision < site.latest_revision);
+    let missing = site.missing_readings.saturating_sub(site.missing_optional_readings);
     let remarks = [
         (!site.home_answers, "its home does not answer".to_owned()),
         (is_behind, format!("should have slice {}", site.latest_revision)),
         (!site.silent_neighbours.is_empty(), format!("does not hear {}", some_of(&site.silent_neighbours))),
-        (site.missing_readings > 0, format!("readings missing: {}", site.missing_readings)),
+        (missing > 0, format!("readings missing: {missing}")),
         (site.failsafes > 0, format!("at fail-safe: {}", site.failsafes)),
     ];
-    remarks.into_iter().filter_map(|(applies, remark)| applies.then_some(remark)).collect()
+    remarks.into_iter().filter_map(|(applies, remark)| applies.then_some(remark)).chain(site.overdue.clone()).collect()
 }

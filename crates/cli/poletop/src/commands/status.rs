@@ -15,6 +15,8 @@ struct Shown<'a> {
     status: &'a api::Status,
     /// In words. `poletop sites --json` has the rest.
     sites: Option<String>,
+    /// Which live sites a saved revision has not reached, and why.
+    overdue: Vec<String>,
 }
 
 #[derive(clap::Args)]
@@ -29,14 +31,15 @@ impl Status {
         let client = self.cluster.client()?;
         let status = client.status()?;
         let sites = status.program.is_some().then(|| client.with_patience(SITES_PATIENCE).sites());
+        let overdue = sites.iter().flatten().flat_map(sites::overdue).collect();
         let sites =
             sites.map(|sites| sites.map_or_else(|error| format!("not known: {error}"), |it| sites::summary(&it)));
-        self.cluster.print(&Shown { status: &status, sites }, lines)?;
+        self.cluster.print(&Shown { status: &status, sites, overdue }, lines)?;
         Ok(if status.role == Role::Leader { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }
 
-fn lines(Shown { status, sites }: &Shown) -> Vec<String> {
+fn lines(Shown { status, sites, overdue }: &Shown) -> Vec<String> {
     let deployed = |program: &Deployed| format!("{}, since revision {}", program.name, program.revision);
     let mut lines = Vec::new();
     if status.role != Role::Leader {
@@ -48,6 +51,7 @@ fn lines(Shown { status, sites }: &Shown) -> Vec<String> {
     lines.extend(status.keepers.iter().map(|keeper| format!("keeper    {}", seat(keeper))));
     lines.extend(status.compiling.iter().map(|job| format!("compiling {}, since {} s ago", job.what, job.for_s)));
     lines.extend(sites.iter().map(|sites| format!("sites     {sites}")));
+    lines.extend(overdue.iter().map(|overdue| format!("OVERDUE   {overdue}")));
     lines.extend(status.revoked.iter().map(|controller| format!("revoked   {controller}")));
     lines.extend(status.revoked_operators.iter().map(|operator| format!("revoked   the operator {operator}")));
     for alarm in &status.alarms {

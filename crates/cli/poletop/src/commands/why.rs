@@ -31,13 +31,20 @@ impl Why {
         let (subject, site) = (format!("{} of {}", account.output, why.device), &account.site);
         let holder = account.holder.as_ref().map_or("nobody who answers", String::as_str);
         let mut lines = vec![match account.setpoint {
+            Some(Setpoint { value, source: Source::Presumed, .. }) => {
+                format!("{subject} is presumed to be {value}, its fail-safe")
+            }
+            Some(Setpoint { value, source: Source::Dropped, .. }) => format!("{subject} is {value}, its fail-safe"),
             Some(Setpoint { value, source, version, revision }) => {
                 let source = if source == Source::Rule { "" } else { ", its fail-safe" };
                 format!("{subject} is {value}{source} (version {version}, revision {revision})")
             }
+            None if matches!(account.reason, Reason::Unwritable) => format!("{subject} is not in force"),
             None => format!("{subject} is not known"),
         }];
-        lines.push(format!("Its site {site} is held by {holder}."));
+        if !matches!(account.reason, Reason::Dropped { .. } | Reason::Unwritable) {
+            lines.push(format!("Its site {site} is held by {holder}."));
+        }
         lines.extend(account.disagreement.iter().map(|what| format!("WRONG: {what}. Please report this.")));
         lines.extend(reason(&why.program, &account.reason));
         if let Some(oldest) = account.readings.iter().map(|reading| reading.age_ms).max() {
@@ -92,6 +99,10 @@ fn reason(program: &str, reason: &Reason) -> Vec<String> {
         Reason::Unreachable { hosts } => {
             vec![format!("If none of {} is running it, the device has lapsed to its fail-safe.", hosts.join(", "))]
         }
+        Reason::Dropped { revision } => {
+            vec![format!("Revision {revision} dropped this output, and left it unwritten.")]
+        }
+        Reason::Unwritable => vec!["The program sets it, but the device's driver cannot write it.".to_owned()],
         Reason::Untraced { why } => vec![format!("It could not be traced: {why}.")],
     }
 }

@@ -121,8 +121,8 @@ fn stored_slice(file: &Path) -> SealedSlice {
 }
 
 /// Seals every slice on a board's disk again with its own key, at the highest revision that others accept. The slices
-/// hold the pump to 9 kW if control is lost, and tell their hosts to get later slices from this board alone.
-fn forge_slices(cluster: &Cluster, name: &str) {
+/// hold the pump to 9 kW if control is lost. If it `lures`, they tell their hosts to get later slices from it alone.
+fn forge_slices(cluster: &Cluster, name: &str, lures: bool) {
     let key = poletop_edge::Config::load(&cluster.layout().config(name)).unwrap().credentials;
     let (key, thief) = (Credentials::load(&key).unwrap(), ControllerId::of(name));
     let revision = Revision(Revision::first_of(1).0 - 1);
@@ -132,7 +132,10 @@ fn forge_slices(cluster: &Cluster, name: &str) {
         }
         let stored = fs::read(&file).unwrap();
         let mut slice = stored_slice(&file).open().unwrap();
-        (slice.label.revision, slice.label.depots, slice.keepers) = (revision, vec![thief], vec![thief]);
+        slice.label.revision = revision;
+        if lures {
+            (slice.label.depots, slice.keepers) = (vec![thief], vec![thief]);
+        }
         for part in slice.parts.iter_mut().map(std::sync::Arc::make_mut) {
             part.revision = revision;
             part.outputs
@@ -149,7 +152,7 @@ fn forge_slices(cluster: &Cluster, name: &str) {
 fn nothing_that_a_stolen_keeper_sealed_outlives_its_revocation() {
     let mut station = Station::start();
     station.cluster.kill("c");
-    forge_slices(&station.cluster, "c");
+    forge_slices(&station.cluster, "c", true);
     station.cluster.boot("c");
     station.until("status", |status| status["alarms"].to_string().contains("LOST"));
     let at_the_pump = station.cluster.layout().data("d").join(format!("slices/{:016x}.slice", ControllerId::of("d").0));
@@ -162,6 +165,18 @@ fn nothing_that_a_stolen_keeper_sealed_outlives_its_revocation() {
     station.set_cap(2);
     assert_eq!(station.cluster.json("status")["alarms"].to_string().matches("revo").count(), 0);
     station.assert_caps(&[1.0, 2.0]);
+}
+
+#[test]
+fn status_says_which_live_site_a_saved_revision_has_not_reached() {
+    let mut station = Station::start();
+    assert_eq!(station.cluster.json("status")["overdue"], json!([]));
+    // With the newest revision that anyone accepts on its disk, `d` has no use for the keepers' slices.
+    station.cluster.kill("d");
+    forge_slices(&station.cluster, "d", false);
+    station.cluster.boot("d");
+    station.until("status", |status| status["overdue"].to_string().contains("it has revision 999999999"));
+    assert!(station.cluster.says("status").contains("OVERDUE   after ten seconds"));
 }
 
 #[test]

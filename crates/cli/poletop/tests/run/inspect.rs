@@ -186,6 +186,66 @@ fn a_deploy_warns_of_what_it_leaves_behind() {
 }
 
 #[test]
+fn an_output_is_dropped_only_as_the_operator_says_and_is_still_shown() {
+    let village = Village::start("");
+    let deploy = format!("deploy {}", repository("examples/programs/voltvar.rules").display());
+    let refused = village.output(&deploy);
+    assert!(!refused.status.success() && String::from_utf8_lossy(&refused.stderr).contains("--leave limit="));
+
+    village.say(&format!("{deploy} --leave limit=rated_kw"));
+    let failsafes = |sites: &Sites| sites.sites.iter().map(|site| site.failsafes).sum::<usize>();
+    let account =
+        village.why("f1i0", |it| matches!(it, Reason::Rule { winner, .. } if winner.rule.text.contains("Value")));
+    let rated = village.json::<Rows>("watch inverter f1i0 --once").table.rows[0][2].clone();
+    assert_eq!(account.setpoint.unwrap().value, number(&rated));
+    village.until("sites", |sites| (failsafes(sites) == 0).then_some(()));
+
+    village.say(&format!("{deploy} --leave limit=unwritten"));
+    let rows = village.json::<Rows>("watch limit --once").table.rows;
+    assert!(rows.len() == 150 && rows.iter().all(|row| row[2].to_string() == "dropped"), "{rows:?}");
+    village.until("sites", |sites| (failsafes(sites) == 150).then_some(()));
+    village.until("status", |status: &Value| status["sites"].as_str()?.ends_with("fail-safe: 150").then_some(()));
+    assert!(village.say("why f1i0").contains("dropped this output"));
+    let of_a_bus = village.client().devices(Some("inverter:f1i0")).unwrap().setpoints;
+    assert_eq!(
+        of_a_bus.iter().map(|it| (&*it.name, it.rows.len())).collect::<Vec<_>>(),
+        [("reactive", 1), ("limit", 1)]
+    );
+
+    village.say("rollback 1 --leave reactive=0");
+    village.until("sites", |sites| (failsafes(sites) == 0).then_some(()));
+}
+
+#[test]
+fn neither_an_unmetered_bus_nor_an_output_that_a_driver_lacks_is_shown_as_something_else() {
+    let village = Village::start("event = [{ at = 0, do = \"mute\", buses = [\"f1b5\"] }]");
+    let folder = village.trial.path("mine");
+    Grid::load(&repository("examples/grids/village")).unwrap().save(&folder).unwrap();
+    let inverters = fs::read_to_string(folder.join("inverter.csv")).unwrap();
+    let cells = ["sunspec", "10.0.0.1:502"].into_iter().chain(std::iter::repeat(""));
+    let inverters: String = inverters.lines().zip(cells).map(|(row, cell)| format!("{row},{cell}\n")).collect();
+    fs::write(folder.join("inverter.csv"), inverters).unwrap();
+    village.write(
+        "taps.rules",
+        "input voltage(bus; pu: number) at bus optional.
+        peak(F, max V) if voltage(B, V), bus(B, F, _).
+        limit(I, V) if inverter(I, B, _), bus(B, F, _), peak(F, V).
+        output tap(inverter; step: number) at inverter.
+        failsafe tap(I, 0) if inverter(I, _, _).
+        tap(I, 1) if inverter(I, _, _).",
+    );
+    assert!(!village.output("deploy taps.rules --grid mine").status.success());
+    village.say("deploy taps.rules --grid mine --leave tap=unwritten");
+
+    let is_unmetered = |site: &Site| site.name == "p2" && site.missing_optional_readings == 1;
+    village.until("sites", |sites: &Sites| sites.sites.iter().any(is_unmetered).then_some(()));
+    village.until("sites --troubled", |sites: &Sites| sites.sites.is_empty().then_some(()));
+    let taps = numbers(&village.json("watch tap --once"));
+    assert_eq!((taps.len(), taps.get("f1i0")), (149, None));
+    assert!(village.say("why f1i0").contains("tap of f1i0 is not in force"));
+}
+
+#[test]
 fn why_gives_the_very_readings_behind_a_setpoint_while_they_move() {
     let village = Village::start("");
     village.write(
@@ -235,6 +295,11 @@ fn sites_and_why_follow_a_rehoming_and_the_loss_of_every_host() {
     before.hosts.iter().for_each(|host| village.running.signal(host, Signal::SIGSTOP));
     village.site("p2", SiteState::Unreachable);
     village.until("watch peak --once", |rows: &Rows| rows.freshness.unheard.contains(&"p2".to_owned()).then_some(()));
+    assert!(village.site("p2", SiteState::Unreachable).failsafes > 0, "its devices are presumed to have lapsed");
+    let presumed =
+        |rows: &Rows| rows.table.rows.iter().find(|row| row[2].to_string() == "presumed").map(|row| row[0].to_string());
+    let device = village.until("watch limit --once", presumed);
+    assert!(village.say(&format!("why {device}")).contains("is presumed to be"));
     let own = village.client().devices(Some("controller:p1")).unwrap().setpoints[0].rows[0][0].to_string();
     village.why(
         &own,

@@ -84,7 +84,8 @@ pub struct Devices {
     pub revision: u64,
     /// One for each input: its columns, then `age_ms`. A missing reading has no row.
     pub readings: Vec<Table>,
-    /// One for each output, as in force at the devices: its columns, then `source` (`rule`, `failsafe` or `lapsed`).
+    /// One for each output, as in force at the devices: its columns, then `source` (`rule`, or else one of the
+    /// fail-safes `failsafe`, `lapsed`, `presumed` and `dropped`). Outputs that were left unwritten come last.
     pub setpoints: Vec<Table>,
     pub freshness: Freshness,
 }

@@ -29,8 +29,14 @@ pub struct Site {
     /// Parents and children in its scopes that the holder does not hear.
     pub silent_neighbours: Vec<String>,
     pub missing_readings: usize,
-    /// Of its outputs, those at their fail-safe, lapsed or not.
+    /// Of the missing readings, those that the program declares `optional`. They are no sign of trouble.
+    #[serde(default)]
+    pub missing_optional_readings: usize,
+    /// Of its outputs, those at their fail-safe for any reason, or presumed to be.
     pub failsafes: usize,
+    /// If a host answers, and the site still lacks a slice that was saved ten seconds ago: why, as far as can be told.
+    #[serde(default)]
+    pub overdue: Option<String>,
 }
 
 /// The first that applies.

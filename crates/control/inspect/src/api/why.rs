@@ -49,6 +49,10 @@ pub enum Source {
     Failsafe,
     /// The lease ran out, and the device went to its fail-safe by itself.
     Lapsed,
+    /// No controller that answers can speak for the device. Unless one that is cut off has it, it is at its fail-safe.
+    Presumed,
+    /// The program no longer has this output, so the device stays at its last fail-safe.
+    Dropped,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -68,6 +72,10 @@ pub enum Reason {
     Lapsed { silent: Vec<String> },
     /// No host of the site both holds it and answers.
     Unreachable { hosts: Vec<String> },
+    /// The deploy at this revision dropped the output, and left it unwritten.
+    Dropped { revision: u64 },
+    /// The program sets it, but the device's driver cannot write it.
+    Unwritable,
     /// The cut could not be rebuilt, as in the middle of a rollout.
     Untraced { why: String },
 }

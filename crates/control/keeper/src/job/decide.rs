@@ -19,7 +19,14 @@ pub struct Judge<'a> {
 }
 
 impl Judge<'_> {
-    pub fn decide(&self, Request { id, change, signature, .. }: Request) -> Result<Edit, Diagnostics> {
+    pub fn decide(&self, request: Request) -> Result<Edit, Diagnostics> {
+        match request.change.leave().cloned() {
+            Some(leave) => super::leaving::settle(self.content, self.edit_for(request)?, self.revision, &leave),
+            None => self.edit_for(request),
+        }
+    }
+
+    fn edit_for(&self, Request { id, change, signature, .. }: Request) -> Result<Edit, Diagnostics> {
         let content = self.content;
         match change {
             Change::Deploy { program: None, grid: None, .. } => {
@@ -38,7 +45,7 @@ impl Judge<'_> {
                 self.put_file(&relation, &Sheet::parse(name, text)?, for_s)
             }
             Change::Delete { relation, row } => self.delete(relation, &row),
-            Change::Rollback { to } => self.roll_back(to.map(Revision)),
+            Change::Rollback { to, .. } => self.roll_back(to.map(Revision)),
             Change::Shadow { program } => Ok(Edit::Shadow(Some(Arc::new(program)))),
             Change::Promote { .. } | Change::Drop if content.shadow.is_none() => refuse("there is no shadow program"),
             Change::Promote { fingerprint, .. } => self.promote(&fingerprint),

@@ -2,6 +2,7 @@
 
 mod decide;
 mod departures;
+mod leaving;
 mod transfer;
 
 use std::collections::BTreeMap;
@@ -9,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_compiler::{Options, Plan, Planner};
-use poletop_language::{Diagnostics, Grid, Program};
+use poletop_language::{Diagnostic, Diagnostics, Grid, Program};
 use poletop_plan::{Contact, Revision, Revocation, SealedSlice, Slice};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
@@ -160,7 +161,12 @@ impl Job {
                 let (program, grid, options) = to_compile(&content)?;
                 let plan = planner.plan(&program, &grid, &options)?;
                 product.lineage = LineageChange::between(&content.lineage, &plan.lineage);
-                product.slices = Some(self.seal_all(&plan.slices, &content));
+                let sealed = self.seal_all(&plan.slices, &content);
+                // What is saved already must be planned, and shutting a thief out must never be refused for this.
+                if !matches!(edits, [] | [Edit::Revoke(_) | Edit::Keepers(_)]) {
+                    check_sizes(&plan.slices, &sealed)?;
+                }
+                product.slices = Some(sealed);
                 if edits.iter().any(Edit::is_deploy) {
                     product.warned = plan.warnings.0.iter().map(|warning| warning.title.clone()).collect();
                     product.warnings = self.news(plan.warnings.clone(), &content);
@@ -195,6 +201,17 @@ impl Job {
         };
         slices.par_iter().map(seal).collect::<Vec<_>>().into()
     }
+}
+
+/// A slice that cannot be delivered would also keep every later change from its site.
+fn check_sizes(slices: &[Slice], sealed: &[SealedSlice]) -> Result<(), Diagnostic> {
+    let Some((slice, sealed)) = slices.iter().zip(sealed).find(|(_, it)| !it.can_be_delivered()) else { return Ok(()) };
+    let megabytes = |bytes: usize| bytes as f64 / 1e6;
+    let (name, size, most) = (slice.name(), megabytes(sealed.body.len()), megabytes(SealedSlice::LONGEST_BODY));
+    Err(Diagnostic::error(format!("the slice of site {name} would be too large to deliver: {size:.1} MB, compressed"))
+        .help(format!(
+            "a controller can be sent {most:.1} MB; `poletop explain` shows what the program gives each site"
+        )))
 }
 
 pub(crate) fn compile(content: &Content) -> Result<Plan, Diagnostics> {

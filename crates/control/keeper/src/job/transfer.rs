@@ -105,12 +105,12 @@ impl Job {
 /// A deploy with its grid taken out, and that grid as a patch to the model in force.
 fn without_grid(task: &Task, content: &Content) -> Option<(Task, ModelPatch)> {
     let Task::Changes(requests) = task else { return None };
-    let [Request { id, change: Change::Deploy { program, grid: Some(files), insist }, operator, signature }] =
+    let [Request { id, change: Change::Deploy { program, grid: Some(files), insist, leave }, operator, signature }] =
         &requests[..]
     else {
         return None;
     };
-    let change = Change::Deploy { program: program.clone(), grid: None, insist: *insist };
+    let change = Change::Deploy { program: program.clone(), grid: None, insist: *insist, leave: leave.clone() };
     let request = Request { id: id.clone(), change, operator: operator.clone(), signature: signature.clone() };
     Some((Task::Changes(vec![request]), content.model()?.patch_to_texts(files)))
 }

@@ -8,7 +8,7 @@ use poletop_language::{Diagnostic, Diagnostics, Grid, NamedRow, Program};
 use poletop_plan::{Contact, Revision, SignedRevocation};
 use serde::{Deserialize, Serialize};
 
-use super::{Fact, GridModel, ModelHash, ModelPatch};
+use super::{DroppedOutput, Fact, GridModel, ModelHash, ModelPatch};
 use crate::ProgramText;
 
 /// How far back a rollback can go. Every snapshot carries all of these, and a grid model is megabytes.
@@ -23,6 +23,8 @@ pub struct Content {
     /// Kept apart from the grid model so that they outlast it. Later ones cover earlier ones.
     pub facts: Vec<Arc<Fact>>,
     pub shadow: Option<(Revision, Arc<ProgramText>)>,
+    /// By name. An entry means nothing while the program in force sets that output again.
+    pub dropped: BTreeMap<String, Arc<DroppedOutput>>,
     /// As operators have named them. The seats follow.
     pub keepers: Vec<Contact>,
     pub revoked: Vec<SignedRevocation>,
@@ -50,6 +52,13 @@ pub enum Edit {
     /// Of the deploy with this revision.
     Restore(Revision),
     Promote,
+    /// A deploy of any kind, with what the operator said of the outputs that it drops.
+    Leaving {
+        deploy: Box<Edit>,
+        /// Added to the end of the program.
+        rules: String,
+        dropped: Vec<Arc<DroppedOutput>>,
+    },
     Shadow(Option<Arc<ProgramText>>),
     Fact(Arc<Fact>),
     /// Takes back all that was done to one key.
@@ -121,6 +130,13 @@ impl Content {
                 if let Some((_, program)) = self.shadow.take() {
                     self.deploy(revision, program, model_in_force);
                 }
+            }
+            Edit::Leaving { deploy, rules, dropped } => {
+                self.edit(*deploy, revision);
+                if let Some(deploy) = self.deploys.last_mut() {
+                    Arc::make_mut(&mut deploy.program).text.push_str(&rules);
+                }
+                self.dropped.extend(dropped.into_iter().map(|output| (output.name.clone(), output)));
             }
             Edit::Shadow(program) => self.shadow = program.map(|program| (revision, program)),
             Edit::Fact(new) => self.put(vec![new]),
@@ -219,7 +235,10 @@ impl Edit {
     }
 
     pub fn is_deploy(&self) -> bool {
-        matches!(self, Edit::Deploy { .. } | Edit::Remodel { .. } | Edit::Restore(_) | Edit::Promote)
+        matches!(
+            self,
+            Edit::Deploy { .. } | Edit::Remodel { .. } | Edit::Restore(_) | Edit::Promote | Edit::Leaving { .. }
+        )
     }
 }
 

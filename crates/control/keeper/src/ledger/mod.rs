@@ -1,6 +1,7 @@
 //! What the log adds up to. Applying a step is cheap and cannot fail: the leader has compiled it already.
 
 mod content;
+mod dropped;
 pub mod facts;
 mod model;
 mod seats;
@@ -11,6 +12,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 pub use content::{Content, Edit, LineageChange};
+pub use dropped::{DroppedOutput, LeftDevice};
 pub use facts::Fact;
 pub use model::{GridModel, ModelHash, ModelPatch};
 use poletop_plan::{Contact, Revision};

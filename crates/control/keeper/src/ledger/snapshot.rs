@@ -9,13 +9,15 @@ use poletop_plan::Revision;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use super::{Content, Fact, Ledger, Line, facts};
+use super::{Content, DroppedOutput, Fact, Ledger, Line, facts};
 use crate::ProgramText;
 
 /// It shares nearly all its memory with the ledger. Working through it is for another thread than the keeper's.
 #[derive(Serialize, Deserialize)]
 pub struct Snapshot {
     pub revision: Revision,
+    /// This keeper has had this revision for so long that every live site should have it too.
+    pub due: Revision,
     #[serde(skip)]
     pub(crate) content: Arc<Content>,
     #[serde(skip)]
@@ -73,9 +75,9 @@ impl Record {
 }
 
 impl Ledger {
-    pub fn snapshot(&self, time: Duration) -> Snapshot {
+    pub fn snapshot(&self, time: Duration, due: Revision) -> Snapshot {
         let (history, certificates) = (self.history.clone(), self.certificates.clone());
-        Snapshot { revision: self.revision, content: self.content.clone(), history, certificates, time }
+        Snapshot { revision: self.revision, due, content: self.content.clone(), history, certificates, time }
     }
 }
 
@@ -91,6 +93,11 @@ impl Snapshot {
 
     pub fn shadow(&self) -> Option<&ProgramText> {
         self.content.shadow.as_ref().map(|(_, program)| &**program)
+    }
+
+    /// The outputs that were ever left unwritten. The program in force may set some of them again.
+    pub fn dropped_outputs(&self) -> impl Iterator<Item = &Arc<DroppedOutput>> {
+        self.content.dropped.values()
     }
 
     /// The program in force, and its grid with the facts applied: what a reference run takes.

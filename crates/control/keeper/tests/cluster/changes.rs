@@ -61,7 +61,7 @@ fn a_bad_change_is_refused_with_the_compilers_words_and_changes_nothing() {
     cluster.assert_refuses(put("ceiling feeder=f1 pu=high"), "high");
     cluster.assert_refuses(put("bus id=b"), "only facts");
     cluster.assert_refuses(delete("celing feeder=f1"), "did you mean `ceiling`");
-    cluster.assert_refuses(Change::Rollback { to: None }, "no deploy before revision 1");
+    cluster.assert_refuses(Change::rollback(None), "no deploy before revision 1");
     cluster.assert_refuses(promote(CURTAIL), "no shadow");
     assert_eq!((cluster.read().revision, cluster.plans.len()), (Revision(1), 1));
 }
@@ -139,7 +139,7 @@ fn what_operators_put_and_deleted_survives_deploys() {
 
     cluster.save(deploy("renamed.rules", &CURTAIL.replace("ceiling", "roof")));
     assert!(!cluster.has(LOW));
-    cluster.save(Change::Rollback { to: None });
+    cluster.save(Change::rollback(None));
     assert!(cluster.has(LOW) && !cluster.has("exempt inverter=f1i3") && cluster.has("exempt inverter=f4i0"));
 }
 
@@ -159,7 +159,7 @@ fn a_rollback_brings_back_a_program_and_its_grid_model_as_a_new_revision() {
     cluster.save(put(LOW));
     cluster.save(deploy("second.rules", &CURTAIL.replace("1.5", "2.5")));
     cluster.save(grid_with("controller", |text| format!("{text}p99,s1,pole\n")));
-    assert_eq!(cluster.save(Change::Rollback { to: Some(2) }), 5);
+    assert_eq!(cluster.save(Change::rollback(Some(2))), 5);
     assert_eq!(cluster.read().program().unwrap().name, "curtail.rules");
     assert_eq!(cluster.plans[&Revision(5)].len() + 1, cluster.plans[&Revision(4)].len());
 }
@@ -189,8 +189,10 @@ fn a_revocation_reaches_every_slice_and_outlasts_retirement() {
     cluster.assert_refuses(revoke("s1a"), "keeper replace");
     cluster.assert_refuses(revoke("p99"), "no controller p99");
     cluster.save(grid_with("controller", |text| format!("{text}p99,s1,pole\n")));
-    cluster.save(revoke("p99"));
-    let retired = Revision(cluster.save(Change::Rollback { to: None }));
+    let revoked = Revision(cluster.save(revoke("p99")));
+    let mut parts = cluster.plans[&revoked].iter().flat_map(|slice| slice.open().unwrap().parts);
+    assert!(revoked == Revision::first_of(1) && parts.all(|part| part.revision == revoked));
+    let retired = Revision(cluster.save(Change::rollback(None)));
     assert!(
         cluster.plans[&retired]
             .iter()
@@ -320,9 +322,9 @@ fn a_warning_is_given_only_by_the_deploy_that_brings_it() {
     cluster.start(0..3);
     assert!(!warns(&mut cluster, Change::Shadow { program: program("again.rules", &fragile) }));
     assert!(!warns(&mut cluster, promote(&fragile)));
-    assert!(!warns(&mut cluster, Change::Rollback { to: None }));
+    assert!(!warns(&mut cluster, Change::rollback(None)));
     assert!(!warns(&mut cluster, deploy("curtail.rules", CURTAIL)));
-    assert!(warns(&mut cluster, Change::Rollback { to: None }));
+    assert!(warns(&mut cluster, Change::rollback(None)));
 }
 
 #[test]
@@ -359,7 +361,7 @@ fn a_revocation_overtakes_every_revision_that_a_thief_can_show_the_keepers() {
     let revoked = cluster.save(revoke.clone());
     assert_eq!(cluster.plans.keys().next_back(), Some(&forged), "nothing goes out until the loss is answered");
 
-    let deployed = Revision(cluster.save(Change::Rollback { to: Some(revoked) }));
+    let deployed = Revision(cluster.save(Change::rollback(Some(revoked))));
     assert_eq!(deployed.generation(), 1);
     for slice in cluster.plans[&deployed].iter().map(|slice| slice.open().unwrap()) {
         assert!(slice.label.revision > forged && slice.parts.iter().all(|part| part.revision > forged));

@@ -3,6 +3,7 @@
 mod bench;
 mod changes;
 mod faults;
+mod leaving;
 mod lifetimes;
 mod links;
 mod operator;

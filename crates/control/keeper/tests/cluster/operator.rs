@@ -20,7 +20,7 @@ pub fn grid_with(file: &str, edit: impl FnOnce(&str) -> String) -> Change {
     let Change::Deploy { grid: Some(mut files), .. } = Change::deploy(None, Some(&grid())) else { unreachable!() };
     let text = files.entry(file.to_owned()).or_default();
     *text = edit(text);
-    Change::Deploy { program: None, grid: Some(files), insist: false }
+    Change::Deploy { program: None, grid: Some(files), insist: false, leave: Default::default() }
 }
 
 pub fn program(name: &str, text: &str) -> ProgramText {
@@ -52,7 +52,7 @@ pub fn delete(words: &str) -> Change {
 }
 
 pub fn promote(text: &str) -> Change {
-    Change::Promote { fingerprint: program("", text).fingerprint(), insist: false }
+    Change::Promote { fingerprint: program("", text).fingerprint(), insist: false, leave: Default::default() }
 }
 
 pub fn replace(old: &str, new: &str) -> Change {

@@ -1,0 +1,95 @@
+//! A deploy is refused if it leaves devices with nothing to write an output, unless the operator has said how to.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use poletop_language::leave::{self, Leave, UNWRITTEN};
+use poletop_language::{Diagnostic, Diagnostics, Grid, Program, Relation, counted};
+use poletop_plan::Revision;
+
+use super::compile;
+use crate::cannot_write;
+use crate::ledger::{Content, DroppedOutput, Edit, LeftDevice};
+
+/// Gives back the deploy, with what `leave` adds to it.
+pub(super) fn settle(before: &Content, deploy: Edit, revision: Revision, leave: &Leave) -> Result<Edit, Diagnostics> {
+    let mut after = before.clone();
+    after.edit(deploy.clone(), revision);
+    let ((new, new_grid), old) = (after.open()?, before.open().ok());
+    let mut refusals: Vec<Diagnostic> = unwritable(old.as_ref(), &new, &new_grid, leave).collect();
+    let (mut rules, mut unwritten) = (String::new(), Vec::new());
+    if let Some((old, _)) = &old {
+        rules = leave::rules(old, &new, leave)?;
+        for output in leave::dropped(old, &new) {
+            if leave::is_unwritten(leave, &output.name) {
+                unwritten.push(output);
+            } else if !leave.contains_key(&output.name) {
+                refusals.push(refuse_to_drop(old, output));
+            }
+        }
+    }
+    if !refusals.is_empty() {
+        return Err(Diagnostics(refusals));
+    }
+    if rules.is_empty() && unwritten.is_empty() {
+        return Ok(deploy);
+    }
+    Ok(Edit::Leaving { deploy: Box::new(deploy), rules, dropped: last_failsafes(before, &unwritten, revision)? })
+}
+
+fn table_of<'a>(program: &'a Program, output: &Relation) -> &'a str {
+    &program.relations[output.device_table().expect("an output has devices")].name
+}
+
+fn refuse_to_drop(old: &Program, output: &Relation) -> Diagnostic {
+    let (name, table) = (&output.name, table_of(old, output));
+    Diagnostic::error(format!("this drops the output `{name}`, so each {table} would stay at its fail-safe for good"))
+        .help(format!("to hold it at a value, add `--leave {name}=VALUE`, with a number or a column of `{table}`"))
+        .help(format!("to let it stay at its fail-safe, add `--leave {name}={UNWRITTEN}`"))
+}
+
+/// Devices that the program in force already fails to write were accepted then, and are not asked about again.
+fn unwritable<'a>(
+    old: Option<&'a (Program, Grid)>,
+    new: &'a Program,
+    grid: &'a Grid,
+    leave: &'a Leave,
+) -> impl Iterator<Item = Diagnostic> {
+    let outputs = new.relations.iter().filter(|it| it.has_setpoints() && !leave::is_unwritten(leave, &it.name));
+    outputs.filter_map(move |output| {
+        let (name, table) = (&output.name, table_of(new, output));
+        let had_it = old.filter(|(old, _)| old.relations.iter().any(|it| it.has_setpoints() && it.name == *name));
+        let accepted: BTreeSet<&str> = had_it.into_iter().flat_map(|(_, old)| cannot_write(old, table, name)).collect();
+        let devices: Vec<&str> =
+            cannot_write(grid, table, name).into_iter().filter(|id| !accepted.contains(id)).collect();
+        let (first, all) = (devices.first()?, counted(devices.len(), "device"));
+        let error = Diagnostic::error(format!("the driver of {all}, such as {first}, cannot write `{name}`"));
+        let help = format!("to write it only to the devices that can take it, add `--leave {name}={UNWRITTEN}`");
+        Some(error.at(&new.source, output.span, "").help(help))
+    })
+}
+
+/// The values at which these outputs will stay, so that operators can still be shown them.
+fn last_failsafes(
+    before: &Content,
+    outputs: &[&Relation],
+    since: Revision,
+) -> Result<Vec<Arc<DroppedOutput>>, Diagnostics> {
+    let Some((program, grid)) = before.open().ok().filter(|_| !outputs.is_empty()) else { return Ok(Vec::new()) };
+    let slices = compile(before)?.slices;
+    let describe = |output: &&Relation| {
+        let (name, table) = (output.name.clone(), table_of(&program, output).to_owned());
+        let never_written: BTreeSet<&str> = cannot_write(&grid, &table, &name).into_iter().collect();
+        let mut devices = Vec::new();
+        for slice in &slices {
+            let planned = slice.parts.iter().flat_map(|part| &part.outputs);
+            for it in planned.filter(|it| *it.name == name && !never_written.contains(&*it.device.id)) {
+                let (id, site) = (it.device.id.clone(), slice.label.site);
+                devices.extend(it.kind.failsafe().map(|failsafe| LeftDevice { id, site, failsafe }));
+            }
+        }
+        let columns = output.columns.iter().map(|column| column.name.clone()).collect();
+        Arc::new(DroppedOutput { name, table, columns, since, devices })
+    };
+    Ok(outputs.iter().map(describe).collect())
+}

@@ -1,0 +1,92 @@
+//! Changes that would leave devices with nothing to write them, or a site with a slice that it cannot be sent.
+
+use std::time::Duration;
+
+use poletop_keeper::Change;
+use poletop_plan::Revision;
+
+use crate::bench::*;
+use crate::operator::*;
+
+/// It sets `tap`, and not `limit`.
+const TAPS: &str = "table bus(id; controller) at controller.
+    table inverter(id; bus, rated_kw: number) at bus.
+    output tap(inverter; step: number) at inverter.
+    failsafe tap(I, 0) if inverter(I, _, _).
+    tap(I, 1) if inverter(I, _, _).";
+
+fn leaving(change: Change, output: &str, how: &str) -> Change {
+    change.leaving([(output.to_owned(), how.to_owned())].into())
+}
+
+/// The fail-safes of one output, in the slices of a revision.
+fn failsafes(cluster: &Cluster, revision: u64, output: &str) -> Vec<f64> {
+    let parts = cluster.plans[&Revision(revision)].iter().flat_map(|slice| slice.open().unwrap().parts);
+    let outputs = parts.flat_map(|part| part.outputs.clone()).filter(|it| &*it.name == output);
+    outputs.map(|it| it.kind.failsafe().unwrap().to_f64()).collect()
+}
+
+#[test]
+fn no_deploy_rollback_or_promotion_drops_an_output_unless_it_says_how_to_leave_it() {
+    let mut cluster = Cluster::of(3);
+    let (taps, inverters) = (|| deploy("taps.rules", TAPS), failsafes(&cluster, 1, "limit").len());
+    cluster.assert_refuses(taps(), "--leave limit=VALUE");
+    cluster.assert_refuses(leaving(taps(), "limit", "rating"), "no such column");
+    cluster.assert_refuses(leaving(taps(), "limit", "1). limit(\"f1i0\", 2"), "no such column");
+    cluster.assert_refuses(leaving(taps(), "tap", "1"), "drops no output `tap`");
+    let held = cluster.save(leaving(taps(), "limit", "-2.5"));
+    assert_eq!(failsafes(&cluster, held, "limit"), vec![-2.5; inverters]);
+
+    cluster.assert_refuses(Change::rollback(None), "--leave tap=VALUE");
+    let back = cluster.save(leaving(Change::rollback(None), "tap", "unwritten"));
+    assert!(failsafes(&cluster, back, "tap").is_empty());
+    let dropped: Vec<_> = cluster.read().dropped_outputs().map(|it| (it.name.clone(), it.devices.len())).collect();
+    assert_eq!(dropped, [("tap".to_owned(), inverters)]);
+
+    cluster.save(Change::Shadow { program: program("taps.rules", TAPS) });
+    cluster.assert_refuses(promote(TAPS), "--leave limit=VALUE");
+    let promoted = cluster.save(leaving(promote(TAPS), "limit", "rated_kw"));
+    let rated = failsafes(&cluster, promoted, "limit");
+    assert!(rated.len() == inverters && rated.iter().sum::<f64>() > failsafes(&cluster, 1, "limit").iter().sum());
+}
+
+#[test]
+fn an_output_that_a_driver_cannot_write_is_refused_until_it_is_accepted_for_that_device() {
+    let mut cluster = Cluster::of(3);
+    let with_sunspec = |count: usize| {
+        grid_with("inverter", move |text| {
+            let cells = ["sunspec"].into_iter().chain(vec!["10.0.0.1:502"; count]).chain(std::iter::repeat(""));
+            text.lines().zip(cells).map(|(row, cell)| format!("{row},{cell}\n")).collect()
+        })
+    };
+    cluster.save(with_sunspec(1));
+    let both = || deploy("both.rules", &format!("{TAPS} output limit(inverter; kw: number) at inverter hold."));
+    cluster.assert_refuses(both(), "cannot write `tap`");
+    cluster.save(leaving(both(), "tap", "unwritten"));
+    cluster.save(both());
+    cluster.assert_refuses(with_sunspec(2), "the driver of 1 device,");
+}
+
+#[test]
+fn a_deploy_whose_slice_no_pole_could_be_sent_is_refused_even_if_it_insists() {
+    let mut cluster = Cluster::of(3);
+    // A view's key goes into the slice as it is, and random text does not compress.
+    let mut random = fastrand::Rng::with_seed(1);
+    let mut row = || (0..1_000).map(|_| random.alphanumeric()).chain(",f1b1\n".chars()).collect::<String>();
+    let notes: String = (0..6_000).map(|_| row()).collect();
+    cluster.save(grid_with("note", |_| format!("id,bus\n{notes}")));
+    let noted = "table note(id; bus) at bus. output shown(note; pu: number) at note hold.
+        shown(N, 1) if note(N, _).";
+    cluster.assert_refuses(deploy("big.rules", &format!("{CURTAIL}{noted}")).insisting(true), "too large to deliver");
+    cluster.save(put("exempt inverter=f1i0"));
+}
+
+#[test]
+fn a_revision_is_due_at_every_site_ten_seconds_after_it_was_saved() {
+    let mut cluster = Cluster::of(3);
+    let saved = Revision(cluster.save(put("exempt inverter=f1i0")));
+    cluster.run_for(Duration::from_secs(8));
+    assert!(cluster.read().due < saved);
+    cluster.run_for(Duration::from_secs(3));
+    assert_eq!(cluster.read().due, saved);
+}
