@@ -10,6 +10,8 @@ use poletop_number::{Binary, Bounds, Compare, Unary};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::{Lane, Rows};
+
 /// A number's millionths, or a text's rank among the texts of its scope.
 pub type Word = i64;
 /// In place of a value that cannot be computed.
@@ -74,7 +76,7 @@ pub struct Child {
     pub up: Vec<Field>,
     pub down: Vec<Field>,
     /// The rows that it would send with no readings in its subtree.
-    pub silent: Arc<[u8]>,
+    pub silent: Rows,
 }
 
 /// One cell's place in a frame.
@@ -87,6 +89,8 @@ pub struct Field {
     /// A bit for each column that nobody beyond reads. It arrives as zero, and rows that then look alike stay apart,
     /// so that an aggregate still counts each.
     pub unread: u64,
+    /// Of the readings behind it, if it goes up.
+    pub lane: Lane,
 }
 
 /// Computes one cell.

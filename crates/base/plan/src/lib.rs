@@ -2,18 +2,22 @@
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod assignment;
 mod circuit;
 mod command;
+mod frame;
 mod names;
-pub mod packing;
+mod packing;
 mod part;
 mod revocations;
 mod rows;
 mod slice;
 
+pub use assignment::{Assignment, Assignments, Duty, SealedAssignment};
 pub use circuit::*;
 pub use command::{Command, OutputKind, StateColumn, StateSpec};
+pub use frame::{Band, Interval, Rows};
 pub use names::{Contact, ControllerId, DeviceName, PlanName, Revision, SiteId};
-pub use part::{Input, Neighbour, Output, Part};
+pub use part::{DEEPEST, Input, Lane, Leaf, Neighbour, Output, Part};
 pub use revocations::{Revocations, Signatures, SignedRevocation};
-pub use slice::{Label, Revocation, SealedSlice, Slice};
+pub use slice::{Label, SealedSlice, Slice};

@@ -1,7 +1,7 @@
 //! Writes a run of words in few bytes. A short run is plain variable-length integers.
 //!
 //! A long run is usually a table: rows of equal width, sorted by their first column, whose values are multiples of some
-//! step, as prices are of 0.1. So it is cut into blocks, and each block into *lanes*, one for each column. A lane is
+//! step, as prices are of 0.1. So it is cut into blocks, and each block into columns. A column is
 //! written as small whole numbers of steps, each in only as many bits as the largest needs. The width is found by trial,
 //! so the caller need not know it, and any words at all come back exactly.
 
@@ -9,10 +9,10 @@ use smallvec::SmallVec;
 
 use crate::Word;
 
-/// Below this many words, the lanes' headers would cost more than they save.
-const FEWEST_PACKED: usize = 64;
+/// Below this many words, the columns' headers would cost more than they save.
+pub const FEWEST_PACKED: usize = 64;
 const MOST_LANES: usize = 6;
-/// Every number of lanes divides it.
+/// Every number of columns divides it.
 const BLOCK: usize = 960;
 
 pub fn pack(words: &[Word], bytes: &mut impl Extend<u8>) {
@@ -20,13 +20,16 @@ pub fn pack(words: &[Word], bytes: &mut impl Extend<u8>) {
         return words.iter().for_each(|&word| put(bytes, word));
     }
     for block in words.chunks(BLOCK) {
-        let in_lanes = |lanes: usize| -> Vec<Lane> {
-            (0..lanes).map(|lane| Lane::of(&Vec::from_iter(block[lane..].iter().step_by(lanes).copied()))).collect()
+        let in_columns = |columns: usize| -> Vec<Column> {
+            (0..columns)
+                .map(|column| Column::of(&Vec::from_iter(block[column..].iter().step_by(columns).copied())))
+                .collect()
         };
-        let tried = (1..=MOST_LANES.min(block.len())).map(in_lanes);
-        let best = tried.min_by_key(|lanes| lanes.iter().map(Lane::size).sum::<usize>()).expect("a block has a word");
+        let tried = (1..=MOST_LANES.min(block.len())).map(in_columns);
+        let best =
+            tried.min_by_key(|columns| columns.iter().map(Column::size).sum::<usize>()).expect("a block has a word");
         bytes.extend([best.len() as u8]);
-        best.iter().for_each(|lane| lane.write(bytes));
+        best.iter().for_each(|column| column.write(bytes));
     }
 }
 
@@ -38,17 +41,17 @@ pub fn unpack(bytes: &mut &[u8], count: usize, words: &mut SmallVec<[Word; 8]>) 
     }
     words.resize(Some(count).filter(|count| count / 8 <= bytes.len())?, 0);
     for block in words.chunks_mut(BLOCK) {
-        let lanes = usize::from(*bytes.split_off_first()?);
-        if !(1..=MOST_LANES.min(block.len())).contains(&lanes) {
+        let columns = usize::from(*bytes.split_off_first()?);
+        if !(1..=MOST_LANES.min(block.len())).contains(&columns) {
             return None;
         }
-        (0..lanes).try_for_each(|lane| read_lane(bytes, block[lane..].iter_mut().step_by(lanes)))?;
+        (0..columns).try_for_each(|column| read_column(bytes, block[column..].iter_mut().step_by(columns)))?;
     }
     Some(())
 }
 
-/// After the first, each word is `least + step * number`, added to the word before if the lane `is_relative`.
-struct Lane {
+/// After the first, each word is `least + step * number`, added to the word before if the column `is_relative`.
+struct Column {
     first: Word,
     is_relative: bool,
     least: Word,
@@ -57,22 +60,22 @@ struct Lane {
     numbers: Vec<u64>,
 }
 
-/// In the byte that holds a lane's `bits`.
+/// In the byte that holds a column's `bits`.
 const RELATIVE: u8 = 128;
 
-impl Lane {
-    fn of(words: &[Word]) -> Lane {
-        let plain = Lane::with(words[0], false, words[1..].to_vec());
-        let relative = Lane::with(words[0], true, words.windows(2).map(|it| it[1].wrapping_sub(it[0])).collect());
+impl Column {
+    fn of(words: &[Word]) -> Column {
+        let plain = Column::with(words[0], false, words[1..].to_vec());
+        let relative = Column::with(words[0], true, words.windows(2).map(|it| it[1].wrapping_sub(it[0])).collect());
         if relative.bits < plain.bits { relative } else { plain }
     }
 
-    fn with(first: Word, is_relative: bool, values: Vec<Word>) -> Lane {
+    fn with(first: Word, is_relative: bool, values: Vec<Word>) -> Column {
         let least = values.iter().copied().min().unwrap_or(0);
         let step = values.iter().fold(0, |step, value| greatest_common_divisor(step, value.abs_diff(least))).max(1);
         let numbers: Vec<u64> = values.iter().map(|value| value.abs_diff(least) / step).collect();
         let bits = numbers.iter().fold(1, |all, number| all | number).ilog2() + 1;
-        Lane { first, is_relative, least, step, bits, numbers }
+        Column { first, is_relative, least, step, bits, numbers }
     }
 
     /// In bytes, with a guess at the header.
@@ -96,7 +99,7 @@ impl Lane {
     }
 }
 
-fn read_lane<'a>(bytes: &mut &[u8], mut words: impl Iterator<Item = &'a mut Word>) -> Option<()> {
+fn read_column<'a>(bytes: &mut &[u8], mut words: impl Iterator<Item = &'a mut Word>) -> Option<()> {
     let header = *bytes.split_off_first()?;
     let bits = Some(header & !RELATIVE).filter(|bits| (1..=64).contains(bits))?;
     let (mut before, least, step) = (take(bytes)?, take(bytes)?, take(bytes)?);

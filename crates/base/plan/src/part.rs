@@ -6,7 +6,17 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Circuit, DeviceName, OutputKind, PlanName, Revision, SiteId};
 
-/// A node of a scope's tree. A site has at most one part in each scope.
+/// How high in the tree a reading is needed: the depth of the highest part that anything computed from it is sent to.
+///
+/// For example, a grid-wide cap takes every inverter's power to the root, in lane 0, while voltages may stop at a feeder's
+/// part at depth 2, in lane 2. That part answers a new voltage at once, with the powers that the root last answered.
+/// Nothing that is sent up mixes lanes, so each setpoint still rests on one reading of each device.
+pub type Lane = u8;
+
+/// No tree has a part this far below its root.
+pub const DEEPEST: Lane = 32;
+
+/// A node of a scope's tree.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Part {
     /// The same for all parts of the scope.
@@ -15,8 +25,12 @@ pub struct Part {
     pub revision: Revision,
     /// This node's number in the tree. With `plan` it names the channel to the parent.
     pub position: u32,
+    /// How many edges it is from the root.
+    pub depth: Lane,
     pub parent: Option<Neighbour>,
     pub children: Vec<Neighbour>,
+    /// Each input and output is behind exactly one of them.
+    pub gateways: Vec<Leaf>,
     pub inputs: Vec<Input>,
     pub outputs: Vec<Output>,
     pub circuit: Circuit,
@@ -26,6 +40,21 @@ pub struct Part {
 pub struct Neighbour {
     pub site: SiteId,
     pub position: u32,
+    /// For a child, how many gateways are below it. A frame that lacks the child lacks that many.
+    pub gateways: u32,
+}
+
+/// A gateway, as a leaf of the tree.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leaf {
+    /// As in its certificate.
+    pub name: Arc<str>,
+    /// Its number in the tree. The leaves are numbered after all the parts.
+    pub position: u32,
+    /// Places in [`Part::inputs`].
+    pub inputs: Vec<u32>,
+    /// Places in [`Part::outputs`].
+    pub outputs: Vec<u32>,
 }
 
 /// One reading of one of the site's devices.
@@ -35,6 +64,7 @@ pub struct Input {
     pub name: Arc<str>,
     /// The value columns, in the order that the engine takes them.
     pub columns: Arc<[Arc<str>]>,
+    pub lane: Lane,
 }
 
 /// One setpoint or state of one of the site's devices. Each is in exactly one part of a plan.

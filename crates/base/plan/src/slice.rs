@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Contact, ControllerId, Part, Revision, SignedRevocation, SiteId};
+use crate::assignment::Hash;
+use crate::{Assignments, Contact, ControllerId, Part, Revision, SignedRevocation, SiteId};
 
 const COMPRESSION_LEVEL: u8 = 3;
 const LARGEST_SLICE: usize = 256 << 20;
@@ -32,41 +33,23 @@ pub struct Slice {
     /// Every site whose slice this site's home keeps, as a host or a depot.
     pub keeps: Vec<SiteId>,
     pub keepers: Vec<ControllerId>,
-    /// For gateways on the device link. Controllers go by `revocations`.
-    pub revoked: Revocation,
     /// Every revocation that has been saved. The keeper adds them as it seals the slice.
     pub revocations: Vec<SignedRevocation>,
     /// For the hosts, depots, neighbours' hosts and keepers.
     pub contacts: Vec<Contact>,
 }
 
-/// The controllers that are revoked. It has a seal of its own, so that a gateway can be shown it without the slice.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Revocation {
-    pub controllers: Vec<ControllerId>,
-    /// Over their [`text`](Revocation::text). Empty until a keeper seals the slice, and if there are none.
-    pub seal: Vec<u8>,
-}
-
-impl Revocation {
-    pub fn unsealed(controllers: Vec<ControllerId>) -> Revocation {
-        Revocation { controllers, seal: Vec::new() }
-    }
-
-    /// A slice's body begins with a hash, so its seal cannot pass for a list's.
-    pub fn text(controllers: &[ControllerId]) -> Vec<u8> {
-        let ids = controllers.iter().flat_map(|controller| controller.0.to_le_bytes());
-        b"revoked controllers:".iter().copied().chain(ids).collect()
-    }
-}
-
 /// An encoded slice with a keeper's seal, so that it can be taken from anyone.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SealedSlice {
-    /// A copy of the one inside. The seal does not cover it, so see `is_truly_labelled`.
     pub label: Label,
+    /// The site's gateways, so that a depot can find one's slice without opening them all.
+    pub gateways: Arc<[ControllerId]>,
+    /// The slice, deflated: a part says much the same of each of its devices.
     pub body: Arc<[u8]>,
-    /// A signature over `body`, with what is needed to check it.
+    /// The root of the hash tree over the gateways' assignments.
+    pub assignments: Hash,
+    /// A signature over all the rest, with what is needed to check it.
     pub seal: Arc<[u8]>,
 }
 
@@ -77,37 +60,33 @@ impl Slice {
         home.map_or("of a revoked controller", |home| &home.name)
     }
 
-    /// The body is the label, and then the whole slice deflated: a part says much the same of each of its devices.
     pub fn seal(&self, sign: impl FnOnce(&[u8]) -> Vec<u8>) -> SealedSlice {
-        let mut body = postcard::to_stdvec(&self.label).expect("a label always encodes");
-        let plain = postcard::to_stdvec(self).expect("a slice always encodes");
-        body.extend(miniz_oxide::deflate::compress_to_vec(&plain, COMPRESSION_LEVEL));
-        SealedSlice { label: self.label.clone(), seal: sign(&body).into(), body: body.into() }
+        let (plain, assignments) = (postcard::to_stdvec(self).expect("a slice always encodes"), Assignments::of(self));
+        let unsealed = SealedSlice {
+            label: self.label.clone(),
+            gateways: assignments.gateways().collect(),
+            body: miniz_oxide::deflate::compress_to_vec(&plain, COMPRESSION_LEVEL).into(),
+            assignments: assignments.root(),
+            seal: Arc::default(),
+        };
+        SealedSlice { seal: sign(&unsealed.text()).into(), ..unsealed }
     }
 }
 
 impl SealedSlice {
-    /// The longest message that a pole can be sent. A slice must fit in one.
-    pub const LONGEST_MESSAGE: usize = 4 << 20;
-    /// The longest body that keepers accept. It leaves room for the seal, and for revocations, which are never refused.
-    pub const LONGEST_BODY: usize = SealedSlice::LONGEST_MESSAGE - (256 << 10);
-
-    /// Whether a pole could be sent it, and could then open it.
-    pub fn can_be_delivered(&self) -> bool {
-        // Deflating never makes anything 1,100 times smaller, so most need not be opened to know that they will fit.
-        let size = self.body.len();
-        size <= SealedSlice::LONGEST_BODY && (size < LARGEST_SLICE / 1_100 || self.open().is_some())
+    /// What the seal is a signature of.
+    pub fn text(&self) -> Vec<u8> {
+        [self.hash_of_content(), self.assignments].concat()
     }
 
-    /// Whether the label is the one that the body begins with.
-    pub fn is_truly_labelled(&self) -> bool {
-        postcard::take_from_bytes(&self.body).is_ok_and(|(label, _): (Label, _)| label == self.label)
+    pub(crate) fn hash_of_content(&self) -> Hash {
+        let heading = postcard::to_stdvec(&(&self.label, &self.gateways)).expect("a label always encodes");
+        blake3::Hasher::new().update(&heading).update(&self.body).finalize().into()
     }
 
-    /// Decodes the slice. The caller has checked the seal and the label. No part may be newer than its slice.
+    /// Decodes the slice. The caller has checked the seal. No part may be newer than its slice.
     pub fn open(&self) -> Option<Slice> {
-        let (_, deflated): (Label, _) = postcard::take_from_bytes(&self.body).ok()?;
-        let plain = miniz_oxide::inflate::decompress_to_vec_with_limit(deflated, LARGEST_SLICE).ok()?;
+        let plain = miniz_oxide::inflate::decompress_to_vec_with_limit(&self.body, LARGEST_SLICE).ok()?;
         let slice: Slice = postcard::from_bytes(&plain).ok()?;
         let is_as_labelled =
             slice.label == self.label && slice.parts.iter().all(|part| part.revision <= self.label.revision);

@@ -3,7 +3,8 @@
 //! The passes, in order: `running` turns aggregates over inequalities into running totals;
 //! `skeleton` evaluates all that no reading can change; `ground` turns the live rules into a
 //! graph of cells; `split` cuts it into scopes; `tree` gives each a tree of sites; `place` and `localize` give each
-//! node its work and its sends; `lower` writes them as parts; `slices` gathers those by site. `planner` runs them on only
+//! node its work and its sends; `lower` writes them as parts, with their `lanes` and `leaves`;
+//! `slices` gathers those by site. `planner` runs them on only
 //! the piece of the grid that a change touches.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
@@ -11,7 +12,9 @@
 mod cost;
 pub mod explain;
 mod ground;
+mod lanes;
 mod layout;
+mod leaves;
 mod lists;
 mod localize;
 mod lower;
@@ -32,7 +35,7 @@ mod warnings;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use poletop_language::{Diagnostics, Grid, Model, Program};
+use poletop_language::{Diagnostics, Gateways, Grid, Model, Program};
 use poletop_plan::{Revision, Slice};
 use rayon::prelude::*;
 
@@ -98,13 +101,16 @@ pub fn compile_with_fan_in(
     fan_in: usize,
 ) -> Result<Plan, Diagnostics> {
     let (roster, boards) = (Arc::new(Roster::read(grid)), Board::read_all(grid)?);
-    let planned = Passes { program, roster: &roster, options, fan_in }.plan_scopes(grid, None, &[])?;
-    Ok(Plan::assemble(program, grid, roster, boards, options, planned.scopes, None))
+    let planned = Passes { program, whole: grid, roster: &roster, options, fan_in }.plan_scopes(grid, None, &[])?;
+    let plan = Plan::assemble(program, grid, roster, boards, options, planned.scopes, None);
+    leaves::check(&plan.slices).map(|()| plan)
 }
 
 /// What the passes need besides a grid.
 struct Passes<'a> {
     program: &'a Program,
+    /// The grid that the one to be planned is a piece of.
+    whole: &'a Grid,
     roster: &'a Roster,
     options: &'a Options,
     fan_in: usize,
@@ -147,7 +153,7 @@ impl Passes<'_> {
         links: Option<&Links>,
         kept: &[(&Outline, &Tree)],
     ) -> Result<PlannedScopes, Diagnostics> {
-        let Passes { program, roster, options, fan_in } = *self;
+        let Passes { program, whole, roster, options, fan_in } = *self;
         let model = Model::bind(program, grid)?;
         let mut skeleton = Skeleton::evaluate(program, &model)?;
         let failsafes = skeleton::failsafes(&mut skeleton)?;
@@ -157,7 +163,8 @@ impl Passes<'_> {
         let outlines: Vec<Outline> = scopes.par_iter().map(|scope| Outline::new(&ground, scope, links)).collect();
         let (trees, disturbed) = grow_trees(Forest::new(roster, fan_in), &outlines, kept);
 
-        let lowering = Lowering::new(&ground, roster, &failsafes);
+        let gateways = Gateways::of_piece(whole, grid);
+        let lowering = Lowering::new(&ground, roster, &gateways, &failsafes);
         let plan = |((scope, outline), tree)| {
             let sizes = Sizes::of(&ground, &scope);
             let locals = localize::localize(&ground, &scope, &sizes, &tree);

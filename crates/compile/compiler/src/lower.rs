@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use poletop_engine::Evaluator;
-use poletop_language::{Column, Kind, Number, Relation, Role};
+use poletop_language::{Column, Gateways, Kind, Number, Relation, Role};
 use poletop_plan::{
-    CellId, Child, Circuit, DeviceName, Field, Input, Neighbour, Output, OutputKind, Part, PlanName, Revision,
+    CellId, Child, Circuit, DeviceName, Field, Input, Lane, Neighbour, Output, OutputKind, Part, PlanName, Revision,
     StateColumn, StateSpec, Step, View,
 };
 use rayon::prelude::*;
@@ -18,10 +18,12 @@ use crate::roster::Roster;
 use crate::scope::{Scope, renamed};
 use crate::syntax::measured;
 use crate::tree::{Node, Tree};
+use crate::{lanes, leaves};
 
 pub struct Lowering<'a> {
     ground: &'a Ground<'a>,
     roster: &'a Roster,
+    gateways: &'a Gateways<'a>,
     failsafes: &'a [Vec<Number>],
     /// By relation, so that parts share them.
     names: Vec<Arc<str>>,
@@ -32,34 +34,49 @@ pub struct Lowering<'a> {
 
 /// A part before its plan is named.
 pub fn unnamed_part(circuit: Circuit) -> Part {
-    let (children, inputs, outputs) = Default::default();
-    Part { plan: PlanName(0), revision: Revision(0), position: 0, parent: None, children, inputs, outputs, circuit }
+    let (position, depth, parent, children, gateways, inputs, outputs) = Default::default();
+    Part {
+        plan: PlanName(0),
+        revision: Revision(0),
+        position,
+        depth,
+        parent,
+        children,
+        gateways,
+        inputs,
+        outputs,
+        circuit,
+    }
 }
 
 impl<'a> Lowering<'a> {
-    pub fn new(ground: &'a Ground, roster: &'a Roster, failsafes: &'a [Vec<Number>]) -> Self {
+    pub fn new(ground: &'a Ground, roster: &'a Roster, gateways: &'a Gateways, failsafes: &'a [Vec<Number>]) -> Self {
         let relations = &ground.skeleton.program.relations;
         let names = relations.iter().map(|relation| relation.name.as_str().into()).collect();
         let columns =
             relations.iter().map(|it| measured(it, &it.columns).map(|it| it.name.as_str().into()).collect()).collect();
         let states = relations.iter().map(|relation| state_spec(relations, relation).map(Arc::new)).collect();
-        Lowering { ground, roster, failsafes, names, columns, states }
+        Lowering { ground, roster, gateways, failsafes, names, columns, states }
     }
 
     /// One for each node.
     pub fn parts(&self, scope: &Scope, tree: &Tree, locals: &[Local]) -> Vec<Part> {
         let children = tree.children();
-        let neighbour = |node: Node| Neighbour { site: self.roster.site_id(tree.sites[node]), position: node as u32 };
+        let neighbour =
+            |node: Node| Neighbour { site: self.roster.site_id(tree.sites[node]), position: node as u32, gateways: 0 };
         let part = |node: Node| Part {
             position: node as u32,
+            depth: tree.edges(node, 0).count() as Lane,
             parent: (node > 0).then(|| neighbour(tree.parents[node])),
             children: children[node].iter().map(|&child| neighbour(child)).collect(),
             ..self.part(scope, &locals[node], &Vec::from_iter(children[node].iter().map(|&child| &locals[child])))
         };
         let mut parts: Vec<Part> = (0..locals.len()).into_par_iter().map(part).collect();
         bound_rows(&mut parts, &children);
+        lanes::assign(&mut parts);
+        leaves::attach(&mut parts, self.gateways);
         for node in (1..parts.len()).rev() {
-            let silent = Evaluator::new(Arc::new(parts[node].clone())).choose().rows_up().bytes.clone();
+            let silent = Evaluator::new(Arc::new(parts[node].clone())).rows_up();
             let parent = tree.parents[node];
             parts[parent].circuit.children[children[parent].partition_point(|&child| child < node)].silent = silent;
         }
@@ -75,7 +92,7 @@ impl<'a> Lowering<'a> {
         let child = |(at, child): (usize, &&Local)| Child {
             up: fields(&child.to_parent, |field, _| numbering.children[at] + field as CellId),
             down: fields(&child.from_parent, |_, crossing| numbering.whole[&crossing.cell]),
-            silent: Arc::default(),
+            silent: Default::default(),
         };
         let is_optional = |cell| ground.relation(id(cell)).kind == Kind::Input { optional: true };
         let mut steps = Steps { ground, scope, numbering: &numbering, rules: Vec::new(), families: Vec::new() };
@@ -111,7 +128,12 @@ impl<'a> Lowering<'a> {
 
     fn input(&self, cell: CellId) -> Input {
         let relation = self.ground.family(cell).relation;
-        Input { device: self.device(cell), name: self.names[relation].clone(), columns: self.columns[relation].clone() }
+        Input {
+            device: self.device(cell),
+            name: self.names[relation].clone(),
+            columns: self.columns[relation].clone(),
+            lane: 0,
+        }
     }
 
     fn output(&self, cell: CellId) -> Output {
@@ -167,8 +189,13 @@ fn bound_rows(parts: &mut [Part], children: &[Vec<Node>]) {
 }
 
 fn fields(crossings: &[Crossing], cell: impl Fn(usize, &Crossing) -> CellId) -> Vec<Field> {
-    let field =
-        |(at, it): (usize, &Crossing)| Field { cell: cell(at, it), width: it.width, most_rows: 0, unread: it.unread };
+    let field = |(at, it): (usize, &Crossing)| Field {
+        cell: cell(at, it),
+        width: it.width,
+        most_rows: 0,
+        unread: it.unread,
+        lane: 0,
+    };
     crossings.iter().enumerate().map(field).collect()
 }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use poletop_plan::{ControllerId, Label, Part, PlanName, Revision, Revocation, Slice};
+use poletop_plan::{ControllerId, Label, Part, PlanName, Revision, Slice};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -146,12 +146,12 @@ impl<'a> Custody<'a> {
             neighbours: BTreeMap::from_iter(neighbours.iter().map(|&it| (roster.site_id(it), ids(hosts(it))))),
             keeps: self.keeps[site as usize].iter().map(|&kept| roster.site_id(kept)).collect(),
             keepers: named(&self.options.keepers),
-            revoked: Revocation::unsealed(named(&self.options.revoked)),
             revocations: Vec::new(),
             contacts: known.into_iter().map(|&known| roster.at(known).contact.clone()).collect(),
         };
         let plans: Vec<(u64, Revision)> = parts.iter().map(|(hash, part)| (*hash, part.revision)).collect();
-        let hash = hash(&(&slice, plans));
+        // The keeper adds the revocations themselves, and each must make every slice new.
+        let hash = hash(&(&slice, plans, &self.options.revoked));
         slice.label.revision = since(hash, self.options);
         slice.parts = parts.into_iter().map(|(_, part)| part.clone()).collect();
         (hash, slice)

@@ -103,8 +103,8 @@ fn fold(ground: &mut Ground, cells: &[CellId]) {
         merge_ranges: ground.families.iter().map(|family| family.ranges.clone()).collect(),
         ..Circuit::default()
     };
-    let choice = Evaluator::new(Arc::new(unnamed_part(circuit))).choose();
-    for (cell, contents) in scope.cells.iter().zip(choice.cells()) {
+    let mut evaluator = Evaluator::new(Arc::new(unnamed_part(circuit)));
+    for (cell, contents) in scope.cells.iter().zip(evaluator.cells()) {
         ground.constants[cell.id as usize] = Some(Box::new(contents.clone()));
     }
 }

@@ -1,9 +1,10 @@
 //! Takes slices in: checks their seals, and starts, updates or drops the sites that they are for.
 
-use poletop_engine::is_sound;
-use poletop_plan::{Contact, ControllerId, Revision, Revocation, SealedSlice, SiteId, Slice};
+use std::sync::Arc;
 
-use crate::site::Site;
+use poletop_engine::is_sound;
+use poletop_plan::{Contact, ControllerId, Revision, SealedSlice, SiteId, Slice};
+
 use crate::{Action, Controller, Instant};
 
 /// A slice whose seal is a substation controller's.
@@ -17,7 +18,7 @@ struct Arrival {
 impl Controller {
     /// The keeper on this board has every slice of a saved revision. The leader's `push` sends the changed ones out.
     pub fn publish(&mut self, now: Instant, slices: Vec<SealedSlice>, push: bool) {
-        self.stir(now);
+        self.set_time(now);
         let own = self.stock.publish(slices, push, &mut self.out);
         self.accept(own, true);
     }
@@ -39,7 +40,7 @@ impl Controller {
             if !sealed.label.hosts.contains(&me) {
                 self.leave(sealed.label.site);
             } else if let Some(slice) = opened.filter(|slice| slice.parts.iter().all(|part| is_sound(part))) {
-                self.host(slice);
+                self.host(slice, &sealed);
             } else {
                 self.out.counters.malformed += 1;
                 self.out.notice(format!("a slice of revision {} is sealed, but cannot be run", sealed.label.revision));
@@ -55,8 +56,8 @@ impl Controller {
         if !self.stock.wants(label, me) && label.revision <= self.stock.highest_revision {
             return None;
         }
-        let sealer = sealed.is_truly_labelled().then(|| self.check_seal.sealed_by(&sealed.body, &sealed.seal));
-        let Some(sealer) = sealer.flatten().filter(|&sealer| !self.stock.revocations.contains(sealer)) else {
+        let sealer = self.check_seal.sealed_by(&sealed.text(), &sealed.seal);
+        let Some(sealer) = sealer.filter(|&sealer| !self.stock.revocations.contains(sealer)) else {
             self.out.counters.forged += 1;
             return None;
         };
@@ -74,33 +75,21 @@ impl Controller {
             return;
         }
         let revoked: Vec<ControllerId> = self.stock.revocations.iter().collect();
-        // The keeper's own list is passed on to gateways only if the administrators' signatures bear it out.
-        let mut listed = slice.revoked.controllers.clone();
-        listed.sort();
-        self.out.revoked =
-            if listed == revoked { slice.revoked.clone() } else { Revocation::unsealed(revoked.clone()) };
+        revoked.iter().for_each(|&node| self.out.links.revoke(node));
         self.out.actions.push_back(Action::Revoked(revoked));
     }
 
-    fn host(&mut self, slice: Slice) {
+    fn host(&mut self, slice: Slice, sealed: &SealedSlice) {
+        let (site, slice) = (slice.label.site, Arc::new(slice));
         self.introduce(&slice.contacts);
-        match self.sites.get_mut(slice.label.site) {
-            Some(site) => site.receive(slice, &mut self.out),
-            None => self.sites.insert(Site::new(slice, self.routes.clone(), &mut self.out)),
-        }
-    }
-
-    /// Changes to the slices that holders have kept back for long enough.
-    pub(crate) fn update_sites(&mut self) {
-        let updated = self.sites.awake_mut().filter_map(|site| site.update_if_due(&mut self.out).then_some(()));
-        if updated.count() > 0 {
-            self.follow_slices();
-        }
+        self.parts.follow(self.out.now, site, Some(&slice));
+        self.gateways.announce(&slice, sealed, self.stock.kept().find(|kept| kept.label.site == site), &mut self.out);
+        self.slices.insert(site, slice);
     }
 
     fn leave(&mut self, site: SiteId) {
-        if let Some(mut site) = self.sites.remove(site) {
-            site.devices.close(&mut self.out);
+        if self.slices.remove(&site).is_some() {
+            self.parts.follow(self.out.now, site, None);
         }
     }
 
@@ -109,6 +98,7 @@ impl Controller {
             if !self.contacts.contains(contact) {
                 self.contacts.retain(|known| known.name != contact.name);
                 self.contacts.insert(contact.clone());
+                self.out.links.introduce(contact.id());
                 self.out.actions.push_back(Action::Contact(contact.clone()));
             }
         }
@@ -116,13 +106,13 @@ impl Controller {
 
     /// What depends on all the slices together.
     fn follow_slices(&mut self) {
-        if let Some(own) = self.sites.get(self.out.me.home_site()) {
-            self.stock.follow_own(&own.slice, &mut self.out).into_iter().for_each(|site| self.leave(site));
+        if let Some(own) = self.slices.get(&self.out.me.home_site()) {
+            self.stock.follow_own(own, &mut self.out).into_iter().for_each(|site| self.leave(site));
         }
-        let slices = || self.sites.iter().map(Site::newest_slice);
+        let slices = || self.slices.values();
         let neighbours = slices().flat_map(|slice| slice.neighbours.values().flatten());
         let area = slices().flat_map(|slice| slice.label.hosts.iter().chain(&slice.label.depots));
-        self.out.peers.keep_warm(neighbours.chain(area).copied().collect());
+        self.out.links.keep_warm(&neighbours.chain(area).copied().collect());
     }
 
     /// The highest revision on any sealed slice, its own or shown by those who ask it for slices.
@@ -132,6 +122,6 @@ impl Controller {
 
     /// The keepers, by the newest slice of this controller's own site.
     pub fn keepers(&self) -> &[ControllerId] {
-        self.sites.get(self.out.me.home_site()).map_or(&[], |own| &own.slice.keepers)
+        self.slices.get(&self.out.me.home_site()).map_or(&[], |own| &own.keepers)
     }
 }

@@ -3,128 +3,121 @@
 //! The driver hands over all that has arrived with the `handle_*` methods, calls [`Controller::advance`], and carries
 //! out each [`Action`] from [`Controller::poll_action`]. It does so again when more arrives, or at the time returned.
 //!
-//! `inbound` sorts what arrives. A reading goes to `devices`, is chosen and answered in `tree`, travels through `peers`,
-//! and goes back out through `devices` as a setpoint. `site` decides who does all that. `stock` brings the slices that
-//! say how, and `hosting` takes them in.
+//! `inbound` sorts what arrives. A note goes to one of the `parts`, which wakes if it is wanted, and is then `running`.
+//! `stock` brings the slices that the parts come from, `hosting` takes them in, and `gateways` hands each gateway its
+//! own excerpt. A controller owns nothing, and never writes to equipment.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
-mod devices;
 mod driver;
+mod gateways;
 mod hosting;
 mod inbound;
 pub mod inspect;
 mod outside;
-mod pace;
-mod peers;
-mod site;
-mod sites;
+mod parts;
+mod running;
 mod stock;
-#[cfg(test)]
-mod tests;
-mod time;
-mod timing;
-mod trace;
-mod tree;
-mod wire;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
-pub use driver::{Action, Config, Counters, LinkId, MAX_PACKET, Route, Routes, SealCheck};
+pub use driver::{Action, BootRecords, Config, Counters, SealCheck, Stored};
+use gateways::Gateways;
 use inspect::Inquiries;
 use outside::Outside;
-use pace::Pace;
-use poletop_plan::{Contact, SealedSlice};
-use site::Site;
-use sites::Sites;
+use parts::Parts;
+use poletop_plan::{Contact, SiteId, Slice};
+use poletop_protocol::link::Links;
+pub use poletop_protocol::{Instant, Remote, Trace};
 use stock::{Sources, Stock};
-pub use time::Instant;
-use timing::TICK;
-pub use trace::{Remote, Trace};
+
+/// How often a controller sees to everything that is not control: slices, idle sessions and retired plans.
+const CHORES: Duration = Duration::from_millis(500);
 
 pub struct Controller {
     out: Outside,
-    sites: Sites,
+    /// The newest slice of each site that this controller may host.
+    slices: BTreeMap<SiteId, Arc<Slice>>,
+    parts: Parts,
+    gateways: Gateways,
     stock: Stock,
     inquiries: Inquiries,
-    routes: Arc<Routes>,
     check_seal: SealCheck,
     contacts: BTreeSet<Contact>,
-    ticks: u64,
-    next_tick: Instant,
+    rounds: u64,
+    next_round: Instant,
+    /// When the driver was last asked to call again.
+    due: Instant,
 }
 
 impl Controller {
-    pub fn new(now: Instant, config: Config, stored: Vec<SealedSlice>) -> Controller {
-        let me = config.id;
+    pub fn new(now: Instant, config: Config, stored: Stored) -> Controller {
+        let (me, boot) = (config.id, config.boot);
         let others = |contacts: &[Contact]| contacts.iter().map(Contact::id).filter(|&id| id != me).collect();
+        let sources = Sources::new(now, others(&config.contacts), others(&config.keepers), boot as u8 as usize);
         let mut controller = Controller {
-            out: Outside::new(now, &config),
-            sites: Sites::default(),
-            stock: Stock::new(Sources::new(
-                now,
-                others(&config.contacts),
-                others(&config.keepers),
-                config.boot as u8 as usize,
-            )),
             inquiries: Inquiries::new(&config),
-            routes: Arc::new(config.routes),
+            out: Outside::new(now, me, Links::new(now, me, boot, config.security), config.trace),
+            slices: BTreeMap::new(),
+            parts: Parts::default(),
+            gateways: Gateways::new(stored.boots),
+            stock: Stock::new(sources),
             check_seal: config.check_seal,
             contacts: BTreeSet::new(),
-            // Boards that start together must not tick together.
-            ticks: config.boot >> 48,
-            next_tick: Instant(now.0 + (config.boot % TICK.as_micros() as u64) as i64),
+            // Boards that start together must not poll together.
+            rounds: boot >> 48,
+            next_round: Instant(now.0 + (boot % CHORES.as_micros() as u64) as i64),
+            due: Instant::NEVER,
         };
         controller.introduce(&config.contacts);
         controller.introduce(&config.keepers);
-        controller.accept(stored, false);
-        controller.out.peers.tick(now);
+        controller.accept(stored.slices, false);
+        controller.out.links.upkeep();
         controller
     }
 
-    /// Does all that is due, and says when to call again. It costs nothing after a reading that can wait.
+    /// Does all that is due, and says when to call again.
     pub fn advance(&mut self, now: Instant) -> Instant {
-        if now < self.out.wake {
-            return self.out.wake;
-        }
-        self.out.now = now;
-        if now >= self.next_tick {
-            self.out.note_lateness(now - self.next_tick);
-            self.out.pace = Pace::of(self.sites.iter().flat_map(Site::nodes).map(|node| node.demand(now)));
-            let period = self.out.pace.period;
-            let missed = (now - self.next_tick).as_micros() / period.as_micros();
-            self.next_tick = self.next_tick + period * (missed as u32 + 1);
-            self.ticks += 1;
-            self.out.tick = Some(self.ticks);
-            self.out.peers.tick(now);
+        self.set_time(now);
+        if now >= self.next_round {
+            (self.rounds, self.next_round) = (self.rounds + 1, now + CHORES);
+            self.out.round = Some(self.rounds);
+            self.out.links.upkeep();
+            self.parts.retire(now);
         }
         loop {
-            self.pass();
-            if self.out.peers.looped.is_empty() {
+            self.out.wake = self.next_round;
+            self.parts.advance(&mut self.out);
+            self.gateways.advance(&mut self.out);
+            self.stock.advance(&mut self.out);
+            self.advance_inquiries();
+            self.out.round = None;
+            // Two parts on this board may have written to each other.
+            if !self.hear_all() {
                 break;
             }
-            std::mem::take(&mut self.out.peers.looped).into_iter().for_each(|message| self.hear(self.out.me, message));
         }
-        self.out.peers.flush(now, &mut self.out.actions);
-        self.out.wake
+        self.out.links.flush();
+        self.due = self.out.wake;
+        self.due
     }
 
-    fn pass(&mut self) {
-        self.out.wake = self.next_tick;
-        let may_act = self.stock.sources.has_caught_up(&mut self.out);
-        self.update_sites();
-        self.sites.advance(may_act, &mut self.out);
-        self.stock.advance(&mut self.out);
-        self.advance_inquiries();
-        self.out.tick = None;
+    /// What is waiting to be sent has ages in it, so it goes before the time moves on.
+    fn set_time(&mut self, now: Instant) {
+        self.out.links.flush();
+        self.out.links.set_time(now, self.due);
+        self.out.now = now;
     }
 
+    /// Datagrams come last, so that whatever they rest on has been traced, and whoever they are for introduced.
     pub fn poll_action(&mut self) -> Option<Action> {
-        self.out.actions.pop_front()
+        self.out.actions.pop_front().or_else(|| self.out.links.poll_datagram().map(Action::Datagram))
     }
 
     pub fn counters(&self) -> Counters {
-        self.out.counters
+        let (sessions, parts_awake) = (self.out.links.session_count() as u64, self.parts.awake().count() as u64);
+        Counters { links: self.out.links.counters, sessions, parts_awake, ..self.out.counters }
     }
 }

@@ -1,7 +1,7 @@
 //! The two ends of a circuit: from a reading to its cell, and from an output's cell to its command.
 
 use poletop_number::{Bounds, Number};
-use poletop_plan::{Cell, CellId, Circuit, Command, OutputKind, Part, Word};
+use poletop_plan::{Cell, Circuit, Command, OutputKind, Part, Word};
 use smallvec::SmallVec;
 
 use crate::derive::Cells;
@@ -25,12 +25,7 @@ pub fn is_within(ranges: &[Option<Bounds>], row: &[Word]) -> bool {
     ranges.iter().zip(row).all(|(range, &word)| range.is_none_or(|bounds| holds(bounds, word)))
 }
 
-/// The cells that [`command`] reads for this output. A state's `rate` and `next` candidates share one.
-pub fn cells_of(circuit: &Circuit, output: usize) -> impl Iterator<Item = CellId> + use<> {
-    std::iter::once(circuit.setpoints[output])
-}
-
-/// What to tell the gateway of one of the part's outputs, once [`cells_of`] have been computed.
+/// What to tell the gateway of one of the part's outputs.
 pub fn command(part: &Part, output: usize, cells: Cells) -> Command {
     let candidates = cells.get(part.circuit.setpoints[output]);
     let decided = match (&part.outputs[output].kind, candidates.count) {

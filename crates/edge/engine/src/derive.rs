@@ -201,7 +201,7 @@ pub fn bind(patterns: &[Pattern], row: &[Word], registers: &mut [Word]) -> bool 
     })
 }
 
-fn compute(formula: &Formula, registers: &[Word]) -> Word {
+pub fn compute(formula: &Formula, registers: &[Word]) -> Word {
     match formula {
         Formula::Register(register) => registers[*register as usize],
         Formula::Literal(word) => *word,

@@ -1,15 +1,8 @@
-//! Cells on the wire: two bits of status for each, then its values, [packed](poletop_plan::packing).
-//!
-//! Both ends know the skeleton, so no keys travel.
+//! Cells on the wire: two bits of status for each, then the values.
 
-use std::hash::Hasher;
+use poletop_plan::{Cell, Field, Rows, Word};
 
-use poletop_plan::packing::{pack, unpack};
-use poletop_plan::{Cell, Field, Word};
-use smallvec::SmallVec;
-
-use crate::derive::Cells;
-use crate::{Malformed, Rows};
+use crate::Malformed;
 
 const EMPTY: u8 = 0;
 const ONE: u8 = 1;
@@ -17,68 +10,61 @@ const ONE: u8 = 1;
 const MANY: u8 = 2;
 const MARKED: u8 = 3;
 
-pub fn encode(fields: &[Field], cells: Cells) -> Rows {
-    let mut bytes = SmallVec::<[u8; 64]>::from_elem(0, fields.len().div_ceil(4));
-    let mut shape = rustc_hash::FxHasher::default();
+pub fn encode(fields: &[Field], cells: &[Cell]) -> Rows {
+    let mut rows = Rows::of_shape(fields.len().div_ceil(4));
     for (index, field) in fields.iter().enumerate() {
-        let cell = cells.get(field.cell);
-        let status = if cell.marked { MARKED } else { cell.count.min(MANY.into()) as u8 };
-        bytes[index / 4] |= status << (index % 4 * 2);
-        shape.write_u8(presence(cell));
-        if status == MANY {
-            pack(&[cell.count.into()], &mut bytes);
-        }
-        let sent =
-            cell.rows().flat_map(|row| row.iter().enumerate()).filter(|(column, _)| travels(field, *column, status));
-        pack(&SmallVec::<[Word; 8]>::from_iter(sent.map(|(_, &word)| word)), &mut bytes);
+        let cell = &cells[field.cell as usize];
+        rows.shape[index / 4] |= status(cell) << (index % 4 * 2);
+        rows.push((status(cell) == MANY).then_some(cell.count.into()));
+        rows.push(sent_words(field, cell).flatten().map(|at| cell.words[at]));
     }
-    Rows { bytes: bytes.as_slice().into(), shape: shape.finish() }
+    rows
 }
 
-/// Replaces `cells` with one for each field. Work and memory are bounded by the plan and the length of `bytes`.
-pub fn decode(fields: &[Field], bytes: &[u8], cells: &mut Vec<Cell>) -> Result<(), Malformed> {
-    let (statuses, mut rest) = bytes.split_at_checked(fields.len().div_ceil(4)).ok_or(Malformed)?;
-    cells.clear();
-    for (index, field) in fields.iter().enumerate() {
-        cells.push(match statuses[index / 4] >> (index % 4 * 2) & 3 {
-            EMPTY => Cell::default(),
-            MARKED => Cell::mark(),
-            status => take_rows(field, status, &mut rest)?,
-        });
-    }
-    if rest.is_empty() { Ok(()) } else { Err(Malformed) }
+/// For each word that a cell adds to a frame, its place among the cell's words. `None` is the count of many rows.
+pub fn sent_words(field: &Field, cell: &Cell) -> impl Iterator<Item = Option<usize>> + use<> {
+    let (field, status) = (*field, status(cell));
+    let values = (0..cell.words.len()).filter(move |at| travels(&field, at % field.width.max(1) as usize, status));
+    (status == MANY).then_some(None).into_iter().chain(values.map(Some))
 }
 
-/// All that a cell adds to the shape of a frame.
-pub fn presence(cell: &Cell) -> u8 {
-    if cell.marked { MARKED } else { u8::from(cell.count > 0) }
-}
-
-fn take_rows(field: &Field, status: u8, bytes: &mut &[u8]) -> Result<Cell, Malformed> {
-    let count = match status {
-        ONE => 1,
-        _ => u32::try_from(take(bytes)?).ok().filter(|&count| count > 1 && field.width > 0).ok_or(Malformed)?,
-    };
-    if count > field.most_rows {
+/// Replaces `cells` with one for each field. Work and memory are bounded by the plan and the length of `rows`.
+pub fn decode(fields: &[Field], rows: &Rows, cells: &mut Vec<Cell>) -> Result<(), Malformed> {
+    if rows.shape.len() != fields.len().div_ceil(4) {
         return Err(Malformed);
     }
-    let sent = (0..field.width as usize).filter(|&column| travels(field, column, status)).count();
-    let mut words = SmallVec::<[Word; 8]>::new();
-    unpack(bytes, sent.saturating_mul(count as usize), &mut words).ok_or(Malformed)?;
-    let (mut cell, mut words) = (Cell { count, ..Cell::default() }, words.into_iter());
-    for column in (0..count).flat_map(|_| 0..field.width as usize) {
-        cell.words.push(if travels(field, column, status) { words.next().ok_or(Malformed)? } else { 0 });
+    let mut words = rows.words.iter().copied();
+    cells.clear();
+    for (index, field) in fields.iter().enumerate() {
+        cells.push(match rows.shape[index / 4] >> (index % 4 * 2) & 3 {
+            EMPTY => Cell::default(),
+            MARKED => Cell::mark(),
+            status => take_rows(field, status, &mut words).ok_or(Malformed)?,
+        });
     }
-    Ok(cell)
+    words.next().map_or(Ok(()), |_| Err(Malformed))
 }
 
-/// Each of many rows costs at least a bit, so that a short frame cannot claim millions of them.
+fn status(cell: &Cell) -> u8 {
+    if cell.marked { MARKED } else { cell.count.min(MANY.into()) as u8 }
+}
+
+fn take_rows(field: &Field, status: u8, words: &mut impl Iterator<Item = Word>) -> Option<Cell> {
+    let count = match status {
+        ONE => 1,
+        _ => u32::try_from(words.next()?).ok().filter(|&count| count > 1 && field.width > 0)?,
+    };
+    if count > field.most_rows {
+        return None;
+    }
+    let mut cell = Cell { count, ..Cell::default() };
+    for column in (0..count).flat_map(|_| 0..field.width as usize) {
+        cell.words.push(if travels(field, column, status) { words.next()? } else { 0 });
+    }
+    Some(cell)
+}
+
+/// Each of many rows costs at least a word, so that a short frame cannot claim millions of them.
 fn travels(field: &Field, column: usize, status: u8) -> bool {
     column >= 64 || field.unread >> column & 1 == 0 || (column == 0 && status == MANY)
-}
-
-fn take(bytes: &mut &[u8]) -> Result<Word, Malformed> {
-    let word;
-    (word, *bytes) = postcard::take_from_bytes(bytes).map_err(|_| Malformed)?;
-    Ok(word)
 }

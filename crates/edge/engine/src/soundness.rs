@@ -29,6 +29,15 @@ pub fn is_sound(part: &Part) -> bool {
             .iter()
             .zip(&part.outputs)
             .all(|(&cell, output)| has_width(&widths, cell, output.kind.width()))
+        && part.gateways.iter().all(|leaf| {
+            leaf.inputs.iter().all(|&input| (input as usize) < part.inputs.len())
+                && leaf.outputs.iter().all(|&output| (output as usize) < part.outputs.len())
+        })
+        && part.inputs.iter().all(|input| input.lane <= part.depth)
+        && circuit.children.iter().flat_map(|child| &child.up).all(|field| field.lane <= part.depth)
+        && circuit.to_parent.iter().all(|field| field.lane < part.depth)
+        && (part.depth == 0) == part.parent.is_none()
+        && part.depth < poletop_plan::DEEPEST
         && circuit.views.iter().all(|view| (view.cell as usize) < widths.len())
 }
 

@@ -14,7 +14,7 @@ mod pieces;
 
 use std::sync::Arc;
 
-use poletop_language::{Diagnostics, Grid, Program};
+use poletop_language::{Diagnostics, Gateways, Grid, Program};
 
 pub(crate) use self::links::Links;
 pub(crate) use self::outline::{Outline, grow_trees};
@@ -41,7 +41,7 @@ pub struct Planner {
 }
 
 struct Last {
-    /// The program, the controllers and the options that stay from one revision to the next, in any form that can be compared.
+    /// The program, the controllers, the named gateways and the options that stay from one revision to the next.
     setting: String,
     roster_files: Grid,
     /// `None` if the program's grid cannot be divided.
@@ -71,11 +71,11 @@ impl Planner {
     pub fn plan(&mut self, program: &Program, grid: &Grid, options: &Options) -> Result<&Plan, Diagnostics> {
         let lasting = Options { revision: Default::default(), lineage: Default::default(), ..options.clone() };
         let controllers = grid.sheets.get("controller").map_or("", |sheet| sheet.text());
-        let setting = format!("{program:?} {lasting:?} {controllers}");
+        let setting = format!("{program:?} {lasting:?} {controllers} {:?}", Gateways::named_in(grid));
         let (roster_files, boards) = (Roster::files(grid), Board::read_all(grid)?);
         let known = self.last.as_ref().filter(|last| texts(&last.roster_files).eq(texts(&roster_files)));
         let roster = known.map_or_else(|| Arc::new(Roster::read(grid)), |last| last.plan.layout.roster.clone());
-        let passes = Passes { program, roster: &roster, options, fan_in: self.fan_in };
+        let passes = Passes { program, whole: grid, roster: &roster, options, fan_in: self.fan_in };
 
         let similar = self.last.as_mut().filter(|last| last.setting == setting);
         let (scopes, earlier, division) = match similar.and_then(|last| last.replan(&passes, grid)) {
@@ -92,6 +92,7 @@ impl Planner {
         };
         self.compiled_scopes = scopes.scopes.len();
         let plan = Plan::assemble(program, grid, roster, boards, options, scopes.scopes, earlier);
+        crate::leaves::check(&plan.slices)?;
         Ok(&self.last.insert(Last { setting, roster_files, division, plan }).plan)
     }
 

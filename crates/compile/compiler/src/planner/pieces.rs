@@ -103,7 +103,9 @@ impl LinkedRows {
             (Kind::Fact, Some(sheet)) if sheet.row_count() > 0 => sheet,
             _ => return Some(LinkedRows::default()),
         };
-        let columns = relation.columns.iter().map(|column| sheet.column(&column.name)).collect::<Option<_>>()?;
+        let mut columns: Vec<_> = relation.columns.iter().map(|it| sheet.column(&it.name)).collect::<Option<_>>()?;
+        // These decide a device's gateway, whether or not the program reads them.
+        columns.extend(["bus", "controller"].into_iter().filter_map(|name| sheet.column(name)));
         Some(LinkedRows { sheet: Some(sheet.clone()), columns, ids: Arc::default() })
     }
 

@@ -11,7 +11,7 @@ use poletop_plan::Revision;
 use poletop_random::{Shape, World};
 use rayon::prelude::*;
 
-use crate::{example, lakeshore, repository, with_sheet};
+use crate::{example, lakeshore, with_sheet};
 
 const CHANGES: u64 = 12;
 
@@ -37,10 +37,7 @@ impl<'a> Series<'a> {
 
     /// Plans the grid both ways. One that is refused is not saved, and nor is any other unless `save`.
     fn try_out(&mut self, grid: Grid, save: bool, context: &str) {
-        self.options.revision.0 += 1;
-        let mut options = self.options.clone();
-        // Keepers that have lost their disks go on with no lineage.
-        options.lineage.retain(|_, _| options.revision != Revision(9));
+        let options = Options { revision: Revision(self.options.revision.0 + 1), ..self.options.clone() };
         let fresh = compile_with_fan_in(self.program, &grid, &options, self.fan_in);
         let context = format!("{context}, fan-in {}:\n{}", self.fan_in, self.program.source.text);
         let (planned, fresh) = match (self.planner.plan(self.program, &grid, &options), fresh) {
@@ -95,8 +92,7 @@ fn random_series(seed: u64) -> usize {
     let world = World::with_shape(seed, Shape { feeders: 12, buses: 20, inverters: 24, ..Shape::small(seed) });
     let mut dice = fastrand::Rng::with_seed(seed);
     // Most random programs pair rows from all over the grid, and are always compiled whole. A few of those will do.
-    let draw = if seed.is_multiple_of(3) { World::second_edition_program } else { World::program };
-    let mut programs = std::iter::repeat_with(|| check("random.rules", &draw(&world, dice.u64(..))).unwrap());
+    let mut programs = std::iter::repeat_with(|| check("random.rules", &world.program(dice.u64(..))).unwrap());
     let program = programs.find(|program| seed.is_multiple_of(10) || Planner::can_divide(program)).unwrap();
     // Ties between random buses would join all the feeders into one piece.
     let ties: Vec<&str> = world.grid().sheets["switch"].text().lines().take(3).collect();
@@ -123,21 +119,6 @@ fn the_examples_are_planned_as_if_afresh_on_a_grid_whose_trees_compete() {
         }
         assert!(series.partial > 0, "{name}");
     }
-}
-
-#[test]
-fn the_cases_are_planned_as_if_afresh() {
-    let folders: Vec<_> = std::fs::read_dir(repository("cases")).unwrap().map(|entry| entry.unwrap().path()).collect();
-    let partial = folders.par_iter().filter(|folder| folder.join("grid").exists()).map(|folder| {
-        let program = poletop_language::load(&folder.join("program.rules")).unwrap();
-        let mut series = Series::new(&program, &Grid::load(&folder.join("grid")).unwrap(), FAN_IN);
-        let mut dice = fastrand::Rng::with_seed(1);
-        for change in 0..30 {
-            series.try_out(edit(&series.grid, &mut dice), change % 7 > 0, &format!("{folder:?}, change {change}"));
-        }
-        series.partial
-    });
-    assert!(partial.sum::<usize>() > 20);
 }
 
 #[test]

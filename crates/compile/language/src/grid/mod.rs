@@ -8,10 +8,12 @@ use crate::{Diagnostic, Diagnostics, Source, Value};
 
 mod cells;
 mod facts;
+mod gateways;
 mod model;
 mod readings;
 mod sheet;
 
+pub use gateways::Gateways;
 pub use model::Model;
 pub use readings::Readings;
 pub use sheet::Sheet;

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use poletop_compiler::{Options, Plan, Planner};
 use poletop_language::{Diagnostic, Diagnostics, Grid, Program};
-use poletop_plan::{Contact, Revision, Revocation, SealedSlice, Slice};
+use poletop_plan::{Contact, Revision, SealedSlice, Slice};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -190,14 +190,9 @@ impl Job {
 
     fn seal_all(&self, slices: &[Slice], content: &Content) -> Arc<[SealedSlice]> {
         let before: BTreeMap<_, _> = self.sealed.iter().map(|sealed| (sealed.label.site, sealed)).collect();
-        let mut revoked = slices.first().map(|slice| slice.revoked.clone()).unwrap_or_default();
-        if !revoked.controllers.is_empty() {
-            revoked.seal = (self.seal)(&Revocation::text(&revoked.controllers));
-        }
         let seal = |slice: &Slice| match before.get(&slice.label.site) {
             Some(&sealed) if sealed.label == slice.label => sealed.clone(),
-            _ => Slice { revoked: revoked.clone(), revocations: content.revoked.clone(), ..slice.clone() }
-                .seal(&*self.seal),
+            _ => Slice { revocations: content.revoked.clone(), ..slice.clone() }.seal(&*self.seal),
         };
         slices.par_iter().map(seal).collect::<Vec<_>>().into()
     }

@@ -10,7 +10,7 @@ use poletop_plan::SealedSlice;
 use serde::{Deserialize, Serialize};
 
 use super::{Compiled, Job, Task};
-use crate::ledger::{Content, Edit, ModelPatch};
+use crate::ledger::{Content, ModelPatch};
 use crate::{Change, Request, Seal, Snapshot};
 
 /// What was last sent to the other process, or received from it.
@@ -82,37 +82,23 @@ impl Transfer {
         }
         Some(self.content.clone())
     }
+}
 
-    /// The result of the job that was unpacked last, without the slices that came with it.
-    pub fn pack_result(&mut self, compiled: &Compiled) -> Vec<u8> {
+impl Job {
+    /// Calls `run`, and packs its result without the slices that came with the job.
+    pub fn run_and_pack(self, run: impl FnOnce(Job) -> Compiled) -> Vec<u8> {
+        let known = self.sealed.clone();
+        let compiled = run(self);
         let slices = compiled.result.as_ref().ok().and_then(|product| product.slices.as_ref());
-        let bytes = encode(&(compiled, slices.map(|slices| pack_slices(slices, &self.slices))));
-        self.remember(compiled);
-        bytes
+        encode(&(&compiled, slices.map(|slices| pack_slices(slices, &known))))
     }
 
-    /// `None` if it cannot be read, or this is not the end that packed the job. The two ends are then no longer alike.
-    pub fn unpack_result(&mut self, job: &Job, bytes: &[u8]) -> Option<Compiled> {
-        let (mut compiled, slices): (Compiled, Option<_>) =
-            postcard::from_bytes(bytes).ok().filter(|_| Arc::ptr_eq(&self.content, &job.content))?;
+    pub fn unpack_result(&self, bytes: &[u8]) -> Option<Compiled> {
+        let (mut compiled, slices): (Compiled, Option<_>) = postcard::from_bytes(bytes).ok()?;
         if let (Ok(product), Some(slices)) = (&mut compiled.result, slices) {
-            product.slices = Some(unpack_slices(slices, &self.slices)?);
+            product.slices = Some(unpack_slices(slices, &self.sealed)?);
         }
-        self.remember(&compiled);
         Some(compiled)
-    }
-
-    /// The next job will most likely bring back the slices and the grid model that this one has made.
-    fn remember(&mut self, compiled: &Compiled) {
-        let Ok(product) = &compiled.result else { return };
-        if let Some(slices) = &product.slices {
-            self.slices = slices.clone();
-        }
-        if let [deploy @ Edit::Deploy { .. }] = &product.edits[..] {
-            let mut content = (*self.content).clone();
-            content.edit(deploy.clone(), content.planned);
-            self.content = Arc::new(content);
-        }
     }
 }
 

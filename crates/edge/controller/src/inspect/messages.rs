@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use poletop_device::{Epoch, InForce, Wanted};
 use poletop_number::Number;
 use poletop_plan::{ControllerId, DeviceName, PlanName, Revision, SiteId};
 use serde::{Deserialize, Serialize};
@@ -111,7 +110,7 @@ impl Reply {
 
     /// Deflated, at the fastest level: a survey says much the same of each device.
     pub(crate) fn pack(&self) -> Vec<u8> {
-        miniz_oxide::deflate::compress_to_vec(&crate::wire::encode(self), 1)
+        miniz_oxide::deflate::compress_to_vec(&poletop_protocol::message::encode(self), 1)
     }
 
     pub fn unpack(bytes: &[u8]) -> Option<Reply> {
@@ -146,4 +145,35 @@ pub struct Errand {
     pub relay: ControllerId,
     pub contacts: Vec<poletop_plan::Contact>,
     pub questions: Vec<Letter<Question>>,
+}
+
+/// An input, and which of its columns to report, in order.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Wanted {
+    pub name: Arc<str>,
+    pub columns: Arc<[Arc<str>]>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Epoch(pub u64);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Source {
+    Rule,
+    Failsafe,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Setpoint {
+    pub revision: Revision,
+    pub version: u64,
+    pub value: Number,
+    pub source: Source,
+    pub failsafe: Number,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InForce {
+    pub setpoint: Setpoint,
+    pub lapsed: bool,
 }

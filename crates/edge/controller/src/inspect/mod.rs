@@ -1,24 +1,19 @@
 //! Answering a keeper on behalf of an operator who is looking. Nothing here runs, or is kept, while nobody is.
 
-mod capture;
 mod messages;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-pub(crate) use capture::Capture;
 pub use messages::*;
-use poletop_device::{Channel, FromDevice, Wanted};
-use poletop_plan::{ControllerId, DeviceName};
+use poletop_plan::ControllerId;
+use poletop_protocol::message::encode;
 
-use crate::site::Site;
-use crate::wire::encode;
-use crate::{Action, Controller, Instant, LinkId};
+use crate::{Action, Controller, Instant};
 
 /// A relay holds a reply this long for others to join it.
 const BATCH_FOR: Duration = Duration::from_millis(15);
 const REPLY_WITHIN: Duration = Duration::from_secs(10);
-const PEEK_WITHIN: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(crate) struct Inquiries {
@@ -30,20 +25,11 @@ pub(crate) struct Inquiries {
     awaited: BTreeMap<(ControllerId, u64), (ControllerId, Instant)>,
     /// As a relay, by keeper.
     batches: BTreeMap<ControllerId, Batch>,
-    peeks: Vec<Peek>,
 }
 
 struct Batch {
     due: Instant,
     replies: Vec<Letter<Vec<u8>>>,
-}
-
-struct Peek {
-    asker: ControllerId,
-    id: u64,
-    deadline: Instant,
-    awaited: BTreeMap<(LinkId, Channel), (DeviceName, Wanted)>,
-    seen: Vec<InputReadings>,
 }
 
 impl Inquiries {
@@ -63,7 +49,7 @@ impl Controller {
         if !self.admits(from) {
             return;
         }
-        self.stir(now);
+        self.set_time(now);
         match postcard::from_bytes(bytes) {
             Ok(message) => self.hear_inspection(from, message),
             Err(_) => self.out.counters.malformed += 1,
@@ -72,7 +58,7 @@ impl Controller {
 
     /// The keeper on this board has questions. The replies come as [`Action::Inspected`].
     pub fn inquire(&mut self, now: Instant, relay: ControllerId, questions: Vec<Letter<Question>>) {
-        self.stir(now);
+        self.set_time(now);
         self.inquiries.relays.insert(relay, now);
         self.send_inspection(relay, Inspection::Errand(questions));
     }
@@ -104,10 +90,8 @@ impl Controller {
     /// A depot only passes on what a keeper has asked.
     fn may_ask(&self, asker: ControllerId, or_depot: bool) -> bool {
         asker == self.out.me
-            || match self.sites.get(self.out.me.home_site()) {
-                Some(Site { slice, .. }) => {
-                    slice.keepers.contains(&asker) || or_depot && slice.label.depots.contains(&asker)
-                }
+            || match self.slices.get(&self.out.me.home_site()) {
+                Some(slice) => slice.keepers.contains(&asker) || or_depot && slice.label.depots.contains(&asker),
                 None => self.inquiries.first_askers.contains(&asker),
             }
     }
@@ -121,64 +105,30 @@ impl Controller {
     }
 
     fn hear_question(&mut self, asker: ControllerId, id: u64, question: Question) {
-        let out = &mut self.out;
+        let survey = |(&site, slice): (_, &std::sync::Arc<poletop_plan::Slice>)| SiteSurvey {
+            site,
+            revision: slice.label.revision,
+            held: None,
+        };
         let reply = match question {
-            Question::Survey => Reply::Surveyed(self.sites.iter().map(|site| site.survey(out)).collect()),
-            Question::Peek(wanted) => return self.start_peek(asker, id, wanted),
-            Question::Capture(plan, output) => {
-                out.capture.start(out.now, plan);
-                Reply::Captured(output.and_then(|output| out.capture.served(out.now, plan, output)))
-            }
-            Question::Recall(steps) => Reply::Recalled(out.capture.recall(steps)),
+            Question::Survey => Reply::Surveyed(self.slices.iter().map(survey).collect()),
+            Question::Peek(_) => Reply::Peeked(Vec::new()),
+            Question::Capture(..) => Reply::Captured(None),
+            Question::Recall(_) => Reply::Recalled(Vec::new()),
         };
         self.send_inspection(asker, Inspection::Reply(id, reply.pack()));
     }
 
-    /// Any site's link will do, since a gateway shows each of its devices to the whole area.
-    fn start_peek(&mut self, asker: ControllerId, id: u64, wanted: Vec<(DeviceName, Wanted)>) {
-        let sent = wanted.into_iter().filter_map(|(device, input)| {
-            let sent = self.sites.iter_mut().find_map(|site| site.devices.peek_at(&device, &input))?;
-            Some((sent, (device, input)))
-        });
-        let (awaited, deadline) = (sent.collect(), self.out.now + PEEK_WITHIN);
-        self.inquiries.peeks.push(Peek { asker, id, deadline, awaited, seen: Vec::new() });
-    }
-
-    pub(crate) fn hear_peeked(&mut self, now: Instant, link: LinkId, message: &FromDevice) {
-        let (channel, reading) = match message {
-            FromDevice::Seen { channel, readings, .. } => (*channel, readings.first()),
-            FromDevice::Unknown { channel } => (*channel, None),
-            _ => return,
-        };
-        for peek in &mut self.inquiries.peeks {
-            let Some((device, input)) = peek.awaited.remove(&(link, channel)) else { continue };
-            let fresh = |reading| self.sites.iter().find_map(|site| site.devices.fresh(now, link, &device, reading));
-            if let Some(reading) = reading.and_then(fresh) {
-                InputReadings::add(&mut peek.seen, &input, reading);
-            }
-            if peek.awaited.is_empty() {
-                self.out.wake = now;
-            }
-        }
-    }
-
     pub(crate) fn advance_inquiries(&mut self) {
         let (inquiries, out) = (&mut self.inquiries, &mut self.out);
-        if out.tick.is_some() {
-            out.capture.forget_the_old(out.now);
+        if out.round.is_some() {
             inquiries.relays.retain(|_, since| out.now - *since < REPLY_WITHIN * 2);
             inquiries.awaited.retain(|_, (_, since)| out.now - *since < REPLY_WITHIN);
         }
-        let is_over = |peek: &mut Peek| peek.awaited.is_empty() || out.due(peek.deadline);
-        for peek in inquiries.peeks.extract_if(.., is_over).collect::<Vec<_>>() {
-            self.send_inspection(peek.asker, Inspection::Reply(peek.id, Reply::Peeked(peek.seen).pack()));
-        }
-        let due = self.inquiries.batches.extract_if(.., |_, batch| self.out.due(batch.due));
+        let due = self.inquiries.batches.extract_if(.., |_, batch| batch.due <= self.out.now);
         for (keeper, Batch { replies, .. }) in due.collect::<Vec<_>>() {
             self.send_inspection(keeper, Inspection::Replies(replies));
         }
+        self.inquiries.batches.values().for_each(|batch| self.out.wake_by(batch.due));
     }
 }
-
-#[cfg(test)]
-mod tests;

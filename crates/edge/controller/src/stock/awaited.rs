@@ -9,10 +9,10 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use poletop_plan::{ControllerId, Revision, SiteId};
+use poletop_protocol::message::{Offer, SliceTalk};
 
 use crate::Instant;
 use crate::outside::Outside;
-use crate::wire::{Message, Offer};
 
 /// How long a push has to announce itself, after word of it has come by another way.
 const PUSH_TIME: Duration = Duration::from_millis(300);
@@ -99,18 +99,23 @@ impl Awaited {
         self.slices.retain(|&site, wait| match wait.state {
             State::ComingUntil(until) if now >= until && wait.is_contested(now) => wait.next_turn(now),
             State::ComingUntil(until) => now - until <= LONGEST_WAIT,
-            State::AskAt { at, .. } if !out.due(at) => true,
+            State::AskAt { at, .. } if now < at => true,
             State::AskAt { asks: MOST_ASKS, .. } => wait.next_turn(now),
             State::AskAt { asks, .. } => {
-                wait.state = State::AskAt { at: now + out.peers.round_trip(wait.from) + PUSH_TIME, asks: asks + 1 };
+                wait.state = State::AskAt { at: now + out.links.round_trip(wait.from) + PUSH_TIME, asks: asks + 1 };
                 out.behind |= asks + 1 >= DOUBTFUL_ASKS;
                 wants.entry(wait.from).or_default().push(site);
                 true
             }
         });
-        wants.into_iter().for_each(|(source, sites)| out.send_copies(source, Message::Want(sites), true));
+        wants.into_iter().for_each(|(source, sites)| out.tell_twice(source, SliceTalk::Want(sites)));
         self.counts.clear();
-        self.slices.values().for_each(|wait| *self.counts.entry(wait.from).or_default() += 1);
+        for wait in self.slices.values() {
+            *self.counts.entry(wait.from).or_default() += 1;
+            if let State::AskAt { at, .. } = wait.state {
+                out.wake_by(at);
+            }
+        }
     }
 
     fn bytes_coming(&self, now: Instant) -> u32 {
@@ -168,7 +173,7 @@ impl Wait {
             return;
         }
         let round_trips = 2 + self.offer.bytes.saturating_add(ahead) / BYTES_PER_ROUND_TRIP;
-        let wait = (LEAST_WAIT + out.peers.round_trip(self.from) * round_trips) * (2 + self.tries.min(6)) / 2;
+        let wait = (LEAST_WAIT + out.links.round_trip(self.from) * round_trips) * (2 + self.tries.min(6)) / 2;
         self.tries += 1;
         self.state = State::ComingUntil(out.now + wait.min(LONGEST_WAIT));
     }

@@ -14,19 +14,21 @@ use std::time::Duration;
 
 use awaited::Awaited;
 use poletop_plan::{ControllerId, Label, Revision, Revocations, SealedSlice, SiteId, Slice};
+use poletop_protocol::message::{Offer, SliceTalk, encode};
 use sources::Poll;
 pub use sources::Sources;
 
 use crate::outside::Outside;
-use crate::wire::{self, Message, Offer};
 use crate::{Action, Instant};
 
 /// Slices are sent in batches of about this size, so that a small one does not wait for a large one.
 const BATCH_BYTES: usize = 8_000;
+/// A batch this small goes in datagrams, twice. A stream would need a handshake that is larger, and a round trip more.
+const DATAGRAM_BYTES: usize = 3_300;
 /// A peer that asks again this soon has only not heard that the slice is coming. Its link is probably full.
 const SAME_WANT: Duration = Duration::from_secs(2);
 /// How often a peer that has missed a revocation is reminded of its slices: about every five seconds.
-const TICKS_PER_REMINDER: u64 = 25;
+const ROUNDS_PER_REMINDER: u64 = 10;
 
 pub struct Stock {
     /// Those that this controller hosts or is a depot for.
@@ -67,7 +69,7 @@ fn version(slice: &SealedSlice) -> (SiteId, Revision) {
 /// Of slices in the order of their sites.
 fn digest<'a>(slices: impl Iterator<Item = &'a SealedSlice>) -> [u8; 4] {
     let versions: Vec<_> = slices.map(version).collect();
-    *blake3::hash(&wire::encode(&versions)).as_bytes().first_chunk().expect("a hash has 32 bytes")
+    *blake3::hash(&encode(&versions)).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
 impl Stock {
@@ -86,6 +88,10 @@ impl Stock {
             offers: BTreeMap::new(),
             outbox: BTreeMap::new(),
         }
+    }
+
+    pub fn kept(&self) -> impl Iterator<Item = &SealedSlice> {
+        self.kept.values()
     }
 
     fn lacks(&self, site: SiteId, revision: Revision) -> bool {
@@ -184,7 +190,7 @@ impl Stock {
         let newer =
             ours.values().filter(|ours| theirs.get(&ours.label.site).is_none_or(|&had| had < ours.label.revision));
         let newer = newer.map(|slice| offer(slice, false)).collect();
-        out.send(from, Message::Stocked { is_empty: ours.is_empty(), newer });
+        out.tell(from, SliceTalk::Stocked { is_empty: ours.is_empty(), newer });
     }
 
     /// A digest does not say which slices differ, so all are offered, and the peer asks for those that it lacks.
@@ -199,7 +205,7 @@ impl Stock {
         let ours = self.meant_for(from);
         if !ours.is_empty() && digest(ours.values().copied()) != theirs {
             let newer = ours.values().map(|slice| offer(slice, false)).collect();
-            out.send(from, Message::Stocked { is_empty: false, newer });
+            out.tell(from, SliceTalk::Stocked { is_empty: false, newer });
         }
     }
 
@@ -208,7 +214,7 @@ impl Stock {
     fn hear_newest(&mut self, from: ControllerId, (site, revision): (SiteId, Revision), out: &mut Outside) {
         self.polled_with.insert(from, revision);
         if revision > self.highest_revision && (self.kept.is_empty() || !self.published.is_empty()) {
-            out.send(from, Message::Want(vec![site]));
+            out.tell(from, SliceTalk::Want(vec![site]));
         }
     }
 
@@ -255,7 +261,7 @@ impl Stock {
 
     pub fn advance(&mut self, out: &mut Outside) {
         self.awaited.ask(out);
-        if out.tick.is_some_and(|tick| tick % TICKS_PER_REMINDER == 0) {
+        if out.round.is_some_and(|round| round % ROUNDS_PER_REMINDER == 0) {
             self.remind(out.me);
         }
         match self.sources.due(out) {
@@ -266,8 +272,7 @@ impl Stock {
         self.offers.remove(&out.me);
         self.outbox.remove(&out.me);
         while let Some((to, offers)) = self.offers.pop_first() {
-            // Twice, since a holder waits to hear that its standbys have a slice.
-            out.send_copies(to, Message::Offers(offers), true);
+            out.tell_twice(to, SliceTalk::Offers(offers));
         }
         while let Some((to, mut slices)) = self.outbox.pop_first() {
             slices.sort_by_key(|slice| (slice.label.site != to.home_site(), slice.body.len()));
@@ -276,7 +281,10 @@ impl Stock {
                 batch += this.body.len();
                 batch + next.body.len() <= BATCH_BYTES || std::mem::take(&mut batch) == 0
             }) {
-                out.actions.push_back(Action::Bulk { to, bytes: wire::encode(&slices) });
+                match encode(&slices) {
+                    bytes if bytes.len() <= DATAGRAM_BYTES => out.tell_twice(to, SliceTalk::Sent(bytes)),
+                    bytes => out.actions.push_back(Action::Bulk { to, bytes }),
+                }
             }
         }
     }
@@ -297,12 +305,12 @@ impl Stock {
     }
 
     fn poll(&self, peer: ControllerId, out: &mut Outside) {
-        out.send(peer, Message::Have(self.kept.values().map(version).collect()));
+        out.tell(peer, SliceTalk::Have(self.kept.values().map(version).collect()));
     }
 
     fn poll_briefly(&self, peer: ControllerId, out: &mut Outside) {
         if let Some(newest) = self.kept.values().map(version).max_by_key(|&(_, revision)| revision) {
-            out.send(peer, Message::HaveStill { digest: digest(self.kept.values()), newest });
+            out.tell(peer, SliceTalk::HaveStill { digest: digest(self.kept.values()), newest });
         }
     }
 }

@@ -44,8 +44,7 @@ struct Running {
     /// To the thread that writes to the pipe, so that nobody else waits for a process that has stopped reading.
     outbox: Sender<ToCompiler>,
     waiting: Waiting,
-    jobs: Transfer,
-    snapshots: Transfer,
+    transfer: Transfer,
     last_id: u64,
 }
 
@@ -59,24 +58,19 @@ impl Process {
         Process { launcher, running: Mutex::default() }
     }
 
-    /// Blocks until the job is done or has failed. A process takes one job at a time.
+    /// Blocks until the job is done or has failed.
     pub fn compile(&self, job: &Job) -> Compiled {
         let deadline = self.launcher.limits.deadline_for(job.is_of_a_new_program());
-        let result = self.call(deadline, |id, running| ToCompiler::Job { id, job: running.jobs.pack_job(job) });
-        let compiled = result.and_then(|bytes| {
-            let mut running = lock(&self.running);
-            let compiled = running.as_mut().and_then(|running| running.jobs.unpack_result(job, &bytes));
-            running.take_if(|_| compiled.is_none());
-            compiled.ok_or_else(unreadable)
-        });
+        let result = self.call(deadline, |id, transfer| ToCompiler::Job { id, job: transfer.pack_job(job) });
+        let compiled = result.and_then(|bytes| job.unpack_result(&bytes).ok_or_else(unreadable));
         compiled.unwrap_or_else(|reason| job.failed(reason))
     }
 
     /// Blocks until there is an answer, or a reason why there is none.
     pub fn ask(&self, snapshot: &Snapshot, question: &Question) -> Result<Encoded, String> {
         let is_new_program = matches!(question, Question::Shadow { .. } | Question::Check(_));
-        let bytes = self.call(self.launcher.limits.deadline_for(is_new_program), |id, running| {
-            ToCompiler::Question { id, snapshot: running.snapshots.pack_snapshot(snapshot), question: question.clone() }
+        let bytes = self.call(self.launcher.limits.deadline_for(is_new_program), |id, transfer| {
+            ToCompiler::Question { id, snapshot: transfer.pack_snapshot(snapshot), question: question.clone() }
         })?;
         postcard::from_bytes(&bytes).map_err(|_| unreadable())
     }
@@ -97,7 +91,7 @@ impl Process {
 
     /// Work whose process dies is tried once more in a new one. The first may have been killed from outside, or filled
     /// by other work.
-    fn call(&self, limit: Duration, message: impl Fn(u64, &mut Running) -> ToCompiler) -> Outcome {
+    fn call(&self, limit: Duration, message: impl Fn(u64, &mut Transfer) -> ToCompiler) -> Outcome {
         let (deadline, mut last_words) = (Instant::now() + limit, String::new());
         for _ in 0..2 {
             let (process, outcome) =
@@ -122,7 +116,7 @@ impl Process {
     }
 
     /// Returns the id of the process that has the work, and where its outcome will arrive.
-    fn send(&self, message: impl Fn(u64, &mut Running) -> ToCompiler) -> io::Result<(u32, Receiver<Outcome>)> {
+    fn send(&self, message: impl Fn(u64, &mut Transfer) -> ToCompiler) -> io::Result<(u32, Receiver<Outcome>)> {
         let mut slot = lock(&self.running);
         let alive = slot.take().filter(|running| lock(&running.waiting).is_some());
         let running = slot.insert(alive.map_or_else(|| Running::start(&self.launcher), Ok)?);
@@ -131,8 +125,7 @@ impl Process {
         if let Some(waiting) = lock(&running.waiting).as_mut() {
             waiting.insert(running.last_id, tell);
         }
-        let message = message(running.last_id, running);
-        running.outbox.send(message).ok();
+        running.outbox.send(message(running.last_id, &mut running.transfer)).ok();
         Ok((running.child.id(), outcome))
     }
 }
@@ -146,14 +139,7 @@ impl Running {
         let (Some(mut input), Some(output), Some(errors)) = pipes else { unreachable!("all three are piped") };
         let (outbox, unsent) = mpsc::channel();
         let waiting = Arc::new(Mutex::new(Some(BTreeMap::new())));
-        let running = Running {
-            child,
-            outbox,
-            waiting: waiting.clone(),
-            jobs: Transfer::default(),
-            snapshots: Transfer::default(),
-            last_id: 0,
-        };
+        let running = Running { child, outbox, waiting: waiting.clone(), transfer: Transfer::default(), last_id: 0 };
 
         let memory_mb = memory_allowed_mb(launcher.limits.memory_mb);
         let setup = Setup { credentials: launcher.credentials.pem().to_owned(), memory_mb };

@@ -6,7 +6,7 @@ use std::{io, panic, process, thread};
 
 use anyhow::Context;
 use poletop_inspect::Inspector;
-use poletop_keeper::{Planner, Seal, Transfer};
+use poletop_keeper::{Job, Planner, Seal, Transfer};
 use poletop_plan::ControllerId;
 use poletop_trust::{Credentials, Purpose};
 
@@ -31,12 +31,15 @@ pub fn serve_as_compiler() -> anyhow::Result<()> {
     let (inspector, mailbox) = Inspector::new(me, |errands| tell_keeper(&FromCompiler::Errands(errands)));
     let inspector = Arc::new(inspector);
     let (jobs, queue) = mpsc::channel();
-    spawn(move || run_jobs(queue, seal))?;
+    spawn(move || run_jobs(queue))?;
 
     let mut transfer = Transfer::default();
     while let Some(message) = messages::read(&mut input) {
         match message {
-            ToCompiler::Job { id, job } => drop(jobs.send((id, job))),
+            ToCompiler::Job { id, job } => {
+                let job = transfer.unpack_job(&job, seal.clone()).context("a job cannot be read")?;
+                jobs.send((id, job)).ok();
+            }
             // Each has a thread, since they mostly wait for controllers.
             ToCompiler::Question { id, snapshot, question } => {
                 let snapshot = transfer.unpack_snapshot(&snapshot).context("a snapshot cannot be read")?;
@@ -54,11 +57,10 @@ pub fn serve_as_compiler() -> anyhow::Result<()> {
 }
 
 /// One at a time and on one thread, so that each job finds the plan of the one before in the planner.
-fn run_jobs(jobs: Receiver<(u64, Vec<u8>)>, seal: Seal) {
-    let (mut planner, mut transfer) = (Planner::default(), Transfer::default());
+fn run_jobs(jobs: Receiver<(u64, Job)>) {
+    let mut planner = Planner::default();
     for (id, job) in jobs {
-        let job = transfer.unpack_job(&job, seal.clone()).expect("a job cannot be read");
-        tell_keeper(&FromCompiler::Done { id, result: transfer.pack_result(&job.run(&mut planner)) });
+        tell_keeper(&FromCompiler::Done { id, result: job.run_and_pack(|job| job.run(&mut planner)) });
         heap::trim();
     }
 }

@@ -1,0 +1,113 @@
+//! The rows that cross one edge of a tree, and the bands within which their values do not matter.
+
+use std::ops::Range;
+
+use serde::de::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
+
+use crate::Word;
+use crate::packing::{FEWEST_PACKED, pack, unpack};
+
+/// The whole present content of one edge, in one direction. Both ends know the plan, so no keys travel.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Rows {
+    /// Which cells are empty, filled or marked. A change here is always news.
+    pub shape: SmallVec<[u8; 8]>,
+    /// The values, in the order of the cells.
+    pub words: SmallVec<[Word; 4]>,
+    /// The long runs of words that are one cell's rows. Each is packed by itself, which makes it much smaller.
+    tables: Vec<Range<usize>>,
+}
+
+impl Rows {
+    /// With no words yet.
+    pub fn of_shape(bytes: usize) -> Rows {
+        Rows { shape: smallvec::smallvec![0; bytes], ..Rows::default() }
+    }
+
+    /// Adds the words of one cell.
+    pub fn push(&mut self, words: impl IntoIterator<Item = Word>) {
+        let start = self.words.len();
+        self.words.extend(words);
+        self.tables.extend(Some(start..self.words.len()).filter(|run| run.len() >= FEWEST_PACKED));
+    }
+}
+
+/// The words travel as runs, each its length and then its packed words.
+impl Serialize for Rows {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let (mut bytes, mut done) = (SmallVec::<[u8; 64]>::new(), 0);
+        for table in self.tables.iter().cloned().chain(std::iter::once(self.words.len()..self.words.len())) {
+            let loose = self.words[done..table.start].chunks(FEWEST_PACKED - 1);
+            done = table.end;
+            for run in loose.chain([&self.words[table]]).filter(|run| !run.is_empty()) {
+                pack(&[run.len() as Word], &mut bytes);
+                pack(run, &mut bytes);
+            }
+        }
+        (&self.shape, bytes).serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Rows {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Rows, D::Error> {
+        let (shape, bytes): (_, SmallVec<[u8; 64]>) = Deserialize::deserialize(deserializer)?;
+        let (mut rows, mut rest, mut run) = (Rows { shape, ..Rows::default() }, &bytes[..], SmallVec::new());
+        while !rest.is_empty() {
+            let count = unpack(&mut rest, 1, &mut run).and_then(|()| usize::try_from(run[0]).ok());
+            count
+                .and_then(|count| unpack(&mut rest, count, &mut run))
+                .ok_or_else(|| D::Error::custom("damaged rows"))?;
+            rows.push(run.iter().copied());
+        }
+        Ok(rows)
+    }
+}
+
+/// How far one word of a frame may move before its reader should be told.
+///
+/// For example, under the rule `over(F) if voltage(B, V), V > 1.05`, a reading of 1.02 has a `firm` band that ends at
+/// 1.05. Bands are a matter of time and never of safety: renewals carry exact values, whatever the bands say.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Band {
+    /// Within this, no setpoint moves by more than a little. It lies inside `firm`.
+    pub calm: Interval,
+    /// Within this, no row comes or goes.
+    pub firm: Interval,
+}
+
+/// Both ends are included.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Interval {
+    pub low: Word,
+    pub high: Word,
+}
+
+impl Interval {
+    pub const ALL: Interval = Interval { low: Word::MIN, high: Word::MAX };
+
+    /// A distance of [`u64::MAX`] leaves that side open.
+    pub fn around(word: Word, below: u64, above: u64) -> Interval {
+        Interval { low: word.saturating_sub_unsigned(below), high: word.saturating_add_unsigned(above) }
+    }
+
+    pub fn contains(self, word: Word) -> bool {
+        self.low <= word && word <= self.high
+    }
+}
+
+impl Band {
+    /// A setpoint's move of less than one part in this many can wait for a renewal.
+    pub const SETPOINT_PARTS: u64 = 100;
+
+    /// For a value of which nothing is known: every change is passed on, and none is news.
+    pub fn busy(word: Word) -> Band {
+        Band { calm: Interval::around(word, 0, 0), firm: Interval::ALL }
+    }
+
+    pub fn of_setpoint(word: Word) -> Band {
+        let little = word.unsigned_abs() / Band::SETPOINT_PARTS;
+        Band { calm: Interval::around(word, little, little), firm: Interval::ALL }
+    }
+}

@@ -1,0 +1,165 @@
+//! The pass down.
+//!
+//! The parent's answer names one of our choices for each lane that goes above us, and is joined with exactly those. The
+//! readings that stop here come from the newest view, so local news gets a local answer. Together that is one cut.
+
+use std::sync::Arc;
+
+use poletop_plan::Lane;
+use poletop_protocol::edge::{Heard, Post};
+use poletop_protocol::timing::LEASE;
+use poletop_protocol::{Frame, Instant, Remote, Stir, Trace};
+use smallvec::{SmallVec, smallvec};
+
+use super::Running;
+use super::view::View;
+use crate::outside::Outside;
+
+/// Counted as missing by an answer that was made without the parent, so that any other answer beats it.
+const ORPHANED: u32 = 1 << 27;
+
+/// By lane, from the root's to our own.
+type Views = SmallVec<[Arc<View>; 4]>;
+
+/// What the last answer was made from.
+#[derive(Default)]
+pub struct Answered {
+    pub parent: Option<Heard>,
+    pub was_orphaned: bool,
+    /// It is traced only if it is sent.
+    untraced: Option<Basis>,
+}
+
+/// One pass down, apart from the rows that each child gets.
+struct Basis {
+    id: u64,
+    views: Views,
+    parent: Option<Remote>,
+    oldest: Instant,
+    missing: u32,
+    news: u32,
+}
+
+impl Running {
+    /// Whether any reading stops here, as all do at the root.
+    pub(super) fn has_own_lane(&self) -> bool {
+        self.parent.is_none() || self.below.iter().any(|below| below.lanes >> self.part.depth != 0)
+    }
+
+    /// Whether no host of the parent can be reached, and its last answer is stale. Setpoints that need nothing from
+    /// above are then still served, and the rest go to their fail-safes.
+    pub(super) fn is_orphaned(&self, now: Instant) -> bool {
+        self.parent.as_ref().is_some_and(|parent| parent.is_vain() && parent.fresh(now).is_none())
+    }
+
+    pub(super) fn parents_answer(&self, now: Instant) -> Option<&Heard> {
+        self.parent.as_ref()?.believed().filter(|_| !self.is_orphaned(now))
+    }
+
+    /// Offers each child and gateway its answer.
+    pub(super) fn answer(&mut self, view: &Arc<View>, out: &mut Outside) {
+        let parent = self.parents_answer(out.now).cloned();
+        let is_new = !super::view::is_same(parent.as_ref(), self.answered.parent.as_ref());
+        (self.answered.parent, self.answered.was_orphaned) = (parent.clone(), self.is_orphaned(out.now));
+        let Some(views) = self.views_for(parent.as_ref(), view, out.now) else {
+            return out.counters.late_answers += u64::from(is_new && parent.is_some());
+        };
+        if self.circuit.evaluator.set_parent(parent.as_ref().map(|parent| &parent.frame.rows)).is_err() {
+            return out.counters.malformed += 1;
+        }
+
+        self.below.iter_mut().for_each(|below| below.edge.withdraw());
+        for place in 0..self.part.children.len() {
+            for rival in Vec::from_iter(self.below[place].edge.rivals(out.now).cloned()) {
+                self.answer_rival(place, &rival, views.clone(), out);
+            }
+        }
+        let basis = self.load(views, out);
+        for place in 0..self.below.len() {
+            let believed = self.below[place].edge.believed().cloned();
+            if let Some(frame) = self.frame_for(place, believed.as_ref(), &basis, out) {
+                self.below[place].edge.offer(out.now, frame);
+            }
+        }
+        (self.answered.untraced, self.stale.bands) = (Some(basis), true);
+    }
+
+    /// `None` if there is no answer yet, or it is too old to use.
+    fn views_for(&self, parent: Option<&Heard>, newest: &Arc<View>, now: Instant) -> Option<Views> {
+        let mut views: Views = smallvec![newest.clone(); usize::from(self.part.depth) + 1];
+        let Some(Heard { frame, .. }) = parent else {
+            return (self.parent.is_none() || self.is_orphaned(now)).then_some(views);
+        };
+        for lane in self.part.circuit.to_parent.iter().map(|field| usize::from(field.lane)) {
+            let id = *frame.answers.get(lane)?;
+            views[lane] = self.choices.iter().rfind(|choice| choice.id == id)?.view.clone();
+        }
+        (now - frame.oldest < LEASE).then_some(views)
+    }
+
+    /// A host that is not believed may still be the only one that some gateways hear. It gets the answer that it would
+    /// have had, which is as good a cut as any.
+    fn answer_rival(&mut self, place: usize, rival: &Heard, mut views: Views, out: &mut Outside) {
+        let own = &mut views[usize::from(self.part.depth)];
+        let mut frames = own.frames.clone();
+        frames[place] = Some(rival.clone());
+        *own = Arc::new(View::new(frames, &self.below, out));
+        let basis = self.load(views, out);
+        if let Some(frame) = self.frame_for(place, Some(rival), &basis, out) {
+            self.below[place].edge.offer_to_rival(rival.rank, frame);
+            self.trace(&basis, out);
+        }
+    }
+
+    fn load(&mut self, views: Views, out: &mut Outside) -> Basis {
+        self.circuit.load(&self.below, |lane| &views[usize::from(lane)], &mut out.counters);
+        let (id, parent) = (out.links.next_number(), self.answered.parent.as_ref());
+        let (mut oldest, mut missing, mut news) = match parent {
+            Some(Heard { frame, .. }) => (frame.oldest, frame.missing, frame.news),
+            None => (out.now, if self.parent.is_some() { ORPHANED } else { 0 }, 0),
+        };
+        if self.has_own_lane() || parent.is_none() {
+            let own = &views[usize::from(self.part.depth)];
+            (missing, news) = (missing.saturating_add(own.missing), news.wrapping_add(own.news));
+            oldest = oldest.min(own.oldest);
+        }
+        // The parent's age covers these too, but our own knowledge does not rest on its word.
+        let lanes_up = self.part.circuit.to_parent.iter().map(|field| usize::from(field.lane));
+        oldest = lanes_up.map(|lane| views[lane].oldest).fold(oldest, Instant::min);
+        Basis { id, views, parent: parent.map(Heard::remote), oldest, missing, news }
+    }
+
+    /// `None` for a child's host whose frames are not the ones in the cut, since it could not join the answer with them.
+    fn frame_for(&mut self, place: usize, to: Option<&Heard>, basis: &Basis, out: &Outside) -> Option<Arc<Frame>> {
+        let below = &self.below[place];
+        let (mut answers, mut stirs) = (SmallVec::new(), SmallVec::<[Stir; 1]>::new());
+        for lane in below.lanes().filter(|_| place < self.part.children.len()).map(usize::from) {
+            let chosen =
+                basis.views[lane].frames[place].as_ref().filter(|it| to.is_some_and(|to| to.is_from_same_start(it)))?;
+            answers.resize(lane, 0);
+            answers.push(chosen.frame.id);
+            stirs.resize(lane, Stir::default());
+            stirs.push(chosen.frame.stirs.get(lane).copied().unwrap_or_default());
+        }
+        let Basis { id, oldest, missing, news, .. } = *basis;
+        let timing_ms = Frame::timing(self.patience(out).0);
+        let rows = (out.now < below.dismissed).then(|| self.circuit.rows_down(place))?;
+        Some(Arc::new(Frame { id, oldest, missing, news, timing_ms, stirs, answers, rows }))
+    }
+
+    /// Traces the answer on offer, if it has now been sent to anyone.
+    pub(super) fn trace_answer(&mut self, out: &mut Outside) {
+        let is_sent = |_: &mut Basis| self.below.iter().any(|below| below.edge.has_sent_offer());
+        if let Some(basis) = self.answered.untraced.take_if(is_sent) {
+            self.trace(&basis, out);
+        }
+    }
+
+    fn trace(&self, basis: &Basis, out: &mut Outside) {
+        let (part, Basis { id, parent, .. }, lane): (_, _, Lane) = (self.number, basis, self.part.depth);
+        let own = &basis.views[usize::from(lane)];
+        let children = || if self.has_own_lane() || parent.is_none() { own.remotes() } else { Vec::new() };
+        out.trace(|| Trace::Chose { part, choice: *id, readings: Vec::new(), children: children() });
+        out.trace(|| Trace::Answered { answer: *id, lane, parent: *parent });
+    }
+}

@@ -1,0 +1,79 @@
+//! The part's evaluator, and which frames it has been given. Only frames that differ from those are given again.
+
+use std::sync::Arc;
+
+use poletop_engine::Evaluator;
+use poletop_plan::{Lane, Leaf, Part, Rows};
+use poletop_protocol::{Frame, leaf};
+
+use super::Below;
+use super::view::View;
+use crate::Counters;
+
+pub struct Circuit {
+    part: Arc<Part>,
+    pub evaluator: Evaluator,
+    /// For each child and gateway, and then for each lane.
+    loaded: Vec<Option<Arc<Frame>>>,
+}
+
+impl Circuit {
+    pub fn new(part: Arc<Part>) -> Circuit {
+        let loaded = vec![None; (part.children.len() + part.gateways.len()) * (usize::from(part.depth) + 1)];
+        Circuit { evaluator: Evaluator::new(part.clone()), part, loaded }
+    }
+
+    /// Gives the evaluator each lane from the view that `view_of` picks for it. A malformed frame counts as silence.
+    pub fn load<'a>(&mut self, below: &[Below], view_of: impl Fn(Lane) -> &'a View, counters: &mut Counters) {
+        let (part, evaluator) = (&self.part, &mut self.evaluator);
+        for ((place, below), loaded) in
+            below.iter().enumerate().zip(self.loaded.chunks_mut(usize::from(part.depth) + 1))
+        {
+            for lane in below.lanes() {
+                let frame = view_of(lane).frames[place].as_ref().map(|heard| &heard.frame);
+                if frame.map(Arc::as_ptr) == loaded[usize::from(lane)].as_ref().map(Arc::as_ptr) {
+                    continue;
+                }
+                loaded[usize::from(lane)] = frame.cloned();
+                let rows = frame.map(|frame| &frame.rows);
+                if let Some(gateway) = place.checked_sub(part.children.len()) {
+                    set_readings(evaluator, part, &part.gateways[gateway], lane, rows.unwrap_or(&Rows::default()));
+                } else if evaluator.set_child(place, lane, rows).is_err() {
+                    counters.malformed += 1;
+                    evaluator.set_child(place, lane, None).expect("the compiler encoded these rows");
+                }
+            }
+        }
+    }
+
+    /// For a child its cells, and for a gateway its commands.
+    pub fn rows_down(&mut self, place: usize) -> Rows {
+        let Some(gateway) = place.checked_sub(self.part.children.len()) else { return self.evaluator.rows_down(place) };
+        let outputs = self.part.gateways[gateway].outputs.iter();
+        leaf::encode_commands(outputs.map(|&output| self.evaluator.command(output as usize)))
+    }
+
+    /// Each frame that is built counts as a few cells.
+    pub fn take_work(&mut self) -> u64 {
+        match self.evaluator.take_work() {
+            0 => 0,
+            cells => cells + 4 * self.loaded.len() as u64,
+        }
+    }
+}
+
+/// Each of a gateway's inputs, by its place in the part, with its words in the gateway's frame.
+pub fn readings<'a>(
+    part: &'a Part,
+    gateway: &'a Leaf,
+    rows: &'a Rows,
+) -> impl Iterator<Item = (usize, Option<&'a [i64]>)> {
+    let inputs = || gateway.inputs.iter().map(|&input| input as usize);
+    inputs().zip(leaf::split_readings(rows, inputs().map(|input| part.inputs[input].columns.len())))
+}
+
+fn set_readings(evaluator: &mut Evaluator, part: &Part, gateway: &Leaf, lane: Lane, rows: &Rows) {
+    for (input, words) in readings(part, gateway, rows).filter(|&(input, _)| part.inputs[input].lane == lane) {
+        evaluator.set_reading(input, words.and_then(leaf::numbers).as_deref());
+    }
+}

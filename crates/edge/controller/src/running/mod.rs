@@ -1,0 +1,270 @@
+//! A part that is awake: a circuit, with an edge to its parent and one to each child and gateway.
+//!
+//! It keeps a `view` of its children's newest frames, `report`s on that to its parent, and `answer`s its children by
+//! joining the parent's answer with the view that it was to. Then it tells each neighbour its `bands`.
+
+mod answer;
+mod bands;
+mod circuit;
+mod report;
+mod view;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use answer::Answered;
+use circuit::Circuit;
+use poletop_plan::{ControllerId, Lane, Part, Slice};
+use poletop_protocol::edge::{Edge, Facing, Post, Stance};
+use poletop_protocol::link::Sender;
+use poletop_protocol::message::{Channel, Flags, Note};
+use poletop_protocol::timing::{AWAKE, Patience, answer_life};
+use report::Choice;
+use view::View;
+
+use crate::outside::Outside;
+use crate::{Instant, Trace};
+
+/// After computing, a part rests this long for each cell that it read, and frames that come meanwhile share one pass.
+/// A cell takes about 50 ns, so a heavy circuit uses a twentieth of a core.
+const REST_FOR_EACH_CELL: Duration = Duration::from_nanos(1_000);
+/// News waits for only this share of the rest.
+const NEWS_HASTE: u32 = 4;
+/// No rest is longer, whatever it costs: leases must be renewed.
+const LONGEST_REST: Duration = Duration::from_millis(150);
+
+/// One of a part's edges.
+#[derive(Clone, Copy)]
+pub enum Port {
+    Parent,
+    /// The children come first, and then the gateways.
+    Below(usize),
+}
+
+impl Port {
+    /// Who may speak at the other end, best first.
+    pub fn hosts(self, part: &Part, slice: &Slice) -> Vec<ControllerId> {
+        let neighbour = match self {
+            Port::Parent => part.parent.as_ref(),
+            Port::Below(place) if place < part.children.len() => Some(&part.children[place]),
+            Port::Below(place) => return vec![ControllerId::of(&part.gateways[place - part.children.len()].name)],
+        };
+        neighbour.and_then(|neighbour| slice.neighbours.get(&neighbour.site)).cloned().unwrap_or_default()
+    }
+
+    pub fn is_gateway_of(self, part: &Part) -> bool {
+        matches!(self, Port::Below(place) if place >= part.children.len())
+    }
+
+    fn open(self, part: &Part, slice: &Slice) -> Edge {
+        let (facing, child) = match self {
+            Port::Parent => (Facing::Parent, part.position),
+            Port::Below(place) if place < part.children.len() => (Facing::Child, part.children[place].position),
+            Port::Below(place) => (Facing::Gateway, part.gateways[place - part.children.len()].position),
+        };
+        Edge::new(Channel { plan: part.plan, child }, facing, self.hosts(part, slice))
+    }
+}
+
+pub struct Running {
+    part: Arc<Part>,
+    /// Names this waking in traces.
+    number: u64,
+    /// Only a site's first host says that it is stuck, or a dead neighbour would wake every standby in turn.
+    is_first_host: bool,
+    circuit: Circuit,
+    parent: Option<Edge>,
+    below: Vec<Below>,
+    awake_until: Instant,
+    /// Until when a child wants it. Only gateways start a chain of wanting, so no tree keeps itself awake.
+    followed_until: Instant,
+
+    /// `None` until each child has replied, or has been tried in vain.
+    view: Option<Arc<View>>,
+    /// The views that have been sent up, oldest first, and last the one that is on offer.
+    choices: VecDeque<Choice>,
+    answered: Answered,
+    stale: Stale,
+    rested: Rested,
+    bands_due: Instant,
+}
+
+/// A child, or a gateway.
+struct Below {
+    edge: Edge,
+    /// A bit for each lane that it sends anything in.
+    lanes: u32,
+    /// How many gateways it stands for.
+    gateways: u32,
+    /// From when it is not served, because it has left the site.
+    dismissed: Instant,
+}
+
+/// What must be worked out again.
+#[derive(Default)]
+struct Stale {
+    report: bool,
+    answer: bool,
+    bands: bool,
+    /// Whether any of that is for news.
+    is_news: bool,
+}
+
+/// When the part may next compute.
+struct Rested {
+    for_news: Instant,
+    fully: Instant,
+}
+
+impl Below {
+    fn lanes(&self) -> impl Iterator<Item = Lane> + use<> {
+        let lanes = self.lanes;
+        (0..(u32::BITS - lanes.leading_zeros()) as Lane).filter(move |lane| lanes >> lane & 1 == 1)
+    }
+}
+
+impl Running {
+    pub fn wake(part: Arc<Part>, slice: &Slice, is_first_host: bool, out: &mut Outside) -> Running {
+        let bits = |lanes: &mut dyn Iterator<Item = Lane>| lanes.fold(0, |bits, lane| bits | 1 << lane);
+        let children = part.circuit.children.iter().zip(&part.children);
+        let children = children.map(|(child, it)| (bits(&mut child.up.iter().map(|field| field.lane)), it.gateways));
+        let gateways = part.gateways.iter();
+        let gateways = gateways.map(|it| (bits(&mut it.inputs.iter().map(|&at| part.inputs[at as usize].lane)), 1));
+        let below = children.chain(gateways).enumerate().map(|(place, (lanes, gateways))| Below {
+            edge: Port::Below(place).open(&part, slice),
+            lanes,
+            gateways,
+            dismissed: Instant::NEVER,
+        });
+        let (number, plan, revision) = (out.links.next_number(), part.plan, part.revision);
+        out.trace(|| Trace::Started { part: number, plan, revision, inputs: Vec::new(), outputs: Vec::new() });
+        Running {
+            below: below.collect(),
+            parent: part.parent.map(|_| Port::Parent.open(&part, slice)),
+            circuit: Circuit::new(part.clone()),
+            part,
+            number,
+            is_first_host,
+            awake_until: out.now,
+            followed_until: out.now,
+            view: None,
+            choices: VecDeque::new(),
+            answered: Answered::default(),
+            stale: Stale::default(),
+            rested: Rested { for_news: out.now, fully: out.now },
+            bands_due: out.now,
+        }
+    }
+
+    /// A new slice may give a neighbour other hosts, though the plan is the same.
+    pub fn follow_hosts(&mut self, slice: &Slice) {
+        let below = self.below.iter_mut().enumerate().map(|(place, below)| (Port::Below(place), &mut below.edge));
+        for (port, edge) in below.chain(self.parent.iter_mut().map(|edge| (Port::Parent, edge))) {
+            edge.set_hosts(port.hosts(&self.part, slice));
+        }
+    }
+
+    /// Stops serving some gateways, from a time on.
+    pub fn dismiss_gateways(&mut self, from: Instant, has_left: impl Fn(&str) -> bool) {
+        let gateways = self.below[self.part.children.len()..].iter_mut().zip(&self.part.gateways);
+        gateways.filter(|(_, leaf)| has_left(&leaf.name)).for_each(|(it, _)| it.dismissed = it.dismissed.min(from));
+    }
+
+    fn edges(&mut self) -> impl Iterator<Item = &mut Edge> {
+        self.below.iter_mut().map(|below| &mut below.edge).chain(&mut self.parent)
+    }
+
+    /// Whether any edge was waiting for this peer.
+    pub fn handle_connected(&mut self, peer: ControllerId) -> bool {
+        self.edges().fold(false, |was_waiting, edge| edge.handle_connected(peer) | was_waiting)
+    }
+
+    pub fn hear(&mut self, port: Port, sender: Sender, note: Note, out: &mut Outside) {
+        let (edge, is_served) = match port {
+            Port::Parent => (self.parent.as_mut(), true),
+            Port::Below(place) => {
+                let below = &mut self.below[place];
+                (Some(&mut below.edge), out.now < below.dismissed)
+            }
+        };
+        let (wants, has_frame, has_bands) =
+            (note.flags.contains(Flags::WANT), note.frame.is_some(), note.bands.is_some());
+        let Some(edge) = edge.and_then(|edge| edge.hear(sender, note, &mut out.links).then_some(edge)) else {
+            return out.counters.forged += 1;
+        };
+        self.stale.bands |= has_bands;
+        // A host that is not believed is still owed an answer to its own frame.
+        self.stale.answer |= has_frame && edge.rivals(out.now).any(|rival| rival.host == sender.id);
+        if wants && is_served {
+            self.awake_until = out.now + AWAKE;
+            self.followed_until = if matches!(port, Port::Parent) { self.followed_until } else { self.awake_until };
+        }
+    }
+
+    /// Does all that is due, and says when to call again. With `None` it is no longer wanted, and may sleep.
+    pub fn advance(&mut self, out: &mut Outside) -> Option<Instant> {
+        let now = out.now;
+        if now >= self.awake_until {
+            return None;
+        }
+        self.edges().for_each(|edge| edge.review(&mut out.links));
+        self.look_around(out);
+        let next_pass = self.compute(out);
+        self.send(out);
+        let timers = self.edges().map(|edge| edge.next_timer(now)).fold(next_pass, Instant::min);
+        Some(timers.min(self.awake_until))
+    }
+
+    /// Works out what is stale, if the part has rested. Says when to try again if it has not.
+    fn compute(&mut self, out: &mut Outside) -> Instant {
+        let Some(view) = self.view.clone() else { return Instant::NEVER };
+        let (now, is_news) = (out.now, self.stale.is_news);
+        let rested = if is_news { self.rested.for_news } else { self.rested.fully };
+        if now < rested {
+            return if self.stale.report || self.stale.answer || self.stale.bands { rested } else { Instant::NEVER };
+        }
+        self.stale.is_news = false;
+        if std::mem::take(&mut self.stale.report) {
+            self.report(&view, out);
+        }
+        if std::mem::take(&mut self.stale.answer) {
+            self.answer(&view, out);
+        }
+        if self.stale.bands && (is_news || now >= self.bands_due) {
+            self.share_bands(&view, out);
+        }
+        let work = u32::try_from(self.circuit.take_work()).unwrap_or(u32::MAX);
+        let rest = REST_FOR_EACH_CELL.saturating_mul(work).min(LONGEST_REST);
+        self.rested = Rested { for_news: now + rest / NEWS_HASTE, fully: now + rest };
+        if self.stale.bands { self.bands_due.max(self.rested.fully) } else { Instant::NEVER }
+    }
+
+    /// How long this part waits for its children. The root works that out, and each answer passes it down.
+    fn patience(&self, out: &Outside) -> Patience {
+        let depth = self.view.as_ref().map_or(Duration::ZERO, |view| view.depth);
+        match self.parent.as_ref().and_then(Edge::believed) {
+            Some(answer) => answer.frame.patience().below(out.links.round_trip(answer.host)),
+            None => Patience::at_root(depth),
+        }
+    }
+
+    fn send(&mut self, out: &mut Outside) {
+        let (now, patience) = (out.now, self.patience(out));
+        // A neighbour that cannot be reached from here may be reachable from a standby, so the other side is told.
+        let is_stuck_below = self.below.iter().any(|below| below.edge.is_vain() && below.edge.fresh(now).is_some());
+        let is_stuck_above = self.parent.as_ref().map_or(is_stuck_below, Edge::is_vain);
+        if let Some(parent) = &mut self.parent {
+            let depth = self.view.as_ref().map_or(Duration::ZERO, |view| view.depth);
+            parent.set_ages(patience.renewal(), answer_life(depth));
+            let stance = Stance { wants: now < self.followed_until, is_stuck: self.is_first_host && is_stuck_below };
+            parent.send(stance, &mut out.links);
+        }
+        for Below { edge, .. } in &mut self.below {
+            edge.set_ages(patience.renewal(), patience.limit());
+            edge.send(Stance { wants: true, is_stuck: self.is_first_host && is_stuck_above }, &mut out.links);
+        }
+        self.remember_choice(out);
+        self.trace_answer(out);
+    }
+}

@@ -1,0 +1,64 @@
+//! The pass up. A view that is sent to the parent is a *choice*, and is remembered until it is too old to answer.
+
+use std::sync::Arc;
+
+use poletop_protocol::edge::{Heard, Post, Urgency};
+use poletop_protocol::timing::LEASE;
+use poletop_protocol::{Frame, Stir, Trace};
+use smallvec::{SmallVec, smallvec};
+
+use super::Running;
+use super::view::View;
+use crate::outside::Outside;
+
+pub struct Choice {
+    pub id: u64,
+    pub view: Arc<View>,
+    is_sent: bool,
+}
+
+impl Running {
+    /// Offers the parent a frame of this view.
+    pub(super) fn report(&mut self, view: &Arc<View>, out: &mut Outside) {
+        let Some(parent) = &mut self.parent else { return };
+        self.circuit.load(&self.below, |_| view, &mut out.counters);
+
+        let lanes_up = self.part.circuit.to_parent.iter().map(|field| usize::from(field.lane) + 1).max();
+        let mut stirs: SmallVec<[Stir; 1]> = smallvec![Stir::default(); lanes_up.unwrap_or(0)];
+        for heard in view.frames.iter().flatten() {
+            stirs.iter_mut().zip(&heard.frame.stirs).for_each(|(sum, stir)| *sum = sum.plus(*stir));
+        }
+        let id = out.links.next_number();
+        let frame = Frame {
+            id,
+            oldest: view.oldest,
+            missing: view.missing,
+            news: view.news,
+            timing_ms: Frame::timing(view.depth),
+            stirs,
+            answers: SmallVec::new(),
+            rows: self.circuit.evaluator.rows_up(),
+        };
+        parent.offer(out.now, Arc::new(frame));
+
+        // A child's new host cannot be answered until a choice that holds its frame has been.
+        let is_new_host = |(new, old): (&Option<Heard>, &Option<Heard>)| {
+            new.as_ref().is_some_and(|new| !old.as_ref().is_some_and(|old| old.is_from_same_start(new)))
+        };
+        if self.choices.back().is_some_and(|last| view.frames.iter().zip(&last.view.frames).any(is_new_host)) {
+            parent.press(Urgency::Loud);
+        }
+        self.choices.retain(|choice| choice.is_sent && out.now - choice.view.oldest < LEASE);
+        self.choices.push_back(Choice { id, view: view.clone(), is_sent: false });
+    }
+
+    /// Keeps the choice on offer, if it has now been sent.
+    pub(super) fn remember_choice(&mut self, out: &mut Outside) {
+        let is_sent = self.parent.as_ref().is_some_and(|parent| parent.has_sent_offer());
+        if let Some(choice) = self.choices.back_mut().filter(|choice| is_sent && !choice.is_sent) {
+            choice.is_sent = true;
+            let (part, children) = (self.number, || choice.view.remotes());
+            out.trace(|| Trace::Chose { part, choice: choice.id, readings: Vec::new(), children: children() });
+        }
+    }
+}

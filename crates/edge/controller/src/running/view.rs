@@ -1,0 +1,78 @@
+//! One frame, or none, from each child and gateway of a part.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_protocol::edge::Heard;
+use poletop_protocol::timing::FRESHER;
+use poletop_protocol::{Instant, Remote};
+
+use super::{Below, Running};
+use crate::outside::Outside;
+
+pub struct View {
+    /// By place.
+    pub frames: Vec<Option<Heard>>,
+    /// When the oldest reading behind them was taken. Absence is dated like a reading.
+    pub oldest: Instant,
+    /// How many gateways they do not cover.
+    pub missing: u32,
+    pub news: u32,
+    /// The sum of the round trips from here to the farthest gateway.
+    pub depth: Duration,
+}
+
+impl View {
+    pub fn new(frames: Vec<Option<Heard>>, below: &[Below], out: &Outside) -> View {
+        let mut view = View { frames: Vec::new(), oldest: out.now, missing: 0, news: 0, depth: Duration::ZERO };
+        for (heard, below) in frames.iter().zip(below) {
+            let Some(Heard { frame, host, .. }) = heard else {
+                view.missing += below.gateways;
+                continue;
+            };
+            view.oldest = view.oldest.min(frame.oldest);
+            view.missing += frame.missing.min(below.gateways);
+            view.news = view.news.wrapping_add(frame.news);
+            view.depth = view.depth.max(frame.depth() + out.links.round_trip(*host));
+        }
+        View { frames, ..view }
+    }
+
+    /// For a trace.
+    pub fn remotes(&self) -> Vec<Remote> {
+        self.frames.iter().flatten().map(Heard::remote).collect()
+    }
+}
+
+pub fn is_same(one: Option<&Heard>, other: Option<&Heard>) -> bool {
+    one.map(|heard| Arc::as_ptr(&heard.frame)) == other.map(|heard| Arc::as_ptr(&heard.frame))
+}
+
+impl Running {
+    /// Notes what the edges now believe, and so what must be worked out again.
+    pub(super) fn look_around(&mut self, out: &Outside) {
+        let now = out.now;
+        if self.view.is_none() && self.below.iter().any(|below| below.edge.is_awaited()) {
+            return;
+        }
+        let frames = || self.below.iter().map(|below| below.edge.fresh(now));
+        let is_current = |view: &Arc<View>| {
+            // With no frames at all, only the date of their absence can change.
+            frames().zip(&view.frames).all(|(new, old)| is_same(new, old.as_ref()))
+                && (now - view.oldest < FRESHER || view.frames.iter().any(Option::is_some))
+        };
+        if !self.view.as_ref().is_some_and(is_current) {
+            let view = Arc::new(View::new(frames().map(|heard| heard.cloned()).collect(), &self.below, out));
+            self.stale.is_news |=
+                self.view.as_ref().is_none_or(|old| (old.news, old.missing) != (view.news, view.missing));
+            self.stale.report = self.parent.is_some();
+            self.stale.answer |= self.has_own_lane() || self.is_orphaned(now);
+            self.view = Some(view);
+        }
+        let (answer, last) = (self.parents_answer(now), self.answered.parent.as_ref());
+        if !is_same(answer, last) || self.is_orphaned(now) != self.answered.was_orphaned {
+            self.stale.is_news |= answer.map(|it| it.frame.news) != last.map(|it| it.frame.news);
+            self.stale.answer = true;
+        }
+    }
+}

@@ -1,0 +1,295 @@
+//! Works out how far each value that comes into a part may move without mattering, by running its circuit backwards.
+//!
+//! Each setpoint may move by a little, each comparison must keep its outcome, and each value that is sent on must stay
+//! in the band that its reader gave it. Going from the last step to the first hands that room back to what each step
+//! read. A sum shares its room equally among its terms, so the slack of a grid-wide total is dealt out down the tree.
+
+mod slack;
+
+use poletop_plan::{
+    Band, Cell, CellId, Circuit, Derivation, FAULT, Field, Fold, Formula, Mode, Part, Pattern, Step, Template, Word,
+};
+use slack::{Registers, Slack};
+use smallvec::{SmallVec, smallvec};
+
+use crate::arithmetic::holds;
+use crate::derive::{bind, compute};
+use crate::frame::sent_words;
+
+/// A derivation with more bindings than this is not worth going through. All that it reads is busy.
+const MOST_BINDINGS: u64 = 64;
+
+/// The bands that a part's neighbours have put on the rows that it sends them. A word without one is busy.
+#[derive(Default)]
+pub struct Allowances<'a> {
+    pub parent: &'a [Band],
+    pub children: Vec<&'a [Band]>,
+}
+
+/// The band of every word of every cell.
+pub struct Bands<'a> {
+    circuit: &'a Circuit,
+    cells: &'a [Cell],
+    /// Where each cell's words begin in `slacks`.
+    starts: Vec<u32>,
+    slacks: Vec<Slack>,
+}
+
+pub fn derive<'a>(part: &'a Part, cells: &'a [Cell], allowed: &Allowances) -> Bands<'a> {
+    let circuit = &part.circuit;
+    let starts = offsets(cells.iter().map(|cell| cell.words.len() as u32));
+    let slacks = vec![Slack::ANY; starts[cells.len()] as usize];
+    let mut bands = Bands { circuit, cells, starts, slacks };
+
+    for &cell in &circuit.setpoints {
+        for (at, &word) in cells[cell as usize].words.iter().enumerate() {
+            bands.slack(cell, at).narrow(Slack::within(Band::of_setpoint(word), word));
+        }
+    }
+    bands.allow(&circuit.to_parent, allowed.parent);
+    for (index, child) in circuit.children.iter().enumerate() {
+        bands.allow(&child.down, allowed.children.get(index).copied().unwrap_or_default());
+    }
+
+    let up_end = cells.len() - circuit.down.len() - circuit.from_parent.len();
+    for (steps, end) in [(&circuit.down, cells.len()), (&circuit.up, up_end)] {
+        for (step, cell) in steps.iter().rev().zip((0..end as CellId).rev()) {
+            bands.step_back(step, cell);
+        }
+    }
+    bands
+}
+
+fn offsets(lengths: impl Iterator<Item = u32>) -> Vec<u32> {
+    let ends = lengths.scan(0, |end, length| {
+        *end += length;
+        Some(*end)
+    });
+    std::iter::once(0).chain(ends).collect()
+}
+
+impl Bands<'_> {
+    /// For each word of the rows from a child.
+    pub fn of_child(&self, child: usize) -> Vec<Band> {
+        self.of_fields(&self.circuit.children[child].up)
+    }
+
+    /// For each word of the rows from the parent.
+    pub fn of_parent(&self) -> Vec<Band> {
+        self.of_fields(&self.circuit.from_parent)
+    }
+
+    /// For each value of a reading. There are none if it is missing, or out of its range.
+    pub fn of_reading(&self, input: usize) -> impl ExactSizeIterator<Item = Band> {
+        (0..self.cells[input].words.len()).map(move |at| self.band(input as CellId, at))
+    }
+
+    fn of_fields(&self, fields: &[Field]) -> Vec<Band> {
+        let mut bands = Vec::new();
+        for field in fields {
+            let cell = &self.cells[field.cell as usize];
+            let band = |at: Option<usize>| at.map_or(Band::busy(cell.count.into()), |at| self.band(field.cell, at));
+            bands.extend(sent_words(field, cell).map(band));
+        }
+        bands
+    }
+
+    fn band(&self, cell: CellId, at: usize) -> Band {
+        self.slacks[self.starts[cell as usize] as usize + at].around(self.cells[cell as usize].words[at])
+    }
+
+    fn slack(&mut self, cell: CellId, at: usize) -> &mut Slack {
+        &mut self.slacks[self.starts[cell as usize] as usize + at]
+    }
+
+    fn narrow_all(&mut self, cell: CellId, slack: Slack) {
+        (0..self.cells[cell as usize].words.len()).for_each(|at| self.slack(cell, at).narrow(slack));
+    }
+
+    fn allow(&mut self, fields: &[Field], bands: &[Band]) {
+        let mut bands = bands.iter();
+        for field in fields {
+            let cell = &self.cells[field.cell as usize];
+            for (place, band) in sent_words(field, cell).map(|place| (place, bands.next())) {
+                let Some(at) = place else { continue };
+                let slack = band.map_or(Slack::BUSY, |&band| Slack::within(band, cell.words[at]));
+                self.slack(field.cell, at).narrow(slack);
+            }
+        }
+    }
+
+    /// Hands the slack of one computed cell back to the cells that it was computed from.
+    fn step_back(&mut self, step: &Step, cell: CellId) {
+        let (circuit, cells) = (self.circuit, self.cells);
+        if cells[cell as usize].marked {
+            return;
+        }
+        let is_plain = |it: &Derivation| circuit.templates[it.template as usize].mode == Mode::Plain;
+        if Fold::are_running(&circuit.merges[step.merge as usize]) || !step.derivations.iter().all(is_plain) {
+            // Any move may change an order, and with it every running total.
+            return step.reads().for_each(|read| self.narrow_all(read, Slack::BUSY));
+        }
+        let terms = Terms::new(self, step, cell);
+        for &share in &step.shares {
+            let width = Fold::width(terms.folds, false).max(1);
+            for (row, words) in cells[share as usize].words.chunks(width).enumerate() {
+                let mut at = 0;
+                for (column, fold) in terms.folds.iter().enumerate() {
+                    // A total's low word is the one that moves with it. A share of an average is a total too.
+                    let moving = at + usize::from(matches!(fold, Fold::Sum | Fold::Avg));
+                    let weight = if *fold == Fold::Avg { words[at + 2].max(1) as f32 } else { 1.0 };
+                    self.slack(share, row * width + moving)
+                        .narrow(terms.slack(column, words[moving]).divided(1.0 / weight));
+                    at += fold.share_width();
+                }
+            }
+        }
+        for derivation in &step.derivations {
+            let template = &circuit.templates[derivation.template as usize];
+            let counts = derivation.cells.iter().map(|&cell| u64::from(cells[cell as usize].count));
+            match counts.fold(1, u64::saturating_mul) {
+                0 => {}
+                1..=MOST_BINDINGS => self.bindings_back(template, derivation, &terms),
+                _ => derivation.reads().for_each(|read| self.narrow_all(read, Slack::BUSY)),
+            }
+        }
+    }
+
+    /// Goes through each combination of the rows that a derivation reads, as an odometer would.
+    fn bindings_back(&mut self, template: &Template, derivation: &Derivation, terms: &Terms) {
+        let mut rows: SmallVec<[usize; 4]> = smallvec![0; derivation.cells.len()];
+        loop {
+            self.binding_back(template, derivation, &rows, terms);
+            let count = |atom: usize| self.cells[derivation.cells[atom] as usize].count as usize;
+            let Some(atom) = (0..rows.len()).find(|&atom| rows[atom] + 1 < count(atom)) else { return };
+            rows[atom] += 1;
+            rows[..atom].fill(0);
+        }
+    }
+
+    fn binding_back(&mut self, template: &Template, derivation: &Derivation, rows: &[usize], terms: &Terms) {
+        let (cells, variables) = (self.cells, template.variables as usize);
+        let mut values: SmallVec<[Word; 16]> = smallvec![0; variables];
+        values.extend(derivation.constants.iter().copied());
+        let mut slacks: SmallVec<[Slack; 8]> = smallvec![Slack::ANY; variables];
+        let atoms = || template.atoms.iter().zip(derivation.cells.iter().zip(rows));
+        let row_of = |cell: CellId, row: usize| cells[cell as usize].row(row);
+
+        if atoms().all(|(patterns, (&cell, &row))| bind(patterns, row_of(cell, row), &mut values)) {
+            for (register, formula) in &template.assignments {
+                values[*register as usize] = compute(formula, &values);
+            }
+            let registers = Registers { values: &values, slacks: &mut slacks };
+            self.conclusion_back(template, derivation, registers, terms);
+        }
+        // A value that must equal another has no room. Beside a constant, such as a switch's 1, any change is news.
+        let compared = |register: u32| if (register as usize) < variables { Slack::BUSY } else { Slack::NONE };
+        for pattern in template.atoms.iter().flatten() {
+            if let Pattern::Equal(register) = *pattern {
+                slacks.get_mut(register as usize).into_iter().for_each(|slack| slack.narrow(Slack::BUSY));
+            }
+        }
+        for (patterns, (&cell, &row)) in atoms() {
+            let width = row_of(cell, row).len();
+            for (column, pattern) in patterns.iter().enumerate().take(width) {
+                let slack = match *pattern {
+                    Pattern::Any => continue,
+                    Pattern::Bind(register) => slacks.get(register as usize).copied().unwrap_or(Slack::BUSY),
+                    Pattern::Equal(register) => compared(register),
+                };
+                self.slack(cell, row * width + column).narrow(slack);
+            }
+        }
+    }
+
+    /// A binding that fails a test need only go on failing that one. One that passes must go on passing them all.
+    fn conclusion_back(
+        &mut self,
+        template: &Template,
+        derivation: &Derivation,
+        mut registers: Registers,
+        terms: &Terms,
+    ) {
+        let values = registers.values;
+        let fails = |(left, op, right): &&_| {
+            let (left, right) = (compute(left, values), compute(right, values));
+            left != FAULT && right != FAULT && !holds(left, *op, right)
+        };
+        if let Some((left, op, right)) = template.tests.iter().find(fails) {
+            registers.keep_outcome(left, *op, right);
+        } else {
+            template.tests.iter().for_each(|(left, op, right)| registers.keep_outcome(left, *op, right));
+            if !self.is_negated(template, derivation, &mut registers) {
+                for (column, formula) in template.head.iter().enumerate() {
+                    registers.hold(formula, terms.slack(column, compute(formula, values)));
+                }
+            }
+        }
+        for (register, formula) in template.assignments.iter().rev() {
+            registers.hold(formula, registers.slacks.get(*register as usize).copied().unwrap_or(Slack::ANY));
+        }
+    }
+
+    /// Whether a negated atom stops the binding whatever the values. Values that a negated atom compares are busy.
+    fn is_negated(&mut self, template: &Template, derivation: &Derivation, registers: &mut Registers) -> bool {
+        let mut is_stopped = false;
+        for negated in &derivation.negated {
+            let negation = &template.negations[negated.negation as usize];
+            let mut compared = negation.key.iter().chain(negation.columns.iter().flatten()).peekable();
+            if compared.peek().is_none() {
+                is_stopped |= self.cells[negated.cell as usize].count > 0;
+            } else {
+                self.narrow_all(negated.cell, Slack::BUSY);
+                compared.for_each(|&register| registers.hold(&Formula::Register(register), Slack::BUSY));
+            }
+        }
+        is_stopped
+    }
+}
+
+/// What a computed cell allows each of the rows that are merged into it.
+struct Terms<'a> {
+    folds: &'a [Fold],
+    /// For each column, the merged value and its slack. With several groups, each is busy if any matters.
+    columns: SmallVec<[(Word, Slack); 4]>,
+    count: f32,
+    is_grouped: bool,
+}
+
+impl<'a> Terms<'a> {
+    fn new(bands: &Bands<'a>, step: &Step, id: CellId) -> Terms<'a> {
+        let (folds, cell) = (&*bands.circuit.merges[step.merge as usize], &bands.cells[id as usize]);
+        let slacks = &bands.slacks[bands.starts[id as usize] as usize..][..cell.words.len()];
+        let filled = |cell: &CellId| bands.cells[*cell as usize].count > 0;
+        let firing = step.derivations.iter().filter(|derivation| derivation.cells.iter().all(filled));
+        let count = (step.shares.iter().filter(|share| filled(share)).count() + firing.count()).max(1) as f32;
+
+        let mut columns = SmallVec::new();
+        if cell.count == 1 {
+            let mut at = 0;
+            for fold in folds {
+                let moving = at + usize::from(!step.whole && matches!(fold, Fold::Sum | Fold::Avg));
+                let weight = if !step.whole && *fold == Fold::Avg { cell.words[at + 2].max(1) as f32 } else { 1.0 };
+                columns.push((cell.words[moving], slacks[moving].divided(weight)));
+                at += if step.whole { 1 } else { fold.share_width() };
+            }
+        } else {
+            let matters = slacks.iter().any(|slack| *slack != Slack::ANY);
+            columns.resize(folds.len(), (0, if matters { Slack::BUSY } else { Slack::ANY }));
+        }
+        Terms { folds, columns, count, is_grouped: cell.count != 1 }
+    }
+
+    /// The slack of one term of a column. If no term of an average moves by more than its slack, neither does it.
+    fn slack(&self, column: usize, term: Word) -> Slack {
+        let (merged, slack) = self.columns[column];
+        match self.folds[column] {
+            Fold::Count => Slack::ANY,
+            _ if self.is_grouped => slack,
+            Fold::Group | Fold::Rising | Fold::Falling | Fold::Avg => slack,
+            Fold::Sum => slack.divided(self.count),
+            Fold::Min => slack.of_minimum(merged, term),
+            Fold::Max => slack.of_maximum(merged, term),
+        }
+    }
+}

@@ -1,0 +1,216 @@
+//! How far a value may move each way, and how that room is handed back through arithmetic.
+//!
+//! The rules here are first-order estimates in floating point. They decide only when a value is sent, never what it is.
+
+use poletop_number::{Binary, Compare, Unary};
+use poletop_plan::{Band, Formula, Interval, Word};
+
+use crate::derive::compute;
+
+/// A word's value is in millionths.
+const ONE: f32 = 1e6;
+
+/// The room below and above a value, in words.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Room {
+    pub below: f32,
+    pub above: f32,
+}
+
+/// The two rooms of a [`Band`].
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Slack {
+    calm: Room,
+    firm: Room,
+}
+
+impl Room {
+    const NONE: Room = Room { below: 0.0, above: 0.0 };
+    const ANY: Room = Room { below: f32::INFINITY, above: f32::INFINITY };
+
+    fn within(interval: Interval, word: Word) -> Room {
+        let side = |end: Word, open: Word| if end == open { f32::INFINITY } else { end.abs_diff(word) as f32 };
+        Room { below: side(interval.low, Word::MIN), above: side(interval.high, Word::MAX) }
+    }
+
+    fn least(self, other: Room) -> Room {
+        Room { below: self.below.min(other.below), above: self.above.min(other.above) }
+    }
+
+    fn around(self, word: Word) -> Interval {
+        Interval::around(word, self.below as u64, self.above as u64)
+    }
+}
+
+impl Slack {
+    /// Nothing reads the value.
+    pub const ANY: Slack = Slack { calm: Room::ANY, firm: Room::ANY };
+    /// No band can be derived, so every change is passed on.
+    pub const BUSY: Slack = Slack { calm: Room::NONE, firm: Room::ANY };
+    /// Any change may make a row come or go.
+    pub const NONE: Slack = Slack::firm(Room::NONE);
+
+    const fn firm(room: Room) -> Slack {
+        Slack { calm: room, firm: room }
+    }
+
+    /// A value that has already left its band is busy until it is given another.
+    pub fn within(band: Band, word: Word) -> Slack {
+        let room = |interval: Interval, otherwise| match interval.contains(word) {
+            true => Room::within(interval, word),
+            false => otherwise,
+        };
+        Slack { calm: room(band.calm, Room::NONE), firm: room(band.firm, Room::ANY) }
+    }
+
+    pub fn around(self, word: Word) -> Band {
+        Band { calm: self.calm.least(self.firm).around(word), firm: self.firm.around(word) }
+    }
+
+    pub fn narrow(&mut self, other: Slack) {
+        *self = Slack { calm: self.calm.least(other.calm), firm: self.firm.least(other.firm) };
+    }
+
+    fn each(self, change: impl Fn(Room) -> Room) -> Slack {
+        Slack { calm: change(self.calm), firm: change(self.firm) }
+    }
+
+    /// The slack of `x`, where this is the slack of a value that moves `gain` times as far as `x` does.
+    pub fn divided(self, gain: f32) -> Slack {
+        let scaled = |side: f32| if gain == 0.0 { f32::INFINITY } else { side / gain.abs() };
+        self.each(|Room { below, above }| match gain < 0.0 {
+            true => Room { below: scaled(above), above: scaled(below) },
+            false => Room { below: scaled(below), above: scaled(above) },
+        })
+    }
+
+    /// A gain holds only near the value at which it was found, so a side that is bounded at all is kept this short.
+    fn near(self, reach: f32) -> Slack {
+        let short = |side: f32| if side.is_finite() { side.min(reach) } else { side };
+        self.each(|room| Room { below: short(room.below), above: short(room.above) })
+    }
+
+    /// The slack of one candidate for a minimum. All must stay above its lower end, but only the winner below its upper.
+    pub fn of_minimum(self, least: Word, candidate: Word) -> Slack {
+        let lead = candidate.abs_diff(least) as f32;
+        self.each(|room| Room { below: room.below + lead, above: if lead == 0.0 { room.above } else { f32::INFINITY } })
+    }
+
+    pub fn of_maximum(self, greatest: Word, candidate: Word) -> Slack {
+        self.divided(-1.0).of_minimum(greatest, candidate).divided(-1.0)
+    }
+}
+
+/// The registers of one binding of a rule, and the slack that each has been left so far.
+pub struct Registers<'a> {
+    pub values: &'a [Word],
+    /// Only the measured variables have one. The registers after them are constants.
+    pub slacks: &'a mut [Slack],
+}
+
+impl Registers<'_> {
+    /// Keeps a comparison as true, or as false, as it is.
+    pub fn keep_outcome(&mut self, left: &Formula, op: Compare, right: &Formula) {
+        let difference = i128::from(self.value(left)) - i128::from(self.value(right));
+        // The comparison changes when the difference passes from `last` to the next word.
+        let last = match op {
+            Compare::Le | Compare::Gt => 0,
+            Compare::Lt | Compare::Ge => -1,
+            Compare::Eq | Compare::Ne if difference == 0 => {
+                return [left, right].into_iter().for_each(|side| self.hold(side, Slack::NONE));
+            }
+            Compare::Eq | Compare::Ne => -i128::from(difference < 0),
+        };
+        let room = match difference <= last {
+            true => Room { above: (last - difference) as f32, ..Room::ANY },
+            false => Room { below: (difference - last - 1) as f32, ..Room::ANY },
+        };
+        self.share(Slack::firm(room), [(left, 1.0), (right, -1.0)], false);
+    }
+
+    /// Narrows the slacks of the formula's variables, so that its value keeps within `slack`.
+    pub fn hold(&mut self, formula: &Formula, slack: Slack) {
+        match formula {
+            _ if slack == Slack::ANY => {}
+            Formula::Literal(_) => {}
+            Formula::Register(register) => {
+                self.slacks.get_mut(*register as usize).into_iter().for_each(|own| own.narrow(slack));
+            }
+            Formula::Unary(op, operand) => self.hold(operand, before_unary(*op, self.value(operand), slack)),
+            Formula::Binary(op, left, right) => self.hold_binary(*op, left, right, slack),
+        }
+    }
+
+    fn hold_binary(&mut self, op: Binary, left: &Formula, right: &Formula, slack: Slack) {
+        let (a, b) = (self.value(left), self.value(right));
+        let (x, y) = (a as f32 / ONE, b as f32 / ONE);
+        match op {
+            Binary::Add => self.share(slack, [(left, 1.0), (right, 1.0)], false),
+            Binary::Subtract => self.share(slack, [(left, 1.0), (right, -1.0)], false),
+            Binary::Multiply => self.share(slack, [(left, y), (right, x)], self.varies(left) && self.varies(right)),
+            Binary::Divide => self.share(slack, [(left, 1.0 / y), (right, -x / (y * y))], self.varies(right)),
+            Binary::Min => [(left, a), (right, b)].into_iter().for_each(|(side, word)| {
+                self.hold(side, slack.of_minimum(a.min(b), word));
+            }),
+            Binary::Max => [(left, a), (right, b)].into_iter().for_each(|(side, word)| {
+                self.hold(side, slack.of_maximum(a.max(b), word));
+            }),
+            Binary::Mod => {
+                let remainder = a.checked_rem_euclid(b).unwrap_or(0) as f32;
+                let mut slack = slack;
+                slack.narrow(Slack { calm: Room { below: remainder, above: y.abs() * ONE - remainder }, ..Slack::ANY });
+                self.hold(left, slack);
+                self.hold(right, Slack::BUSY);
+            }
+            Binary::NotBelow | Binary::NotAbove => {
+                self.hold(left, slack);
+                self.keep_outcome(left, if op == Binary::NotBelow { Compare::Ge } else { Compare::Le }, right);
+            }
+        }
+    }
+
+    /// Shares `slack` equally between those of two operands that can move. Each comes with its gain.
+    fn share(&mut self, slack: Slack, operands: [(&Formula, f32); 2], is_curved: bool) {
+        let moving = operands.iter().filter(|(operand, _)| self.varies(operand)).count() as f32;
+        for (operand, gain) in operands {
+            let own = slack.divided(gain * moving);
+            let reach = (self.value(operand).unsigned_abs() as f32).max(ONE) / 2.0;
+            self.hold(operand, if is_curved { own.near(reach) } else { own });
+        }
+    }
+
+    fn value(&self, formula: &Formula) -> Word {
+        compute(formula, self.values)
+    }
+
+    fn varies(&self, formula: &Formula) -> bool {
+        match formula {
+            Formula::Literal(_) => false,
+            Formula::Register(register) => (*register as usize) < self.slacks.len(),
+            Formula::Unary(_, operand) => self.varies(operand),
+            Formula::Binary(_, left, right) => self.varies(left) || self.varies(right),
+        }
+    }
+}
+
+/// The slack of the operand, where `slack` is that of the result.
+fn before_unary(op: Unary, operand: Word, slack: Slack) -> Slack {
+    let size = operand.unsigned_abs() as f32;
+    match op {
+        Unary::Negate => slack.divided(-1.0),
+        Unary::Abs => {
+            // If the result may fall to zero, the operand may go on through it.
+            let through = |room: Room| if room.below >= size { 2.0 * size + room.above } else { room.below };
+            slack.each(|room| Room { below: through(room), ..room }).divided(if operand < 0 { -1.0 } else { 1.0 })
+        }
+        Unary::Sqrt => slack.divided(0.5 / (size / ONE).sqrt().max(1e-3)).near(size / 2.0),
+        Unary::Floor => {
+            let fraction = operand.rem_euclid(ONE as Word) as f32;
+            let whole = |side: f32| (side / ONE).floor() * ONE;
+            slack.each(|room| Room {
+                below: whole(room.below) + fraction,
+                above: whole(room.above) + ONE - 1.0 - fraction,
+            })
+        }
+    }
+}

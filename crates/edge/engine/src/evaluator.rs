@@ -1,0 +1,197 @@
+//! Holds every cell of one part, and keeps the computed ones up to date with the given ones.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use poletop_number::Number;
+use poletop_plan::{Cell, CellId, Circuit, Command, Lane, Part, Rows};
+
+use crate::bands::{self, Allowances, Bands};
+use crate::command::{command, reading_cell};
+use crate::derive::{Cells, Scratch};
+use crate::pass::Pass;
+use crate::{Malformed, frame};
+
+/// At first every reading is missing, every child is silent, and all that would come from the parent is marked.
+pub struct Evaluator {
+    part: Arc<Part>,
+    /// As the circuit numbers them.
+    cells: Vec<Cell>,
+    /// How many of the cells belong to the pass up.
+    up_cells: usize,
+    readers: Readers,
+    /// For each step of both passes, whether a cell that it reads has changed since it last ran.
+    is_stale: Vec<bool>,
+    /// No step before this one is stale.
+    first_stale: usize,
+    /// Where a frame's rows wait until all of it is known to be well formed.
+    incoming: Vec<Cell>,
+    scratch: Scratch,
+    work: u64,
+}
+
+impl Evaluator {
+    pub fn new(part: Arc<Part>) -> Evaluator {
+        let circuit = &part.circuit;
+        let mut cells: Vec<Cell> =
+            (0..circuit.optional.len()).map(|input| reading_cell(circuit, input, None)).collect();
+        cells.extend_from_slice(&circuit.constants);
+        let mut incoming = Vec::new();
+        for child in &circuit.children {
+            frame::decode(&child.up, &child.silent, &mut incoming).expect("the compiler encoded these rows");
+            cells.append(&mut incoming);
+        }
+        let up_cells = cells.len() + circuit.up.len();
+        cells.resize(up_cells, Cell::default());
+        cells.resize(up_cells + circuit.from_parent.len(), Cell::mark());
+        cells.resize(cells.len() + circuit.down.len(), Cell::default());
+        Evaluator {
+            readers: Readers::new(circuit, cells.len()),
+            is_stale: vec![true; circuit.up.len() + circuit.down.len()],
+            first_stale: 0,
+            scratch: Scratch::default(),
+            work: 0,
+            part,
+            cells,
+            up_cells,
+            incoming,
+        }
+    }
+
+    pub fn set_reading(&mut self, input: usize, values: Option<&[Number]>) {
+        self.set(input as CellId, reading_cell(&self.part.circuit, input, values));
+    }
+
+    /// Takes those of a child's rows that are in `lane`. `None` stands for what the child would send with no readings
+    /// in its subtree. An error changes nothing.
+    pub fn set_child(&mut self, child: usize, lane: Lane, rows: Option<&Rows>) -> Result<(), Malformed> {
+        let (part, mut incoming) = (self.part.clone(), std::mem::take(&mut self.incoming));
+        let child = &part.circuit.children[child];
+        frame::decode(&child.up, rows.unwrap_or(&child.silent), &mut incoming)?;
+        for (field, cell) in child.up.iter().zip(incoming.drain(..)).filter(|(field, _)| field.lane == lane) {
+            self.set(field.cell, cell);
+        }
+        self.incoming = incoming;
+        Ok(())
+    }
+
+    /// With `None`, all that would have come down is marked. An error changes nothing.
+    pub fn set_parent(&mut self, rows: Option<&Rows>) -> Result<(), Malformed> {
+        let (part, mut incoming) = (self.part.clone(), std::mem::take(&mut self.incoming));
+        match rows {
+            Some(rows) => frame::decode(&part.circuit.from_parent, rows, &mut incoming)?,
+            None => incoming = vec![Cell::mark(); part.circuit.from_parent.len()],
+        }
+        part.circuit.from_parent.iter().zip(incoming.drain(..)).for_each(|(field, cell)| self.set(field.cell, cell));
+        self.incoming = incoming;
+        Ok(())
+    }
+
+    pub fn rows_up(&mut self) -> Rows {
+        self.run_steps(self.part.circuit.up.len());
+        frame::encode(&self.part.circuit.to_parent, &self.cells)
+    }
+
+    pub fn rows_down(&mut self, child: usize) -> Rows {
+        self.run_steps(self.is_stale.len());
+        frame::encode(&self.part.circuit.children[child].down, &self.cells)
+    }
+
+    /// What to tell the gateway of one of the part's outputs.
+    pub fn command(&mut self, output: usize) -> Command {
+        self.run_steps(self.is_stale.len());
+        command(&self.part, output, Cells { earlier: &self.cells, own: &[] })
+    }
+
+    /// Every cell, as the circuit numbers them. Those of declared views are listed in [`Circuit::views`].
+    pub fn cells(&mut self) -> &[Cell] {
+        self.run_steps(self.is_stale.len());
+        &self.cells
+    }
+
+    /// How far each value that comes in may move, given how far those that go out are allowed to.
+    pub fn bands(&mut self, allowed: &Allowances) -> Bands<'_> {
+        self.run_steps(self.is_stale.len());
+        self.work += self.cells.len() as u64 + self.readers.steps.len() as u64;
+        bands::derive(&self.part, &self.cells, allowed)
+    }
+
+    /// About how many cells have been read since this was last asked. It measures work where there is no clock.
+    pub fn take_work(&mut self) -> u64 {
+        std::mem::take(&mut self.work)
+    }
+
+    fn set(&mut self, id: CellId, cell: Cell) {
+        self.work += 1;
+        if self.cells[id as usize] != cell {
+            self.cells[id as usize] = cell;
+            self.disturb_readers(id as usize);
+        }
+    }
+
+    fn disturb_readers(&mut self, cell: usize) {
+        for &step in self.readers.of(cell) {
+            self.is_stale[step as usize] = true;
+            self.first_stale = self.first_stale.min(step as usize);
+        }
+    }
+
+    /// Runs the stale steps that come before `end`, in order.
+    fn run_steps(&mut self, end: usize) {
+        while self.first_stale < end {
+            let step = self.first_stale;
+            self.first_stale = if self.is_stale[step] { self.run(step) } else { step + 1 };
+        }
+    }
+
+    /// Runs one step, or the cycle that starts there, and returns the step after.
+    fn run(&mut self, step: usize) -> usize {
+        let circuit = &self.part.circuit;
+        let (up, down) = self.cells.split_at_mut(self.up_cells);
+        let (steps, earlier, own, at): (_, &[Cell], _, _) = match step.checked_sub(circuit.up.len()) {
+            None => (&circuit.up, &[], up, step),
+            Some(at) => (&circuit.down, up, down, at),
+        };
+        let (count, slot) = (steps[at].cycle.max(1) as usize, own.len() - steps.len() + at);
+        let first_cell = earlier.len() + slot;
+        let before: smallvec::SmallVec<[Cell; 1]> = own[slot..slot + count].iter().cloned().collect();
+        self.work += steps[at..at + count].iter().map(|step| 1 + step.reads().count() as u64).sum::<u64>();
+        Pass { circuit, steps, earlier, own, scratch: &mut self.scratch }.run_from(at);
+
+        for (cell, before) in (first_cell..).zip(before) {
+            if self.cells[cell] != before {
+                self.disturb_readers(cell);
+            }
+        }
+        self.is_stale[step..step + count].fill(false);
+        step + count
+    }
+}
+
+/// For each cell, the steps that read it. A cycle is listed by its first step.
+struct Readers {
+    /// Where each cell's list begins in `steps`.
+    starts: Vec<u32>,
+    steps: Vec<u32>,
+}
+
+impl Readers {
+    fn new(circuit: &Circuit, cells: usize) -> Readers {
+        let mut pairs: Vec<(CellId, u32)> = Vec::new();
+        let mut cycle: Range<u32> = 0..0;
+        for (step, at) in circuit.up.iter().chain(&circuit.down).zip(0..) {
+            if !cycle.contains(&at) {
+                cycle = at..at + step.cycle.max(1);
+            }
+            pairs.extend(step.reads().map(|cell| (cell, cycle.start)));
+        }
+        pairs.sort_unstable();
+        pairs.dedup();
+        let starts = (0..=cells as CellId).map(|cell| pairs.partition_point(|pair| pair.0 < cell) as u32).collect();
+        Readers { starts, steps: pairs.into_iter().map(|(_, step)| step).collect() }
+    }
+
+    fn of(&self, cell: usize) -> &[u32] {
+        &self.steps[self.starts[cell] as usize..self.starts[cell + 1] as usize]
+    }
+}

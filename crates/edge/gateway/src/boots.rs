@@ -1,0 +1,82 @@
+//! Chooses this start's boot number, so that no version goes back, whatever has happened to the disk.
+//!
+//! A version is a boot number and a counter. A gateway cannot tell that its disk is old, so at every start it asks its
+//! site's hosts for the records that they have saved, takes a number above them all, and writes nothing until that is
+//! saved in two places. Versions then rise so long as one copy of the last record survives and can be reached.
+
+use std::time::Duration;
+
+use poletop_protocol::message::BootRecord;
+use poletop_protocol::timing::LEASE;
+
+use crate::Instant;
+use crate::hosts::Hosts;
+use crate::outside::Outside;
+
+/// How long to wait for the remaining hosts, once one has replied.
+const WAIT_FOR_ALL: Duration = Duration::from_millis(1_500);
+
+pub struct Boots {
+    secret: [u8; 32],
+    nonce: [u8; 8],
+    /// No write is made before this. By then every lease of the last start has ended, so none is written a second time.
+    quiet_until: Instant,
+    /// The highest number that an earlier start is known to have chosen.
+    earlier: u32,
+    /// This start's record, and the edition of the disk that has it.
+    chosen: Option<(BootRecord, u64)>,
+    /// The number that writes may use.
+    in_use: Option<u32>,
+}
+
+impl Boots {
+    pub fn new(now: Instant, secret: [u8; 32], boot: u64, saved: Option<BootRecord>) -> Boots {
+        let nonce = boot.to_le_bytes();
+        let mut boots = Boots { secret, nonce, quiet_until: now + LEASE, earlier: 0, chosen: None, in_use: None };
+        boots.hear_record(saved);
+        boots
+    }
+
+    fn make(&self, number: u32, nonce: [u8; 8]) -> BootRecord {
+        let hash = blake3::keyed_hash(&self.secret, &[&number.to_le_bytes()[..], &nonce].concat());
+        BootRecord { number, nonce, tag: *hash.as_bytes().first_chunk().expect("a hash has 32 bytes") }
+    }
+
+    /// One that this gateway did not make is ignored.
+    pub fn hear_record(&mut self, record: Option<BootRecord>) {
+        if let Some(record) = record.filter(|it| it.nonce != self.nonce && *it == self.make(it.number, it.nonce)) {
+            self.earlier = self.earlier.max(record.number);
+        }
+    }
+
+    /// What the hosts are to save.
+    pub fn record(&self) -> Option<BootRecord> {
+        self.chosen.map(|(record, _)| record)
+    }
+
+    /// The boot number for versions, once the gateway may write.
+    pub fn advance(&mut self, hosts: &Hosts, out: &mut Outside) -> Option<u32> {
+        let must_choose = match self.chosen {
+            // A host that was late to reply knew of a later start.
+            Some((record, _)) => record.number <= self.earlier,
+            None => {
+                let deadline = hosts.known_since? + WAIT_FOR_ALL;
+                out.wake_by(if out.now < deadline { deadline } else { Instant::NEVER });
+                let mut replies = hosts.receipts().map(|receipt| receipt.is_some());
+                replies.clone().any(|it| it) && (out.now >= deadline || replies.all(|it| it))
+            }
+        };
+        if must_choose {
+            let record = self.make(self.earlier + 1, self.nonce);
+            (self.chosen, self.in_use) = (Some((record, out.disk.change(|saved| saved.boot = Some(record)))), None);
+        }
+        let (record, edition) = self.chosen?;
+        if self.in_use.is_none() {
+            let at_hosts = hosts.receipts().flatten().filter(|receipt| receipt.boot == Some(record)).count();
+            let is_saved = at_hosts + usize::from(out.disk.has_synced(edition)) >= 2;
+            out.wake_by(if out.now < self.quiet_until { self.quiet_until } else { Instant::NEVER });
+            self.in_use = (is_saved && out.now >= self.quiet_until).then_some(record.number);
+        }
+        self.in_use
+    }
+}

@@ -1,0 +1,108 @@
+//! What a gateway asks of whoever drives it: the daemon, or the plant.
+
+use std::sync::Arc;
+
+use poletop_number::Number;
+use poletop_plan::{Contact, DeviceName, Revision, SealedAssignment, Signatures, SignedRevocation};
+use poletop_protocol::link::{self, Datagram, Security};
+use poletop_protocol::message::BootRecord;
+use poletop_protocol::{Instant, Trace};
+use serde::{Deserialize, Serialize};
+
+use crate::states::SavedState;
+
+pub struct Config {
+    /// As in its certificate.
+    pub name: Arc<str>,
+    /// Random, and new at each start.
+    pub boot: u64,
+    /// The same at every start, and known to nobody else.
+    pub secret: [u8; 32],
+    /// Whom to ask for an assignment, besides the hosts in the last one: its site's home, and its area's depots.
+    pub contacts: Vec<Contact>,
+    /// Whether to emit [`Action::Trace`].
+    pub trace: bool,
+    pub signatures: Box<dyn Signatures + Send>,
+    pub security: Box<dyn Security>,
+}
+
+/// All that a gateway keeps on its disk. After a restart it may be old or gone.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Saved {
+    pub(crate) boot: Option<BootRecord>,
+    pub(crate) assignment: Option<SealedAssignment>,
+    pub(crate) revocations: Vec<SignedRevocation>,
+    pub(crate) states: Vec<SavedState>,
+}
+
+#[derive(Debug)]
+pub enum Action {
+    /// Send at once or not at all.
+    Datagram(Datagram),
+    /// Where a controller is. Comes before anything is sent to it by name.
+    Contact(Contact),
+    Write(Write),
+    /// The last write's lease now ends later. Nothing is actuated.
+    Renew {
+        device: DeviceName,
+        output: Arc<str>,
+        expires: Instant,
+    },
+    /// Replace what is on the disk, sync it, and then call [`handle_saved`](crate::Gateway::handle_saved) with the
+    /// edition. If that fails, say nothing: the gateway asks again.
+    Save {
+        edition: u64,
+        saved: Box<Saved>,
+    },
+    Trace(Trace),
+    /// For the log.
+    Notice(String),
+}
+
+/// A new value for one output of one device.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Write {
+    pub device: DeviceName,
+    pub output: Arc<str>,
+    pub value: Number,
+    pub source: Source,
+    /// Never goes down. A lapse repeats the revision, version, host and expiry of the write before it.
+    pub revision: Revision,
+    /// Always rises, through any restart.
+    pub version: u64,
+    /// The name of the controller whose answer it was. It is the gateway's own for a fail-safe that nobody sent.
+    pub host: Arc<str>,
+    /// `None` for an output that is declared `hold`.
+    pub lease: Option<Lease>,
+}
+
+/// Unless it is renewed, the output goes to `failsafe` when the gateway's clock reads `expires`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lease {
+    pub failsafe: Number,
+    pub expires: Instant,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Source {
+    Rule,
+    /// The rules gave no value that can be trusted.
+    Failsafe,
+    /// The lease ran out.
+    Lapse,
+}
+
+/// Totals since the start.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    pub samples: u64,
+    pub writes: u64,
+    pub renewals: u64,
+    pub lapses: u64,
+    /// Answers that were too old to act on when they arrived: the links are too slow for the plan.
+    pub late_answers: u64,
+    pub malformed: u64,
+    /// Came from a controller that is no host, or had a bad seal.
+    pub forged: u64,
+    pub links: link::Counters,
+}

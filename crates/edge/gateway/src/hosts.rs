@@ -1,0 +1,123 @@
+//! Checking in with controllers. That fetches a newer assignment, saves the boot record at each host, and keeps a
+//! session open with each standby, so that a failover waits for no handshake.
+
+use std::time::Duration;
+
+use poletop_plan::{Assignment, Contact, ControllerId, Revision};
+use poletop_protocol::message::{BootRecord, CheckIn, Message, Receipt};
+
+use crate::outside::Outside;
+use crate::{Action, Instant};
+
+/// A check-in that has not settled things is repeated after this long, and then less and less often.
+const FIRST_RETRY: Duration = Duration::from_millis(200);
+/// How often a controller is checked in with when all is well. It is short enough to keep a router's mapping open.
+const ROUTINE: Duration = Duration::from_secs(20);
+/// The longest between tries while the gateway has no assignment at all.
+const UNASSIGNED: Duration = Duration::from_secs(2);
+
+/// The hosts of the assignment, and the contacts of the configuration.
+#[derive(Default)]
+pub struct Hosts {
+    peers: Vec<Peer>,
+    /// When the first assignment of this start said who the hosts are.
+    pub known_since: Option<Instant>,
+    /// The record that check-ins last carried.
+    announced: Option<BootRecord>,
+}
+
+struct Peer {
+    contact: Contact,
+    id: ControllerId,
+    is_host: bool,
+    is_configured: bool,
+    /// Its last, since it or this gateway started.
+    receipt: Option<Receipt>,
+    asked: Instant,
+    /// How long after that to ask again, if things are not settled.
+    retry: Duration,
+}
+
+impl Hosts {
+    pub fn add_contacts(&mut self, contacts: &[Contact], out: &mut Outside) {
+        contacts.iter().for_each(|contact| self.meet(contact, out).is_configured = true);
+    }
+
+    pub fn follow(&mut self, hosts: &[Contact], out: &mut Outside) {
+        self.known_since.get_or_insert(out.now);
+        self.peers.iter_mut().for_each(|peer| peer.is_host = false);
+        hosts.iter().for_each(|host| self.meet(host, out).is_host = true);
+        self.peers.retain(|peer| peer.is_host || peer.is_configured);
+    }
+
+    fn meet(&mut self, contact: &Contact, out: &mut Outside) -> &mut Peer {
+        let id = contact.id();
+        let known = self.peers.iter().position(|peer| peer.id == id);
+        if known.is_none_or(|at| self.peers[at].contact != *contact) {
+            out.links.introduce(id);
+            out.actions.push_back(Action::Contact(contact.clone()));
+        }
+        let at = known.unwrap_or_else(|| {
+            let (contact, asked, retry) = (contact.clone(), Instant::LONG_AGO, FIRST_RETRY / 2);
+            self.peers.push(Peer { contact, id, is_host: false, is_configured: false, receipt: None, asked, retry });
+            self.peers.len() - 1
+        });
+        self.peers[at].contact = contact.clone();
+        &mut self.peers[at]
+    }
+
+    /// For each host, its last receipt.
+    pub fn receipts(&self) -> impl Iterator<Item = Option<&Receipt>> + Clone {
+        self.peers.iter().filter(|peer| peer.is_host).map(|peer| peer.receipt.as_ref())
+    }
+
+    /// The controller has restarted, or has only now been reached.
+    pub fn handle_connected(&mut self, id: ControllerId) {
+        for peer in self.peers.iter_mut().filter(|peer| peer.id == id) {
+            (peer.receipt, peer.asked, peer.retry) = (None, Instant::LONG_AGO, FIRST_RETRY / 2);
+        }
+    }
+
+    /// False if it is from a stranger. Word of a newer slice is only a hint, and makes the gateway ask everyone.
+    pub fn hear_receipt(
+        &mut self,
+        from: ControllerId,
+        receipt: &Receipt,
+        own: Option<&Assignment>,
+        now: Instant,
+    ) -> bool {
+        let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) else { return false };
+        let last = peer.receipt.replace(receipt.clone()).map_or(Revision(0), |last| last.revision);
+        if receipt.revision > last.max(revision_of(own)) {
+            // No sooner than a retry, however often a liar raises its claim.
+            self.peers.iter_mut().for_each(|peer| (peer.retry, peer.asked) = (FIRST_RETRY / 2, peer.asked.min(now)));
+        }
+        true
+    }
+
+    pub fn advance(&mut self, own: Option<&Assignment>, record: Option<BootRecord>, out: &mut Outside) {
+        if std::mem::replace(&mut self.announced, record) != record {
+            self.peers.iter_mut().for_each(|peer| peer.retry = FIRST_RETRY / 2);
+        }
+        let revision = revision_of(own);
+        let is_behind =
+            own.is_none() || self.peers.iter().flat_map(|peer| &peer.receipt).any(|it| it.revision > revision);
+        let longest = if own.is_none() { UNASSIGNED } else { ROUTINE };
+        for peer in &mut self.peers {
+            // A host's record is replaced only once it has been seen.
+            let boot = record.filter(|_| peer.is_host && peer.receipt.is_some());
+            let is_settled = !is_behind && peer.receipt.as_ref().is_some_and(|it| boot.is_none() || it.boot == boot);
+            let due = |peer: &Peer| peer.asked + if is_settled { ROUTINE } else { peer.retry };
+            if due(peer) <= out.now {
+                (peer.asked, peer.retry) = (out.now, (peer.retry * 2).min(longest));
+                let (site, revocations) = (own.map(|own| own.site), out.disk.saved().revocations.len() as u32);
+                out.links.send(peer.id, Message::CheckIn(CheckIn { site, revision, revocations, boot }));
+            }
+            out.wake_by(due(peer));
+        }
+    }
+}
+
+fn revision_of(assignment: Option<&Assignment>) -> Revision {
+    assignment.map_or(Revision(0), |assignment| assignment.revision)
+}

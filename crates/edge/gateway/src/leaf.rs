@@ -1,0 +1,266 @@
+//! The gateway as a leaf of one scope's tree: readings go up, and commands come down.
+//!
+//! When the plan changes, the old leaf and the new run side by side. Each output moves to the new plan, for good, once
+//! that covers as many gateways as the old. The old leaf then only answers calls, for the gateways that have not moved.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_plan::{Assignment, Band, Command, Contact, ControllerId, Duty, Input, OutputKind, Revision, Rows};
+use poletop_protocol::edge::{Edge, Facing, Heard, Post, Stance};
+use poletop_protocol::leaf::{Values, decode_commands, encode_readings, split_readings};
+use poletop_protocol::link::Sender;
+use poletop_protocol::message::{Channel, Flags, Note};
+use poletop_protocol::timing::{AWAKE, LEASE, READING_LIFE, REPEAT, TICK, answer_life};
+use poletop_protocol::{Frame, Remote, Stir};
+use smallvec::{SmallVec, smallvec};
+
+use crate::outputs::{Grant, Outputs};
+use crate::outside::Outside;
+use crate::sensors::{SensorId, Sensors, is_clock};
+use crate::states::{SavedState, States};
+use crate::{Instant, Trace};
+
+/// How long a new plan that covers fewer gateways than the old is waited for. Some of them may be dead.
+const ROLLOUT: Duration = Duration::from_secs(10);
+/// How long the leaf of an old plan is kept.
+const OVERLAP: Duration = Duration::from_secs(30);
+
+/// What all the leaves read and write.
+pub struct Devices {
+    pub sensors: Sensors,
+    pub outputs: Outputs,
+    pub states: States,
+}
+
+impl Devices {
+    pub fn new(restored: Vec<SavedState>) -> Devices {
+        Devices { sensors: Sensors::default(), outputs: Outputs::default(), states: States::new(restored) }
+    }
+
+    pub fn follow(&mut self, assignment: &Assignment, out: &mut Outside) {
+        let outputs = || assignment.duties.iter().flat_map(|duty| duty.outputs.iter().map(|it| (duty.revision, it)));
+        self.outputs.follow(outputs());
+        self.states.follow(outputs().map(|(_, output)| output), out);
+    }
+
+    /// From the equipment if it offers the input, and otherwise from the gateway itself.
+    fn read(&self, input: &Input, sensor: &mut Option<SensorId>, now: Instant) -> Option<(Instant, Values)> {
+        *sensor = sensor.or_else(|| self.sensors.find(input));
+        match *sensor {
+            Some(sensor) => self.sensors.read(sensor, input, now),
+            None if is_clock(input) => {
+                Some((now, self.states.read(input).or_else(|| self.sensors.read_clock(input, now))?))
+            }
+            None => Some((now, self.states.read(input)?)),
+        }
+    }
+}
+
+pub struct Leaf {
+    duty: Duty,
+    /// Names it in traces.
+    number: u64,
+    hosts: Vec<Contact>,
+    /// `None` while it is asleep.
+    edge: Option<Edge>,
+    started: Instant,
+    /// When an assignment came that does not have it.
+    superseded: Option<Instant>,
+    called_until: Instant,
+    /// For each input, once the equipment has offered it.
+    sensors: Vec<Option<SensorId>>,
+    /// For each output.
+    ports: Vec<usize>,
+    /// The last answer that every output has had its chance to take.
+    served: Option<Remote>,
+    report: Report,
+}
+
+/// The frame on offer.
+#[derive(Default)]
+struct Report {
+    frame: Option<Arc<Frame>>,
+    /// When each of its readings was taken. This is given up when it is traced.
+    taken: Option<Vec<Option<Instant>>>,
+    /// Of the sensors and the states, as it was made.
+    editions: (u64, u64),
+    /// When it must be made again even if they have not changed.
+    expires: Option<Instant>,
+}
+
+impl Leaf {
+    pub fn new(duty: Duty, assignment: &Assignment, devices: &mut Devices, out: &mut Outside) -> Leaf {
+        let (number, Duty { plan, revision, inputs, outputs, .. }) = (out.links.next_number(), &duty);
+        let (plan, revision) = (*plan, *revision);
+        out.trace(|| Trace::Started { part: number, plan, revision, inputs: inputs.clone(), outputs: outputs.clone() });
+        Leaf {
+            sensors: vec![None; inputs.len()],
+            ports: outputs.iter().map(|output| devices.outputs.find_or_add(output)).collect(),
+            duty,
+            number,
+            hosts: assignment.hosts.clone(),
+            edge: None,
+            started: out.now,
+            superseded: None,
+            called_until: out.now,
+            served: None,
+            report: Report::default(),
+        }
+    }
+
+    pub fn channel(&self) -> Channel {
+        Channel { plan: self.duty.plan, child: self.duty.position }
+    }
+
+    pub fn revision(&self) -> Revision {
+        self.duty.revision
+    }
+
+    pub fn is_for(&self, duty: &Duty) -> bool {
+        self.duty == *duty
+    }
+
+    pub fn is_over(&self, now: Instant) -> bool {
+        self.superseded.is_some_and(|since| now - since > OVERLAP)
+    }
+
+    /// An old plan keeps its old hosts, since the gateway may have moved to another site.
+    pub fn follow(&mut self, now: Instant, is_current: bool, assignment: &Assignment) {
+        self.superseded = if is_current { None } else { self.superseded.or(Some(now)) };
+        if is_current {
+            self.hosts.clone_from(&assignment.hosts);
+            self.edge.iter_mut().for_each(|edge| edge.set_hosts(self.hosts.iter().map(Contact::id).collect()));
+        }
+    }
+
+    fn wake(&mut self) -> &mut Edge {
+        let (channel, hosts) = (self.channel(), self.hosts.iter().map(Contact::id));
+        self.edge.get_or_insert_with(|| Edge::new(channel, Facing::Site, hosts))
+    }
+
+    pub fn handle_connected(&mut self, peer: ControllerId) {
+        self.edge.iter_mut().for_each(|edge| _ = edge.handle_connected(peer));
+    }
+
+    pub fn hear(&mut self, sender: Sender, note: Note, out: &mut Outside) {
+        let is_call = note.flags.contains(Flags::WANT);
+        if !self.wake().hear(sender, note, &mut out.links) {
+            out.counters.forged += 1;
+        } else if is_call {
+            self.called_until = out.now + AWAKE;
+        }
+    }
+
+    /// Hands the answer that is believed to each output.
+    pub fn serve(&mut self, devices: &mut Devices, out: &mut Outside) {
+        let Some(edge) = &mut self.edge else { return };
+        edge.review(&mut out.links);
+        let Some(answer) = edge.believed().filter(|it| Some(it.remote()) != self.served && devices.outputs.may_write())
+        else {
+            return;
+        };
+        let Heard { frame, rank, host, .. } = answer;
+        self.served = Some(answer.remote());
+        let widths = self.duty.outputs.iter().map(|output| match &output.kind {
+            OutputKind::State(state) => state.columns.len(),
+            _ => 1,
+        });
+        let Some(commands) = decode_commands(&frame.rows, widths) else { return out.counters.malformed += 1 };
+        let expires = frame.oldest + LEASE;
+        out.counters.late_answers += u64::from(expires <= out.now);
+        let grant =
+            Grant { revision: self.duty.revision, host: &self.hosts[*rank].name, missing: frame.missing, expires };
+
+        let mut obeyed = Vec::new();
+        for (place, ((output, &port), command)) in self.duty.outputs.iter().zip(&self.ports).zip(commands).enumerate() {
+            let (floor, (missing, lease_ends)) = (devices.outputs.port(port).floor, devices.outputs.port(port).basis);
+            let wait_until = (self.started + ROLLOUT).min(lease_ends - REPEAT);
+            if floor < grant.revision && missing < frame.missing && out.now < wait_until {
+                self.served = None;
+                out.wake_by(wait_until);
+            } else if devices.outputs.admit(port, &grant, out.now) {
+                let version = match output.kind {
+                    OutputKind::State(_) => devices.states.obey(output, &command, frame.oldest, out).then_some(0),
+                    _ => devices.outputs.obey(port, &output.kind, &command, &grant, out),
+                };
+                obeyed.extend(version.filter(|_| command != Command::Failsafe).map(|it| (place as u32, it, command)));
+            }
+        }
+        if !obeyed.is_empty() {
+            out.trace(|| Trace::Served { part: self.number, answer: answer.remote(), expires, outputs: obeyed });
+        }
+        let (renewal, life) =
+            (frame.patience().below(out.links.round_trip(*host)).renewal(), answer_life(Duration::ZERO));
+        edge.set_ages(renewal, life);
+    }
+
+    /// Sends the newest readings up, if they are worth sending.
+    pub fn report(&mut self, devices: &Devices, out: &mut Outside) {
+        let (now, revision) = (out.now, self.duty.revision);
+        let wants =
+            self.superseded.is_none() || self.ports.iter().any(|&port| devices.outputs.port(port).takes(revision));
+        if !wants && now >= self.called_until {
+            (self.edge, self.report.expires) = (None, None);
+            return;
+        }
+        let editions = (devices.sensors.edition, devices.states.edition);
+        let is_new = self.report.editions != editions || self.report.expires.is_none_or(|expires| expires <= now);
+        if is_new || self.wake().offered().is_none() {
+            self.report.editions = editions;
+            self.make_frame(devices, out);
+        }
+        let edge = self.wake();
+        edge.send(Stance { wants, is_stuck: false }, &mut out.links);
+        out.wake_by(edge.next_timer(now));
+        if edge.has_sent_offer()
+            && let Some((frame, readings)) = self.report.frame.as_ref().zip(self.report.taken.take())
+        {
+            out.trace(|| Trace::Chose { part: self.number, choice: frame.id, readings, children: Vec::new() });
+        }
+        out.wake_by(self.report.expires.unwrap_or(Instant::NEVER));
+    }
+
+    fn make_frame(&mut self, devices: &Devices, out: &mut Outside) {
+        let now = out.now;
+        let inputs = self.duty.inputs.iter().zip(&mut self.sensors);
+        let readings: SmallVec<[_; 8]> = inputs.map(|(input, sensor)| devices.read(input, sensor, now)).collect();
+        let rows = encode_readings(readings.iter().map(|reading| reading.as_ref().map(|(_, values)| &values[..])));
+        let taken: Vec<Option<Instant>> =
+            readings.iter().map(|reading| reading.as_ref().map(|(taken, _)| *taken)).collect();
+        let oldest = taken.iter().flatten().copied().fold(now, Instant::min);
+
+        let lanes = self.duty.inputs.iter().map(|input| usize::from(input.lane) + 1).max().unwrap_or(0);
+        let (mut news, mut stirs) = (0, smallvec![Stir::default(); lanes]);
+        if let Some(last) = &self.report.frame {
+            let bands = self.edge.as_ref().map_or(&[][..], |edge| edge.allowed_for(&last.rows));
+            stirs.clone_from(&last.stirs);
+            news = last.news.wrapping_add(count_stirs(&self.duty.inputs, &last.rows, &rows, bands, &mut stirs).into());
+        }
+        let (id, answers) = (out.links.next_number(), SmallVec::new());
+        let frame = Arc::new(Frame { id, oldest, missing: 0, news, timing_ms: 0, stirs, answers, rows });
+        self.wake().offer(now, frame.clone());
+        // Samples come each tick, so this timer runs only when there are none: for states, clocks and silent equipment.
+        let expires = Some((now + TICK + REPEAT).min(oldest + READING_LIFE));
+        self.report = Report { frame: Some(frame), taken: Some(taken), expires, ..self.report };
+    }
+}
+
+/// Counts, by lane, each reading that has come, gone or left its bands since the last frame. Says if there is any news.
+fn count_stirs(inputs: &[Input], last: &Rows, new: &Rows, mut bands: &[Band], stirs: &mut [Stir]) -> bool {
+    let widths = || inputs.iter().map(|input| input.columns.len());
+    let mut has_news = false;
+    for (input, (was, is)) in inputs.iter().zip(split_readings(last, widths()).zip(split_readings(new, widths()))) {
+        let own = bands.split_off(..was.map_or(0, <[_]>::len)).unwrap_or_default();
+        let (mut is_news, mut has_moved) = (was.is_some() != is.is_some(), false);
+        for (at, (&was, &is)) in was.into_iter().flatten().zip(is.into_iter().flatten()).enumerate() {
+            let band = own.get(at).copied().unwrap_or(Band::busy(was));
+            is_news |= band.firm.contains(was) != band.firm.contains(is);
+            has_moved |= is != was && !(band.calm.contains(is) && band.calm.contains(was));
+        }
+        let stir = &mut stirs[usize::from(input.lane)];
+        *stir = stir.plus(Stir { news: is_news.into(), moves: has_moved.into() });
+        has_news |= is_news;
+    }
+    has_news
+}

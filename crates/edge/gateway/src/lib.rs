@@ -1,0 +1,171 @@
+//! A gateway: the one writer to some equipment, and a leaf of each tree that its devices are in.
+//!
+//! It is a state machine with no I/O, clock or randomness of its own. The driver hands over samples and datagrams, calls
+//! [`Gateway::advance`], and carries out each [`Action`]. It does so again when more arrives, or at the time returned.
+//!
+//! A sample goes to `sensors`, and up the tree from each `leaf`. An answer comes down to `outputs`, which numbers the
+//! versions and holds the leases, or to `states`. `hosts` fetches the assignment that says what to do, and `boots`
+//! makes sure that no version is used twice.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod assigning;
+mod boots;
+mod driver;
+mod hosts;
+mod leaf;
+mod outputs;
+mod outside;
+mod sensors;
+mod states;
+
+use std::net::SocketAddr;
+use std::sync::Arc;
+
+use boots::Boots;
+pub use driver::{Action, Config, Counters, Lease, Saved, Source, Write};
+use hosts::Hosts;
+use leaf::{Devices, Leaf};
+use outside::Outside;
+use poletop_number::Number;
+use poletop_plan::{Assignment, ControllerId, DeviceName, Revocations, Signatures};
+use poletop_protocol::link::{Event, Links, Sender};
+use poletop_protocol::message::{Flags, Message};
+pub use poletop_protocol::{Instant, Trace};
+pub use sensors::{Calendar, SensorId};
+
+pub struct Gateway {
+    out: Outside,
+    signatures: Box<dyn Signatures + Send>,
+    revocations: Revocations,
+    assignment: Option<Assignment>,
+    /// Those of old plans too, while they are needed. In order of revision.
+    leaves: Vec<Leaf>,
+    devices: Devices,
+    hosts: Hosts,
+    boots: Boots,
+    /// When the driver was last asked to call again.
+    due: Instant,
+}
+
+impl Gateway {
+    pub fn new(now: Instant, config: Config, mut saved: Saved) -> Gateway {
+        let links = Links::new(now, ControllerId::of(&config.name), config.boot, config.security);
+        let (assignment, revocations) = (saved.assignment.take(), std::mem::take(&mut saved.revocations));
+        let mut gateway = Gateway {
+            boots: Boots::new(now, config.secret, config.boot, saved.boot),
+            devices: Devices::new(saved.states.clone()),
+            out: Outside::new(now, config.name, links, saved, config.trace),
+            signatures: config.signatures,
+            revocations: Revocations::default(),
+            assignment: None,
+            leaves: Vec::new(),
+            hosts: Hosts::default(),
+            due: Instant::NEVER,
+        };
+        gateway.hosts.add_contacts(&config.contacts, &mut gateway.out);
+        assignment.into_iter().for_each(|assignment| gateway.hear_assignment(assignment, &revocations));
+        gateway
+    }
+
+    /// Names one input of one device, whose samples have these columns. An input that the equipment offers takes the
+    /// place of any state or clock of the same name.
+    pub fn sensor(&mut self, device: &DeviceName, input: &Arc<str>, columns: &Arc<[Arc<str>]>) -> SensorId {
+        self.devices.sensors.find_or_add(device, input, columns)
+    }
+
+    /// `taken` is no later than the measurement. A sample that is older than the last is ignored.
+    pub fn handle_sample(&mut self, sensor: SensorId, taken: Instant, values: &[Number]) {
+        self.out.counters.samples += 1;
+        self.devices.sensors.set(sensor, taken, values);
+    }
+
+    /// `None` while the time of day is not to be trusted.
+    pub fn handle_calendar(&mut self, calendar: Option<Calendar>) {
+        self.devices.sensors.calendar = calendar;
+    }
+
+    /// `now` must have been read after the datagram arrived.
+    pub fn handle_datagram(&mut self, now: Instant, origin: SocketAddr, bytes: &[u8]) {
+        self.set_time(now);
+        self.out.links.handle_datagram(origin, bytes);
+        while let Some(event) = self.out.links.poll_event() {
+            match event {
+                Event::Message(sender, message) => self.hear(sender, message),
+                Event::Connected { peer, .. } => {
+                    self.hosts.handle_connected(peer);
+                    self.leaves.iter_mut().for_each(|leaf| leaf.handle_connected(peer));
+                }
+            }
+        }
+    }
+
+    /// That edition of [`Action::Save`] is synced.
+    pub fn handle_saved(&mut self, edition: u64) {
+        self.out.disk.note_synced(edition);
+    }
+
+    fn hear(&mut self, sender: Sender, message: Message) {
+        let out = &mut self.out;
+        match message {
+            _ if sender.is_gateway => out.counters.forged += 1,
+            Message::Note(note) if !note.flags.contains(Flags::UP) => {
+                if let Some(leaf) = self.leaves.iter_mut().find(|leaf| leaf.channel() == note.channel) {
+                    leaf.hear(sender, note, out);
+                }
+            }
+            Message::Receipt(receipt) => {
+                if self.hosts.hear_receipt(sender.id, &receipt, self.assignment.as_ref(), out.now) {
+                    self.boots.hear_record(receipt.boot);
+                }
+            }
+            Message::Assignment(assignment, revocations) => self.hear_assignment(*assignment, &revocations),
+            _ => out.counters.forged += 1,
+        }
+    }
+
+    /// Does all that is due, and says when to call again.
+    pub fn advance(&mut self, now: Instant) -> Instant {
+        self.set_time(now);
+        let Gateway { out, leaves, devices, hosts, boots, .. } = self;
+        out.wake = Instant::NEVER;
+        devices.outputs.set_boot(boots.advance(hosts, out));
+        hosts.advance(self.assignment.as_ref(), boots.record(), out);
+
+        devices.states.advance(out);
+        leaves.retain(|leaf| !leaf.is_over(now));
+        leaves.iter_mut().for_each(|leaf| leaf.serve(devices, out));
+        devices.outputs.advance(out);
+        leaves.iter_mut().for_each(|leaf| leaf.report(devices, out));
+
+        out.save_if_due();
+        out.links.flush();
+        self.due = out.wake;
+        self.due
+    }
+
+    /// What is waiting to be sent has ages in it, so it goes before the time moves on.
+    fn set_time(&mut self, now: Instant) {
+        self.out.links.flush();
+        self.out.links.set_time(now, self.due);
+        self.out.now = now;
+    }
+
+    /// Datagrams come last, so that whatever they rest on has been traced, and whoever they are for introduced.
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.out.actions.pop_front().or_else(|| self.out.links.poll_datagram().map(Action::Datagram))
+    }
+
+    pub fn assignment(&self) -> Option<&Assignment> {
+        self.assignment.as_ref()
+    }
+
+    /// The last write to each output that has had one.
+    pub fn in_force(&self) -> impl Iterator<Item = &Write> {
+        self.devices.outputs.in_force()
+    }
+
+    pub fn counters(&self) -> Counters {
+        Counters { links: self.out.links.counters, ..self.out.counters }
+    }
+}

@@ -1,0 +1,188 @@
+//! Versions, leases and fail-safes. This is the only place in the system that decides what equipment is told.
+//!
+//! Answers may come from any host, in any order, and more than once. Whatever comes, an output's versions rise, its
+//! revision never goes down, a value that is in force is renewed and not written again, and no value outlives its lease.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_number::Number;
+use poletop_plan::{Command, DeviceName, Output, OutputKind, Revision};
+use poletop_protocol::timing::LEASE;
+
+use crate::outside::Outside;
+use crate::{Action, Instant, Lease, Source, Write};
+
+/// A version is the boot number times this, plus a count of writes. That is sixty years at five a second.
+const VERSIONS_IN_A_BOOT: u64 = 10_000_000_000;
+/// A lapsed output is not given a lease so short that it would lapse again before the next answer.
+const SHORTEST_NEW_LEASE: Duration = Duration::from_millis(300);
+
+#[derive(Default)]
+pub struct Outputs {
+    ports: Vec<Port>,
+    /// `None` until the gateway has caught up after its start.
+    boot: Option<u32>,
+}
+
+/// One output of one device, or one state.
+pub struct Port {
+    device: DeviceName,
+    name: Arc<str>,
+    /// The revision of the newest assignment's duty for it, with any fail-safe. `None` if that has dropped it.
+    assigned: Option<(Revision, Option<Number>)>,
+    /// No answer under a lower revision is taken.
+    pub floor: Revision,
+    /// Of the last answer that was taken: how many gateways it lacked, and when it expires.
+    pub basis: (u32, Instant),
+    last: Option<Write>,
+    /// Whether `last` is still what the rules ask of an output that is declared `hold`.
+    is_asked: bool,
+    count: u64,
+}
+
+/// What an answer says of itself.
+pub struct Grant<'a> {
+    pub revision: Revision,
+    pub host: &'a Arc<str>,
+    pub missing: u32,
+    pub expires: Instant,
+}
+
+impl Outputs {
+    pub fn set_boot(&mut self, boot: Option<u32>) {
+        self.boot = boot;
+    }
+
+    pub fn may_write(&self) -> bool {
+        self.boot.is_some()
+    }
+
+    pub fn port(&self, port: usize) -> &Port {
+        &self.ports[port]
+    }
+
+    pub fn in_force(&self) -> impl Iterator<Item = &Write> {
+        self.ports.iter().filter_map(|port| port.last.as_ref())
+    }
+
+    pub fn find_or_add(&mut self, Output { device, name, .. }: &Output) -> usize {
+        self.ports.iter().position(|port| port.device == *device && port.name == *name).unwrap_or_else(|| {
+            let (device, name, basis) = (device.clone(), name.clone(), (u32::MAX, Instant::LONG_AGO));
+            let (assigned, floor, last, is_asked, count) = Default::default();
+            self.ports.push(Port { device, name, assigned, floor, basis, last, is_asked, count });
+            self.ports.len() - 1
+        })
+    }
+
+    /// An output that is not among these is served no more, and goes to its last fail-safe when its lease ends.
+    pub fn follow<'a>(&mut self, outputs: impl Iterator<Item = (Revision, &'a Output)>) {
+        self.ports.iter_mut().for_each(|port| port.assigned = None);
+        for (revision, output) in outputs {
+            let port = self.find_or_add(output);
+            self.ports[port].assigned = Some((revision, output.kind.failsafe()));
+        }
+    }
+
+    /// Notes that an answer is taken for this output or state. False if it may not be.
+    pub fn admit(&mut self, port: usize, grant: &Grant, now: Instant) -> bool {
+        let port = &mut self.ports[port];
+        let is_running = port.last.as_ref().is_none_or(|last| last.lease.is_none_or(|lease| now < lease.expires));
+        let shortest = if is_running { Duration::ZERO } else { SHORTEST_NEW_LEASE };
+        let is_admitted = port.takes(grant.revision) && grant.expires > now + shortest;
+        if is_admitted {
+            (port.floor, port.basis) = (grant.revision, (grant.missing, grant.expires));
+        }
+        is_admitted
+    }
+
+    /// Carries out an admitted command. Gives the version of a computed value that is in force by it.
+    pub fn obey(
+        &mut self,
+        port: usize,
+        kind: &OutputKind,
+        command: &Command,
+        grant: &Grant,
+        out: &mut Outside,
+    ) -> Option<u64> {
+        let (boot, port) = (self.boot?, &mut self.ports[port]);
+        port.lapse_if_due(out);
+        let lease = kind.failsafe().map(|failsafe| Lease { failsafe, expires: grant.expires });
+        let (value, source) = match (command, lease) {
+            (&Command::Set(value), _) => (value, Source::Rule),
+            (_, Some(lease)) => (lease.failsafe, Source::Failsafe),
+            (_, None) => {
+                port.is_asked = false;
+                return None;
+            }
+        };
+        let is_same = |last: &&mut Write| (last.value, last.source, last.revision) == (value, source, grant.revision);
+        match port.last.as_mut().filter(is_same).filter(|_| port.is_asked) {
+            Some(Write { lease: Some(lease), .. }) if lease.expires < grant.expires => {
+                lease.expires = grant.expires;
+                out.counters.renewals += 1;
+                out.actions.push_back(Action::Renew {
+                    device: port.device.clone(),
+                    output: port.name.clone(),
+                    expires: grant.expires,
+                });
+            }
+            Some(_) => {}
+            None => port.write(boot, (value, source), (grant.revision, grant.host.clone()), lease, out),
+        }
+        port.last.as_ref().filter(|_| source == Source::Rule).map(|last| last.version)
+    }
+
+    /// Ends leases that have run out, and gives a fail-safe to each output that nobody has spoken for.
+    pub fn advance(&mut self, out: &mut Outside) {
+        for port in &mut self.ports {
+            port.lapse_if_due(out);
+            // A fail-safe is replaced too if the assignment now has another, since a thief may have sealed the old one.
+            if let (Some(boot), Some((revision, Some(failsafe)))) = (self.boot, port.assigned)
+                && port.last.as_ref().is_none_or(|last| last.source == Source::Lapse && last.value != failsafe)
+            {
+                let lease = Some(Lease { failsafe, expires: out.now + LEASE });
+                port.floor = revision;
+                port.write(boot, (failsafe, Source::Failsafe), (revision, out.name.clone()), lease, out);
+            }
+            port.running_lease().into_iter().for_each(|lease| out.wake_by(lease.expires));
+        }
+    }
+}
+
+impl Port {
+    /// Whether it would take an answer under this revision.
+    pub fn takes(&self, revision: Revision) -> bool {
+        self.assigned.is_some() && revision >= self.floor
+    }
+
+    fn running_lease(&self) -> Option<Lease> {
+        self.last.as_ref().filter(|last| last.source != Source::Lapse)?.lease
+    }
+
+    fn lapse_if_due(&mut self, out: &mut Outside) {
+        let ended = self.running_lease().filter(|lease| lease.expires <= out.now);
+        if let Some((lease, last)) = ended.zip(self.last.as_mut()) {
+            (last.value, last.source) = (lease.failsafe, Source::Lapse);
+            out.counters.lapses += 1;
+            out.actions.push_back(Action::Write(last.clone()));
+        }
+    }
+
+    fn write(
+        &mut self,
+        boot: u32,
+        (value, source): (Number, Source),
+        (revision, host): (Revision, Arc<str>),
+        lease: Option<Lease>,
+        out: &mut Outside,
+    ) {
+        self.count += 1;
+        let (device, output) = (self.device.clone(), self.name.clone());
+        let version = u64::from(boot) * VERSIONS_IN_A_BOOT + self.count;
+        let write = Write { device, output, value, source, revision, version, host, lease };
+        out.counters.writes += 1;
+        out.actions.push_back(Action::Write(write.clone()));
+        (self.last, self.is_asked) = (Some(write), true);
+    }
+}

@@ -1,0 +1,97 @@
+//! All that the pieces of a gateway share: the time, the links to controllers, the disk, and what is to be done.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_protocol::link::Links;
+
+use crate::{Action, Counters, Instant, Saved, Trace};
+
+/// A save that has not been confirmed is asked for again after this long.
+const SAVE_AGAIN: Duration = Duration::from_secs(2);
+
+pub struct Outside {
+    pub name: Arc<str>,
+    pub now: Instant,
+    /// When the gateway must next be advanced.
+    pub wake: Instant,
+    pub links: Links,
+    pub disk: Disk,
+    pub actions: VecDeque<Action>,
+    pub counters: Counters,
+    is_tracing: bool,
+}
+
+/// What should be on the disk. Each change makes a new edition.
+pub struct Disk {
+    saved: Saved,
+    edition: u64,
+    /// The last edition that the driver was asked to save, and when.
+    asked: (u64, Instant),
+    synced: u64,
+}
+
+impl Disk {
+    pub fn saved(&self) -> &Saved {
+        &self.saved
+    }
+
+    /// Gives the edition that will have the change.
+    pub fn change(&mut self, change: impl FnOnce(&mut Saved)) -> u64 {
+        change(&mut self.saved);
+        self.edition += 1;
+        self.edition
+    }
+
+    pub fn note_synced(&mut self, edition: u64) {
+        self.synced = self.synced.max(edition);
+    }
+
+    pub fn has_synced(&self, edition: u64) -> bool {
+        self.synced >= edition
+    }
+}
+
+impl Outside {
+    pub fn new(now: Instant, name: Arc<str>, links: Links, saved: Saved, is_tracing: bool) -> Outside {
+        let disk = Disk { saved, edition: 0, asked: (0, now), synced: 0 };
+        Outside {
+            name,
+            now,
+            wake: now,
+            links,
+            disk,
+            actions: VecDeque::new(),
+            counters: Counters::default(),
+            is_tracing,
+        }
+    }
+
+    /// Has the gateway advanced again by this time.
+    pub fn wake_by(&mut self, time: Instant) {
+        self.wake = self.wake.min(time);
+    }
+
+    pub fn save_if_due(&mut self) {
+        let disk = &mut self.disk;
+        if disk.has_synced(disk.edition) {
+            return;
+        }
+        if disk.asked.0 < disk.edition || self.now - disk.asked.1 >= SAVE_AGAIN {
+            disk.asked = (disk.edition, self.now);
+            self.actions.push_back(Action::Save { edition: disk.edition, saved: Box::new(disk.saved.clone()) });
+        }
+        self.wake_by(self.disk.asked.1 + SAVE_AGAIN);
+    }
+
+    pub fn notice(&mut self, text: String) {
+        self.actions.push_back(Action::Notice(text));
+    }
+
+    pub fn trace(&mut self, event: impl FnOnce() -> Trace) {
+        if self.is_tracing {
+            self.actions.push_back(Action::Trace(event()));
+        }
+    }
+}

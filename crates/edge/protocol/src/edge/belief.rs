@@ -1,0 +1,65 @@
+//! Which host's frame to believe. Parents, children and gateways all use this one rule.
+//!
+//! Every frame is right for some cut of real readings, so the choice is a matter of time and never of safety.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_plan::ControllerId;
+
+use crate::timing::FRESHER;
+use crate::{Frame, Instant, Remote};
+
+/// A frame, and the start of the host that sent it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Heard {
+    pub host: ControllerId,
+    /// The host's place in its site's list.
+    pub rank: usize,
+    pub boot: u64,
+    pub frame: Arc<Frame>,
+}
+
+impl Heard {
+    pub fn remote(&self) -> Remote {
+        Remote { controller: self.host, boot: self.boot, number: self.frame.id }
+    }
+
+    pub fn is_from_same_start(&self, other: &Heard) -> bool {
+        (self.host, self.boot) == (other.host, other.boot)
+    }
+}
+
+/// The frame that is believed, and what else the rule needs to know.
+pub struct Belief<'a> {
+    pub held: &'a Heard,
+    /// When the count of news last changed.
+    pub news_since: Instant,
+    /// Whether the host of `held` has failed to reply in time.
+    pub is_suspect: bool,
+    /// The age from which a frame is of little use.
+    pub stale: Duration,
+}
+
+impl Belief<'_> {
+    /// Whether `new` should be believed instead.
+    pub fn yields_to(&self, new: &Heard, now: Instant) -> bool {
+        let (old, frame) = (&*self.held.frame, &*new.frame);
+        if new.is_from_same_start(self.held) {
+            // That host has already applied this rule to what it hears.
+            return frame.id > old.id;
+        }
+        if now - old.oldest.min(frame.oldest) >= self.stale {
+            return frame.oldest > old.oldest;
+        }
+        if frame.missing != old.missing {
+            return frame.missing < old.missing;
+        }
+        if frame.news != old.news {
+            // A count falls when a gateway restarts. Readings that are all later than ours cannot have missed anything.
+            return frame.news > old.news || frame.oldest > self.news_since;
+        }
+        let is_worse_host = new.rank > self.held.rank && !self.is_suspect;
+        frame.oldest >= old.oldest + if is_worse_host { FRESHER } else { Duration::ZERO }
+    }
+}

@@ -1,0 +1,103 @@
+//! Hedging: whom an edge asks, and how silence widens that.
+//!
+//! An edge asks the neighbour's hosts from the first up to its *reach*. After a round trip of silence a quiet ask goes
+//! loud, and a loud one widens the reach. A reply from a host within reach narrows it to that host again. That is all
+//! there is to failing over and failing back.
+
+use crate::Instant;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Stage {
+    /// Sent once.
+    Quiet,
+    /// Sent twice, and repeated until it is acknowledged.
+    Loud,
+    /// Every host has been tried loudly, and none has replied.
+    Vain,
+}
+
+/// The asks that have not been answered.
+#[derive(Clone, Copy, Debug)]
+pub struct Unanswered {
+    pub stage: Stage,
+    /// The number of the earliest. An echo of it shows that a host is alive.
+    first: u64,
+    /// The number of the latest loud one. Only an echo of it shows that the news has arrived.
+    last: u64,
+    /// When silence begins to count. There is none while the next step is waiting to be sent.
+    deadline: Instant,
+}
+
+#[derive(Debug)]
+pub struct Hedge {
+    /// The rank of the last host that is asked.
+    pub reach: usize,
+    last_rank: usize,
+    /// A reply to a note before this one says nothing about the silence that widened the reach.
+    widened_at: u64,
+    pub unanswered: Option<Unanswered>,
+}
+
+impl Hedge {
+    pub fn new(hosts: usize) -> Hedge {
+        Hedge { reach: 0, last_rank: hosts.saturating_sub(1), widened_at: 0, unanswered: None }
+    }
+
+    pub fn stage(&self) -> Option<Stage> {
+        self.unanswered.map(|unanswered| unanswered.stage)
+    }
+
+    pub fn deadline(&self) -> Instant {
+        self.unanswered.map_or(Instant::NEVER, |unanswered| unanswered.deadline)
+    }
+
+    /// An ask has gone out. More news does not put a deadline off, or a stream of it would hide a dead host.
+    pub fn note_ask(&mut self, number: u64, stage: Stage, deadline: Instant) {
+        let earlier = self.unanswered.get_or_insert(Unanswered { stage, first: number, last: number, deadline });
+        if stage == Stage::Loud {
+            earlier.last = number;
+        }
+        if earlier.stage != Stage::Vain && (stage > earlier.stage || earlier.deadline == Instant::NEVER) {
+            (earlier.stage, earlier.deadline) = (stage.max(earlier.stage), deadline);
+        }
+    }
+
+    /// This node was too busy to have heard a reply.
+    pub fn put_off(&mut self, deadline: Instant) {
+        self.unanswered.iter_mut().for_each(|unanswered| unanswered.deadline = deadline);
+    }
+
+    /// The deadline has passed. Says whether to ask again, loudly. `number` is below that of any note still to be sent.
+    pub fn note_silence(&mut self, number: u64) -> bool {
+        let Some(unanswered) = &mut self.unanswered else { return false };
+        unanswered.deadline = Instant::NEVER;
+        match unanswered.stage {
+            Stage::Quiet => unanswered.stage = Stage::Loud,
+            _ if self.reach < self.last_rank => self.widen(number),
+            _ => unanswered.stage = Stage::Vain,
+        }
+        self.stage() != Some(Stage::Vain)
+    }
+
+    /// From one host to two, and then to four.
+    pub fn widen(&mut self, number: u64) {
+        (self.reach, self.widened_at) = (self.last_rank.min(2 * self.reach + 1), number);
+    }
+
+    /// A host that is not stuck has echoed one of our numbers. `deadline` is for any later ask that it has not.
+    pub fn note_echo(&mut self, rank: usize, echo: u64, deadline: Instant) {
+        if rank > self.reach {
+            return;
+        }
+        if echo > self.widened_at {
+            self.reach = rank;
+        }
+        self.unanswered = match self.unanswered {
+            Some(Unanswered { last, .. }) if echo >= last => None,
+            Some(Unanswered { first, last, .. }) if echo >= first => {
+                Some(Unanswered { stage: Stage::Loud, first: last, last, deadline })
+            }
+            unanswered => unanswered,
+        };
+    }
+}

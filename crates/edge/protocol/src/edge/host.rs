@@ -1,0 +1,60 @@
+//! What one end of an edge knows of one of the neighbour's hosts.
+
+use std::sync::Arc;
+
+use poletop_plan::ControllerId;
+
+use super::bands::Banded;
+use super::belief::Heard;
+use crate::{Frame, Instant};
+
+pub struct Host {
+    pub id: ControllerId,
+    /// Of the start that the rest is about.
+    pub boot: u64,
+    pub heard: Instant,
+    /// The newest number that it has sent us.
+    pub number: u64,
+    /// The newest of ours that it has echoed.
+    pub echoed: u64,
+    /// Its newest frame, believed or not.
+    pub theirs: Option<Heard>,
+    /// The bands that it has put on our rows.
+    pub allowed: Banded,
+    /// Our frame for it. An answer is to that host's own choice, so each host of a child may have a different one.
+    pub ours: Option<Arc<Frame>>,
+    pub frame_sent: Carried,
+    pub bands_sent: Carried,
+    /// How many of its asks are waiting for a reply.
+    pub asks: u8,
+}
+
+impl Host {
+    pub fn new(id: ControllerId) -> Host {
+        let (theirs, allowed, ours, frame_sent, bands_sent) = Default::default();
+        let (boot, heard, number, echoed, asks) = (0, Instant::LONG_AGO, 0, 0, 0);
+        Host { id, boot, heard, number, echoed, theirs, allowed, ours, frame_sent, bands_sent, asks }
+    }
+}
+
+/// Something that every note carries until the host has echoed one of them.
+#[derive(Clone, Copy, Default)]
+pub struct Carried {
+    id: u64,
+    /// The number of the first note that carried it.
+    since: u64,
+}
+
+impl Carried {
+    pub fn is_unused(self) -> bool {
+        self.since == 0
+    }
+
+    /// Whether the note with this `number` must carry the thing with this `id`.
+    pub fn is_needed(&mut self, id: u64, number: u64, echoed: u64) -> bool {
+        if self.id != id {
+            *self = Carried { id, since: number };
+        }
+        echoed < self.since
+    }
+}

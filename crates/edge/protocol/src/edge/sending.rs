@@ -1,0 +1,256 @@
+//! When an edge sends, and how insistently.
+//!
+//! Every send but a reply is paid for from one of three budgets, so neither oscillating readings nor a dead neighbour
+//! can multiply traffic.
+
+use std::sync::Arc;
+
+use poletop_plan::{Band, Word};
+
+use super::hedge::Stage;
+use super::{Edge, Facing, Post};
+use crate::budget::Budget;
+use crate::message::{Flags, Note};
+use crate::timing::{AWAKE, FRESHER, LEASE, REPEAT, RETRY, TICK};
+use crate::{Frame, Instant};
+
+/// Bands come back within a round trip, which on the slowest links is this many frames.
+const FRAMES_REMEMBERED: usize = 8;
+
+/// How soon our frame should be sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Urgency {
+    /// With the next renewal or reply.
+    None,
+    /// Once, now, but no more often than once a tick for long. Values have moved, or the frame is much fresher.
+    Regular,
+    /// Twice, and until it is acknowledged. Rows have come or gone, or a reading has crossed a threshold.
+    News,
+    /// In the same way, because a neighbour is silent or leases are running out.
+    Loud,
+}
+
+#[derive(Clone, Copy)]
+pub struct Budgets {
+    regular: Budget<3, 200>,
+    news: Budget<4, 1_500>,
+    /// For [`Urgency::Loud`] and for repeats.
+    trouble: Budget<12, 100>,
+}
+
+impl Budgets {
+    pub const FULL: Budgets = Budgets { regular: Budget::FULL, news: Budget::FULL, trouble: Budget::FULL };
+}
+
+/// What the owner of an edge says of itself in each note.
+#[derive(Clone, Copy, Debug)]
+pub struct Stance {
+    /// Whether the hosts within reach are to wake for it.
+    pub wants: bool,
+    pub is_stuck: bool,
+}
+
+/// Everything that an edge waits for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Timer {
+    /// An ask has had a round trip with no reply.
+    Silence,
+    /// The believed frame is given up.
+    Stale,
+    /// The believed frame is old enough to ask for another, or there is none.
+    Renew,
+    /// An ask that matters is still unanswered.
+    Repeat,
+    /// A frame is waiting for the budget.
+    Turn,
+}
+
+impl Timer {
+    const ALL: [Timer; 5] = [Timer::Silence, Timer::Stale, Timer::Renew, Timer::Repeat, Timer::Turn];
+}
+
+impl Edge {
+    /// Gives the edge our newest frame, for the host that is believed. Going up it is for every host.
+    pub fn offer(&mut self, now: Instant, frame: Arc<Frame>) {
+        self.press(self.urgency_of(&frame, now));
+        let believed = self.believed.as_ref().map(|heard| heard.rank);
+        for (rank, host) in self.hosts.iter_mut().enumerate() {
+            if self.facing != Facing::Child || Some(rank) == believed {
+                host.ours = Some(frame.clone());
+            }
+        }
+        self.offered = Some(frame);
+    }
+
+    /// Gives it the answer to one of its [`rivals`](Edge::rivals).
+    pub fn offer_to_rival(&mut self, rank: usize, frame: Arc<Frame>) {
+        self.hosts[rank].ours = Some(frame);
+        self.press(if self.hosts[rank].frame_sent.is_unused() { Urgency::Regular } else { Urgency::None });
+    }
+
+    /// Takes back every frame that is on offer, before a new pass down.
+    pub fn withdraw(&mut self) {
+        self.hosts.iter_mut().for_each(|host| host.ours = None);
+        self.offered = None;
+    }
+
+    /// Our newest frame, sent or not.
+    pub fn offered(&self) -> Option<&Arc<Frame>> {
+        self.offered.as_ref()
+    }
+
+    /// Whether the newest frame has been sent.
+    pub fn has_sent_offer(&self) -> bool {
+        self.offered.as_ref().zip(self.sent.back()).is_some_and(|(offered, sent)| offered.id == sent.id)
+    }
+
+    pub fn press(&mut self, urgency: Urgency) {
+        self.urgency = self.urgency.max(urgency);
+    }
+
+    fn urgency_of(&self, new: &Frame, now: Instant) -> Urgency {
+        let Some(old) = self.sent.back() else { return Urgency::Loud };
+        let has_moved = !self.facing.is_up() && self.has_left_bands(old, new);
+        let is_fresher = new.oldest - old.oldest >= FRESHER;
+        let news = |frame: &Frame| frame.stirs.iter().fold(0, |sum: u8, stir| sum.wrapping_add(stir.news));
+        if is_fresher && now - old.oldest > self.renewal.max(LEASE / 2) + FRESHER {
+            Urgency::Loud
+        } else if new.rows.shape != old.rows.shape || news(new) != news(old) || has_moved && new.news != old.news {
+            Urgency::News
+        } else if has_moved || is_fresher || new.stirs != old.stirs || new.missing < old.missing {
+            Urgency::Regular
+        } else {
+            Urgency::None
+        }
+    }
+
+    /// Whether an answer has moved by more than the neighbour can bear. Going up, the gateways have judged that already.
+    fn has_left_bands(&self, old: &Frame, new: &Frame) -> bool {
+        let allowed = self.allowed_for(&new.rows);
+        let otherwise = if self.facing == Facing::Gateway { Band::of_setpoint } else { Band::busy };
+        let has_left = |(at, (&was, &is)): (usize, (&Word, &Word))| {
+            is != was && !allowed.get(at).copied().unwrap_or(otherwise(was)).calm.contains(is)
+        };
+        let (old, new) = (&old.rows.words, &new.rows.words);
+        old.len() != new.len() || old.iter().zip(new).enumerate().any(has_left)
+    }
+
+    /// When a timer rings. That may be in the past, or [`Instant::NEVER`].
+    pub fn time_of(&self, timer: Timer, now: Instant) -> Instant {
+        let oldest = self.believed.as_ref().map_or(Instant::LONG_AGO, |heard| heard.frame.oldest);
+        let is_given_up = self.is_vain() && now - oldest >= self.stale;
+        let time = match timer {
+            Timer::Silence => Some(self.hedge.deadline()),
+            Timer::Stale => Some(oldest + self.stale).filter(|&time| time > now),
+            Timer::Renew if is_given_up => Some(self.asked + RETRY),
+            Timer::Renew => Some((self.asked + TICK).max(oldest + self.renewal)),
+            Timer::Repeat => self.hedge.stage().filter(|_| !is_given_up).map(|stage| {
+                let matters_from = if stage == Stage::Quiet { oldest + self.renewal } else { Instant::LONG_AGO };
+                (self.asked + REPEAT).max(matters_from).max(self.budgets.trouble.ready_at())
+            }),
+            Timer::Turn => (self.urgency > Urgency::None).then(|| self.budgets.regular.ready_at()),
+        };
+        time.unwrap_or(Instant::NEVER)
+    }
+
+    /// When to call [`Edge::review`] and [`Edge::send`] again, if nothing is heard first.
+    pub fn next_timer(&self, now: Instant) -> Instant {
+        Timer::ALL.into_iter().map(|timer| self.time_of(timer, now)).min().unwrap_or(Instant::NEVER)
+    }
+
+    /// Sends whatever is due, and replies to every ask.
+    pub fn send(&mut self, stance: Stance, post: &mut impl Post) {
+        let now = post.now();
+        if stance.is_stuck && !self.says_stuck {
+            self.press(Urgency::Loud);
+        }
+        self.says_stuck = stance.is_stuck;
+
+        let is_due = |edge: &Edge, timer| edge.time_of(timer, now) <= now;
+        let is_loud = match self.urgency {
+            Urgency::Loud => self.budgets.trouble.take(now),
+            Urgency::News => self.budgets.news.take(now),
+            Urgency::Regular | Urgency::None => false,
+        };
+        if is_loud {
+            self.broadcast(Some(Stage::Loud), stance, post);
+        } else if is_due(self, Timer::Renew) || is_due(self, Timer::Repeat) && self.budgets.trouble.take(now) {
+            self.broadcast(Some(Stage::Quiet), stance, post);
+        } else if is_due(self, Timer::Turn) {
+            self.broadcast(self.asks_in_turn(now).then_some(Stage::Quiet), stance, post);
+        }
+
+        for rank in 0..self.hosts.len() {
+            if self.hosts[rank].asks > 0 {
+                let (number, twice) = (post.next_number(), self.hosts[rank].asks > 1);
+                self.write(rank, number, Flags::empty(), twice, stance, post);
+                let is_believed = self.believed.as_ref().is_some_and(|heard| heard.rank == rank);
+                if is_believed || self.facing != Facing::Child {
+                    let is_alone = is_believed && self.rivals(now).next().is_none();
+                    self.note_sent(now, is_alone && self.urgency == Urgency::Regular);
+                }
+            }
+        }
+    }
+
+    /// A part asks with each frame that it sends up, since it needs the answer. A busy gateway is sent answers anyway.
+    fn asks_in_turn(&self, now: Instant) -> bool {
+        self.urgency > Urgency::Regular
+            || match self.facing {
+                Facing::Parent => true,
+                Facing::Site => self.hosts.iter().all(|host| now - host.heard > FRESHER),
+                Facing::Child | Facing::Gateway => false,
+            }
+    }
+
+    /// To the hosts within reach, and to any others that have spoken lately, since each needs all its neighbours.
+    fn broadcast(&mut self, ask: Option<Stage>, stance: Stance, post: &mut impl Post) {
+        let (now, number) = (post.now(), post.next_number());
+        let flags = if ask.is_some() { Flags::ASK } else { Flags::empty() };
+        for rank in 0..self.hosts.len() {
+            if rank <= self.hedge.reach || now - self.hosts[rank].heard < AWAKE {
+                self.write(rank, number, flags, ask == Some(Stage::Loud), stance, post);
+            }
+        }
+        if let Some(stage) = ask {
+            self.asked = now;
+            self.hedge.note_ask(number, stage, now + self.timeout(post));
+        }
+        self.note_sent(now, true);
+    }
+
+    /// `is_enough` if nobody who should have the frame is still without it.
+    fn note_sent(&mut self, now: Instant, is_enough: bool) {
+        if is_enough {
+            self.urgency = Urgency::None;
+            self.budgets.regular.take(now);
+        }
+        if let Some(frame) = self.offered.clone().filter(|_| !self.has_sent_offer()) {
+            if self.sent.len() == FRAMES_REMEMBERED {
+                self.sent.pop_front();
+            }
+            self.sent.push_back(frame);
+        }
+    }
+
+    fn write(&mut self, rank: usize, number: u64, mut flags: Flags, twice: bool, stance: Stance, post: &mut impl Post) {
+        flags.set(Flags::UP, self.facing.is_up());
+        flags.set(Flags::WANT, stance.wants && rank <= self.hedge.reach);
+        flags.set(Flags::STUCK, stance.is_stuck);
+        let (now, host) = (post.now(), &mut self.hosts[rank]);
+        let frame = host.ours.clone().filter(|frame| now - frame.oldest < LEASE);
+        let frame = frame.filter(|frame| host.frame_sent.is_needed(frame.id, number, host.echoed));
+        let is_believed = self.believed.as_ref().is_some_and(|heard| heard.rank == rank);
+        let bands = self.wish.encoded.clone().filter(|_| is_believed);
+        let note = Note {
+            channel: self.channel,
+            flags,
+            number,
+            echo: host.number,
+            frame: frame.map(|frame| ((now - frame.oldest).as_micros().div_ceil(1_000) as u16, frame)),
+            bands: bands.filter(|_| host.bands_sent.is_needed(self.wish.edition, number, host.echoed)),
+        };
+        host.asks = 0;
+        post.post(host.id, note, twice);
+    }
+}

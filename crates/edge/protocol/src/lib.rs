@@ -1,0 +1,22 @@
+//! What controllers and gateways have in common. It has no I/O, clock or unseeded randomness.
+//!
+//! [`link`] carries [`Message`]s between two nodes in authenticated datagrams, and dates each one. [`edge`] is one end
+//! of one edge of a scope's tree: it decides when to send, to which of the neighbour's hosts, and which to believe.
+//! `docs/failover.md` specifies that on one page.
+
+#![deny(clippy::disallowed_methods, clippy::disallowed_types)]
+
+mod budget;
+pub mod edge;
+mod frame;
+pub mod leaf;
+pub mod link;
+pub mod message;
+mod time;
+pub mod timing;
+mod trace;
+
+pub use frame::{Frame, Stir};
+pub use message::Message;
+pub use time::Instant;
+pub use trace::{Remote, Trace};

@@ -1,0 +1,124 @@
+//! What is known of a peer's clock, and of the round trip to it.
+//!
+//! No promise depends on synchronised clocks. Each datagram says the least that the *receiver's* clock could read as it
+//! was sent. That rests on cause and effect alone: a clock's reading was taken before the message that carried it
+//! arrived. So queues and pauses can only make a reading look older than it is.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Instant;
+use crate::timing::SHORTEST_TIMEOUT;
+
+/// Two clocks are taken to run within one part in this many of each other. Crystals do ten times better.
+const DRIFT: i64 = 1_000;
+/// Until it has been measured.
+pub const USUAL_ROUND_TRIP: Duration = Duration::from_millis(60);
+
+/// Begins every datagram of a session. Clocks travel in milliseconds, and wrap every 49 days.
+#[derive(Serialize, Deserialize)]
+pub struct Stamp {
+    #[serde(with = "postcard::fixint::le")]
+    senders: u32,
+    /// The least that the receiver's clock can read.
+    #[serde(with = "postcard::fixint::le")]
+    receivers: u32,
+    /// How far behind that the receiver's last datagram alone would put it, which gives a true round trip.
+    lag_ms: i16,
+}
+
+pub struct PeerClock {
+    /// The pair of readings, ours and then the peer's, that gives the highest floor.
+    best: (i64, i64),
+    latest: (i64, i64),
+    /// The mean round trip and its mean deviation, once there is a sample.
+    round_trip: Option<(Duration, Duration)>,
+}
+
+impl PeerClock {
+    /// When our clock read `now`, the peer's had already read `theirs`.
+    pub fn new(now: Instant, theirs: Instant) -> PeerClock {
+        PeerClock { best: (now.0, theirs.0), latest: (now.0, theirs.0), round_trip: None }
+    }
+
+    fn floor(&self, now: Instant) -> i64 {
+        let elapsed = now.0 - self.best.0;
+        self.best.1.saturating_add(elapsed - elapsed.abs() / DRIFT)
+    }
+
+    pub fn stamp(&self, now: Instant) -> Stamp {
+        let (floor, by_latest) = (self.floor(now), self.latest.1.saturating_add(now.0 - self.latest.0));
+        let lag_ms = (floor.saturating_sub(by_latest) / 1_000).clamp(i16::MIN.into(), i16::MAX.into()) as i16;
+        Stamp { senders: millis(now.0), receivers: millis(floor), lag_ms }
+    }
+
+    /// Learns from a datagram's stamp, and gives a time on our clock at or before which it was sent. A stamp in the
+    /// future reads as one of 49 days ago, so nothing can be made to look fresher than its arrival.
+    pub fn hear(&mut self, now: Instant, stamp: &Stamp) -> Instant {
+        let floor = self.floor(now);
+        let ahead_ms = stamp.senders.wrapping_sub(millis(floor)) as i32;
+        self.latest = (now.0, (floor.div_euclid(1_000) + i64::from(ahead_ms)).saturating_mul(1_000));
+        if self.latest.1 > floor {
+            self.best = self.latest;
+        }
+        let age_ms = i64::from(millis(now.0).wrapping_sub(stamp.receivers));
+        self.measure(Duration::from_millis((age_ms + i64::from(stamp.lag_ms)).max(0) as u64));
+        Instant((now.0.div_euclid(1_000) - age_ms) * 1_000)
+    }
+
+    /// A pause makes one sample huge, so each counts for only so much, and the estimate falls faster than it rises.
+    fn measure(&mut self, sample: Duration) {
+        let Some((mean, deviation)) = self.round_trip else {
+            let first = sample.min(USUAL_ROUND_TRIP * 6);
+            return self.round_trip = Some((first, first / 8));
+        };
+        let sample = sample.min(mean * 2 + USUAL_ROUND_TRIP);
+        let mean = if sample < mean / 2 { (mean + sample) / 2 } else { (mean * 7 + sample) / 8 };
+        self.round_trip = Some((mean, (deviation * 7 + sample.abs_diff(mean)) / 8));
+    }
+
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip.map_or(USUAL_ROUND_TRIP, |(mean, _)| mean)
+    }
+
+    /// How long a reply may take. Asking a standby in vain costs little, so a link that holds a few packets back for
+    /// long is not waited for.
+    pub fn timeout(&self) -> Duration {
+        let (mean, deviation) = self.round_trip.unwrap_or((USUAL_ROUND_TRIP, USUAL_ROUND_TRIP));
+        (mean + (deviation * 4).min(mean / 2) + Duration::from_millis(5)).max(SHORTEST_TIMEOUT)
+    }
+}
+
+fn millis(micros: i64) -> u32 {
+    micros.div_euclid(1_000) as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    #[test]
+    fn a_datagram_never_looks_younger_than_it_is_across_drift_delay_and_wrapping() {
+        // The peer's clock is about to wrap, and runs 0.08% slow.
+        let theirs = |ours: Instant| Instant((1 << 32) * 1_000 - 3_000_000 + ours.0 - ours.0 / 1_250);
+        let mut at_us = PeerClock::new(Instant(20_000), theirs(Instant(0)));
+        let mut at_peer = PeerClock::new(theirs(Instant(40_000)), Instant(20_000));
+        for round in 1..200 {
+            let (sent, delay) = (Instant(round * 700_000), MS * if round % 7 == 0 { 300 } else { 20 });
+            let dated = at_peer.hear(theirs(sent + delay), &at_us.stamp(sent));
+            assert!(dated <= theirs(sent) && theirs(sent) - dated < MS * 25, "round {round}");
+            let (sent, arrived) = (sent + delay, sent + delay + MS * 20);
+            assert!(at_us.hear(arrived, &at_peer.stamp(theirs(sent))) <= sent, "round {round}");
+        }
+    }
+
+    #[test]
+    fn a_time_in_the_future_is_refused() {
+        let now = Instant(5_000_000);
+        let stamp = Stamp { senders: 0, receivers: millis(now.0) + 1, lag_ms: 0 };
+        assert!(now - PeerClock::new(now, now).hear(now, &stamp) > Duration::from_secs(86_400));
+    }
+}

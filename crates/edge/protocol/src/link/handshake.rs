@@ -1,0 +1,166 @@
+//! How sessions begin: a `HELLO`, a `WELCOME`, and the caller's first data, which proves that it is no replay.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use poletop_plan::ControllerId;
+
+use super::clock::PeerClock;
+use super::security::{Agreed, Handshake};
+use super::session::{HELLO, Index, Session, WELCOME};
+use super::{Connection, Datagram, Event, Links, Route};
+use crate::message::encode;
+use crate::{Instant, Message};
+
+/// A `HELLO` is repeated after this long, and then less and less often.
+const FIRST_REDIAL: Duration = Duration::from_millis(150);
+const LONGEST_REDIAL: Duration = Duration::from_millis(2_400);
+/// Callers that have not yet used their keys. With more, the oldest makes way.
+const MOST_UNPROVEN: usize = 512;
+/// The two ends may call each other at once, and then each sends on a different session.
+const MOST_SESSIONS: usize = 3;
+
+/// A call of ours that has not been answered.
+pub struct Dial {
+    index: Index,
+    hello: Vec<u8>,
+    handshake: Box<dyn Handshake>,
+    sent: Instant,
+    gap: Duration,
+}
+
+/// A call that we have answered.
+pub struct Unproven {
+    pub session: Session,
+    pub at: Instant,
+    peer: ControllerId,
+    is_gateway: bool,
+    clock: Instant,
+    /// Sent again if the same `HELLO` comes again.
+    welcome: Vec<u8>,
+}
+
+impl Links {
+    /// What each end tells the other in the handshake.
+    fn introduction(&self) -> Vec<u8> {
+        encode(&(self.boot, self.now))
+    }
+
+    fn new_index(&mut self) -> Index {
+        loop {
+            let index = [(); 3].map(|()| self.random.u8(..));
+            if !self.owners.contains_key(&index) && self.unproven.iter().all(|call| call.session.ours != index) {
+                return index;
+            }
+        }
+    }
+
+    /// Calls a peer whose address is known, unless it is too soon. A peer that is known to be there `is_alive`.
+    pub(super) fn dial(&mut self, to: ControllerId, is_alive: bool) {
+        if !self.peers.get(&to).is_some_and(|peer| peer.has_address) || self.revoked.contains(&to) {
+            return;
+        }
+        if self.peers[&to].dial.is_none() {
+            let (index, introduction) = (self.new_index(), self.introduction());
+            let (first, handshake) = self.security.initiate(&introduction);
+            let hello = [&[HELLO][..], &index, &first].concat();
+            self.owners.insert(index, to);
+            let dial = Dial { index, hello, handshake, sent: Instant::LONG_AGO, gap: FIRST_REDIAL / 2 };
+            self.peer(to).dial = Some(Box::new(dial));
+        }
+        let now = self.now;
+        let Some(dial) = &mut self.peer(to).dial else { return };
+        if now - dial.sent >= if is_alive { FIRST_REDIAL } else { dial.gap } {
+            (dial.sent, dial.gap) = (now, (dial.gap * 2).min(LONGEST_REDIAL));
+            let bytes = dial.hello.clone();
+            self.datagrams.push_back(Datagram { to: Route::Contact(to), bytes });
+            self.counters.dials += 1;
+        }
+    }
+
+    pub(super) fn hear_hello(&mut self, origin: SocketAddr, theirs: Index, first: &[u8]) {
+        if let Some(call) = self.unproven.iter().find(|call| call.session.theirs == theirs) {
+            return self.datagrams.push_back(Datagram { to: Route::Origin(origin), bytes: call.welcome.clone() });
+        }
+        if !self.handshakes.take(self.now) {
+            return self.counters.deferred += 1;
+        }
+        let (ours, introduction) = (self.new_index(), self.introduction());
+        let answered = self.security.respond(first, &introduction);
+        let Some((second, agreed)) = answered else { return self.counters.refused += 1 };
+        let (peer, is_gateway) = (agreed.peer, agreed.is_gateway);
+        let Some((session, clock)) = self.admit(agreed, ours, theirs) else { return };
+        let welcome = [&[WELCOME][..], &theirs, &ours, &second].concat();
+        self.datagrams.push_back(Datagram { to: Route::Origin(origin), bytes: welcome.clone() });
+        if self.unproven.len() == MOST_UNPROVEN {
+            self.unproven.pop_front();
+        }
+        self.unproven.push_back(Unproven { session, at: self.now, peer, is_gateway, clock, welcome });
+    }
+
+    pub(super) fn hear_welcome(&mut self, origin: SocketAddr, ours: Index, rest: &[u8]) {
+        let dialled = self.owners.get(&ours).copied().zip(rest.split_first_chunk());
+        let Some((id, (&theirs, second))) = dialled else { return self.counters.stray += 1 };
+        let Some(dial) = self.peer(id).dial.as_mut().filter(|dial| dial.index == ours) else { return };
+        let Some(agreed) = dial.handshake.finish(second) else { return self.counters.refused += 1 };
+        self.peer(id).dial = None;
+        self.owners.remove(&ours);
+        if agreed.peer != id {
+            return self.counters.refused += 1;
+        }
+        let is_gateway = agreed.is_gateway;
+        if let Some((session, clock)) = self.admit(agreed, ours, theirs) {
+            self.install(id, is_gateway, session, PeerClock::new(self.now, clock), origin);
+            // The peer believes in the session only once it has had data.
+            self.send(id, Message::Pong);
+        }
+    }
+
+    /// The session and the peer's clock, unless the peer is shut out.
+    fn admit(&mut self, agreed: Agreed, ours: Index, theirs: Index) -> Option<(Session, Instant)> {
+        if self.revoked.contains(&agreed.peer) || agreed.peer == self.me {
+            self.counters.revoked += 1;
+            return None;
+        }
+        let (boot, clock) = postcard::from_bytes(&agreed.payload).ok()?;
+        Some((Session::new(ours, theirs, boot, agreed.cipher), clock))
+    }
+
+    /// The caller has used its keys.
+    pub(super) fn believe(&mut self, call: Unproven, origin: SocketAddr) -> Option<ControllerId> {
+        let Unproven { session, at, peer, is_gateway, clock, .. } = call;
+        (!self.revoked.contains(&peer)).then(|| {
+            self.install(peer, is_gateway, session, PeerClock::new(at, clock), origin);
+            peer
+        })
+    }
+
+    /// Makes the session the one that we send on. If it is with another start of the peer, all the others end.
+    fn install(&mut self, id: ControllerId, is_gateway: bool, session: Session, clock: PeerClock, origin: SocketAddr) {
+        self.owners.insert(session.ours, id);
+        self.counters.connected += 1;
+        let peer = self.peers.entry(id).or_default();
+        let ended = peer.connection.take_if(|connection| connection.boot() != session.boot);
+        let is_new_start = peer.connection.is_none();
+        let connection =
+            peer.connection.get_or_insert_with(|| Box::new(Connection::new(clock, origin, is_gateway, self.now)));
+        connection.sessions.insert(0, session);
+        connection.origin = origin;
+        let surplus = connection.sessions.drain(MOST_SESSIONS.min(connection.sessions.len())..);
+        for session in ended.into_iter().flat_map(|ended| ended.sessions).chain(surplus) {
+            self.owners.remove(&session.ours);
+        }
+        if is_new_start {
+            self.events.push_back(Event::Connected { peer: id, is_gateway });
+        }
+    }
+
+    /// Ends all that we have with a peer.
+    pub(super) fn hang_up(&mut self, id: ControllerId) {
+        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let sessions = peer.connection.take().into_iter().flat_map(|connection| connection.sessions);
+        for index in sessions.map(|session| session.ours).chain(peer.dial.take().map(|dial| dial.index)) {
+            self.owners.remove(&index);
+        }
+    }
+}

@@ -1,0 +1,70 @@
+//! One handshake's keys, and the layout of datagrams.
+
+use super::security::Cipher;
+
+/// Names a session at its receiver. Each end chooses its own, at random.
+pub type Index = [u8; 3];
+
+/// A datagram's first byte. All are below 0x40, where QUIC's begin, so the two can share a socket.
+pub const HELLO: u8 = 0x21;
+pub const WELCOME: u8 = 0x22;
+pub const DATA: u8 = 0x23;
+/// The receiver of a datagram has no such session. Anyone could say that, so it only prompts a new handshake.
+pub const RESET: u8 = 0x24;
+
+/// The kind, the receiver's index and a counter.
+pub const HEADER_BYTES: usize = 8;
+
+pub struct Session {
+    pub ours: Index,
+    pub theirs: Index,
+    /// Of the peer's start that made it.
+    pub boot: u64,
+    cipher: Box<dyn Cipher>,
+    sent: u32,
+    /// The highest counter received, and a bit for it and each of the 127 before.
+    highest: u32,
+    seen: u128,
+}
+
+pub enum Refusal {
+    Forged,
+    Replayed,
+}
+
+impl Session {
+    pub fn new(ours: Index, theirs: Index, boot: u64, cipher: Box<dyn Cipher>) -> Session {
+        Session { ours, theirs, boot, cipher, sent: 0, highest: 0, seen: 1 }
+    }
+
+    /// Whether it is time for new keys. There are as many counters again to use meanwhile.
+    pub fn is_worn(&self) -> bool {
+        self.sent > u32::MAX / 2
+    }
+
+    pub fn seal(&mut self, plain: &[u8]) -> Option<Vec<u8>> {
+        self.sent = self.sent.checked_add(1)?;
+        let mut datagram = Vec::with_capacity(HEADER_BYTES + plain.len() + super::security::TAG_BYTES);
+        datagram.push(DATA);
+        datagram.extend(self.theirs.into_iter().chain(self.sent.to_le_bytes()));
+        self.cipher.encrypt(self.sent, plain, &mut datagram);
+        Some(datagram)
+    }
+
+    /// `rest` is what follows the index.
+    pub fn open(&mut self, rest: &[u8], plain: &mut Vec<u8>) -> Result<(), Refusal> {
+        let (counter, sealed) = rest.split_first_chunk().ok_or(Refusal::Forged)?;
+        let counter = u32::from_le_bytes(*counter);
+        if self.highest.checked_sub(counter).is_some_and(|behind| behind >= u128::BITS || self.seen >> behind & 1 == 1)
+        {
+            return Err(Refusal::Replayed);
+        }
+        if !self.cipher.decrypt(counter, sealed, plain) {
+            return Err(Refusal::Forged);
+        }
+        self.seen = self.seen.unbounded_shl(counter.saturating_sub(self.highest));
+        self.highest = self.highest.max(counter);
+        self.seen |= 1 << (self.highest - counter);
+        Ok(())
+    }
+}

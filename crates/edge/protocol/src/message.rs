@@ -1,0 +1,133 @@
+//! Everything that nodes say to each other in datagrams. A datagram holds any number of messages.
+
+use std::sync::Arc;
+
+use poletop_plan::{PlanName, Revision, SealedAssignment, SignedRevocation, SiteId};
+use serde::{Deserialize, Serialize};
+
+use crate::Frame;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Message {
+    /// Along an edge of a tree. All control is in these.
+    Note(Note),
+    /// Between controllers.
+    Slices(SliceTalk),
+
+    /// From a gateway to a controller, which answers with `Receipt`, and first with `Assignment` if it has a newer one.
+    CheckIn(CheckIn),
+    /// A controller also sends it unasked, to say that there is a newer slice.
+    Receipt(Receipt),
+    /// With the revocations that the gateway has not said that it knows.
+    Assignment(Box<SealedAssignment>, Vec<SignedRevocation>),
+
+    /// For an operator who is looking. Both are opaque here, and neither is ever on the control path.
+    Question(Vec<u8>),
+    Reply(Vec<u8>),
+
+    /// Keeps an idle session's clocks fresh. Answered by `Pong`.
+    Ping,
+    Pong,
+    /// A piece of a message that is too long for a datagram.
+    Fragment {
+        id: u32,
+        index: u16,
+        count: u16,
+        bytes: Vec<u8>,
+    },
+}
+
+/// An edge of a scope's tree, named by its lower end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Channel {
+    pub plan: PlanName,
+    pub child: u32,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Note {
+    pub channel: Channel,
+    pub flags: Flags,
+    /// Rises throughout one start of the sender. A note that a later one has overtaken is dropped.
+    pub number: u64,
+    /// The newest number that the sender has had from the receiver on this edge.
+    pub echo: u64,
+    /// The age of the sender's frame in milliseconds, and the frame. It is left out once the receiver has echoed it.
+    pub frame: Option<(u16, Arc<Frame>)>,
+    /// The id of one of the receiver's frames, and the sender's bands around its words. Left out in the same way.
+    pub bands: Option<(u64, Arc<[u8]>)>,
+}
+
+bitflags::bitflags! {
+    #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+    pub struct Flags: u8 {
+        /// It goes from a child to its parent.
+        const UP = 1;
+        /// Reply at once.
+        const ASK = 2;
+        /// Wake this part, and keep it awake.
+        const WANT = 4;
+        /// The sender has tried every host of another neighbour in vain, so ask my standby as well.
+        const STUCK = 8;
+    }
+}
+
+/// How slices spread. See the controller's `stock`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum SliceTalk {
+    /// The slices that the sender has. Answered by `Stocked`.
+    Have(Vec<(SiteId, Revision)>),
+    /// `Have` in short, for when nothing is thought to be amiss. Answered only if the receiver's slices differ.
+    HaveStill { digest: [u8; 4], newest: (SiteId, Revision) },
+    /// `is_empty` if the sender has no slice at all for the receiver, and so knows nothing.
+    Stocked { is_empty: bool, newer: Vec<Offer> },
+    /// The sender has just got these.
+    Offers(Vec<Offer>),
+    /// Answered with the slices.
+    Want(Vec<SiteId>),
+    /// Encoded slices that are too small to be worth a stream.
+    Sent(Vec<u8>),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Offer {
+    pub site: SiteId,
+    pub revision: Revision,
+    pub bytes: u32,
+    /// It is being sent without being asked for.
+    pub is_coming: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckIn {
+    /// Of the gateway's assignment, if it has one.
+    pub site: Option<SiteId>,
+    /// Of that assignment, or 0.
+    pub revision: Revision,
+    /// How many revocations it knows.
+    pub revocations: u32,
+    /// For a host to save in place of the one in its last `Receipt`.
+    pub boot: Option<BootRecord>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Receipt {
+    /// Of the newest slice that has the gateway, or that has dropped it. 0 if the controller knows of none.
+    pub revision: Revision,
+    /// What the controller has saved for this gateway.
+    pub boot: Option<BootRecord>,
+}
+
+/// That a gateway has started this many times. Its versions begin with that number, so they never go back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BootRecord {
+    pub number: u32,
+    /// Random, to tell two starts that chose the same number.
+    pub nonce: [u8; 8],
+    /// Made with a secret of the gateway's own, so that a stolen host cannot make it skip numbers.
+    pub tag: [u8; 16],
+}
+
+pub fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("messages always encode")
+}

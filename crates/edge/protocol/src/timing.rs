@@ -1,0 +1,84 @@
+//! Every period and time limit of the tree, in one place, because each is chosen against the others.
+//!
+//! On standard links a calm feeder lives on this schedule, counted in the age of the oldest reading behind its leases:
+//! gateways ask for a renewal at 1,200 ms, poles call their gateways at 1,300 and the root calls its poles at 1,400.
+//! A pole gives a gateway up at 1,600, the root gives a pole up at 1,700, and the leases end at 2,000.
+
+use std::time::Duration;
+
+const fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+/// How often equipment is sampled, and so how often a busy edge sends.
+pub const TICK: Duration = ms(200);
+/// A setpoint's life from its oldest reading: the promised 2 s, less what a slow clock could add.
+pub const LEASE: Duration = ms(1_995);
+/// A reading is missing from this age: just over the language's 1 s.
+pub const READING_LIFE: Duration = ms(1_050);
+
+/// A gain in freshness that is worth passing on, or changing hosts for.
+pub const FRESHER: Duration = ms(300);
+/// How often a message that must be acknowledged is repeated: just over a standard round trip.
+pub const REPEAT: Duration = ms(70);
+/// How often a neighbour is called once it has been given up.
+pub const RETRY: Duration = ms(500);
+/// How long a part stays awake after it was last wanted, and how long a host that has spoken is kept informed.
+pub const AWAKE: Duration = ms(2_000);
+/// A node that is this late for its own timers blames nobody for silence, and takes on no standby's work.
+pub const OVERLOADED: Duration = ms(20);
+/// No reply is expected sooner than this, however short the link.
+pub const SHORTEST_TIMEOUT: Duration = ms(25);
+
+/// What is left of the leases when an answer that has given a child up reaches the farthest gateway.
+const MARGIN: Duration = ms(200);
+/// How long before it would give a neighbour up a node asks it for something fresher. A failover must fit in this.
+const NOTICE: Duration = ms(300);
+/// The bounds on [`Patience`].
+const MOST_PATIENCE: Duration = ms(1_700);
+const LEAST_PATIENCE: Duration = ms(1_150);
+/// A part gives its children up at least this much sooner than its parent would give it up.
+const LEAST_HEAD_START: Duration = ms(100);
+
+const _: () = {
+    assert!(READING_LIFE.as_millis() < LEAST_PATIENCE.as_millis(), "a gateway drops a reading before it is dropped");
+    assert!(MOST_PATIENCE.as_millis() + MARGIN.as_millis() < LEASE.as_millis());
+    assert!(MOST_PATIENCE.as_millis() < AWAKE.as_millis(), "renewals alone keep a tree awake");
+    assert!(TICK.as_millis() < FRESHER.as_millis(), "one more sample is not by itself worth passing on");
+    assert!(4 * REPEAT.as_millis() < NOTICE.as_millis(), "there is time to try every host");
+};
+
+/// The age at which a node stops holding out for an answer that covers every gateway, and takes any that is fresher. It
+/// is as late as it can be, for a node whose farthest gateway is `depth` away.
+pub fn answer_life(depth: Duration) -> Duration {
+    (LEASE - MARGIN / 4).saturating_sub(depth * 2).max(MOST_PATIENCE)
+}
+
+/// The age at which a node gives up a child's frame, because it would only make its siblings' leases lapse.
+///
+/// It shrinks with each level down, so that a pole has dropped a dead gateway before the root would drop the pole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Patience(pub Duration);
+
+impl Patience {
+    /// `depth` is the sum of the round trips from the root to its farthest gateway. Each hop makes a frame look older
+    /// by about a round trip: the way there, and the way back that unsynchronised clocks cannot rule out.
+    pub fn at_root(depth: Duration) -> Patience {
+        Patience((LEASE - MARGIN).saturating_sub(depth).min(MOST_PATIENCE))
+    }
+
+    /// That of a child which is this far away.
+    pub fn below(self, round_trip: Duration) -> Patience {
+        Patience(self.0.saturating_sub((round_trip * 2).max(LEAST_HEAD_START)))
+    }
+
+    /// The age at which to give up.
+    pub fn limit(self) -> Duration {
+        self.0.clamp(LEAST_PATIENCE, MOST_PATIENCE)
+    }
+
+    /// The age at which to ask for something fresher. On slow links that is always, so they are never calm.
+    pub fn renewal(self) -> Duration {
+        self.0.min(MOST_PATIENCE).saturating_sub(NOTICE)
+    }
+}

@@ -1,0 +1,33 @@
+//! Which readings were behind each setpoint, for a checker to confirm against the plant's record.
+//!
+//! To find the cut behind a write, start at the gateway's `Served` and follow `Answered::parent` up to the root. Each
+//! answer on the way contributes one lane, that of its own depth: expand its choice through `Chose::children` down to
+//! the gateways, and take their readings of that lane. All other readings count as missing.
+
+use poletop_plan::{Command, ControllerId, Input, Lane, Output, PlanName, Revision};
+use serde::{Deserialize, Serialize};
+
+use crate::Instant;
+
+/// Numbers are unique within one start of one node, and each is traced before it is used there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Trace {
+    /// A part woke at a controller, or a gateway took up a duty. Only a gateway has inputs and outputs.
+    Started { part: u64, plan: PlanName, revision: Revision, inputs: Vec<Input>, outputs: Vec<Output> },
+    /// A gateway's choice says when each input's reading was taken. A controller's lists its children's choices.
+    Chose { part: u64, choice: u64, readings: Vec<Option<Instant>>, children: Vec<Remote> },
+    /// The choice with the same number gives the readings of `lane`, which is the part's depth. With no parent it gives
+    /// those of the lanes above as well: the part is the root, or could not reach its parent.
+    Answered { answer: u64, lane: Lane, parent: Option<Remote> },
+    /// A gateway carried out computed commands, or renewed them, until `expires`. Each comes with its output's place in
+    /// the duty and its version.
+    Served { part: u64, answer: Remote, expires: Instant, outputs: Vec<(u32, u64, Command)> },
+}
+
+/// A choice or an answer, as other nodes know it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Remote {
+    pub controller: ControllerId,
+    pub boot: u64,
+    pub number: u64,
+}
