@@ -74,6 +74,18 @@ impl Slice {
 }
 
 impl SealedSlice {
+    /// The longest message that a controller can be sent. A slice must fit in one.
+    pub const LONGEST_MESSAGE: usize = 4 << 20;
+    /// The longest body that keepers accept. It leaves room for the seal, and for revocations, which are never refused.
+    pub const LONGEST_BODY: usize = SealedSlice::LONGEST_MESSAGE - (256 << 10);
+
+    /// Whether a controller could be sent it, and could then open it.
+    pub fn can_be_delivered(&self) -> bool {
+        // Deflating never makes anything 1,100 times smaller, so most need not be opened to know that they will fit.
+        let size = self.body.len();
+        size <= SealedSlice::LONGEST_BODY && (size < LARGEST_SLICE / 1_100 || self.open().is_some())
+    }
+
     /// What the seal is a signature of.
     pub fn text(&self) -> Vec<u8> {
         [self.hash_of_content(), self.assignments].concat()
