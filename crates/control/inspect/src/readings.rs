@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Instant;
 
+use poletop_controller::inspect::Wanted;
 use poletop_controller::inspect::{InputReadings, Question, Reading, Reply};
-use poletop_device::Wanted;
 use poletop_language::{Readings, Relation, RelationId};
 use poletop_plan::{ControllerId, DeviceName};
 use rustc_hash::FxHashMap;

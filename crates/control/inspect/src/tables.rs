@@ -1,7 +1,7 @@
 //! Relations, sheets, readings and setpoints as the API's tables.
 
+use poletop_controller::inspect::InForce;
 use poletop_controller::inspect::Reading;
-use poletop_device::InForce;
 use poletop_keeper::DroppedOutput;
 use poletop_language::{Number, Program, Readings, Relation, RelationId, Sheet, Type, Value};
 use rustc_hash::FxHashMap;
@@ -80,8 +80,8 @@ impl From<InForce> for Setpoint {
     fn from(InForce { setpoint, lapsed }: InForce) -> Setpoint {
         let (value, source) = match setpoint.source {
             _ if lapsed => (setpoint.failsafe, Source::Lapsed),
-            poletop_device::Source::Rule => (setpoint.value, Source::Rule),
-            poletop_device::Source::Failsafe => (setpoint.value, Source::Failsafe),
+            poletop_controller::inspect::Source::Rule => (setpoint.value, Source::Rule),
+            poletop_controller::inspect::Source::Failsafe => (setpoint.value, Source::Failsafe),
         };
         Setpoint { value: value.to_f64(), source, version: setpoint.version, revision: setpoint.revision.0 }
     }
