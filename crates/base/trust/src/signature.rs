@@ -16,6 +16,8 @@ pub enum Purpose {
     Seal,
     /// An operator's, on a change to the program, the grid or the facts.
     Change,
+    /// A controller's or a gateway's, on the key that it opens sessions with.
+    SessionKey,
 }
 
 impl Purpose {
@@ -23,6 +25,7 @@ impl Purpose {
         let context = match self {
             Purpose::Seal => "poletop 1 seal",
             Purpose::Change => "poletop 1 change",
+            Purpose::SessionKey => "poletop 1 session key",
         };
         blake3::derive_key(context, message)
     }

@@ -20,7 +20,6 @@ pub struct Member {
     /// A pole that had to be made a keeper has the role of a substation controller.
     pub role: Role,
     pub address: Option<Address>,
-    pub gateway: Option<Address>,
 }
 
 #[derive(Clone, Debug)]
@@ -51,6 +50,16 @@ impl Roster {
     pub fn contacts<'a>(&'a self, member: &'a Member) -> impl Iterator<Item = &'a Member> {
         let stocks = |other: &&Member| other.role == Role::Substation && other.area == member.area;
         self.members.iter().filter(stocks).filter(|_| member.role == Role::Pole)
+    }
+
+    /// Whom a gateway beside `home` asks for its first assignment: that controller, and its area's substation
+    /// controllers. In an area that has none, it asks all the others.
+    pub fn gateway_contacts<'a>(&'a self, home: &'a Member) -> impl Iterator<Item = &'a Member> {
+        let area = || self.members.iter().filter(|other| other.area == home.area);
+        let has_depot = area().any(|other| other.role == Role::Substation);
+        let others =
+            area().filter(move |other| other.name != home.name && (other.role == Role::Substation || !has_depot));
+        [home].into_iter().chain(others)
     }
 }
 
@@ -101,7 +110,7 @@ fn read_members(sheet: &Sheet) -> Result<Vec<Member>, Diagnostics> {
             other => return Err(wrong(kind, format!("`{other}` is neither `substation` nor `pole`"))),
         };
         let (name, area) = (name.to_owned(), sheet.cell(row, area).to_owned());
-        Ok(Member { name, area, role, address: address("address")?, gateway: address("gateway")? })
+        Ok(Member { name, area, role, address: address("address")? })
     };
     (0..sheet.row_count()).map(read).collect()
 }

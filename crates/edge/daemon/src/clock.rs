@@ -1,44 +1,19 @@
 //! A clock that is never set, and that runs on while the board is suspended: leases do.
+//!
+//! It is the drivers' clock, the time since the board started, so their times need only a change of type.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
-use rustix::time::{ClockId, clock_gettime};
+use poletop_protocol::Instant;
 
-#[cfg(target_os = "linux")]
-const SOURCE: ClockId = ClockId::Boottime;
-/// On macOS and the BSDs it is this one that counts a suspension.
-#[cfg(not(target_os = "linux"))]
-const SOURCE: ClockId = ClockId::Monotonic;
-
-#[derive(Clone, Copy)]
-pub struct Clock {
-    start: Duration,
-    /// Only a name for `start`. The standard library's clock stops during a suspension, and is never read again.
-    origin: Instant,
+pub fn now() -> Instant {
+    from_drivers(poletop_drivers::now())
 }
 
-impl Clock {
-    pub fn start() -> Clock {
-        Clock { start: read(), origin: Instant::now() }
-    }
-
-    pub fn uptime(&self) -> Duration {
-        read().saturating_sub(self.start)
-    }
-
-    pub fn now(&self) -> Instant {
-        self.origin + self.uptime()
-    }
-
-    pub fn controller_now(&self) -> poletop_controller::Instant {
-        poletop_controller::Instant(0) + self.uptime()
-    }
-
-    pub fn instant(&self, at: poletop_controller::Instant) -> Instant {
-        self.origin + (at - poletop_controller::Instant(0))
-    }
+pub fn from_drivers(time: Duration) -> Instant {
+    Instant(0) + time
 }
 
-fn read() -> Duration {
-    clock_gettime(SOURCE).try_into().expect("the time since boot is not negative")
+pub fn for_drivers(time: Instant) -> Duration {
+    time - Instant(0)
 }

@@ -1,18 +1,34 @@
-//! The command `node`, which `poletop` and `poletop-edge` share.
+//! The commands `node` and `gateway`, which `poletop` and `poletop-edge` share.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
+use anyhow::{Context, Result, ensure};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
-use crate::Config;
 use crate::keeper::StartKeeper;
+use crate::{Config, Stopper, gateway};
 
 #[derive(clap::Args)]
 pub struct Node {
     /// The controller's node.toml, from `poletop init`
     config: PathBuf,
+    #[command(flatten)]
+    flags: Flags,
+}
+
+#[derive(clap::Args)]
+pub struct Gateway {
+    /// The gateway's gateway.toml, from `poletop init`. Give several, or a folder that holds them, to run them all
+    #[arg(required = true)]
+    configs: Vec<PathBuf>,
+    #[command(flatten)]
+    flags: Flags,
+}
+
+#[derive(clap::Args)]
+struct Flags {
     /// Only check the configuration and the credentials
     #[arg(long)]
     check: bool,
@@ -28,31 +44,102 @@ pub struct Node {
 }
 
 impl Node {
-    pub fn run(self, start_keeper: Option<StartKeeper>) -> anyhow::Result<ExitCode> {
+    pub fn run(self, start_keeper: Option<StartKeeper>) -> Result<ExitCode> {
         let config = Config::load(&self.config)?;
-        if self.check {
+        if self.flags.check {
             println!("{} is sound, and is for {}", self.config.display(), config.load_credentials()?.identity());
+            config.warning().inspect(|warning| eprintln!("warning: {warning}"));
             return Ok(ExitCode::SUCCESS);
         }
-        // A log that nobody reads must not stop control: lines beyond the limit are dropped.
-        let (writer, _flush_at_exit) = tracing_appender::non_blocking::NonBlockingBuilder::default()
+        let _flush_at_exit = self.flags.start_log();
+        let node = crate::Node::start(&config, start_keeper)?;
+        self.flags.stop_when_told(vec![node.stopper()])?;
+        node.run()?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+impl Gateway {
+    pub fn run(self) -> Result<ExitCode> {
+        let mut files = Vec::new();
+        for path in &self.configs {
+            let found = if path.is_dir() { configs_under(path, 3) } else { vec![path.clone()] };
+            ensure!(!found.is_empty(), "there is no {} under {}", gateway::CONFIG_FILE, path.display());
+            files.extend(found);
+        }
+        if self.flags.check {
+            for file in &files {
+                println!("{} is sound, and is for {}", file.display(), gateway::Config::check(file)?);
+            }
+            return Ok(ExitCode::SUCCESS);
+        }
+        let _flush_at_exit = self.flags.start_log();
+        // Each gateway has about ten files open, and a shell often allows a thousand.
+        let _ = rlimit::increase_nofile_limit(u64::MAX);
+        let start = |file: &PathBuf| gateway::Daemon::start(file).with_context(|| format!("for {}", file.display()));
+        let daemons = files.iter().map(start).collect::<Result<Vec<_>>>()?;
+        self.flags.stop_when_told(daemons.iter().map(gateway::Daemon::stopper).collect())?;
+        run_together(daemons)?;
+        Ok(ExitCode::SUCCESS)
+    }
+}
+
+/// Each has a thread. If one ends they all do, so that the supervisor hears of it.
+fn run_together(daemons: Vec<gateway::Daemon>) -> Result<()> {
+    struct StopAll(Vec<Stopper>);
+    impl Drop for StopAll {
+        fn drop(&mut self) {
+            self.0.iter().for_each(Stopper::stop);
+        }
+    }
+    let stoppers: Vec<_> = daemons.iter().map(gateway::Daemon::stopper).collect();
+    std::thread::scope(|scope| {
+        let spawn = |daemon: gateway::Daemon| {
+            let stop_all = StopAll(stoppers.clone());
+            std::thread::Builder::new().name("gateway".into()).spawn_scoped(scope, move || {
+                let _at_the_end = stop_all;
+                daemon.run()
+            })
+        };
+        let threads = daemons.into_iter().map(spawn).collect::<Result<Vec<_>, _>>()?;
+        threads.into_iter().try_for_each(|thread| thread.join().ok().context("a gateway has failed")?)
+    })
+}
+
+fn configs_under(folder: &Path, depth: u32) -> Vec<PathBuf> {
+    let mut found = Vec::new();
+    for path in folder.read_dir().into_iter().flatten().flatten().map(|entry| entry.path()) {
+        if path.ends_with(gateway::CONFIG_FILE) {
+            found.push(path);
+        } else if depth > 0 && path.is_dir() {
+            found.extend(configs_under(&path, depth - 1));
+        }
+    }
+    found.sort();
+    found
+}
+
+impl Flags {
+    /// A log that nobody reads must not stop control: lines beyond the limit are dropped.
+    fn start_log(&self) -> tracing_appender::non_blocking::WorkerGuard {
+        let (writer, guard) = tracing_appender::non_blocking::NonBlockingBuilder::default()
             .buffered_lines_limit(256)
             .finish(std::io::stderr());
         let lines = tracing_subscriber::fmt::layer().with_ansi(false).with_writer(writer);
         let lines = if self.log_json { lines.json().boxed() } else { lines.with_target(false).boxed() };
-        tracing_subscriber::registry().with(lines).with(self.log).init();
+        tracing_subscriber::registry().with(lines).with(self.log.clone()).init();
+        guard
+    }
 
-        let node = crate::Node::start(&config, start_keeper)?;
-        let stopper = node.stopper();
-        ctrlc::set_handler(move || stopper.stop())?;
+    fn stop_when_told(&self, stoppers: Vec<Stopper>) -> Result<()> {
+        let stop = move || stoppers.iter().for_each(Stopper::stop);
+        ctrlc::set_handler(stop.clone())?;
         if self.exit_with_parent {
-            let stopper = node.stopper();
             std::thread::Builder::new().name("parent".into()).spawn(move || {
                 let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
-                stopper.stop();
+                stop();
             })?;
         }
-        node.run()?;
-        Ok(ExitCode::SUCCESS)
+        Ok(())
     }
 }

@@ -1,19 +1,25 @@
-//! The data folder: a file for each slice, written by a thread of its own so that control never waits for a disk.
+//! The data folder: a file for each slice and one for the gateways' boot records. They are written by a thread of
+//! their own, so that control never waits for a disk.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File, TryLockError};
-use std::io::{self, Write};
+use std::fs::{self, File};
+use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, bail};
+use anyhow::Result;
+use poletop_controller::{BootRecords, Stored};
 use poletop_plan::{SealedSlice, SiteId};
 
+use crate::stored;
+
 /// Begins each file, so that another build's is taken as absent.
-const FORMAT: &[u8] = b"poletop slice 1\n";
+const SLICE_FORMAT: &[u8] = b"poletop slice 2\n";
+const BOOTS_FORMAT: &[u8] = b"poletop boots 1\n";
+const BOOTS_FILE: &str = "gateway-boots";
 const RETRY: Duration = Duration::from_secs(5);
 /// A copy of another site's slice is replaced at a random time in this, which is after the busiest moment of a deploy.
 /// Until then the disk is merely old, and that site's home has the new slice on its own.
@@ -37,54 +43,82 @@ struct Shared {
 
 #[derive(Default)]
 struct State {
-    /// Only the newest for each site, which bounds it however slow the disk is.
-    pending: BTreeMap<SiteId, Pending>,
+    /// Only the newest for each file, which bounds it however slow the disk is.
+    pending: BTreeMap<Name, Pending>,
     errors: u64,
     stopping: bool,
 }
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Name {
+    Boots,
+    Slice(SiteId),
+}
+
 struct Pending {
     due: Instant,
-    /// `None` removes the file.
-    slice: Option<SealedSlice>,
+    change: Change,
+}
+
+enum Change {
+    Boots(BootRecords),
+    Store(SealedSlice),
+    Forget(SiteId),
+}
+
+impl Change {
+    fn name(&self) -> Name {
+        match self {
+            Change::Boots(_) => Name::Boots,
+            Change::Store(slice) => Name::Slice(slice.label.site),
+            Change::Forget(site) => Name::Slice(*site),
+        }
+    }
+
+    fn make(&self, data: &Path) -> io::Result<()> {
+        match self {
+            Change::Boots(boots) => stored::commit(&data.join(BOOTS_FILE), BOOTS_FORMAT, boots),
+            Change::Store(slice) => stored::replace(&path(data, slice.label.site), SLICE_FORMAT, slice),
+            Change::Forget(site) if path(data, *site).try_exists()? => fs::remove_file(path(data, *site)),
+            Change::Forget(_) => Ok(()),
+        }
+    }
 }
 
 impl Disk {
-    /// With the slices that are stored there whole.
-    pub fn open(data: &Path, own: SiteId) -> Result<(Disk, Vec<SealedSlice>)> {
-        fs::create_dir_all(data).with_context(|| format!("cannot make the data folder {}", data.display()))?;
-        // The folder itself is locked, which needs no room on the disk.
-        let lock = File::open(data).with_context(|| format!("cannot open the data folder {}", data.display()))?;
-        match lock.try_lock() {
-            Err(TryLockError::WouldBlock) => bail!("another controller is running in {}", data.display()),
-            other => other.with_context(|| format!("cannot lock {}", data.display()))?,
-        }
-        let (folder, shared) = (data.join("slices"), Arc::new(Shared::default()));
-        let stored = load(&folder);
-        let theirs = shared.clone();
-        let writer = std::thread::Builder::new().name("disk".into()).spawn(move || theirs.write_all(&folder))?;
-        let filed = stored.iter().map(|slice| slice.label.site).collect();
-        Ok((Disk { own, filed, shared, writer: Some(writer), _lock: lock }, stored))
+    /// With all that is stored there whole.
+    pub fn open(data: &Path, own: SiteId) -> Result<(Disk, Stored)> {
+        let lock = stored::lock(data, "controller")?;
+        let (slices, boots) = (load(data), stored::read(&data.join(BOOTS_FILE), BOOTS_FORMAT).unwrap_or_default());
+        let shared = Arc::new(Shared::default());
+        let (theirs, data) = (shared.clone(), data.to_owned());
+        let writer = std::thread::Builder::new().name("disk".into()).spawn(move || theirs.write_all(&data))?;
+        let filed = slices.iter().map(|slice| slice.label.site).collect();
+        Ok((Disk { own, filed, shared, writer: Some(writer), _lock: lock }, Stored { slices, boots }))
     }
 
     pub fn store(&mut self, slice: SealedSlice) {
         let site = slice.label.site;
         let is_first = self.filed.insert(site);
         let wait = if is_first || site == self.own { Duration::ZERO } else { rand::random_range(LEISURE) };
-        self.queue(site, Some(slice), wait);
+        self.queue(Change::Store(slice), wait);
     }
 
     pub fn forget(&mut self, site: SiteId) {
         self.filed.remove(&site);
-        self.queue(site, None, Duration::ZERO);
+        self.queue(Change::Forget(site), Duration::ZERO);
+    }
+
+    pub fn store_boots(&self, boots: BootRecords) {
+        self.queue(Change::Boots(boots), Duration::ZERO);
     }
 
     /// It keeps the turn of one that it replaces, so that a stream of changes cannot put the write off for ever.
-    fn queue(&self, site: SiteId, slice: Option<SealedSlice>, wait: Duration) {
+    fn queue(&self, change: Change, wait: Duration) {
         let due = Instant::now() + wait;
         self.shared.change(|state| {
-            let due = state.pending.get(&site).map_or(due, |replaced| replaced.due.min(due));
-            state.pending.insert(site, Pending { due, slice });
+            let due = state.pending.get(&change.name()).map_or(due, |replaced| replaced.due.min(due));
+            state.pending.insert(change.name(), Pending { due, change });
         });
     }
 
@@ -110,28 +144,28 @@ impl Shared {
         self.changed.notify_one();
     }
 
-    fn write_all(&self, folder: &Path) {
-        while let Some((site, slice)) = self.next_due() {
-            let Err(error) = write(folder, site, slice.as_ref()) else { continue };
-            tracing::warn!(%error, "cannot store a slice; control goes on");
+    fn write_all(&self, data: &Path) {
+        while let Some(change) = self.next_due() {
+            let Err(error) = change.make(data) else { continue };
+            tracing::warn!(%error, "cannot write to the data folder; control goes on");
             let mut state = self.lock();
             state.errors += 1;
             if !state.stopping {
                 // Where there is a newer one, it takes the place of the one that failed.
-                state.pending.entry(site).or_insert(Pending { due: Instant::now() + RETRY, slice });
+                state.pending.entry(change.name()).or_insert(Pending { due: Instant::now() + RETRY, change });
             }
         }
     }
 
     /// Waits for it. When stopping, all are due, and then there is `None`.
-    fn next_due(&self) -> Option<(SiteId, Option<SealedSlice>)> {
+    fn next_due(&self) -> Option<Change> {
         let mut state = self.lock();
         loop {
-            let first = state.pending.iter().map(|(&site, pending)| (pending.due, site)).min();
+            let first = state.pending.iter().map(|(&name, pending)| (pending.due, name)).min();
             let now = Instant::now();
             state = match first {
-                Some((due, site)) if due <= now || state.stopping => {
-                    return state.pending.remove(&site).map(|pending| (site, pending.slice));
+                Some((due, name)) if due <= now || state.stopping => {
+                    return state.pending.remove(&name).map(|pending| pending.change);
                 }
                 Some((due, _)) => self.changed.wait_timeout(state, due - now).expect("no holder panics").0,
                 None if state.stopping => return None,
@@ -141,39 +175,14 @@ impl Shared {
     }
 }
 
-fn path(folder: &Path, site: SiteId) -> PathBuf {
-    folder.join(format!("{:016x}.slice", site.home().0))
+fn path(data: &Path, site: SiteId) -> PathBuf {
+    data.join("slices").join(format!("{:016x}.slice", site.home().0))
 }
 
-fn write(folder: &Path, site: SiteId, slice: Option<&SealedSlice>) -> io::Result<()> {
-    let (path, draft) = (path(folder, site), folder.join("draft"));
-    let Some(slice) = slice else {
-        return if path.try_exists()? { fs::remove_file(path) } else { Ok(()) };
-    };
-    let body = postcard::to_stdvec(slice).map_err(io::Error::other)?;
-    fs::create_dir_all(folder)?;
-    let mut file = File::create(&draft)?;
-    file.write_all(&[FORMAT, blake3::hash(&body).as_bytes(), &body].concat())?;
-    // The folder is not synced after the rename. If that is lost, the disk is merely old, as any may be.
-    file.sync_data()?;
-    fs::rename(draft, path)
-}
-
-fn load(folder: &Path) -> Vec<SealedSlice> {
-    let paths = fs::read_dir(folder).into_iter().flatten().flatten().map(|entry| entry.path());
-    let read = |path: PathBuf| {
-        let slice = fs::read(&path).ok().and_then(|bytes| decode(&bytes));
-        if slice.is_none() {
-            tracing::warn!(file = %path.display(), "a stored slice is damaged, and is taken as absent");
-        }
-        slice
-    };
-    paths.filter(|path| path.extension().is_some_and(|extension| extension == "slice")).filter_map(read).collect()
-}
-
-fn decode(bytes: &[u8]) -> Option<SealedSlice> {
-    let (checksum, body) = bytes.strip_prefix(FORMAT)?.split_first_chunk::<32>()?;
-    (blake3::hash(body) == *checksum).then(|| postcard::from_bytes(body).ok())?
+fn load(data: &Path) -> Vec<SealedSlice> {
+    let paths = fs::read_dir(data.join("slices")).into_iter().flatten().flatten().map(|entry| entry.path());
+    let slices = paths.filter(|path| path.extension().is_some_and(|extension| extension == "slice"));
+    slices.filter_map(|path| stored::read(&path, SLICE_FORMAT)).collect()
 }
 
 #[cfg(test)]
@@ -189,12 +198,12 @@ mod tests {
     }
 
     /// As the home of site 1.
-    fn open(data: &Path) -> Result<(Disk, Vec<SealedSlice>)> {
+    fn open(data: &Path) -> Result<(Disk, Stored)> {
         Disk::open(data, ControllerId(1).home_site())
     }
 
     fn stored(data: &Path) -> Vec<SealedSlice> {
-        open(data).unwrap().1
+        open(data).unwrap().1.slices
     }
 
     fn soon(mut holds: impl FnMut() -> bool) -> bool {
@@ -224,7 +233,7 @@ mod tests {
         let (mut disk, _) = open(data.path()).unwrap();
         let before = Instant::now();
         [slice(2, 2), slice(1, 2), slice(3, 2)].into_iter().for_each(|slice| disk.store(slice));
-        let (after, put_off) = (Instant::now(), slice(2, 2).label.site);
+        let (after, put_off) = (Instant::now(), Name::Slice(slice(2, 2).label.site));
         for (&site, pending) in &disk.shared.lock().pending {
             assert!(if site == put_off { pending.due >= before + LEISURE.start } else { pending.due <= after });
         }
@@ -236,7 +245,7 @@ mod tests {
     fn a_stream_of_changes_does_not_put_a_write_off_for_ever() {
         let data = tempfile::tempdir().unwrap();
         let (mut disk, _) = open(data.path()).unwrap();
-        let revision_on_disk = || load(&data.path().join("slices")).first().map(|slice| slice.label.revision);
+        let revision_on_disk = || load(data.path()).first().map(|slice| slice.label.revision);
         disk.store(slice(2, 1));
         assert!(soon(|| revision_on_disk().is_some()));
         let mut revision = 1;
@@ -251,7 +260,7 @@ mod tests {
     fn a_damaged_file_is_absent() {
         let data = tempfile::tempdir().unwrap();
         open(data.path()).unwrap().0.store(slice(1, 1));
-        let file = path(&data.path().join("slices"), slice(1, 1).label.site);
+        let file = path(data.path(), slice(1, 1).label.site);
         let whole = fs::read(&file).unwrap();
         for at in 0..whole.len() {
             let mut bent = whole.clone();

@@ -1,20 +1,22 @@
-//! The daemon: one controller, with its sockets, disk and clock.
+//! The two daemons: a controller ([`Node`]) and a [`gateway`], each with its socket, disk and clock.
 //!
-//! One thread does all of control, and waits for nothing but its sockets. Whatever could block has a thread of its
-//! own: the disk, name lookups, the metrics port, SunSpec devices, and a keeper.
+//! In each, one thread does all of control, and waits for nothing but its socket. Whatever could block has a thread of
+//! its own: the disk, name lookups, the metrics port, equipment, and a keeper. Control travels in datagrams that
+//! [`noise`] secures. Long messages between controllers go through [`transport`], on the same socket.
 
 mod address;
 mod clock;
 pub mod command;
 pub mod config;
 mod disk;
-mod drivers;
+pub mod gateway;
 mod host;
 pub mod keeper;
-mod links;
 mod metrics;
 mod node;
+pub mod noise;
 mod socket;
+mod stored;
 mod totals;
 mod traces;
 pub mod transport;
@@ -22,6 +24,10 @@ mod watchdog;
 
 pub use address::Address;
 pub use config::Config;
-pub use node::{Node, Stopper};
+pub use node::Node;
+pub use socket::{Stopper, Traffic};
 pub use totals::Totals;
 pub use traces::TraceFile;
+
+/// Changes whenever nodes of two builds could no longer understand each other. Both kinds of handshake depend on it.
+pub const PROTOCOL: &[u8] = b"poletop/2";

@@ -1,9 +1,9 @@
-//! `poletop-edge`: all that a pole needs, with no compiler, keeper or test rig in it.
+//! `poletop-edge`: all that a pole or a gateway needs, with no compiler, keeper or test rig in it.
 
 use std::process::ExitCode;
 
 use clap::Parser;
-use poletop_edge::command::Node;
+use poletop_edge::command::{Gateway, Node};
 
 /// The part of poletop that runs beside the equipment
 #[derive(Parser)]
@@ -11,11 +11,14 @@ use poletop_edge::command::Node;
 enum Command {
     /// Run a pole's controller
     Node(Node),
+    /// Run a gateway: the one writer to some equipment
+    Gateway(Gateway),
 }
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Node(node) => node.run(None),
+        Command::Gateway(gateway) => gateway.run(),
     };
     outcome.unwrap_or_else(|error| {
         eprintln!("error: {error:#}");

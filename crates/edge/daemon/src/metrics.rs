@@ -5,18 +5,29 @@ use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use poletop_protocol::link;
 use prometheus_client::metrics::counter::ConstCounter;
 use prometheus_client::metrics::gauge::ConstGauge;
 use prometheus_client::registry::Registry;
 
-use crate::Totals;
+use crate::{Totals, gateway};
 
 /// Callers are served one at a time, so none may take long.
 const PATIENCE: Duration = Duration::from_secs(2);
 
+/// A name, its help, and its value.
+type Metric<T> = (&'static str, &'static str, T);
+
+/// A daemon's totals, as metrics.
+pub trait Page: Copy + Default + Send + 'static {
+    fn counters(&self) -> Vec<Metric<u64>>;
+    fn gauges(&self) -> Vec<Metric<f64>>;
+    fn late_s(&self) -> f64;
+}
+
 /// Serves whatever is put in the cell that it returns, for as long as the process lasts.
-pub fn serve(address: SocketAddr) -> io::Result<Arc<Mutex<Totals>>> {
-    let (listener, latest) = (TcpListener::bind(address)?, Arc::new(Mutex::new(Totals::default())));
+pub fn serve<T: Page>(address: SocketAddr) -> io::Result<Arc<Mutex<T>>> {
+    let (listener, latest) = (TcpListener::bind(address)?, Arc::new(Mutex::new(T::default())));
     let shown = latest.clone();
     std::thread::Builder::new().name("metrics".into()).spawn(move || {
         for caller in listener.incoming() {
@@ -31,7 +42,7 @@ pub fn serve(address: SocketAddr) -> io::Result<Arc<Mutex<Totals>>> {
 }
 
 /// There is one page, so the request is read only to be polite: closing with it unread would reset the connection.
-fn answer(mut caller: TcpStream, totals: &Totals) -> io::Result<()> {
+fn answer(mut caller: TcpStream, totals: &impl Page) -> io::Result<()> {
     caller.set_read_timeout(Some(PATIENCE))?;
     caller.set_write_timeout(Some(PATIENCE))?;
     let _request_length = caller.read(&mut [0; 4_096])?;
@@ -41,18 +52,13 @@ fn answer(mut caller: TcpStream, totals: &Totals) -> io::Result<()> {
     caller.write_all(format!("{head}Connection: close\r\n\r\n{page}").as_bytes())
 }
 
-fn page(totals: &Totals) -> String {
+fn page(totals: &impl Page) -> String {
     let mut registry = Registry::with_prefix("poletop");
-    for (name, help, value) in counters(totals) {
+    for (name, help, value) in totals.counters() {
         registry.register(name, help, ConstCounter::new(value));
     }
-    registry.register("late_seconds", "Time by which the control thread woke late", ConstCounter::new(totals.late_s));
-    for (name, help, value) in [
-        ("uptime_seconds", "Time since this controller started", totals.uptime_s),
-        ("revision", "The highest revision seen", totals.revision as f64),
-        ("connections", "Connections to other controllers", totals.connections as f64),
-        ("links", "Device links, open or opening", totals.links as f64),
-    ] {
+    registry.register("late_seconds", "Time by which the control thread woke late", ConstCounter::new(totals.late_s()));
+    for (name, help, value) in totals.gauges() {
         registry.register(name, help, ConstGauge::new(value));
     }
     let mut page = String::new();
@@ -60,35 +66,97 @@ fn page(totals: &Totals) -> String {
     page
 }
 
-fn counters(totals: &Totals) -> impl IntoIterator<Item = (&'static str, &'static str, u64)> {
-    let Totals { controller, transport, .. } = totals;
+impl Page for Totals {
+    fn counters(&self) -> Vec<Metric<u64>> {
+        let Totals { controller, transport, .. } = self;
+        let own = [
+            ("frames_in", "Copies of notes received from other controllers", controller.frames_in),
+            ("gateway_frames_in", "Copies of notes received from gateways", controller.gateway_frames_in),
+            ("failovers", "Parts woken here that are another controller's when all is well", controller.failovers),
+            ("streams_dials", "Attempts at a QUIC connection, for long messages", transport.dials),
+            ("streams_connected", "QUIC connections made", transport.connected),
+            ("bulk_dropped", "Long messages dropped for want of room or a connection", transport.bulk_dropped),
+            ("misdirected", "Long messages for nobody here, or from a pole to a keeper", self.misdirected),
+            ("disk_errors", "Slices and boot records that could not be stored", self.disk_errors),
+            ("keeper_alarms", "Alarms from the keeper on this board: see the log", self.keeper_alarms),
+        ];
+        let mut links = controller.links;
+        links.refused += transport.refused;
+        links.revoked += transport.revoked;
+        links.deferred += transport.deferred;
+        links.stray += transport.stray;
+        let udp = udp([transport.udp_in, transport.udp_out, transport.udp_bytes_in, transport.udp_bytes_out]);
+        [&own[..], &udp, &messages(links, controller.late_answers, controller.malformed, controller.forged)].concat()
+    }
+
+    fn gauges(&self) -> Vec<Metric<f64>> {
+        vec![
+            ("uptime_seconds", "Time since the start", self.uptime_s),
+            ("revision", "The highest revision seen", self.revision as f64),
+            ("sessions", "Controllers and gateways with which there is a session", self.controller.sessions as f64),
+            ("connections", "QUIC connections, which end when they are idle", self.connections as f64),
+            ("parts_awake", "Parts of sites that are being computed here", self.controller.parts_awake as f64),
+        ]
+    }
+
+    fn late_s(&self) -> f64 {
+        self.late_s
+    }
+}
+
+impl Page for gateway::Totals {
+    fn counters(&self) -> Vec<Metric<u64>> {
+        let gateway::Totals { gateway, traffic, .. } = self;
+        let own = [
+            ("readings", "Samples received from equipment", gateway.samples),
+            ("writes", "Setpoints written", gateway.writes),
+            ("renewals", "Leases renewed", gateway.renewals),
+            ("lapses", "Leases that ran out, so that the fail-safe was written", gateway.lapses),
+            ("disk_errors", "Times that the state file could not be saved", self.disk_errors),
+        ];
+        let udp = udp([traffic.udp_in, traffic.udp_out, traffic.udp_bytes_in, traffic.udp_bytes_out]);
+        [&own[..], &udp, &messages(gateway.links, gateway.late_answers, gateway.malformed, gateway.forged)].concat()
+    }
+
+    fn gauges(&self) -> Vec<Metric<f64>> {
+        vec![
+            ("uptime_seconds", "Time since the start", self.uptime_s),
+            ("assignment_revision", "The revision of the assignment, or 0 if there is none", self.revision as f64),
+            ("outputs", "Outputs that have been written", self.outputs as f64),
+            ("outputs_in_failsafe", "Outputs whose value no rule computed", self.outputs_in_failsafe as f64),
+            ("outputs_failing", "Outputs whose equipment is unreachable or refuses them", self.outputs_failing as f64),
+            ("clock_trusted", "1 if programs are given the time of day", u8::from(self.is_clock_trusted).into()),
+            ("config_refused", "1 if the changed gateway.toml has a mistake", u8::from(self.is_config_refused).into()),
+        ]
+    }
+
+    fn late_s(&self) -> f64 {
+        self.late_s
+    }
+}
+
+fn udp([packets_in, packets_out, bytes_in, bytes_out]: [u64; 4]) -> [Metric<u64>; 4] {
     [
-        ("frames_in", "Copies of frames and heartbeats received", controller.frames_in),
-        ("frames_out", "Copies of frames and heartbeats sent", controller.frames_out),
-        ("readings", "Readings received from devices", controller.readings),
-        ("writes", "Setpoints written", controller.writes),
-        ("renewals", "Leases renewed", controller.renewals),
-        ("takeovers", "Sites taken over", controller.takeovers),
-        ("late_answers", "Answers too old to act on: the links are too slow for the plan", controller.late_answers),
-        ("malformed", "Messages from other controllers that could not be decoded", controller.malformed),
-        ("forged", "Messages for a site that the sender may not host, or with a bad seal", controller.forged),
-        ("replayed", "Messages that came twice, or were meant for an earlier start", controller.replayed),
-        ("udp_in", "UDP packets received", transport.udp_in),
-        ("udp_out", "UDP packets sent", transport.udp_out),
-        ("udp_in_bytes", "Bytes received in UDP packets, without IP and UDP headers", transport.udp_bytes_in),
-        ("udp_out_bytes", "Bytes sent in UDP packets, without IP and UDP headers", transport.udp_bytes_out),
-        ("dials", "Attempts to connect to another controller", transport.dials),
-        ("connected", "Connections made with other controllers", transport.connected),
-        ("refused", "Handshakes refused: no certificate, another authority's, or the wrong one", transport.refused),
-        ("revoked", "Connections refused because the peer is revoked", transport.revoked),
-        ("deferred", "Handshakes put off because there were too many at once", transport.deferred),
-        ("discarded", "Packets on a connection that were replayed, duplicated or forged", transport.discarded),
-        ("stray", "Packets that belong to no connection", transport.stray),
-        ("unsent", "Packets dropped for want of a connection", transport.unsent),
-        ("bulk_dropped", "Bulk messages dropped for want of room or a connection", transport.bulk_dropped),
-        ("misdirected", "Bulk messages for nobody here, or from a pole to a keeper", totals.misdirected),
-        ("link_failures", "Device links that failed or could not be opened", totals.link_failures),
-        ("disk_errors", "Slices that could not be stored", totals.disk_errors),
-        ("keeper_alarms", "Alarms from the keeper on this board: see the log", totals.keeper_alarms),
+        ("udp_in", "UDP packets received", packets_in),
+        ("udp_out", "UDP packets sent", packets_out),
+        ("udp_in_bytes", "Bytes received in UDP packets, without IP and UDP headers", bytes_in),
+        ("udp_out_bytes", "Bytes sent in UDP packets, without IP and UDP headers", bytes_out),
+    ]
+}
+
+/// What both daemons count of sessions, and of the messages in them.
+fn messages(links: link::Counters, late_answers: u64, malformed: u64, forged: u64) -> [Metric<u64>; 11] {
+    [
+        ("late_answers", "Answers too old to act on: the links are too slow for the plan", late_answers),
+        ("malformed", "Messages from this grid's nodes that could not be decoded", malformed + links.malformed),
+        ("forged", "Messages that their sender had no right to send, or with a bad seal", forged),
+        ("dials", "Attempts to open a session", links.dials),
+        ("connected", "Sessions opened", links.connected),
+        ("refused", "Handshakes refused: no certificate, another authority's, or the wrong one", links.refused),
+        ("revoked", "Handshakes refused because the peer is revoked", links.revoked),
+        ("deferred", "Handshakes put off because there were too many at once", links.deferred),
+        ("stray", "Packets that belong to no session or connection", links.stray),
+        ("discarded", "Packets for a session that were not made with its keys", links.forged),
+        ("replayed", "Packets for a session that came twice", links.replayed),
     ]
 }

@@ -1,44 +1,166 @@
-//! The one UDP socket, for all other controllers.
+//! A daemon's one UDP socket, where its peers are, and the one place where its control thread waits.
 
-use std::io;
+use std::io::{self, ErrorKind};
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+use std::time::Duration;
 
 use mio::net::UdpSocket;
-use mio::{Interest, Registry, Token};
+use mio::{Events, Interest, Poll, Token, Waker};
+use poletop_plan::{Contact, ControllerId};
+use poletop_protocol::Instant;
+use poletop_protocol::link::{Datagram, Route};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 
+use crate::clock::now;
+use crate::host::Host;
+
+const UDP: Token = Token(0);
+const WAKER: Token = Token(1);
 /// Room for every peer's burst at once. The system may allow less.
 const BUFFER: usize = 1 << 20;
+/// More than the socket holds, so that timers never run ahead of packets that came before them; but a flood must not
+/// keep control from its turn.
+const PACKETS_PER_TURN: usize = 4_096;
 
-/// An IPv6 socket writes IPv4 addresses as IPv6 ones. That is hidden here, or the transport would take the answer to a
-/// dial for a stranger's.
-#[derive(Clone)]
 pub struct Socket {
-    udp: Arc<UdpSocket>,
+    poll: Poll,
+    events: Events,
+    outlet: Arc<Outlet>,
+    is_readable: bool,
+    contacts: FxHashMap<ControllerId, (Arc<str>, Host)>,
+    stopper: Stopper,
+    received: Traffic,
+}
+
+/// The sending half, which QUIC shares.
+///
+/// An IPv6 socket writes IPv4 addresses as IPv6 ones. That is hidden here, or an answer would look like a stranger's.
+struct Outlet {
+    udp: UdpSocket,
     is_ipv6: bool,
+    packets: AtomicU64,
+    bytes: AtomicU64,
+}
+
+/// Totals since the start. Bytes are counted without IP and UDP headers.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Traffic {
+    pub udp_in: u64,
+    pub udp_out: u64,
+    pub udp_bytes_in: u64,
+    pub udp_bytes_out: u64,
+}
+
+/// Makes a daemon's `run` return, from any thread.
+#[derive(Clone)]
+pub struct Stopper {
+    stopped: Arc<AtomicBool>,
+    waker: Arc<Waker>,
+}
+
+impl Stopper {
+    pub fn stop(&self) {
+        self.stopped.store(true, Ordering::Release);
+        let _ = self.waker.wake();
+    }
 }
 
 impl Socket {
-    pub fn bind(address: SocketAddr, registry: &Registry, token: Token) -> io::Result<Socket> {
-        let mut udp = UdpSocket::bind(address)?;
+    pub fn bind(address: SocketAddr) -> io::Result<Socket> {
+        let (poll, mut udp) = (Poll::new()?, UdpSocket::bind(address)?);
         let options = socket2::SockRef::from(&udp);
         let _ = options.set_recv_buffer_size(BUFFER);
         let _ = options.set_send_buffer_size(BUFFER);
-        registry.register(&mut udp, token, Interest::READABLE)?;
-        Ok(Socket { udp: udp.into(), is_ipv6: address.is_ipv6() })
+        poll.registry().register(&mut udp, UDP, Interest::READABLE)?;
+        Ok(Socket {
+            stopper: Stopper { stopped: Arc::default(), waker: Arc::new(Waker::new(poll.registry(), WAKER)?) },
+            outlet: Arc::new(Outlet { udp, is_ipv6: address.is_ipv6(), packets: 0.into(), bytes: 0.into() }),
+            events: Events::with_capacity(2),
+            is_readable: false,
+            contacts: FxHashMap::default(),
+            received: Traffic::default(),
+            poll,
+        })
     }
 
-    pub fn receive<'a>(&self, buffer: &'a mut [u8]) -> io::Result<(SocketAddr, &'a [u8])> {
-        let (length, mut from) = self.udp.recv_from(buffer)?;
-        from.set_ip(from.ip().to_canonical());
-        Ok((from, &buffer[..length]))
+    pub fn stopper(&self) -> Stopper {
+        self.stopper.clone()
     }
 
-    pub fn send(&self, to: SocketAddr, bytes: &[u8]) {
+    /// Lets another thread end a [`Socket::wait`].
+    pub fn waker(&self) -> Arc<Waker> {
+        self.stopper.waker.clone()
+    }
+
+    /// Until a packet comes, another thread calls, or it is `due`. False once the daemon has been told to stop.
+    pub fn wait(&mut self, due: Instant) -> io::Result<bool> {
+        loop {
+            let patience = if self.is_readable { Duration::ZERO } else { due - now() };
+            match self.poll.poll(&mut self.events, Some(patience)) {
+                // As after a pause. What came meanwhile must be read before any timer runs.
+                Err(error) if error.kind() == ErrorKind::Interrupted => {}
+                waited => break waited?,
+            }
+        }
+        self.is_readable |= self.events.iter().any(|event| event.token() == UDP);
+        Ok(!self.stopper.stopped.load(Ordering::Acquire))
+    }
+
+    /// Hands over each packet that has arrived, with where it came from.
+    pub fn receive(&mut self, mut hear: impl FnMut(SocketAddr, &[u8])) {
+        let (mut buffer, last) = ([0; 1_500], self.received.udp_in + PACKETS_PER_TURN as u64);
+        while self.is_readable && self.received.udp_in < last {
+            match self.outlet.udp.recv_from(&mut buffer) {
+                Ok((length, mut from)) => {
+                    self.received.udp_in += 1;
+                    self.received.udp_bytes_in += length as u64;
+                    from.set_ip(from.ip().to_canonical());
+                    hear(from, &buffer[..length]);
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => self.is_readable = false,
+                Err(error) => return tracing::debug!(%error, "cannot receive"),
+            }
+        }
+    }
+
+    pub fn add_contact(&mut self, contact: &Contact) {
+        let is_new = self.contacts.get(&contact.id()).is_none_or(|(known, _)| *known != contact.address);
+        if is_new && !contact.address.is_empty() {
+            self.contacts.insert(contact.id(), (contact.address.clone(), Host::new(&contact.address)));
+        }
+    }
+
+    pub fn send(&self, datagram: &Datagram) {
+        let address = match datagram.to {
+            Route::Origin(address) => Some(address),
+            Route::Contact(id) => self.contacts.get(&id).and_then(|(_, host)| host.address()),
+        };
+        address.inspect(|&address| self.outlet.send(address, &datagram.bytes));
+    }
+
+    /// A function that sends one packet from this socket.
+    pub fn outlet(&self) -> impl FnMut(SocketAddr, &[u8]) + Send + 'static {
+        let outlet = self.outlet.clone();
+        move |to, bytes| outlet.send(to, bytes)
+    }
+
+    pub fn traffic(&self) -> Traffic {
+        let [udp_out, udp_bytes_out] = [&self.outlet.packets, &self.outlet.bytes].map(|it| it.load(Ordering::Relaxed));
+        Traffic { udp_out, udp_bytes_out, ..self.received }
+    }
+}
+
+impl Outlet {
+    fn send(&self, to: SocketAddr, bytes: &[u8]) {
         let to = match to {
             SocketAddr::V4(v4) if self.is_ipv6 => (v4.ip().to_ipv6_mapped(), v4.port()).into(),
             _ => to,
         };
+        self.packets.fetch_add(1, Ordering::Relaxed);
+        self.bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         // A full buffer or a missing route is one more way to lose a packet.
         if let Err(error) = self.udp.send_to(bytes, to) {
             tracing::debug!(%to, %error, "cannot send");

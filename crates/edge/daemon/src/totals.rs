@@ -2,15 +2,18 @@
 
 use std::fs::File;
 use std::io;
+use std::net::SocketAddr;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::{Config, metrics, transport};
+use crate::metrics::{self, Page};
+use crate::transport;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Totals {
@@ -19,11 +22,11 @@ pub struct Totals {
     /// The highest that this controller has seen.
     pub revision: u64,
     pub controller: poletop_controller::Counters,
+    /// Its UDP counts are of all that passes through the socket. The rest are of QUIC alone.
     pub transport: transport::Counters,
     pub misdirected: u64,
+    /// Of QUIC.
     pub connections: u64,
-    pub links: u64,
-    pub link_failures: u64,
     pub disk_errors: u64,
     pub keeper_alarms: u64,
     /// By how much the control thread has woken late, in all.
@@ -33,9 +36,7 @@ pub struct Totals {
 impl Totals {
     /// From a controller's `counters` file, at most a second old. It fails if none have been written yet.
     pub fn read(path: &Path) -> io::Result<Totals> {
-        let read = || Ok(serde_json::from_slice(&std::fs::read(path)?)?);
-        // The file is overwritten in place, so a reader can catch it half done.
-        read().or_else(|_: io::Error| read())
+        read(path)
     }
 
     /// What an operator would look for in the log, and the controller only counts.
@@ -43,34 +44,52 @@ impl Totals {
         if self.revision > before.revision {
             tracing::info!(revision = self.revision, "saw a new revision");
         }
-        // Only as the count doubles, since a slow link stays slow and an intruder keeps trying.
-        let doubled = |now: u64, before: u64| now.checked_ilog2() > before.checked_ilog2();
-        if doubled(self.controller.late_answers, before.controller.late_answers) {
-            tracing::warn!(total = self.controller.late_answers, "answers come too late: the links are too slow");
-        }
-        if doubled(self.controller.forged, before.controller.forged) {
-            tracing::warn!(total = self.controller.forged, "dropped messages that their sender had no right to send");
-        }
+        let (now, before) = (&self.controller, &before.controller);
+        warn_of_late_answers(now.late_answers, before.late_answers);
+        warn_of_forgeries(now.forged, before.forged);
+        warn_of_refusals(now.links.refused, before.links.refused);
     }
 }
 
-/// Those to whom the totals are shown. Neither can hold up the control thread.
-pub struct Watchers {
-    file: Option<SyncSender<Totals>>,
-    metrics: Option<Arc<Mutex<Totals>>>,
+pub(crate) fn read<T: DeserializeOwned>(path: &Path) -> io::Result<T> {
+    let read = || Ok(serde_json::from_slice(&std::fs::read(path)?)?);
+    // The file is overwritten in place, so a reader can catch it half done.
+    read().or_else(|_: io::Error| read())
 }
 
-impl Watchers {
-    pub fn start(config: &Config) -> Result<Watchers> {
-        let file = |path: &Path| keep_in_file(path).with_context(|| format!("cannot write {}", path.display()));
-        let metrics = |at| metrics::serve(at).with_context(|| format!("cannot serve metrics on {at}"));
-        Ok(Watchers {
-            file: config.counters.as_deref().map(file).transpose()?,
-            metrics: config.metrics.map(metrics).transpose()?,
-        })
+pub(crate) fn warn_of_late_answers(total: u64, before: u64) {
+    warn_if_doubled(total, before, "answers come too late: the links are too slow");
+}
+
+pub(crate) fn warn_of_forgeries(total: u64, before: u64) {
+    warn_if_doubled(total, before, "dropped messages that their sender had no right to send");
+}
+
+pub(crate) fn warn_of_refusals(total: u64, before: u64) {
+    warn_if_doubled(total, before, "refused a handshake: another authority's, another build's, or a forgery");
+}
+
+/// A slow link stays slow and an intruder keeps trying, so the log thins out.
+fn warn_if_doubled(total: u64, before: u64, text: &str) {
+    if total.checked_ilog2() > before.checked_ilog2() {
+        tracing::warn!(total, "{text}");
+    }
+}
+
+/// Those to whom a daemon's totals are shown. Neither can hold up the control thread.
+pub struct Watchers<T> {
+    file: Option<SyncSender<T>>,
+    metrics: Option<Arc<Mutex<T>>>,
+}
+
+impl<T: Page + Serialize> Watchers<T> {
+    pub fn start(counters: Option<&Path>, metrics: Option<SocketAddr>) -> Result<Watchers<T>> {
+        let keep = |path: &Path| keep_in_file(path).with_context(|| format!("cannot write {}", path.display()));
+        let serve = |at| metrics::serve(at).with_context(|| format!("cannot serve metrics on {at}"));
+        Ok(Watchers { file: counters.map(keep).transpose()?, metrics: metrics.map(serve).transpose()? })
     }
 
-    pub fn show(&self, totals: Totals) {
+    pub fn show(&self, totals: T) {
         if let Some(file) = &self.file {
             let _ = file.try_send(totals);
         }
@@ -81,10 +100,10 @@ impl Watchers {
 }
 
 /// Starts a thread that keeps the file up to date. It ends with the sender.
-fn keep_in_file(path: &Path) -> io::Result<SyncSender<Totals>> {
+fn keep_in_file<T: Serialize + Send + 'static>(path: &Path) -> io::Result<SyncSender<T>> {
     // A new file, which nothing left over from an earlier start can write to.
     let _ = std::fs::remove_file(path);
-    let (file, (sender, receiver)) = (File::create(path)?, sync_channel::<Totals>(1));
+    let (file, (sender, receiver)) = (File::create(path)?, sync_channel::<T>(1));
     let write_each = move || {
         let mut width = 0;
         for totals in receiver {

@@ -1,14 +1,16 @@
-//! The file of one start's traces: postcard `Trace`s back to back, named for the controller and its boot.
+//! The file of one start's traces: postcard `Trace`s back to back, named for the node and its boot.
 
 use std::fs::{File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
+use anyhow::{Context, Result};
 use poletop_controller::Trace;
 use poletop_plan::ControllerId;
 
 pub struct TraceFile {
+    /// A gateway's id is made from its name in the same way.
     pub controller: ControllerId,
     pub boot: u64,
     /// A kill may have cut the last trace short.
@@ -32,27 +34,33 @@ impl TraceFile {
 /// Writes on the control thread, so that a trace is in the kernel's hands before what it explains is sent, and a kill
 /// loses none. That is the one place where control waits for a file: keep the folder in memory.
 pub struct TraceWriter {
-    file: File,
+    /// `None` if no traces are wanted, or they could not be written.
+    file: Option<File>,
     buffer: Vec<u8>,
 }
 
 impl TraceWriter {
-    pub fn create(folder: &Path, controller: ControllerId, boot: u64) -> io::Result<TraceWriter> {
-        std::fs::create_dir_all(folder)?;
-        let file = File::create_new(folder.join(format!("{:016x}-{boot:016x}.trace", controller.0)))?;
-        Ok(TraceWriter { file, buffer: Vec::new() })
+    pub fn create(folder: Option<&Path>, node: ControllerId, boot: u64) -> Result<TraceWriter> {
+        let create = |folder: &Path| {
+            let path = folder.join(format!("{:016x}-{boot:016x}.trace", node.0));
+            let file = std::fs::create_dir_all(folder).and_then(|()| File::create_new(path));
+            file.with_context(|| format!("cannot trace into {}", folder.display()))
+        };
+        Ok(TraceWriter { file: folder.map(create).transpose()?, buffer: Vec::new() })
     }
 
-    pub fn write<'a>(&mut self, traces: impl Iterator<Item = &'a Trace>) -> io::Result<()> {
+    pub fn write<'a>(&mut self, traces: impl Iterator<Item = &'a Trace>) {
+        let Some(file) = &mut self.file else { return };
         self.buffer.clear();
         for trace in traces {
-            postcard::to_io(trace, &mut self.buffer).map_err(io::Error::other)?;
+            postcard::to_io(trace, &mut self.buffer).expect("traces always encode");
         }
-        self.file.write_all(&self.buffer)
-    }
-
-    /// Marks the file as incomplete by making it read-only, which takes no room on a full disk and outlasts a kill.
-    pub fn abandon(self) -> io::Result<()> {
-        self.file.set_permissions(Permissions::from_mode(0o444))
+        let Err(error) = file.write_all(&self.buffer) else { return };
+        tracing::error!(%error, "cannot write traces; control goes on without them");
+        // Read-only marks the file as incomplete. That takes no room on a full disk, and outlasts a kill.
+        if let Err(error) = file.set_permissions(Permissions::from_mode(0o444)) {
+            tracing::error!(%error, "cannot mark the traces as incomplete");
+        }
+        self.file = None;
     }
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 const BETWEEN_LOOKS: Duration = Duration::from_secs(1);
-/// The control thread takes several turns a second. Only a board that is of no use misses this many looks in a row.
+/// The control thread takes a turn at least every second. Only a board that is of no use misses this many looks in a row.
 const MOST_MISSED_LOOKS: u32 = 15;
 
 /// The control thread's end. Dropping it stops the watchdog.

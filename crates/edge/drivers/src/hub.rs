@@ -26,6 +26,8 @@ pub enum Command {
     Forget(OutputName),
     Units(Vec<Unit>),
     Listen(Option<socket2::Socket>),
+    /// Answered once every write has arrived or failed.
+    Flush(std::sync::mpsc::Sender<()>),
     Stop,
 }
 
@@ -81,6 +83,15 @@ impl Hub {
                 Command::Listen(socket) => {
                     self.server.disconnect_all();
                     self.listener = socket.map(|socket| Task::spawn(self.server.clone().accept(socket)));
+                }
+                Command::Flush(done) => {
+                    let ledger = self.ledger.clone();
+                    spawn_local(async move {
+                        while !ledger.is_settled() {
+                            tokio::time::sleep(Duration::from_millis(10)).await;
+                        }
+                        let _ = done.send(());
+                    });
                 }
                 Command::Stop => return self.server.disconnect_all(),
             }

@@ -21,6 +21,8 @@ pub struct Ledger {
 struct Entry {
     write: Write,
     status: Option<Status>,
+    /// Whether a driver has given a status since this write.
+    is_settled: bool,
 }
 
 impl Ledger {
@@ -31,7 +33,7 @@ impl Ledger {
     pub fn record(&self, name: OutputName, write: Write) {
         let mut outputs = self.outputs.borrow_mut();
         let status = outputs.remove(&name).and_then(|entry| entry.status);
-        outputs.insert(name, Entry { write, status });
+        outputs.insert(name, Entry { write, status, is_settled: false });
     }
 
     pub fn renew(&self, name: &OutputName, expires: Duration) {
@@ -58,10 +60,18 @@ impl Ledger {
         from_first.take_while(|name| name.0 == *device).cloned().collect()
     }
 
+    pub fn is_settled(&self) -> bool {
+        self.outputs.borrow().values().all(|entry| entry.is_settled)
+    }
+
     /// Tells the gateway, if the status is a change.
     pub fn set_status(&self, name: &OutputName, status: Status) {
         let mut outputs = self.outputs.borrow_mut();
-        let Some(entry) = outputs.get_mut(name).filter(|entry| entry.status.as_ref() != Some(&status)) else { return };
+        let Some(entry) = outputs.get_mut(name) else { return };
+        entry.is_settled = true;
+        if entry.status.as_ref() == Some(&status) {
+            return;
+        }
         entry.status = Some(status.clone());
         let (device, output) = name.clone();
         if self.statuses.send(Event::Status { device, output, status }).is_ok() {

@@ -42,7 +42,7 @@ use tokio::sync::mpsc::{Receiver, UnboundedReceiver, UnboundedSender, channel, u
 /// If the gateway falls this many polls behind, further samples are dropped. Statuses never are.
 const MOST_WAITING_POLLS: usize = 4_096;
 
-/// The handle to the drivers' thread. No call waits for equipment.
+/// The handle to the drivers' thread. No call but [`Drivers::flush`] waits for equipment.
 ///
 /// Dropping it closes every connection and writes nothing more, so the equipment is left to its own timers.
 pub struct Drivers {
@@ -97,6 +97,13 @@ impl Drivers {
     /// fail-safe first, and leave it time to arrive.
     pub fn forget(&self, device: &DeviceName, output: &Arc<str>) {
         self.send(Command::Forget((device.clone(), output.clone())));
+    }
+
+    /// Waits until each output's newest write has arrived or failed. False if that takes longer than `patience`.
+    pub fn flush(&self, patience: Duration) -> bool {
+        let (done, is_done) = std::sync::mpsc::channel();
+        self.send(Command::Flush(done));
+        is_done.recv_timeout(patience).is_ok()
     }
 
     /// Call this after each wake-up, until it gives `None`.

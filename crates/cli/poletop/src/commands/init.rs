@@ -11,15 +11,15 @@ use poletop_trust::Access;
 pub struct Init {
     /// The grid's folder. If controller.csv has no addresses, everything is set up for this machine
     grid: PathBuf,
-    /// Where to write. Give the same folder again to add controllers or operators
+    /// Where to write. Give the same folder again to add controllers, gateways or operators
     #[arg(long, value_name = "DIR", default_value = "cluster")]
     out: PathBuf,
     /// The first controller's port, on this machine
     #[arg(long, value_name = "PORT", default_value_t = 7400, value_parser = clap::value_parser!(u16).range(1..))]
     first_port: u16,
-    /// The devices' gateway, for controllers with no `gateway` in controller.csv
-    #[arg(long, value_name = "HOST:PORT", default_value = "127.0.0.1:7399")]
-    gateway: Address,
+    /// No longer does anything: gateways call their controllers
+    #[arg(long, value_name = "HOST:PORT")]
+    gateway: Option<Address>,
     /// Also make a profile for a person, with the role view, operate or administer
     #[arg(long = "operator", value_name = "NAME=ROLE", value_parser = operator)]
     operators: Vec<(String, Access)>,
@@ -37,7 +37,7 @@ fn operator(text: &str) -> Result<(String, Access), &'static str> {
 impl Init {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let (grid, out) = (Grid::load(&self.grid)?, Layout(self.out));
-        let mut book = AddressBook::new(&grid, &out, self.first_port, self.gateway)?;
+        let mut book = AddressBook::new(&grid, &out, self.first_port)?;
         let options = Options { operators: self.operators, ..Options::default() };
         let deployment = init(&grid, &out, &options, |member| book.place(member))?;
 
@@ -45,9 +45,16 @@ impl Init {
         println!("{}: {} controllers, {} of them new", out.0.display(), roster.members.len(), deployment.issued);
         println!("  keepers           {}", roster.keepers.join(", "));
         println!("  start each with   poletop node {}", out.config(&roster.members[0].name).display());
+        if let Some(first) = deployment.gateways.first() {
+            println!("  gateways          {}, in {}", deployment.gateways.len(), out.gateways().display());
+            println!("  start each with   poletop gateway {}", out.gateway_config(first).display());
+        }
         println!("  grid to deploy    {}", out.grid().display());
         println!("  operate with      export POLETOP_PROFILE={}", out.profile(Access::Administer).display());
         println!("  keep off boards   {}", out.authority_key().display());
+        if self.gateway.is_some() {
+            eprintln!("warning: --gateway no longer does anything: gateways call their controllers");
+        }
         if roster.keepers.len() < 3 {
             eprintln!("warning: with fewer than three keepers, one crash stops all saves");
         }

@@ -12,6 +12,7 @@ mod drop;
 mod eval;
 mod explain;
 mod facts;
+mod gateway;
 mod generate;
 mod history;
 mod import;
@@ -125,6 +126,8 @@ commands! {
         Init(init::Init),
         /// Run one controller
         Node(node::Node),
+        /// Run a gateway: the one writer to some equipment
+        Gateway(gateway::Gateway),
         /// Serve rows and facts to a SCADA system, over IEC 60870-5-104 and Modbus TCP
         Scada(scada::Scada),
         /// Change which controllers are keepers

@@ -6,7 +6,7 @@ use crate::saving::Saving;
 
 #[derive(clap::Args)]
 pub struct Revoke {
-    /// A controller's id in controller.csv. Its site moves to its standbys
+    /// A controller's id in controller.csv, whose site moves to its standbys, or a gateway's name, such as bus/b7
     name: String,
     /// The name is an operator's, as `poletop history` shows it
     #[arg(long)]

@@ -9,7 +9,6 @@ use poletop_edge::Address;
 use poletop_language::Grid;
 
 use super::Layout;
-use poletop_edge::config::Gateway;
 
 #[derive(Clone, Debug)]
 pub struct Addresses {
@@ -17,8 +16,6 @@ pub struct Addresses {
     pub peers: Endpoint,
     /// TCP, for operators. Only those with the role of a substation controller use it.
     pub api: Option<Endpoint>,
-    /// The default one.
-    pub gateway: Gateway,
 }
 
 #[derive(Clone, Debug)]
@@ -38,7 +35,6 @@ impl From<SocketAddr> for Endpoint {
 pub struct AddressBook {
     /// `None` if the grid has addresses.
     local: Option<LocalPorts>,
-    gateway: Address,
 }
 
 struct LocalPorts {
@@ -48,16 +44,15 @@ struct LocalPorts {
 }
 
 impl AddressBook {
-    /// `gateway` is for the controllers that have none in `controller.csv`.
-    pub fn new(grid: &Grid, out: &Layout, first_port: u16, gateway: Address) -> Result<AddressBook> {
+    pub fn new(grid: &Grid, out: &Layout, first_port: u16) -> Result<AddressBook> {
         if Roster::of(grid)?.members.iter().any(|member| member.address.is_some()) {
-            return Ok(AddressBook { local: None, gateway });
+            return Ok(AddressBook { local: None });
         }
         let earlier = if out.grid().exists() { Roster::of(&Grid::load(&out.grid())?)?.members } else { Vec::new() };
         let given: BTreeMap<_, _> =
             earlier.into_iter().filter_map(|member| Some((member.name, member.address?.port()))).collect();
         let next = given.values().map(|&port| u32::from(port) + 1).fold(first_port.into(), u32::max);
-        Ok(AddressBook { local: Some(LocalPorts { given, next }), gateway })
+        Ok(AddressBook { local: Some(LocalPorts { given, next }) })
     }
 
     /// The API has the same port number as the controller, on TCP.
@@ -67,11 +62,7 @@ impl AddressBook {
             (None, Some(address)) => Endpoint { listen: listen_for(address), known_as: address.clone() },
             (None, None) => bail!("`{}` has no address in controller.csv: give all one, or none", member.name),
         };
-        let gateway = match &member.gateway {
-            Some(address) => Gateway::native(format!("gateway-{}-{}", address.host(), address.port()), address.clone()),
-            None => Gateway::native("gateway", self.gateway.clone()),
-        };
-        Ok(Addresses { api: Some(peers.clone()), peers, gateway })
+        Ok(Addresses { api: Some(peers.clone()), peers })
     }
 }
 

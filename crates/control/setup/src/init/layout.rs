@@ -8,6 +8,7 @@ use poletop_trust::Access;
 pub(super) const CREDENTIALS: &str = "credentials.pem";
 pub(super) const DATA: &str = "data";
 pub(super) const COUNTERS: &str = "counters.json";
+pub(super) const SOCKET: &str = "data/equipment.sock";
 const CONFIG: &str = "node.toml";
 
 /// The folder that `init` fills.
@@ -36,8 +37,38 @@ impl Layout {
         self.0.join("operators").join(file_name(name) + ".toml")
     }
 
-    pub fn gateway_credentials(&self, gateway: &str) -> PathBuf {
-        self.0.join("gateways").join(file_name(gateway) + ".pem")
+    /// Holds a folder for each gateway.
+    pub fn gateways(&self) -> PathBuf {
+        self.0.join("gateways")
+    }
+
+    /// All that goes on one gateway. That of `bus/b7` is `gateways/bus/b7`.
+    pub fn gateway(&self, name: &str) -> PathBuf {
+        match name.split_once('/').filter(|(table, id)| !table.is_empty() && !id.is_empty()) {
+            Some((table, id)) => self.gateways().join(file_name(table)).join(file_name(id)),
+            None => self.gateways().join(file_name(name)),
+        }
+    }
+
+    pub fn gateway_config(&self, name: &str) -> PathBuf {
+        self.gateway(name).join(poletop_edge::gateway::CONFIG_FILE)
+    }
+
+    pub fn gateway_credentials(&self, name: &str) -> PathBuf {
+        self.gateway(name).join(CREDENTIALS)
+    }
+
+    pub fn gateway_data(&self, name: &str) -> PathBuf {
+        self.gateway(name).join(DATA)
+    }
+
+    /// Where a gateway that lists no equipment listens for it.
+    pub fn gateway_socket(&self, name: &str) -> PathBuf {
+        self.gateway(name).join(SOCKET)
+    }
+
+    pub fn gateway_counters(&self, name: &str) -> PathBuf {
+        self.gateway(name).join(COUNTERS)
     }
 
     /// All that goes on one board.

@@ -4,8 +4,9 @@
 //! settings, and brings addresses and contacts up to date.
 
 mod addresses;
+mod equipment;
+mod gateways;
 mod layout;
-mod sunspec;
 mod writer;
 
 use std::path::{Path, PathBuf};
@@ -14,20 +15,23 @@ use std::sync::Arc;
 use crate::{Member, Roster, controller_sheet};
 pub use addresses::{AddressBook, Addresses, Endpoint};
 use anyhow::{Context, Result, ensure};
+pub use gateways::{GatewayPlan, plan_gateways};
 pub use layout::Layout;
 use poletop_language::{Grid, Sheet};
 use poletop_trust::{Access, Authority};
+use rayon::prelude::*;
 
 use self::writer::Writer;
-use poletop_edge::config::{Config, Link, Peer};
+use poletop_edge::config::{Config, Peer};
 
 /// For new configurations.
 #[derive(Clone, Debug, Default)]
 pub struct Options {
-    pub link: Link,
-    /// Whether each controller keeps its totals at [`Layout::counters`].
+    /// Writes no folders for gateways. That is for a plant, which makes its gateways' keys in memory.
+    pub skip_gateways: bool,
+    /// Whether each controller and gateway keeps its totals at [`Layout::counters`].
     pub counters: bool,
-    /// One folder for all the controllers' traces.
+    /// One folder for all their traces.
     pub traces: Option<PathBuf>,
     /// People to make profiles for, besides the one named after each role.
     pub operators: Vec<(String, Access)>,
@@ -40,6 +44,8 @@ pub struct Deployment {
     pub roster: Roster,
     /// How many controllers got a new key.
     pub issued: usize,
+    /// The names of the gateways that have a folder, in order.
+    pub gateways: Vec<String>,
 }
 
 /// `place` is asked once about each controller, in the grid's order.
@@ -55,8 +61,8 @@ pub fn init(
     let placed = roster.members.iter().map(place).collect::<Result<Vec<_>>>()?;
     let addresses = roster.members.iter().map(|member| member.name.as_str()).zip(&placed).collect();
 
-    let sunspec = sunspec::by_area(grid, &roster)?;
-    let mut writer = Writer { out, options, authority: authority(out)?, addresses, sunspec, keepers: Vec::new() };
+    let gateways = if options.skip_gateways { Vec::new() } else { plan_gateways(grid, &roster)? };
+    let mut writer = Writer { out, options, authority: authority(out)?, addresses, keepers: Vec::new() };
     // A first keeper that has since left the grid stays in the list, as it was.
     let retired = |name: &str| earlier.iter().flatten().find(|keeper| keeper.name == name).cloned();
     writer.keepers = roster.keepers.iter().filter_map(|name| writer.peer(name).or_else(|| retired(name))).collect();
@@ -66,11 +72,11 @@ pub fn init(
         issued += usize::from(writer.controller_credentials(member)?);
         writer.controller_config(member, &roster)?;
     }
-    writer.gateways()?;
+    gateways.par_iter().try_for_each(|gateway| writer.gateway(gateway))?;
     writer.operators(&roster)?;
     let grid = with_addresses(grid, placed.iter().map(|at| at.peers.known_as.as_str()))?;
     replace_grid(&grid, &out.grid()).with_context(|| format!("cannot write {}", out.grid().display()))?;
-    Ok(Deployment { grid, roster, issued })
+    Ok(Deployment { grid, roster, issued, gateways: gateways.into_iter().map(|gateway| gateway.name).collect() })
 }
 
 fn earlier_keepers(out: &Layout) -> Result<Option<Vec<Peer>>> {

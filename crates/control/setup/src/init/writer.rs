@@ -5,19 +5,18 @@ use std::path::Path;
 
 use crate::{Member, Roster};
 use anyhow::Result;
-use poletop_edge::Address;
+use poletop_edge::{Address, gateway};
 use poletop_trust::{Access, Authority, Credentials, Identity, KeeperApi, Profile, Role};
 
 use poletop_edge::config::{Config, Peer};
 
-use super::{Addresses, Endpoint, Layout, Options, layout, sunspec};
+use super::{Addresses, Endpoint, GatewayPlan, Layout, Options, equipment, layout};
 
 pub struct Writer<'a> {
     pub out: &'a Layout,
     pub options: &'a Options,
     pub authority: Authority,
     pub addresses: BTreeMap<&'a str, &'a Addresses>,
-    pub sunspec: sunspec::ByArea,
     pub keepers: Vec<Peer>,
 }
 
@@ -62,31 +61,40 @@ impl Writer<'_> {
             metrics: None,
             counters: self.options.counters.then(|| layout::COUNTERS.into()),
             traces: self.options.traces.as_deref().map(std::path::absolute).transpose()?,
-            link: self.options.link,
-            gateways: vec![addresses.gateway.clone()],
             keepers: self.keepers.clone(),
             contacts: roster.contacts(member).filter_map(|contact| self.peer(&contact.name)).collect(),
-            sunspec: self.sunspec.as_ref().and_then(|areas| areas.get(&member.area)).cloned().unwrap_or_default(),
+            link: None,
+            gateway: None,
+            sunspec: None,
         };
-        fresh.sunspec_devices()?;
         if !path.exists() {
             return fresh.save(&path);
         }
-        let Config { listen, api, keepers, contacts, sunspec, .. } = fresh;
-        let mut config = Config { listen, api, keepers, contacts, ..Config::read(&path)? };
-        config.gateways[0] = addresses.gateway.clone();
-        if self.sunspec.is_some() {
-            config.sunspec = sunspec;
-        }
-        config.save(&path)
+        // An older file's list of SunSpec devices may be the only copy, so it stays until its owner moves it.
+        let Config { listen, api, keepers, contacts, link, gateway, .. } = fresh;
+        Config { listen, api, keepers, contacts, link, gateway, ..Config::read(&path)? }.save(&path)
     }
 
-    pub fn gateways(&self) -> Result<()> {
-        let gateways: BTreeMap<_, _> = self.addresses.values().map(|at| (&at.gateway.name, &at.gateway)).collect();
-        for (name, gateway) in gateways {
-            self.credentials(&self.out.gateway_credentials(name), &Identity::gateway(name), Some(&gateway.address))?;
-        }
-        Ok(())
+    pub fn gateway(&self, plan: &GatewayPlan) -> Result<()> {
+        let (name, path) = (&plan.name, self.out.gateway_config(&plan.name));
+        self.credentials(&self.out.gateway_credentials(name), &Identity::gateway(name), None)?;
+        let earlier = path.exists().then(|| gateway::Config::read(&path)).transpose()?;
+        let mut config = earlier.clone().map_or_else(|| self.new_gateway_config(plan), Ok)?;
+        config.contacts = plan.contacts.iter().filter_map(|contact| self.peer(contact)).collect();
+        equipment::update(&mut config.sunspec, plan.sunspec.as_deref());
+        equipment::update(&mut config.modbus, plan.modbus.as_deref());
+        if earlier.as_ref() == Some(&config) { Ok(()) } else { config.save(&path) }
+    }
+
+    fn new_gateway_config(&self, plan: &GatewayPlan) -> Result<gateway::Config> {
+        Ok(gateway::Config {
+            credentials: layout::CREDENTIALS.into(),
+            data: layout::DATA.into(),
+            counters: self.options.counters.then(|| layout::COUNTERS.into()),
+            traces: self.options.traces.as_deref().map(std::path::absolute).transpose()?,
+            socket: plan.needs_socket().then(|| layout::SOCKET.into()),
+            ..gateway::Config::default()
+        })
     }
 
     /// Each profile lists all who could ever be keepers, the first keepers first, so that it outlives a replacement.

@@ -56,6 +56,10 @@ impl Outbox {
         self.messages.is_empty()
     }
 
+    pub fn into_messages(self) -> impl Iterator<Item = Bytes> {
+        self.messages.into_iter().map(|message| message.whole)
+    }
+
     /// Says whether there was room. A sender that grows impatient and repeats itself adds nothing to the queue.
     pub fn push(&mut self, message: Bytes, limits: Limits) -> bool {
         let end = self.messages.partition_point(|queued| queued.whole.len() <= message.len());

@@ -10,7 +10,7 @@ use quinn_proto::{AcceptError, ConnectionError, ConnectionHandle, EndpointEvent,
 use super::admission::Verdict;
 use super::bulk::Limits;
 use super::connection::{Connection, HANDSHAKE_TIME, Stage};
-use super::{Event, Transport, settings};
+use super::{Transport, settings};
 
 impl Transport {
     pub(super) fn dial(&mut self, now: Instant, to: ControllerId) {
@@ -87,12 +87,12 @@ impl Transport {
         for displaced in peer.adopt(handle) {
             self.close(now, displaced, "replaced");
         }
-        self.events.push_back(Event::Connected(id));
     }
 
     pub(super) fn lose(&mut self, now: Instant, handle: ConnectionHandle, reason: &ConnectionError) {
         let connection = self.connection(handle);
         let (stage, peer, address) = (connection.stage, connection.peer, connection.quic.remote_address());
+        let unacknowledged = std::mem::take(&mut connection.outbox);
         match (stage, reason) {
             (Stage::Handshake { .. }, ConnectionError::TransportError(_)) => self.count_refusal(address, reason),
             (_, ConnectionError::Reset | ConnectionError::TimedOut) => tracing::debug!(%address, %reason, "lost"),
@@ -100,9 +100,9 @@ impl Transport {
             _ => {}
         }
         self.close(now, handle, "");
-        // A reset comes from a peer that has restarted, and is there to be dialled.
+        // A reset comes from a peer that has restarted or let the connection idle out, and is there to be dialled.
         if let (Some(peer), ConnectionError::Reset) = (peer, reason) {
-            self.route(now, peer);
+            unacknowledged.into_messages().for_each(|message| self.send_bulk(now, peer, message.into()));
         }
     }
 

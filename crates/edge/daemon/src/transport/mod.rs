@@ -1,7 +1,8 @@
-//! Packets and bulk messages between controllers, over QUIC with mutual TLS. It has no socket and no clock.
+//! Long messages between controllers, over QUIC with mutual TLS. It has no socket and no clock.
 //!
-//! Give it each UDP packet that arrives and drain [`Transport::poll_event`]. After any calls, [`Transport::advance`]
-//! sends what is pending and says when to call it again. Connections are made when there is something to send.
+//! Give it each UDP packet that arrives and drain [`Transport::poll_message`]. After any calls, [`Transport::advance`]
+//! sends what is pending and says when to call it again. A connection is made when there is something to send, and ends
+//! when it has been idle for a while. Control never depends on one.
 
 mod admission;
 mod bulk;
@@ -17,7 +18,6 @@ use std::time::Instant;
 
 use admission::Admission;
 use bulk::Limits;
-use bytes::Bytes;
 use connection::{Change, Connection, Stage};
 use peer::Peer;
 use poletop_plan::{Contact, ControllerId};
@@ -25,13 +25,12 @@ use poletop_trust::{Credentials, Role};
 use quinn_proto::{ConnectionHandle, DatagramEvent, Endpoint, Transmit};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-pub use settings::PROTOCOL;
 
 #[derive(Debug, PartialEq, Eq)]
-pub enum Event {
-    Connected(ControllerId),
-    Packet { from: ControllerId, bytes: Bytes },
-    Bulk { from: ControllerId, role: Role, bytes: Vec<u8> },
+pub struct Message {
+    pub from: ControllerId,
+    pub role: Role,
+    pub bytes: Vec<u8>,
 }
 
 /// Totals since the start. `metrics.rs` says what each means.
@@ -46,9 +45,7 @@ pub struct Counters {
     pub refused: u64,
     pub revoked: u64,
     pub deferred: u64,
-    pub discarded: u64,
     pub stray: u64,
-    pub unsent: u64,
     pub bulk_dropped: u64,
 }
 
@@ -62,10 +59,10 @@ pub struct Transport {
     revoked: BTreeSet<ControllerId>,
     admission: Admission,
     dials_under_way: u32,
-    /// Connections that may have something to send. They wait for `advance`, in case a frame can carry it.
+    /// Connections that may have something to send. They wait for `advance`, so that it shares packets.
     touched: Vec<ConnectionHandle>,
     alarms: BTreeSet<(Instant, ConnectionHandle)>,
-    events: VecDeque<Event>,
+    messages: VecDeque<Message>,
     counters: Counters,
 }
 
@@ -111,7 +108,7 @@ impl Transport {
             dials_under_way: 0,
             touched: Vec::new(),
             alarms: BTreeSet::new(),
-            events: VecDeque::new(),
+            messages: VecDeque::new(),
             counters: Counters::default(),
         }
     }
@@ -131,16 +128,7 @@ impl Transport {
         self.close_all(now, "stopping", |_| true);
     }
 
-    /// Sent at once in a UDP packet of its own, or not at all.
-    pub fn send_packet(&mut self, now: Instant, to: ControllerId, bytes: Vec<u8>) {
-        let handle = self.route(now, to);
-        match handle.filter(|&handle| self.connection(handle).queue_packet(now, bytes)) {
-            Some(handle) => self.flush(now, handle),
-            None => self.counters.unsent += 1,
-        }
-    }
-
-    /// It arrives whole or not at all, and a shorter one may overtake it.
+    /// It arrives whole or not at all, and a shorter one may overtake it. If the peer restarts, both starts may get it.
     pub fn send_bulk(&mut self, now: Instant, to: ControllerId, bytes: Vec<u8>) {
         let queued = match self.route(now, to) {
             Some(handle) => {
@@ -165,8 +153,7 @@ impl Transport {
         }
         match self.endpoint.handle(now, from, None, None, bytes.into(), self.wire.buffer()) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
-                let believed = self.connection(handle).handle_event(now, event);
-                self.counters.discarded += u64::from(!believed);
+                self.connection(handle).handle_event(now, event);
                 self.attend(now, handle);
             }
             Some(DatagramEvent::NewConnection(incoming)) => self.answer(now, incoming),
@@ -178,8 +165,8 @@ impl Transport {
         }
     }
 
-    pub fn poll_event(&mut self) -> Option<Event> {
-        self.events.pop_front()
+    pub fn poll_message(&mut self) -> Option<Message> {
+        self.messages.pop_front()
     }
 
     /// Sends all that is pending or due, and says when to call again.
@@ -229,12 +216,7 @@ impl Transport {
     fn attend(&mut self, now: Instant, handle: ConnectionHandle) {
         self.touched.push(handle);
         while let Some(connection) = self.connections.get_mut(&handle) {
-            let before = self.events.len();
-            let change = connection.poll(now, &mut self.events, &mut self.counters);
-            if let Some(peer) = connection.peer.filter(|_| self.events.len() > before) {
-                self.peers.entry(peer).or_default().heard_on(handle, self.id > peer);
-            }
-            match change {
+            match connection.poll(&mut self.messages, &mut self.counters) {
                 Some(Change::Authenticated(identity)) => self.welcome(now, handle, &identity),
                 Some(Change::Lost(reason)) => self.lose(now, handle, &reason),
                 None => break,
@@ -262,7 +244,7 @@ impl Transport {
             // quinn gives up on the spot when a key has been used too often.
             return self.remove(handle);
         }
-        let deadline = connection.deadline(now);
+        let deadline = connection.deadline();
         self.set_alarm(handle, deadline);
     }
 

@@ -25,7 +25,7 @@ pub struct Peer {
     pub dialling: Option<ConnectionHandle>,
     /// Messages for the connection that is being dialled. They are dropped if it fails.
     pub waiting: Outbox,
-    /// Dials since the peer last said anything.
+    /// Dials since there was last a connection.
     attempts: u32,
     next_dial: Option<Instant>,
 }
@@ -75,17 +75,9 @@ impl Peer {
     /// A dial of ours that is still under way is one. It would finish here before it did at the peer, and if its last
     /// packet were lost we would leave a connection that works for one that the peer cannot read yet.
     pub fn adopt(&mut self, connection: ConnectionHandle) -> impl Iterator<Item = ConnectionHandle> + use<> {
+        self.attempts = 0;
         let overtaken = self.dialling.take().filter(|&dialling| dialling != connection);
         std::mem::replace(&mut self.spare, self.current.replace(connection)).into_iter().chain(overtaken)
-    }
-
-    /// Two ends that dialled at once may each take a different connection to be the newer. One of them `follows` the
-    /// other, so that both send on the same one and acknowledgements have packets to ride on.
-    pub fn heard_on(&mut self, connection: ConnectionHandle, follows: bool) {
-        self.attempts = 0;
-        if follows && self.spare == Some(connection) {
-            std::mem::swap(&mut self.current, &mut self.spare);
-        }
     }
 
     /// Returns how many messages were waiting for it, and are now dropped.

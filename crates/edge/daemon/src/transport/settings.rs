@@ -1,4 +1,4 @@
-//! QUIC, set up for many small datagrams on links that lose packets. `journal/transport.md` has the measurements.
+//! QUIC, set up for links that lose packets, and for a socket that it shares.
 
 use std::any::Any;
 use std::sync::Arc;
@@ -9,17 +9,17 @@ use poletop_trust::Credentials;
 use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
 use quinn_proto::{
-    AckFrequencyConfig, ClientConfig, Endpoint, EndpointConfig, RandomConnectionIdGenerator, ServerConfig, TimeSource,
-    TransportConfig, VarInt,
+    ClientConfig, Endpoint, EndpointConfig, RandomConnectionIdGenerator, ServerConfig, TimeSource, TransportConfig,
+    VarInt,
 };
 use ring::hmac;
 
-/// Changes whenever controllers of two builds could no longer understand each other.
-pub const PROTOCOL: &[u8] = b"poletop/1";
+use crate::PROTOCOL;
+
 /// What fits an IPv6 packet of 1,280 bytes. We send 1,200 at most.
 pub const MAX_UDP: u16 = 1_232;
-/// The controller pings an idle peer every 20 s, so QUIC needs no keep-alives of its own.
-const IDLE_TIMEOUT_MS: u32 = 65_000;
+/// A connection ends when it has carried nothing for this long. Keepers that hear from each other keep theirs.
+const IDLE_TIMEOUT_MS: u32 = 20_000;
 /// Until it has a measurement, QUIC sends a handshake packet again after three times this.
 pub const BRISK_RTT: Duration = Duration::from_millis(100);
 
@@ -34,6 +34,8 @@ pub fn endpoint(credentials: &Credentials) -> Endpoint {
     // The default, one in 20 ms for all peers together, would take a second to tell a large feeder. A reset is cheap,
     // and always shorter than the packet that drew it.
     config.min_reset_interval(Duration::ZERO);
+    // With that bit always set, the first byte tells QUIC from the datagrams of control.
+    config.grease_quic_bit(false);
     config.max_udp_payload_size(MAX_UDP).expect("QUIC allows it");
 
     let mut tls = credentials.server_config(|caller| caller.role.is_controller());
@@ -52,15 +54,8 @@ pub fn client(credentials: &Credentials, peer: ControllerId, initial_rtt: Durati
 }
 
 fn transport(initial_rtt: Duration) -> Arc<TransportConfig> {
-    // Neither a gap nor a second packet calls for an acknowledgement at once. It can ride on the next frame.
-    let mut acks = AckFrequencyConfig::default();
-    acks.ack_eliciting_threshold(VarInt::from_u32(20))
-        .reordering_threshold(VarInt::from_u32(0))
-        .max_ack_delay(Some(Duration::from_millis(25)));
-
     let mut config = TransportConfig::default();
     config
-        .ack_frequency_config(Some(acks))
         .congestion_controller_factory(Arc::new(Unhindered))
         .initial_rtt(initial_rtt)
         // Jitter shuffles a burst, so only time says that a packet is lost, and never that three have passed it.
@@ -71,13 +66,12 @@ fn transport(initial_rtt: Duration) -> Arc<TransportConfig> {
         .max_concurrent_bidi_streams(VarInt::from_u32(0))
         .max_concurrent_uni_streams(VarInt::from_u32(64))
         .receive_window(VarInt::from_u32(256 << 10))
-        .datagram_receive_buffer_size(Some(16 << 10))
-        .datagram_send_buffer_size(16 << 10);
+        .datagram_receive_buffer_size(None);
     Arc::new(config)
 }
 
-/// No congestion window and no pacing. A frame that waits is worthless, and the controller already limits its own
-/// rate. Streams are held back instead by their send window, in `window`.
+/// No congestion window and no pacing, since QUIC's own would take a radio's losses for congestion. Streams are held
+/// back instead by their send window, in `window`.
 #[derive(Clone, Copy)]
 struct Unhindered;
 

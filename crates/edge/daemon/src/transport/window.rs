@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 /// The queue that a long message may keep at the slowest hop.
 const QUEUE: Duration = Duration::from_millis(100);
-/// quinn drops a packet that 128 others have overtaken, as a possible duplicate, and that could be a frame.
+/// quinn drops a packet that 128 others have overtaken, as a possible duplicate.
 const LARGEST: u64 = 128 << 10;
 
 /// Follows what the path delivers in its shortest round trip plus [`QUEUE`]. With room to spare that is more than the

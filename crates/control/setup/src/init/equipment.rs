@@ -1,0 +1,117 @@
+//! The equipment that a grid's `sunspec` and `modbus` columns name. `docs/gateway.md` describes the columns.
+
+use std::collections::HashMap;
+use std::path::Path;
+use std::str::FromStr;
+
+use anyhow::{Context, Result, bail, ensure};
+use poletop_edge::Address;
+use poletop_edge::gateway::{DriverConfig, EquipmentConfig};
+use poletop_language::{Diagnostic, Diagnostics};
+
+use super::gateways::Row;
+
+/// The device and the gateway of each SunSpec unit so far, by its address and unit.
+pub type Places = HashMap<(Option<String>, u8), (String, String)>;
+
+/// One gateway's equipment.
+#[derive(Default)]
+pub struct Listed {
+    sunspec: Vec<EquipmentConfig>,
+    modbus: Vec<EquipmentConfig>,
+}
+
+impl Listed {
+    pub fn add(&mut self, row: Row, id: &str, gateway: &str, places: &mut Places) -> Result<(), Diagnostics> {
+        if let Some(place) = row.cell("sunspec") {
+            let added = entry(row, id, place).and_then(|entry| self.add_sunspec(row, entry, gateway, places));
+            added.map_err(|error| at(row, "sunspec", error.to_string()))?;
+        }
+        if let Some(place) = row.cell("modbus") {
+            let map = row.cell("modbus_map").context("this row needs a `modbus_map`, which names its register map");
+            let entry = map.and_then(|map| Ok(EquipmentConfig { map: Some(map.into()), ..entry(row, id, place)? }));
+            self.modbus.push(entry.map_err(|error| at(row, "modbus", error.to_string()))?);
+        }
+        Ok(())
+    }
+
+    /// A bus may name the same unit as an inverter, which is then its voltage sensor too.
+    fn add_sunspec(&mut self, row: Row, entry: EquipmentConfig, gateway: &str, places: &mut Places) -> Result<()> {
+        let entry =
+            EquipmentConfig { nominal_v: number(row, "nominal_v")?, revert_s: number(row, "revert_s")?, ..entry };
+        let place = |entry: &EquipmentConfig| (entry.address.clone(), entry.unit.unwrap_or(1));
+        let Some((other, others)) = places.insert(place(&entry), (entry.device.clone(), gateway.to_owned())) else {
+            self.sunspec.push(entry);
+            return Ok(());
+        };
+        let (address, unit) = place(&entry);
+        let clash = format!("`{other}` and `{}` are both unit {unit} at {}", entry.device, address.unwrap_or_default());
+        ensure!(others == gateway, "{clash}, so give them the same `gateway`");
+        let known = self.sunspec.iter_mut().find(|known| place(known) == place(&entry)).expect("it is this gateway's");
+        let (inverter, bus) = match [&*known, &entry].map(|it| it.device.starts_with("bus/")) {
+            [true, false] => (entry, known.clone()),
+            [false, true] if known.voltage_for.is_none() => (known.clone(), entry),
+            _ => bail!(clash),
+        };
+        let nominal_v = bus.nominal_v.or(inverter.nominal_v);
+        // Without a nominal voltage there is nothing to report for the bus.
+        *known = EquipmentConfig { voltage_for: nominal_v.map(|_| bus.device), nominal_v, ..inverter };
+        Ok(())
+    }
+
+    /// The SunSpec entries and the others. Register maps are not read, since they need only be on the gateway.
+    pub fn finish(self) -> Result<(Vec<EquipmentConfig>, Vec<EquipmentConfig>)> {
+        let config = DriverConfig { sunspec: self.sunspec, ..DriverConfig::default() };
+        config.check(Path::new(""))?;
+        Ok((config.sunspec, self.modbus))
+    }
+}
+
+/// For a row that can have no gateway.
+pub fn refuse_any(row: Row, why: &str) -> Result<(), Diagnostics> {
+    let filled = ["sunspec", "modbus"].into_iter().find(|column| row.cell(column).is_some());
+    filled.map_or(Ok(()), |column| Err(at(row, column, why.to_owned())))
+}
+
+fn at(row: Row, column: &str, title: String) -> Diagnostics {
+    let span = row.sheet.cell_span(row.index, row.sheet.column(column).expect("its cell was read"));
+    Diagnostic::error(title).at(row.sheet.source(), span, "").into()
+}
+
+/// `place` is `host:port` or `host:port/unit`.
+fn entry(row: Row, id: &str, place: &str) -> Result<EquipmentConfig> {
+    let (address, unit) = place.split_once('/').map_or((place, None), |(address, unit)| (address, Some(unit)));
+    let unit = unit.map(|unit| unit.parse().with_context(|| format!("`{unit}` is not a unit from 0 to 255")));
+    Ok(EquipmentConfig {
+        device: format!("{}/{id}", row.table),
+        address: Some(address.parse::<Address>()?.as_str().to_owned()),
+        unit: unit.transpose()?,
+        write_gap_ms: number(row, "write_gap_ms")?,
+        steady_ms: number(row, "steady_ms")?,
+        ..EquipmentConfig::default()
+    })
+}
+
+fn number<T: FromStr>(row: Row, column: &str) -> Result<Option<T>> {
+    row.cell(column).map(|cell| cell.parse().ok().with_context(|| format!("its `{column}` is no number"))).transpose()
+}
+
+/// Brings a configuration's list up to date with the grid's, if the grid has such a column. An entry keeps the
+/// settings that the grid does not give. One on a serial port stays as it is, since a grid cannot name those.
+pub fn update(configured: &mut Vec<EquipmentConfig>, from_grid: Option<&[EquipmentConfig]>) {
+    let Some(from_grid) = from_grid else { return };
+    let earlier = std::mem::take(configured);
+    for entry in from_grid.iter().cloned() {
+        let old = earlier.iter().find(|old| old.device == entry.device).cloned().unwrap_or_default();
+        configured.push(EquipmentConfig {
+            timeout_ms: old.timeout_ms,
+            write_gap_ms: entry.write_gap_ms.or(old.write_gap_ms),
+            steady_ms: entry.steady_ms.or(old.steady_ms),
+            revert_s: entry.revert_s.or(old.revert_s),
+            nominal_v: entry.nominal_v.or(old.nominal_v),
+            ..entry
+        });
+    }
+    let is_own = |old: &EquipmentConfig| old.serial.is_some() && from_grid.iter().all(|it| it.device != old.device);
+    configured.extend(earlier.into_iter().filter(is_own));
+}

@@ -1,0 +1,118 @@
+//! The gateways that a grid needs. No program is known yet, so there is one for every row that could be a device.
+
+use std::collections::{BTreeMap, HashMap};
+
+use anyhow::Result;
+use poletop_edge::gateway::EquipmentConfig;
+use poletop_language::{Gateways, Grid, Sheet};
+
+use super::equipment::{self, Listed};
+use crate::{Member, Roster};
+
+/// A row may reach its controller through this many others, as an inverter does through its bus.
+const LONGEST_CHAIN: u32 = 4;
+
+#[derive(Clone, Debug)]
+pub struct GatewayPlan {
+    /// As in its certificate.
+    pub name: String,
+    /// The controllers that it asks for its first assignment, by name.
+    pub contacts: Vec<String>,
+    /// `None` if no table of the grid has such a column.
+    pub(super) sunspec: Option<Vec<EquipmentConfig>>,
+    pub(super) modbus: Option<Vec<EquipmentConfig>>,
+}
+
+impl GatewayPlan {
+    pub(super) fn needs_socket(&self) -> bool {
+        self.sunspec.iter().chain(&self.modbus).all(Vec::is_empty)
+    }
+}
+
+/// One row of a table that has an `id`.
+#[derive(Clone, Copy)]
+pub(super) struct Row<'a> {
+    pub table: &'a str,
+    pub sheet: &'a Sheet,
+    pub index: usize,
+}
+
+impl<'a> Row<'a> {
+    /// `None` if it is empty, or there is no such column.
+    pub fn cell(&self, column: &str) -> Option<&'a str> {
+        Some(self.sheet.cell(self.index, self.sheet.column(column)?)).filter(|cell| !cell.is_empty())
+    }
+}
+
+/// In order of name.
+pub fn plan_gateways(grid: &Grid, roster: &Roster) -> Result<Vec<GatewayPlan>> {
+    let (names, homes) = (Gateways::of(grid), Homes::new(grid, roster));
+    let contacts = |home| roster.gateway_contacts(home).map(|contact| &contact.name).collect::<Vec<_>>();
+    let contacts: HashMap<_, _> = roster.members.iter().map(|home| (&home.name, contacts(home))).collect();
+
+    let mut gateways = BTreeMap::<String, (Vec<String>, Listed)>::new();
+    let mut places = equipment::Places::default();
+    for (id, row) in rows(grid) {
+        let Some(home) = homes.of(row, LONGEST_CHAIN) else {
+            equipment::refuse_any(row, "neither this row nor its `bus` has a known `controller`")?;
+            continue;
+        };
+        let name = names.name(row.table, id);
+        let (asked, listed) = gateways.entry(name.clone()).or_default();
+        listed.add(row, id, &name, &mut places)?;
+        for &contact in &contacts[&home.name] {
+            if !asked.contains(contact) {
+                asked.push(contact.clone());
+            }
+        }
+    }
+    let [has_sunspec, has_modbus] =
+        ["sunspec", "modbus"].map(|it| grid.sheets.values().any(|sheet| sheet.column(it).is_some()));
+    let plan = |(name, (contacts, listed)): (String, (_, Listed))| {
+        let (sunspec, modbus) = listed.finish()?;
+        Ok(GatewayPlan {
+            name,
+            contacts,
+            sunspec: has_sunspec.then_some(sunspec),
+            modbus: has_modbus.then_some(modbus),
+        })
+    };
+    gateways.into_iter().map(plan).collect()
+}
+
+/// Each with its id.
+fn rows(grid: &Grid) -> impl Iterator<Item = (&str, Row<'_>)> {
+    let all = grid
+        .sheets
+        .iter()
+        .flat_map(|(table, sheet)| (0..sheet.row_count()).map(move |index| Row { table, sheet, index }));
+    all.filter_map(|row| Some((row.cell("id")?, row)))
+}
+
+/// Finds the controller that a row is at.
+struct Homes<'a> {
+    members: HashMap<&'a str, &'a Member>,
+    /// By table and id.
+    rows: HashMap<(&'a str, &'a str), Row<'a>>,
+}
+
+impl<'a> Homes<'a> {
+    fn new(grid: &'a Grid, roster: &'a Roster) -> Homes<'a> {
+        Homes {
+            members: roster.members.iter().map(|member| (member.name.as_str(), member)).collect(),
+            rows: rows(grid).map(|(id, row)| ((row.table, id), row)).collect(),
+        }
+    }
+
+    /// It follows `controller`, or else `bus`, or else the first column that is named for a table, as `from_bus` is.
+    fn of(&self, row: Row<'a>, steps: u32) -> Option<&'a Member> {
+        if row.table == "controller" {
+            return self.members.get(row.cell("id")?).copied();
+        }
+        let steps = steps.checked_sub(1)?;
+        ["controller", "bus"].into_iter().chain(row.sheet.header()).find_map(|column| {
+            let (id, last_word) = (row.cell(column)?, column.rsplit('_').next()?);
+            self.of(*self.rows.get(&(column, id)).or_else(|| self.rows.get(&(last_word, id)))?, steps)
+        })
+    }
+}

@@ -1,0 +1,159 @@
+//! A gateway's control thread: wait, hand the gateway all that has arrived, let it advance, and do what it asks.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use poletop_gateway::{Action, Gateway, Instant, Source};
+use poletop_plan::ControllerId;
+
+use super::calendar::WallClock;
+use super::config::folder_of;
+use super::equipment::Equipment;
+use super::state_file::StateFile;
+use super::{Config, Totals, core_config};
+use crate::clock::now;
+use crate::config::Peer;
+use crate::socket::{Socket, Stopper};
+use crate::totals::{self, Watchers};
+use crate::traces::TraceWriter;
+use crate::watchdog::Watchdog;
+
+const CHORES_PERIOD: Duration = Duration::from_secs(1);
+
+pub struct Daemon {
+    /// Puts the gateway's name on each line of the log, since a process may run several.
+    span: tracing::Span,
+    socket: Socket,
+    gateway: Gateway,
+    /// Before `state_file`, so that the equipment has been let go when the data folder is unlocked.
+    equipment: Equipment,
+    state_file: StateFile,
+    wall_clock: WallClock,
+    traces: TraceWriter,
+    watchers: Watchers<Totals>,
+    actions: Vec<Action>,
+    totals: Totals,
+    started: Instant,
+    next_chores: Instant,
+}
+
+impl Daemon {
+    /// Takes the data folder, a port and the equipment. Nothing is written until [`Daemon::run`].
+    pub fn start(config_file: &Path) -> Result<Daemon> {
+        let (config, folder) = (Config::read(config_file)?, folder_of(config_file));
+        let credentials = config.load_credentials(folder)?;
+        let (name, boot, started) = (&credentials.identity().name, rand::random(), now());
+        let [counters, traces] = [&config.counters, &config.traces].map(|it| it.as_ref().map(|it| folder.join(it)));
+
+        let bind = |address| Socket::bind(address).with_context(|| format!("cannot listen on {address}"));
+        let socket = config.listen_on().into_iter().map(bind).reduce(Result::or).expect("there is an address")?;
+        let (state_file, saved) = StateFile::open(&folder.join(&config.data), socket.waker())?;
+        let core =
+            core_config(&credentials, config.contacts.iter().map(Peer::contact).collect(), boot, traces.is_some());
+        Ok(Daemon {
+            span: tracing::error_span!("gateway", name),
+            wall_clock: WallClock::new(&config)?,
+            equipment: Equipment::start(config_file, &config, socket.waker())?,
+            traces: TraceWriter::create(traces.as_deref(), ControllerId::of(name), boot)?,
+            watchers: Watchers::start(counters.as_deref(), config.metrics)?,
+            gateway: Gateway::new(now(), core, saved),
+            totals: Totals { boot, ..Totals::default() },
+            actions: Vec::new(),
+            next_chores: started,
+            started,
+            socket,
+            state_file,
+        })
+    }
+
+    pub fn stopper(&self) -> Stopper {
+        self.socket.stopper()
+    }
+
+    /// When it stops, it leaves each output that has a fail-safe at that value.
+    pub fn run(mut self) -> Result<()> {
+        let _named = self.span.clone().entered();
+        tracing::info!(boot = self.totals.boot, "running");
+        let outcome = self.serve();
+        self.equipment.release(self.gateway.in_force());
+        tracing::info!("stopped");
+        outcome
+    }
+
+    fn serve(&mut self) -> Result<()> {
+        let watchdog = Watchdog::start().context("cannot start the watchdog")?;
+        let mut due = now();
+        while self.socket.wait(due).context("cannot wait for the socket")? {
+            watchdog.note_turn();
+            self.totals.late_s += (now() - due).as_secs_f64();
+            self.equipment.hand_samples_to(&mut self.gateway);
+            self.gateway.handle_saved(self.state_file.synced());
+            // The clock is read after each datagram is received. Read before, a pause would make it look young.
+            self.socket.receive(|from, bytes| self.gateway.handle_datagram(now(), from, bytes));
+            if now() >= self.next_chores {
+                self.do_chores();
+            }
+            due = self.advance().min(self.next_chores);
+        }
+        Ok(())
+    }
+
+    /// Says when the gateway will next have something to do.
+    fn advance(&mut self) -> Instant {
+        let due = self.gateway.advance(now());
+        self.actions.extend(std::iter::from_fn(|| self.gateway.poll_action()));
+        self.traces
+            .write(self.actions.iter().filter_map(|it| if let Action::Trace(it) = it { Some(it) } else { None }));
+        for action in self.actions.drain(..) {
+            match action {
+                Action::Datagram(datagram) => self.socket.send(&datagram),
+                Action::Contact(contact) => self.socket.add_contact(&contact),
+                Action::Write(write) => self.equipment.write(write),
+                Action::Renew { device, output, expires } => self.equipment.renew(&device, &output, expires),
+                Action::Save { edition, saved } => self.state_file.save(edition, saved),
+                Action::Trace(_) => {}
+                Action::Notice(text) => tracing::info!("{text}"),
+            }
+        }
+        due
+    }
+
+    fn do_chores(&mut self) {
+        self.equipment.reload();
+        let now = now();
+        self.next_chores = now + CHORES_PERIOD;
+        let calendar = self.wall_clock.read(now);
+        self.gateway.handle_calendar(calendar);
+
+        let totals = Totals {
+            uptime_s: (now - self.started).as_secs_f64(),
+            revision: self.gateway.assignment().map_or(0, |assignment| assignment.revision.0),
+            gateway: self.gateway.counters(),
+            traffic: self.socket.traffic(),
+            outputs: self.gateway.in_force().count() as u64,
+            outputs_in_failsafe: self.gateway.in_force().filter(|write| write.source != Source::Rule).count() as u64,
+            outputs_failing: self.equipment.failing_outputs() as u64,
+            is_clock_trusted: calendar.is_some(),
+            is_config_refused: self.equipment.is_config_refused(),
+            disk_errors: self.state_file.errors(),
+            ..self.totals
+        };
+        log_news(&totals, &self.totals);
+        self.watchers.show(totals);
+        self.totals = totals;
+    }
+}
+
+fn log_news(now: &Totals, before: &Totals) {
+    let is_first = before.uptime_s == 0.0;
+    match (now.is_clock_trusted, before.is_clock_trusted) {
+        (false, was) if was || is_first => tracing::info!("the clock is not trusted, so `clock` inputs are missing"),
+        (true, false) if !is_first => tracing::info!("the clock is trusted now"),
+        _ => {}
+    }
+    let (now, before) = (&now.gateway, &before.gateway);
+    totals::warn_of_late_answers(now.late_answers, before.late_answers);
+    totals::warn_of_forgeries(now.forged, before.forged);
+    totals::warn_of_refusals(now.links.refused, before.links.refused);
+}

@@ -1,0 +1,116 @@
+//! Passes samples from the drivers to the gateway and writes the other way, and follows the list of equipment.
+
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use mio::Waker;
+use poletop_drivers::{Drivers, Event, Status};
+use poletop_gateway::{Gateway, Instant, Source, Write};
+use poletop_plan::DeviceName;
+
+use super::Config;
+use super::config::folder_of;
+use crate::clock::{for_drivers, from_drivers};
+
+/// How long a gateway that is stopping waits for its equipment to take the last writes.
+const LONGEST_FLUSH: Duration = Duration::from_secs(2);
+
+pub struct Equipment {
+    drivers: Drivers,
+    config_file: PathBuf,
+    /// The configuration's text when it was last applied.
+    applied: String,
+    /// The mistake that was last logged, while the file still has one.
+    mistake: Option<String>,
+    failing: BTreeSet<(DeviceName, Arc<str>)>,
+}
+
+impl Equipment {
+    pub fn start(config_file: &Path, config: &Config, waker: Arc<Waker>) -> Result<Equipment> {
+        let drivers = Drivers::start(&config.equipment(), folder_of(config_file), move || drop(waker.wake()))?;
+        let (applied, mistake, failing) = Default::default();
+        Ok(Equipment { drivers, config_file: config_file.to_owned(), applied, mistake, failing })
+    }
+
+    /// Applies the file's list of equipment if the file has changed. With a mistake in it, the old list stays.
+    pub fn reload(&mut self) {
+        let mistake = self.apply_file().err().map(|error| format!("{error:#}"));
+        if let Some(mistake) = mistake.as_ref().filter(|_| mistake != self.mistake) {
+            tracing::error!("the equipment stays as it was: {mistake}");
+        }
+        self.mistake = mistake;
+    }
+
+    fn apply_file(&mut self) -> Result<()> {
+        let text = std::fs::read_to_string(&self.config_file).unwrap_or_default();
+        if text != self.applied || text.is_empty() {
+            let equipment = Config::read(&self.config_file)?.equipment();
+            self.drivers.reconfigure(&equipment, folder_of(&self.config_file))?;
+            tracing::info!(units = equipment.sunspec.len() + equipment.modbus.len(), "read the list of equipment");
+            self.applied = text;
+        }
+        Ok(())
+    }
+
+    pub fn hand_samples_to(&mut self, gateway: &mut Gateway) {
+        while let Some(event) = self.drivers.poll_event() {
+            match event {
+                Event::Samples(samples) => {
+                    for sample in samples {
+                        let sensor = gateway.sensor(&sample.device, &sample.input, &sample.columns);
+                        gateway.handle_sample(sensor, from_drivers(sample.taken), &sample.values);
+                    }
+                }
+                Event::Status { device, output, status: Status::Written } => {
+                    if self.failing.remove(&(device.clone(), output.clone())) {
+                        tracing::info!("{device} {output}: written");
+                    }
+                }
+                Event::Status { device, output, status } => {
+                    tracing::warn!("{device} {output}: {status}");
+                    self.failing.insert((device, output));
+                }
+            }
+        }
+    }
+
+    pub fn write(&self, write: Write) {
+        let Write { device, output, value, source, revision, version, host, lease } = write;
+        let source = match source {
+            Source::Rule => poletop_drivers::Source::Rule,
+            Source::Failsafe => poletop_drivers::Source::Failsafe,
+            Source::Lapse => poletop_drivers::Source::Lapse,
+        };
+        let (failsafe, expires) = lease.map(|lease| (lease.failsafe, for_drivers(lease.expires))).unzip();
+        let write =
+            poletop_drivers::Write { device, output, value, source, revision, version, host, failsafe, expires };
+        self.drivers.write(write);
+    }
+
+    pub fn renew(&self, device: &DeviceName, output: &Arc<str>, expires: Instant) {
+        self.drivers.renew(device, output, for_drivers(expires));
+    }
+
+    /// Ends every lease now, since nobody will be there to end it later, and waits for the equipment to follow.
+    pub fn release<'a>(&self, in_force: impl Iterator<Item = &'a Write>) {
+        for write in in_force.filter(|write| write.source == Source::Rule) {
+            if let Some(lease) = write.lease {
+                self.write(Write { value: lease.failsafe, source: Source::Lapse, ..write.clone() });
+            }
+        }
+        if !self.drivers.flush(LONGEST_FLUSH) {
+            tracing::warn!("some equipment has not taken its last write, and is left to its own timer");
+        }
+    }
+
+    pub fn failing_outputs(&self) -> usize {
+        self.failing.len()
+    }
+
+    pub fn is_config_refused(&self) -> bool {
+        self.mistake.is_some()
+    }
+}

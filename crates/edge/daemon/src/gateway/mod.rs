@@ -1,0 +1,62 @@
+//! The gateway's daemon: a [`poletop_gateway::Gateway`] between a UDP socket and the drivers. See `docs/gateway.md`.
+
+mod calendar;
+mod config;
+mod daemon;
+mod equipment;
+mod state_file;
+
+use std::path::Path;
+
+pub use config::{CONFIG_FILE, Config};
+pub use daemon::Daemon;
+pub use poletop_drivers::{DriverConfig, EquipmentConfig};
+use poletop_plan::Contact;
+use poletop_trust::Credentials;
+use serde::{Deserialize, Serialize};
+
+use crate::Traffic;
+use crate::noise::Noise;
+
+/// For the gateway that holds these credentials, wherever it runs. `boot` must be random, and new at each start.
+pub fn core_config(
+    credentials: &Credentials,
+    contacts: Vec<Contact>,
+    boot: u64,
+    trace: bool,
+) -> poletop_gateway::Config {
+    poletop_gateway::Config {
+        name: credentials.identity().name.as_str().into(),
+        boot,
+        secret: credentials.derive_secret("poletop 1 boot records"),
+        contacts,
+        trace,
+        signatures: Box::new(credentials.trust().clone()),
+        security: Box::new(Noise::new(credentials)),
+    }
+}
+
+/// What a gateway has done since it started, as seen from outside. `metrics.rs` says what each means.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Totals {
+    pub boot: u64,
+    pub uptime_s: f64,
+    /// Of its assignment, or 0.
+    pub revision: u64,
+    pub gateway: poletop_gateway::Counters,
+    pub traffic: Traffic,
+    pub outputs: u64,
+    pub outputs_in_failsafe: u64,
+    pub outputs_failing: u64,
+    pub is_clock_trusted: bool,
+    pub is_config_refused: bool,
+    pub disk_errors: u64,
+    pub late_s: f64,
+}
+
+impl Totals {
+    /// From a gateway's `counters` file, at most a second old. It fails if none have been written yet.
+    pub fn read(path: &Path) -> std::io::Result<Totals> {
+        crate::totals::read(path)
+    }
+}

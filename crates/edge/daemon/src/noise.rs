@@ -1,0 +1,136 @@
+//! Secures sessions between nodes with the Noise protocol, in its pattern IX.
+//!
+//! IX takes one round trip, and neither side need know the other's key beforehand. Noise proves that each side holds
+//! its *static key*, an X25519 key. To say whose that is, each side's payload begins with a *proof*: its Ed25519
+//! signature of that key, and its certificate. libp2p binds Noise to identities in the same way.
+//!
+//! The first message is not encrypted, so an eavesdropper learns who is calling.
+
+use std::sync::Arc;
+
+use poletop_plan::ControllerId;
+use poletop_protocol::link::{Agreed, Cipher, Handshake, MAX_DATAGRAM, Security, TAG_BYTES};
+use poletop_trust::{Credentials, Purpose, Role, Trust};
+use snow::params::DHChoice;
+use snow::resolvers::{CryptoResolver, DefaultResolver, FallbackResolver, RingResolver};
+use snow::{Builder, HandshakeState, StatelessTransportState};
+
+use crate::PROTOCOL;
+
+const PATTERN: &str = "Noise_IX_25519_ChaChaPoly_SHA256";
+
+/// One node's keys. Cheap to clone.
+#[derive(Clone)]
+pub struct Noise(Arc<Keys>);
+
+struct Keys {
+    static_key: [u8; 32],
+    proof: Vec<u8>,
+    trust: Trust,
+}
+
+impl Noise {
+    pub fn new(credentials: &Credentials) -> Noise {
+        let static_key = credentials.derive_secret("poletop 1 noise static key");
+        let mut pair = DefaultResolver.resolve_dh(&DHChoice::Curve25519).expect("it is compiled in");
+        pair.set(&static_key);
+        let proof = credentials.sign(Purpose::SessionKey, pair.pubkey());
+        Noise(Arc::new(Keys { static_key, proof, trust: credentials.trust().clone() }))
+    }
+}
+
+impl Keys {
+    fn builder(&self) -> Builder<'_> {
+        let resolver = FallbackResolver::new(Box::new(RingResolver), Box::new(DefaultResolver));
+        let builder = Builder::with_resolver(PATTERN.parse().expect("it is well formed"), Box::new(resolver));
+        builder.local_private_key(&self.static_key).and_then(|it| it.prologue(PROTOCOL)).expect("each is set once")
+    }
+
+    fn write(&self, state: &mut HandshakeState, payload: &[u8]) -> Option<Vec<u8>> {
+        let payload = poletop_protocol::message::encode(&(&self.proof, payload));
+        // There is room for two keys and two tags.
+        let mut message = vec![0; payload.len() + 2 * (32 + TAG_BYTES)];
+        let length = state.write_message(&payload, &mut message).ok()?;
+        message.truncate(length);
+        Some(message)
+    }
+
+    /// `None` unless the message's static key belongs to a controller or a gateway of this grid.
+    fn read(&self, state: &mut HandshakeState, message: &[u8]) -> Option<Peer> {
+        let mut plain = [0; MAX_DATAGRAM];
+        let length = state.read_message(message, &mut plain).ok()?;
+        let (proof, payload): (&[u8], &[u8]) = postcard::from_bytes(&plain[..length]).ok()?;
+        let identity = self.trust.signer(Purpose::SessionKey, state.get_remote_static()?, proof).ok()?;
+        let (id, is_gateway) = (ControllerId::of(&identity.name), identity.role == Role::Gateway);
+        (is_gateway || identity.role.is_controller()).then(|| Peer { id, is_gateway, payload: payload.to_vec() })
+    }
+}
+
+struct Peer {
+    id: ControllerId,
+    is_gateway: bool,
+    payload: Vec<u8>,
+}
+
+impl Peer {
+    fn agree(self, finished: HandshakeState) -> Option<Agreed> {
+        let cipher = Box::new(SessionKeys(finished.into_stateless_transport_mode().ok()?));
+        Some(Agreed { peer: self.id, is_gateway: self.is_gateway, payload: self.payload, cipher })
+    }
+}
+
+impl Security for Noise {
+    fn initiate(&mut self, payload: &[u8]) -> (Vec<u8>, Box<dyn Handshake>) {
+        let call = Call { keys: self.0.clone(), ephemeral_key: rand::random(), payload: payload.to_vec() };
+        (call.begin().0, Box::new(call))
+    }
+
+    fn respond(&mut self, first: &[u8], payload: &[u8]) -> Option<(Vec<u8>, Agreed)> {
+        let mut state = self.0.builder().build_responder().ok()?;
+        let peer = self.0.read(&mut state, first)?;
+        Some((self.0.write(&mut state, payload)?, peer.agree(state)?))
+    }
+}
+
+/// A first message that has been sent.
+///
+/// Anyone who saw it can make a reply that Noise accepts, and only the proof inside gives that away. By then snow's
+/// state has moved on, and it cannot be copied. So each reply is read in a state that is made again from these.
+struct Call {
+    keys: Arc<Keys>,
+    ephemeral_key: [u8; 32],
+    payload: Vec<u8>,
+}
+
+impl Call {
+    fn begin(&self) -> (Vec<u8>, HandshakeState) {
+        // The method's name warns against using one key in two handshakes. This one is random, and is for one call.
+        let builder = self.keys.builder().fixed_ephemeral_key_for_testing_only(&self.ephemeral_key);
+        let mut state = builder.build_initiator().expect("it has all its keys");
+        (self.keys.write(&mut state, &self.payload).expect("a certificate is far below Noise's limit"), state)
+    }
+}
+
+impl Handshake for Call {
+    fn finish(&mut self, second: &[u8]) -> Option<Agreed> {
+        let (_, mut state) = self.begin();
+        self.keys.read(&mut state, second)?.agree(state)
+    }
+}
+
+struct SessionKeys(StatelessTransportState);
+
+impl Cipher for SessionKeys {
+    fn encrypt(&self, counter: u32, plain: &[u8], onto: &mut Vec<u8>) {
+        let start = onto.len();
+        onto.resize(start + plain.len() + TAG_BYTES, 0);
+        self.0.write_message(counter.into(), plain, &mut onto[start..]).expect("there is room for it");
+    }
+
+    fn decrypt(&self, counter: u32, sealed: &[u8], into: &mut Vec<u8>) -> bool {
+        into.resize(sealed.len(), 0);
+        let length = self.0.read_message(counter.into(), sealed, into).ok();
+        into.truncate(length.unwrap_or(0));
+        length.is_some()
+    }
+}
