@@ -6,6 +6,7 @@ use poletop_plan::ControllerId;
 use poletop_protocol::link::Links;
 use poletop_protocol::message::{Message, SliceTalk};
 
+use crate::inspect::Capture;
 use crate::{Action, Counters, Instant, Trace};
 
 pub struct Outside {
@@ -20,13 +21,14 @@ pub struct Outside {
     pub counters: Counters,
     /// There are signs that a newer slice exists.
     pub behind: bool,
+    pub capture: Capture,
     is_tracing: bool,
 }
 
 impl Outside {
     pub fn new(now: Instant, me: ControllerId, links: Links, is_tracing: bool) -> Outside {
-        let (round, actions, counters, behind) = Default::default();
-        Outside { me, now, round, wake: now, links, actions, counters, behind, is_tracing }
+        let (round, actions, counters, behind, capture) = Default::default();
+        Outside { me, now, round, wake: now, links, actions, counters, behind, capture, is_tracing }
     }
 
     /// Has the controller advanced again by this time.

@@ -51,6 +51,12 @@ impl Parts {
         self.awake.values().map(|(_, running)| &**running)
     }
 
+    /// Those of one site, each with whether the site's newest slice has it.
+    pub fn awake_at(&self, site: SiteId) -> impl Iterator<Item = (&Running, bool)> {
+        let all = self.awake.iter().map(|(key, (_, running))| (&**running, &self.slots[key]));
+        all.filter(move |(_, slot)| slot.slice.label.site == site).map(|(it, slot)| (it, slot.superseded.is_none()))
+    }
+
     /// Takes a site's newest slice, or `None` if this controller may no longer host the site.
     pub fn follow(&mut self, now: Instant, site: SiteId, slice: Option<&Arc<Slice>>) {
         for (key, slot) in self.slots.iter_mut().filter(|(_, slot)| slot.slice.label.site == site) {

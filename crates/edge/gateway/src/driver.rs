@@ -6,6 +6,7 @@ use poletop_number::Number;
 use poletop_plan::{Contact, DeviceName, Revision, SealedAssignment, Signatures, SignedRevocation};
 use poletop_protocol::link::{self, Datagram, Security};
 use poletop_protocol::message::BootRecord;
+pub use poletop_protocol::report::Source;
 use poletop_protocol::{Instant, Trace};
 use serde::{Deserialize, Serialize};
 
@@ -81,15 +82,6 @@ pub struct Write {
 pub struct Lease {
     pub failsafe: Number,
     pub expires: Instant,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Source {
-    Rule,
-    /// The rules gave no value that can be trusted.
-    Failsafe,
-    /// The lease ran out.
-    Lapse,
 }
 
 /// Totals since the start.

@@ -71,6 +71,11 @@ impl Hosts {
         self.peers.iter().filter(|peer| peer.is_host).map(|peer| peer.receipt.as_ref())
     }
 
+    /// Whether it is a host. Until an assignment says who those are, the contacts of the configuration may ask.
+    pub fn may_ask(&self, id: ControllerId) -> bool {
+        self.peers.iter().any(|peer| peer.id == id && (peer.is_host || self.known_since.is_none()))
+    }
+
     /// The controller has restarted, or has only now been reached.
     pub fn handle_connected(&mut self, id: ControllerId) {
         for peer in self.peers.iter_mut().filter(|peer| peer.id == id) {

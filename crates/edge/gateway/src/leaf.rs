@@ -11,13 +11,14 @@ use poletop_protocol::edge::{Edge, Facing, Heard, Post, Stance};
 use poletop_protocol::leaf::{Values, decode_commands, encode_readings, split_readings};
 use poletop_protocol::link::Sender;
 use poletop_protocol::message::{Channel, Flags, Note};
+use poletop_protocol::report::{Obeyed, is_clock};
 use poletop_protocol::timing::{AWAKE, LEASE, READING_LIFE, REPEAT, TICK, answer_life};
 use poletop_protocol::{Frame, Remote, Stir};
 use smallvec::{SmallVec, smallvec};
 
 use crate::outputs::{Grant, Outputs};
 use crate::outside::Outside;
-use crate::sensors::{SensorId, Sensors, is_clock};
+use crate::sensors::{SensorId, Sensors};
 use crate::states::{SavedState, States};
 use crate::{Instant, Trace};
 
@@ -49,7 +50,7 @@ impl Devices {
         *sensor = sensor.or_else(|| self.sensors.find(input));
         match *sensor {
             Some(sensor) => self.sensors.read(sensor, input, now),
-            None if is_clock(input) => {
+            None if is_clock(&input.name) => {
                 Some((now, self.states.read(input).or_else(|| self.sensors.read_clock(input, now))?))
             }
             None => Some((now, self.states.read(input)?)),
@@ -115,6 +116,11 @@ impl Leaf {
 
     pub fn revision(&self) -> Revision {
         self.duty.revision
+    }
+
+    /// The host whose answer is believed, unless that is too old to hold a lease.
+    pub fn served_by(&self, now: Instant) -> Option<ControllerId> {
+        self.edge.as_ref()?.believed().filter(|answer| now - answer.frame.oldest < LEASE).map(|answer| answer.host)
     }
 
     pub fn is_for(&self, duty: &Duty) -> bool {
@@ -184,6 +190,10 @@ impl Leaf {
                     OutputKind::State(_) => devices.states.obey(output, &command, frame.oldest, out).then_some(0),
                     _ => devices.outputs.obey(port, &output.kind, &command, &grant, out),
                 };
+                if version.is_some() || !matches!(output.kind, OutputKind::State(_)) {
+                    let (command, revision, answer) = (command.clone(), grant.revision, Some(answer.remote()));
+                    devices.outputs.note_obeyed(port, Obeyed { command, revision, answer });
+                }
                 obeyed.extend(version.filter(|_| command != Command::Failsafe).map(|it| (place as u32, it, command)));
             }
         }

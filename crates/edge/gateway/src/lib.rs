@@ -5,7 +5,7 @@
 //!
 //! A sample goes to `sensors`, and up the tree from each `leaf`. An answer comes down to `outputs`, which numbers the
 //! versions and holds the leases, or to `states`. `hosts` fetches the assignment that says what to do, and `boots`
-//! makes sure that no version is used twice.
+//! makes sure that no version is used twice. `inspect` answers an operator's questions.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -13,6 +13,7 @@ mod assigning;
 mod boots;
 mod driver;
 mod hosts;
+mod inspect;
 mod leaf;
 mod outputs;
 mod outside;
@@ -25,6 +26,7 @@ use std::sync::Arc;
 use boots::Boots;
 pub use driver::{Action, Config, Counters, Lease, Saved, Source, Write};
 use hosts::Hosts;
+use inspect::Inspection;
 use leaf::{Devices, Leaf};
 use outside::Outside;
 use poletop_number::Number;
@@ -44,6 +46,7 @@ pub struct Gateway {
     devices: Devices,
     hosts: Hosts,
     boots: Boots,
+    inspection: Inspection,
     /// When the driver was last asked to call again.
     due: Instant,
 }
@@ -61,6 +64,7 @@ impl Gateway {
             assignment: None,
             leaves: Vec::new(),
             hosts: Hosts::default(),
+            inspection: Inspection::default(),
             due: Instant::NEVER,
         };
         gateway.hosts.add_contacts(&config.contacts, &mut gateway.out);
@@ -120,6 +124,7 @@ impl Gateway {
                 }
             }
             Message::Assignment(assignment, revocations) => self.hear_assignment(*assignment, &revocations),
+            Message::Question(bytes) => self.hear_question(sender.id, &bytes),
             _ => out.counters.forged += 1,
         }
     }
@@ -139,8 +144,9 @@ impl Gateway {
         leaves.iter_mut().for_each(|leaf| leaf.report(devices, out));
 
         out.save_if_due();
-        out.links.flush();
-        self.due = out.wake;
+        self.answer_questions();
+        self.out.links.flush();
+        self.due = self.out.wake;
         self.due
     }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use poletop_number::Number;
 use poletop_plan::{Command, DeviceName, Output, OutputKind, Revision};
+use poletop_protocol::report::Obeyed;
 use poletop_protocol::timing::LEASE;
 
 use crate::outside::Outside;
@@ -27,15 +28,17 @@ pub struct Outputs {
 
 /// One output of one device, or one state.
 pub struct Port {
-    device: DeviceName,
-    name: Arc<str>,
+    pub device: DeviceName,
+    pub name: Arc<str>,
     /// The revision of the newest assignment's duty for it, with any fail-safe. `None` if that has dropped it.
     assigned: Option<(Revision, Option<Number>)>,
     /// No answer under a lower revision is taken.
     pub floor: Revision,
     /// Of the last answer that was taken: how many gateways it lacked, and when it expires.
     pub basis: (u32, Instant),
-    last: Option<Write>,
+    pub last: Option<Write>,
+    /// The last command that was carried out, for an operator who asks.
+    pub obeyed: Option<Obeyed>,
     /// Whether `last` is still what the rules ask of an output that is declared `hold`.
     is_asked: bool,
     count: u64,
@@ -62,6 +65,14 @@ impl Outputs {
         &self.ports[port]
     }
 
+    pub fn ports(&self) -> &[Port] {
+        &self.ports
+    }
+
+    pub fn note_obeyed(&mut self, port: usize, obeyed: Obeyed) {
+        self.ports[port].obeyed = Some(obeyed);
+    }
+
     pub fn in_force(&self) -> impl Iterator<Item = &Write> {
         self.ports.iter().filter_map(|port| port.last.as_ref())
     }
@@ -69,8 +80,8 @@ impl Outputs {
     pub fn find_or_add(&mut self, Output { device, name, .. }: &Output) -> usize {
         self.ports.iter().position(|port| port.device == *device && port.name == *name).unwrap_or_else(|| {
             let (device, name, basis) = (device.clone(), name.clone(), (u32::MAX, Instant::LONG_AGO));
-            let (assigned, floor, last, is_asked, count) = Default::default();
-            self.ports.push(Port { device, name, assigned, floor, basis, last, is_asked, count });
+            let (assigned, floor, last, obeyed, is_asked, count) = Default::default();
+            self.ports.push(Port { device, name, assigned, floor, basis, last, obeyed, is_asked, count });
             self.ports.len() - 1
         })
     }

@@ -30,8 +30,10 @@ pub struct Sensors {
     pub edition: u64,
 }
 
+type Columns = Arc<[Arc<str>]>;
+
 struct Sensor {
-    columns: Arc<[Arc<str>]>,
+    columns: Columns,
     sample: Option<(Instant, Values)>,
 }
 
@@ -61,25 +63,41 @@ impl Sensors {
 
     /// When the reading was taken, and its columns. `None` if it is old, lacks a column, or claims to be from the future.
     pub fn read(&self, id: SensorId, input: &Input, now: Instant) -> Option<(Instant, Values)> {
-        let Sensor { columns, sample } = &self.sensors[id.0];
-        let (taken, values) = sample.as_ref().filter(|(taken, _)| *taken <= now && now - *taken < READING_LIFE)?;
+        let (columns, (taken, values)) = (&self.sensors[id.0].columns, self.sensors[id.0].fresh(now)?);
         let value = |wanted| Some(values[columns.iter().position(|column| column == wanted)?]);
         Some((*taken, input.columns.iter().map(value).collect::<Option<_>>()?))
     }
 
-    /// For an input such as `clock(inverter; day, hour)`, in steps of a second.
+    /// Each sample that would count as a reading now: its device, input and columns, when it was taken, and its values.
+    pub fn fresh(&self, now: Instant) -> impl Iterator<Item = (&DeviceName, &Arc<str>, &Columns, Instant, &Values)> {
+        self.ids.iter().filter_map(move |((device, input), id)| {
+            let sensor = &self.sensors[id.0];
+            sensor.fresh(now).map(|(taken, values)| (device, input, &sensor.columns, *taken, values))
+        })
+    }
+
+    /// For an input such as `clock(inverter; day, hour)`.
     pub fn read_clock(&self, input: &Input, now: Instant) -> Option<Values> {
-        let Calendar { at, local_ms } = self.calendar?;
-        let seconds = (local_ms + (now.0 - at.0) / 1_000).div_euclid(1_000);
+        let [day, hour] = self.day_and_hour(now)?;
         let value = |column: &Arc<str>| match &**column {
-            "day" => Number::from_integer(seconds.div_euclid(86_400)).ok(),
-            "hour" => Number::try_from(seconds.rem_euclid(86_400) * 1_000_000 / 3_600).ok(),
+            "day" => Some(day),
+            "hour" => Some(hour),
             _ => None,
         };
         input.columns.iter().map(value).collect()
     }
+
+    /// In steps of a second.
+    pub fn day_and_hour(&self, now: Instant) -> Option<[Number; 2]> {
+        let Calendar { at, local_ms } = self.calendar?;
+        let seconds = (local_ms + (now.0 - at.0) / 1_000).div_euclid(1_000);
+        let day = Number::from_integer(seconds.div_euclid(86_400)).ok()?;
+        Some([day, Number::try_from(seconds.rem_euclid(86_400) * 1_000_000 / 3_600).ok()?])
+    }
 }
 
-pub fn is_clock(input: &Input) -> bool {
-    &*input.name == "clock" || input.name.ends_with("_clock")
+impl Sensor {
+    fn fresh(&self, now: Instant) -> Option<&(Instant, Values)> {
+        self.sample.as_ref().filter(|(taken, _)| *taken <= now && now - *taken < READING_LIFE)
+    }
 }

@@ -88,6 +88,11 @@ impl States {
         input.columns.iter().map(value).collect()
     }
 
+    /// Each state's device, name, declaration and row.
+    pub fn rows(&self) -> impl Iterator<Item = (&DeviceName, &Arc<str>, &StateSpec, Values)> {
+        self.states.iter().map(|state| (&state.device, &state.name, &*state.spec, state.row().collect()))
+    }
+
     /// `oldest` is when the oldest reading behind the command was taken, at the latest. Says whether it was obeyed.
     pub fn obey(&mut self, output: &Output, command: &Command, oldest: Instant, out: &mut Outside) -> bool {
         let Some(state) = self.find(&output.device, &output.name).map(|at| &mut self.states[at]) else { return false };

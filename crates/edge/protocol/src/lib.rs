@@ -12,6 +12,7 @@ mod frame;
 pub mod leaf;
 pub mod link;
 pub mod message;
+pub mod report;
 mod time;
 pub mod timing;
 mod trace;

@@ -21,7 +21,7 @@ pub enum Message {
     /// With the revocations that the gateway has not said that it knows.
     Assignment(Box<SealedAssignment>, Vec<SignedRevocation>),
 
-    /// For an operator who is looking. Both are opaque here, and neither is ever on the control path.
+    /// For an operator who is looking. See [`report`](crate::report). Neither is ever on the control path.
     Question(Vec<u8>),
     Reply(Vec<u8>),
 

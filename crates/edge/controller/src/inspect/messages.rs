@@ -1,16 +1,12 @@
 //! What a keeper may ask of a controller, and what it is told.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
 
-use poletop_number::Number;
-use poletop_plan::{ControllerId, DeviceName, PlanName, Revision, SiteId};
+use poletop_plan::{ControllerId, PlanName, Revision, Rows, SiteId};
+use poletop_protocol::report::Report;
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use crate::Remote;
-
-/// The name of an output, and a device's id.
-pub type OutputOfDevice = (Arc<str>, Arc<str>);
 
 /// One bulk message. A depot relays for its area, so that a keeper needs no connection to any pole.
 #[derive(Debug, Serialize, Deserialize)]
@@ -34,22 +30,28 @@ pub struct Letter<T> {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
+    /// About every site that the controller may host. It asks the gateways of those that it is the first host of, or is
+    /// computing.
     Survey,
-    /// For readings that the program in force does not use.
-    Peek(Vec<(DeviceName, Wanted)>),
-    /// Remember this plan's steps for a few seconds, and tell the latest that was served to this output and device.
-    Capture(PlanName, Option<OutputOfDevice>),
-    /// These captured steps, and those here that they lead to.
-    Recall(Vec<Remote>),
+    /// For the reports of these gateways, each naming the answers that it has obeyed. The program need not use them.
+    Gateways(Vec<ControllerId>),
+    /// Remember this plan's steps for a few seconds from now, and tell these, which were remembered earlier.
+    Recall(PlanName, Vec<Remote>),
 }
 
-/// In the order of [`Question`].
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
-    Surveyed(Vec<SiteSurvey>),
-    Peeked(Vec<InputReadings>),
-    Captured(Option<Served>),
+    /// To `Survey` and to `Gateways`.
+    Surveyed(Survey),
+    /// Without those that are not remembered.
     Recalled(Vec<(Remote, Step)>),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Survey {
+    pub sites: Vec<SiteSurvey>,
+    /// By gateway. One that was asked and is not here is silent.
+    pub reports: BTreeMap<ControllerId, Report>,
 }
 
 /// Of one site that the controller may host.
@@ -57,52 +59,23 @@ pub enum Reply {
 pub struct SiteSurvey {
     pub site: SiteId,
     pub revision: Revision,
-    pub held: Option<Held>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct Held {
-    pub epoch: Epoch,
-    /// Parents and children.
+    /// Whether any of the site's parts is awake here.
+    pub is_computing: bool,
+    /// The parents and children that those parts do not hear.
     pub silent: Vec<SiteId>,
-    /// Without those that are old enough to count as missing.
-    pub readings: Vec<InputReadings>,
-    pub missing: usize,
-    pub setpoints: Vec<OutputSetpoints>,
 }
 
+/// A choice or an answer of one part. The cut behind an answer is found as in [`Trace`](crate::Trace).
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct InputReadings {
-    pub input: Wanted,
-    pub readings: Vec<Reading>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Reading {
-    pub device: Arc<str>,
-    pub age_ms: u32,
-    pub values: SmallVec<[Number; 2]>,
-}
-
-#[derive(Debug, Serialize, Deserialize)]
-pub struct OutputSetpoints {
-    pub output: Arc<str>,
-    /// By device.
-    pub setpoints: Vec<(Arc<str>, InForce)>,
-}
-
-/// A setpoint that an answer wrote, renewed or found in force.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Served {
-    pub answer: Remote,
-    pub in_force: InForce,
-}
-
-/// The cut behind an answer is found as in [`Trace`](crate::Trace).
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum Step {
-    Chose { site: SiteId, readings: Vec<InputReadings>, children: Vec<Remote> },
-    Answered { choice: Remote, parent: Option<Remote> },
+pub struct Step {
+    /// Of the part in its tree.
+    pub position: u32,
+    /// For an answer, the parent's answer that it was made from.
+    pub parent: Option<Remote>,
+    /// The choice of each child that was heard.
+    pub children: Vec<Option<Remote>>,
+    /// For each gateway that was heard: the age in milliseconds of its oldest reading, and its readings.
+    pub gateways: Vec<Option<(u32, Rows)>>,
 }
 
 impl Reply {
@@ -118,62 +91,10 @@ impl Reply {
     }
 }
 
-impl Step {
-    /// Where the search for the cut goes from here.
-    pub fn leads_to(&self) -> &[Remote] {
-        match self {
-            Step::Chose { children, .. } => children,
-            Step::Answered { parent: Some(next), .. } | Step::Answered { choice: next, .. } => {
-                std::slice::from_ref(next)
-            }
-        }
-    }
-}
-
-impl InputReadings {
-    pub(crate) fn add(all: &mut Vec<InputReadings>, input: &Wanted, reading: Reading) {
-        match all.iter_mut().find(|known| known.input == *input) {
-            Some(known) => known.readings.push(reading),
-            None => all.push(InputReadings { input: input.clone(), readings: vec![reading] }),
-        }
-    }
-}
-
 /// For `Controller::inquire`, once the transport has been given the contacts.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Errand {
     pub relay: ControllerId,
     pub contacts: Vec<poletop_plan::Contact>,
     pub questions: Vec<Letter<Question>>,
-}
-
-/// An input, and which of its columns to report, in order.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Wanted {
-    pub name: Arc<str>,
-    pub columns: Arc<[Arc<str>]>,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Epoch(pub u64);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Source {
-    Rule,
-    Failsafe,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Setpoint {
-    pub revision: Revision,
-    pub version: u64,
-    pub value: Number,
-    pub source: Source,
-    pub failsafe: Number,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct InForce {
-    pub setpoint: Setpoint,
-    pub lapsed: bool,
 }

@@ -1,10 +1,17 @@
 //! Answering a keeper on behalf of an operator who is looking. Nothing here runs, or is kept, while nobody is.
+//!
+//! This file relays questions and replies. Gateways know what is read and in force, so a survey is a `gathering` of their
+//! reports. For `why`, a `capture` remembers which frames were behind each choice and answer.
 
+mod capture;
+mod gathering;
 mod messages;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+pub(crate) use capture::Capture;
+use gathering::Gathering;
 pub use messages::*;
 use poletop_plan::ControllerId;
 use poletop_protocol::message::encode;
@@ -14,6 +21,8 @@ use crate::{Action, Controller, Instant};
 /// A relay holds a reply this long for others to join it.
 const BATCH_FOR: Duration = Duration::from_millis(15);
 const REPLY_WITHIN: Duration = Duration::from_secs(10);
+/// Any further question for gateways is ignored.
+const MOST_GATHERINGS: usize = 64;
 
 #[derive(Default)]
 pub(crate) struct Inquiries {
@@ -25,6 +34,7 @@ pub(crate) struct Inquiries {
     awaited: BTreeMap<(ControllerId, u64), (ControllerId, Instant)>,
     /// As a relay, by keeper.
     batches: BTreeMap<ControllerId, Batch>,
+    gatherings: Vec<Gathering>,
 }
 
 struct Batch {
@@ -105,18 +115,50 @@ impl Controller {
     }
 
     fn hear_question(&mut self, asker: ControllerId, id: u64, question: Question) {
-        let survey = |(&site, slice): (_, &std::sync::Arc<poletop_plan::Slice>)| SiteSurvey {
-            site,
-            revision: slice.label.revision,
-            held: None,
+        let (sites, gateways) = match question {
+            Question::Recall(plan, wanted) => {
+                let out = &mut self.out;
+                out.capture.start(out.now, plan);
+                let ours = wanted.into_iter().filter(|it| (it.controller, it.boot) == (out.me, out.links.boot()));
+                let steps = ours.filter_map(|it| Some((it, out.capture.recall(plan, it.number)?))).collect();
+                return self.send_inspection(asker, Inspection::Reply(id, Reply::Recalled(steps).pack()));
+            }
+            _ if self.inquiries.gatherings.len() >= MOST_GATHERINGS => return,
+            Question::Gateways(gateways) => (None, gateways.into_iter().collect()),
+            Question::Survey => {
+                let (sites, gateways) = self.survey_sites();
+                (Some(sites), gateways)
+            }
         };
-        let reply = match question {
-            Question::Survey => Reply::Surveyed(self.slices.iter().map(survey).collect()),
-            Question::Peek(_) => Reply::Peeked(Vec::new()),
-            Question::Capture(..) => Reply::Captured(None),
-            Question::Recall(_) => Reply::Recalled(Vec::new()),
-        };
-        self.send_inspection(asker, Inspection::Reply(id, reply.pack()));
+        self.inquiries.gatherings.push(Gathering::new((asker, id), sites, gateways, &mut self.out));
+    }
+
+    /// With the gateways to ask. A standby that is not computing a site leaves its gateways alone.
+    fn survey_sites(&self) -> (Vec<SiteSurvey>, BTreeSet<ControllerId>) {
+        let (mut sites, mut gateways) = (Vec::new(), BTreeSet::new());
+        for (&site, slice) in &self.slices {
+            let is_computing = self.parts.awake_at(site).next().is_some();
+            let current = self.parts.awake_at(site).filter(|&(_, is_current)| is_current);
+            let silent = current.flat_map(|(running, _)| running.silent_neighbours(self.out.now)).collect();
+            sites.push(SiteSurvey { site, revision: slice.label.revision, is_computing, silent });
+            if is_computing || slice.label.hosts.first() == Some(&self.out.me) {
+                let leaves = slice.parts.iter().flat_map(|part| &part.gateways);
+                gateways.extend(leaves.map(|leaf| ControllerId::of(&leaf.name)));
+            }
+        }
+        (sites, gateways)
+    }
+
+    /// A gateway's reply. One that nobody is waiting for is not even decoded.
+    pub(crate) fn hear_report(&mut self, gateway: ControllerId, bytes: &[u8]) {
+        if let Ok((number, report)) = postcard::take_from_bytes(bytes)
+            && let Some(gathering) = self.inquiries.gatherings.iter_mut().find(|it| it.awaits(gateway, number))
+        {
+            match postcard::from_bytes(report) {
+                Ok(report) => gathering.hear(gateway, report),
+                Err(_) => self.out.counters.malformed += 1,
+            }
+        }
     }
 
     pub(crate) fn advance_inquiries(&mut self) {
@@ -124,6 +166,11 @@ impl Controller {
         if out.round.is_some() {
             inquiries.relays.retain(|_, since| out.now - *since < REPLY_WITHIN * 2);
             inquiries.awaited.retain(|_, (_, since)| out.now - *since < REPLY_WITHIN);
+            out.capture.forget_the_old(out.now);
+        }
+        let done: Vec<_> = inquiries.gatherings.extract_if(.., |gathering| gathering.advance(out)).collect();
+        for Gathering { asker, id, survey, .. } in done {
+            self.send_inspection(asker, Inspection::Reply(id, Reply::Surveyed(survey).pack()));
         }
         let due = self.inquiries.batches.extract_if(.., |_, batch| batch.due <= self.out.now);
         for (keeper, Batch { replies, .. }) in due.collect::<Vec<_>>() {

@@ -160,6 +160,7 @@ impl Running {
         let own = &basis.views[usize::from(lane)];
         let children = || if self.has_own_lane() || parent.is_none() { own.remotes() } else { Vec::new() };
         out.trace(|| Trace::Chose { part, choice: *id, readings: Vec::new(), children: children() });
+        out.capture.note(out.now, &self.part, *id, &own.frames, *parent);
         out.trace(|| Trace::Answered { answer: *id, lane, parent: *parent });
     }
 }

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use answer::Answered;
 use circuit::Circuit;
-use poletop_plan::{ControllerId, Lane, Part, Slice};
+use poletop_plan::{ControllerId, Lane, Part, SiteId, Slice};
 use poletop_protocol::edge::{Edge, Facing, Post, Stance};
 use poletop_protocol::link::Sender;
 use poletop_protocol::message::{Channel, Flags, Note};
@@ -169,6 +169,13 @@ impl Running {
     pub fn dismiss_gateways(&mut self, from: Instant, has_left: impl Fn(&str) -> bool) {
         let gateways = self.below[self.part.children.len()..].iter_mut().zip(&self.part.gateways);
         gateways.filter(|(_, leaf)| has_left(&leaf.name)).for_each(|(it, _)| it.dismissed = it.dismissed.min(from));
+    }
+
+    /// The parent and children from which there is no fresh frame.
+    pub fn silent_neighbours(&self, now: Instant) -> impl Iterator<Item = SiteId> {
+        let children = self.part.children.iter().zip(self.below.iter().map(|below| &below.edge));
+        let all = children.chain(self.part.parent.iter().zip(&self.parent));
+        all.filter(move |(_, edge)| edge.fresh(now).is_none()).map(|(neighbour, _)| neighbour.site)
     }
 
     fn edges(&mut self) -> impl Iterator<Item = &mut Edge> {

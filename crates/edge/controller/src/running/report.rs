@@ -57,6 +57,7 @@ impl Running {
         let is_sent = self.parent.as_ref().is_some_and(|parent| parent.has_sent_offer());
         if let Some(choice) = self.choices.back_mut().filter(|choice| is_sent && !choice.is_sent) {
             choice.is_sent = true;
+            out.capture.note(out.now, &self.part, choice.id, &choice.view.frames, None);
             let (part, children) = (self.number, || choice.view.remotes());
             out.trace(|| Trace::Chose { part, choice: choice.id, readings: Vec::new(), children: children() });
         }

@@ -1,0 +1,76 @@
+//! Tells a host all that the gateway knows, for an operator who is looking. Nothing here runs while nobody is.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use poletop_plan::{ControllerId, DeviceName};
+use poletop_protocol::message::{Message, encode};
+use poletop_protocol::report::{Obeyed, OutputReport, Query, Reading, Report, Written};
+
+use crate::{Gateway, Write};
+
+#[derive(Default)]
+pub struct Inspection {
+    /// They are answered at the end of the next `advance`, when leases and states are up to date.
+    queries: BTreeMap<(ControllerId, u64), Query>,
+    /// By device and output, why the driver cannot write it.
+    failures: BTreeMap<(DeviceName, Arc<str>), String>,
+}
+
+impl Gateway {
+    /// Whether the driver's writes to an output are getting through, and if not, why not, in a phrase for an operator.
+    /// It changes only what operators are shown: the gateway goes on writing.
+    pub fn handle_status(&mut self, device: &DeviceName, output: &Arc<str>, status: Result<(), String>) {
+        let key = (device.clone(), output.clone());
+        match status {
+            Ok(()) => self.inspection.failures.remove(&key),
+            Err(why) => self.inspection.failures.insert(key, why),
+        };
+    }
+
+    pub(crate) fn hear_question(&mut self, from: ControllerId, bytes: &[u8]) {
+        match postcard::from_bytes::<Query>(bytes) {
+            _ if !self.hosts.may_ask(from) => self.out.counters.forged += 1,
+            Ok(query) => _ = self.inspection.queries.insert((from, query.number), query),
+            Err(_) => self.out.counters.malformed += 1,
+        }
+    }
+
+    pub(crate) fn answer_questions(&mut self) {
+        while let Some(((host, _), query)) = self.inspection.queries.pop_first() {
+            let reply = encode(&(query.number, self.report(query.wants_answers)));
+            self.out.links.send(host, Message::Reply(reply));
+        }
+    }
+
+    fn report(&self, wants_answers: bool) -> Report {
+        let (now, devices) = (self.out.now, &self.devices);
+        let mut report = Report {
+            revision: self.assignment.as_ref().map(|assignment| assignment.revision).unwrap_or_default(),
+            served_by: self.leaves.iter().rev().find_map(|leaf| leaf.served_by(now)),
+            calendar: devices.sensors.day_and_hour(now),
+            ..Report::default()
+        };
+        for (device, input, columns, taken, values) in devices.sensors.fresh(now) {
+            let age_ms = (now - taken).as_millis() as u32;
+            report.add_reading(input, columns, Reading { device: device.id.clone(), age_ms, values: values.clone() });
+        }
+        for (device, name, spec, values) in devices.states.rows() {
+            let columns = spec.columns.iter().map(|column| column.name.clone()).collect();
+            report.add_reading(name, &columns, Reading { device: device.id.clone(), age_ms: 0, values });
+        }
+        for port in devices.outputs.ports() {
+            let written =
+                |&Write { value, source, revision, version, .. }: &Write| Written { value, source, revision, version };
+            let obeyed = port.obeyed.clone().filter(|_| now < port.basis.1);
+            let output = OutputReport {
+                device: port.device.id.clone(),
+                written: port.last.as_ref().map(written),
+                obeyed: obeyed.map(|it| Obeyed { answer: it.answer.filter(|_| wants_answers), ..it }),
+                failure: self.inspection.failures.get(&(port.device.clone(), port.name.clone())).cloned(),
+            };
+            report.add_output(&port.name, output);
+        }
+        report
+    }
+}

@@ -1,0 +1,132 @@
+//! What a host asks a gateway for an operator who is looking, and what it is told. Control never depends on either.
+
+use std::sync::Arc;
+
+use poletop_number::Number;
+use poletop_plan::{Command, ControllerId, Revision};
+use serde::{Deserialize, Serialize};
+
+use crate::Remote;
+use crate::leaf::Values;
+
+/// The content of [`Message::Question`](crate::Message::Question). The reply is `number` and then a [`Report`].
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Query {
+    pub number: u64,
+    /// Whether to name the answer behind each command, which only `why` needs.
+    pub wants_answers: bool,
+}
+
+/// All that a gateway knows at one moment. It names everything, so it can be read whatever plan the gateway has.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Report {
+    /// Of its assignment, or 0.
+    pub revision: Revision,
+    /// The host whose answer it has applied, unless that is too old to hold a lease.
+    pub served_by: Option<ControllerId>,
+    /// Every fresh sample that the equipment offers, whether or not the program reads it, and then every state.
+    pub readings: Vec<InputReadings>,
+    /// The day and the hour, if it trusts its time.
+    pub calendar: Option<[Number; 2]>,
+    pub outputs: Vec<OutputReports>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct InputReadings {
+    pub name: Arc<str>,
+    pub columns: Arc<[Arc<str>]>,
+    pub readings: Vec<Reading>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reading {
+    pub device: Arc<str>,
+    pub age_ms: u32,
+    pub values: Values,
+}
+
+/// Of one output or state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OutputReports {
+    pub name: Arc<str>,
+    pub devices: Vec<OutputReport>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OutputReport {
+    pub device: Arc<str>,
+    /// The last write. A state has none.
+    pub written: Option<Written>,
+    /// The last command that was carried out, unless the readings behind it have since grown too old.
+    pub obeyed: Option<Obeyed>,
+    /// Why the driver cannot get writes through to the equipment.
+    pub failure: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Written {
+    pub value: Number,
+    pub source: Source,
+    pub revision: Revision,
+    pub version: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Obeyed {
+    pub command: Command,
+    /// Of the plan.
+    pub revision: Revision,
+    /// Left out unless [`Query::wants_answers`].
+    pub answer: Option<Remote>,
+}
+
+/// Where a written value came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Source {
+    Rule,
+    /// The rules gave no value that can be trusted.
+    Failsafe,
+    /// The lease ran out.
+    Lapse,
+}
+
+/// Whether an input of this name is the calendar.
+pub fn is_clock(name: &str) -> bool {
+    name == "clock" || name.ends_with("_clock")
+}
+
+impl Report {
+    pub fn add_reading(&mut self, name: &Arc<str>, columns: &Arc<[Arc<str>]>, reading: Reading) {
+        match self.readings.iter_mut().find(|known| known.name == *name && known.columns == *columns) {
+            Some(known) => known.readings.push(reading),
+            None => self.readings.push(InputReadings {
+                name: name.clone(),
+                columns: columns.clone(),
+                readings: vec![reading],
+            }),
+        }
+    }
+
+    pub fn add_output(&mut self, name: &Arc<str>, output: OutputReport) {
+        match self.outputs.iter_mut().find(|known| known.name == *name) {
+            Some(known) => known.devices.push(output),
+            None => self.outputs.push(OutputReports { name: name.clone(), devices: vec![output] }),
+        }
+    }
+
+    /// The reading that a program would get, with these columns in this order. `None` if it would be missing.
+    pub fn reading<'a>(&self, name: &str, device: &Arc<str>, wanted: impl Iterator<Item = &'a str>) -> Option<Reading> {
+        let mut of_input = self.readings.iter().filter(|input| *input.name == *name);
+        let found = of_input.find_map(|input| Some((input, input.readings.iter().find(|it| it.device == *device)?)));
+        let value = |column: &str| match found {
+            Some((input, it)) => it.values.get(input.columns.iter().position(|known| **known == *column)?).copied(),
+            None => Some(self.calendar?[["day", "hour"].iter().position(|&known| known == column)?]),
+        };
+        let age_ms = found.map(|(_, it)| it.age_ms).or(is_clock(name).then_some(0))?;
+        Some(Reading { device: device.clone(), age_ms, values: wanted.map(value).collect::<Option<_>>()? })
+    }
+
+    pub fn output(&self, name: &str, device: &str) -> Option<&OutputReport> {
+        self.outputs.iter().find(|output| *output.name == *name)?.devices.iter().find(|it| *it.device == *device)
+    }
+}
