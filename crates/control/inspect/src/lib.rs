@@ -1,6 +1,6 @@
 //! Looking inside a running cluster, as if the grid were one database.
 //!
-//! Controllers only say what they have. The keeper that is asked gathers that (`post`, `survey`, `readings`), and
+//! Gateways only say what they have, through their hosts. The keeper that is asked gathers that (`post`, `survey`, `readings`), and
 //! evaluates it with the reference, so no controller does any work for a view that it does not already compute.
 //! Every method of [`Inspector`] may block for seconds, and any number may run at once.
 
@@ -11,6 +11,7 @@ mod drafts;
 mod post;
 mod readings;
 mod rows;
+mod scope;
 mod selection;
 mod setpoints;
 mod shadow;

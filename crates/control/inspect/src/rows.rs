@@ -52,7 +52,7 @@ impl Inspector {
         let picture = self.survey(&world, devices.iter().map(|device| device.site));
         let live = self.read(&picture, prepared, &devices);
         let mut table = match kind_to_show(relation) {
-            Kind::Input { .. } => readings_table(relation, live.0.get(&id)),
+            Kind::Input { .. } => readings_table(program, id, &picture, &devices, &live),
             Kind::Output { .. } => setpoints_table(program, id, &picture, &devices),
             _ => evaluated_table(prepared, id, &live.for_reference(prepared)),
         };
@@ -82,7 +82,9 @@ impl Inspector {
         let of_kind = |is: fn(Kind) -> bool| program.relations.iter().enumerate().filter(move |(_, it)| is(it.kind));
         Ok(Devices {
             revision: world.revision.0,
-            readings: of_kind(Kind::is_input).map(|(id, input)| readings_table(input, live.0.get(&id))).collect(),
+            readings: of_kind(Kind::is_input)
+                .map(|(id, _)| readings_table(program, id, &picture, &devices, &live))
+                .collect(),
             setpoints: of_kind(Kind::is_output)
                 .filter(|(_, output)| output.has_setpoints())
                 .map(|(id, _)| setpoints_table(program, id, &picture, &devices))

@@ -1,25 +1,87 @@
 //! What is in force at a site's devices. `sites`, `watch` and `why` all ask here, so that they cannot disagree.
 
-use rustc_hash::FxHashMap;
+use poletop_plan::{Command, OutputKind};
+use poletop_protocol::report::{self, OutputReport, Report};
 
 use crate::api::{Setpoint, Source};
 use crate::survey::Picture;
-use crate::world::{Port, SiteIndex};
+use crate::world::{Output, Port, SiteIndex};
+
+/// A [`Setpoint`] whose value may not be known: the driver could not write it, or it is declared `hold` and has had none.
+#[derive(Clone, Copy)]
+pub struct Standing {
+    pub value: Option<f64>,
+    pub source: Source,
+    version: u64,
+    revision: u64,
+}
+
+impl Standing {
+    pub fn setpoint(self) -> Option<Setpoint> {
+        Some(Setpoint { value: self.value?, source: self.source, version: self.version, revision: self.revision })
+    }
+}
+
+impl From<Setpoint> for Standing {
+    fn from(Setpoint { value, source, version, revision }: Setpoint) -> Standing {
+        Standing { value: Some(value), source, version, revision }
+    }
+}
+
+impl Output {
+    pub fn reported<'r>(&self, report: &'r Report) -> Option<&'r OutputReport> {
+        report.output(&self.port.0, &self.port.1)
+    }
+
+    /// A device is under control only if its gateway says so. One that nobody speaks for is presumed to have lapsed.
+    /// `None` for a state.
+    pub fn standing(&self, reported: Option<&OutputReport>) -> Option<Standing> {
+        let failsafe = self.kind.failsafe().map(|failsafe| failsafe.to_f64());
+        let mut standing =
+            Standing { value: failsafe, source: Source::Presumed, version: 0, revision: self.revision.0 };
+        let Some(OutputReport { written, obeyed, failure, .. }) = reported else {
+            return (!self.is_state()).then_some(standing);
+        };
+        if let Some(written) = written {
+            let source = match written.source {
+                report::Source::Rule => Source::Rule,
+                report::Source::Failsafe => Source::Failsafe,
+                report::Source::Lapse => Source::Lapsed,
+            };
+            let (value, version, revision) = (Some(written.value.to_f64()), written.version, written.revision.0);
+            standing = Standing { value, source, version, revision };
+        }
+        // Such an output keeps its last value whatever happens, so only the last command tells how it is doing.
+        if self.kind == OutputKind::Hold {
+            standing.source = match obeyed.as_ref().map(|obeyed| &obeyed.command) {
+                Some(Command::Set(_)) => Source::Rule,
+                Some(Command::Hold) => Source::Hold,
+                Some(_) => Source::Failsafe,
+                None => Source::Lapsed,
+            };
+        }
+        if failure.is_some() {
+            (standing.value, standing.source) = (None, Source::Unwritten);
+        }
+        (!self.is_state()).then_some(standing)
+    }
+}
 
 impl Picture<'_> {
-    /// A device is under control only if its site says so. One that nobody speaks for is presumed to have lapsed.
-    pub fn setpoints(&self, index: SiteIndex) -> Vec<(&Port, Setpoint)> {
-        let (site, mut reported) = (&self.world.sites[index], FxHashMap::default());
-        for of_output in self.holder(index).iter().flat_map(|holder| &holder.held.setpoints) {
-            reported.extend(of_output.setpoints.iter().map(|(device, it)| ((&of_output.output, device), *it)));
+    pub fn setpoints(&self, index: SiteIndex) -> Vec<(&Port, Standing)> {
+        let (site, mut all) = (&self.world.sites[index], Vec::new());
+        for gateway in &site.gateways {
+            let report = self.report(index, gateway.id).map(|told| told.report);
+            for output in gateway.outputs.iter().filter(|output| !self.world.unwritable.contains(&output.port)) {
+                let standing = output.standing(report.and_then(|report| output.reported(report)));
+                all.extend(standing.map(|standing| (&output.port, standing)));
+            }
         }
-        let planned = site.outputs.iter().filter_map(|(port, presumed)| {
-            Some((port, reported.get(&(&port.0, &port.1)).map(|&it| Setpoint::from(it)).or(*presumed)?))
-        });
-        planned.chain(site.dropped.iter().map(|(port, setpoint)| (port, *setpoint))).collect()
+        all.extend(site.dropped.iter().map(|(port, setpoint)| (port, Standing::from(*setpoint))));
+        all
     }
 
     pub fn failsafes(&self, site: SiteIndex) -> usize {
-        self.setpoints(site).iter().filter(|(_, setpoint)| setpoint.source != Source::Rule).count()
+        self.setpoints(site).iter().filter(|(_, standing)| standing.source.is_failsafe()).count()
     }
 }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use poletop_keeper::{ProgramText, Snapshot};
-use poletop_reference::{Setpoint, Source};
+use poletop_language::Role;
+use poletop_reference::{Command, Setpoint, Source};
 
 use crate::api::{self, Comparison, Computed, Difference, OutputChange, OutputTotals};
 use crate::readings::Live;
@@ -26,8 +27,18 @@ impl Inspector {
         let mut pairs = Pairs::new();
         for (side, prepared) in [in_force, shadow].into_iter().enumerate() {
             prepared.with_reference(|reference| {
-                for it in reference.evaluate(&live[side].for_reference(prepared)).setpoints() {
+                let run = reference.evaluate(&live[side].for_reference(prepared));
+                for it in run.setpoints() {
                     pairs.entry((it.output.to_owned(), it.device.to_owned())).or_default()[side] = Some(it.into());
+                }
+                // An output that is declared `hold` has a value only while a rule gives it one.
+                let relations = &prepared.program().relations;
+                for device in prepared.all_devices().filter(|it| relations[it.relation].role == Role::Hold) {
+                    let output = &relations[device.relation].name;
+                    let pair = pairs.entry((output.clone(), device.id.to_string())).or_default();
+                    if let Some(Command::Set(value)) = run.command(output, device.id) {
+                        pair[side] = Some(Computed { value: value.to_f64(), source: api::Source::Rule });
+                    }
                 }
             });
         }

@@ -1,8 +1,7 @@
-//! Who holds each site, and how it is doing.
+//! Which host serves each site, and how it is doing.
 
 use poletop_keeper::Snapshot;
-use poletop_plan::{ControllerId, Label, Revision};
-use rustc_hash::FxHashSet;
+use poletop_plan::{ControllerId, Input, Label, Revision};
 
 use crate::api::{Site, SiteState, Sites};
 use crate::survey::{Holder, Picture};
@@ -24,7 +23,18 @@ fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
     let home = site.label.site.home();
     let at_home = picture.surveys_by(home);
     let own = at_home.and_then(|surveys| surveys.iter().find(|survey| survey.site == site.label.site));
-    let revision = holder.as_ref().map(|holder| holder.survey).or(own).map(|survey| survey.revision);
+    let gateways = site.gateways.iter().map(|it| (it, picture.report(index, it.id).map(|told| told.report)));
+    let gateways: Vec<_> = gateways.filter(|_| picture.is_heard(index)).collect();
+    let at_host = holder.as_ref().map(|holder| holder.survey).or(own).map(|survey| survey.revision);
+    let assigned = gateways.iter().filter_map(|&(gateway, report)| Some((report?.revision, &gateway.name)));
+    let behind = assigned.min().filter(|&(revision, _)| Some(revision) < at_host);
+    let revision = behind.map(|(revision, _)| revision).or(at_host);
+    let overdue = match behind.filter(|_| at_host >= Some(site.label.revision)) {
+        Some((revision, gateway)) if revision < site.label.revision => {
+            Some(format!("its host has the slice, but the gateway {gateway} has not taken its assignment"))
+        }
+        _ => why_overdue(picture, &site.label, at_host),
+    };
     let state = match &holder {
         None if at_home.is_none() => SiteState::Unreachable,
         None if site.has_work => SiteState::Unheld,
@@ -33,11 +43,11 @@ fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
         Some(_) => SiteState::Home,
         None => SiteState::Idle,
     };
-    let held = holder.as_ref().map(|holder| holder.held);
-    let readings = held.iter().flat_map(|held| &held.readings);
-    let read: FxHashSet<_> =
-        readings.flat_map(|of| of.readings.iter().map(|it| (&of.input.name, &it.device))).collect();
-    let unread = site.optional_inputs.iter().filter(|(input, device)| !read.contains(&(input, device)));
+    let unread = gateways.iter().flat_map(|&(gateway, report)| {
+        let read = move |it: &Input| report?.reading(&it.name, &it.device.id, it.columns.iter().map(|name| &**name));
+        gateway.inputs.iter().filter(move |(input, _)| read(input).is_none())
+    });
+    let silent_gateways = || gateways.iter().filter(|(_, report)| report.is_none()).map(|&(gateway, _)| gateway);
     let silent = holder.iter().flat_map(|holder| silent_neighbours(picture, holder));
     Site {
         name: world.name(index),
@@ -45,14 +55,17 @@ fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
         home_answers: at_home.is_some(),
         hosts: world.names(&site.label.hosts),
         holder: holder.as_ref().and_then(|holder| world.name_of(holder.controller)),
-        epoch: held.map(|held| held.epoch.0),
+        epoch: None,
         slice_revision: revision.map(|revision| revision.0),
         latest_revision: site.label.revision.0,
         silent_neighbours: itertools::Itertools::unique(silent).map(|site| world.name(site)).collect(),
-        missing_readings: held.map_or(0, |held| held.missing),
-        missing_optional_readings: held.map_or(0, |held| unread.count().min(held.missing)),
+        gateways: site.gateways.len(),
+        silent_gateways: itertools::sorted(silent_gateways().map(|gateway| gateway.name.to_string())).collect(),
+        silent_optional_gateways: silent_gateways().filter(|gateway| gateway.is_optional()).count(),
+        missing_readings: unread.clone().count(),
+        missing_optional_readings: unread.filter(|&&(_, is_optional)| is_optional).count(),
         failsafes: picture.failsafes(index),
-        overdue: (site.label.revision <= due).then(|| why_overdue(picture, &site.label, revision)).flatten(),
+        overdue: overdue.filter(|_| site.label.revision <= due),
     }
 }
 
@@ -88,5 +101,5 @@ fn why_overdue(picture: &Picture, label: &Label, running: Option<Revision>) -> O
 }
 
 pub fn silent_neighbours(picture: &Picture, holder: &Holder) -> impl Iterator<Item = SiteIndex> {
-    holder.held.silent.iter().filter_map(|&site| picture.world.index_of(site))
+    holder.survey.silent.iter().filter_map(|&site| picture.world.index_of(site))
 }

@@ -1,11 +1,12 @@
-//! Finding each site's holder and what it has. One controller's survey serves everyone who is looking.
+//! Finds which host serves each site, and what its gateways report. One controller's survey serves everyone who is looking.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use poletop_controller::inspect::{Held, Question, Reply, SiteSurvey};
+use poletop_controller::inspect::{Question, Reply, SiteSurvey, Survey};
 use poletop_plan::ControllerId;
+use poletop_protocol::report::Report;
 
 use crate::post::{Inquiry, PATIENCE};
 use crate::world::{Site, SiteIndex, World};
@@ -21,6 +22,8 @@ const FASTEST_REFRESH: Duration = Duration::from_millis(200);
 const SLOWEST_REFRESH: Duration = Duration::from_secs(2);
 /// A quarter of a pole's link on poor LTE. A pole with many devices is asked less often, so that frames keep the rest.
 const POLE_BYTES_PER_S: f64 = 8_000.0;
+/// Nor does a controller ask more than a hundred gateways a second.
+const REST_FOR_EACH_GATEWAY: Duration = Duration::from_millis(10);
 
 /// The latest to each controller.
 #[derive(Default)]
@@ -35,11 +38,29 @@ pub struct Picture<'w> {
     inquiries: BTreeMap<ControllerId, Arc<Inquiry>>,
 }
 
+/// The host that serves most of a site's gateways. If none does, it is the first host that is computing the site.
 pub struct Holder<'p> {
     pub controller: ControllerId,
-    pub asked: Instant,
     pub survey: &'p SiteSurvey,
-    pub held: &'p Held,
+}
+
+/// A gateway's report.
+#[derive(Clone, Copy)]
+pub struct Told<'p> {
+    pub report: &'p Report,
+    /// The host that brought it, and when that was asked.
+    pub through: ControllerId,
+    pub asked: Instant,
+}
+
+impl Inquiry {
+    pub fn survey(&self) -> Option<&Survey> {
+        if let Reply::Surveyed(survey) = self.reply()? { Some(survey) } else { None }
+    }
+
+    pub fn report(&self, gateway: ControllerId) -> Option<Told<'_>> {
+        Some(Told { report: self.survey()?.reports.get(&gateway)?, through: self.controller, asked: self.asked })
+    }
 }
 
 impl Inspector {
@@ -64,7 +85,9 @@ impl Inspector {
         if first.is_awaited() && first.asked.elapsed() < HOME_FIRST {
             return false;
         }
-        if picture.holder_of(site).is_some() || !site.has_work && first.reply().is_some() {
+        // A standby may hear a gateway that the first host does not.
+        let is_whole = || site.gateways.iter().all(|gateway| first.report(gateway.id).is_some());
+        if first.reply().is_some() && (!site.has_work || is_whole() && picture.holder_of(site).is_some()) {
             return true;
         }
         let hosts: Vec<_> = site.label.hosts.iter().map(|&host| self.include(host, picture)).collect();
@@ -75,10 +98,11 @@ impl Inspector {
         // Under a whole period, or a viewer who asks once a period would get each survey twice.
         let period = picture.refresh * 3 / 4;
         let is_depot = picture.world.site_of(controller).is_some_and(|site| site.label.depots.contains(&controller));
-        let serves_for = |last: &Inquiry| match last.reply() {
-            None => PATIENCE,
-            Some(_) if is_depot => period,
-            Some(_) => period.max(Duration::from_secs_f64(last.reply_bytes() as f64 / POLE_BYTES_PER_S)),
+        let serves_for = |last: &Inquiry| {
+            let Some(survey) = last.survey() else { return PATIENCE };
+            let on_the_link = Duration::from_secs_f64(last.reply_bytes() as f64 / POLE_BYTES_PER_S);
+            let rest = REST_FOR_EACH_GATEWAY * survey.reports.len() as u32;
+            period.max(rest).max(if is_depot { Duration::ZERO } else { on_the_link })
         };
         let shared = || {
             let mut surveys = lock(&self.surveys.0);
@@ -98,28 +122,43 @@ impl Inspector {
 impl Picture<'_> {
     /// `None` if the controller has not replied.
     pub fn surveys_by(&self, controller: ControllerId) -> Option<&[SiteSurvey]> {
-        match self.inquiries.get(&controller)?.reply()? {
-            Reply::Surveyed(surveys) => Some(surveys),
-            _ => None,
-        }
+        Some(&self.inquiries.get(&controller)?.survey()?.sites)
+    }
+
+    /// Only the site's own hosts are believed. `None` if the gateway is silent, or none of them has asked it.
+    pub fn report(&self, site: SiteIndex, gateway: ControllerId) -> Option<Told<'_>> {
+        self.report_at(&self.world.sites[site], gateway)
+    }
+
+    fn report_at(&self, site: &Site, gateway: ControllerId) -> Option<Told<'_>> {
+        site.label.hosts.iter().find_map(|host| self.inquiries.get(host)?.report(gateway))
     }
 
     pub fn holder(&self, site: SiteIndex) -> Option<Holder<'_>> {
         self.holder_of(&self.world.sites[site])
     }
 
-    /// Only a site's own hosts are believed. Of two that claim it, the one with the higher epoch has the devices.
+    /// `None` too if the gateways name a host that has not replied.
     fn holder_of(&self, site: &Site) -> Option<Holder<'_>> {
-        let claims = site.label.hosts.iter().filter_map(|&controller| {
+        let reports = site.gateways.iter().filter_map(|gateway| self.report_at(site, gateway.id));
+        let servers: Vec<ControllerId> = reports.filter_map(|told| told.report.served_by).collect();
+        let served = |host: &ControllerId| servers.iter().filter(|&server| server == host).count();
+        let most = site.label.hosts.iter().map(served).max()?;
+        site.label.hosts.iter().filter(|host| served(host) == most).find_map(|&controller| {
             let survey = self.surveys_by(controller)?.iter().find(|survey| survey.site == site.label.site)?;
-            Some(Holder { controller, asked: self.inquiries[&controller].asked, survey, held: survey.held.as_ref()? })
-        });
-        claims.max_by_key(|holder| holder.held.epoch)
+            survey.is_computing.then_some(Holder { controller, survey })
+        })
     }
 
-    /// Sites with work to do and no holder that has replied.
+    /// Whether anyone who would have asked the site's gateways has replied.
+    pub fn is_heard(&self, site: SiteIndex) -> bool {
+        let first = self.world.sites[site].label.hosts.first();
+        first.is_some_and(|&first| self.surveys_by(first).is_some()) || self.holder(site).is_some()
+    }
+
+    /// Sites with work to do whose gateways nobody could ask.
     pub fn unheard(&self) -> impl Iterator<Item = SiteIndex> {
-        self.sites.iter().copied().filter(|&site| self.world.sites[site].has_work && self.holder(site).is_none())
+        self.sites.iter().copied().filter(|&site| self.world.sites[site].has_work && !self.is_heard(site))
     }
 
     /// Waits for the homes that a standby has answered for.

@@ -1,13 +1,14 @@
 //! Relations, sheets, readings and setpoints as the API's tables.
 
-use poletop_controller::inspect::InForce;
-use poletop_controller::inspect::Reading;
 use poletop_keeper::DroppedOutput;
 use poletop_language::{Number, Program, Readings, Relation, RelationId, Sheet, Type, Value};
+use poletop_plan::Command;
+use poletop_protocol::report::Reading;
 use rustc_hash::FxHashMap;
 
-use crate::api::{self, Cell, Setpoint, Source, Table};
-use crate::readings::Device;
+use crate::api::{self, Cell, CommandKind, Table};
+use crate::readings::{Device, Live};
+use crate::setpoints::Standing;
 use crate::survey::Picture;
 use crate::world::{Prepared, World};
 
@@ -45,13 +46,42 @@ pub fn evaluated_table(prepared: &Prepared, id: RelationId, readings: &Readings)
     Table { name: relation.name.clone(), columns: column_names(relation, None), rows }
 }
 
-pub fn readings_table(input: &Relation, readings: Option<&Vec<Reading>>) -> Table {
+/// A state has one more column, for the command that its gateway is carrying out.
+pub fn readings_table(program: &Program, id: RelationId, picture: &Picture, devices: &[Device], live: &Live) -> Table {
+    let input = &program.relations[id];
+    let holders = devices.iter().filter(|device| input.is_state() && device.relation == id);
+    let commands: FxHashMap<_, _> =
+        holders.map(|device| (device.id, command_of(picture, &input.name, device))).collect();
     let row = |reading: &Reading| {
         let values = reading.values.iter().map(|&value| value.into()).chain([Cell::Number(reading.age_ms.into())]);
-        [Cell::Text(reading.device.to_string())].into_iter().chain(values).collect()
+        let command = commands.get(&reading.device).cloned().map(Cell::Text);
+        [Cell::Text(reading.device.to_string())].into_iter().chain(values).chain(command).collect()
     };
-    let rows = readings.into_iter().flatten().map(row).collect();
-    Table { name: input.name.clone(), columns: column_names(input, Some("age_ms")), rows }
+    let mut columns = column_names(input, Some("age_ms"));
+    columns.extend(input.is_state().then(|| "command".to_owned()));
+    Table { name: input.name.clone(), columns, rows: live.0.get(&id).into_iter().flatten().map(row).collect() }
+}
+
+/// It is `lapsed` if no fresh answer reaches the gateway.
+fn command_of(picture: &Picture, state: &str, device: &Device) -> String {
+    let reported = picture.report(device.site, device.gateway).and_then(|told| told.report.output(state, device.id));
+    reported.and_then(|it| it.obeyed.as_ref()).map_or("lapsed".to_owned(), |obeyed| command_text(&obeyed.command))
+}
+
+/// Such as `rate 0.001 0`.
+pub fn command_text(command: &Command) -> String {
+    let (kind, values) = split_command(command);
+    values.iter().fold(kind.to_string(), |text, value| format!("{text} {}", Cell::from(*value)))
+}
+
+pub fn split_command(command: &Command) -> (CommandKind, &[Number]) {
+    match command {
+        Command::Failsafe => (CommandKind::Failsafe, &[]),
+        Command::Hold => (CommandKind::Hold, &[]),
+        Command::Set(value) => (CommandKind::Set, std::slice::from_ref(value)),
+        Command::Next(values) => (CommandKind::Next, values),
+        Command::Rate(values) => (CommandKind::Rate, values),
+    }
 }
 
 pub fn setpoints_table(program: &Program, id: RelationId, picture: &Picture, devices: &[Device]) -> Table {
@@ -59,7 +89,7 @@ pub fn setpoints_table(program: &Program, id: RelationId, picture: &Picture, dev
     let all = picture.sites.iter().flat_map(|&site| picture.setpoints(site));
     let in_force: FxHashMap<_, _> =
         all.filter(|(port, _)| *port.0 == output.name).map(|(port, it)| (&port.1, it)).collect();
-    let row = |device: &Device| Some(setpoint_row(device.id, in_force.get(device.id)?));
+    let row = |device: &Device| Some(setpoint_row(device.id, *in_force.get(device.id)?));
     let rows = devices.iter().filter(|device| device.relation == id).filter_map(row).collect();
     Table { name: output.name.clone(), columns: column_names(output, Some("source")), rows }
 }
@@ -68,23 +98,14 @@ pub fn setpoints_table(program: &Program, id: RelationId, picture: &Picture, dev
 pub fn dropped_table(world: &World, output: &DroppedOutput, is_wanted: impl Fn(&str) -> bool) -> Table {
     let all = world.sites.iter().flat_map(|site| &site.dropped);
     let wanted = all.filter(|((name, device), _)| **name == output.name && is_wanted(device));
-    let rows = wanted.map(|((_, device), setpoint)| setpoint_row(device, setpoint)).collect();
+    let rows = wanted.map(|((_, device), setpoint)| setpoint_row(device, Standing::from(*setpoint))).collect();
     Table { name: output.name.clone(), columns: [&output.columns[..], &["source".to_owned()]].concat(), rows }
 }
 
-fn setpoint_row(device: &str, Setpoint { value, source, .. }: &Setpoint) -> Vec<Cell> {
-    vec![Cell::Text(device.to_owned()), Cell::Number(*value), Cell::Text(source.to_string())]
-}
-
-impl From<InForce> for Setpoint {
-    fn from(InForce { setpoint, lapsed }: InForce) -> Setpoint {
-        let (value, source) = match setpoint.source {
-            _ if lapsed => (setpoint.failsafe, Source::Lapsed),
-            poletop_controller::inspect::Source::Rule => (setpoint.value, Source::Rule),
-            poletop_controller::inspect::Source::Failsafe => (setpoint.value, Source::Failsafe),
-        };
-        Setpoint { value: value.to_f64(), source, version: setpoint.version, revision: setpoint.revision.0 }
-    }
+/// A value that is not known is an empty text.
+fn setpoint_row(device: &str, Standing { value, source, .. }: Standing) -> Vec<Cell> {
+    let value = value.map_or(Cell::Text(String::new()), Cell::Number);
+    vec![Cell::Text(device.to_owned()), value, Cell::Text(source.to_string())]
 }
 
 impl From<Number> for Cell {

@@ -3,106 +3,108 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use poletop_controller::inspect::{Question, Reply, Served};
+use poletop_controller::inspect::Question;
 use poletop_keeper::Snapshot;
 use poletop_language::{Program, RuleId, Value};
-use poletop_plan::{ControllerId, PlanName};
+use poletop_plan::{Command, OutputKind};
+use poletop_protocol::report::{Obeyed, Report};
 use poletop_reference::Explanation;
 
-use crate::api::{Account, Candidate, Computed, Missing, Reading, Reason, Rule, Setpoint, Source, Variable, Why};
-use crate::cut::Cut;
-use crate::readings::{Live, Told};
+use crate::api::{self, Account, Candidate, Missing, Reason, Rule, Setpoint, Source, Variable, Why};
+use crate::cut::{Cut, Opened, named};
 use crate::sites::silent_neighbours;
 use crate::survey::Picture;
-use crate::world::{Port, SiteIndex, World};
+use crate::tables::{command_text, split_command};
+use crate::world::{Gateway, Output, Port, SiteIndex, World};
 use crate::{Error, Inspector};
 
 const GIVE_UP_AFTER: Duration = Duration::from_secs(6);
-/// On good links, time for a choice to go up a tree of one level and its answer to come down.
-const PAUSE: Duration = Duration::from_millis(350);
+/// On good links, time for a busy scope to make a choice and answer it. A calm one takes four times as long.
+const PAUSE: Duration = Duration::from_millis(300);
 
-/// One output of one device.
+/// One output or state of one device.
 struct Subject<'w> {
     world: &'w World,
-    port: &'w Port,
     site: SiteIndex,
-    plan: PlanName,
+    gateway: &'w Gateway,
+    output: &'w Output,
 }
 
 impl Inspector {
     pub fn why(&self, snapshot: &Snapshot, device: &str) -> Result<Why, Error> {
         let world = self.world(snapshot)?;
-        let ports = world.outputs.iter().filter(|((_, id), _)| **id == *device);
+        let outputs = world.outputs().filter(|(_, _, output)| *output.port.1 == *device);
         let mut subjects: Vec<_> =
-            ports.map(|(port, &(site, plan))| Subject { world: &world, port, site, plan }).collect();
+            outputs.map(|(site, gateway, output)| Subject { world: &world, site, gateway, output }).collect();
         let dropped = dropped_accounts(&world, device);
         if subjects.is_empty() && dropped.is_empty() {
             return Err(no_setpoint(&world, device));
         }
-        subjects.sort_by_key(|subject| subject.port);
+        subjects.sort_by_key(|subject| (subject.output.is_state(), &subject.output.port));
+        let plans: BTreeSet<_> = subjects.iter().map(|subject| subject.output.plan).collect();
+        plans.into_iter().for_each(|plan| self.capture(&world, plan));
+        let deadline = Instant::now() + GIVE_UP_AFTER;
         Ok(Why {
             revision: world.revision.0,
             program: world.in_force.program().source.name.clone(),
             device: device.to_owned(),
-            outputs: subjects.iter().map(|subject| self.account(subject)).chain(dropped).collect(),
+            outputs: subjects.iter().map(|subject| self.account(subject, deadline)).chain(dropped).collect(),
         })
     }
 
-    /// The first attempt starts the capture, so unless someone has just asked, it takes a second or third.
-    fn account(&self, subject: &Subject) -> Account {
-        let began = Instant::now();
+    /// Only an answer that was made wholly since the capture began can be followed, so it may take several attempts.
+    fn account(&self, subject: &Subject, deadline: Instant) -> Account {
         loop {
             let account = self.attempt(subject);
-            if !matches!(account.reason, Reason::Untraced { .. }) || began.elapsed() > GIVE_UP_AFTER {
+            if !matches!(account.reason, Reason::Untraced { .. }) || Instant::now() > deadline {
                 return account;
             }
-            std::thread::sleep(PAUSE);
+            let next_attempt = Instant::now() + PAUSE;
+            self.post.wait(subject.world, || Instant::now() >= next_attempt);
         }
     }
 
     fn attempt(&self, subject: &Subject) -> Account {
-        let &Subject { world, port, site, plan } = subject;
-        if world.unwritable.contains(port) {
-            return subject.account(None, None, Reason::Unwritable);
+        let &Subject { world, site, gateway, output } = subject;
+        if world.unwritable.contains(&output.port) {
+            return Account { setpoint: None, ..subject.account(None, Reason::Unwritable) };
         }
-        let scope = &world.scopes[&plan];
-        let picture = self.survey(world, scope.inputs.keys().copied());
-        let in_force = picture.setpoints(site).into_iter().find(|(it, _)| *it == port).map(|(_, setpoint)| setpoint);
-        let Some(holder) = picture.holder(site) else {
-            return subject.account(
-                None,
-                in_force,
-                Reason::Unreachable { hosts: world.names(&world.sites[site].label.hosts) },
-            );
-        };
-        let why = match in_force {
-            None | Some(Setpoint { source: Source::Presumed, .. }) => {
-                "its site cannot reach the device, or has yet to give it a setpoint".to_owned()
-            }
-            Some(Setpoint { source: Source::Lapsed, .. }) => {
-                return subject.account(Some(holder.controller), in_force, lapse(&picture));
-            }
-            Some(Setpoint { revision, .. }) if revision != scope.revision.0 => {
-                format!("it comes from revision {revision}, and this keeper has only revision {}", scope.revision)
-            }
-            Some(_) => match self.capture(subject, &picture, holder.controller) {
-                None => "no answer reaches its site, so the lease is running out".to_owned(),
-                Some(served) => match self.follow(world, served.answer) {
-                    Some(cut) => return subject.explain(served, &cut),
-                    None => "a controller that had a part in it does not reply".to_owned(),
-                },
-            },
-        };
-        subject.account(Some(holder.controller), in_force, Reason::Untraced { why })
-    }
+        let picture = self.survey(world, [site]);
+        let holder = picture.holder(site).and_then(|holder| world.name_of(holder.controller));
+        let question =
+            picture.report(site, gateway.id).map(|told| (told.through, Question::Gateways(vec![gateway.id])));
+        let asked = self.post.ask_all(world, question);
+        let report = asked.first().and_then(|inquiry| inquiry.report(gateway.id)).map(|told| told.report);
+        let account = |reason| Account { holder: holder.clone(), ..subject.account(report, reason) };
+        let untraced = |why: &str| account(Reason::Untraced { why: why.to_owned() });
 
-    fn capture(&self, subject: &Subject, picture: &Picture, holder: ControllerId) -> Option<Served> {
-        let holders = picture.sites.iter().filter_map(|&site| Some(picture.holder(site)?.controller));
-        let question = |to| (to, Question::Capture(subject.plan, (to == holder).then(|| subject.port.clone())));
-        let inquiries = self.post.ask_all(subject.world, BTreeSet::from_iter(holders).into_iter().map(question));
-        match inquiries.iter().find(|inquiry| inquiry.controller == holder)?.reply()? {
-            Reply::Captured(served) => served.filter(|served| served.answer.controller == holder),
-            _ => None,
+        let Some(reported) = report.map(|report| output.reported(report)) else {
+            return match picture.is_heard(site) {
+                true if asked.is_empty() => account(Reason::GatewaySilent),
+                true => untraced("its gateway has stopped answering"),
+                false => account(Reason::Unreachable { hosts: world.names(&world.sites[site].label.hosts) }),
+            };
+        };
+        if let Some(why) = reported.and_then(|reported| reported.failure.clone()) {
+            return account(Reason::WriteFailed { why });
+        }
+        let Some(Obeyed { command, revision, answer: Some(answer) }) = reported.and_then(|it| it.obeyed.as_ref())
+        else {
+            return match output.standing(reported).map(|standing| standing.source) {
+                Some(Source::Presumed) => untraced("its gateway has yet to give it a setpoint"),
+                Some(Source::Rule) => untraced("no answer reaches its gateway, so the lease is running out"),
+                _ => account(lapse(&self.survey(world, world.scopes[&output.plan].sites()))),
+            };
+        };
+        if *revision != output.revision {
+            return untraced(&format!(
+                "it comes from revision {revision}, and this keeper has only revision {}",
+                output.revision
+            ));
+        }
+        match self.follow(world, output.plan, output.position, *answer) {
+            Some(cut) => Account { holder: world.name_of(answer.controller), ..subject.explain(report, command, &cut) },
+            None => untraced("a controller that had a part in it does not reply"),
         }
     }
 }
@@ -113,8 +115,22 @@ fn dropped_accounts(world: &World, device: &str) -> Vec<Account> {
     let account = |(site, (port, setpoint)): (SiteIndex, &(Port, Setpoint))| {
         let (output, site, reason) =
             (port.0.to_string(), world.name(site), Reason::Dropped { revision: setpoint.revision });
-        let (holder, readings, missing, disagreement) = Default::default();
-        Account { output, site, holder, setpoint: Some(*setpoint), reason, readings, missing, disagreement }
+        let (holder, gateway, holds, state, command, readings, missing, disagreement) = Default::default();
+        let setpoint = Some(*setpoint);
+        Account {
+            output,
+            site,
+            holder,
+            gateway,
+            setpoint,
+            holds,
+            state,
+            command,
+            reason,
+            readings,
+            missing,
+            disagreement,
+        }
     };
     all.filter(|(_, (port, _))| *port.1 == *device).map(account).collect()
 }
@@ -129,7 +145,7 @@ fn no_setpoint(world: &World, id: &str) -> Error {
             "the {} `{id}` has no setpoint; `poletop watch {}` lists devices that have",
             program.relations[table].name, output.name
         )),
-        None => Error::unknown("setpoint for a device called", id, world.outputs.keys().map(|it| &*it.1)),
+        None => Error::unknown("setpoint for a device called", id, world.outputs().map(|(_, _, it)| &*it.port.1)),
     }
 }
 
@@ -143,60 +159,62 @@ fn lapse(picture: &Picture) -> Reason {
 }
 
 impl Subject<'_> {
-    fn account(&self, holder: Option<ControllerId>, setpoint: Option<Setpoint>, reason: Reason) -> Account {
-        let (output, site) = (self.port.0.to_string(), self.world.name(self.site));
-        let (holder, (readings, missing, disagreement)) =
-            (holder.and_then(|it| self.world.name_of(it)), Default::default());
-        Account { output, site, holder, setpoint, reason, readings, missing, disagreement }
+    /// With all that the gateway's report says by itself.
+    fn account(&self, report: Option<&Report>, reason: Reason) -> Account {
+        let (program, (name, device)) = (self.world.in_force.program(), &self.output.port);
+        let relation = program.relation_named(name).map(|id| &program.relations[id]);
+        let columns = || relation.iter().flat_map(|it| &it.columns[1..]).map(|column| column.name.as_str());
+        let reported = report.and_then(|report| self.output.reported(report));
+        let row = report.filter(|_| self.output.is_state()).and_then(|it| it.reading(name, device, columns()));
+        let command = reported.and_then(|it| it.obeyed.as_ref()).map(|obeyed| split_command(&obeyed.command));
+        Account {
+            output: name.to_string(),
+            site: self.world.name(self.site),
+            holder: None,
+            gateway: Some(self.gateway.name.to_string()),
+            setpoint: self.output.standing(reported).and_then(|standing| standing.setpoint()),
+            holds: self.output.kind == OutputKind::Hold,
+            state: self.output.is_state().then(|| row.map(|row| named(columns(), &row.values)).unwrap_or_default()),
+            command: command.map(|(kind, values)| api::Command { kind, values: named(columns(), values) }),
+            reason,
+            readings: Vec::new(),
+            missing: Vec::new(),
+            disagreement: None,
+        }
     }
 
-    fn explain(&self, served: Served, cut: &Cut) -> Account {
-        let (prepared, (output, device)) = (&self.world.in_force, self.port);
-        let (live, mut readings, mut missing) = self.open(cut);
+    fn explain(&self, report: Option<&Report>, obeyed: &Command, cut: &Cut) -> Account {
+        let (prepared, (name, device)) = (&self.world.in_force, &self.output.port);
+        let scope = &self.world.scopes[&self.output.plan];
+        let Opened { live, mut readings, mut missing } = cut.open(self.world, scope, self.output.position);
         readings.sort_by_key(|reading| reading.device != **device);
         missing.sort_by_key(|missing| missing.device != **device);
         let (explanation, expected) = prepared.with_reference(|reference| {
             let run = reference.evaluate(&live.for_reference(prepared));
-            (run.explain(output, device), run.setpoint(output, device).map(|it| (it.value, Computed::from(it))))
+            (run.explain(name, device), run.command(name, device).map(as_planned))
         });
-        let setpoint = Setpoint::from(served.in_force);
-        let is_wrong =
-            |(exact, it): &(_, Computed)| (*exact, it.source) != (served.in_force.setpoint.value, setpoint.source);
-        let disagreement = expected.filter(is_wrong).map(|(value, Computed { source, .. })| {
-            format!("on these readings the reference run gives {value} ({source})")
-        });
-        let reason = explanation.and_then(|explanation| reason(prepared.program(), explanation, &missing));
-        let reason =
-            reason.unwrap_or(Reason::Untraced { why: "the reference run and the plan differ on its scope".into() });
-        Account {
-            readings,
-            missing,
-            disagreement,
-            ..self.account(Some(served.answer.controller), Some(setpoint), reason)
-        }
-    }
-
-    /// Each input of the scope is either in the cut or missing from it.
-    fn open(&self, cut: &Cut) -> (Live, Vec<Reading>, Vec<Missing>) {
-        let (program, mut told) = (self.world.in_force.program(), Told::default());
-        cut.values().for_each(|(by, readings)| told.add(*by, readings, 0));
-        let (mut live, mut readings, mut missing) = (Live::default(), Vec::new(), Vec::new());
-        for (&at, inputs) in &self.world.scopes[&self.plan].inputs {
-            for (id, wanted) in inputs.iter().filter_map(|input| Some((program.relation_named(&input.name)?, input))) {
-                let relation = &program.relations[id];
-                let (input, device, site) = (relation.name.clone(), wanted.device.id.to_string(), self.world.name(at));
-                let Some(reading) = cut.get(&at).and_then(|(by, _)| told.find(*by, relation, &wanted.device.id)) else {
-                    missing.push(Missing { input, device, site, site_silent: !cut.contains_key(&at) });
-                    continue;
-                };
-                let named = relation.columns[1..].iter().zip(&reading.values);
-                let values =
-                    named.map(|(it, &value)| Variable { name: it.name.clone(), value: value.into() }).collect();
-                readings.push(Reading { input, device, site, values, age_ms: reading.age_ms });
-                live.0.entry(id).or_default().push(reading);
+        let explained = explanation.and_then(|explanation| reason(prepared.program(), explanation, &missing));
+        let untraced = || Reason::Untraced { why: "the reference run and the plan differ on its scope".into() };
+        let (reason, disagreement) = match (expected.filter(|expected| expected != obeyed), cut.lost_parent) {
+            // A part that cannot reach its parent does not guess, even where the readings above are optional.
+            (Some(_), Some(parent)) if *obeyed == Command::Failsafe => {
+                (Reason::Partitioned { parent: self.world.name(scope.nodes[&parent].site) }, None)
             }
-        }
-        (live, readings, missing)
+            (other, _) => (explained.unwrap_or_else(untraced), other),
+        };
+        let disagreement =
+            disagreement.map(|it| format!("on these readings the reference run gives `{}`", command_text(&it)));
+        Account { readings, missing, disagreement, ..self.account(report, reason) }
+    }
+}
+
+fn as_planned(command: poletop_reference::Command) -> Command {
+    match command {
+        poletop_reference::Command::Failsafe => Command::Failsafe,
+        poletop_reference::Command::Hold => Command::Hold,
+        poletop_reference::Command::Set(value) => Command::Set(value),
+        poletop_reference::Command::Next(values) => Command::Next(values.into()),
+        poletop_reference::Command::Rate(values) => Command::Rate(values.into()),
     }
 }
 

@@ -4,13 +4,14 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
 
 use poletop_keeper::{DroppedOutput, Snapshot, cannot_write};
-use poletop_language::{CONTROLLER, Diagnostics, Grid, Model, Program, RelationId};
-use poletop_plan::{Contact, ControllerId, Input, Label, PlanName, Revision, SiteId, Slice};
+use poletop_language::{CONTROLLER, Diagnostics, Gateways, Grid, Model, Program, RelationId};
+use poletop_plan::{Contact, ControllerId, Input, Label, OutputKind, Part, PlanName, Revision, SiteId, Slice};
 use poletop_reference::Reference;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Error;
 use crate::api::{Setpoint, Source};
+use crate::scope::{Position, Scope};
 
 /// An index into [`World::sites`], and a row of `controller.csv`.
 pub type SiteIndex = usize;
@@ -25,9 +26,6 @@ pub struct World {
     pub sites: Vec<Site>,
     by_id: FxHashMap<SiteId, SiteIndex>,
     pub scopes: BTreeMap<PlanName, Scope>,
-    /// The columns that the controllers read. An input that no setpoint or declared view needs is not here.
-    pub inputs: FxHashMap<Port, Arc<[Arc<str>]>>,
-    pub outputs: FxHashMap<Port, (SiteIndex, PlanName)>,
     /// Of the outputs, those that the device's driver cannot write.
     pub unwritable: FxHashSet<Port>,
     /// Those that an earlier program set, and that nothing writes now.
@@ -38,23 +36,75 @@ pub struct Site {
     pub home: Contact,
     pub label: Label,
     pub has_work: bool,
-    pub optional_inputs: Vec<Port>,
-    /// Those that its devices can take, each with its fail-safe if it has one.
-    pub outputs: Vec<(Port, Option<Setpoint>)>,
+    /// Those that the program in force has work for, in order of id.
+    pub gateways: Vec<Gateway>,
     /// Its devices' share of [`World::dropped`].
     pub dropped: Vec<(Port, Setpoint)>,
 }
 
-#[derive(Default)]
-pub struct Scope {
-    pub revision: Revision,
-    pub inputs: BTreeMap<SiteIndex, Vec<Input>>,
+pub struct Gateway {
+    pub id: ControllerId,
+    pub name: Arc<str>,
+    /// Each with whether it is optional.
+    pub inputs: Vec<(Input, bool)>,
+    pub outputs: Vec<Output>,
 }
+
+/// One output or state of one device.
+pub struct Output {
+    pub port: Port,
+    pub kind: OutputKind,
+    pub plan: PlanName,
+    /// At which that plan last changed.
+    pub revision: Revision,
+    /// Of the part that computes it.
+    pub position: Position,
+}
+
+impl Site {
+    pub fn gateway(&self, id: ControllerId) -> Option<&Gateway> {
+        Some(&self.gateways[self.gateways.binary_search_by_key(&id, |gateway| gateway.id).ok()?])
+    }
+}
+
+impl Gateway {
+    /// One with only optional inputs may be for a bus that has no meter.
+    pub fn is_optional(&self) -> bool {
+        self.outputs.is_empty() && self.inputs.iter().all(|&(_, is_optional)| is_optional)
+    }
+
+    fn of_site(parts: &[Arc<Part>]) -> Vec<Gateway> {
+        let mut gateways = BTreeMap::new();
+        for (part, leaf) in parts.iter().flat_map(|part| part.gateways.iter().map(move |leaf| (part, leaf))) {
+            let (id, name) = (ControllerId::of(&leaf.name), leaf.name.clone());
+            let gateway = gateways.entry(id).or_insert(Gateway { id, name, inputs: Vec::new(), outputs: Vec::new() });
+            let input = |&at: &u32| (part.inputs[at as usize].clone(), part.circuit.optional[at as usize]);
+            gateway.inputs.extend(leaf.inputs.iter().map(input));
+            gateway.outputs.extend(leaf.outputs.iter().map(|&at| &part.outputs[at as usize]).map(|it| Output {
+                port: (it.name.clone(), it.device.id.clone()),
+                kind: it.kind.clone(),
+                plan: part.plan,
+                revision: part.revision,
+                position: part.position,
+            }));
+        }
+        gateways.into_values().collect()
+    }
+}
+
+impl Output {
+    pub fn is_state(&self) -> bool {
+        matches!(self.kind, OutputKind::State(_))
+    }
+}
+
+/// For each table of devices, the gateway of each row.
+type GatewayIds = BTreeMap<RelationId, Vec<ControllerId>>;
 
 self_cell::self_cell!(
     /// A program on a grid, ready for the reference to run.
     pub struct Prepared {
-        owner: (Program, Model),
+        owner: (Program, Model, GatewayIds),
         #[not_covariant]
         dependent: Reference,
     }
@@ -63,7 +113,14 @@ self_cell::self_cell!(
 impl Prepared {
     fn on(program: Program, grid: &Grid) -> Result<Prepared, Diagnostics> {
         let model = Model::bind(&program, grid)?;
-        Prepared::try_new((program, model), |(program, model)| Reference::prepare(program, model))
+        let (names, mut ids) = (Gateways::of(grid), GatewayIds::new());
+        for (relation, table) in
+            program.relations.iter().enumerate().filter_map(|(id, it)| Some((id, it.device_table()?)))
+        {
+            let id = |device: &Arc<str>| ControllerId::of(&names.name(&program.relations[table].name, device));
+            ids.entry(table).or_insert_with(|| model.devices(&program, relation).map(id).collect());
+        }
+        Prepared::try_new((program, model, ids), |(program, model, _)| Reference::prepare(program, model))
     }
 
     pub fn program(&self) -> &Program {
@@ -78,12 +135,12 @@ impl Prepared {
         self.with_dependent(|_, reference| work(reference))
     }
 
-    /// The devices of an input or output, each with its site. Any other relation has none.
-    pub fn devices(&self, relation: RelationId) -> impl Iterator<Item = (&Arc<str>, SiteIndex)> {
-        let (program, model) = self.borrow_owner();
+    /// The devices of an input or output, each with its site and its gateway. Any other relation has none.
+    pub fn devices(&self, relation: RelationId) -> impl Iterator<Item = (&Arc<str>, SiteIndex, ControllerId)> {
+        let (program, model, gateways) = self.borrow_owner();
         program.relations[relation].device_table().into_iter().flat_map(move |table| {
-            let ids = model.devices(program, relation);
-            ids.filter_map(move |id| Some((id, model.controller_row(program, table, id)?)))
+            let ids = model.devices(program, relation).zip(&gateways[&table]);
+            ids.filter_map(move |(id, &gateway)| Some((id, model.controller_row(program, table, id)?, gateway)))
         })
     }
 }
@@ -92,10 +149,9 @@ impl World {
     pub fn prepare(snapshot: &Snapshot) -> Result<World, Diagnostics> {
         let (program, grid) = snapshot.in_force()?;
         let (in_force, revision) = (Prepared::on(program, &grid)?, snapshot.revision);
-        let (shadow, sites, by_id, scopes, inputs, outputs, dropped) = Default::default();
+        let (shadow, sites, by_id, scopes, dropped) = Default::default();
         let unwritable = unwritable(in_force.program(), &grid);
-        let mut world =
-            World { revision, grid, in_force, shadow, sites, by_id, scopes, inputs, outputs, unwritable, dropped };
+        let mut world = World { revision, grid, in_force, shadow, sites, by_id, scopes, unwritable, dropped };
         snapshot.plan()?.slices.into_iter().for_each(|slice| world.add(slice));
         snapshot.dropped_outputs().for_each(|output| world.add_dropped(output));
         Ok(world)
@@ -120,32 +176,22 @@ impl World {
     }
 
     fn add(&mut self, slice: Slice) {
-        let (site, mut optional_inputs, mut outputs) = (self.sites.len(), Vec::new(), Vec::new());
-        for part in &slice.parts {
-            let optional = part.inputs.iter().zip(&part.circuit.optional).filter(|(_, is_optional)| **is_optional);
-            optional_inputs.extend(optional.map(|(it, _)| (it.name.clone(), it.device.id.clone())));
-            for output in &part.outputs {
-                let (port, revision) = ((output.name.clone(), output.device.id.clone()), part.revision.0);
-                let presumed = |value| Setpoint { value, source: Source::Presumed, version: 0, revision };
-                if !self.unwritable.contains(&port) {
-                    outputs.push((port, output.kind.failsafe().map(|failsafe| presumed(failsafe.to_f64()))));
-                }
-            }
-            let scope = self.scopes.entry(part.plan).or_default();
-            scope.revision = part.revision;
-            scope.inputs.insert(site, part.inputs.clone());
-            let inputs = part.inputs.iter();
-            self.inputs.extend(inputs.map(|it| ((it.name.clone(), it.device.id.clone()), it.columns.clone())));
-            let outputs = part.outputs.iter();
-            self.outputs.extend(outputs.map(|it| ((it.name.clone(), it.device.id.clone()), (site, part.plan))));
-        }
+        let (site, gateways) = (self.sites.len(), Gateway::of_site(&slice.parts));
+        slice.parts.iter().for_each(|part| self.scopes.entry(part.plan).or_default().add(site, part));
         // A revoked controller is in nobody's contacts.
         let home = slice.contacts.into_iter().find(|contact| contact.id() == slice.label.site.home());
         let name = self.in_force.model().rows[CONTROLLER][site][0].as_text().cloned().unwrap_or_default();
         self.by_id.insert(slice.label.site, site);
         let home = home.unwrap_or(Contact { name, address: "".into() });
         let (label, has_work) = (slice.label, !slice.parts.is_empty());
-        self.sites.push(Site { home, label, has_work, optional_inputs, outputs, dropped: Vec::new() });
+        self.sites.push(Site { home, label, has_work, gateways, dropped: Vec::new() });
+    }
+
+    /// Every output and state of every device, each with its site and gateway.
+    pub fn outputs(&self) -> impl Iterator<Item = (SiteIndex, &Gateway, &Output)> {
+        let gateways =
+            self.sites.iter().enumerate().flat_map(|(at, site)| site.gateways.iter().map(move |it| (at, it)));
+        gateways.flat_map(|(site, gateway)| gateway.outputs.iter().map(move |output| (site, gateway, output)))
     }
 
     pub fn shadow(&self, snapshot: &Snapshot) -> Result<&Prepared, Error> {

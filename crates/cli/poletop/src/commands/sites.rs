@@ -19,9 +19,9 @@ impl Sites {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         let mut answer = self.cluster.client()?.sites()?;
         let summary = summary(&answer);
-        answer.sites.retain(|site| !self.troubled || !is_well(site.state) || !remarks(site).is_empty());
+        answer.sites.retain(|site| !self.troubled || !is_well(site.state) || !troubles(site).is_empty());
         self.cluster.print(&answer, |answer| {
-            let header = ["site", "state", "holder", "epoch", "slice", ""].map(str::to_owned).to_vec();
+            let header = ["site", "state", "holder", "gateways", "slice", ""].map(str::to_owned).to_vec();
             let mut lines = align([header].into_iter().chain(answer.sites.iter().map(row)));
             lines.push(summary);
             lines
@@ -39,7 +39,10 @@ pub fn summary(answer: &api::Sites) -> String {
         false => format!("{} {state} ({})", names.len(), some_of(names)),
     };
     let failsafes: usize = answer.sites.iter().map(|site| site.failsafes).sum();
-    format!("{}; setpoints at fail-safe: {failsafes}", by_state.iter().map(part).collect::<Vec<_>>().join(", "))
+    let silent: Vec<String> = answer.sites.iter().flat_map(|site| site.silent_gateways.clone()).collect();
+    let silent = (!silent.is_empty()).then(|| format!("; silent gateways: {} ({})", silent.len(), some_of(&silent)));
+    let states = by_state.iter().map(part).collect::<Vec<_>>().join(", ");
+    format!("{states}{}; setpoints at fail-safe: {failsafes}", silent.unwrap_or_default())
 }
 
 /// One sentence for each reason why live sites still lack a saved revision.
@@ -61,19 +64,24 @@ fn is_well(state: SiteState) -> bool {
 }
 
 fn row(site: &Site) -> Vec<String> {
-    let known =
-        [site.holder.clone(), site.epoch.map(|it| it.to_string()), site.slice_revision.map(|it| it.to_string())];
-    let [holder, epoch, slice] = known.map(|cell| cell.unwrap_or("-".to_owned()));
-    vec![site.name.clone(), site.state.to_string(), holder, epoch, slice, remarks(site).join("; ")]
+    let known = [site.holder.clone(), site.slice_revision.map(|it| it.to_string())];
+    let [holder, slice] = known.map(|cell| cell.unwrap_or("-".to_owned()));
+    let mut remarks = troubles(site);
+    if site.silent_optional_gateways > 0 && site.silent_optional_gateways == site.silent_gateways.len() {
+        remarks.push(format!("silent gateways, with only optional inputs: {}", some_of(&site.silent_gateways)));
+    }
+    vec![site.name.clone(), site.state.to_string(), holder, site.gateways.to_string(), slice, remarks.join("; ")]
 }
 
-fn remarks(site: &Site) -> Vec<String> {
+fn troubles(site: &Site) -> Vec<String> {
+    let lacks_a_gateway = site.silent_gateways.len() > site.silent_optional_gateways;
     let is_behind = site.slice_revision.is_some_and(|revision| revision < site.latest_revision);
     let missing = site.missing_readings.saturating_sub(site.missing_optional_readings);
     let remarks = [
         (!site.home_answers, "its home does not answer".to_owned()),
         (is_behind, format!("should have slice {}", site.latest_revision)),
         (!site.silent_neighbours.is_empty(), format!("does not hear {}", some_of(&site.silent_neighbours))),
+        (lacks_a_gateway, format!("silent gateways: {}", some_of(&site.silent_gateways))),
         (missing > 0, format!("readings missing: {missing}")),
         (site.failsafes > 0, format!("at fail-safe: {}", site.failsafes)),
     ];

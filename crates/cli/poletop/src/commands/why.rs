@@ -1,6 +1,8 @@
 use std::process::ExitCode;
 
-use poletop_inspect::api::{self, Account, Candidate, Missing, Reading, Reason, Rule, Setpoint, Source, Variable};
+use poletop_inspect::api::{
+    self, Account, Candidate, Command, CommandKind, Missing, Reading, Reason, Rule, Setpoint, Source, Variable,
+};
 
 use crate::cluster::Cluster;
 use crate::columns::{align, some_of};
@@ -9,7 +11,7 @@ const READINGS_SHOWN: usize = 5;
 
 #[derive(clap::Args)]
 pub struct Why {
-    /// The id of a device that has a setpoint
+    /// The id of a device that has a setpoint or a state
     device: String,
     /// List every reading behind the setpoint, and every one that is missing
     #[arg(long)]
@@ -28,25 +30,13 @@ impl Why {
     }
 
     fn lines(&self, why: &api::Why, account: &Account) -> Vec<String> {
-        let (subject, site) = (format!("{} of {}", account.output, why.device), &account.site);
-        let holder = account.holder.as_ref().map_or("nobody who answers", String::as_str);
-        let mut lines = vec![match account.setpoint {
-            Some(Setpoint { value, source: Source::Presumed, .. }) => {
-                format!("{subject} is presumed to be {value}, its fail-safe")
-            }
-            Some(Setpoint { value, source: Source::Dropped, .. }) => format!("{subject} is {value}, its fail-safe"),
-            Some(Setpoint { value, source, version, revision }) => {
-                let source = if source == Source::Rule { "" } else { ", its fail-safe" };
-                format!("{subject} is {value}{source} (version {version}, revision {revision})")
-            }
-            None if matches!(account.reason, Reason::Unwritable) => format!("{subject} is not in force"),
-            None => format!("{subject} is not known"),
-        }];
-        if !matches!(account.reason, Reason::Dropped { .. } | Reason::Unwritable) {
-            lines.push(format!("Its site {site} is held by {holder}."));
+        let mut lines = vec![format!("{} of {} {}", account.output, why.device, standing(account))];
+        if let Some(gateway) = account.gateway.as_ref().filter(|_| !matches!(account.reason, Reason::Unwritable)) {
+            let holder = account.holder.as_ref().map_or("nobody who answers", String::as_str);
+            lines.push(format!("Its gateway is {gateway}, and its site {} is served by {holder}.", account.site));
         }
         lines.extend(account.disagreement.iter().map(|what| format!("WRONG: {what}. Please report this.")));
-        lines.extend(reason(&why.program, &account.reason));
+        lines.extend(reason(&why.program, account));
         if let Some(oldest) = account.readings.iter().map(|reading| reading.age_ms).max() {
             lines.push(format!("Readings behind it: {}, at most {oldest} ms old when chosen.", account.readings.len()));
             lines.extend(self.list(&account.readings, reading));
@@ -65,12 +55,48 @@ impl Why {
     }
 }
 
-fn reason(program: &str, reason: &Reason) -> Vec<String> {
+/// What is so at the device now, such as "is 3.5 (version 47, revision 1)".
+fn standing(account: &Account) -> String {
+    let told = account.command.as_ref().map(|command| command.kind);
+    if let Some(row) = &account.state {
+        return match &account.command {
+            _ if row.is_empty() => "is not known".to_owned(),
+            Some(Command { kind: CommandKind::Rate, values: rate }) => {
+                format!("has {}, and changes each second by {} (rate)", values(row), values(rate))
+            }
+            Some(Command { kind: CommandKind::Next, .. }) => format!("has {}, as it was told (next)", values(row)),
+            Some(Command { kind, .. }) => format!("has {}, and stands still ({kind})", values(row)),
+            None => format!("has {}, and stands still", values(row)),
+        };
+    }
+    match account.setpoint {
+        Some(Setpoint { value, source: Source::Presumed, .. }) => format!("is presumed to be {value}, its fail-safe"),
+        Some(Setpoint { value, source: Source::Dropped, .. }) => format!("is {value}, its fail-safe"),
+        Some(Setpoint { value, source, version, revision }) => {
+            let remark = match source {
+                Source::Rule => String::new(),
+                _ if account.holds => format!(", left as it was ({source})"),
+                _ => ", its fail-safe".to_owned(),
+            };
+            format!("is {value}{remark} (version {version}, revision {revision})")
+        }
+        None if matches!(account.reason, Reason::Unwritable | Reason::WriteFailed { .. }) => {
+            "is not in force".to_owned()
+        }
+        None => {
+            told.map_or("is not known".to_owned(), |kind| format!("has never been set, and is left as it is ({kind})"))
+        }
+    }
+}
+
+fn reason(program: &str, account: &Account) -> Vec<String> {
     let offer = |verb: &str, Candidate { rule, value, variables }: &Candidate| {
-        quote(format!("{}:{} {verb} {value}:", rule.file.as_deref().unwrap_or(program), rule.line), rule, variables)
+        // A state's candidate is a whole row, which the rule and its variables show.
+        let verdict = if account.state.is_some() { "gives it a command".to_owned() } else { format!("{verb} {value}") };
+        quote(format!("{}:{} {verdict}:", rule.file.as_deref().unwrap_or(program), rule.line), rule, variables)
     };
     let offers = |candidates: &[Candidate]| candidates.iter().flat_map(|it| offer("offers", it)).collect();
-    match reason {
+    match &account.reason {
         Reason::Rule { winner, others } => [offer("sets it to", winner), offers(others)].concat(),
         Reason::MissingReading { missing: it } => {
             vec![format!("It could depend on a missing reading: {}.", missing(it))]
@@ -90,12 +116,17 @@ fn reason(program: &str, reason: &Reason) -> Vec<String> {
                 .concat()
         }
         Reason::Lapsed { silent } if silent.is_empty() => vec![
-            "Its lease has lapsed, though the sites hear each other: the device is cut off, or the links are too slow."
+            "Its lease has lapsed, though the sites hear each other: its gateway is cut off, or the links are too slow."
                 .to_owned(),
         ],
         Reason::Lapsed { silent } => {
             vec![format!("Its lease has lapsed, with nothing heard from {}.", some_of(silent))]
         }
+        Reason::Partitioned { parent } => {
+            vec![format!("It needs values from the site {parent}, none of whose hosts can be reached.")]
+        }
+        Reason::GatewaySilent => vec!["Its gateway does not answer.".to_owned()],
+        Reason::WriteFailed { why } => vec![format!("Its gateway's driver cannot write it: {why}.")],
         Reason::Unreachable { hosts } => {
             vec![format!("If none of {} is running it, the device has lapsed to its fail-safe.", hosts.join(", "))]
         }
@@ -121,7 +152,11 @@ fn reading(Reading { input, device, site, values: named, age_ms }: &Reading) -> 
     vec![format!("{input} of {device}"), values(named), format!("{age_ms} ms"), format!("at {site}")]
 }
 
-fn missing(Missing { input, device, site, site_silent }: &Missing) -> String {
-    let cause = if *site_silent { "whose whole site is silent:" } else { "which sends no such reading to its site," };
-    format!("{input} of {device}, {cause} {site}")
+fn missing(Missing { input, device, site, site_silent, gateway, gateway_silent }: &Missing) -> String {
+    let cause = match (site_silent, gateway_silent) {
+        (true, _) => format!("whose whole site is silent: {site}"),
+        (_, true) => format!("whose gateway {gateway} is silent, at {site}"),
+        _ => format!("which sends no such reading to its site, {site}"),
+    };
+    format!("{input} of {device}, {cause}")
 }

@@ -27,7 +27,7 @@ pub struct Relations {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Relation {
     pub name: String,
-    /// `table`, `fact`, `input`, `output` or `view`.
+    /// `table`, `fact`, `input`, `state`, `output`, `view` or `alarm`.
     pub kind: String,
     /// Whether readings can change its rows.
     pub live: bool,
@@ -69,7 +69,7 @@ pub struct Rows {
 pub struct Freshness {
     /// Of the oldest reading that was used. `None` if none was.
     pub oldest_ms: Option<u32>,
-    /// Sites whose holder did not answer. Their readings count as missing here, though control may have them.
+    /// Sites whose gateways no host could ask. Their readings count as missing here, though control may have them.
     pub unheard: Vec<String>,
     /// Asking again sooner brings the same answer.
     pub refresh_ms: u32,
@@ -86,10 +86,11 @@ pub struct DevicesQuery {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Devices {
     pub revision: u64,
-    /// One for each input: its columns, then `age_ms`. A missing reading has no row.
+    /// One for each input: its columns, then `age_ms`. A missing reading has no row. A state has `command` too.
     pub readings: Vec<Table>,
-    /// One for each output, as in force at the devices: its columns, then `source` (`rule`, or else one of the
-    /// fail-safes `failsafe`, `lapsed`, `presumed` and `dropped`). Outputs that were left unwritten come last.
+    /// One for each output, as in force at the devices: its columns, then `source` (`rule`, `hold`, or else one of the
+    /// fail-safes `failsafe`, `lapsed`, `presumed`, `unwritten` and `dropped`). A value that is not known is an empty
+    /// text. Outputs that were dropped come last.
     pub setpoints: Vec<Table>,
     pub freshness: Freshness,
 }

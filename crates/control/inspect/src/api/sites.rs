@@ -18,16 +18,27 @@ pub struct Site {
     pub name: String,
     pub state: SiteState,
     pub home_answers: bool,
-    /// Who may hold it, best first.
+    /// Who may compute it, best first.
     pub hosts: Vec<String>,
+    /// The host that most of its gateways are served by. With no such host, the first that is computing the site.
     pub holder: Option<String>,
+    /// Always `null`. It is here for scripts that expect the key.
     pub epoch: Option<u64>,
-    /// Of the holder's slice, or else the home's.
+    /// Of the holder's slice, or else the home's; or of a gateway's assignment, if that is older.
     pub slice_revision: Option<u64>,
     /// At which its slice last changed. With less, the site is stale.
     pub latest_revision: u64,
     /// Parents and children in its scopes that the holder does not hear.
     pub silent_neighbours: Vec<String>,
+    /// How many gateways the program has work for.
+    #[serde(default)]
+    pub gateways: usize,
+    /// Those of them that were asked and did not answer.
+    #[serde(default)]
+    pub silent_gateways: Vec<String>,
+    /// Of the silent gateways, those that have nothing but `optional` inputs. They are no sign of trouble.
+    #[serde(default)]
+    pub silent_optional_gateways: usize,
     pub missing_readings: usize,
     /// Of the missing readings, those that the program declares `optional`. They are no sign of trouble.
     #[serde(default)]
@@ -43,13 +54,13 @@ pub struct Site {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 pub enum SiteState {
-    /// Its home does not answer, and nobody who does holds it.
+    /// Its home does not answer, and nobody who does is computing it.
     Unreachable,
-    /// It has work, and none of its hosts has taken it up yet.
+    /// It has work, and no host that answers is computing it.
     Unheld,
-    /// It runs an older slice than the keepers have.
+    /// It, or one of its gateways, runs an older slice than the keepers have.
     Stale,
-    /// A standby holds it.
+    /// A standby serves it.
     Rehomed,
     Home,
     /// The program gives it nothing to do.

@@ -11,7 +11,7 @@ pub struct Why {
     pub revision: u64,
     pub program: String,
     pub device: String,
-    /// One for each output that has this device.
+    /// One for each output and state that has this device.
     pub outputs: Vec<Account>,
 }
 
@@ -20,13 +20,26 @@ pub struct Why {
 pub struct Account {
     pub output: String,
     pub site: String,
+    /// The host whose answer it was, or else the one that serves the site.
     pub holder: Option<String>,
-    /// `None` if nobody can say.
+    /// `None` for an output that was dropped.
+    #[serde(default)]
+    pub gateway: Option<String>,
+    /// `None` if nobody can say, if the driver could not write it, or for a state.
     pub setpoint: Option<Setpoint>,
+    /// Whether the output is declared `hold`, and so has no fail-safe value.
+    #[serde(default)]
+    pub holds: bool,
+    /// For a state, its row. That is empty if its gateway is not heard.
+    #[serde(default)]
+    pub state: Option<Vec<Variable>>,
+    /// What the gateway was last told to do, unless that has grown too old.
+    #[serde(default)]
+    pub command: Option<Command>,
     pub reason: Reason,
     /// The cut: every reading behind the setpoint. The device's own come first.
     pub readings: Vec<Reading>,
-    /// Readings of the scope that were not in the cut, optional or not. The device's own come first.
+    /// Readings that could have reached it and were not in the cut, optional or not. The device's own come first.
     pub missing: Vec<Missing>,
     /// Set if the reference run on the cut gives something else than was served: a bug. `reason` is the reference's.
     pub disagreement: Option<String>,
@@ -45,14 +58,45 @@ pub struct Setpoint {
 #[serde(rename_all = "snake_case")]
 pub enum Source {
     Rule,
-    /// The controller wrote the fail-safe.
+    /// The output is declared `hold` and no rule gives it a value, so the device is left as it is.
+    Hold,
+    /// The rules gave no value that can be trusted.
     Failsafe,
     /// The lease ran out, and the device went to its fail-safe by itself.
     Lapsed,
-    /// No controller that answers can speak for the device. Unless one that is cut off has it, it is at its fail-safe.
+    /// Its gateway is not heard, or has only just started. Unless a host that is cut off serves it, it is at its fail-safe.
     Presumed,
+    /// Its gateway's driver cannot reach the device, or the device does not take the value.
+    Unwritten,
     /// The program no longer has this output, so the device stays at its last fail-safe.
     Dropped,
+}
+
+impl Source {
+    /// Whether the device is out of the rules' control, for any reason.
+    pub fn is_failsafe(self) -> bool {
+        !matches!(self, Source::Rule | Source::Hold)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Command {
+    pub kind: CommandKind,
+    /// By column. There are none for `hold` and `failsafe`.
+    pub values: Vec<Variable>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum CommandKind {
+    /// Write this value to an output.
+    Set,
+    /// Set every column of a state at once.
+    Next,
+    /// Change each column of a state by this much a second.
+    Rate,
+    Hold,
+    Failsafe,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -68,9 +112,15 @@ pub enum Reason {
     NoCandidate,
     /// Rules give it different values, and the output has no `take`.
     Conflict { candidates: Vec<Candidate> },
-    /// No fresh answer reaches the site. `silent` are the neighbours that it does not hear.
+    /// No fresh answer reaches the gateway. `silent` are the sites of its scope that are not heard.
     Lapsed { silent: Vec<String> },
-    /// No host of the site both holds it and answers.
+    /// It needs something from the site `parent`, higher in its scope's tree, none of whose hosts can be reached.
+    Partitioned { parent: String },
+    /// A host of the site answers, and the device's gateway does not answer that host.
+    GatewaySilent,
+    /// The gateway has a value for it, and its driver cannot get that to the device.
+    WriteFailed { why: String },
+    /// No host that is computing the site answers.
     Unreachable { hosts: Vec<String> },
     /// The deploy at this revision dropped the output, and left it unwritten.
     Dropped { revision: u64 },
@@ -109,7 +159,7 @@ pub struct Reading {
     pub device: String,
     pub site: String,
     pub values: Vec<Variable>,
-    /// When its own site chose it.
+    /// Of the oldest reading in its gateway's frame, when its own site chose that.
     pub age_ms: u32,
 }
 
@@ -120,10 +170,22 @@ pub struct Missing {
     pub site: String,
     /// Nothing at all came from the site. Otherwise the site was heard, and the device was not.
     pub site_silent: bool,
+    #[serde(default)]
+    pub gateway: String,
+    /// The site was heard, and nothing came to it from the gateway.
+    #[serde(default)]
+    pub gateway_silent: bool,
 }
 
 /// As in JSON.
 impl std::fmt::Display for Source {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(f)
+    }
+}
+
+/// As in JSON.
+impl std::fmt::Display for CommandKind {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         self.serialize(f)
     }
