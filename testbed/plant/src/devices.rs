@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use poletop_device::DeviceId;
 use poletop_language::Number;
 use poletop_plan::DeviceName;
 use poletop_record::{Series, Time};
@@ -20,9 +19,8 @@ use crate::writes::Writes;
 
 pub struct Device {
     pub name: DeviceName,
-    pub area: usize,
-    /// At its area's gateway.
-    pub id: DeviceId,
+    /// The gateway that is wired to its outputs. That changes only if a new grid model puts it behind another.
+    pub gateway: usize,
     pub body: Body,
     pub random: Random,
     pub muted_until: Time,

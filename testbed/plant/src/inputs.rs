@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use poletop_device::Offered;
 use poletop_language::{Diagnostic, Grid, Number};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -41,6 +40,18 @@ const METERS: [(Meter, &str, &str, &[&str], usize); 13] = [
     (Meter::Position, "position", "switch", &["closed"], 0),
 ];
 
+/// An input's name, and the columns of each of its samples.
+pub struct Offered {
+    pub name: Arc<str>,
+    pub columns: Arc<[Arc<str>]>,
+}
+
+impl Offered {
+    fn new(name: &str, columns: &[impl AsRef<str>]) -> Arc<Offered> {
+        Arc::new(Offered { name: name.into(), columns: columns.iter().map(|column| column.as_ref().into()).collect() })
+    }
+}
+
 /// An input as the scenario's programs declare it.
 pub struct Declared {
     pub name: String,
@@ -48,6 +59,8 @@ pub struct Declared {
     pub key: String,
     /// All that any of the programs uses.
     pub columns: Vec<String>,
+    /// Whether it is a state or a clock, which gateways have of their own.
+    pub is_kept: bool,
 }
 
 #[derive(Clone)]
@@ -60,6 +73,7 @@ pub struct Input {
     pub meter: Option<(Meter, Vec<usize>)>,
     /// By device. While there is one, it overrides the meter.
     pub played: Option<FxHashMap<Arc<str>, Values>>,
+    pub is_kept: bool,
     /// Whether any folder of readings has a file for it.
     is_ever_played: bool,
     /// Whether it is silent, and not measured, while it has no file.
@@ -87,7 +101,7 @@ impl Input {
         }
     }
 
-    fn declared(Declared { name, table, key, columns }: Declared, playbacks: &[&Grid]) -> Input {
+    fn declared(Declared { name, table, key, columns, is_kept }: Declared, playbacks: &[&Grid]) -> Input {
         // A file need have only the columns that the programs use.
         let is_ever_played = playbacks.iter().any(|files| files.sheets.contains_key(&name));
         let offered = match METERS.iter().find(|meter| (meter.1, meter.2) == (&name, &table)) {
@@ -97,7 +111,8 @@ impl Input {
             }
             _ => Offered::new(&name, &columns),
         };
-        Input { is_ever_played, ..Input::new(&table, offered, Some(key)) }
+        let input = Input::new(&table, offered, Some(key));
+        Input { is_ever_played, is_kept, meter: input.meter.filter(|_| !is_kept), ..input }
     }
 
     fn new(table: &str, offered: Arc<Offered>, key: Option<String>) -> Input {
@@ -106,7 +121,21 @@ impl Input {
             let places = offered.columns.iter().map(|column| all.iter().position(|name| **name == **column));
             Some((meter, places.collect::<Option<_>>()?))
         });
-        Input { table: table.into(), offered, key, meter, played: None, is_ever_played: false, is_only_played: false }
+        Input {
+            table: table.into(),
+            offered,
+            key,
+            meter,
+            played: None,
+            is_kept: false,
+            is_ever_played: false,
+            is_only_played: false,
+        }
+    }
+
+    /// Whether it comes from the equipment just now, and not from the gateway itself.
+    pub fn is_offered(&self) -> bool {
+        self.played.is_some() || self.meter.is_some()
     }
 
     pub fn measures(&self, meter: Meter) -> bool {

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use petgraph::unionfind::UnionFind;
-use poletop_language::{Diagnostic, Diagnostics, Grid, Kind, Model, Program, Relation};
+use poletop_language::{Diagnostic, Diagnostics, Gateways, Grid, Kind, Model, Program, Relation, Role};
 use poletop_plan::DeviceName;
 use poletop_scenario::{Roster, Scenario};
 use rustc_hash::FxHashMap;
@@ -29,6 +29,10 @@ type Crossings = BTreeMap<Arc<str>, BTreeSet<Arc<str>>>;
 
 pub struct Placed {
     pub area: Arc<str>,
+    /// The controller that it belongs to in the first grid model that has it.
+    pub controller: Arc<str>,
+    /// Its gateway in that model, and then any others that later models give it.
+    pub gateways: Vec<Arc<str>>,
     /// Whether the first program gives it a setpoint, so that second 0 waits for it.
     pub driven: bool,
 }
@@ -113,6 +117,11 @@ impl Inventory {
         shares
     }
 
+    /// Those in its areas.
+    pub fn served_devices(&self) -> impl Iterator<Item = (&DeviceName, &Placed)> {
+        self.devices.iter().filter(|(_, placed)| self.areas.contains(&placed.area))
+    }
+
     /// The area of each of a feeder's devices, in the order of [`equipment`].
     pub fn areas_of(&self, feeder: &Wiring) -> impl Iterator<Item = &Arc<str>> {
         equipment(feeder).map(|(name, _)| &self.devices[&name].area)
@@ -166,15 +175,17 @@ impl Found {
         for member in Roster::of(grid).0 {
             self.areas.entry(member.name).or_insert(member.area.into());
         }
+        let gateways = Gateways::of(grid);
         for (index, relation) in program.relations.iter().enumerate() {
             let Some(table) = relation.device_table() else { continue };
             let table: Arc<str> = program.relations[table].name.as_str().into();
             let is_output = matches!(relation.kind, Kind::Output { .. });
             for id in model.devices(program, index) {
                 let controller = model.controller_of_device(program, index, id);
-                let Some(area) = controller.and_then(|name| self.areas.get(&**name)).cloned() else { continue };
                 let name = DeviceName { table: table.clone(), id: id.clone() };
-                self.devices.entry(name).or_insert(Placed { area, driven: false }).driven |= is_first && is_output;
+                if let Some(placed) = controller.and_then(|controller| self.place(name, controller, &gateways)) {
+                    placed.driven |= is_first && is_output && relation.role == Role::Plain;
+                }
             }
             if is_output {
                 self.sets_limits |= relation.name == "limit";
@@ -184,11 +195,23 @@ impl Found {
         }
     }
 
+    /// `None` if there is no such controller.
+    fn place(&mut self, name: DeviceName, controller: &str, gateways: &Gateways) -> Option<&mut Placed> {
+        let (area, gateway) = (self.areas.get(controller)?.clone(), gateways.name(&name.table, &name.id).into());
+        let new = || Placed { area, controller: controller.into(), gateways: Vec::new(), driven: false };
+        let placed = self.devices.entry(name).or_insert_with(new);
+        if !placed.gateways.contains(&gateway) {
+            placed.gateways.push(gateway);
+        }
+        Some(placed)
+    }
+
     fn declare(&mut self, input: &Relation, table: &str) {
         let known = self.declared.iter().position(|known| known.name == input.name && known.table == table);
         let index = known.unwrap_or_else(|| {
             let (name, key) = (input.name.clone(), input.columns[0].name.clone());
-            self.declared.push(Declared { name, table: table.into(), key, columns: Vec::new() });
+            let is_kept = input.is_state() || poletop_protocol::report::is_clock(&name);
+            self.declared.push(Declared { name, table: table.into(), key, columns: Vec::new(), is_kept });
             self.declared.len() - 1
         });
         for column in &input.columns[1..] {
@@ -203,7 +226,7 @@ impl Found {
         // Each is tried now, so that none fails in mid-run. The first comes last, and stays.
         let playbacks: Vec<&Grid> =
             scenario.later_readings().chain([scenario.readings.as_ref().unwrap_or(&none)]).collect();
-        let mut inputs = Input::all(self.declared, &playbacks, scenario.readings_only);
+        let mut inputs = Input::all(std::mem::take(&mut self.declared), &playbacks, scenario.readings_only);
         for files in playbacks {
             inputs.iter_mut().try_for_each(|input| input.play(files))?;
         }
@@ -213,10 +236,14 @@ impl Found {
             Err(_) if !inputs.iter().any(|input| input.needs_physics(&scenario.grid)) => Vec::new(),
             surveyed => surveyed?,
         };
+        let gateways: Vec<Gateways> = grids.iter().map(|grid| Gateways::of(grid)).collect();
         for (name, controller) in feeders.iter().flat_map(equipment) {
-            let unknown = || Diagnostic::error(format!("{name} is at `{controller}`, which is not in controller.csv"));
-            let area = self.areas.get(controller).ok_or_else(unknown)?.clone();
-            self.devices.entry(name).or_insert(Placed { area, driven: false });
+            // A device that no program uses is behind the gateway of the first model that gives it a bus.
+            let own = format!("{}/{}", name.table, name.id);
+            let naming = gateways.iter().find(|it| it.name(&name.table, &name.id) != own).unwrap_or(&gateways[0]);
+            if !self.devices.contains_key(&name) && self.place(name.clone(), controller, naming).is_none() {
+                return Err(Diagnostic::error(format!("{name} is at `{controller}`, which is not in controller.csv")));
+            }
         }
         let times_reactions =
             self.sets_limits && inputs.iter().any(|input| input.key.is_some() && input.measures(Meter::Voltage));

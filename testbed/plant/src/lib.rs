@@ -1,4 +1,5 @@
-//! The plant stands in for the grid: feeders with real physics, and the devices that controllers read and drive.
+//! The plant stands in for the grid: feeders with real physics, their devices, and the real gateways in
+//! front of those.
 //!
 //! [`Plant`] has no I/O, clock or randomness of its own, so the simulator and `poletop plant` drive the same code. It
 //! keeps the part of the record that no controller may be trusted with: readings, writes and reaction times.
@@ -9,16 +10,17 @@ mod apparatus;
 mod devices;
 mod episodes;
 mod feeder;
+mod field;
 mod flow;
 mod inputs;
 mod inventory;
 mod inverter;
-mod links;
 mod news;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it unpacks and starts another program")]
 pub mod opendss;
 mod plant;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it is the driver, with the sockets and clock")]
+#[cfg(any())]
 pub mod process;
 mod tally;
 mod unserved;
@@ -28,8 +30,8 @@ mod writes;
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus as Random;
 
+pub use field::{Configure, GatewayInfo};
 pub use inventory::shards;
-pub use links::Output;
 pub use news::{Facts, FeederState, GridModel, Outage, Progress};
 pub use plant::Plant;
 pub use unserved::unserved;

@@ -15,7 +15,7 @@ const DEFAULT_CEILING_PU: f64 = 1.05;
 pub enum Outage {
     /// It is killed or paused; or runs again.
     Stopped(usize, bool),
-    /// Its device links fall silent both ways without closing; or work again, and deliver what they held.
+    /// Its links to gateways lose everything, both ways; or work again.
     DevicesCut(usize, bool),
 }
 

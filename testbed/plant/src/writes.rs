@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use poletop_record::{Outcome, Time, Write};
+use poletop_language::Number;
+use poletop_record::{Source, Write};
 
 #[derive(Default)]
 pub struct Writes {
@@ -14,6 +15,8 @@ pub struct Writes {
 struct OutputLog {
     name: Arc<str>,
     writes: Vec<Write>,
+    /// What the equipment goes to by itself when the last write expires.
+    failsafe: Option<Number>,
     in_failsafe: bool,
 }
 
@@ -22,16 +25,16 @@ impl Writes {
         Writes { awaits_control, outputs: Vec::new() }
     }
 
-    /// The last applied write or lapse.
+    /// The last write or lapse.
     pub fn held(&mut self, output: &str) -> Option<&mut Write> {
-        let log = self.outputs.iter_mut().find(|log| &*log.name == output)?;
-        log.writes.iter_mut().rfind(|write| write.outcome == Outcome::Applied)
+        self.outputs.iter_mut().find(|log| &*log.name == output)?.writes.last_mut()
     }
 
-    /// Without `keep`, an applied write takes the place of all before it.
-    pub fn add(&mut self, output: &Arc<str>, write: Write, keep: bool) {
+    /// Without `keep`, a write takes the place of all before it.
+    pub fn add(&mut self, output: &Arc<str>, write: Write, failsafe: Option<Number>, keep: bool) {
         let log = self.log(output);
-        if !keep && write.outcome == Outcome::Applied {
+        log.failsafe = failsafe;
+        if !keep {
             log.writes.clear();
         }
         log.writes.push(write);
@@ -46,20 +49,27 @@ impl Writes {
         self.outputs.iter().any(|log| log.in_failsafe)
     }
 
-    /// By output. `expiry` says how far each lease that is still running has been renewed.
-    pub fn finish(mut self, expiry: impl Fn(&str) -> Option<Time>) -> impl Iterator<Item = (Arc<str>, Vec<Write>)> {
-        for name in self.outputs.iter().map(|log| log.name.clone()).collect::<Vec<_>>() {
-            if let Some((held, expiry)) = self.held(&name).zip(expiry(&name)) {
-                held.expires = expiry;
-            }
-        }
+    /// Each output whose lease is still running, with its last write and the value that it would fall back to.
+    pub fn leases(&self) -> impl Iterator<Item = (&Arc<str>, &Write, Number)> {
+        self.outputs.iter().filter_map(|log| {
+            Some((&log.name, log.writes.last().filter(|last| last.source != Source::Lapse)?, log.failsafe?))
+        })
+    }
+
+    /// By output.
+    pub fn finish(self) -> impl Iterator<Item = (Arc<str>, Vec<Write>)> {
         self.outputs.into_iter().map(|log| (log.name, log.writes))
     }
 
     fn log(&mut self, output: &Arc<str>) -> &mut OutputLog {
         let index = self.outputs.iter().position(|log| log.name == *output).unwrap_or_else(|| {
             self.outputs.reserve_exact(1);
-            self.outputs.push(OutputLog { name: output.clone(), writes: Vec::new(), in_failsafe: false });
+            self.outputs.push(OutputLog {
+                name: output.clone(),
+                writes: Vec::new(),
+                failsafe: None,
+                in_failsafe: false,
+            });
             self.outputs.len() - 1
         });
         &mut self.outputs[index]

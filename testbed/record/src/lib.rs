@@ -1,7 +1,7 @@
 //! What happened in a run, as the plant and the operator's client saw it, and the report made from that.
 //!
 //! A [`Record`] holds all that a checker needs. Each plant shard fills a [`PlantRecord`], and the driver adds the rest.
-//! Only the traces come from controllers, and a checker takes them as claims to confirm.
+//! Only the traces come from controllers and gateways, and a checker takes them as claims to confirm.
 
 mod disk;
 mod merge;
@@ -15,7 +15,9 @@ mod time;
 mod traces;
 
 pub use merge::Share;
-pub use plant::{ByDevice, Episode, InputRecord, Lag, Outcome, PlantRecord, Source, Totals, Write};
+pub use plant::{
+    ByDevice, CommandLine, Episode, FieldRecord, InputRecord, Lag, Outcome, PlantRecord, Source, Totals, Write,
+};
 pub use quality::{Customer, Moment, Peak, Quality};
 pub use record::{Answer, Fault, FaultKind, HistoryEntry, Operation, Record, Run, Saved, Usage};
 pub use replay::Replay;

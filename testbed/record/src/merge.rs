@@ -69,10 +69,17 @@ impl Run {
             // Each machine's relay carried some of its packets; the rest is known only where it ran.
             let ours = self.usage.entry(controller).or_default();
             ours.traffic = ours.traffic + theirs.traffic;
+            ours.packets_by_second = added(&ours.packets_by_second, &theirs.packets_by_second);
             ours.frames_in += theirs.frames_in;
             ours.late_answers += theirs.late_answers;
             ours.cpu_s = ours.cpu_s.or(theirs.cpu_s);
             ours.resident.extend(theirs.resident);
         }
     }
+}
+
+/// Second by second.
+pub(crate) fn added(one: &[u32], other: &[u32]) -> Vec<u32> {
+    let at = |counts: &[u32], second: usize| counts.get(second).copied().unwrap_or(0);
+    (0..one.len().max(other.len())).map(|second| at(one, second) + at(other, second)).collect()
 }

@@ -1,28 +1,60 @@
 //! What a plant, or one shard of it, saw.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_language::Number;
 use poletop_plan::{ControllerId, Revision};
+use poletop_scenario::{Conditions, Traffic};
 use serde::{Deserialize, Serialize};
 
-use crate::{Quality, Series, Time};
+use crate::{Fault, Quality, Series, Time, Traces};
 
 /// By device id.
 pub type ByDevice<T> = BTreeMap<Arc<str>, T>;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PlantRecord {
-    /// By input name: each reading that a device offered to its holder. Lost and muted ones are not here.
+    /// By input name: each sample that reached a gateway, and its states and clocks at those times.
     pub readings: BTreeMap<String, InputRecord>,
     /// By output name, in order of time. A device's last write is what it holds at the end, as in `final.csv`.
     pub writes: BTreeMap<String, ByDevice<Vec<Write>>>,
-    /// By area: its gateway's `DeviceTime` is the plant's time plus this many microseconds.
-    pub clock_offsets: BTreeMap<String, u64>,
+    /// What was in force at the end for each state, and each output that is declared `hold`.
+    pub commands: Vec<CommandLine>,
+    pub field: FieldRecord,
+    /// Those of gateways, in order of time. On disk they are with the controllers'.
+    pub faults: Vec<Fault>,
+    /// The gateways' own, with their times turned into the plant's. On disk they too are with the controllers'.
+    pub traces: Vec<Traces>,
     pub episodes: Vec<Episode>,
     pub totals: Totals,
+}
+
+/// A line of `final.csv`: an output or a column of a state, a device, a value and its source.
+pub type CommandLine = (String, String, Option<Number>, String);
+
+/// The links between gateways and controllers.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct FieldRecord {
+    /// The worst conditions on any of them, from each of these times on.
+    pub links: Vec<(Time, Conditions)>,
+    /// By controller, from second 0.
+    pub traffic: BTreeMap<String, Traffic>,
+    /// By controller: packets in and out, for each second since the plant started.
+    pub packets_by_second: BTreeMap<String, Vec<u32>>,
+}
+
+impl FieldRecord {
+    fn merge(&mut self, other: FieldRecord) {
+        let all = [&self.links, &other.links];
+        let at = |time: Time| all.map(|links| links.iter().rfind(|(since, _)| *since <= time).map(|(_, it)| *it));
+        let times: BTreeSet<Time> = all.into_iter().flatten().map(|(since, _)| *since).collect();
+        let worst = |time| Some((time, at(time).into_iter().flatten().reduce(Conditions::worst)?));
+        self.links = times.into_iter().filter_map(worst).collect();
+        self.traffic.extend(other.traffic);
+        self.packets_by_second.extend(other.packets_by_second);
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -38,14 +70,14 @@ pub struct InputRecord {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Write {
     pub at: Time,
-    /// A lapse repeats the controller, revision, version and expiry of the write before it.
+    /// The host whose answer it was. A lapse repeats the controller, revision, version and expiry of the write before it.
     pub controller: ControllerId,
     pub revision: Revision,
     pub version: u64,
     pub value: Number,
     pub source: Source,
     pub outcome: Outcome,
-    /// As far as its renewals moved it.
+    /// As far as its renewals moved it. It is [`Time::NEVER`] for an output that is declared `hold`.
     pub expires: Time,
 }
 
@@ -56,15 +88,6 @@ pub enum Source {
     Failsafe,
     /// The device's own timer.
     Lapse,
-}
-
-impl From<poletop_device::Source> for Source {
-    fn from(source: poletop_device::Source) -> Source {
-        match source {
-            poletop_device::Source::Rule => Source::Rule,
-            poletop_device::Source::Failsafe => Source::Failsafe,
-        }
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -154,10 +177,26 @@ impl PlantRecord {
         for (name, devices) in other.writes {
             self.writes.entry(name).or_default().extend(devices);
         }
-        self.clock_offsets.extend(other.clock_offsets);
+        self.commands.extend(other.commands);
+        self.field.merge(other.field);
+        self.faults.extend(other.faults);
+        self.faults.sort_by_key(|fault| fault.at);
+        self.traces.extend(other.traces);
         self.episodes.extend(other.episodes);
         self.episodes.sort_by(|a, b| (a.start, &a.feeder).cmp(&(b.start, &b.feeder)));
         self.totals.merge(other.totals);
+    }
+
+    /// What every device has been left with, as the reference run would print it.
+    pub fn final_lines(&self) -> Vec<CommandLine> {
+        let leased = self.held_at_end().filter(|(.., write)| write.expires != Time::NEVER);
+        let line = |(output, device, write): (&str, &str, &Write)| {
+            let source = if write.source == Source::Rule { "rule" } else { "failsafe" };
+            (output.into(), device.into(), Some(write.value), source.into())
+        };
+        let mut lines: Vec<CommandLine> = leased.map(line).chain(self.commands.iter().cloned()).collect();
+        lines.sort();
+        lines
     }
 
     /// The last applied write or lapse of each output and device that has had one, in the reference run's order.

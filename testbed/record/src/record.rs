@@ -98,10 +98,11 @@ impl Answer {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Fault {
     pub at: Time,
     pub kind: FaultKind,
+    /// Or a gateway, such as `bus/b7`.
     pub controller: String,
 }
 
@@ -128,6 +129,9 @@ pub enum FaultKind {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Usage {
     pub traffic: Traffic,
+    /// In plus out, for each second since the plant started.
+    #[serde(default)]
+    pub packets_by_second: Vec<u32>,
     pub frames_in: u64,
     /// Answers that came back too old to act on.
     pub late_answers: u64,
@@ -137,9 +141,9 @@ pub struct Usage {
     pub resident: Vec<(Time, u64)>,
 }
 
-impl Record {
-    /// Notes a step of the timeline, once it has been carried out on `network`. Operators' requests are not noted here.
-    pub fn note(&mut self, at: Time, action: &Action, network: &Network) {
+impl Fault {
+    /// Adds a step of a timeline to the faults so far. Operators' requests are not faults.
+    pub fn note(faults: &mut Vec<Fault>, at: Time, action: &Action, roster: &Roster) {
         let kind = match action {
             Action::Kill(_) => FaultKind::Kill,
             Action::Restart(..) => FaultKind::Restart,
@@ -160,12 +164,24 @@ impl Record {
             _ => Vec::from_iter(action.controller()),
         };
         for controller in controllers {
-            let controller = self.run.roster.0[controller].name.clone();
-            if kind == FaultKind::Kill && self.is_paused(&controller) {
-                self.faults.push(Fault { at, kind: FaultKind::Resume, controller: controller.clone() });
+            let controller = roster.0[controller].name.clone();
+            if kind == FaultKind::Kill && is_paused(faults, &controller) {
+                faults.push(Fault { at, kind: FaultKind::Resume, controller: controller.clone() });
             }
-            self.faults.push(Fault { at, kind, controller });
+            faults.push(Fault { at, kind, controller });
         }
+    }
+}
+
+fn is_paused(faults: &[Fault], controller: &str) -> bool {
+    let mut kinds = faults.iter().rev().filter(|fault| fault.controller == controller).map(|fault| fault.kind);
+    kinds.find(|kind| matches!(kind, FaultKind::Pause | FaultKind::Resume | FaultKind::Kill)) == Some(FaultKind::Pause)
+}
+
+impl Record {
+    /// Notes a step of the timeline, once it has been carried out on `network`.
+    pub fn note(&mut self, at: Time, action: &Action, network: &Network) {
+        Fault::note(&mut self.faults, at, action, &self.run.roster);
         if let Action::Network(_) = action {
             let worst = network.worst_conditions();
             if self.run.links.last().is_none_or(|(_, before)| *before != worst) {
@@ -174,17 +190,23 @@ impl Record {
         }
     }
 
-    fn is_paused(&self, controller: &str) -> bool {
-        let mut kinds = self.faults.iter().rev().filter(|fault| fault.controller == controller).map(|fault| fault.kind);
-        kinds.find(|kind| matches!(kind, FaultKind::Pause | FaultKind::Resume | FaultKind::Kill))
-            == Some(FaultKind::Pause)
+    /// Of controllers and gateways, in order of time.
+    pub fn all_faults(&self) -> Vec<&Fault> {
+        let mut all = Vec::from_iter(self.faults.iter().chain(&self.plant.faults));
+        all.sort_by_key(|fault| fault.at);
+        all
     }
 
-    /// When each controller was down, paused or cut off: each stretch from its start to its end, or to the run's.
+    /// Of controllers and gateways.
+    pub fn all_traces(&self) -> impl Iterator<Item = &Traces> {
+        self.traces.iter().chain(&self.plant.traces)
+    }
+
+    /// When each controller or gateway was down, paused or cut off: each stretch from its start to its end, or to the run's.
     pub fn outages(&self) -> BTreeMap<&str, Vec<(Time, Time)>> {
         let mut outages: BTreeMap<&str, Vec<(Time, Time)>> = BTreeMap::new();
         let mut open: BTreeMap<(&str, FaultKind), Time> = BTreeMap::new();
-        for Fault { at, kind, controller } in &self.faults {
+        for Fault { at, kind, controller } in self.all_faults() {
             let ends = match kind {
                 FaultKind::Restart => Some(FaultKind::Kill),
                 FaultKind::Resume => Some(FaultKind::Pause),

@@ -13,6 +13,8 @@ use serde::{Deserialize, Serialize};
 pub struct Time(pub u64);
 
 impl Time {
+    pub const NEVER: Time = Time(u64::MAX);
+
     pub fn seconds(self) -> f64 {
         self.0 as f64 / 1e6
     }

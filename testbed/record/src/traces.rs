@@ -1,10 +1,11 @@
-//! What one start of one controller said about the cuts behind its setpoints.
+//! What one start of one controller or gateway said about the cuts behind its setpoints.
 
-use poletop_controller::Trace;
 use poletop_plan::ControllerId;
+use poletop_protocol::Trace;
+use serde::{Deserialize, Serialize};
 
 /// Kept encoded, which takes a quarter of the room.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Traces {
     pub controller: ControllerId,
     pub boot: u64,

@@ -1,4 +1,4 @@
-//! How good a link between two controllers is.
+//! How good a link between two nodes is.
 
 use serde::{Deserialize, Serialize};
 

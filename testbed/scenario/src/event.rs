@@ -57,6 +57,13 @@ pub enum PlantEvent {
     },
     /// In place of the readings played back until now.
     Readings(Grid),
+    /// A fault of these buses' gateways, or of these controllers' links to gateways. With neither, it is of all.
+    Field {
+        buses: Vec<String>,
+        controllers: Vec<String>,
+        fault: Fault,
+        lasting: Option<Duration>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]

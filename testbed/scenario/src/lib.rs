@@ -1,6 +1,7 @@
 //! What a run is asked to do. Real processes and the simulator share all of it: the [`Scenario`], the [`Timeline`]
 //! that says what befalls the controllers and when, and the [`Network`] that decides the fate of each packet.
 
+mod agenda;
 mod conditions;
 mod event;
 mod file;
@@ -9,9 +10,10 @@ mod roster;
 mod scenario;
 mod timeline;
 
+pub use agenda::Agenda;
 pub use conditions::{Conditions, ConditionsChange};
 pub use event::{Disk, Event, Fault, Happening, PlantEvent, Quantity, Request, Who};
 pub use network::{HEADER_BYTES, Network, NetworkChange, Traffic};
 pub use roster::{Member, Roster, cells};
-pub use scenario::{Curves, DeviceLink, Devices, ProgramText, START_LIMIT, Scenario};
+pub use scenario::{Curves, Devices, ProgramText, START_LIMIT, Scenario};
 pub use timeline::{Action, Group, Timeline};

@@ -1,4 +1,4 @@
-//! The links between controllers: which packets are lost, repeated and delayed, and what each controller sends and
+//! The links between nodes: which packets are lost, repeated and delayed, and what each controller sends and
 //! receives. It has no I/O and no clock; times are durations from any one origin.
 //!
 //! Call [`Network::send`] when a packet leaves, [`Network::arrive`] at each time that it returns, and hand the packet
@@ -17,6 +17,8 @@ pub const HEADER_BYTES: usize = 28;
 /// A capped pole's modem drops a packet that would wait longer than this.
 const LONGEST_QUEUE: Duration = Duration::from_millis(500);
 const LONGEST_HOLD_MS: f64 = 400.0;
+/// Packets are counted second by second for this long, so that a run with no end does not grow.
+const SECONDS_COUNTED: usize = 1_800;
 
 pub struct Network {
     base: Conditions,
@@ -64,6 +66,17 @@ struct End {
     sending: Queue,
     receiving: Queue,
     traffic: Traffic,
+    /// In plus out.
+    packets_by_second: Vec<u32>,
+}
+
+impl End {
+    fn count_packet(&mut self, now: Duration) {
+        if let second @ ..SECONDS_COUNTED = now.as_secs() as usize {
+            self.packets_by_second.resize(self.packets_by_second.len().max(second + 1), 0);
+            self.packets_by_second[second] += 1;
+        }
+    }
 }
 
 /// One direction between two controllers.
@@ -171,6 +184,7 @@ impl Network {
     pub fn arrive(&mut self, now: Duration, to: usize, payload: usize) -> Option<Duration> {
         let (end, bytes) = (&mut self.ends[to], payload + HEADER_BYTES);
         let passed = end.receiving.pass(now, bytes, end.kbit_s);
+        end.count_packet(now);
         end.traffic.packets_in += 1;
         end.traffic.bytes_in += bytes as u64;
         end.traffic.overflowed += u64::from(passed.is_none());
@@ -182,9 +196,15 @@ impl Network {
         self.ends[controller].traffic
     }
 
+    /// In plus out, for each second since the start.
+    pub fn packets_by_second(&self, controller: usize) -> &[u32] {
+        &self.ends[controller].packets_by_second
+    }
+
     fn leave(&mut self, now: Duration, from: usize, bytes: usize) -> Option<Duration> {
         let end = &mut self.ends[from];
         let passed = end.sending.pass(now, bytes, end.kbit_s);
+        end.count_packet(now);
         end.traffic.packets_out += 1;
         end.traffic.bytes_out += bytes as u64;
         end.traffic.overflowed += u64::from(passed.is_none());

@@ -27,7 +27,11 @@ pub struct Scenario {
     /// An OpenDSS model to be the physics, in place of the built-in plant. On real processes only.
     pub opendss: Option<PathBuf>,
     pub links: Conditions,
+    /// Between gateways and controllers.
+    pub device_links: Conditions,
     pub devices: Devices,
+    /// The share of a core that each board has. In simulation only.
+    pub board_cores: f64,
     /// Each controller's monotonic clock runs fast or slow by up to this much. In simulation only.
     pub drift_ppm: f64,
     /// Whether controllers log the cut behind each setpoint, so that it can be checked.
@@ -57,7 +61,6 @@ pub struct Devices {
     /// An inverter's limit on apparent power, for each kW of its rating. Vars come first. `None` is no such limit.
     pub kva_per_kw: Option<f64>,
     pub curves: Curves,
-    pub link: DeviceLink,
 }
 
 impl Default for Devices {
@@ -70,7 +73,6 @@ impl Default for Devices {
             delay_s: 0.0,
             kva_per_kw: None,
             curves: Curves::None,
-            link: DeviceLink::PerSite,
         }
     }
 }
@@ -82,13 +84,6 @@ pub enum Curves {
     None,
     /// Volt-var and volt-watt, with the default settings of IEEE 1547-2018.
     Ieee1547,
-}
-
-/// How many devices share a connection.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum DeviceLink {
-    PerSite,
-    PerDevice,
 }
 
 impl Scenario {
@@ -104,7 +99,9 @@ impl Scenario {
             readings_only: false,
             opendss: None,
             links: Conditions::default(),
+            device_links: Conditions::default(),
             devices: Devices::default(),
+            board_cores: 1.0,
             drift_ppm: 0.0,
             trace: true,
             events: Vec::new(),

@@ -113,11 +113,15 @@ impl Holds {
 
 impl Timeline {
     pub fn new(scenario: &Scenario) -> Timeline {
-        let mut steps = Vec::from_iter(scenario.events.iter().enumerate().flat_map(Step::of));
+        Timeline::among(Roster::of(&scenario.grid), scenario.events.clone())
+    }
+
+    /// For any nodes. The plant has one for its gateways.
+    pub fn among(roster: Roster, events: Vec<Event>) -> Timeline {
+        let mut steps = Vec::from_iter(events.iter().enumerate().flat_map(Step::of));
         steps.sort();
-        let roster = Roster::of(&scenario.grid);
         let states = vec![State::default(); roster.0.len()];
-        Timeline { roster, events: scenario.events.clone(), steps: steps.into(), struck: BTreeMap::new(), states }
+        Timeline { roster, events, steps: steps.into(), struck: BTreeMap::new(), states }
     }
 
     /// An event that the scenario did not foresee.

@@ -1,7 +1,5 @@
 //! Simulated time, and all that is yet to happen in it.
 
-use std::cmp::{Ordering, Reverse};
-use std::collections::BinaryHeap;
 use std::time::Duration;
 
 use poletop_record::Time;
@@ -15,6 +13,8 @@ pub enum Event {
     /// At the receiver's modem, which may have a queue.
     Reached(Packet),
     Delivered(Packet),
+    /// From a gateway, with its place in the region's plant, for a board.
+    FromGateway(usize, usize, Vec<u8>),
     /// A bulk message's sender looks at what is still missing.
     Round(TransferId),
     /// A bulk message from another region, whose last segment came in the window before.
@@ -25,20 +25,12 @@ pub enum Event {
 #[derive(Default)]
 pub struct Agenda {
     pub now: Time,
-    entries: BinaryHeap<Entry>,
-    added: u64,
-}
-
-struct Entry {
-    /// Events at one time happen in the order that they were added.
-    rank: Reverse<(Time, u64)>,
-    event: Event,
+    events: poletop_scenario::Agenda<Event>,
 }
 
 impl Agenda {
     pub fn at(&mut self, time: Time, event: Event) {
-        self.added += 1;
-        self.entries.push(Entry { rank: Reverse((time.max(self.now), self.added)), event });
+        self.events.add(time.max(self.now) - Time(0), event);
     }
 
     pub fn after(&mut self, delay: Duration, event: Event) {
@@ -46,12 +38,11 @@ impl Agenda {
     }
 
     pub fn next_time(&self) -> Option<Time> {
-        self.entries.peek().map(|entry| entry.rank.0.0)
+        self.events.next_time().map(Time::from)
     }
 
     pub fn pop_due(&mut self) -> Option<Event> {
-        self.next_time().filter(|&time| time <= self.now)?;
-        self.entries.pop().map(|entry| entry.event)
+        self.events.pop_by(self.elapsed()).map(|(_, event)| event)
     }
 
     /// The time as the link model takes it.
@@ -59,23 +50,3 @@ impl Agenda {
         self.now - Time(0)
     }
 }
-
-impl Ord for Entry {
-    fn cmp(&self, other: &Entry) -> Ordering {
-        self.rank.cmp(&other.rank)
-    }
-}
-
-impl PartialOrd for Entry {
-    fn partial_cmp(&self, other: &Entry) -> Option<Ordering> {
-        Some(self.cmp(other))
-    }
-}
-
-impl PartialEq for Entry {
-    fn eq(&self, other: &Entry) -> bool {
-        self.rank == other.rank
-    }
-}
-
-impl Eq for Entry {}

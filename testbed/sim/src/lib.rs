@@ -1,7 +1,7 @@
-//! The simulator: the same controllers, keepers and plant as a real run, on simulated clocks, links and disks.
+//! The simulator: the same gateways, controllers, keepers and plant as a real run, on simulated clocks, links and disks.
 //!
 //! All chance comes from the scenario's seed, so one seed gives one record, on any number of cores.
-//! Computing takes no simulated time, compiling apart: simulated latency is never to be quoted as measured.
+//! Boards are charged for their work by a rough model, so simulated latency is never to be quoted as measured.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -9,7 +9,7 @@ mod agenda;
 mod board;
 mod compiling;
 mod directory;
-mod field;
+mod gateways;
 mod operator;
 mod region;
 mod story;
@@ -24,8 +24,6 @@ use poletop_scenario::Scenario;
 pub struct Options {
     /// Whether to note the host's time in each controller's code. Those figures differ from one run to the next.
     pub time_controllers: bool,
-    /// Standbys may not ask devices about a holder, as with SunSpec. The gateways still fence.
-    pub no_witnesses: bool,
     /// Two controllers that never hear each other, though both hear everyone else. No scenario can say that.
     pub dead_link: Option<[ControllerId; 2]>,
     /// At most how many parts of the grid run side by side. Left out, its size decides. Each count draws other chances.

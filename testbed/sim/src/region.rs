@@ -1,10 +1,12 @@
 //! Some whole areas: their boards and their plant, under one queue of events.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use poletop_keeper::Ticket;
 use poletop_plan::{Contact, ControllerId};
+use poletop_plant::Plant;
+use poletop_protocol::link::{Datagram, Route};
 use poletop_record::Time;
 
 use crate::Options;
@@ -12,9 +14,12 @@ use crate::agenda::{Agenda, Event};
 use crate::board::{Board, Incarnation, Input};
 use crate::compiling::Compiling;
 use crate::directory::Directory;
-use crate::field::Field;
+use crate::gateways::Address;
 use crate::operator::Reply;
 use crate::transport::{Addressee, Transport};
+
+/// What even a perfect link to a gateway takes, there and back. Without it a conversation could take no time at all.
+const WIRE: Duration = Duration::from_micros(200);
 
 pub struct Region {
     /// In order of row.
@@ -30,7 +35,7 @@ pub struct Surroundings {
     pub random: fastrand::Rng,
     pub transport: Transport,
     /// `None` after the end, while the keepers are asked for their history.
-    pub field: Option<Field>,
+    pub plant: Option<Plant>,
     pub compiling: Compiling,
     /// From keepers, for the operator.
     pub replies: Vec<(Ticket, Reply)>,
@@ -49,13 +54,14 @@ impl Region {
 
     /// Goes to the next moment at which anything happens, or to `limit` if that is sooner, and does all of it.
     pub fn step(&mut self, limit: Time) {
-        let Surroundings { agenda, field, .. } = &mut self.around;
-        let next = [agenda.next_time(), field.as_ref().map(Field::next_time)];
-        let now = next.into_iter().flatten().fold(limit, Time::min).max(agenda.now);
-        agenda.now = now;
-        field.iter_mut().for_each(|field| field.advance(now));
-        while let Some((to, link, news)) = self.around.field.as_mut().and_then(|field| field.pop_due(now)) {
-            self.deliver_to_start(to, Input::Link(link, news));
+        let Surroundings { agenda, plant, .. } = &mut self.around;
+        let next = [agenda.next_time(), plant.as_ref().map(Plant::next_time)];
+        agenda.now = next.into_iter().flatten().fold(limit, Time::min).max(agenda.now);
+        if let Some(plant) = plant {
+            plant.advance(agenda.now);
+            while let Some((gateway, board, bytes)) = plant.poll_datagram() {
+                agenda.after(WIRE, Event::FromGateway(gateway, board, bytes));
+            }
         }
         while let Some(event) = self.around.agenda.pop_due() {
             self.happen(event);
@@ -83,6 +89,7 @@ impl Region {
                 }
             }
             Event::Delivered(packet) => self.deliver(packet.to.board, Input::Packet(packet)),
+            Event::FromGateway(gateway, board, bytes) => self.deliver(board, Input::FromGateway(gateway, bytes)),
             Event::Round(transfer) => transport.next_round(transfer, agenda),
             Event::Whole(to, arrival) => self.deliver_to_start(to, Input::Whole(arrival)),
             Event::Keeper(to, input) => self.deliver_to_start(to, Input::Keeper(input)),
@@ -96,9 +103,8 @@ impl Region {
     }
 
     fn deliver(&mut self, board: usize, input: Input) {
-        if self.on_board(board, |board, around| board.receive(input, around)) {
-            self.stirred.push(board);
-        }
+        self.boards[self.around.directory.places[board].seat].receive(input);
+        self.stirred.push(board);
     }
 
     #[expect(clippy::disallowed_methods, reason = "it times the controller, and changes nothing in the run")]
@@ -121,9 +127,15 @@ impl Surroundings {
         }
     }
 
-    pub fn send_datagram(&mut self, from: usize, to: ControllerId, bytes: Vec<u8>) {
-        if let Some(to) = self.directory.row_of(to) {
-            self.transport.send_datagram(from, to, bytes, &mut self.agenda);
+    pub fn send_datagram(&mut self, from: usize, Datagram { to, bytes }: Datagram) {
+        let to = match to {
+            Route::Contact(to) => self.directory.row_of(to).map(Address::Board),
+            Route::Origin(address) => Some(address.into()),
+        };
+        match (to, &mut self.plant) {
+            (Some(Address::Board(to)), _) => self.transport.send_datagram(from, to, bytes, &mut self.agenda),
+            (Some(Address::Gateway(to)), Some(plant)) => plant.handle_datagram(self.agenda.now, to, from, bytes),
+            _ => {}
         }
     }
 

@@ -147,6 +147,7 @@ impl Story<'_> {
     fn end(&mut self, before: Vec<Usage>) {
         let since = |(now, before): (Usage, Usage)| Usage {
             traffic: now.traffic - before.traffic,
+            packets_by_second: now.packets_by_second,
             frames_in: now.frames_in - before.frames_in,
             late_answers: now.late_answers - before.late_answers,
             cpu_s: now.cpu_s.zip(before.cpu_s).map(|(now, before)| now - before),
@@ -154,8 +155,8 @@ impl Story<'_> {
         };
         let usage = self.usage().into_iter().zip(before).map(since);
         self.record.run.usage = self.record.run.roster.0.iter().map(|member| member.name.clone()).zip(usage).collect();
-        for field in self.world.regions.iter_mut().filter_map(|region| region.around.field.take()) {
-            self.record.plant.merge(field.plant.finish(self.record.run.end));
+        for plant in self.world.regions.iter_mut().filter_map(|region| region.around.plant.take()) {
+            self.record.plant.merge(plant.finish(self.record.run.end));
         }
         self.record.traces =
             self.world.rows().flat_map(|row| std::mem::take(&mut self.world.seat(row).0.traces)).collect();

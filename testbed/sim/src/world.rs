@@ -18,7 +18,6 @@ use crate::agenda::{Agenda, Event};
 use crate::board::Board;
 use crate::compiling::Compiling;
 use crate::directory::{Directory, Place};
-use crate::field::Field;
 use crate::region::{Region, Surroundings};
 use crate::transport::{Arrival, Crossing, Transport};
 
@@ -44,20 +43,21 @@ impl World {
         let members = Arc::new(poletop_scenario::Roster::of(&scenario.grid));
         let plants = Plant::divided(scenario, regions_for(scenario, members.0.len(), options))?;
         let directory = Arc::new(Directory::new(&members, &plants));
-        let routes = crate::board::routes(scenario, options.no_witnesses);
+        let shared_roster = Arc::new(roster.clone());
         let dead_link = options.dead_link.into_iter().flatten().filter_map(|end| directory.row_of(end));
         let dead_link: Vec<_> = dead_link.collect();
         let mut seeds = fastrand::Rng::with_seed(scenario.seed);
         let randoms = Vec::from_iter(std::iter::once(seeds.clone()).chain((1..plants.len()).map(|_| seeds.fork())));
-        let region = |(index, (plant, mut random))| {
-            let board = |row| Board::new(row, roster, scenario, &routes, &mut random);
+        let region = |(index, (mut plant, mut random)): (_, (Plant, fastrand::Rng))| {
+            plant.start_gateways(crate::gateways::configure(shared_roster.clone(), scenario.trace));
+            let board = |row| Board::new(row, roster, scenario, &mut random);
             let boards = directory.rows_in(index).map(board).collect();
             let network = Network::new(&members, scenario.links, random.u64(..));
             let around = Surroundings {
                 agenda: Agenda::default(),
                 transport: Transport::new(network, directory.clone(), index, dead_link.clone()),
                 random,
-                field: Some(Field::new(plant, members.clone())),
+                plant: Some(plant),
                 compiling: Compiling::new(scenario),
                 replies: Vec::new(),
                 archive: Vec::new(),
@@ -91,7 +91,7 @@ impl World {
                     Crossing::Heard { from, to, segment } => {
                         let now = self.now();
                         if let Some(message) = self.seat(from).1.transport.note_arrival(segment, now) {
-                            let arrival = Arrival { from, has_connected: false, message: Some(message) };
+                            let arrival = Arrival { from, message };
                             self.seat(to.board).1.agenda.at(now, Event::Whole(to, arrival));
                         }
                     }
@@ -120,7 +120,7 @@ impl World {
     }
 
     pub fn plants(&mut self) -> impl Iterator<Item = &mut Plant> {
-        self.regions.iter_mut().filter_map(|region| Some(&mut region.around.field.as_mut()?.plant))
+        self.regions.iter_mut().filter_map(|region| region.around.plant.as_mut())
     }
 }
 

@@ -1,12 +1,13 @@
 //! Matches the writes that the plant saw with the traces that claim them.
 
 use poletop_language::Number;
-use poletop_plan::ControllerId;
+use poletop_plan::{Command, ControllerId};
 use poletop_record::{Time, Write};
 use rustc_hash::FxHashMap;
 
-use crate::cuts::{Cuts, Gap, Origin, Part};
+use crate::cuts::{Cuts, Gap, Origin};
 use crate::history::History;
+use crate::starts::Part;
 
 pub struct Grants<'c, 'a> {
     cuts: &'c Cuts<'a>,
@@ -14,7 +15,7 @@ pub struct Grants<'c, 'a> {
     parts: FxHashMap<(&'c str, &'c str), Vec<(&'c Part<'a>, u32)>>,
 }
 
-/// A controller's claim to have written or renewed a computed setpoint.
+/// A gateway's claim to have written or renewed a computed setpoint, on this controller's answer.
 #[derive(Clone, Copy)]
 pub struct Grant<'c> {
     pub controller: ControllerId,
@@ -27,13 +28,14 @@ pub struct Computed<'c> {
     pub write: &'c Write,
     /// Its writing and its renewals, which after a failover are by another controller.
     pub grants: Vec<Grant<'c>>,
-    cuts: &'c Cuts<'c>,
+    /// Whether its gateway kept traces at all. One that did has lost none.
+    pub is_traced: bool,
 }
 
 impl<'c, 'a> Grants<'c, 'a> {
     pub fn new(cuts: &'c Cuts<'a>) -> Self {
         let mut parts: FxHashMap<_, Vec<_>> = FxHashMap::default();
-        for part in cuts.starts.iter().flat_map(|start| &start.parts) {
+        for part in cuts.duties() {
             for (index, output) in (0..).zip(&part.outputs) {
                 parts.entry((&*output.name, &*output.device.id)).or_default().push((part, index));
             }
@@ -46,8 +48,8 @@ impl<'c, 'a> Grants<'c, 'a> {
         for &(part, index) in self.parts.get(&(history.output, history.device)).into_iter().flatten() {
             for serving in &part.servings {
                 if let Ok(found) = serving.outputs.binary_search_by_key(&index, |&(index, ..)| index) {
-                    let (_, version, value) = serving.outputs[found];
-                    let (controller, origin) = (serving.answer.controller, self.cuts.origin(serving));
+                    let (_, version, Command::Set(value)) = serving.outputs[found] else { continue };
+                    let (controller, origin) = (serving.answer.controller, self.cuts.origin(part, serving));
                     grants.entry((version, value)).or_default().push(Grant {
                         controller,
                         expires: serving.expires,
@@ -56,34 +58,26 @@ impl<'c, 'a> Grants<'c, 'a> {
                 }
             }
         }
+        let is_traced = !self.parts.is_empty();
         history.computed().map(move |write| {
             let grants = grants.get(&(write.version, write.value)).cloned().unwrap_or_default();
-            Computed { write, grants, cuts: self.cuts }
+            Computed { write, grants, is_traced }
         })
     }
 }
 
 impl<'c> Computed<'c> {
-    /// The grants by the controller that wrote it.
+    /// The grants on answers of the controller that the write names.
     pub fn by_writer(&self) -> impl Iterator<Item = &Grant<'c>> {
         self.grants.iter().filter(|grant| grant.controller == self.write.controller)
     }
 
-    /// Whether its writer traced it, and the cut behind each grant is known.
+    /// Whether its writing was traced, and the cut behind each grant is known.
     pub fn is_known(&self) -> bool {
         self.by_writer().next().is_some() && self.grants.iter().all(|grant| grant.origin.is_ok())
     }
 
     pub fn origins(&self) -> impl Iterator<Item = (&Grant<'c>, &'c Origin)> {
         self.grants.iter().filter_map(|grant| Some((grant, grant.origin.as_ref().ok()?)))
-    }
-
-    pub fn writing_may_be_lost(&self) -> bool {
-        self.cuts.may_have_lost(Some(self.write.controller), self.write.at)
-    }
-
-    /// Nobody knows who sent the last renewal but its trace.
-    pub fn last_renewal_may_be_lost(&self) -> bool {
-        self.cuts.may_have_lost(None, self.write.expires)
     }
 }

@@ -1,6 +1,6 @@
 //! Judges the record of a run against each promise. `checks/` has a file for each.
 //!
-//! The plant's record is the truth. Controllers' traces are claims: they say which cut was behind a setpoint, and count
+//! The plant's record is the truth. Traces are claims: they say which cut was behind a setpoint, and count
 //! only once the cut's readings are found in the plant's record and the reference gives that setpoint on them.
 
 mod checks;
@@ -8,6 +8,7 @@ mod cuts;
 mod grants;
 mod history;
 mod revisions;
+mod starts;
 mod tally;
 mod verdict;
 

@@ -61,7 +61,7 @@ impl Violation {
     fn new(record: &Record, check: &'static str, Finding { at, subject, what, evidence }: Finding) -> Violation {
         let recent = |time: Time| at - LEAD_UP <= time && time <= at;
         let writes = subject.as_ref().map_or(&[][..], |(output, device)| History::of(record, output, device).until(at));
-        let faults = record.faults.iter().filter(|fault| recent(fault.at));
+        let faults = record.all_faults().into_iter().filter(|fault| recent(fault.at));
         let operations = record.operator.iter().filter(|operation| recent(operation.sent));
 
         let mut events = latest(writes.iter().map(|write| (write.at, tell_write(record, write))));
@@ -82,7 +82,7 @@ fn latest(events: impl DoubleEndedIterator<Item = (Time, String)>) -> Vec<(Time,
 fn tell_write(record: &Record, write: &Write) -> String {
     let Write { revision, version, value, expires, .. } = write;
     let writer = record.run.roster.0.iter().find(|member| ControllerId::of(&member.name) == write.controller);
-    let writer = writer.map_or("an unknown controller", |member| &member.name);
+    let writer = writer.map_or("its gateway", |member| &member.name);
     let late = if write.outcome == Outcome::Expired { ", too late" } else { "" };
     let kind = match write.source {
         Source::Lapse => return format!("version {version} lapsed to {value}"),

@@ -80,6 +80,8 @@ pub struct Counters {
     pub failovers: u64,
     /// Answers that were too old to act on when they arrived: the links are too slow for the plan.
     pub late_answers: u64,
+    /// How many cells the parts have read in computing.
+    pub cells: u64,
     pub malformed: u64,
     /// Spoke for a site that the sender may not host, came from the revoked, or had a bad seal.
     pub forged: u64,

@@ -116,6 +116,11 @@ impl Controller {
         self.out.actions.pop_front().or_else(|| self.out.links.poll_datagram().map(Action::Datagram))
     }
 
+    /// [`Counters::cells`] alone, which is cheap enough to ask for at every turn.
+    pub fn cells(&self) -> u64 {
+        self.out.counters.cells
+    }
+
     pub fn counters(&self) -> Counters {
         let (sessions, parts_awake) = (self.out.links.session_count() as u64, self.parts.awake().count() as u64);
         Counters { links: self.out.links.counters, sessions, parts_awake, ..self.out.counters }

@@ -11,9 +11,9 @@ use poletop_protocol::edge::{Edge, Facing, Heard, Post, Stance};
 use poletop_protocol::leaf::{Values, decode_commands, encode_readings, split_readings};
 use poletop_protocol::link::Sender;
 use poletop_protocol::message::{Channel, Flags, Note};
-use poletop_protocol::report::{Obeyed, is_clock};
+use poletop_protocol::report::Obeyed;
 use poletop_protocol::timing::{AWAKE, LEASE, READING_LIFE, REPEAT, TICK, answer_life};
-use poletop_protocol::{Frame, Remote, Stir};
+use poletop_protocol::{Frame, Reading, Remote, Stir};
 use smallvec::{SmallVec, smallvec};
 
 use crate::outputs::{Grant, Outputs};
@@ -46,15 +46,17 @@ impl Devices {
     }
 
     /// From the equipment if it offers the input, and otherwise from the gateway itself.
-    fn read(&self, input: &Input, sensor: &mut Option<SensorId>, now: Instant) -> Option<(Instant, Values)> {
+    fn read(&self, input: &Input, sensor: &mut Option<SensorId>, now: Instant) -> Option<(Reading, Values)> {
         *sensor = sensor.or_else(|| self.sensors.find(input));
-        match *sensor {
-            Some(sensor) => self.sensors.read(sensor, input, now),
-            None if is_clock(&input.name) => {
-                Some((now, self.states.read(input).or_else(|| self.sensors.read_clock(input, now))?))
-            }
-            None => Some((now, self.states.read(input)?)),
+        match sensor.filter(|&sensor| self.sensors.is_offered(sensor)) {
+            Some(sensor) => self.sensors.read(sensor, input, now).map(|(taken, it)| (Reading { taken, own: None }, it)),
+            None => self.read_own(input, now).map(|it| (Reading { taken: now, own: Some(it.clone()) }, it)),
         }
+    }
+
+    /// A state, or a clock.
+    pub fn read_own(&self, input: &Input, now: Instant) -> Option<Values> {
+        self.states.read(input).or_else(|| self.sensors.read_clock(input, now))
     }
 }
 
@@ -82,8 +84,8 @@ pub struct Leaf {
 #[derive(Default)]
 struct Report {
     frame: Option<Arc<Frame>>,
-    /// When each of its readings was taken. This is given up when it is traced.
-    taken: Option<Vec<Option<Instant>>>,
+    /// Where each of its readings came from. This is given up when it is traced.
+    taken: Option<Vec<Option<Reading>>>,
     /// Of the sensors and the states, as it was made.
     editions: (u64, u64),
     /// When it must be made again even if they have not changed.
@@ -226,7 +228,7 @@ impl Leaf {
         if edge.has_sent_offer()
             && let Some((frame, readings)) = self.report.frame.as_ref().zip(self.report.taken.take())
         {
-            out.trace(|| Trace::Chose { part: self.number, choice: frame.id, readings, children: Vec::new() });
+            out.trace(|| Trace::Read { part: self.number, choice: frame.id, readings });
         }
         out.wake_by(self.report.expires.unwrap_or(Instant::NEVER));
     }
@@ -236,9 +238,8 @@ impl Leaf {
         let inputs = self.duty.inputs.iter().zip(&mut self.sensors);
         let readings: SmallVec<[_; 8]> = inputs.map(|(input, sensor)| devices.read(input, sensor, now)).collect();
         let rows = encode_readings(readings.iter().map(|reading| reading.as_ref().map(|(_, values)| &values[..])));
-        let taken: Vec<Option<Instant>> =
-            readings.iter().map(|reading| reading.as_ref().map(|(taken, _)| *taken)).collect();
-        let oldest = taken.iter().flatten().copied().fold(now, Instant::min);
+        let taken: Vec<Option<Reading>> = readings.into_iter().map(|reading| Some(reading?.0)).collect();
+        let oldest = taken.iter().flatten().map(|reading| reading.taken).fold(now, Instant::min);
 
         let lanes = self.duty.inputs.iter().map(|input| usize::from(input.lane) + 1).max().unwrap_or(0);
         let (mut news, mut stirs) = (0, smallvec![Stir::default(); lanes]);

@@ -30,7 +30,8 @@ use inspect::Inspection;
 use leaf::{Devices, Leaf};
 use outside::Outside;
 use poletop_number::Number;
-use poletop_plan::{Assignment, ControllerId, DeviceName, Revocations, Signatures};
+use poletop_plan::{Assignment, Command, ControllerId, DeviceName, Input, Output, Revocations, Signatures};
+use poletop_protocol::leaf::Values;
 use poletop_protocol::link::{Event, Links, Sender};
 use poletop_protocol::message::{Flags, Message};
 pub use poletop_protocol::{Instant, Trace};
@@ -76,6 +77,16 @@ impl Gateway {
     /// place of any state or clock of the same name.
     pub fn sensor(&mut self, device: &DeviceName, input: &Arc<str>, columns: &Arc<[Arc<str>]>) -> SensorId {
         self.devices.sensors.find_or_add(device, input, columns)
+    }
+
+    /// The equipment no longer offers this input.
+    pub fn withdraw(&mut self, sensor: SensorId) {
+        self.devices.sensors.withdraw(sensor);
+    }
+
+    /// Stops every state where it is, or lets them move again. Commands are still taken, and outputs still written.
+    pub fn freeze_states(&mut self, is_frozen: bool) {
+        self.devices.states.is_frozen = is_frozen;
     }
 
     /// `taken` is no later than the measurement. A sample that is older than the last is ignored.
@@ -169,6 +180,17 @@ impl Gateway {
     /// The last write to each output that has had one.
     pub fn in_force(&self) -> impl Iterator<Item = &Write> {
         self.devices.outputs.in_force()
+    }
+
+    /// Each output and state of the assignment, with the command that is in force for it.
+    pub fn commands(&self) -> impl Iterator<Item = (&Output, Command)> {
+        let outputs = self.assignment.iter().flat_map(|it| &it.duties).flat_map(|duty| duty.outputs.iter());
+        outputs.map(|output| (output, self.devices.outputs.command(output, self.out.now)))
+    }
+
+    /// A state or a clock, as it was when the gateway was last advanced.
+    pub fn read_own(&self, input: &Input) -> Option<Values> {
+        self.devices.read_own(input, self.out.now)
     }
 
     pub fn counters(&self) -> Counters {

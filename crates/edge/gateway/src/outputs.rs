@@ -77,6 +77,13 @@ impl Outputs {
         self.ports.iter().filter_map(|port| port.last.as_ref())
     }
 
+    /// The last command, or `Failsafe` once that is too old.
+    pub fn command(&self, Output { device, name, .. }: &Output, now: Instant) -> Command {
+        let port = self.ports.iter().find(|port| port.device == *device && port.name == *name);
+        let obeyed = port.filter(|port| now < port.basis.1).and_then(|port| port.obeyed.as_ref());
+        obeyed.map_or(Command::Failsafe, |obeyed| obeyed.command.clone())
+    }
+
     pub fn find_or_add(&mut self, Output { device, name, .. }: &Output) -> usize {
         self.ports.iter().position(|port| port.device == *device && port.name == *name).unwrap_or_else(|| {
             let (device, name, basis) = (device.clone(), name.clone(), (u32::MAX, Instant::LONG_AGO));

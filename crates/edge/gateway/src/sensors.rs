@@ -5,6 +5,7 @@ use std::sync::Arc;
 use poletop_number::Number;
 use poletop_plan::{DeviceName, Input};
 use poletop_protocol::leaf::Values;
+use poletop_protocol::report::is_clock;
 use poletop_protocol::timing::READING_LIFE;
 use rustc_hash::FxHashMap;
 
@@ -35,14 +36,15 @@ type Columns = Arc<[Arc<str>]>;
 struct Sensor {
     columns: Columns,
     sample: Option<(Instant, Values)>,
+    is_offered: bool,
 }
 
 impl Sensors {
     pub fn find_or_add(&mut self, device: &DeviceName, input: &Arc<str>, columns: &Arc<[Arc<str>]>) -> SensorId {
         let id = *self.ids.entry((device.clone(), input.clone())).or_insert(SensorId(self.sensors.len()));
-        let fresh = Sensor { columns: columns.clone(), sample: None };
+        let fresh = Sensor { columns: columns.clone(), sample: None, is_offered: true };
         match self.sensors.get_mut(id.0) {
-            Some(sensor) if sensor.columns == *columns => {}
+            Some(sensor) if sensor.is_offered && sensor.columns == *columns => {}
             Some(sensor) => *sensor = fresh,
             None => self.sensors.push(fresh),
         }
@@ -51,6 +53,14 @@ impl Sensors {
 
     pub fn find(&self, input: &Input) -> Option<SensorId> {
         self.ids.get(&(input.device.clone(), input.name.clone())).copied()
+    }
+
+    pub fn withdraw(&mut self, id: SensorId) {
+        self.sensors[id.0].is_offered = false;
+    }
+
+    pub fn is_offered(&self, id: SensorId) -> bool {
+        self.sensors[id.0].is_offered
     }
 
     pub fn set(&mut self, id: SensorId, taken: Instant, values: &[Number]) {
@@ -78,7 +88,7 @@ impl Sensors {
 
     /// For an input such as `clock(inverter; day, hour)`.
     pub fn read_clock(&self, input: &Input, now: Instant) -> Option<Values> {
-        let [day, hour] = self.day_and_hour(now)?;
+        let [day, hour] = self.day_and_hour(now).filter(|_| is_clock(&input.name))?;
         let value = |column: &Arc<str>| match &**column {
             "day" => Some(day),
             "hour" => Some(hour),

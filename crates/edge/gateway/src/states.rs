@@ -35,6 +35,8 @@ pub struct States {
     next_save: Instant,
     /// Counts jumps, so that a leaf can tell whether there have been any.
     pub edition: u64,
+    /// While this is set, no command moves any state.
+    pub is_frozen: bool,
 }
 
 struct State {
@@ -53,7 +55,7 @@ struct State {
 
 impl States {
     pub fn new(restored: Vec<SavedState>) -> States {
-        States { states: Vec::new(), restored, next_save: Instant::LONG_AGO, edition: 0 }
+        States { states: Vec::new(), restored, next_save: Instant::LONG_AGO, edition: 0, is_frozen: false }
     }
 
     /// A state stays if its name and columns do, clamped to the new ranges. Any change to its declaration is a jump.
@@ -102,6 +104,7 @@ impl States {
         }
         state.rate = if let Command::Rate(rate) = command { Some((rate.clone(), oldest + LEASE)) } else { None };
         match command {
+            _ if self.is_frozen => {}
             Command::Next(row) if state.row().eq(row.iter().copied()) => state.set(row),
             Command::Next(row) if state.spec.kept => {
                 state.unsaved = Some((row.clone(), 0));
@@ -119,6 +122,7 @@ impl States {
     /// Brings every state up to now.
     pub fn advance(&mut self, out: &mut Outside) {
         for state in &mut self.states {
+            state.rate.take_if(|_| self.is_frozen);
             state.integrate(out.now);
             if let Some((row, _)) = state.unsaved.take_if(|(_, edition)| out.disk.has_synced(*edition)) {
                 state.jump(&row, out.now);

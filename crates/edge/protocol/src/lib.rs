@@ -20,4 +20,4 @@ mod trace;
 pub use frame::{Frame, Stir};
 pub use message::Message;
 pub use time::Instant;
-pub use trace::{Remote, Trace};
+pub use trace::{Reading, Remote, Trace};

@@ -8,20 +8,30 @@ use poletop_plan::{Command, ControllerId, Input, Lane, Output, PlanName, Revisio
 use serde::{Deserialize, Serialize};
 
 use crate::Instant;
+use crate::leaf::Values;
 
 /// Numbers are unique within one start of one node, and each is traced before it is used there.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Trace {
     /// A part woke at a controller, or a gateway took up a duty. Only a gateway has inputs and outputs.
     Started { part: u64, plan: PlanName, revision: Revision, inputs: Vec<Input>, outputs: Vec<Output> },
-    /// A gateway's choice says when each input's reading was taken. A controller's lists its children's choices.
-    Chose { part: u64, choice: u64, readings: Vec<Option<Instant>>, children: Vec<Remote> },
+    /// A gateway's choice: what it sent for each input.
+    Read { part: u64, choice: u64, readings: Vec<Option<Reading>> },
+    /// A controller's choice, which lists those of its children and gateways.
+    Chose { part: u64, choice: u64, children: Vec<Remote> },
     /// The choice with the same number gives the readings of `lane`, which is the part's depth. With no parent it gives
     /// those of the lanes above as well: the part is the root, or could not reach its parent.
     Answered { answer: u64, lane: Lane, parent: Option<Remote> },
     /// A gateway carried out computed commands, or renewed them, until `expires`. Each comes with its output's place in
     /// the duty and its version.
     Served { part: u64, answer: Remote, expires: Instant, outputs: Vec<(u32, u64, Command)> },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Reading {
+    pub taken: Instant,
+    /// The values of a state or a clock. Those of equipment are in the plant's record, and are not taken on trust.
+    pub own: Option<Values>,
 }
 
 /// A choice or an answer, as other nodes know it.

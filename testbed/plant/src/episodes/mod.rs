@@ -42,7 +42,7 @@ struct Bus {
 }
 
 struct Inverter {
-    area: usize,
+    gateway: usize,
     silent_from: Time,
     reported_kw: Number,
     /// A limit below this holds it back. It is the lower of its true rating and the model's.
@@ -54,12 +54,12 @@ struct Inverter {
 
 impl Episodes {
     /// All are added before the first [`remodel`](Episodes::remodel).
-    pub fn add_feeder(&mut self, wiring: &Wiring, inverter_areas: impl Iterator<Item = usize>) {
+    pub fn add_feeder(&mut self, wiring: &Wiring, gateways: impl Iterator<Item = usize>) {
         let watch = self.watches.len();
         self.watches.push(Watch::new(wiring.name.clone()));
         self.buses.push(wiring.buses.iter().map(|bus| Bus { name: bus.name.clone(), watch }).collect());
-        let inverters = wiring.inverters.iter().zip(inverter_areas).map(|(wired, area)| Inverter {
-            area,
+        let inverters = wiring.inverters.iter().zip(gateways).map(|(wired, gateway)| Inverter {
+            gateway,
             silent_from: Time(0),
             reported_kw: Number::ZERO,
             rated_kw: wired.rated_kw,
@@ -123,7 +123,7 @@ impl Episodes {
         watch.note_voltage(now, bus, pu > self.facts.ceiling_pu(&watch.feeder)).then_some(index)
     }
 
-    /// Starts an episode, unless some inverter that it would wait for is already held back. `reachable` is by area.
+    /// Starts an episode, unless some inverter that it would wait for is already held back. `reachable` is by gateway.
     pub fn start(&mut self, now: Time, watch: usize, feeders: &[Feeder], reachable: &[bool]) {
         let shares = |&(wired, index): &Place| !self.facts.exempt.contains(&*feeders[wired].inverters[index].name);
         let sharing = self.watches[watch].members.iter().copied().filter(shares);
@@ -166,5 +166,5 @@ impl Episodes {
 
 fn can_answer(all: &[Vec<Inverter>], now: Time, (wired, index): Place, feeders: &[Feeder], reachable: &[bool]) -> bool {
     let inverter = &all[wired][index];
-    now < inverter.silent_from && feeders[wired].inverters[index].output.re >= NOTHING_KW && reachable[inverter.area]
+    now < inverter.silent_from && feeders[wired].inverters[index].output.re >= NOTHING_KW && reachable[inverter.gateway]
 }

@@ -1,26 +1,23 @@
 //! Builds a plant, or one shard of it, from a scenario.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use poletop_device::Gateway;
 use poletop_language::{Diagnostic, Diagnostics};
 use poletop_plan::DeviceName;
 use poletop_record::{Series, Time};
-use poletop_scenario::{Roster, Scenario};
+use poletop_scenario::Scenario;
 use rand::RngExt;
 
-use super::{Area, FailsafeClock, PHASES, Plant, STEP_PHASES};
+use super::{FailsafeClock, PHASES, Plant, STEP_PHASES};
 use crate::devices::{Body, Device, Sensor};
 use crate::episodes::Episodes;
 use crate::feeder::Feeder;
-use crate::inventory::{Inventory, equipment};
-use crate::links::Links;
+use crate::field::Field;
+use crate::inventory::{Inventory, Placed, equipment};
 use crate::wiring::Wiring;
 use crate::writes::Writes;
-use crate::{Facts, random_for};
-
-/// Up to about eleven days.
-const MAX_CLOCK_OFFSET: u64 = 1_000_000_000_000;
+use crate::{Facts, GatewayInfo, random_for};
 
 impl Plant {
     /// The whole plant, at time 0.
@@ -60,23 +57,24 @@ impl Plant {
     /// For a plant that runs without end: it keeps no readings, and only the last write of each output.
     pub fn without_record(mut self) -> Plant {
         self.inputs.iter_mut().for_each(crate::inputs::Input::offer_everything);
+        self.field.keeps_record = false;
         Plant { keeps_record: false, times_reactions: false, ..self }
     }
 
     fn empty(scenario: &Scenario, inventory: &Inventory) -> Plant {
-        let areas = inventory.areas.iter().map(|name| Area {
-            name: name.clone(),
-            gateway: Gateway::default(),
-            clock_offset: random_for(scenario.seed, "gateway", name).random_range(0..MAX_CLOCK_OFFSET),
-            devices: Vec::new(),
-        });
-        let areas: Vec<_> = areas.collect();
+        let mut gateways = BTreeMap::new();
+        for Placed { area, controller, gateways: names, .. } in inventory.served_devices().map(|(_, placed)| placed) {
+            for name in names {
+                let info = || GatewayInfo { name: name.clone(), area: area.clone(), controller: controller.clone() };
+                gateways.entry(name).or_insert_with(info);
+            }
+        }
         Plant {
-            links: Links::new(&Roster::of(&scenario.grid), areas.len(), |name| area_named(&areas, name)),
-            areas,
+            areas: inventory.areas.iter().cloned().collect(),
+            field: Field::new(scenario, gateways.into_values().collect()),
             devices: Vec::new(),
-            phases: Vec::new(),
-            by_name: BTreeMap::new(),
+            phases: vec![Vec::new(); PHASES],
+            by_name: Default::default(),
             inputs: Vec::new(),
             settings: scenario.devices,
             feeders: Vec::new(),
@@ -87,6 +85,8 @@ impl Plant {
             zero: None,
             begun: false,
             frozen_until: Time(0),
+            frozen_for: Default::default(),
+            unattended: Default::default(),
             times_reactions: inventory.times_reactions,
             keeps_record: true,
             driven: 0,
@@ -99,8 +99,9 @@ impl Plant {
     fn add_feeder(&mut self, scenario: &Scenario, inventory: &Inventory, wiring: &Wiring) -> Vec<(DeviceName, Body)> {
         let index = self.feeders.len();
         let feeder = Feeder::new(wiring, scenario);
-        let inverter_areas = inventory.areas_of(wiring).skip(wiring.buses.len()).take(wiring.inverters.len());
-        self.episodes.add_feeder(wiring, inverter_areas.filter_map(|name| area_named(&self.areas, name)));
+        let inverters = equipment(wiring).skip(wiring.buses.len()).take(wiring.inverters.len());
+        let gateways = inverters.filter_map(|(name, _)| self.field.named(&inventory.devices[&name].gateways[0]));
+        self.episodes.add_feeder(wiring, gateways);
         self.feeders.push(feeder);
         self.step_phases[random_for(scenario.seed, "physics", &wiring.name).random_range(0..STEP_PHASES)].push(index);
 
@@ -108,38 +109,33 @@ impl Plant {
     }
 
     fn add_devices(&mut self, seed: u64, inventory: &Inventory, bodies: &BTreeMap<DeviceName, Body>) {
-        let mut by_phase = vec![Vec::new(); PHASES];
-        for (name, placed) in &inventory.devices {
-            if let Some(area) = area_named(&self.areas, &placed.area) {
-                let mut random = random_for(seed, &name.table, &name.id);
-                by_phase[random.random_range(0..PHASES)].push((name, placed.driven, area, random));
-            }
+        let mut phase_of = Vec::new();
+        for (gateway, node) in self.field.nodes.iter().enumerate() {
+            phase_of.push(random_for(seed, "phase", &node.info.name).random_range(0..PHASES));
+            self.phases[phase_of[gateway]].push(gateway);
         }
-        for phase in by_phase {
-            self.phases.push(self.devices.len()..self.devices.len() + phase.len());
-            for (name, driven, area, random) in phase {
-                let inputs = (0..self.inputs.len()).filter(|&input| self.inputs[input].table == *name.table);
-                self.by_name.insert(name.clone(), self.devices.len());
-                self.areas[area].devices.push(self.devices.len());
-                self.driven += usize::from(driven);
-                self.devices.push(Device {
-                    name: name.clone(),
-                    area,
-                    id: self.areas[area].gateway.add_device(name.clone()),
-                    body: bodies.get(name).copied().unwrap_or(Body::None),
-                    random,
-                    muted_until: Time(0),
-                    wave: None,
-                    sensors: inputs.map(|input| Sensor { input, last: None, series: Series::default() }).collect(),
-                    writes: Writes::new(driven),
-                });
-            }
+        let gateway = |name: &Arc<str>| self.field.named(name).expect("every device's gateway is in the field");
+        let gateways =
+            |(name, placed): (_, &Placed)| (name, placed.driven, placed.gateways.iter().map(gateway).collect());
+        let mut devices: Vec<(&DeviceName, bool, Vec<usize>)> = inventory.served_devices().map(gateways).collect();
+        devices.sort_by_key(|(.., gateways)| (phase_of[gateways[0]], gateways[0]));
+        for (name, driven, gateways) in devices {
+            let inputs = (0..self.inputs.len()).filter(|&input| self.inputs[input].table == *name.table);
+            self.by_name.insert(name.clone(), self.devices.len());
+            gateways.iter().for_each(|&gateway| self.field.nodes[gateway].devices.push(self.devices.len()));
+            self.driven += usize::from(driven);
+            self.devices.push(Device {
+                name: name.clone(),
+                gateway: gateways[0],
+                body: bodies.get(name).copied().unwrap_or(Body::None),
+                random: random_for(seed, &name.table, &name.id),
+                muted_until: Time(0),
+                wave: None,
+                sensors: inputs.map(|input| Sensor { input, last: None, series: Series::default() }).collect(),
+                writes: Writes::new(driven),
+            });
         }
     }
-}
-
-fn area_named(areas: &[Area], name: &str) -> Option<usize> {
-    areas.binary_search_by(|area| (*area.name).cmp(name)).ok()
 }
 
 /// Takes out the feeders that lie in the inventory's areas, in order of name.

@@ -22,6 +22,7 @@ impl Plant {
         if !std::mem::replace(&mut self.begun, true) {
             self.feeders.iter_mut().for_each(Feeder::begin);
             self.failsafe.start(now);
+            self.field.begin();
         }
         while let Some((at, event)) = self.events.pop_front_if(|(at, _)| zero + *at <= now) {
             self.happen(zero + at, &event);
@@ -60,6 +61,16 @@ impl Plant {
             }
             // A scenario's files were tried when the plant was built. Any other that is bad plays nothing.
             PlantEvent::Readings(files) => self.inputs.iter_mut().for_each(|input| drop(input.play(files))),
+            PlantEvent::Field { buses, controllers, fault, lasting } => {
+                let sensors = self.devices_named("bus", buses).into_iter().map(|bus| self.devices[bus].gateway);
+                // A bus with no sensor may still have a gateway, for its other devices.
+                let others = buses.iter().filter_map(|bus| self.field.named(&format!("bus/{bus}")));
+                let mut nodes =
+                    Vec::from_iter(sensors.chain(others).map(|it| self.field.nodes[it].info.name.to_string()));
+                nodes.extend_from_slice(controllers);
+                let is_for_all = buses.is_empty() && controllers.is_empty();
+                self.field.add_fault(start, Some(nodes).filter(|_| !is_for_all), *fault, *lasting);
+            }
         }
     }
 

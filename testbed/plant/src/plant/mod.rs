@@ -3,42 +3,44 @@
 mod build;
 mod events;
 mod recording;
+mod sampling;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_device::{ConnectionId, DeviceTime, Event, Gateway, ToDevice};
-use poletop_plan::{ControllerId, DeviceName};
+use poletop_plan::DeviceName;
 use poletop_record::Time;
 use poletop_scenario::{Devices, PlantEvent};
-use rand::RngExt;
+use rustc_hash::FxHashMap;
 
 use self::recording::FailsafeClock;
-use crate::devices::{Body, Device};
+use crate::devices::Device;
 use crate::episodes::Episodes;
 use crate::feeder::{Feeder, STEP};
-use crate::inputs::{Input, Meter};
-use crate::links::{Link, Links};
-use crate::{Facts, GridModel, Outage, Output, Progress};
+use crate::field::Field;
+use crate::inputs::Input;
+use crate::{Configure, Facts, GatewayInfo, GridModel, Outage, Progress};
 
 const TICK: Duration = Duration::from_millis(1);
-/// Each device reports at one tick in this many.
+/// Each gateway samples its devices at one tick in this many.
 const PHASES: usize = 200;
 const STEP_PHASES: usize = (STEP.as_millis() / TICK.as_millis()) as usize;
 
-/// The devices of some substation areas, each area behind one gateway, and the feeders under them.
+/// The devices of some substation areas, the gateways in front of them, and the feeders under them.
 ///
-/// Give it time that never goes back. After any call, drain [`poll_output`](Plant::poll_output), and call
+/// Give it time that never goes back. After any call, drain [`poll_datagram`](Plant::poll_datagram), and call
 /// [`advance`](Plant::advance) at the time that it last returned. Each other call first catches up by itself.
 pub struct Plant {
-    areas: Vec<Area>,
-    links: Links,
+    /// In order of name.
+    areas: Vec<Arc<str>>,
+    field: Field,
     /// In order of phase, so that a tick reads one stretch of memory.
     devices: Vec<Device>,
-    phases: Vec<Range<usize>>,
-    by_name: BTreeMap<DeviceName, usize>,
+    /// The gateways whose turn it is, at each tick.
+    phases: Vec<Vec<usize>>,
+    by_name: FxHashMap<DeviceName, usize>,
     inputs: Vec<Input>,
     settings: Devices,
     /// In order of name.
@@ -52,91 +54,71 @@ pub struct Plant {
     zero: Option<Time>,
     begun: bool,
     frozen_until: Time,
+    /// How long the calendar has stood still for.
+    frozen_for: Duration,
     times_reactions: bool,
     keeps_record: bool,
     driven: usize,
     controlled: usize,
     failsafe: FailsafeClock,
-}
-
-struct Area {
-    name: Arc<str>,
-    gateway: Gateway,
-    /// Its gateway's clock is this many microseconds ahead of the plant's, so that no controller can lean on either.
-    clock_offset: u64,
-    /// By the gateway's `DeviceId`.
-    devices: Vec<usize>,
-}
-
-impl Area {
-    fn device_time(&self, time: Time) -> DeviceTime {
-        DeviceTime(time.0 + self.clock_offset)
-    }
-
-    fn plant_time(&self, time: DeviceTime) -> Time {
-        Time(time.0.saturating_sub(self.clock_offset))
-    }
+    /// The gateways that are not running, and whose equipment may yet fall back by itself.
+    unattended: BTreeSet<usize>,
 }
 
 impl Plant {
     /// In order of name.
     pub fn areas(&self) -> impl Iterator<Item = &str> {
-        self.areas.iter().map(|area| &*area.name)
+        self.areas.iter().map(|area| &**area)
+    }
+
+    /// In order of name. Other calls know a gateway by its place here.
+    pub fn gateways(&self) -> impl Iterator<Item = &GatewayInfo> {
+        self.field.nodes.iter().map(|node| &node.info)
+    }
+
+    /// Switches every gateway on. Until then the devices are sampled, and nothing is written to them.
+    pub fn start_gateways(&mut self, configure: Configure) {
+        self.field.start(self.next_tick, configure);
     }
 
     /// Does all that is due by `now`, and returns when to call again.
     pub fn advance(&mut self, now: Time) -> Time {
-        while self.next_tick <= now {
-            self.tick(self.next_tick);
-            self.next_tick = self.next_tick + TICK;
+        loop {
+            if let Some(at) = self.field.step(now.min(self.next_tick)) {
+                self.actuate(at);
+            } else if self.next_tick <= now {
+                self.tick(self.next_tick);
+                self.next_tick = self.next_tick + TICK;
+            } else {
+                return self.next_time();
+            }
         }
+    }
+
+    /// When [`advance`](Plant::advance) must next be called.
+    pub fn next_time(&self) -> Time {
+        self.field.next_time().map_or(self.next_tick, |time| time.min(self.next_tick))
+    }
+
+    /// The time of the first tick that is still to come.
+    pub fn next_tick(&self) -> Time {
         self.next_tick
     }
 
-    pub fn poll_output(&mut self) -> Option<Output> {
-        self.links.outputs.pop_front()
+    /// The controller in this row of `controller.csv` has just sent a datagram. It has yet to cross the link.
+    pub fn handle_datagram(&mut self, now: Time, gateway: usize, controller: usize, bytes: Vec<u8>) {
+        self.advance(now);
+        self.field.hear(now, gateway, controller, bytes);
     }
 
-    /// A controller has connected to the gateway of its own area, which is all that it can reach.
-    pub fn handle_opened(&mut self, now: Time, connection: ConnectionId, controller: ControllerId, area: &str) {
-        self.advance(now);
-        let Some(area) = self.areas().position(|name| name == area) else {
-            return self.links.outputs.push_back(Output::Close(connection));
-        };
-        self.links.open(connection, Link { controller, area });
-        let time = self.areas[area].device_time(now);
-        self.areas[area].gateway.handle_opened(time, connection, controller);
-        self.drain_gateway(area);
-    }
-
-    pub fn handle_message(&mut self, now: Time, connection: ConnectionId, message: ToDevice) {
-        self.advance(now);
-        let Some((link, message)) = self.links.get(connection).zip(self.links.receive(connection, message)) else {
-            return;
-        };
-        let area = &mut self.areas[link.area];
-        let outcome = area.gateway.handle_message(area.device_time(now), connection, message);
-        self.drain_gateway(link.area);
-        if outcome.is_err() {
-            self.hang_up(now, connection);
-        }
-    }
-
-    pub fn handle_closed(&mut self, now: Time, connection: ConnectionId) {
-        self.advance(now);
-        if let Some(link) = self.links.close(connection) {
-            self.areas[link.area].gateway.handle_closed(connection);
-        }
+    /// A datagram that has crossed its link, with its gateway and the row of its controller.
+    pub fn poll_datagram(&mut self) -> Option<(usize, usize, Vec<u8>)> {
+        self.field.outbox.pop_front()
     }
 
     pub fn handle_outage(&mut self, now: Time, outage: Outage) {
         self.advance(now);
-        for (connection, held) in self.links.undergo(outage) {
-            held.inward.into_iter().for_each(|message| self.handle_message(now, connection, message));
-            if held.ended {
-                self.hang_up(now, connection);
-            }
-        }
+        self.field.undergo(outage);
     }
 
     /// The facts now in force. At first they are those of the scenario's grid.
@@ -171,7 +153,7 @@ impl Plant {
         }
     }
 
-    /// The ticks of this span that count toward the plant's lag, each with how many devices had their turn.
+    /// The ticks of this span that count toward the plant's lag, each with how many gateways had their turn.
     pub(crate) fn turns(&self, span: Range<Time>) -> impl Iterator<Item = (Time, usize)> {
         let ticks = std::iter::successors(Some(span.start), |&tick| Some(tick + TICK));
         let counted =
@@ -179,76 +161,20 @@ impl Plant {
         counted.map(|tick| (tick, self.phases[ticks_to(tick) % PHASES].len()))
     }
 
-    fn hang_up(&mut self, now: Time, connection: ConnectionId) {
-        self.handle_closed(now, connection);
-        self.links.outputs.push_back(Output::Close(connection));
-    }
-
     fn tick(&mut self, now: Time) {
         self.play_events(now);
-        for index in 0..self.areas.len() {
-            let area = &mut self.areas[index];
-            area.gateway.handle_timeout(area.device_time(now));
-            self.drain_gateway(index);
-        }
+        self.unattended.extend(self.field.play_faults(now));
+        self.frozen_for += if now < self.frozen_until { TICK } else { Duration::ZERO };
         let ticks = ticks_to(now);
         for &feeder in &self.step_phases[ticks % STEP_PHASES] {
             self.feeders[feeder].step(now);
-            self.episodes.review(now, feeder, &self.feeders, &self.links.reachable);
+            self.episodes.review(now, feeder, &self.feeders, &self.field.reachable);
         }
-        for device in self.phases[ticks % PHASES].clone() {
-            if now >= self.devices[device].muted_until {
-                (0..self.devices[device].sensors.len()).for_each(|sensor| self.report(now, device, sensor));
-                self.drain_gateway(self.devices[device].area);
-            }
+        for turn in 0..self.phases[ticks % PHASES].len() {
+            self.sample(now, self.phases[ticks % PHASES][turn]);
         }
-    }
-
-    fn report(&mut self, now: Time, index: usize, sensor: usize) {
-        let device = &mut self.devices[index];
-        let input = &self.inputs[device.sensors[sensor].input];
-        let values = match now < self.frozen_until {
-            true => device.sensors[sensor].last.clone(),
-            false => device.read(now, input, &self.feeders, &self.settings),
-        };
-        let is_lost =
-            values.is_some() && self.settings.loss > 0.0 && device.random.random::<f64>() < self.settings.loss;
-        if !is_lost {
-            let sensor = &mut device.sensors[sensor];
-            if let Some(values) = &values {
-                let area = &mut self.areas[device.area];
-                area.gateway.handle_reading(device.id, &input.offered, area.device_time(now), values);
-                if self.keeps_record && input.key.is_some() {
-                    sensor.series.push(now, values);
-                }
-            }
-            sensor.last.clone_from(&values);
-        }
-        let (Some(values), Some((meter, _)), true) = (&values, &input.meter, self.times_reactions) else { return };
-        match (meter, device.body) {
-            (Meter::Power, Body::Inverter(feeder, inverter)) => {
-                self.episodes.note_power(now, (feeder, inverter), input.measurement(values).filter(|_| !is_lost));
-            }
-            (Meter::Voltage, Body::Bus(feeder, bus)) => {
-                if let Some(watch) = self.episodes.note_voltage(now, (feeder, bus), values[0]).filter(|_| self.begun) {
-                    self.episodes.start(now, watch, &self.feeders, &self.links.reachable);
-                }
-            }
-            _ => {}
-        }
-    }
-
-    fn drain_gateway(&mut self, area: usize) {
-        while let Some(event) = self.areas[area].gateway.poll_event() {
-            match event {
-                Event::Send { connection, message } => self.links.send(connection, message),
-                Event::Actuate(actuation) => self.actuate(area, &actuation),
-                Event::Close(connection) => {
-                    self.links.close(connection);
-                    self.links.outputs.push_back(Output::Close(connection));
-                }
-            }
-        }
+        self.actuate(now);
+        self.revert(now);
     }
 }
 

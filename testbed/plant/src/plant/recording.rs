@@ -1,12 +1,18 @@
 //! Carries out the writes that reach devices, and keeps the record of them.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_device::{Actuation, Effect};
+use poletop_language::Number;
+use poletop_plan::{ControllerId, DeviceName};
 use poletop_record::{ByDevice, InputRecord, Outcome, PlantRecord, Source, Time, Write};
 
 use super::Plant;
 use crate::devices::{Body, Device};
+use crate::field::Actuation;
+
+/// A lapse that is no later than this is dated at its lease's end. The difference is rounding, between two clocks.
+const ROUNDING: Duration = Duration::from_micros(5);
 
 /// Totals the time that inverters spend in fail-safe.
 #[derive(Default)]
@@ -39,7 +45,7 @@ impl Plant {
         for device in std::mem::take(&mut self.devices) {
             self.hand_in(device, &mut record);
         }
-        record.clock_offsets = self.areas.iter().map(|area| (area.name.to_string(), area.clock_offset)).collect();
+        self.field.finish(&self.areas, &mut record);
         record.episodes = self.episodes.finish();
         record.episodes.sort_by(|a, b| (a.start, &a.feeder).cmp(&(b.start, &b.feeder)));
         record.totals.failsafe_inverter_s = self.failsafe.total.as_secs_f64();
@@ -59,60 +65,95 @@ impl Plant {
                 readings.devices.insert(device.name.id.clone(), sensor.series);
             }
         }
-        let area = &self.areas[device.area];
-        let expiry = |output: &str| Some(area.plant_time(area.gateway.expiry(device.id, output)?));
-        for (output, writes) in device.writes.finish(expiry) {
+        for (output, writes) in device.writes.finish() {
             record.writes.entry(output.to_string()).or_default().insert(device.name.id.clone(), writes);
         }
     }
 
-    pub(super) fn actuate(&mut self, area: usize, actuation: &Actuation) {
-        let Some(write) = self.note_write(area, actuation).filter(|write| write.outcome == Outcome::Applied) else {
-            return;
-        };
-        let area = &self.areas[area];
-        let device = &mut self.devices[area.devices[actuation.device.0 as usize]];
-        if write.source == Source::Rule && std::mem::take(&mut device.writes.awaits_control) {
-            self.controlled += 1;
-        }
-        device.body.obey(write.at, &actuation.output, write.value, &mut self.feeders);
-        let Body::Inverter(feeder, inverter) = device.body else { return };
-
-        // An output that a new program has dropped lapses for good, and that is no failure.
-        let in_failsafe = write.source != Source::Rule && area.gateway.is_claimed(device.id, &actuation.output);
-        self.failsafe.count_to(write.at);
-        self.failsafe.inverters -= usize::from(device.writes.in_failsafe());
-        device.writes.set_failsafe(&actuation.output, in_failsafe);
-        self.failsafe.inverters += usize::from(device.writes.in_failsafe());
-
-        if &*actuation.output == "limit" && write.source == Source::Rule {
-            self.episodes.note_computed_limit(write.at, (feeder, inverter), write.value, &self.feeders);
+    /// Carries out all that gateways have just done to their equipment.
+    pub(super) fn actuate(&mut self, now: Time) {
+        for actuation in std::mem::take(&mut self.field.actuations) {
+            match actuation {
+                Actuation::Write { gateway, write, expires } => self.take_write(now, gateway, &write, expires),
+                Actuation::Renew { gateway, device, output, expires } => {
+                    let Some(device) = self.by_name.get(&device).map(|&index| &mut self.devices[index]) else {
+                        continue;
+                    };
+                    if let Some(held) = device.writes.held(&output).filter(|_| device.gateway == gateway) {
+                        held.expires = if held.source == Source::Lapse { held.expires } else { expires };
+                    }
+                }
+            }
         }
     }
 
-    fn note_write(&mut self, area: usize, actuation: &Actuation) -> Option<Write> {
-        let Actuation { at, device, ref output, setpoint, effect, ends } = *actuation;
-        let area = &self.areas[area];
-        let writes = &mut self.devices[area.devices[device.0 as usize]].writes;
-        let mut held = writes.held(output);
-        if let (Some(held), Some(expiry)) = (&mut held, ends) {
-            held.expires = area.plant_time(expiry);
-        }
-        let at = area.plant_time(at);
-        let write = match effect {
-            Effect::Lapsed => Write { at, value: setpoint.failsafe, source: Source::Lapse, ..*held? },
-            Effect::Applied { by } | Effect::Expired { by } => Write {
-                at,
-                controller: self.links.get(by)?.controller,
-                revision: setpoint.revision,
-                version: setpoint.version,
-                value: setpoint.value,
-                source: setpoint.source.into(),
-                outcome: if effect == (Effect::Applied { by }) { Outcome::Applied } else { Outcome::Expired },
-                expires: area.plant_time(setpoint.expires),
-            },
+    fn take_write(&mut self, now: Time, gateway: usize, write: &poletop_gateway::Write, expires: Time) {
+        let poletop_gateway::Write { ref device, ref output, value, revision, version, ref host, lease, .. } = *write;
+        let Some(&index) = self.by_name.get(device) else { return };
+        let (device, mut at) = (&mut self.devices[index], now);
+        let source = match write.source {
+            poletop_gateway::Source::Rule => Source::Rule,
+            poletop_gateway::Source::Failsafe => Source::Failsafe,
+            poletop_gateway::Source::Lapse => {
+                // The equipment may have fallen back by itself, or have been given to another gateway.
+                if device.gateway != gateway || device.writes.held(output).is_none_or(|it| it.source == Source::Lapse) {
+                    return;
+                }
+                at = if now - expires <= ROUNDING { now.min(expires) } else { now };
+                Source::Lapse
+            }
         };
-        writes.add(output, write, self.keeps_record);
-        Some(write)
+        device.gateway = gateway;
+        let (controller, outcome) = (ControllerId::of(host), Outcome::Applied);
+        let write = Write { at, controller, revision, version, value, source, outcome, expires };
+        self.apply(index, output, write, lease.map(|lease| lease.failsafe));
+    }
+
+    /// Equipment has a timer of its own, by which it falls back when its gateway is not there to end a lease.
+    pub(super) fn revert(&mut self, now: Time) {
+        let (mut ended, nodes) = (Vec::new(), &self.field.nodes);
+        self.unattended.retain(|&gateway| {
+            let devices = nodes[gateway].devices.iter().filter(|&&index| self.devices[index].gateway == gateway);
+            let leases = devices.flat_map(|&index| self.devices[index].writes.leases().map(move |it| (index, it)));
+            let mut is_waiting = false;
+            for (index, (output, &held, failsafe)) in leases {
+                // A gateway that has started again knows nothing of these leases, but one that was paused does.
+                is_waiting |= held.expires > now && !nodes[gateway].knows_of(held.at);
+                let lapse = Write { at: held.expires, value: failsafe, source: Source::Lapse, ..held };
+                ended.extend((held.expires <= now).then(|| (index, output.clone(), lapse)));
+            }
+            is_waiting
+        });
+        ended.into_iter().for_each(|(index, output, lapse)| self.apply(index, &output, lapse, None));
+    }
+
+    /// As if the device's gateway had written it. It is for tests of the physics, which need no controller.
+    pub fn write_by_hand(&mut self, device: &DeviceName, output: &str, write: Write, failsafe: Number) {
+        self.advance(write.at);
+        if let Some(&index) = self.by_name.get(device) {
+            self.apply(index, &output.into(), write, Some(failsafe));
+            self.unattended.insert(self.devices[index].gateway);
+        }
+    }
+
+    fn apply(&mut self, index: usize, output: &Arc<str>, write: Write, failsafe: Option<Number>) {
+        let device = &mut self.devices[index];
+        device.writes.add(output, write, failsafe, self.keeps_record);
+        if write.source == Source::Rule && std::mem::take(&mut device.writes.awaits_control) {
+            self.controlled += 1;
+        }
+        device.body.obey(write.at, output, write.value, &mut self.feeders);
+        let Body::Inverter(feeder, inverter) = device.body else { return };
+
+        // An output that a new program has dropped lapses for good, and that is no failure.
+        let in_failsafe = write.source != Source::Rule && self.field.nodes[device.gateway].drives(&device.name, output);
+        self.failsafe.count_to(write.at);
+        self.failsafe.inverters -= usize::from(device.writes.in_failsafe());
+        device.writes.set_failsafe(output, in_failsafe);
+        self.failsafe.inverters += usize::from(device.writes.in_failsafe());
+
+        if &**output == "limit" && write.source == Source::Rule {
+            self.episodes.note_computed_limit(write.at, (feeder, inverter), write.value, &self.feeders);
+        }
     }
 }

@@ -32,10 +32,10 @@ impl Record {
         let path = folder.join("run.json");
         let file: RunFile =
             serde_json::from_str(&read(&path)?).with_context(|| format!("{} is damaged", path.display()))?;
-        let RunFile { run, clock_offsets, episodes, totals, revisions, .. } = file;
+        let RunFile { run, commands, field, episodes, totals, revisions, .. } = file;
         Ok(Record {
             run,
-            plant: PlantRecord { clock_offsets, episodes, totals, ..PlantRecord::default() },
+            plant: PlantRecord { commands, field, episodes, totals, ..PlantRecord::default() },
             operator: operator(&folder.join("operator.csv"))?,
             faults: faults(&folder.join("faults.csv"))?,
             revisions: saved(&folder.join("revisions"), revisions)?,
@@ -101,7 +101,7 @@ fn writes(path: &Path) -> Result<BTreeMap<String, ByDevice<Vec<Write>>>> {
     each_row(path, |row| {
         let (at, output, device, by, revision, version, value, source, outcome, expires): WriteRow =
             row.deserialize(None)?;
-        let (at, value, expires, controller) = (parse(at)?, parse(value)?, parse(expires)?, ControllerId::of(by));
+        let (at, value, expires, controller) = (parse(at)?, parse(value)?, expiry(expires)?, ControllerId::of(by));
         entry(entry(&mut all, output), device).push(Write {
             at,
             controller,
@@ -115,6 +115,11 @@ fn writes(path: &Path) -> Result<BTreeMap<String, ByDevice<Vec<Write>>>> {
         Ok(())
     })?;
     Ok(all)
+}
+
+/// An output that is declared `hold` has none.
+fn expiry(text: &str) -> Result<Time> {
+    if text.is_empty() { Ok(Time::NEVER) } else { parse(text) }
 }
 
 fn operator(path: &Path) -> Result<Vec<Operation>> {

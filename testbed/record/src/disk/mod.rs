@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use poletop_plan::Revision;
 use serde::{Deserialize, Serialize};
 
-use crate::{Episode, FaultKind, Outcome, Run, Source, Totals};
+use crate::{CommandLine, Episode, FaultKind, FieldRecord, Outcome, Run, Source, Totals};
 
 /// `run.json`: all that has no file of its own.
 #[derive(Serialize, Deserialize)]
@@ -17,7 +17,10 @@ struct RunFile {
     /// `run.zero` again, in the unit of the CSV files.
     second_0_at_s: f64,
     run: Run,
-    clock_offsets: BTreeMap<String, u64>,
+    #[serde(default)]
+    commands: Vec<CommandLine>,
+    #[serde(default)]
+    field: FieldRecord,
     episodes: Vec<Episode>,
     totals: Totals,
     /// The file name of each revision's program, and the revision whose folder has each of its sheets.

@@ -9,7 +9,7 @@ use poletop_plan::{ControllerId, Revision};
 
 use super::spans::Extent;
 use super::{FAULTS, FaultRow, OPERATOR, OperatorRow, RevisionFiles, RunFile, WRITES, WriteRow};
-use crate::{Answer, InputRecord, Record, Source, Write};
+use crate::{Answer, InputRecord, Record, Time, Write};
 
 const FOLDERS: [&str; 3] = ["readings", "revisions", "traces"];
 
@@ -38,7 +38,7 @@ impl Record {
         self.save_operator(folder)?;
         self.save_faults(folder)?;
         self.save_final(folder)?;
-        for traces in &self.traces {
+        for traces in self.all_traces() {
             let name = format!("{:016x}-{:016x}.trace", traces.controller.0, traces.boot);
             fs::write(folder.join("traces").join(name), &traces.bytes)?;
         }
@@ -52,7 +52,8 @@ impl Record {
         let file = RunFile {
             second_0_at_s: self.run.zero.seconds(),
             run: self.run.clone(),
-            clock_offsets: self.plant.clock_offsets.clone(),
+            commands: self.plant.commands.clone(),
+            field: self.plant.field.clone(),
             episodes: self.plant.episodes.clone(),
             totals: self.plant.totals.clone(),
             revisions: self.save_revisions(&folder.join("revisions"))?,
@@ -95,7 +96,8 @@ impl Record {
             rows.sort_by_key(|(.., write)| write.at);
             rows.into_iter().try_for_each(|(output, device, write)| {
                 let Write { at, controller, revision, version, value, source, outcome, expires } = write;
-                let (at, value, expires) = (at.to_string(), value.to_string(), expires.to_string());
+                let (at, value) = (at.to_string(), value.to_string());
+                let expires = if expires == Time::NEVER { String::new() } else { expires.to_string() };
                 let by = names.get(&controller).copied().unwrap_or_default();
                 file.serialize::<WriteRow>((
                     &at, output, device, by, revision, version, &value, source, outcome, &expires,
@@ -125,7 +127,7 @@ impl Record {
 
     fn save_faults(&self, folder: &Path) -> Result<()> {
         let mut file = create(&folder.join("faults.csv"), FAULTS)?;
-        for fault in &self.faults {
+        for fault in self.all_faults() {
             file.serialize::<FaultRow>((&fault.at.to_string(), fault.kind, &fault.controller))?;
         }
         Ok(file.flush()?)
@@ -133,9 +135,8 @@ impl Record {
 
     fn save_final(&self, folder: &Path) -> Result<()> {
         let mut file = create(&folder.join("final.csv"), ["output", "device", "value", "source"])?;
-        for (output, device, write) in self.plant.held_at_end() {
-            let source = if write.source == Source::Lapse { Source::Failsafe } else { write.source };
-            file.serialize((output, device, write.value.to_string(), source))?;
+        for (output, device, value, source) in self.plant.final_lines() {
+            file.serialize((output, device, value.map(|value| value.to_string()), source))?;
         }
         Ok(file.flush()?)
     }

@@ -2,18 +2,28 @@
 
 use std::collections::BTreeMap;
 
+use poletop_scenario::Traffic;
 use serde::Serialize;
 
 use super::{percentile, rate};
-use crate::{Run, Time, Usage};
+use crate::merge::added;
+use crate::{FieldRecord, Run, Time, Usage};
 
 /// Over the controllers, of each one's mean from second 0 to the end; but of each one's peak for `rss_mb`.
 #[derive(Clone, Debug, Serialize)]
 pub struct Costs {
     pub frames_in_per_s: Spread,
-    /// In plus out.
+    /// In plus out, with other controllers.
     pub bytes_per_s: Spread,
     pub pole_bytes_per_s: Spread,
+    /// In plus out, with gateways.
+    pub device_bytes_per_s: Spread,
+    /// In plus out, with controllers and gateways alike.
+    pub packets_per_s: Spread,
+    /// The same, in each controller's worst second.
+    pub peak_packets_per_s: Spread,
+    /// The same, summed over all controllers, for each whole second after second 0.
+    pub packets_by_second: Vec<u32>,
     /// Of one core.
     pub cpu_share: Spread,
     pub rss_mb: Spread,
@@ -48,19 +58,29 @@ impl Spread {
 }
 
 impl Costs {
-    pub(super) fn of(run: &Run) -> Costs {
+    pub(super) fn of(run: &Run, field: &FieldRecord) -> Costs {
         let per_s = |amount: f64| rate(amount, (run.end - run.zero).as_secs_f64());
-        let spread = |poles_only: bool, figure: &dyn Fn(&Usage) -> Option<f64>| {
-            let members = run.roster.0.iter().filter(|member| member.is_pole || !poles_only);
-            Spread::of(members.filter_map(|member| Some((member.name.as_str(), figure(run.usage.get(&member.name)?)?))))
+        let spread = |poles_only: bool, figure: &dyn Fn(&str, &Usage) -> Option<f64>| {
+            let names = run.roster.0.iter().filter(|member| member.is_pole || !poles_only).map(|it| it.name.as_str());
+            Spread::of(names.filter_map(|name| Some((name, figure(name, run.usage.get(name)?)?))))
         };
-        let bytes = |usage: &Usage| Some(per_s((usage.traffic.bytes_in + usage.traffic.bytes_out) as f64));
+        let bytes = |traffic: Traffic| Some(per_s((traffic.bytes_in + traffic.bytes_out) as f64));
+        let packets = |traffic: Traffic| Some(per_s((traffic.packets_in + traffic.packets_out) as f64));
+        let with_gateways = |name: &str| field.traffic.get(name).copied().unwrap_or_default();
+        let by_second = |name: &str, usage: &Usage| {
+            let all = added(&usage.packets_by_second, field.packets_by_second.get(name).map_or(&[], Vec::as_slice));
+            Vec::from_iter(all.into_iter().take(run.end.seconds() as usize).skip(run.zero.seconds().ceil() as usize))
+        };
         Costs {
-            frames_in_per_s: spread(false, &|usage| Some(per_s(usage.frames_in as f64))),
-            bytes_per_s: spread(false, &bytes),
-            pole_bytes_per_s: spread(true, &bytes),
-            cpu_share: spread(false, &|usage| usage.cpu_s.map(per_s)),
-            rss_mb: spread(false, &|usage| usage.resident.iter().map(|(_, bytes)| *bytes).max().map(megabytes)),
+            frames_in_per_s: spread(false, &|_, usage| Some(per_s(usage.frames_in as f64))),
+            bytes_per_s: spread(false, &|_, usage| bytes(usage.traffic)),
+            pole_bytes_per_s: spread(true, &|_, usage| bytes(usage.traffic)),
+            device_bytes_per_s: spread(false, &|name, _| bytes(with_gateways(name))),
+            packets_per_s: spread(false, &|name, usage| packets(usage.traffic + with_gateways(name))),
+            peak_packets_per_s: spread(false, &|name, usage| by_second(name, usage).into_iter().max().map(f64::from)),
+            packets_by_second: run.usage.iter().fold(Vec::new(), |sum, (name, it)| added(&sum, &by_second(name, it))),
+            cpu_share: spread(false, &|_, usage| usage.cpu_s.map(per_s)),
+            rss_mb: spread(false, &|_, usage| usage.resident.iter().map(|(_, bytes)| *bytes).max().map(megabytes)),
         }
     }
 }

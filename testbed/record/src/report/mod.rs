@@ -126,7 +126,7 @@ impl Report {
             episodes_apart,
             violations,
             checked,
-            controller: Costs::of(run),
+            controller: Costs::of(run, &record.plant.field),
             total_bytes: traffic.bytes_out,
             total_packets: traffic.packets_out,
             overflowed_packets: traffic.overflowed,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use poletop_language::Grid;
+use poletop_language::{Gateways, Grid};
 use poletop_scenario::cells;
 use serde::Serialize;
 
@@ -69,6 +69,7 @@ type Feeders<'a> = BTreeMap<&'a str, Feeder<'a>>;
 struct Feeder<'a> {
     inverters: usize,
     hosts: BTreeSet<&'a str>,
+    gateways: BTreeSet<String>,
 }
 
 impl Feeder<'_> {
@@ -106,8 +107,9 @@ pub fn reactions(record: &Record, grid: &Grid) -> (Reactions, Apart) {
         let (earlier, later) = deployed.split_at(deployed.partition_point(|(at, _)| *at <= episode.start));
         let at_start = earlier.last().map_or(&feeders, |(_, model)| model);
         let models = later.iter().filter(|(at, _)| *at <= until).map(|(_, model)| model).chain([at_start]);
-        let hosts = models.filter_map(|model| model.get(episode.feeder.as_str())).flat_map(|feeder| &feeder.hosts);
-        let mut outages = hosts.filter_map(|host| outages.get(host)).flatten();
+        let hosts = models.filter_map(|model| model.get(episode.feeder.as_str()));
+        let nodes = hosts.flat_map(|it| it.hosts.iter().copied().chain(it.gateways.iter().map(String::as_str)));
+        let mut outages = nodes.filter_map(|node| outages.get(node)).flatten();
         if outages.any(|(from, to)| *from <= until && *to >= episode.start - AFTERMATH) {
             fault_hit.push((ms, episode));
         } else {
@@ -139,6 +141,10 @@ fn feeders(grid: &Grid) -> Feeders<'_> {
         feeders.entry(feeder).or_default().hosts.insert(controller);
     }
     let feeder_of: BTreeMap<&str, &str> = cells(grid, "bus", ["id", "feeder"]).into_iter().map(Into::into).collect();
+    let gateways = Gateways::of(grid);
+    for (bus, feeder) in &feeder_of {
+        feeders.entry(feeder).or_default().gateways.insert(gateways.name("bus", bus));
+    }
     for feeder in cells(grid, "inverter", ["bus"]).into_iter().filter_map(|[bus]| feeder_of.get(bus)) {
         feeders.entry(feeder).or_default().inverters += 1;
     }

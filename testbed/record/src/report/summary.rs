@@ -79,6 +79,9 @@ impl Report {
         spread(f, "  frames in a second", &costs.frames_in_per_s, 1.0)?;
         spread(f, "  kB/s, in and out", &costs.bytes_per_s, 0.001)?;
         spread(f, "  kB/s, poles alone", &costs.pole_bytes_per_s, 0.001)?;
+        spread(f, "  kB/s, with gateways", &costs.device_bytes_per_s, 0.001)?;
+        spread(f, "  packets a second", &costs.packets_per_s, 1.0)?;
+        spread(f, "  in the worst second", &costs.peak_packets_per_s, 1.0)?;
         spread(f, "  % of a core", &costs.cpu_share, 100.0)?;
         spread(f, "  MB resident", &costs.rss_mb, 1.0)?;
         if self.overflowed_packets > 0 {

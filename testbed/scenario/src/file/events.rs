@@ -12,7 +12,7 @@ use crate::{Disk, Event, Fault, Happening, PlantEvent, Quantity, Request, Who, c
 
 type Read = fn(&mut Reader, &mut Fields) -> Option<Happening>;
 
-const EVENTS: [(&str, Read); 17] = [
+const EVENTS: [(&str, Read); 18] = [
     ("sun", |reader, fields| reader.ramp(fields, "sun", Quantity::Sun, 0.0..=1.0)),
     ("load", |reader, fields| reader.ramp(fields, "load", Quantity::Load, 0.0..=100.0)),
     ("source", |reader, fields| reader.ramp(fields, "source", Quantity::Source, 0.1..=2.0)),
@@ -25,6 +25,7 @@ const EVENTS: [(&str, Read); 17] = [
     ("pause", |reader, fields| reader.fault(fields, |_| Some(Fault::Pause))),
     ("cut", |reader, fields| reader.fault(fields, cut)),
     ("links", |reader, fields| reader.fault(fields, |fields| Some(Fault::Links(super::links(fields))))),
+    ("device_links", |reader, fields| reader.device_links(fields)),
     ("fill", |reader, fields| reader.fault(fields, |_| Some(Fault::FullDisk))),
     ("clock", |reader, fields| reader.fault(fields, clock)),
     ("deploy", |reader, fields| reader.deploy(fields)),
@@ -142,6 +143,15 @@ impl Reader<'_> {
 
     fn fault(&self, fields: &mut Fields, read: fn(&mut Fields) -> Option<Fault>) -> Option<Happening> {
         let fault = read(fields);
+        if fields.has("gateways") && !matches!(fault, Some(Fault::Links(_) | Fault::Clock { .. })) {
+            let (buses, lasting) = (self.gateways(fields), fields.seconds("for"));
+            return Some(Happening::Plant(PlantEvent::Field {
+                buses,
+                controllers: Vec::new(),
+                fault: fault?,
+                lasting,
+            }));
+        }
         if !matches!(fault, Some(Fault::Links(_))) {
             fields.require(&["controllers"]);
         }
@@ -151,6 +161,28 @@ impl Reader<'_> {
         };
         let lasting = fields.seconds("for");
         Some(Happening::Fault { who: who.unwrap_or(Who::All), fault: fault?, lasting })
+    }
+
+    fn device_links(&self, fields: &mut Fields) -> Option<Happening> {
+        let (fault, buses) = (Fault::Links(super::links(fields)), self.gateways(fields));
+        let controllers = match fields.is_text("controllers") {
+            true => fields.choice("controllers", &[("all", Vec::new())]),
+            false => self.ids(fields, "controllers", "controller"),
+        };
+        let (controllers, lasting) = (controllers.unwrap_or_default(), fields.seconds("for"));
+        Some(Happening::Plant(PlantEvent::Field { buses, controllers, fault, lasting }))
+    }
+
+    /// None stands for all.
+    fn gateways(&self, fields: &mut Fields) -> Vec<String> {
+        if fields.is_text("gateways") {
+            return fields.choice("gateways", &[("all", Vec::new())]).unwrap_or_default();
+        }
+        let buses = self.ids(fields, "gateways", "bus");
+        if buses.as_ref().is_some_and(Vec::is_empty) {
+            fields.complain("gateways", "this list is empty".into(), "name some buses, or write \"all\"".into());
+        }
+        buses.unwrap_or_default()
     }
 
     fn put(&self, fields: &mut Fields) -> Option<Request> {

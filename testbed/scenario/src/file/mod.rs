@@ -13,7 +13,7 @@ use fields::{Fields, Mistakes};
 use poletop_language::{Diagnostic, Diagnostics, Grid, Sheet, Source};
 use toml::de::DeTable;
 
-use crate::{Conditions, ConditionsChange, Curves, DeviceLink, Devices, ProgramText, Roster, Scenario};
+use crate::{Conditions, ConditionsChange, Curves, Devices, ProgramText, Roster, Scenario};
 
 impl Scenario {
     pub fn load(path: &Path) -> Result<Scenario, Diagnostics> {
@@ -97,6 +97,8 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
     }
     let opendss = section(&mut fields, "plant", |plant| files.read(plant, "opendss", Path::canonicalize));
     let trace = fields.flag("trace").unwrap_or(true);
+    let device_links = Conditions::default().changed(&section(&mut fields, "device_links", links));
+    let board_cores = fields.number("board_cores", 0.001..=1000.0).unwrap_or(1.0);
     let links = Conditions::default().changed(&section(&mut fields, "links", links));
     let devices = section(&mut fields, "devices", devices);
     let drift_ppm = section(&mut fields, "clocks", |clocks| clocks.number("drift_ppm", 0.0..=1e5).unwrap_or(0.0));
@@ -112,7 +114,9 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
         readings_only,
         opendss,
         links,
+        device_links,
         devices,
+        board_cores,
         drift_ppm,
         trace,
         events,
@@ -140,7 +144,9 @@ fn links(fields: &mut Fields) -> ConditionsChange {
 
 fn devices(fields: &mut Fields) -> Devices {
     let default = Devices::default();
-    let kinds_of_link = [("per-site", DeviceLink::PerSite), ("per-device", DeviceLink::PerDevice)];
+    // There is always a gateway for each bus, unless the grid names others. Older scenarios may say how devices connect.
+    fields.choice("gateways", &[("per-bus", ())]);
+    fields.choice("link", &[("per-site", ()), ("per-device", ())]);
     Devices {
         noise_pu: fields.number("noise_pu", 0.0..=1.0).unwrap_or(default.noise_pu),
         noise_kw: fields.number("noise_kw", 0.0..=1000.0).unwrap_or(default.noise_kw),
@@ -151,6 +157,5 @@ fn devices(fields: &mut Fields) -> Devices {
         curves: fields
             .choice("curves", &[("none", Curves::None), ("ieee1547", Curves::Ieee1547)])
             .unwrap_or(default.curves),
-        link: fields.choice("link", &kinds_of_link).unwrap_or(default.link),
     }
 }

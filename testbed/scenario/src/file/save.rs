@@ -8,15 +8,13 @@ use poletop_language::{Grid, NamedRow};
 use toml::{Table, Value};
 
 use crate::{
-    Conditions, ConditionsChange, Curves, DeviceLink, Disk, Event, Fault, Happening, PlantEvent, ProgramText, Quantity,
-    Request, Scenario, Who,
+    Conditions, ConditionsChange, Curves, Disk, Event, Fault, Happening, PlantEvent, ProgramText, Quantity, Request,
+    Scenario, Who,
 };
 
 impl Scenario {
     /// Gives the path of the TOML file, from which [`Scenario::load`] makes this scenario again.
     pub fn save(&self, folder: &Path) -> io::Result<PathBuf> {
-        let Conditions { delay_ms, jitter_ms, loss, duplicate, reorder, burst, pole_kbit_s } = self.links;
-        let links = [delay_ms, jitter_ms, loss, duplicate, reorder, burst].map(Some);
         let devices = Fields::default()
             .with("noise_pu", self.devices.noise_pu)
             .with("noise_kw", self.devices.noise_kw)
@@ -24,8 +22,7 @@ impl Scenario {
             .with("response_s", self.devices.response_s)
             .with("delay_s", self.devices.delay_s)
             .maybe("kva_per_kw", self.devices.kva_per_kw)
-            .maybe("curves", (self.devices.curves == Curves::Ieee1547).then_some("ieee1547"))
-            .with("link", if self.devices.link == DeviceLink::PerSite { "per-site" } else { "per-device" });
+            .maybe("curves", (self.devices.curves == Curves::Ieee1547).then_some("ieee1547"));
         let event = |(number, event)| Files { folder, prefix: format!("event-{number}/") }.event(event);
         let events: Vec<_> = self.events.iter().enumerate().map(event).collect::<io::Result<_>>()?;
         let files = Files { folder, prefix: String::new() };
@@ -42,7 +39,9 @@ impl Scenario {
                 "plant",
                 self.opendss.as_ref().map(|model| Fields::default().with("opendss", &*model.to_string_lossy()).0),
             )
-            .with("links", Fields::default().links(links, pole_kbit_s).0)
+            .with("board_cores", self.board_cores)
+            .with("links", Fields::of_links(self.links).0)
+            .with("device_links", Fields::of_links(self.device_links).0)
             .with("devices", devices.0)
             .with("clocks", Fields::default().with("drift_ppm", self.drift_ppm).0)
             .maybe("event", Some(events).filter(|events| !events.is_empty()));
@@ -71,6 +70,12 @@ impl Fields {
 
     fn lasting(self, lasting: Option<Duration>) -> Fields {
         self.maybe("for", lasting.map(|lasting| lasting.as_secs_f64()))
+    }
+
+    fn of_links(
+        Conditions { delay_ms, jitter_ms, loss, duplicate, reorder, burst, pole_kbit_s }: Conditions,
+    ) -> Fields {
+        Fields::default().links([delay_ms, jitter_ms, loss, duplicate, reorder, burst].map(Some), pole_kbit_s)
     }
 
     fn links(self, values: [Option<f64>; 6], pole_kbit_s: Option<f64>) -> Fields {
@@ -146,6 +151,15 @@ impl Files<'_> {
                 Fields::doing("switch").with("switches", switches).with("closed", closed)
             }
             PlantEvent::Readings(files) => Fields::doing("readings").with("from", self.sheets("readings", &files)?),
+            PlantEvent::Field { buses, controllers, fault, lasting } => {
+                let is_for_all = buses.is_empty() && controllers.is_empty();
+                fault_fields(fault)
+                    .maybe("do", matches!(fault, Fault::Links(_)).then_some("device_links"))
+                    .maybe("gateways", is_for_all.then_some("all"))
+                    .maybe("gateways", Some(buses).filter(|buses| !buses.is_empty()))
+                    .maybe("controllers", Some(controllers).filter(|controllers| !controllers.is_empty()))
+                    .lasting(lasting)
+            }
         })
     }
 }

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::time::Duration;
 
+use poletop_controller::BootRecords;
 use poletop_plan::{SealedSlice, SiteId};
 use poletop_record::Time;
 use poletop_scenario::Disk as Fate;
@@ -31,6 +32,7 @@ pub struct Disk {
 #[derive(Clone, Default)]
 pub struct Files {
     pub slices: BTreeMap<SiteId, SealedSlice>,
+    pub boots: BootRecords,
     pub records: Vec<Vec<u8>>,
 }
 
@@ -51,6 +53,13 @@ impl Disk {
             return self.write_slice(now, site, Some(slice));
         }
         self.put_off.insert(site, (now, slice));
+    }
+
+    /// The daemon syncs them at once, and replaces the file by a rename.
+    pub fn write_boots(&mut self, boots: BootRecords) {
+        if !self.is_full {
+            self.synced.boots = boots;
+        }
     }
 
     fn sync_slices(&mut self, written_by: Time) {
@@ -132,6 +141,7 @@ impl Files {
                 *slice = damage(slice.clone(), |body| flip(body, random));
             }
         }
+        self.boots.clear();
         if !self.records.is_empty() {
             let unlucky = random.usize(..self.records.len());
             flip(&mut self.records[unlucky], random);

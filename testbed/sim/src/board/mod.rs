@@ -2,24 +2,25 @@
 
 mod clock;
 mod disk;
-mod links;
 mod process;
+mod processor;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use clock::Clock;
 use disk::Disk;
-use poletop_controller::{Controller, LinkId, Route, Routes};
+use poletop_controller::{Controller, Stored};
 use poletop_keeper::{Compiled, Keeper, Request, Role, Ticket};
-use poletop_plan::{Contact, ControllerId, DeviceName, Revision, Signatures};
+use poletop_plan::{Contact, ControllerId, Revision, Signatures};
+use poletop_protocol::link::Unsecured;
 use poletop_record::{Time, Traces, Usage};
-use poletop_scenario::{DeviceLink, Scenario};
+use poletop_scenario::Scenario;
 use poletop_setup::Roster;
 use process::Process;
+use processor::Processor;
 
 use crate::agenda::Event;
-use crate::field::LinkNews;
 use crate::region::Surroundings;
 use crate::transport::{Arrival, Packet};
 
@@ -33,7 +34,7 @@ pub struct Incarnation {
 pub enum Input {
     Packet(Packet),
     Whole(Arrival),
-    Link(LinkId, LinkNews),
+    FromGateway(usize, Vec<u8>),
     Keeper(Box<KeeperInput>),
 }
 
@@ -66,7 +67,7 @@ struct Settings {
     /// The first keepers.
     keepers: Vec<Contact>,
     may_keep: bool,
-    routes: Routes,
+    cores: f64,
     trace: bool,
 }
 
@@ -76,7 +77,7 @@ fn seal(body: &[u8]) -> Vec<u8> {
 }
 
 /// Nobody lies in a simulation, so any undamaged seal is a keeper's and every revocation is an administrator's.
-struct Checksums;
+pub struct Checksums;
 
 impl Signatures for Checksums {
     fn sealed_by(&self, body: &[u8], checksum: &[u8]) -> Option<ControllerId> {
@@ -88,20 +89,8 @@ impl Signatures for Checksums {
     }
 }
 
-/// Any row with an `id` may be a device.
-pub fn routes(scenario: &Scenario, no_witnesses: bool) -> Routes {
-    let tables = scenario.grid.sheets.iter().filter(|_| no_witnesses);
-    let devices =
-        tables.filter_map(|(table, sheet)| Some((table, sheet, sheet.column("id")?))).flat_map(|(table, sheet, id)| {
-            (0..sheet.row_count())
-                .map(move |row| DeviceName { table: table.as_str().into(), id: sheet.cell(row, id).into() })
-        });
-    let devices = devices.map(|device| (device, Route { gateway: 0, shared: false })).collect();
-    Routes { devices, link_per_device: scenario.devices.link == DeviceLink::PerDevice }
-}
-
 impl Board {
-    pub fn new(row: usize, roster: &Roster, scenario: &Scenario, routes: &Routes, random: &mut fastrand::Rng) -> Board {
+    pub fn new(row: usize, roster: &Roster, scenario: &Scenario, random: &mut fastrand::Rng) -> Board {
         let member = &roster.members[row];
         let contact = |name: &String| Contact { name: name.as_str().into(), address: "".into() };
         let keepers = roster.keepers.iter().map(contact);
@@ -111,7 +100,7 @@ impl Board {
             contacts: roster.contacts(member).map(|depot| contact(&depot.name)).collect(),
             keepers: keepers.collect(),
             may_keep,
-            routes: routes.clone(),
+            cores: scenario.board_cores,
             trace: scenario.trace,
         };
         Board {
@@ -128,7 +117,7 @@ impl Board {
     }
 
     pub fn start(&mut self, around: &mut Surroundings) {
-        let (time, Settings { name, contacts, keepers, may_keep, routes, trace }) = (around.agenda.now, &self.settings);
+        let (time, Settings { name, contacts, keepers, may_keep, cores, trace }) = (around.agenda.now, &self.settings);
         self.clock.restart(&mut around.random);
         let (now, id, boot) = (self.clock.monotonic(time), ControllerId::of(name), around.random.u64(..));
         let config = poletop_controller::Config {
@@ -136,14 +125,15 @@ impl Board {
             boot,
             contacts: contacts.clone(),
             keepers: keepers.clone(),
-            routes: routes.clone(),
+            security: Box::new(Unsecured { me: id, is_gateway: false }),
             trace: *trace,
             check_seal: Box::new(Checksums),
         };
-        let controller = Controller::new(now, config, self.disk.synced.slices.values().cloned().collect());
+        let (slices, boots) = (self.disk.synced.slices.values().cloned().collect(), self.disk.synced.boots.clone());
+        let controller = Controller::new(now, config, Stored { slices, boots });
         let keeper = may_keep.then(|| Box::new(self.keeper_from_disk(time, boot)));
         self.traces.extend(trace.then(|| Traces::new(id, boot)));
-        self.process = Some(Process::new(controller, keeper));
+        self.process = Some(Process::new(controller, keeper, Processor::new(*cores)));
         self.run(around);
     }
 
@@ -158,14 +148,11 @@ impl Board {
         self.disk.was_harmed || self.keeper_from_disk(time, 0).status().revision >= revision.0
     }
 
-    /// Its device links close, as the kernel would close them. Its peers are told nothing.
+    /// Its peers are told nothing.
     pub fn kill(&mut self, around: &mut Surroundings) {
         let Some(process) = self.process.take() else { return };
         self.frames_in += process.controller.counters().frames_in;
         self.late_answers += process.controller.counters().late_answers;
-        if let Some(field) = &mut around.field {
-            process.links.into_connections().for_each(|connection| field.close(around.agenda.now, connection));
-        }
         self.disk.crash(around.agenda.now, &mut around.random);
         self.me.start += 1;
         around.transport.reset(self.me);
@@ -173,21 +160,18 @@ impl Board {
 
     pub fn pause(&mut self, around: &mut Surroundings) {
         if let Some(process) = &mut self.process {
-            process.backlog.get_or_insert_default();
+            process.is_paused = true;
             around.transport.set_paused(self.me.board, true);
         }
     }
 
     /// A real process may look at its timers before its sockets, or after. So may this one.
     pub fn resume(&mut self, around: &mut Surroundings) {
-        let Some(backlog) = self.process.as_mut().and_then(|process| process.backlog.take()) else { return };
+        let Some(process) = self.process.as_mut().filter(|process| process.is_paused) else { return };
+        process.is_paused = false;
         around.transport.set_paused(self.me.board, false);
-        let one_at_a_time = around.random.bool();
-        for input in backlog.inputs {
-            if one_at_a_time {
-                self.run(around);
-            }
-            self.receive(input, around);
+        if around.random.bool() {
+            self.turn(around);
         }
         self.run(around);
     }
@@ -213,6 +197,7 @@ impl Board {
         let running = self.process.as_ref().map(|process| process.controller.counters()).unwrap_or_default();
         Usage {
             traffic: around.transport.network.traffic(self.me.board),
+            packets_by_second: around.transport.network.packets_by_second(self.me.board).to_vec(),
             frames_in: self.frames_in + running.frames_in,
             late_answers: self.late_answers + running.late_answers,
             cpu_s: around.options.time_controllers.then_some(self.host_time.as_secs_f64()),

@@ -1,110 +1,108 @@
 //! The daemon's part: it hands what arrives to the controller and the keeper, and carries out what they ask.
 
+use std::collections::VecDeque;
 use std::time::Duration;
 
-use poletop_controller::{Action, Controller, MAX_PACKET};
+use poletop_controller::{Action, Controller};
 use poletop_keeper::{Action as KeeperAction, Keeper};
 use poletop_plan::ControllerId;
+use poletop_protocol::link::MAX_DATAGRAM;
 use poletop_record::Time;
 
-use super::links::{LONGEST_UNREAD, Links};
+use super::processor::{CELL, DATAGRAM, Processor, TURN};
 use super::{Board, Input, KeeperInput};
 use crate::agenda::Event;
+use crate::gateways::Address;
 use crate::operator::Reply;
 use crate::region::Surroundings;
 use crate::transport::{Addressee, Arrival, Message};
 
-/// What a paused process's socket holds.
+/// What the socket holds while its process is busy or paused.
 const SOCKET_PACKETS: usize = 256;
 const SYNC_MICROS: std::ops::Range<u64> = 1_000..30_000;
 
 pub struct Process {
     pub controller: Controller,
     pub keeper: Option<Box<Keeper>>,
-    pub links: Links,
-    /// There while it is paused.
-    pub backlog: Option<Backlog>,
+    pub is_paused: bool,
+    processor: Processor,
+    unread: VecDeque<Input>,
     /// The time of the earliest `Wake` on the agenda.
     timer: Time,
 }
 
-#[derive(Default)]
-pub struct Backlog {
-    pub inputs: Vec<Input>,
-    packets: usize,
-}
-
 impl Process {
-    pub fn new(controller: Controller, keeper: Option<Box<Keeper>>) -> Process {
-        Process { controller, keeper, links: Links::default(), backlog: None, timer: Time(0) }
+    pub fn new(controller: Controller, keeper: Option<Box<Keeper>>, processor: Processor) -> Process {
+        Process { controller, keeper, is_paused: false, processor, unread: VecDeque::new(), timer: Time(0) }
     }
-}
 
-impl Backlog {
-    fn add(&mut self, input: Input) {
-        let is_packet = matches!(input, Input::Packet(_));
-        self.packets += usize::from(is_packet);
-        if !is_packet || self.packets <= SOCKET_PACKETS {
-            self.inputs.push(input);
+    fn wake_by(&mut self, due: Time, board: usize, around: &mut Surroundings) {
+        if due < self.timer || self.timer <= around.agenda.now {
+            self.timer = due;
+            around.agenda.at(due, Event::Wake(board));
         }
     }
 }
 
 impl Board {
-    /// Whether it wakes the process. If so, call [`Board::run`] after all that arrives at this time.
-    pub fn receive(&mut self, input: Input, around: &mut Surroundings) -> bool {
-        let Some(process) = &mut self.process else { return false };
-        if let Some(backlog) = &mut process.backlog {
-            backlog.add(input);
-            return false;
+    /// Call [`Board::run`] after all that arrives at this time.
+    pub fn receive(&mut self, input: Input) {
+        let is_packet = matches!(input, Input::Packet(_) | Input::FromGateway(..));
+        if let Some(process) = self.process.as_mut().filter(|it| !is_packet || it.unread.len() < SOCKET_PACKETS) {
+            process.unread.push_back(input);
         }
-        let now = self.clock.monotonic(around.agenda.now);
-        match input {
-            Input::Packet(packet) => {
-                let arrival = around.transport.receive(packet, &mut around.agenda);
-                self.hear_peer(arrival, around);
-            }
-            Input::Whole(arrival) => self.hear_peer(arrival, around),
-            Input::Link(link, news) => {
-                let had_unread = process.links.has_unread();
-                let wakes = process.links.receive(now, link, news, &mut process.controller);
-                if process.links.has_unread() && !had_unread {
-                    around.agenda.after(LONGEST_UNREAD, Event::Wake(self.me.board));
-                }
-                return wakes;
-            }
-            Input::Keeper(input) => {
-                let Some(keeper) = &mut process.keeper else { return false };
-                match *input {
-                    KeeperInput::Synced => keeper.handle_written(self.disk.sync_record()),
-                    KeeperInput::Compiled(compiled) => keeper.handle_compiled(compiled),
-                    KeeperInput::Submit(ticket, request) => keeper.submit(ticket, request),
-                    KeeperInput::Read(ticket) => keeper.read(ticket),
-                }
-            }
-        }
-        true
     }
 
-    fn hear_peer(&mut self, arrival: Arrival, around: &Surroundings) {
-        let Some(Process { controller, keeper, .. }) = &mut self.process else { return };
-        let (now, from) = (self.clock.monotonic(around.agenda.now), around.directory.places[arrival.from].id);
-        if arrival.has_connected {
-            controller.handle_peer_connected(now, from);
+    /// Reads all that is waiting and does all that is due, as soon as the processor is free.
+    pub fn run(&mut self, around: &mut Surroundings) {
+        let Some(process) = self.process.as_mut().filter(|process| !process.is_paused) else { return };
+        if around.agenda.now < process.processor.busy_until {
+            return process.wake_by(process.processor.busy_until, self.me.board, around);
         }
-        match (arrival.message, keeper) {
-            (Some(Message::Datagram(bytes)), _) => controller.handle_packet(now, from, &bytes),
-            (Some(Message::Bulk(Addressee::Controller, bytes)), _) => controller.handle_bulk(now, from, &bytes),
-            (Some(Message::Bulk(Addressee::Keeper, bytes)), Some(keeper)) => keeper.handle_message(from, bytes),
-            (Some(Message::Bulk(Addressee::Keeper, _)), None) | (None, _) => {}
+        while let Some(input) = self.process.as_mut().and_then(|process| process.unread.pop_front()) {
+            self.read(input, around);
+        }
+        self.turn(around);
+    }
+
+    fn read(&mut self, input: Input, around: &mut Surroundings) {
+        let Some(process) = &mut self.process else { return };
+        process.processor.charge(DATAGRAM);
+        match (input, &mut process.keeper) {
+            (Input::Packet(packet), _) => {
+                let arrival = around.transport.receive(packet, &mut around.agenda);
+                arrival.into_iter().for_each(|arrival| self.hear_peer(arrival, around));
+            }
+            (Input::Whole(arrival), _) => self.hear_peer(arrival, around),
+            (Input::FromGateway(gateway, bytes), _) => {
+                let now = self.clock.monotonic(around.agenda.now);
+                process.controller.handle_datagram(now, Address::Gateway(gateway).into(), &bytes);
+            }
+            (Input::Keeper(input), Some(keeper)) => match *input {
+                KeeperInput::Synced => keeper.handle_written(self.disk.sync_record()),
+                KeeperInput::Compiled(compiled) => keeper.handle_compiled(compiled),
+                KeeperInput::Submit(ticket, request) => keeper.submit(ticket, request),
+                KeeperInput::Read(ticket) => keeper.read(ticket),
+            },
+            (Input::Keeper(_), None) => {}
+        }
+    }
+
+    fn hear_peer(&mut self, Arrival { from, message }: Arrival, around: &Surroundings) {
+        let Some(Process { controller, keeper, .. }) = &mut self.process else { return };
+        let (now, id) = (self.clock.monotonic(around.agenda.now), around.directory.places[from].id);
+        match (message, keeper) {
+            (Message::Datagram(bytes), _) => controller.handle_datagram(now, Address::Board(from).into(), &bytes),
+            (Message::Bulk(Addressee::Controller, bytes), _) => controller.handle_bulk(now, id, &bytes),
+            (Message::Bulk(Addressee::Keeper, bytes), Some(keeper)) => keeper.handle_message(id, bytes),
+            (Message::Bulk(Addressee::Keeper, _), None) => {}
         }
     }
 
     /// Does all that is due, and sets the timer.
-    pub fn run(&mut self, around: &mut Surroundings) {
-        let Some(mut process) = self.process.take_if(|process| process.backlog.is_none()) else { return };
+    pub(super) fn turn(&mut self, around: &mut Surroundings) {
+        let Some(mut process) = self.process.take() else { return };
         let (time, now) = (around.agenda.now, self.clock.monotonic(around.agenda.now));
-        process.links.look(time, process.timer <= time, now, &mut process.controller);
         let keeper_due = process.keeper.as_mut().and_then(|keeper| {
             keeper.handle_controller(process.controller.highest_revision_seen(), process.controller.keepers());
             keeper.advance(now, self.clock.wall(time))
@@ -112,54 +110,43 @@ impl Board {
         while let Some(action) = process.keeper.as_mut().and_then(|keeper| keeper.poll_action()) {
             self.serve_keeper(action, &mut process.controller, around);
         }
+        let cells_before = process.controller.cells();
         let controller_due = process.controller.advance(now);
+        process.processor.charge(TURN + CELL.mul_f64((process.controller.cells() - cells_before) as f64));
         while let Some(action) = process.controller.poll_action() {
-            self.serve_controller(action, &mut process.links, around);
+            process.processor.charge(if let Action::Datagram(_) = action { DATAGRAM } else { Duration::ZERO });
+            self.serve_controller(action, around);
         }
+        process.processor.settle(time);
         let due = self.clock.time_of(keeper_due.map_or(controller_due, |due| due.min(controller_due)));
         assert!(due > time, "{} would spin: it asks to be woken in the past", self.settings.name);
-        if due < process.timer || process.timer <= time {
-            process.timer = due;
-            around.agenda.at(due, Event::Wake(self.me.board));
-        }
-        if process.links.must_look() {
-            around.agenda.at(time, Event::Wake(self.me.board));
-        }
+        process.wake_by(due, self.me.board, around);
         self.process = Some(process);
     }
 
-    fn serve_controller(&mut self, action: Action, links: &mut Links, around: &mut Surroundings) {
+    fn serve_controller(&mut self, action: Action, around: &mut Surroundings) {
         let now = around.agenda.now;
-        match (action, &mut around.field) {
-            (Action::Packet { to, bytes }, _) => {
-                assert!(bytes.len() <= MAX_PACKET, "a packet of {} bytes would not fit the link", bytes.len());
-                around.send_datagram(self.me.board, to, bytes);
+        match action {
+            Action::Datagram(datagram) => {
+                let length = datagram.bytes.len();
+                assert!(length <= MAX_DATAGRAM, "a datagram of {length} bytes would not fit the link");
+                around.send_datagram(self.me.board, datagram);
             }
-            (Action::Bulk { to, bytes }, _) => around.send_bulk(self.me.board, to, Addressee::Controller, bytes),
+            Action::Bulk { to, bytes } => around.send_bulk(self.me.board, to, Addressee::Controller, bytes),
             // No operator looks inside a simulation.
-            (Action::Inspection { .. } | Action::Inspected { .. }, _) => {}
-            (Action::Contact(contact), _) => around.introduce(self.me.board, &contact),
+            Action::Inspection { .. } | Action::Inspected { .. } => {}
+            Action::Contact(contact) => around.introduce(self.me.board, &contact),
             // The controller itself drops what the revoked send.
-            (Action::Revoked(_), _) => {}
-            (Action::Attend { link, promptly }, _) => links.attend(link, promptly),
-            (Action::Notice(text), _) => tracing::info!("{now} {}: {text}", self.settings.name),
-            (Action::Store(slice), _) if slice.label.site != ControllerId::of(&self.settings.name).home_site() => {
+            Action::Revoked(_) => {}
+            Action::Notice(text) => tracing::info!("{now} {}: {text}", self.settings.name),
+            Action::Store(slice) if slice.label.site != ControllerId::of(&self.settings.name).home_site() => {
                 self.disk.write_copy(now, slice)
             }
-            (Action::Store(slice), _) => self.disk.write_slice(now, slice.label.site, Some(slice)),
-            (Action::Forget(site), _) => self.disk.write_slice(now, site, None),
-            (Action::Trace(trace), Some(_)) => self.traces[self.me.start as usize].push(&trace),
-            (Action::OpenLink { link, .. }, Some(field)) => links.open(link, field.open(now, self.me, link)),
-            (Action::SendLink { link, messages }, Some(field)) => {
-                if let Some(connection) = links.connection(link) {
-                    field.send(now, connection, messages);
-                }
-            }
-            (Action::CloseLink { link }, Some(field)) => {
-                links.close(link).into_iter().for_each(|connection| field.close(now, connection));
-            }
-            (Action::Trace(_) | Action::OpenLink { .. } | Action::SendLink { .. } | Action::CloseLink { .. }, None) => {
-            }
+            Action::Store(slice) => self.disk.write_slice(now, slice.label.site, Some(slice)),
+            Action::Forget(site) => self.disk.write_slice(now, site, None),
+            Action::StoreBoots(boots) => self.disk.write_boots(boots),
+            Action::Trace(trace) if around.plant.is_some() => self.traces[self.me.start as usize].push(&trace),
+            Action::Trace(_) => {}
         }
     }
 

@@ -1,5 +1,5 @@
-//! What QUIC does for the daemon, as far as a controller can tell: datagrams, bulk messages, and the wait for a
-//! connection. The fate of each packet is the link model's, as in a real run.
+//! The daemon's socket: bare datagrams, and what QUIC does for bulk messages, with its wait for a connection.
+//! The fate of each packet is the link model's, as in a real run.
 
 mod bulk;
 
@@ -88,8 +88,7 @@ enum Content {
 /// What a packet has brought, for the code above the transport.
 pub struct Arrival {
     pub from: usize,
-    pub has_connected: bool,
-    pub message: Option<Message>,
+    pub message: Message,
 }
 
 pub enum Message {
@@ -122,11 +121,9 @@ impl Transport {
         self.endpoints[board].contacts.insert(contact);
     }
 
-    /// With no connection it is dropped.
+    /// It needs no connection, and reaches whichever start is running.
     pub fn send_datagram(&mut self, from: usize, to: usize, bytes: Vec<u8>, agenda: &mut Agenda) {
-        if let Some(to) = self.connect(from, to, agenda) {
-            self.emit(from, to, bytes.len(), Content::Datagram(bytes), agenda);
-        }
+        self.emit(from, Incarnation { board: to, start: 0 }, bytes.len(), Content::Datagram(bytes), agenda);
     }
 
     /// The other end of the connection, if it is up. If not, it is dialled.
@@ -148,7 +145,7 @@ impl Transport {
         if self.dead_link == [from, to.board] || self.dead_link == [to.board, from] {
             return;
         }
-        let bytes = length + OVERHEAD - HEADER_BYTES;
+        let bytes = if let Content::Datagram(_) = content { length } else { length + OVERHEAD - HEADER_BYTES };
         let packet =
             Packet { from: Incarnation { board: from, start: self.endpoints[from].start }, to, bytes, content };
         let mut arrivals = self.network.send(agenda.elapsed(), from, to.board, bytes).map(Time::from);
@@ -175,11 +172,11 @@ impl Transport {
     }
 
     /// The receiver is running.
-    pub fn receive(&mut self, Packet { from, to, content, .. }: Packet, agenda: &mut Agenda) -> Arrival {
-        let mut arrival = Arrival { from: from.board, has_connected: false, message: None };
+    pub fn receive(&mut self, Packet { from, to, content, .. }: Packet, agenda: &mut Agenda) -> Option<Arrival> {
         let endpoint = &mut self.endpoints[to.board];
         let is_news = !matches!(endpoint.connections.get(&from.board), Some(&Connection::Up(up)) if up >= from.start);
         match content {
+            Content::Datagram(bytes) => return Some(Arrival { from: from.board, message: Message::Datagram(bytes) }),
             Content::Hello => self.emit(to.board, from, HANDSHAKE_BYTES, Content::Welcome, agenda),
             Content::Reset if is_news && to.start == endpoint.start => {
                 endpoint.connections.remove(&from.board);
@@ -192,19 +189,17 @@ impl Transport {
                 if is_news {
                     endpoint.connections.insert(from.board, Connection::Up(from.start));
                 }
-                arrival.has_connected = is_news;
-                arrival.message = self.open(to.board, from, content, agenda);
+                return self.open(to.board, from, content, agenda).map(|message| Arrival { from: from.board, message });
             }
         }
-        arrival
+        None
     }
 
     fn open(&mut self, board: usize, from: Incarnation, content: Content, agenda: &mut Agenda) -> Option<Message> {
         match content {
-            Content::Datagram(bytes) => return Some(Message::Datagram(bytes)),
             Content::Segment(segment) => return self.hear_segment(board, from, segment, agenda),
             Content::Welcome => self.emit(board, from, FINISHED_BYTES, Content::Finished, agenda),
-            Content::Hello | Content::Finished | Content::Reset | Content::Ack => {}
+            Content::Datagram(_) | Content::Hello | Content::Finished | Content::Reset | Content::Ack => {}
         }
         None
     }

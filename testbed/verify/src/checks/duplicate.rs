@@ -1,8 +1,8 @@
 //! No device is actuated twice: no version comes again, and a setpoint still in force is renewed, not written anew.
 //!
-//! A case is a write that reached a device.
+//! A case is a write that reached a device. An output that is declared `hold` is written whenever the rules ask anew.
 
-use poletop_record::{Outcome, Source, Write};
+use poletop_record::{Outcome, Source, Time, Write};
 use rustc_hash::FxHashSet;
 
 use crate::history::History;
@@ -15,7 +15,7 @@ pub fn check(history: &History, tally: &mut Tally) {
         let applied = write.outcome == Outcome::Applied;
         if write.source != Source::Lapse {
             let content = |write: &Write| (write.revision, write.value, write.source);
-            let same = held.filter(|held| applied && content(held) == content(write));
+            let same = held.filter(|held| applied && write.expires != Time::NEVER && content(held) == content(write));
             let wrong = match versions.insert(write.version) {
                 false => Some(format!("got version {} twice", write.version)),
                 true => {

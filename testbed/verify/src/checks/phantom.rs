@@ -1,26 +1,27 @@
 //! Every computed setpoint equals the reference on a cut of real readings, under the revision that it carries.
 //!
-//! A case is one writing or one renewal of a computed setpoint, since each has a cut of its own. It is unchecked if
+//! A case is one writing or one renewal of a computed setpoint, or one command to a state, since each has a cut of its own. It is unchecked if
 //! its cut is not known, is of mixed revisions, or was left out of the sample. `probe` adds cases of its own.
 
 use std::collections::BTreeMap;
 
-use poletop_controller::Remote;
 use poletop_language::{Number, Readings};
-use poletop_plan::{Output, PlanName, Revision};
+use poletop_plan::{Command, Output, PlanName, Revision};
+use poletop_protocol::Remote;
 use poletop_record::Time;
-use poletop_reference::{Run, Source};
+use poletop_reference::Run;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::cuts::{Cuts, Gap, Part, Serving};
+use crate::cuts::{Cuts, Gap};
 use crate::grants::Computed;
 use crate::history::History;
 use crate::revisions::{Prepared, thinned};
+use crate::starts::{Part, Reading, Serving};
 use crate::tally::{Finding, Tally};
 
-/// Nodes of a cut to show with a violation, and readings for each.
-const SHOWN: usize = 12;
+/// Readings of a cut to show with a violation.
+const SHOWN: usize = 40;
 
 /// A setpoint with no trace, or with a false one, has no cut at all.
 pub fn check_traced(history: &History, computed: &Computed, tally: &mut Tally) {
@@ -32,14 +33,14 @@ pub fn check_traced(history: &History, computed: &Computed, tally: &mut Tally) {
     if let Some(why) = falsehood {
         tally.case(history, write.at, Some(format!("got {} from no real cut: {why}", write.value)));
     } else if computed.by_writer().next().is_none() {
-        match computed.writing_may_be_lost() {
-            true => tally.unchecked += 1,
-            false => tally.case(history, write.at, Some(format!("got {}, which its writer never traced", write.value))),
+        match computed.is_traced {
+            false => tally.unchecked += 1,
+            true => tally.case(history, write.at, Some(format!("got {}, which its writer never traced", write.value))),
         }
     }
 }
 
-/// All that controllers say they served, cut by cut.
+/// All that gateways say they served, cut by cut.
 pub struct Served<'c, 'a> {
     cuts: &'c Cuts<'a>,
     plans: BTreeMap<Revision, BTreeMap<PlanName, Plan<'c, 'a>>>,
@@ -60,15 +61,15 @@ impl<'c, 'a> Served<'c, 'a> {
     pub fn new(cuts: &'c Cuts<'a>) -> Self {
         let mut plans: BTreeMap<Revision, BTreeMap<PlanName, Plan>> = BTreeMap::new();
         let mut places: FxHashMap<Remote, usize> = FxHashMap::default();
-        for part in cuts.starts.iter().flat_map(|start| &start.parts) {
+        for part in cuts.duties() {
             let plan = plans.entry(part.revision).or_default().entry(part.plan).or_default();
             plan.parts.push(part);
             for serving in &part.servings {
-                let Some(origin) = cuts.origin(serving).as_ref().ok().filter(|it| !it.summary.is_mixed()) else {
+                let Some(origin) = cuts.origin(part, serving).as_ref().ok().filter(|it| !it.summary.is_mixed()) else {
                     continue;
                 };
-                let place = *places.entry(origin.top).or_insert_with(|| {
-                    plan.cuts.push(Cut { top: origin.top, servings: Vec::new() });
+                let place = *places.entry(origin.cut).or_insert_with(|| {
+                    plan.cuts.push(Cut { top: origin.cut, servings: Vec::new() });
                     plan.cuts.len() - 1
                 });
                 plan.cuts[place].servings.push((part, serving));
@@ -78,7 +79,7 @@ impl<'c, 'a> Served<'c, 'a> {
     }
 
     pub fn count(&self) -> u64 {
-        let servings = self.cuts.starts.iter().flat_map(|start| &start.parts).flat_map(|part| &part.servings);
+        let servings = self.cuts.duties().flat_map(|part| &part.servings);
         servings.map(|serving| serving.outputs.len() as u64).sum()
     }
 
@@ -100,13 +101,13 @@ impl<'c, 'a> Served<'c, 'a> {
         let mut tally = Tally::default();
         for cut in batch {
             for (part, serving) in &cut.servings {
-                for &(index, version, value) in &serving.outputs {
-                    let output = &part.outputs[index as usize];
-                    let expected = run.setpoint(&output.name, &output.device.id);
+                for (index, version, command) in &serving.outputs {
+                    let output = &part.outputs[*index as usize];
+                    let expected = run.command(&output.name, &output.device.id).map(as_planned);
                     tally.checked += 1;
-                    if expected.is_none_or(|expected| (expected.value, expected.source) != (value, Source::Rule)) {
-                        let at = self.landing(output, version).unwrap_or(serving.expires);
-                        tally.violated(at, || self.describe(at, cut.top, output, (version, value), &run));
+                    if expected.as_ref() != Some(command) {
+                        let at = self.landing(output, *version).unwrap_or(serving.expires);
+                        tally.violated(at, || self.describe(at, cut.top, output, (*version, command), &run));
                     }
                 }
             }
@@ -114,15 +115,17 @@ impl<'c, 'a> Served<'c, 'a> {
         tally
     }
 
-    /// The values come from the plant's record; the traces give only the times.
+    /// The values of equipment come from the plant's record; the traces give only the times.
     fn read(&self, top: Remote, prepared: &Prepared, readings: &mut Readings) {
-        self.cuts.descend(top, &mut |start, choice| {
-            for &(input, at) in &choice.readings {
-                let (input, series) = &start.parts[choice.part].inputs[input];
-                let binding = prepared.inputs.iter().find(|binding| binding.name == &*input.name);
-                if let Some((binding, sample)) = binding.zip(series.and_then(|series| series.taken_at(at))) {
-                    binding.add(readings, &input.device.id, &sample);
-                }
+        self.cuts.visit(top, &mut |part, Reading { input, at, own }| {
+            let (input, series) = &part.inputs[*input];
+            if let Some(values) = own {
+                let devices = readings.inputs.entry(input.name.to_string()).or_default();
+                return drop(devices.insert(input.device.id.clone(), values.to_vec()));
+            }
+            let binding = prepared.inputs.iter().find(|binding| binding.name == &*input.name);
+            if let Some((binding, sample)) = binding.zip(series.and_then(|series| series.taken_at(*at))) {
+                binding.add(readings, &input.device.id, &sample);
             }
         });
     }
@@ -132,25 +135,30 @@ impl<'c, 'a> Served<'c, 'a> {
         history.sent().find(|write| write.version == version).map(|write| write.at)
     }
 
-    fn describe(&self, at: Time, top: Remote, output: &Output, (version, value): (u64, Number), run: &Run) -> Finding {
-        let expected = match run.setpoint(&output.name, &output.device.id) {
-            Some(expected) => format!("{} ({})", expected.value, expected.source),
-            None => "no such output".into(),
-        };
-        let what = format!("was served {value} as version {version}, but on its cut the reference gives {expected}");
+    fn describe(&self, at: Time, top: Remote, output: &Output, (version, got): (u64, &Command), run: &Run) -> Finding {
+        let expected =
+            run.command(&output.name, &output.device.id).map_or("no such output".into(), |it| format!("{it:?}"));
+        let what = format!("was served {got:?} as version {version}, but on its cut the reference gives {expected}");
         let mut evidence = Vec::new();
-        self.cuts.descend(top, &mut |start, choice| {
-            let inputs = &start.parts[choice.part].inputs;
-            let readings = choice.readings.iter().take(SHOWN).map(|&(input, at)| {
-                let (input, series) = &inputs[input];
-                let values = series.and_then(|series| series.taken_at(at)).unwrap_or_default().values;
-                format!(" {}({}) = {values:?} at {at};", input.name, input.device.id)
-            });
-            let (held, all) = (choice.readings.len(), inputs.len());
-            evidence.push(format!("{} held {held} of {all} readings:{}", start.name, readings.collect::<String>()));
+        self.cuts.visit(top, &mut |part, Reading { input, at, own }| {
+            let (input, series) = &part.inputs[*input];
+            let sampled = || series.and_then(|series| series.taken_at(*at)).unwrap_or_default().values.to_vec();
+            let values: Vec<Number> = own.as_deref().map_or_else(sampled, <[_]>::to_vec);
+            evidence.push(format!("{}({}) = {values:?} at {at}", input.name, input.device.id));
         });
         evidence.truncate(SHOWN);
         Finding { evidence, ..Finding::new(at, what).about(&output.name, &output.device.id) }
+    }
+}
+
+/// The reference shares no types with what it judges.
+fn as_planned(command: poletop_reference::Command) -> Command {
+    match command {
+        poletop_reference::Command::Failsafe => Command::Failsafe,
+        poletop_reference::Command::Hold => Command::Hold,
+        poletop_reference::Command::Set(value) => Command::Set(value),
+        poletop_reference::Command::Next(values) => Command::Next(values.into()),
+        poletop_reference::Command::Rate(values) => Command::Rate(values.into()),
     }
 }
 

@@ -3,6 +3,8 @@
 //! A case is a computed setpoint that took effect, with all its renewals. It is unchecked if its cuts are not known.
 //! `failsafe` and `probe` add cases of their own.
 
+use poletop_record::Time;
+
 use super::MAX_AGE;
 use crate::grants::Computed;
 use crate::history::History;
@@ -11,10 +13,10 @@ use crate::tally::Tally;
 pub fn check(history: &History, computed: &Computed, tally: &mut Tally) {
     let write = computed.write;
     let granted = computed.grants.iter().map(|grant| grant.expires).max().unwrap_or_default();
-    let unexplained = write.expires > granted;
+    let unexplained = write.expires > granted && write.expires != Time::NEVER;
     if let Some(wrong) = lease_too_long(computed) {
         tally.case(history, write.at, Some(wrong));
-    } else if !computed.is_known() || unexplained && computed.last_renewal_may_be_lost() {
+    } else if !computed.is_known() {
         tally.unchecked += 1;
     } else if unexplained {
         let wrong = format!("was leased until {}, but its traces account only for {granted}", write.expires);

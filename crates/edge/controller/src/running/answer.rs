@@ -159,7 +159,7 @@ impl Running {
         let (part, Basis { id, parent, .. }, lane): (_, _, Lane) = (self.number, basis, self.part.depth);
         let own = &basis.views[usize::from(lane)];
         let children = || if self.has_own_lane() || parent.is_none() { own.remotes() } else { Vec::new() };
-        out.trace(|| Trace::Chose { part, choice: *id, readings: Vec::new(), children: children() });
+        out.trace(|| Trace::Chose { part, choice: *id, children: children() });
         out.capture.note(out.now, &self.part, *id, &own.frames, *parent);
         out.trace(|| Trace::Answered { answer: *id, lane, parent: *parent });
     }

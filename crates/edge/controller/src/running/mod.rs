@@ -242,6 +242,7 @@ impl Running {
             self.share_bands(&view, out);
         }
         let work = u32::try_from(self.circuit.take_work()).unwrap_or(u32::MAX);
+        out.counters.cells += u64::from(work);
         let rest = REST_FOR_EACH_CELL.saturating_mul(work).min(LONGEST_REST);
         self.rested = Rested { for_news: now + rest / NEWS_HASTE, fully: now + rest };
         if self.stale.bands { self.bands_due.max(self.rested.fully) } else { Instant::NEVER }

@@ -59,7 +59,7 @@ impl Running {
             choice.is_sent = true;
             out.capture.note(out.now, &self.part, choice.id, &choice.view.frames, None);
             let (part, children) = (self.number, || choice.view.remotes());
-            out.trace(|| Trace::Chose { part, choice: choice.id, readings: Vec::new(), children: children() });
+            out.trace(|| Trace::Chose { part, choice: choice.id, children: children() });
         }
     }
 }

@@ -76,7 +76,15 @@ impl<'a> Lulls<'a> {
         }
         let links = unrest::worst_links(self.record, lull.deadline - STILL - WITHIN, lull.end);
         let mut tally = Tally::default();
-        for expected in prepared.reference.evaluate(&readings).setpoints() {
+        let run = prepared.reference.evaluate(&readings);
+        let lines = run.lines();
+        // An output that is declared `hold` is owed a value only while the rules give it one.
+        let held =
+            lines.iter().filter(|(name, device, .., source)| *source == "rule" && run.setpoint(name, device).is_none());
+        let source = poletop_reference::Source::Rule;
+        let held =
+            held.filter_map(|(output, device, value, _)| Some(Setpoint { output, device, value: (*value)?, source }));
+        for expected in run.setpoints().chain(held) {
             let history = History::of(self.record, expected.output, expected.device);
             let is_elsewhere = self.record.run.share.is_some() && history.writes.is_empty();
             if is_elsewhere {

@@ -1,4 +1,4 @@
-//! When the first promise does not apply: while readings change, controllers are out of reach, or a save is under way.
+//! When the first promise does not apply: while readings change, nodes are out of reach, or a save is under way.
 
 use std::time::Duration;
 
@@ -54,10 +54,12 @@ impl Links {
 }
 
 pub fn worst_links(record: &Record, from: Time, to: Time) -> Links {
-    let links = &record.run.links;
-    let first = links.partition_point(|&(since, _)| since <= from).saturating_sub(1);
-    let during = links[first..].iter().take_while(|&&(since, _)| since <= to);
-    during.map(|(_, conditions)| Links::of(conditions)).max().unwrap_or(Links::Good)
+    let worst = |links: &Vec<(Time, Conditions)>| {
+        let first = links.partition_point(|&(since, _)| since <= from).saturating_sub(1);
+        let during = links[first..].iter().take_while(|&&(since, _)| since <= to);
+        during.map(|(_, conditions)| Links::of(conditions)).max().unwrap_or(Links::Good)
+    };
+    worst(&record.run.links).max(worst(&record.plant.field.links))
 }
 
 /// There is none while it is unknown whether the last request was saved.
@@ -89,7 +91,8 @@ fn saved_as(record: &Record, operation: &Operation) -> Option<Revision> {
 
 pub fn of_the_system(record: &Record) -> Vec<Unrest> {
     let mut stretches: Vec<(Time, Time)> = record.outages().into_values().flatten().collect();
-    for pair in record.run.links.windows(2).filter(|pair| Links::of(&pair[0].1) > Links::of(&pair[1].1)) {
+    let changes = record.run.links.windows(2).chain(record.plant.field.links.windows(2));
+    for pair in changes.filter(|pair| Links::of(&pair[0].1) > Links::of(&pair[1].1)) {
         stretches.push((pair[1].0, pair[1].0));
     }
     for operation in &record.operator {

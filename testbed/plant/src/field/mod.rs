@@ -1,0 +1,238 @@
+//! The field: the real gateways in front of the plant's devices, their links to controllers, and what befalls both.
+
+mod clock;
+mod faults;
+mod node;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use node::Node;
+use poletop_gateway::{Action, Config};
+use poletop_plan::{ControllerId, DeviceName};
+use poletop_protocol::link::{Datagram, Route};
+use poletop_record::{Fault, FieldRecord, PlantRecord, Time};
+use poletop_scenario::{Agenda, Conditions, Member, Network, Roster, Scenario, Timeline, Traffic};
+use rand::RngExt;
+use rustc_hash::FxHashMap;
+
+use crate::random_for;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct GatewayInfo {
+    pub name: Arc<str>,
+    pub area: Arc<str>,
+    /// The controller that its devices belong to in the first grid model.
+    pub controller: Arc<str>,
+}
+
+/// Gives a gateway its configuration at each start. The number is random, and new each time.
+pub type Configure = Box<dyn Fn(&GatewayInfo, u64) -> Config + Send>;
+
+/// What a gateway has done to its equipment. Times are the plant's.
+pub enum Actuation {
+    Write { gateway: usize, write: poletop_gateway::Write, expires: Time },
+    Renew { gateway: usize, device: DeviceName, output: Arc<str>, expires: Time },
+}
+
+pub struct Field {
+    /// In order of name.
+    pub nodes: Vec<Node>,
+    /// By gateway: whether it is running, and some running controller can reach it.
+    pub reachable: Vec<bool>,
+    pub actuations: Vec<Actuation>,
+    /// Each with its gateway, and the row of the controller that it has reached.
+    pub outbox: VecDeque<(usize, usize, Vec<u8>)>,
+    configure: Option<Configure>,
+    /// The ends of `network`: every controller by its row, and then the gateways.
+    roster: Roster,
+    /// By row.
+    controllers: Vec<Controller>,
+    rows: FxHashMap<ControllerId, usize>,
+    network: Network,
+    agenda: Agenda<Event>,
+    timeline: Timeline,
+    faults: Vec<Fault>,
+    conditions: Vec<(Time, Conditions)>,
+    /// By row, at second 0.
+    traffic_before: Vec<Traffic>,
+    pub keeps_record: bool,
+}
+
+#[derive(Default)]
+struct Controller {
+    is_stopped: bool,
+    is_cut: bool,
+}
+
+enum Event {
+    /// A gateway's timer. It may have been set for another time since.
+    Wake(usize),
+    /// A datagram has come to an end of the network, which may have a queue.
+    Reached(Packet),
+    Delivered(Packet),
+}
+
+#[derive(Clone)]
+struct Packet {
+    from: usize,
+    to: usize,
+    bytes: Vec<u8>,
+}
+
+impl Field {
+    pub fn new(scenario: &Scenario, gateways: Vec<GatewayInfo>) -> Field {
+        let mut roster = Roster::of(&scenario.grid);
+        let controllers = Vec::from_iter(roster.0.iter().map(|_| Controller::default()));
+        let rows = roster.0.iter().map(|member| ControllerId::of(&member.name)).zip(0..).collect();
+        let member = |it: &GatewayInfo| Member { name: it.name.to_string(), area: it.area.to_string(), is_pole: false };
+        roster.0.extend(gateways.iter().map(member));
+        let seed = random_for(scenario.seed, "links", gateways.first().map_or("", |first| &first.name)).random();
+        Field {
+            reachable: vec![true; gateways.len()],
+            nodes: gateways.into_iter().map(|info| Node::new(info, scenario)).collect(),
+            actuations: Vec::new(),
+            outbox: VecDeque::new(),
+            configure: None,
+            network: Network::new(&roster, scenario.device_links, seed),
+            agenda: Agenda::default(),
+            timeline: Timeline::among(roster.clone(), Vec::new()),
+            faults: Vec::new(),
+            conditions: vec![(Time(0), scenario.device_links)],
+            traffic_before: vec![Traffic::default(); controllers.len()],
+            keeps_record: true,
+            roster,
+            controllers,
+            rows,
+        }
+    }
+
+    pub fn named(&self, name: &str) -> Option<usize> {
+        self.nodes.binary_search_by(|node| (*node.info.name).cmp(name)).ok()
+    }
+
+    /// Switches every gateway on.
+    pub fn start(&mut self, now: Time, configure: Configure) {
+        self.configure = Some(configure);
+        (0..self.nodes.len()).for_each(|gateway| self.switch_on(now, gateway));
+    }
+
+    fn switch_on(&mut self, now: Time, gateway: usize) {
+        if let Some(configure) = &self.configure {
+            self.nodes[gateway].start(now, configure, self.keeps_record);
+            self.run(now, gateway);
+        }
+    }
+
+    /// It is second 0.
+    pub fn begin(&mut self) {
+        self.traffic_before = (0..self.controllers.len()).map(|row| self.network.traffic(row)).collect();
+        self.nodes.iter_mut().for_each(Node::remember_disk);
+    }
+
+    pub fn next_time(&self) -> Option<Time> {
+        self.agenda.next_time().map(Time::from)
+    }
+
+    /// Does the first thing that is due by `limit`, and says when that was.
+    pub fn step(&mut self, limit: Time) -> Option<Time> {
+        let (now, event) = self.agenda.pop_by(limit - Time(0))?;
+        let now = Time::from(now);
+        match event {
+            Event::Wake(gateway) if self.nodes[gateway].timer == now => self.run(now, gateway),
+            Event::Wake(_) => {}
+            Event::Reached(packet) => match self.network.arrive(now - Time(0), packet.to, packet.bytes.len()) {
+                Some(passed) if Time::from(passed) <= now => self.deliver(now, packet),
+                Some(passed) => self.agenda.add(passed, Event::Delivered(packet)),
+                None => {}
+            },
+            Event::Delivered(packet) => self.deliver(now, packet),
+        }
+        Some(now)
+    }
+
+    /// A controller has sent a datagram to a gateway.
+    pub fn hear(&mut self, now: Time, gateway: usize, row: usize, bytes: Vec<u8>) {
+        self.send(now, Packet { from: row, to: self.controllers.len() + gateway, bytes });
+    }
+
+    /// Gateways reach only the controllers of their own area.
+    fn send(&mut self, now: Time, packet: Packet) {
+        if self.roster.0[packet.from].area != self.roster.0[packet.to].area {
+            return;
+        }
+        let mut arrivals = self.network.send(now - Time(0), packet.from, packet.to, packet.bytes.len());
+        let Some(first) = arrivals.next() else { return };
+        arrivals.for_each(|again| self.agenda.add(again, Event::Reached(packet.clone())));
+        self.agenda.add(first, Event::Reached(packet));
+    }
+
+    fn deliver(&mut self, now: Time, Packet { from, to, bytes }: Packet) {
+        match to.checked_sub(self.controllers.len()) {
+            Some(gateway) => {
+                self.nodes[gateway].receive(now, address_of(from), bytes);
+                self.run(now, gateway);
+            }
+            None => self.outbox.push_back((from - self.controllers.len(), to, bytes)),
+        }
+    }
+
+    /// Lets a gateway do all that is due, and carries out what it asks.
+    pub fn run(&mut self, now: Time, gateway: usize) {
+        if let Some(timer) = self.nodes[gateway].advance(now) {
+            self.agenda.add(timer - Time(0), Event::Wake(gateway));
+        }
+        while let Some(action) = self.nodes[gateway].poll_action() {
+            let node = &mut self.nodes[gateway];
+            match action {
+                Action::Datagram(datagram) => self.post(now, gateway, datagram),
+                Action::Write(write) => {
+                    let expires = write.lease.map_or(Time::NEVER, |lease| node.clock.time_of(lease.expires));
+                    self.actuations.push(Actuation::Write { gateway, write, expires });
+                }
+                Action::Renew { device, output, expires } => {
+                    let expires = node.clock.time_of(expires);
+                    self.actuations.push(Actuation::Renew { gateway, device, output, expires });
+                }
+                Action::Save { edition, saved } => {
+                    if let Some(timer) = node.save(now, edition, *saved) {
+                        self.agenda.add(timer - Time(0), Event::Wake(gateway));
+                    }
+                }
+                Action::Trace(trace) => node.keep_trace(trace),
+                Action::Contact(_) | Action::Notice(_) => {}
+            }
+        }
+    }
+
+    fn post(&mut self, now: Time, gateway: usize, Datagram { to, bytes }: Datagram) {
+        let row = match to {
+            Route::Contact(controller) => self.rows.get(&controller).copied(),
+            Route::Origin(SocketAddr::V4(address)) => Some(address.ip().to_bits() as usize),
+            Route::Origin(SocketAddr::V6(_)) => None,
+        };
+        if let Some(to) = row {
+            self.send(now, Packet { from: self.controllers.len() + gateway, to, bytes });
+        }
+    }
+
+    /// Adds the gateways' part to the record. It has the traffic of the controllers in `areas`.
+    pub fn finish(self, areas: &[Arc<str>], record: &mut PlantRecord) {
+        let (mut traffic, mut packets_by_second) = (BTreeMap::new(), BTreeMap::new());
+        for (row, (member, before)) in self.roster.0.iter().zip(self.traffic_before).enumerate() {
+            if areas.iter().any(|area| **area == member.area) {
+                traffic.insert(member.name.clone(), self.network.traffic(row) - before);
+                packets_by_second.insert(member.name.clone(), self.network.packets_by_second(row).to_vec());
+            }
+        }
+        record.field = FieldRecord { links: self.conditions, traffic, packets_by_second };
+        record.faults = self.faults;
+        self.nodes.into_iter().for_each(|node| node.finish(record));
+    }
+}
+
+/// Gateways know controllers by made-up addresses. Whoever drives the plant knows the real ones.
+fn address_of(row: usize) -> SocketAddr {
+    (Ipv4Addr::from_bits(row as u32), 1).into()
+}

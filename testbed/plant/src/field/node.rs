@@ -1,0 +1,244 @@
+//! One gateway's box: its clock and disk, which outlast a crash, and the gateway that runs on it, which does not.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use poletop_gateway::{Action, Calendar, Gateway, Instant, Saved, SensorId, Trace};
+use poletop_language::Number;
+use poletop_plan::{Command, ControllerId, DeviceName, Output, OutputKind};
+use poletop_record::{CommandLine, PlantRecord, Time, Traces};
+use poletop_scenario::{Disk, Scenario};
+use rand::RngExt;
+
+use super::clock::Clock;
+use super::{Configure, GatewayInfo};
+use crate::inputs::{Input, Values};
+use crate::{Random, random_for};
+
+/// How long a save takes to be synced. A crash meanwhile loses it.
+const SYNC: Duration = Duration::from_millis(20);
+/// What a paused gateway's socket holds.
+const SOCKET_DATAGRAMS: usize = 64;
+
+pub struct Node {
+    pub info: GatewayInfo,
+    /// The plant's devices that it samples.
+    pub devices: Vec<usize>,
+    pub clock: Clock,
+    /// The time of its earliest `Wake` on the agenda.
+    pub timer: Time,
+    pub is_cut: bool,
+    pub is_disk_full: bool,
+    is_killed: bool,
+    drift_ppm: f64,
+    random: Random,
+    process: Option<Box<Process>>,
+    disk: Saved,
+    disk_at_second_zero: Saved,
+    /// One for each start, if it traces.
+    traces: Vec<Traces>,
+}
+
+struct Process {
+    gateway: Gateway,
+    started: Time,
+    /// For each of the plant's sensors behind this gateway, in the order that they are sampled.
+    sensors: Vec<Option<SensorId>>,
+    /// There while it is paused.
+    backlog: Option<Vec<(SocketAddr, Vec<u8>)>>,
+    /// A save, with its edition and when it will be synced.
+    saving: Option<(Saved, u64, Time)>,
+}
+
+impl Node {
+    pub fn new(info: GatewayInfo, scenario: &Scenario) -> Node {
+        let (devices, clock, timer, is_cut, is_disk_full, is_killed, process, disk, disk_at_second_zero, traces) =
+            Default::default();
+        let (random, drift_ppm) = (random_for(scenario.seed, "gateway", &info.name), scenario.drift_ppm);
+        Node {
+            info,
+            devices,
+            clock,
+            timer,
+            is_cut,
+            is_disk_full,
+            is_killed,
+            drift_ppm,
+            random,
+            process,
+            disk,
+            disk_at_second_zero,
+            traces,
+        }
+    }
+
+    pub fn start(&mut self, now: Time, configure: &Configure, keeps_record: bool) {
+        (self.clock, self.is_killed) = (Clock::new(self.drift_ppm, &mut self.random), false);
+        let mut config = configure(&self.info, self.random.random());
+        config.trace &= keeps_record;
+        self.traces.extend(config.trace.then(|| Traces::new(ControllerId::of(&self.info.name), config.boot)));
+        let gateway = Gateway::new(self.clock.at(now), config, self.disk.clone());
+        self.process =
+            Some(Box::new(Process { gateway, started: now, sensors: Vec::new(), backlog: None, saving: None }));
+    }
+
+    pub fn kill(&mut self) {
+        (self.process, self.is_killed) = (None, true);
+    }
+
+    pub fn remember_disk(&mut self) {
+        self.disk_at_second_zero = self.disk.clone();
+    }
+
+    /// A gateway's file has a checksum, so one that is damaged is as good as gone.
+    pub fn suffer(&mut self, fate: Disk) {
+        match fate {
+            Disk::Keep => {}
+            Disk::Old => self.disk = self.disk_at_second_zero.clone(),
+            Disk::Empty | Disk::Corrupt => self.disk = Saved::default(),
+        }
+    }
+
+    pub fn pause(&mut self) {
+        self.process.iter_mut().for_each(|process| _ = process.backlog.get_or_insert_default());
+    }
+
+    pub fn resume(&mut self, now: Time) {
+        let backlog = self.process.as_mut().and_then(|process| process.backlog.take());
+        backlog.into_iter().flatten().for_each(|(origin, bytes)| self.receive(now, origin, bytes));
+    }
+
+    /// Whether it is killed or paused.
+    pub fn is_stopped(&self) -> bool {
+        self.is_killed || self.process.as_ref().is_some_and(|process| process.backlog.is_some())
+    }
+
+    /// Whether it is running now, and is the start that made a write at this time.
+    pub fn knows_of(&self, written: Time) -> bool {
+        self.process.as_ref().is_some_and(|process| process.backlog.is_none() && process.started <= written)
+    }
+
+    /// Whether no fault of its own keeps its readings from the controllers.
+    pub fn is_heard(&self) -> bool {
+        !self.is_stopped() && !self.is_cut
+    }
+
+    fn running(&mut self) -> Option<&mut Process> {
+        self.process.as_deref_mut().filter(|process| process.backlog.is_none())
+    }
+
+    pub fn receive(&mut self, now: Time, origin: SocketAddr, bytes: Vec<u8>) {
+        let Some(process) = &mut self.process else { return };
+        match &mut process.backlog {
+            Some(backlog) if backlog.len() < SOCKET_DATAGRAMS => backlog.push((origin, bytes)),
+            Some(_) => {}
+            None => process.gateway.handle_datagram(self.clock.at(now), origin, &bytes),
+        }
+    }
+
+    /// Sets the calendar, which runs on from a whole second, and says whether the states stand still.
+    pub fn tell_time(&mut self, now: Time, local_ms: i64, is_frozen: bool) {
+        let at = self.clock.at(now);
+        if let Some(Process { gateway, .. }) = self.running() {
+            let local_ms = if is_frozen { local_ms / 1_000 * 1_000 } else { local_ms };
+            gateway.handle_calendar(Some(Calendar { at, local_ms }));
+            gateway.freeze_states(is_frozen);
+        }
+    }
+
+    /// Hands over the sample of the sensor whose turn this is, if it has one.
+    pub fn sample(&mut self, now: Time, turn: usize, device: &DeviceName, input: &Input, values: Option<&Values>) {
+        let taken = self.clock.at(now);
+        let Some(Process { gateway, sensors, .. }) = self.running() else { return };
+        sensors.resize(sensors.len().max(turn + 1), None);
+        if !input.is_offered() {
+            return sensors[turn].take().into_iter().for_each(|sensor| gateway.withdraw(sensor));
+        }
+        let (name, columns) = (&input.offered.name, &input.offered.columns);
+        let sensor = *sensors[turn].get_or_insert_with(|| gateway.sensor(device, name, columns));
+        values.into_iter().for_each(|values| gateway.handle_sample(sensor, taken, values));
+    }
+
+    /// A state or a clock. A column that only another of the scenario's programs has reads as 0.
+    pub fn read_own(&mut self, device: &DeviceName, input: &Input) -> Option<Values> {
+        let gateway = &self.running()?.gateway;
+        let column = |column| {
+            let (device, name, columns) = (device.clone(), input.offered.name.clone(), [column].into());
+            gateway.read_own(&poletop_plan::Input { device, name, columns, lane: 0 }).map(|values| values[0])
+        };
+        let values: Vec<Option<Number>> = input.offered.columns.iter().cloned().map(column).collect();
+        values.iter().any(Option::is_some).then(|| values.iter().map(|value| value.unwrap_or(Number::ZERO)).collect())
+    }
+
+    /// Whether a program still drives this output. A gateway that is down is taken to have missed nothing.
+    pub fn drives(&self, device: &DeviceName, output: &str) -> bool {
+        let assignment = self.process.as_ref().and_then(|process| process.gateway.assignment());
+        let is_it = |it: &Output| it.device == *device && *it.name == *output;
+        assignment.is_none_or(|assignment| assignment.duties.iter().any(|duty| duty.outputs.iter().any(is_it)))
+    }
+
+    /// Gives a time at which it must be woken, unless it will be by then anyway.
+    pub fn advance(&mut self, now: Time) -> Option<Time> {
+        let process = self.process.as_deref_mut().filter(|process| process.backlog.is_none())?;
+        if let Some((saved, edition, _)) = process.saving.take_if(|(.., synced)| *synced <= now) {
+            self.disk = saved;
+            process.gateway.handle_saved(edition);
+        }
+        let due = process.gateway.advance(self.clock.at(now));
+        let due = if due == Instant::NEVER { Time::NEVER } else { self.clock.time_of(due) };
+        let due = process.saving.as_ref().map_or(due, |(.., synced)| due.min(*synced));
+        self.wake_by(now, due)
+    }
+
+    fn wake_by(&mut self, now: Time, due: Time) -> Option<Time> {
+        let due = due.max(Time(now.0 + 1));
+        let is_needed = due < self.timer || self.timer <= now;
+        self.timer = if is_needed { due } else { self.timer };
+        (is_needed && due != Time::NEVER).then_some(due)
+    }
+
+    pub fn poll_action(&mut self) -> Option<Action> {
+        self.running()?.gateway.poll_action()
+    }
+
+    /// Gives a time to be woken, as [`Node::advance`] does.
+    pub fn save(&mut self, now: Time, edition: u64, saved: Saved) -> Option<Time> {
+        let process = self.process.as_mut().filter(|_| !self.is_disk_full)?;
+        process.saving = Some((saved, edition, now + SYNC));
+        self.wake_by(now, now + SYNC)
+    }
+
+    pub fn keep_trace(&mut self, mut trace: Trace) {
+        let convert = |instant: &mut Instant| *instant = Instant(self.clock.time_of(*instant).0 as i64);
+        match &mut trace {
+            Trace::Read { readings, .. } => readings.iter_mut().flatten().for_each(|it| convert(&mut it.taken)),
+            Trace::Served { expires, .. } => convert(expires),
+            _ => {}
+        }
+        self.traces.last_mut().into_iter().for_each(|traces| traces.push(&trace));
+    }
+
+    pub fn finish(self, record: &mut PlantRecord) {
+        record.traces.extend(self.traces);
+        let commands = self.process.iter().flat_map(|process| process.gateway.commands());
+        record.commands.extend(commands.flat_map(|(output, command)| lines(output, &command)));
+    }
+}
+
+/// There are none for a leased output, since its writes say what it holds.
+fn lines(Output { device, name, kind }: &Output, command: &Command) -> Vec<CommandLine> {
+    let names = match kind {
+        OutputKind::Leased { .. } => Vec::new(),
+        OutputKind::State(state) => state.columns.iter().map(|column| format!("{name}.{}", column.name)).collect(),
+        _ => vec![name.to_string()],
+    };
+    let (values, source) = match command {
+        Command::Failsafe => (&[][..], "failsafe"),
+        Command::Hold => (&[][..], "hold"),
+        Command::Set(value) => (std::slice::from_ref(value), "rule"),
+        Command::Next(values) => (&values[..], "next"),
+        Command::Rate(values) => (&values[..], "rate"),
+    };
+    let line = |(at, name)| (name, device.id.to_string(), values.get(at).copied(), source.to_owned());
+    names.into_iter().enumerate().map(line).collect()
+}

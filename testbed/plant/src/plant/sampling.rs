@@ -1,0 +1,65 @@
+//! A gateway's turn: each of its devices is read, and it is given the samples.
+
+use poletop_record::Time;
+use rand::RngExt;
+
+use super::Plant;
+use crate::devices::Body;
+use crate::inputs::{Meter, Values};
+
+/// The local time when the plant starts, in milliseconds since 1970: noon on a day early in 2027.
+const CALENDAR_MS: i64 = (20_823 * 24 + 12) * 3_600_000;
+
+impl Plant {
+    pub(super) fn sample(&mut self, now: Time, gateway: usize) {
+        let elapsed_ms = ((now - self.frozen_for) - Time(0)).as_millis() as i64;
+        self.field.nodes[gateway].tell_time(now, CALENDAR_MS + elapsed_ms, now < self.frozen_until);
+        let mut turn = 0;
+        for place in 0..self.field.nodes[gateway].devices.len() {
+            let index = self.field.nodes[gateway].devices[place];
+            for sensor in 0..self.devices[index].sensors.len() {
+                let values = self.measure(now, gateway, index, sensor);
+                let (device, node) = (&mut self.devices[index], &mut self.field.nodes[gateway]);
+                let (name, sensor) = (&device.name, &mut device.sensors[sensor]);
+                let input = &self.inputs[sensor.input];
+                node.sample(now, turn, name, input, values.as_ref());
+                turn += 1;
+                if self.keeps_record && input.key.is_some() {
+                    let is_own = input.is_kept && !input.is_offered() && device.gateway == gateway;
+                    let values = if is_own { node.read_own(name, input) } else { values };
+                    values.into_iter().for_each(|values| sensor.series.push(now, &values));
+                }
+            }
+        }
+        self.field.run(now, gateway);
+    }
+
+    /// `None` if the device has nothing to say, is muted, or its sample is lost.
+    fn measure(&mut self, now: Time, gateway: usize, index: usize, sensor: usize) -> Option<Values> {
+        let device = Some(&mut self.devices[index]).filter(|device| now >= device.muted_until)?;
+        let input = &self.inputs[device.sensors[sensor].input];
+        let values = match now < self.frozen_until {
+            true => device.sensors[sensor].last.clone(),
+            false => device.read(now, input, &self.feeders, &self.settings),
+        };
+        let is_lost =
+            values.is_some() && self.settings.loss > 0.0 && device.random.random::<f64>() < self.settings.loss;
+        if !is_lost {
+            device.sensors[sensor].last.clone_from(&values);
+        }
+        let values = values?;
+        match (input.meter.as_ref().filter(|_| self.times_reactions), device.body) {
+            (Some((Meter::Power, _)), Body::Inverter(feeder, inverter)) => {
+                self.episodes.note_power(now, (feeder, inverter), input.measurement(&values).filter(|_| !is_lost));
+            }
+            // No controller can know of a reading whose gateway is down, so it is like one that is muted.
+            (Some((Meter::Voltage, _)), Body::Bus(feeder, bus)) if self.field.nodes[gateway].is_heard() => {
+                if let Some(watch) = self.episodes.note_voltage(now, (feeder, bus), values[0]).filter(|_| self.begun) {
+                    self.episodes.start(now, watch, &self.feeders, &self.field.reachable);
+                }
+            }
+            _ => {}
+        }
+        (!is_lost).then_some(values)
+    }
+}

@@ -1,0 +1,57 @@
+//! What the plant's gateways are told at each start, and the made-up addresses by which boards know all other nodes.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+
+use poletop_gateway::Config;
+use poletop_plan::{Contact, ControllerId};
+use poletop_plant::{Configure, GatewayInfo};
+use poletop_protocol::link::Unsecured;
+use poletop_setup::Roster;
+
+use crate::board::Checksums;
+
+#[derive(Clone, Copy)]
+pub enum Address {
+    /// By its row in `controller.csv`.
+    Board(usize),
+    /// By its place in the plant of the board's own region.
+    Gateway(usize),
+}
+
+impl From<Address> for SocketAddr {
+    fn from(address: Address) -> SocketAddr {
+        let (number, port) = match address {
+            Address::Board(row) => (row, 1),
+            Address::Gateway(place) => (place, 2),
+        };
+        (Ipv4Addr::from_bits(number as u32), port).into()
+    }
+}
+
+impl From<SocketAddr> for Address {
+    fn from(address: SocketAddr) -> Address {
+        let SocketAddr::V4(address) = address else { unreachable!("every address in a simulation is made above") };
+        let number = address.ip().to_bits() as usize;
+        if address.port() == 1 { Address::Board(number) } else { Address::Gateway(number) }
+    }
+}
+
+/// What `poletop init` would have written for each gateway.
+pub fn configure(roster: Arc<Roster>, trace: bool) -> Configure {
+    Box::new(move |GatewayInfo { name, controller, .. }, boot| {
+        let home = roster.members.iter().filter(|member| *member.name == **controller);
+        let contacts = home.flat_map(|home| std::iter::once(home).chain(roster.contacts(home)));
+        Config {
+            name: name.clone(),
+            boot,
+            secret: blake3::hash(name.as_bytes()).into(),
+            contacts: contacts
+                .map(|member| Contact { name: member.name.as_str().into(), address: "".into() })
+                .collect(),
+            trace,
+            signatures: Box::new(Checksums),
+            security: Box::new(Unsecured { me: ControllerId::of(name), is_gateway: true }),
+        }
+    })
+}

@@ -1,0 +1,112 @@
+//! What one start of one controller or gateway traced, arranged for looking up by number.
+
+use std::ops::RangeInclusive;
+
+use poletop_language::Number;
+use poletop_plan::{Command, ControllerId, Input, Lane, Output, PlanName, Revision};
+use poletop_protocol::{Instant, Remote, Trace};
+use poletop_record::{Record, Series, Time, Traces};
+use rustc_hash::FxHashMap;
+
+use crate::cuts::{Known, Lanes, Origin};
+
+pub struct Start<'a> {
+    pub node: ControllerId,
+    pub name: &'a str,
+    pub boot: u64,
+    pub parts: Vec<Part<'a>>,
+    pub choices: FxHashMap<u64, Choice>,
+    pub answers: FxHashMap<u64, Answer>,
+}
+
+/// A controller's part, or a gateway's duty. Only a duty has inputs, outputs and servings.
+pub struct Part<'a> {
+    pub plan: PlanName,
+    pub revision: Revision,
+    /// Each with the plant's record of it.
+    pub inputs: Vec<(Input, Option<&'a Series>)>,
+    pub outputs: Vec<Output>,
+    pub servings: Vec<Serving>,
+}
+
+/// One answer that a gateway obeyed.
+pub struct Serving {
+    pub answer: Remote,
+    pub expires: Time,
+    /// Each output's index in the duty, ascending, with its version and command.
+    pub outputs: Vec<(u32, u64, Command)>,
+    pub origin: Known<Origin>,
+}
+
+pub struct Choice {
+    pub part: usize,
+    pub readings: Box<[Reading]>,
+    pub children: Box<[Remote]>,
+    pub lanes: Known<Lanes>,
+}
+
+pub struct Reading {
+    /// Its index in the duty.
+    pub input: usize,
+    pub at: Time,
+    /// The values of a state or a clock.
+    pub own: Option<Box<[Number]>>,
+}
+
+pub struct Answer {
+    lane: Lane,
+    pub parent: Option<Remote>,
+}
+
+impl Answer {
+    /// Those whose readings come from its own choice.
+    pub fn lanes(&self) -> RangeInclusive<Lane> {
+        (if self.parent.is_some() { self.lane } else { 0 })..=self.lane
+    }
+}
+
+/// The plant has already put its gateways' times on its own clock.
+fn time(instant: Instant) -> Time {
+    Time(instant.0.try_into().unwrap_or(0))
+}
+
+impl<'a> Start<'a> {
+    /// Only controllers have a `name`. A trace of no known part is dropped, and whatever rests on it is then found false.
+    pub fn read(record: &'a Record, traces: &Traces, name: Option<&'a str>) -> Self {
+        let (name, parts, choices, answers) = (name.unwrap_or("a gateway"), Vec::new(), <_>::default(), <_>::default());
+        let mut start = Start { node: traces.controller, name, boot: traces.boot, parts, choices, answers };
+        let mut numbers = FxHashMap::default();
+        for trace in traces.iter() {
+            match trace {
+                Trace::Started { part, plan, revision, inputs, outputs } => {
+                    let series = |input: &Input| record.plant.readings.get(&*input.name)?.devices.get(&input.device.id);
+                    let inputs = inputs.into_iter().map(|input| (series(&input), input)).map(|(a, b)| (b, a)).collect();
+                    numbers.insert(part, start.parts.len());
+                    start.parts.push(Part { plan, revision, inputs, outputs, servings: Vec::new() });
+                }
+                Trace::Read { part, choice, readings } => {
+                    let Some(&part) = numbers.get(&part) else { continue };
+                    let readings = readings.into_iter().take(start.parts[part].inputs.len()).enumerate();
+                    let readings = readings.filter_map(|(input, reading)| {
+                        reading.map(|it| Reading { input, at: time(it.taken), own: it.own.map(|own| own[..].into()) })
+                    });
+                    let (readings, children, lanes) = (readings.collect(), Box::default(), Known::new());
+                    start.choices.insert(choice, Choice { part, readings, children, lanes });
+                }
+                Trace::Chose { part, choice, children } => {
+                    let Some(&part) = numbers.get(&part) else { continue };
+                    let (readings, children, lanes) = (Box::default(), children.into(), Known::new());
+                    start.choices.insert(choice, Choice { part, readings, children, lanes });
+                }
+                Trace::Answered { answer, lane, parent } => drop(start.answers.insert(answer, Answer { lane, parent })),
+                Trace::Served { part, answer, expires, mut outputs } => {
+                    let Some(part) = numbers.get(&part).map(|&part| &mut start.parts[part]) else { continue };
+                    outputs.retain(|&(index, ..)| (index as usize) < part.outputs.len());
+                    outputs.sort_by_key(|&(index, ..)| index);
+                    part.servings.push(Serving { answer, expires: time(expires), outputs, origin: Known::new() });
+                }
+            }
+        }
+        start
+    }
+}
