@@ -9,6 +9,7 @@ mod aggregate;
 mod binding;
 mod clause;
 mod command;
+mod depends;
 mod derive;
 mod explain;
 mod prepare;
@@ -25,6 +26,7 @@ use rustc_hash::FxBuildHasher;
 
 use clause::Clause;
 pub use command::Command;
+pub use depends::Outline;
 pub use explain::{Candidate, Explanation};
 pub use run::{Run, Setpoint, Source};
 use skeleton::Skeleton;

@@ -84,6 +84,25 @@ impl<'p> Skeleton<'p> {
         marks
     }
 
+    /// The skeleton rows of a relation, each with its node.
+    pub fn rows(&self, relation: RelationId) -> impl Iterator<Item = (Node, &Row<'p>)> {
+        (self.first_nodes[relation]..).zip(&self.tables[relation].rows)
+    }
+
+    /// By node: whether it is one of the `wanted` nodes, or one of them could depend on it.
+    pub fn behind(&self, wanted: impl Iterator<Item = Node>) -> Vec<bool> {
+        let mut sources = vec![Vec::new(); self.dependents.len()];
+        for (node, dependents) in self.dependents.iter().enumerate() {
+            dependents.iter().for_each(|&dependent| sources[dependent].push(node));
+        }
+        let (mut is_behind, mut reached) = (vec![false; sources.len()], Vec::from_iter(wanted));
+        while let Some(node) = reached.pop() {
+            is_behind[node] = true;
+            reached.append(&mut sources[node]);
+        }
+        is_behind
+    }
+
     /// By node: the least node of its connected piece.
     pub fn scopes(&self) -> Vec<Node> {
         let mut parents: Vec<Node> = (0..self.dependents.len()).collect();

@@ -6,6 +6,7 @@
 
 pub mod api;
 mod cut;
+mod doubts;
 mod drafts;
 mod post;
 mod readings;

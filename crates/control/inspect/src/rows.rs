@@ -3,9 +3,10 @@
 use poletop_keeper::Snapshot;
 use poletop_language::Kind;
 
-use crate::api::{Cell, Devices, Freshness, GridModel, Relations, Rows};
-use crate::readings::{Device, Live};
-use crate::selection::{Key, members};
+use crate::api::{Devices, Freshness, GridModel, Relations, Rows};
+use crate::doubts::{devices_behind, doubtful_rows, kind_to_show};
+use crate::readings::Live;
+use crate::selection::{Keys, members};
 use crate::tables::{describe, dropped_table, evaluated_table, readings_table, setpoints_table, sheet_table};
 use crate::{Error, Inspector};
 
@@ -29,38 +30,36 @@ impl Inspector {
         Ok(GridModel { revision: world.revision.0, tables })
     }
 
-    /// `key` is one line of CSV.
+    /// Each line of `key` is a key, in CSV. Only the sites that the wanted rows could depend on are asked.
     pub fn rows(&self, snapshot: &Snapshot, name: &str, key: Option<&str>) -> Result<Rows, Error> {
         let world = self.world(snapshot)?;
         let (prepared, program) = (&world.in_force, world.in_force.program());
         if let Some(output) = world.dropped.iter().find(|it| it.name == name && program.relation_named(name).is_none())
         {
-            let wanted = key.map(|key| key.trim_matches('"')).filter(|&key| !matches!(key, "" | "_"));
-            let table = dropped_table(&world, output, |device| wanted.is_none_or(|wanted| wanted == device));
+            let wanted: Vec<_> = key.unwrap_or_default().lines().map(|key| key.trim_matches('"')).collect();
+            let table = dropped_table(&world, output, |device| {
+                wanted.is_empty() || wanted.iter().any(|&it| it == device || it == "_")
+            });
             let freshness = Freshness { refresh_ms: 2_000, ..Freshness::default() };
-            return Ok(Rows { revision: world.revision.0, table, freshness });
+            return Ok(Rows { revision: world.revision.0, table, doubtful: Vec::new(), freshness });
         }
         let names = program.relations.iter().map(|relation| relation.name.as_str());
         let id = program.relation_named(name).ok_or_else(|| Error::unknown("relation", name, names))?;
         let relation = &program.relations[id];
-        let key = Key::parse(prepared, relation, key)?;
+        let key = Keys::parse(prepared, relation, key)?;
 
-        // A state's candidates are never sent anywhere, so `ramp.command` is worked out as a view is.
-        let kind = if relation.kind.is_output() && !relation.has_setpoints() { Kind::View } else { relation.kind };
-        let is_needed = |device: &Device| match kind {
-            Kind::View => relation.live && program.relations[device.relation].kind.is_input(),
-            _ => device.relation == id && key.matches(&[Cell::Text(device.id.to_string())]),
-        };
-        let devices: Vec<_> = prepared.all_devices().filter(is_needed).collect();
+        let devices = devices_behind(prepared, id, &key);
         let picture = self.survey(&world, devices.iter().map(|device| device.site));
         let live = self.read(&picture, prepared, &devices);
-        let mut table = match kind {
+        let mut table = match kind_to_show(relation) {
             Kind::Input { .. } => readings_table(relation, live.0.get(&id)),
             Kind::Output { .. } => setpoints_table(program, id, &picture, &devices),
             _ => evaluated_table(prepared, id, &live.for_reference(prepared)),
         };
         table.rows.retain(|row| key.matches(row));
-        Ok(Rows { revision: world.revision.0, table, freshness: live.freshness(&picture) })
+        let mut doubtful = doubtful_rows(prepared, id, &devices, &picture, &live);
+        doubtful.retain(|row| key.could_match(row));
+        Ok(Rows { revision: world.revision.0, table, doubtful, freshness: live.freshness(&picture) })
     }
 
     /// `of` is `TABLE:ID`.

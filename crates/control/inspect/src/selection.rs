@@ -9,14 +9,56 @@ use crate::world::Prepared;
 
 use crate::tables::column_names;
 
-/// The first cells of the rows that are wanted. `None` matches anything.
-pub struct Key(Vec<Option<Cell>>);
+/// The rows that are wanted: those that begin as any of these keys does.
+#[derive(Default)]
+pub struct Keys {
+    /// Those that begin with an id or a text, by that, so that hundreds of keys cost no more than one.
+    by_first: FxHashMap<String, Vec<Key>>,
+    others: Vec<Key>,
+}
+
+impl Keys {
+    /// Each line of CSV is a key, and no line at all asks for every row. One key that can match nothing is an error.
+    /// Among several it is left out, so that one retired inverter does not hide the rest.
+    pub fn parse(prepared: &Prepared, relation: &Relation, lines: Option<&str>) -> Result<Keys, Error> {
+        let lines = lines.unwrap_or_default().as_bytes();
+        let mut reader = csv::ReaderBuilder::new().has_headers(false).flexible(true).from_reader(lines);
+        let lines: Vec<_> = reader.records().flatten().collect();
+        let parsed = match &lines[..] {
+            [] => vec![Key(Vec::new())],
+            [line] => vec![Key::parse(prepared, relation, line)?],
+            lines => lines.iter().filter_map(|line| Key::parse(prepared, relation, line).ok()).collect(),
+        };
+        let mut keys = Keys::default();
+        for key in parsed {
+            match key.0.first() {
+                Some(Some(Cell::Text(first))) => keys.by_first.entry(first.clone()).or_default().push(key),
+                _ => keys.others.push(key),
+            }
+        }
+        Ok(keys)
+    }
+
+    pub fn matches(&self, row: &[Cell]) -> bool {
+        self.could_match(&row.iter().cloned().map(Some).collect::<Vec<_>>())
+    }
+
+    /// For the start of a row, of which some cells are not known.
+    pub fn could_match(&self, row: &[Option<Cell>]) -> bool {
+        let fits = |key: &Key| key.0.iter().zip(row).all(|(a, b)| a.is_none() || b.is_none() || a == b);
+        let named_fits = match row.first() {
+            Some(Some(Cell::Text(first))) => self.by_first.get(first).is_some_and(|keys| keys.iter().any(fits)),
+            _ => self.by_first.values().flatten().any(fits),
+        };
+        named_fits || self.others.iter().any(fits)
+    }
+}
+
+/// The first cells of a row. `None` matches anything.
+struct Key(Vec<Option<Cell>>);
 
 impl Key {
-    pub fn parse(prepared: &Prepared, relation: &Relation, line: Option<&str>) -> Result<Key, Error> {
-        let Some(line) = line.filter(|line| !line.is_empty()) else { return Ok(Key(Vec::new())) };
-        let mut reader = csv::ReaderBuilder::new().has_headers(false).from_reader(line.as_bytes());
-        let cells = reader.records().next().and_then(Result::ok).unwrap_or_default();
+    fn parse(prepared: &Prepared, relation: &Relation, cells: &csv::StringRecord) -> Result<Key, Error> {
         if cells.len() > relation.columns.len() {
             let columns = column_names(relation, None).join(", ");
             return Err(Error::Refused(format!("the key is longer than a row of {}({columns})", relation.name)));
@@ -36,10 +78,6 @@ impl Key {
             Type::Text => Ok(Some(Cell::Text(text.to_owned()))),
         };
         cells.iter().zip(&relation.columns).map(cell).collect::<Result<_, _>>().map(Key)
-    }
-
-    pub fn matches(&self, row: &[Cell]) -> bool {
-        self.0.iter().zip(row).all(|(wanted, cell)| wanted.as_ref().is_none_or(|wanted| wanted == cell))
     }
 }
 

@@ -110,7 +110,7 @@ impl Stage {
         // While there is only one subscriber, `tracing` lets another test's thread switch a log line off for all.
         let _second = tracing::Dispatch::new(tracing::subscriber::NoSubscriber::new());
         let log = tempfile::NamedTempFile::new().unwrap();
-        let subscriber = tracing_subscriber::fmt().with_writer(log.reopen().unwrap()).finish();
+        let subscriber = tracing_subscriber::fmt().with_ansi(false).with_writer(log.reopen().unwrap()).finish();
         let outcome = tracing::subscriber::with_default(subscriber, || self.play());
         (outcome, std::fs::read_to_string(log).unwrap())
     }

@@ -25,6 +25,7 @@ mod put;
 mod revoke;
 mod rollback;
 mod run;
+mod scada;
 mod search;
 mod shadow;
 mod sim;
@@ -124,6 +125,8 @@ commands! {
         Init(init::Init),
         /// Run one controller
         Node(node::Node),
+        /// Serve rows and facts to a SCADA system, over IEC 60870-5-104 and Modbus TCP
+        Scada(scada::Scada),
         /// Change which controllers are keepers
         #[command(subcommand)]
         Keeper(keeper::Keeper),

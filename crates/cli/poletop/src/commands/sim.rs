@@ -34,7 +34,8 @@ impl Sim {
         let rivals: Vec<_> = self.compare.iter().map(|path| with_program(&scenario, path)).collect::<Result<_, _>>()?;
         if self.log {
             // Its complaint about a closed pipe would go to that same pipe, and panic.
-            let log = tracing_subscriber::fmt().without_time().with_target(false).log_internal_errors(false);
+            let log =
+                tracing_subscriber::fmt().with_ansi(false).without_time().with_target(false).log_internal_errors(false);
             log.with_writer(std::io::stderr).init();
         }
         self.outputs.prepare()?;

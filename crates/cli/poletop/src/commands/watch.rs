@@ -65,7 +65,7 @@ fn catalogue(answer: &Relations) -> Vec<String> {
     align(answer.relations.iter().map(line))
 }
 
-fn lines(Rows { revision, table, freshness }: &Rows) -> Vec<String> {
+fn lines(Rows { revision, table, freshness, .. }: &Rows) -> Vec<String> {
     let count = counted(table.rows.len(), "row");
     let mut lines = heading(format!("{}: {count} at revision {revision}", table.name), freshness);
     let rows = table.rows.iter().map(|row| row.iter().map(Cell::to_string).collect());

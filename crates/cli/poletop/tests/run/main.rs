@@ -9,4 +9,5 @@ mod machines;
 mod opendss;
 mod processes;
 mod remodel;
+mod scada;
 mod trial;

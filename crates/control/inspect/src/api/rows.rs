@@ -48,7 +48,7 @@ pub struct Column {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct RowsQuery {
-    /// Only rows that begin with these cells, as one line of CSV. `_` matches anything.
+    /// Only rows that begin with these cells, as a line of CSV. `_` matches anything. Each further line adds a key.
     pub key: Option<String>,
 }
 
@@ -57,6 +57,10 @@ pub struct RowsQuery {
 pub struct Rows {
     pub revision: u64,
     pub table: Table,
+    /// The first cells of each row that may be wrong or wrongly absent, because it could depend on a site that was not
+    /// heard or on a required reading that is missing. `null` stands for a cell that only readings can tell.
+    #[serde(default)]
+    pub doubtful: Vec<Vec<Option<Cell>>>,
     pub freshness: Freshness,
 }
 

@@ -17,8 +17,15 @@ impl Client {
 
     /// Those that begin with `key`, in which `_` matches anything.
     pub fn rows(&self, relation: &str, key: &[String]) -> Result<Rows, Error> {
-        let cells: Vec<_> = key.iter().map(|cell| format!("\"{}\"", cell.replace('"', "\"\""))).collect();
-        self.look(&Call::get(format!("/v1/rows/{}?key={}", escape(relation), escape(&cells.join(",")))))
+        self.rows_with_any(relation, &[key])
+    }
+
+    /// Those that begin with any of these keys. All the keys together must fit in a URL.
+    pub fn rows_with_any(&self, relation: &str, keys: &[&[String]]) -> Result<Rows, Error> {
+        let quoted = |cell: &String| format!("\"{}\"", cell.replace('"', "\"\""));
+        let lines: Vec<_> = keys.iter().map(|key| key.iter().map(quoted).collect::<Vec<_>>().join(",")).collect();
+        let lines = if keys.iter().any(|key| key.is_empty()) { String::new() } else { lines.join("\n") };
+        self.look(&Call::get(format!("/v1/rows/{}?key={}", escape(relation), escape(&lines))))
     }
 
     /// All, or those of `TABLE:ID`.

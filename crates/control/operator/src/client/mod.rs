@@ -66,6 +66,11 @@ impl Client {
         Client { profile, patience: PATIENCE, leader: Mutex::new(None), idle: Mutex::default() }
     }
 
+    /// A client of the same cluster and operator, which can have a patience of its own.
+    pub fn another(&self) -> Client {
+        Client::new(self.profile.clone())
+    }
+
     pub fn identity(&self) -> &Identity {
         self.profile.credentials.identity()
     }

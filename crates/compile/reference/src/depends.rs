@@ -1,0 +1,37 @@
+//! Which readings the rows of a view could depend on, so that a look at one feeder need not read the whole grid.
+
+use poletop_language::{RelationId, Value};
+
+use crate::Reference;
+use crate::table::Cell;
+
+/// A row as it is known before any reading. Its measured columns are `None`: `peak("f1", _)` is `[Some("f1"), None]`.
+pub type Outline = Vec<Option<Value>>;
+
+impl<'p> Reference<'p> {
+    /// The readings, by input and device, that could affect any wanted row of a live view.
+    pub fn readings_behind(
+        &self,
+        view: RelationId,
+        is_wanted: impl Fn(&Outline) -> bool,
+    ) -> Vec<(RelationId, &'p str)> {
+        let wanted = self.skeleton.rows(view).filter(|(_, row)| is_wanted(&self.outline(view, row)));
+        let is_behind = self.skeleton.behind(wanted.map(|(node, _)| node));
+        let inputs = (0..self.program.relations.len()).filter(|&id| self.program.relations[id].kind.is_input());
+        let readings = inputs.flat_map(|input| self.skeleton.rows(input).map(move |(node, row)| (node, input, row)));
+        readings.filter(|&(node, ..)| is_behind[node]).map(|(_, input, row)| (input, row[0].text())).collect()
+    }
+
+    /// The rows of a live view that any of these readings could affect.
+    pub fn rows_affected_by(&self, view: RelationId, readings: &[(RelationId, &str)]) -> Vec<Outline> {
+        let nodes = readings.iter().map(|&(input, device)| self.skeleton.node(input, &[Cell::Text(device)]));
+        let marks = self.skeleton.spread(nodes);
+        let affected = self.skeleton.rows(view).filter(|&(node, _)| marks[node].is_some());
+        affected.map(|(_, row)| self.outline(view, row)).collect()
+    }
+
+    fn outline(&self, relation: RelationId, row: &[Cell]) -> Outline {
+        let columns = self.program.relations[relation].columns.iter();
+        columns.zip(row).map(|(column, cell)| (!column.measured).then(|| cell.value())).collect()
+    }
+}

@@ -1,0 +1,68 @@
+//! The latest value of each point. Masters read only this, so however often they ask, the cluster is asked no more.
+
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
+
+use crate::lock;
+use crate::points::{PointId, Points};
+
+/// Polling goes on for this long after a master has left, for those that connect anew for each request.
+const LINGER: Duration = Duration::from_secs(60);
+
+pub struct Image {
+    stale_after: Duration,
+    slots: Mutex<Vec<Slot>>,
+    /// When a master was last connected.
+    wanted: Mutex<Option<Instant>>,
+}
+
+/// A value as a poll found it. On is 1, and off is 0.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Sample {
+    pub value: f64,
+    /// No reading behind it is older than this.
+    pub as_of: Instant,
+}
+
+/// A value as a master gets it. One that is invalid is the last that was known, or 0.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Value {
+    pub number: f64,
+    pub is_valid: bool,
+}
+
+#[derive(Clone, Default)]
+struct Slot {
+    last: Option<Sample>,
+    /// Why the last poll found no value, if it found none.
+    problem: Option<String>,
+}
+
+impl Image {
+    pub fn new(points: &Points) -> Image {
+        let slots = Mutex::new(vec![Slot::default(); points.all.len()]);
+        Image { stale_after: points.stale_after, slots, wanted: Mutex::default() }
+    }
+
+    /// Says whether the point's problem is new, or has just ended.
+    pub fn update(&self, point: PointId, found: &Result<Sample, String>) -> bool {
+        let slot = &mut lock(&self.slots)[point];
+        slot.last = found.as_ref().ok().copied().or(slot.last);
+        std::mem::replace(&mut slot.problem, found.clone().err()) != slot.problem
+    }
+
+    /// Staleness is judged here, so that a value turns invalid on time even while a poll hangs.
+    pub fn read(&self, point: PointId, now: Instant) -> Value {
+        let Slot { last, problem } = &lock(&self.slots)[point];
+        let is_fresh = last.is_some_and(|it| now.saturating_duration_since(it.as_of) <= self.stale_after);
+        Value { number: last.map_or(0.0, |it| it.value), is_valid: is_fresh && problem.is_none() }
+    }
+
+    pub fn note_a_master(&self, now: Instant) {
+        *lock(&self.wanted) = Some(now);
+    }
+
+    pub fn is_wanted(&self, now: Instant) -> bool {
+        lock(&self.wanted).is_some_and(|at| now.saturating_duration_since(at) < LINGER)
+    }
+}

@@ -1,0 +1,65 @@
+//! An outstation: what a SCADA system (the *master*) connects to. `docs/scada.md` is the guide to it.
+//!
+//! It is a client of the operator's API, like any command, so it is off the control path and has only the rights of
+//! its profile. A file of [`Points`] says what it serves. `polling` keeps their values in an `image`, which masters read
+//! through `iec104` or `modbus`. Their commands go through `commands` to the keepers.
+
+mod commands;
+mod iec104;
+mod image;
+mod listening;
+mod modbus;
+mod points;
+mod polling;
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
+use std::time::Duration;
+
+use poletop_operator::Client;
+
+use crate::commands::Commands;
+use crate::image::Image;
+pub use crate::points::Points;
+pub use crate::polling::NO_ROW;
+
+/// A keeper that has not answered a poll by now is given up for another.
+const POLL_PATIENCE: Duration = Duration::from_secs(5);
+
+/// What all the threads of an outstation share.
+struct Station {
+    points: Points,
+    image: Image,
+    commands: Commands,
+}
+
+/// Starts an outstation on threads that last as long as the process. Returns where it listens for each protocol.
+pub fn start(points: Points, client: Client) -> anyhow::Result<Vec<(&'static str, SocketAddr)>> {
+    let reader = Arc::new(client.another().with_patience(POLL_PATIENCE));
+    let keepers = Box::new(client.with_patience(points.save_within));
+    let station = Arc::new(Station { image: Image::new(&points), commands: Commands::new(&points, keepers), points });
+    let mut addresses = Vec::new();
+    if let Some(port) = &station.points.iec104 {
+        addresses.push((iec104::NAME, listening::listen(iec104::NAME, port, &station, iec104::serve)?));
+    }
+    if let Some(port) = &station.points.modbus {
+        addresses.push((modbus::NAME, listening::listen(modbus::NAME, port, &station, modbus::serve)?));
+    }
+    polling::start(&station, &reader);
+    Ok(addresses)
+}
+
+/// Reads every point once. Gives each one's name, and its value or why it has none.
+pub fn read_once(points: &Points, client: &Client) -> Vec<(String, Result<f64, String>)> {
+    let mut values: Vec<_> = polling::queries(points).iter().flat_map(|query| query.ask(points, client)).collect();
+    values.sort_by_key(|&(point, _)| point);
+    values.into_iter().map(|(point, it)| (points.all[point].name.clone(), it.map(|it| it.value))).collect()
+}
+
+/// Nothing that is locked here can be left half changed, so a holder's panic spoils nothing.
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,57 @@
+//! Accepting masters. Each connection has a thread, so a slow or broken one holds up no other.
+
+use std::io;
+use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::sync::Arc;
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::Context;
+
+use crate::Station;
+use crate::points::Port;
+
+/// For each protocol. A control room has a few masters, and their standbys.
+const MOST_CONNECTIONS: usize = 32;
+/// A master that reads nothing for this long is cut off.
+const WRITE_WITHIN: Duration = Duration::from_secs(15);
+
+/// Serves one connection to its end, for the station with this address.
+type Serve = fn(&Station, u16, TcpStream) -> io::Result<()>;
+
+pub fn listen(protocol: &'static str, port: &Port, station: &Arc<Station>, serve: Serve) -> anyhow::Result<SocketAddr> {
+    let listener = TcpListener::bind(port.listen);
+    let listener = listener.with_context(|| format!("cannot listen for {protocol} on {}", port.listen))?;
+    let (address, port, station) = (listener.local_addr()?, port.clone(), station.clone());
+    thread::spawn(move || {
+        let mut open: Vec<JoinHandle<()>> = Vec::new();
+        loop {
+            let Ok((stream, master)) = listener.accept() else {
+                // As when the process has no file descriptor left.
+                thread::sleep(Duration::from_millis(100));
+                continue;
+            };
+            open.retain(|thread| !thread.is_finished());
+            if !port.admits(master.ip()) {
+                tracing::warn!("{protocol}: {master} is not among the masters");
+            } else if open.len() >= MOST_CONNECTIONS {
+                tracing::warn!("{protocol}: {master} is turned away, since {MOST_CONNECTIONS} connections are open");
+            } else {
+                let (station, number) = (station.clone(), port.station);
+                let work = move || {
+                    let prepared = stream.set_nodelay(true).and(stream.set_write_timeout(Some(WRITE_WITHIN)));
+                    if let Err(error) = prepared.and_then(|()| serve(&station, number, stream)) {
+                        tracing::warn!("{protocol}: closed the connection of {master}: {error}");
+                    }
+                };
+                open.extend(thread::Builder::new().spawn(work));
+            }
+        }
+    });
+    Ok(address)
+}
+
+/// The error that ends a connection whose master has broken the protocol.
+pub fn violation(what: &'static str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what)
+}

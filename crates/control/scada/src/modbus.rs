@@ -1,0 +1,147 @@
+//! Modbus TCP. A number is a 32-bit float in two registers, the high word first.
+//!
+//! The frames are read here, and not by `tokio-modbus`, whose server can be made to panic by one short request.
+
+use std::io::{self, Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::time::{Duration, Instant};
+
+use crate::Station;
+use crate::commands::Verdict;
+use crate::image::Value;
+use crate::listening::violation;
+use crate::points::{Bank, Kind, PointId};
+
+pub const NAME: &str = "Modbus TCP";
+
+/// Modbus has no keep-alive, so this is how a master that has vanished gives up its place.
+const IDLE_FOR_AT_MOST: Duration = Duration::from_secs(120);
+/// The unit id that means "whoever is at this IP address".
+const ANY_UNIT: u8 = 255;
+/// What an invalid indication reads as. An invalid number reads as NaN.
+const INVALID: u16 = 0xFFFF;
+
+const READ_COILS: u8 = 1;
+const READ_HOLDING_REGISTERS: u8 = 3;
+const READ_INPUT_REGISTERS: u8 = 4;
+const WRITE_COIL: u8 = 5;
+const WRITE_COILS: u8 = 15;
+const WRITE_REGISTERS: u8 = 16;
+
+#[derive(Clone, Copy)]
+enum Exception {
+    IllegalFunction = 1,
+    IllegalAddress = 2,
+    IllegalValue = 3,
+    DeviceFailure = 4,
+    NoSuchUnit = 10,
+    /// "The gateway's target failed to respond": what is asked for is not known.
+    NotKnown = 11,
+}
+
+pub fn serve(station: &Station, unit: u16, mut stream: TcpStream) -> io::Result<()> {
+    let master = stream.peer_addr()?;
+    stream.set_read_timeout(Some(IDLE_FOR_AT_MOST))?;
+    loop {
+        station.image.note_a_master(Instant::now());
+        // A transaction id, a protocol id of 0, the length of the rest, and the unit id.
+        let mut header = [0; 7];
+        match stream.read_exact(&mut header) {
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(()),
+            result => result?,
+        }
+        let [_, _, 0, 0, 0, length @ 2..=254, to] = header else { return Err(violation("not a Modbus TCP header")) };
+        let mut request = vec![0; usize::from(length) - 1];
+        stream.read_exact(&mut request)?;
+
+        let is_for_us = u16::from(to) == unit || to == ANY_UNIT;
+        let reply =
+            if is_for_us { answer(station, master, &request) } else { refusal(request[0], Exception::NoSuchUnit) };
+        header[5] = reply.len() as u8 + 1;
+        stream.write_all(&[&header[..], &reply].concat())?;
+    }
+}
+
+/// The reply to a request, each beginning with its function code.
+pub fn answer(station: &Station, master: SocketAddr, request: &[u8]) -> Vec<u8> {
+    let Some((&function, data)) = request.split_first() else { return refusal(0, Exception::IllegalFunction) };
+    match carry_out(station, master, function, data) {
+        Ok(data) => [&[function], &data[..]].concat(),
+        Err(exception) => refusal(function, exception),
+    }
+}
+
+fn refusal(function: u8, exception: Exception) -> Vec<u8> {
+    vec![function | 0x80, exception as u8]
+}
+
+fn carry_out(station: &Station, master: SocketAddr, function: u8, data: &[u8]) -> Result<Vec<u8>, Exception> {
+    let known = [READ_COILS, READ_HOLDING_REGISTERS, READ_INPUT_REGISTERS, WRITE_COIL, WRITE_COILS, WRITE_REGISTERS];
+    if !known.contains(&function) {
+        return Err(Exception::IllegalFunction);
+    }
+    // Each of these begins with an address, and then a count or a coil's value.
+    let (&head, rest) = data.split_first_chunk::<4>().ok_or(Exception::IllegalValue)?;
+    let (first, count) = (u16::from_be_bytes([head[0], head[1]]), u16::from_be_bytes([head[2], head[3]]));
+    let write = |bank, value| write(station, master, bank, first, value).map(|()| head.to_vec());
+    match (function, count, rest) {
+        (READ_COILS, 1..=2000, []) => read_coils(station, first, count),
+        (READ_HOLDING_REGISTERS, 1..=125, []) => read_registers(station, Bank::HoldingRegisters, first, count),
+        (READ_INPUT_REGISTERS, 1..=125, []) => read_registers(station, Bank::InputRegisters, first, count),
+        (WRITE_COIL, 0 | 0xFF00, []) => write(Bank::Coils, f32::from(count != 0)),
+        // One request sets one point, since a reply cannot say that only some of several were saved.
+        (WRITE_COILS, 1, [1, bits]) => write(Bank::Coils, f32::from(bits & 1)),
+        (WRITE_REGISTERS, 2, &[4, a, b, c, d]) => write(Bank::HoldingRegisters, f32::from_be_bytes([a, b, c, d])),
+        _ => Err(Exception::IllegalValue),
+    }
+}
+
+fn write(station: &Station, master: SocketAddr, bank: Bank, address: u16, value: f32) -> Result<(), Exception> {
+    let Some(&(point, 0)) = station.points.by_modbus.get(&(bank, address)) else {
+        return Err(Exception::IllegalAddress);
+    };
+    match station.commands.execute(&station.points, point, value, master) {
+        Verdict::Saved => Ok(()),
+        Verdict::OutOfRange => Err(Exception::IllegalValue),
+        Verdict::Refused => Err(Exception::DeviceFailure),
+        Verdict::Unknown => Err(Exception::NotKnown),
+    }
+}
+
+/// For each address: its point, which word of the point it is, and the point's value.
+fn read(station: &Station, bank: Bank, first: u16, count: u16) -> Result<Vec<(PointId, u16, Value)>, Exception> {
+    let (now, mut found) = (Instant::now(), Vec::<(PointId, u16, Value)>::new());
+    for offset in 0..count {
+        let address = first.checked_add(offset).ok_or(Exception::IllegalAddress)?;
+        let &(point, word) = station.points.by_modbus.get(&(bank, address)).ok_or(Exception::IllegalAddress)?;
+        // Both words of a number come from one look at the image, or a poll between them could tear it.
+        let of_first_word = found.last().filter(|it| it.0 == point).map(|it| it.2);
+        found.push((point, word, of_first_word.unwrap_or_else(|| station.image.read(point, now))));
+    }
+    Ok(found)
+}
+
+fn read_registers(station: &Station, bank: Bank, first: u16, count: u16) -> Result<Vec<u8>, Exception> {
+    let mut reply = vec![count as u8 * 2];
+    for (point, word, Value { number, is_valid }) in read(station, bank, first, count)? {
+        if station.points.all[point].kind == Kind::Indication {
+            reply.extend(if is_valid { number as u16 } else { INVALID }.to_be_bytes());
+        } else {
+            let float = if is_valid { number as f32 } else { f32::NAN };
+            reply.extend(&float.to_be_bytes()[usize::from(word) * 2..][..2]);
+        }
+    }
+    Ok(reply)
+}
+
+/// A coil has no way to be invalid, so one that is fails the request.
+fn read_coils(station: &Station, first: u16, count: u16) -> Result<Vec<u8>, Exception> {
+    let mut bytes = vec![0; usize::from(count.div_ceil(8))];
+    for (at, (_, _, value)) in read(station, Bank::Coils, first, count)?.into_iter().enumerate() {
+        if !value.is_valid {
+            return Err(Exception::NotKnown);
+        }
+        bytes[at / 8] |= u8::from(value.number != 0.0) << (at % 8);
+    }
+    Ok([&[bytes.len() as u8], &bytes[..]].concat())
+}

@@ -1,0 +1,125 @@
+//! Keeping the image up to date. All the points of one relation share one question, which names only their rows, so
+//! the keeper asks only the sites that those rows could depend on. While no master is connected, nothing is asked.
+
+use std::sync::Arc;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use itertools::Itertools;
+use poletop_inspect::api::{Cell, Rows};
+use poletop_operator::{Client, printable};
+
+use crate::Station;
+use crate::image::Sample;
+use crate::points::{Kind, Point, PointId, Points};
+
+/// Of the points in one question, so that their keys fit in a URL.
+const MOST_POINTS: usize = 400;
+const LOOK_FOR_MASTERS_EVERY: Duration = Duration::from_millis(100);
+
+pub struct Query {
+    relation: String,
+    points: Vec<PointId>,
+}
+
+type Found = Vec<(PointId, Result<Sample, String>)>;
+
+pub fn queries(points: &Points) -> Vec<Query> {
+    let mut queries = Vec::new();
+    for (relation, ids) in (0..points.all.len()).into_group_map_by(|&id| &points.all[id].relation) {
+        queries.extend(ids.chunks(MOST_POINTS).map(|ids| Query { relation: relation.clone(), points: ids.to_vec() }));
+    }
+    queries
+}
+
+/// Each query has a thread, so that one that waits for a dead pole delays no other.
+pub fn start(station: &Arc<Station>, client: &Arc<Client>) {
+    let began = Instant::now();
+    for query in queries(&station.points) {
+        let (station, client) = (station.clone(), client.clone());
+        thread::spawn(move || {
+            loop {
+                while !station.image.is_wanted(Instant::now()) {
+                    thread::sleep(LOOK_FOR_MASTERS_EVERY);
+                }
+                query.poll(&station, &client);
+                // All threads ask at the same moments, so that one survey of a pole serves them all.
+                let period = station.points.poll_every.as_secs_f64();
+                thread::sleep(Duration::from_secs_f64(period - began.elapsed().as_secs_f64() % period));
+            }
+        });
+    }
+}
+
+impl Query {
+    /// If no keeper answers, the values stand until they are stale, so a change of leader shows in none of them.
+    fn poll(&self, station: &Station, client: &Client) {
+        let found = match self.try_to_ask(&station.points, client) {
+            Ok(found) => found,
+            Err(reason) => return tracing::warn!("cannot read {}: {}", self.relation, printable(&reason)),
+        };
+        for (id, found) in found.iter().filter(|(id, found)| station.image.update(*id, found)) {
+            match found {
+                Ok(_) => tracing::info!("`{}` has a value again", station.points.all[*id].name),
+                Err(problem) => tracing::warn!("`{}` is invalid: {}", station.points.all[*id].name, printable(problem)),
+            }
+        }
+    }
+
+    pub fn ask(&self, points: &Points, client: &Client) -> Found {
+        let none = |reason: String| self.points.iter().map(|&id| (id, Err(reason.clone()))).collect();
+        self.try_to_ask(points, client).unwrap_or_else(none)
+    }
+
+    fn try_to_ask(&self, points: &Points, client: &Client) -> Result<Found, String> {
+        let keys: Vec<_> = self.points.iter().map(|&id| &points.all[id].key[..]).unique().collect();
+        let asked = Instant::now();
+        let rows = client.rows_with_any(&self.relation, &keys).map_err(|error| error.to_string())?;
+        // The keeper may have shared an answer that was up to one refresh old.
+        let age_ms = u64::from(rows.freshness.oldest_ms.unwrap_or(0)) + u64::from(rows.freshness.refresh_ms);
+        let as_of = asked.checked_sub(Duration::from_millis(age_ms)).ok_or("its readings are too old")?;
+        let sample = |id: PointId| value_of(&points.all[id], &rows).map(|value| Sample { value, as_of });
+        Ok(self.points.iter().map(|&id| (id, sample(id))).collect())
+    }
+}
+
+/// A point's value in an answer, or why it has none. That of a command or a toggle is the fact in force.
+pub fn value_of(point: &Point, Rows { table, doubtful, .. }: &Rows) -> Result<f64, String> {
+    let place = |name: &String| {
+        let found = table.columns.iter().position(|column| column == name);
+        found.ok_or_else(|| format!("{}({}) has no column `{name}`", table.name, table.columns.join(", ")))
+    };
+    if point.key.len() > table.columns.len() {
+        return Err(format!("the key is longer than a row of {}", table.name));
+    }
+    let mut wanted: Vec<_> = point.key.iter().enumerate().filter(|(_, text)| *text != "_").collect();
+    for (column, text) in &point.row {
+        wanted.push((place(column)?, text));
+    }
+    let column = point.column.as_ref().map(place).transpose()?;
+
+    let is_wanted_among = |cell_at: &dyn Fn(usize) -> Option<Cell>| {
+        wanted.iter().all(|&(at, text)| cell_at(at).is_none_or(|cell| is_written_as(&cell, text)))
+    };
+    if doubtful.iter().any(|row| is_wanted_among(&|at| row.get(at).cloned().flatten())) {
+        return Err("it could depend on a site that is not heard, or on a reading that is missing".to_owned());
+    }
+    let mut rows = table.rows.iter().filter(|row| is_wanted_among(&|at| row.get(at).cloned()));
+    let Some(column) = column else { return Ok(f64::from(rows.next().is_some())) };
+    let row = rows.at_most_one().map_err(|_| "several rows have its key")?.ok_or(NO_ROW)?;
+    match (row.get(column), point.kind) {
+        (Some(&Cell::Number(number)), Kind::Measurement | Kind::Command) => Ok(number),
+        (Some(&Cell::Number(number)), Kind::Indication | Kind::Toggle) => Ok(f64::from(number != 0.0)),
+        _ => Err(format!("the column `{}` is not a number", table.columns[column])),
+    }
+}
+
+/// The one problem that a sound file of points can have on a healthy grid, as with a ceiling that nobody has set.
+pub const NO_ROW: &str = "there is no such row now";
+
+fn is_written_as(cell: &Cell, text: &str) -> bool {
+    match cell {
+        Cell::Number(number) => text.parse() == Ok(*number),
+        Cell::Text(own) => own == text,
+    }
+}

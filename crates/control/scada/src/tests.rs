@@ -1,0 +1,197 @@
+//! The protocols byte by byte, with a record in place of the keepers. Real masters and a real cluster are in the
+//! tests of the command.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use poletop_operator::api::FactRow;
+use poletop_operator::{Change, Outcome};
+
+use crate::commands::{Commands, Keepers, Verdict};
+use crate::iec104::link::Link;
+use crate::iec104::session::Session;
+use crate::image::{Image, Sample};
+use crate::{Points, Station, modbus};
+
+const EXAMPLE: &str = include_str!("../../../../examples/scada/village.toml");
+const MASTER: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
+const START: [u8; 6] = [0x68, 4, 0x07, 0, 0, 0];
+
+/// Keeps each change, and gives it this outcome.
+struct Record(Arc<Mutex<Vec<String>>>, Outcome);
+
+impl Keepers for Record {
+    fn save(&self, change: Change) -> Outcome {
+        self.0.lock().unwrap().push(change.to_string());
+        self.1.clone()
+    }
+
+    fn facts(&self) -> Option<Vec<FactRow>> {
+        None
+    }
+}
+
+fn station(outcome: Outcome) -> (Station, Arc<Mutex<Vec<String>>>) {
+    let (points, changes) = (Points::parse(EXAMPLE).unwrap(), Arc::default());
+    let commands = Commands::new(&points, Box::new(Record(Arc::clone(&changes), outcome)));
+    (Station { image: Image::new(&points), commands, points }, changes)
+}
+
+fn saved() -> Outcome {
+    Outcome::Saved { revision: 2, warnings: String::new() }
+}
+
+fn write_ceiling(value: f32) -> Vec<u8> {
+    [&[16, 0, 0, 0, 2, 4][..], &value.to_be_bytes()].concat()
+}
+
+/// A set-point command to station 1.
+fn set(ioa: u16, value: f32, is_select: bool) -> Vec<u8> {
+    [&[50, 1, 6, 0, 1, 0][..], &ioa.to_le_bytes(), &[0], &value.to_le_bytes(), &[u8::from(is_select) << 7]].concat()
+}
+
+fn causes(session: &mut Session) -> Vec<u8> {
+    session.take_replies().iter().map(|reply| reply[2]).collect()
+}
+
+#[test]
+fn a_mistake_in_the_file_is_named() {
+    for (right, wrong, complaint) in [
+        ("ioa = 1002", "ioa = 1001", "the same `ioa` as `f1 highest voltage`"),
+        ("modbus = 2", "modbus = 1", "a number takes two"),
+        ("range = [1.0, 1.06]", "", "needs a `range`"),
+        ("range = [1.0, 1.06]", "range = [1.06, 1.0]", "[lowest, highest]"),
+        ("127.0.0.1:2404", "0.0.0.0:2404", "list the addresses that may connect"),
+        ("select = true", "select = true\nmodbus = 8", "Modbus cannot select"),
+        ("deadband", "dedband", "unknown field `dedband`"),
+        ("poll_s = 4", "poll_s = 0", "from 0.5"),
+    ] {
+        let error = Points::parse(&EXAMPLE.replacen(right, wrong, 1)).err().expect(wrong);
+        assert!(format!("{error:#}").contains(complaint), "{error:#}");
+    }
+}
+
+#[test]
+fn a_range_includes_its_ends_and_nothing_beyond() {
+    let (station, changes) = station(saved());
+    for value in [0.999_99, 1.060_01, -1.0, f32::NAN, f32::INFINITY, f32::MAX] {
+        assert_eq!(modbus::answer(&station, MASTER, &write_ceiling(value)), [0x90, 3], "{value}");
+    }
+    for value in [1.0, 1.06] {
+        assert_eq!(modbus::answer(&station, MASTER, &write_ceiling(value)), [16, 0, 0, 0, 2]);
+    }
+    assert_eq!(*changes.lock().unwrap(), ["put ceiling feeder=f1 pu=1", "put ceiling feeder=f1 pu=1.06"]);
+}
+
+#[test]
+fn an_unknown_outcome_is_neither_confirmed_nor_refused() {
+    let (station, _) = station(Outcome::Unknown { id: String::new(), reason: String::new() });
+    assert_eq!(modbus::answer(&station, MASTER, &write_ceiling(1.04)), [0x90, 11]);
+    let mut session = Session::new(&station, 1);
+    let order = session.handle(Instant::now(), &set(5001, 1.04, false)).unwrap().unwrap();
+    session.conclude(&order, Verdict::Unknown);
+    assert_eq!(causes(&mut session), [0u8; 0]);
+    session.conclude(&order, Verdict::Saved);
+    assert_eq!(causes(&mut session), [7, 10]);
+}
+
+#[test]
+fn a_selection_serves_once_for_its_own_value_and_not_for_long() {
+    let ((station, _), now) = (station(saved()), Instant::now());
+    let mut session = Session::new(&station, 1);
+    let mut acts =
+        |seconds, message: Vec<u8>| session.handle(now + Duration::from_secs(seconds), &message).unwrap().is_some();
+    let (select, execute) = (|value| set(5002, value, true), |value| set(5002, value, false));
+    assert!(!acts(0, execute(1.04)));
+    assert!(!acts(0, select(1.04)) && !acts(0, execute(1.05)));
+    assert!(!acts(0, select(1.04)) && !acts(31, execute(1.04)));
+    assert!(!acts(40, select(1.04)) && acts(41, execute(1.04)) && !acts(41, execute(1.04)));
+    let mut as_a_test = set(5001, 1.04, false);
+    as_a_test[2] |= 0x80;
+    assert!(!acts(50, as_a_test));
+}
+
+#[test]
+fn a_value_is_sent_when_it_leaves_its_deadband_or_goes_stale() {
+    let ((station, _), now) = (station(saved()), Instant::now());
+    let mut session = Session::new(&station, 1);
+    let mut quality_sent = |value, seconds| {
+        station.image.update(0, &Ok(Sample { value, as_of: now }));
+        session.report_changes(now + Duration::from_secs(seconds));
+        session.take_replies().first().map(|reply| reply[reply.len() - 1])
+    };
+    assert_eq!(quality_sent(1.04, 0), Some(0));
+    assert_eq!(quality_sent(1.0404, 1), None);
+    assert_eq!(quality_sent(1.0408, 2), Some(0));
+    assert_eq!(quality_sent(1.0408, 16), Some(0x80));
+}
+
+#[test]
+fn frames_keep_their_numbers_through_a_restart_of_data_transfer_and_past_the_last_number() {
+    let now = Instant::now();
+    let mut link = Link::new(now);
+    link.receive(now, &[START, START].concat()).unwrap();
+    assert_eq!(link.send(now, Vec::new()).unwrap(), [0x68, 4, 0x0B, 0, 0, 0].repeat(2));
+    for number in (0..40_000u32).map(|number| number % 32_768) {
+        let [[low, high], [a, b]] = [number, (number + 1) % 32_768].map(|it| ((it as u16) << 1).to_le_bytes());
+        assert_eq!(link.send(now, vec![vec![9]]).unwrap(), [0x68, 5, low, high, 0, 0, 9]);
+        link.receive(now, &[0x68, 4, 0x13, 0, 0, 0]).unwrap();
+        assert!(link.send(now, Vec::new()).unwrap().is_empty(), "a stop waits for the acknowledgement");
+        link.receive(now, &[0x68, 4, 1, 0, a, b]).unwrap();
+        assert_eq!(link.send(now, Vec::new()).unwrap(), [0x68, 4, 0x23, 0, 0, 0]);
+        link.receive(now, &START).unwrap();
+        link.send(now, Vec::new()).unwrap();
+    }
+}
+
+#[test]
+fn a_silent_master_gets_one_window_or_one_test_and_is_then_cut_off() {
+    let now = Instant::now();
+    let (mut busy, mut idle, after) = (Link::new(now), Link::new(now), |seconds| now + Duration::from_secs(seconds));
+    busy.receive(now, &START).unwrap();
+    assert_eq!(busy.send(now, vec![vec![9]; 50]).unwrap().len(), 6 + 12 * 7);
+    assert!(busy.send(after(14), Vec::new()).is_ok() && busy.send(after(16), Vec::new()).is_err());
+    assert_eq!(idle.send(after(21), Vec::new()).unwrap(), [0x68, 4, 0x43, 0, 0, 0]);
+    assert!(idle.send(after(34), Vec::new()).unwrap().is_empty() && idle.send(after(36), Vec::new()).is_err());
+}
+
+#[test]
+fn mangled_requests_never_panic_and_never_save_a_value_out_of_range() {
+    let ((station, changes), now) = (station(saved()), Instant::now());
+    let (mut random, mut session) = (fastrand::Rng::with_seed(1), Session::new(&station, 1));
+    let framed = [&START[..], &[0x68, 18, 0, 0, 0, 0], &set(5001, 1.04, false)].concat();
+    let samples = [
+        write_ceiling(1.04),
+        vec![4, 0, 0, 0, 4],
+        vec![1, 0, 0, 0, 1],
+        vec![15, 0, 0, 0, 1, 1, 1],
+        set(5001, 1.04, false),
+        vec![102, 1, 5, 0, 1, 0, 0xE9, 3, 0],
+        vec![100, 1, 6, 0, 1, 0, 0, 0, 0, 20],
+        vec![46, 1, 6, 0, 1, 0, 0x71, 0x17, 0, 2],
+        framed,
+    ];
+    for _ in 0..200_000 {
+        let mut bytes = random.choice(&samples).unwrap().clone();
+        for _ in 0..random.usize(1..4) {
+            let at = random.usize(..bytes.len());
+            match random.u8(..8) {
+                0 => bytes.truncate(at + 1),
+                1 => bytes.push(random.u8(..)),
+                _ => bytes[at] = random.u8(..),
+            }
+        }
+        assert!(modbus::answer(&station, MASTER, &bytes).len() <= 253);
+        let unframed = Link::new(now).receive(now, &bytes).unwrap_or_default();
+        for message in unframed.iter().chain([&bytes]) {
+            if let Ok(Some(order)) = session.handle(now, message) {
+                station.commands.execute(&station.points, order.point, order.value, MASTER);
+            }
+        }
+        session.take_replies();
+    }
+    let changes = changes.lock().unwrap();
+    let ceilings: Vec<f64> = changes.iter().filter_map(|it| it.split_once("pu=")?.1.parse().ok()).collect();
+    assert!(ceilings.len() > 100 && ceilings.iter().all(|pu| (1.0..=1.06).contains(pu)));
+}
