@@ -23,11 +23,14 @@ fn every_case(links: &str) {
     let cases: Vec<String> =
         names_in("cases").into_iter().filter(|name| name != "refused" && !needs_a_gateway(name)).collect();
     assert!(cases.len() >= 6);
-    std::thread::scope(|scope| {
-        for case in &cases {
-            scope.spawn(move || play(case, links));
-        }
-    });
+    // Six clusters at once are what a small machine can run in real time.
+    for batch in cases.chunks(6) {
+        std::thread::scope(|scope| {
+            for case in batch {
+                scope.spawn(move || play(case, links));
+            }
+        });
+    }
 }
 
 /// Whether the case has a state or an output that holds. Only a gateway that keeps state can serve those.

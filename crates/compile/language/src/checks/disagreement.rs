@@ -10,7 +10,7 @@ use petgraph::algo::kosaraju_scc;
 use petgraph::graphmap::DiGraphMap;
 
 use super::Checker;
-use crate::{Binary, Compare, Expr, Kind, Program, RelationId, Role, Rule, RuleId, Term, Unary, Value};
+use crate::{Binary, Compare, Expr, HeadTerm, Kind, Program, RelationId, Role, Rule, RuleId, Term, Unary, Value};
 
 /// The work allowed for one output. Past it nothing is said, so that a huge program is still checked quickly.
 const BUDGET: usize = 2_000_000;
@@ -99,7 +99,7 @@ impl Search<'_> {
 
     /// Whether the heads may differ, once each view from row `from` on has been opened up in some way.
     fn is_possible(&mut self, mut case: Supposition, from: usize, heads: &[Vec<Unknown>; 2]) -> bool {
-        if !self.follow_keys(&mut case) || case.are_equal(&heads[0], &heads[1]) || case.is_contradictory() {
+        if !self.follow_keys(&mut case) || case.are_equal(&heads[0], &heads[1]) || case.is_contradictory(self.program) {
             return false;
         }
         let opens = |at: usize| Some((at, self.plain_rules(case.rows[at].0)?));
@@ -223,13 +223,34 @@ impl Supposition {
         result
     }
 
-    fn is_contradictory(&self) -> bool {
+    /// The head of a rule that only copies one atom, such as `any(F) if sagging(F, _)`, given a row for that atom.
+    fn copy(&self, rule: &Rule, symbol: Symbol, row: &[Unknown]) -> Option<Vec<Unknown>> {
+        let ([atom], [], [], []) = (&rule.atoms[..], &rule.negated[..], &rule.assignments[..], &rule.comparisons[..])
+        else {
+            return None;
+        };
+        // With as many variables as columns, each column has its own, and so any row matches.
+        if symbol != Symbol::Relation(atom.relation) || rule.variables.len() != row.len() {
+            return None;
+        }
+        let value = |term: &HeadTerm| {
+            let HeadTerm::Expr(Expr::Variable(variable)) = term else { return None };
+            Some(row[atom.terms.iter().position(|term| *term == Term::Variable(*variable))?])
+        };
+        rule.terms.iter().map(value).collect()
+    }
+
+    fn is_contradictory(&self, program: &Program) -> bool {
         let is_denied = |(relation, pattern): &(RelationId, Vec<Option<Unknown>>)| {
-            let fits =
-                |(wanted, &value): (&Option<Unknown>, _)| wanted.is_none_or(|it| self.find(it) == self.find(value));
-            self.rows
-                .iter()
-                .any(|(symbol, row)| *symbol == Symbol::Relation(*relation) && pattern.iter().zip(row).all(fits))
+            let fits = |(wanted, &value): (&Option<Unknown>, &Unknown)| {
+                wanted.is_none_or(|it| self.find(it) == self.find(value))
+            };
+            let matches = |row: &[Unknown]| pattern.iter().zip(row).all(fits);
+            let rules: Vec<&Rule> = program.rules.iter().filter(|rule| rule.head == *relation).collect();
+            self.rows.iter().any(|(symbol, row)| {
+                (*symbol == Symbol::Relation(*relation) && matches(row))
+                    || rules.iter().filter_map(|rule| self.copy(rule, *symbol, row)).any(|head| matches(&head))
+            })
         };
         self.negated.iter().any(is_denied) || self.is_out_of_order()
     }
