@@ -23,8 +23,9 @@ fn every_case(links: &str) {
     let cases: Vec<String> =
         names_in("cases").into_iter().filter(|name| name != "refused" && !needs_a_gateway(name)).collect();
     assert!(cases.len() >= 6);
-    // Six clusters at once are what a small machine can run in real time.
-    for batch in cases.chunks(6) {
+    // One edition at a time, since a small machine cannot run all these clusters at once in real time.
+    let (second, first): (Vec<_>, Vec<_>) = cases.iter().partition(|name| name.starts_with("second-"));
+    for batch in [first, second] {
         std::thread::scope(|scope| {
             for case in batch {
                 scope.spawn(move || play(case, links));
