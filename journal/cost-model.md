@@ -67,4 +67,4 @@ With an inequality that cannot be sorted, the same program is refused.
 - The model cannot know how many readings will be equal, so it is far too high for `vpp`.
 - The planner weighs every board alike, whatever `controller.csv` declares, and sees one scope at a time. That keeps a scope's plan
   independent of the rest, which incremental planning needs. Slice size is reported and checked, but not weighed.
-- The memory that a byte of slice takes, 12 bytes, is an estimate from the sizes of the types.
+- The memory that a byte of slice takes, 12 bytes, is a guess, and was not measured.

@@ -61,7 +61,7 @@ The rest needs a narrower top to the tree, where no edge can carry more than the
 ## Recursion
 
 `islanding` has one cycle of some 10,000 steps. I took the sweeps back and forth to be the fault, but the steps are in depth-first
-order and settle in few sweeps. Two runs of each, of the root's whole pass, on a busy machine:
+order, and seem to settle in few sweeps. Two runs of each, of the root's whole pass, on a busy machine:
 
 | | `islanding`, ms | `switched-zones`, ms |
 | --- | --- | --- |

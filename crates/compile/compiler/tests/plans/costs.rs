@@ -145,3 +145,21 @@ fn a_static_rank_over_the_whole_grid_is_sorted_too() {
     let expected = Reference::prepare(&program, &model).unwrap().evaluate(&readings).to_csv();
     assert_eq!(Wired::new(&plan(&program, &grid)).round(&readings, None).to_csv(), expected);
 }
+
+#[test]
+fn joins_and_negations_on_equal_readings_equal_the_reference() {
+    let text = std::fs::read_to_string(repository("benches/suite/vpp.rules")).unwrap();
+    // Each cell has dozens of rows. `stack` is searched by its first column, and `turned` by its second.
+    let rules = "stack(Price, sum Kw) if offer(_, Price, Kw).\nturned(Kw, Price + 1) if stack(Price, Kw).\n\
+                 both(Price, A + B) if stack(Price, A), turned(B, Price).\n\
+                 gaps(count, sum Price) if stack(Price, _), not turned(_, Price).\n\
+                 tops(sum Price) if turned(_, Price), not stack(Price, _).\n\
+                 limit(I, Kw + N + Low + Top) if offer(I, Price, _), both(Price, Kw), gaps(N, Low), tops(Top).";
+    let program = check("equal.rules", &format!("{}{rules}", &text[..text.find("stack(").unwrap()])).unwrap();
+    let (grid, played) = furnished(case_grid("curtail"));
+    let model = Model::bind(&program, &grid).unwrap();
+    let readings = Readings::bind(&program, &model, &played).unwrap();
+    let expected = Reference::prepare(&program, &model).unwrap().evaluate(&readings).to_csv();
+    assert!(expected.matches(",rule").count() > 90, "{expected}");
+    assert_eq!(Wired::new(&plan(&program, &grid)).round(&readings, None).to_csv(), expected);
+}
