@@ -103,7 +103,7 @@ function Derivation({ rule, variables, verdict }: { rule: Rule; variables: Varia
   return (
     <div class="derivation">
       <h3>
-        Line {rule.line} {rule.file && `of ${rule.file}`} {verdict}
+        Line {rule.file ? `${rule.line} of ${rule.file}` : rule.line} {verdict}
       </h3>
       <pre>{rule.text}</pre>
       <dl>
