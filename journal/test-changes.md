@@ -299,3 +299,10 @@ found it at least as strict as the first. It has judged only simulations so far.
 
 The first form of `idle_connections_make_room_for_a_revocation` also passed on the code from before the fix, since it was content with any
 one of 256 connections being open. It now asks that an early one still be open, and fails on that code. This has not been reviewed.
+
+## Guarded deploys
+
+No limit, timing, workload or seed changed. In `tests/run/inspect.rs` and the tutorial, each `deploy`, `promote` and `rollback` on a
+live village now has `--yes`, since its effect is large. One of those tests has a fault: `why_says_where_the_break_is_when_a_lease_lapses`.
+`a_deploy_warns_of_what_it_leaves_behind` reads the warnings from `--json`, since standard error now has the preview too. The console's
+test of a dropped output sees the same refusal in the dialog, before anything is signed.

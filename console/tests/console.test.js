@@ -26,9 +26,14 @@ function seeFeeder(state) {
   return page.waitForFunction((state) => document.querySelector(".title .tag")?.textContent === state, state);
 }
 
+/** Accepts a change of program whatever its effect, which depends on the sun. */
 async function confirm(name, within = page, leave = undefined) {
   await press(name, within);
   if (leave) await page.getByPlaceholder("OUTPUT=VALUE").fill(leave);
+  await page.getByRole("dialog").waitFor();
+  await page.getByText("Working out its effect").waitFor({ state: "detached" });
+  const large = page.getByLabel("Go ahead with this large effect");
+  if (await large.count()) await large.check();
   await press("Sign and save");
 }
 
@@ -201,8 +206,9 @@ failsafe oldest(I, 0) if inverter(I, _).
 oldest(I, 7) if stamp(I, _).
 `;
   await draft("bare.rules", program);
-  await confirm("Deploy");
+  await press("Deploy");
   await see("this drops the output `limit`");
+  await press("Cancel");
   await confirm("Deploy", page, "limit=unwritten");
   await seeInForce("bare.rules");
   await follow("Grid");
@@ -218,6 +224,32 @@ test("a rollback brings back the first program", async () => {
   await confirm("Roll back", row(1, panel("Deploys")), "oldest=unwritten");
   await seeInForce("curtail.rules");
   await see("Fair over-voltage curtailment", panel("Program in force"));
+});
+
+test("a deploy shows its text and its effect first, and a large effect must be accepted", async () => {
+  const [dialog, inForce] = [page.getByRole("dialog"), example("curtail.rules")];
+  const sign = dialog.getByRole("button", { name: "Sign and save" });
+  await draft("noted.rules", `${inForce}// Reviewed.\n`);
+  await press("Deploy");
+  await see("limit: 0 of 150 setpoints would move.", dialog);
+  assert.ok(await sign.isEnabled());
+  await press("Cancel");
+
+  await draft("off.rules", inForce.replace("limit(I, Rated) if power", "limit(I, 0 * Rated) if power"));
+  await press("Deploy");
+  await see("Its effect is large.", dialog);
+  await see(/^limit: \d+ of 150 setpoints would move, down by [\d.]+ kw in all/, dialog);
+  assert.match(await dialog.locator(".removed").innerText(), /^-limit\(I, Rated\) if/);
+  assert.match(await dialog.locator(".added").innerText(), /^\+limit\(I, 0 \* Rated\) if/);
+  assert.ok(await sign.isDisabled());
+  await photograph(page, "guarded");
+  await press("Cancel");
+  await seeInForce("curtail.rules");
+
+  await confirm("Deploy");
+  await seeInForce("off.rules");
+  await confirm("Roll back", row(1, panel("Deploys")));
+  await seeInForce("curtail.rules");
 });
 
 test("a viewer can look, and the keepers refuse the viewer's changes", async (t) => {

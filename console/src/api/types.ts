@@ -95,6 +95,15 @@ export type Comparison = {
   missing_readings: Record<string, number>;
 };
 
+export type Preview = {
+  refusal: string | null;
+  diff: string[];
+  grid_files: string[];
+  differences: Comparison["differences"];
+  summary: string[];
+  is_large: boolean;
+};
+
 export type Variable = { name: string; value: Cell };
 export type Rule = { file?: string; line: number; text: string };
 export type Candidate = { rule: Rule; value: number; variables: Variable[] };

@@ -1,6 +1,8 @@
-import { useEffect, useRef, useState } from "preact/hooks";
+import type { ComponentChildren } from "preact";
+import { useEffect, useLayoutEffect, useRef, useState } from "preact/hooks";
 import type { Change, Role } from "../api/types";
 import { may, useCluster } from "../shell/context";
+import { PreviewView, usePreview } from "./Preview";
 
 const ROLE_NEEDED: Record<Change["do"], Role> = {
   put: "operate",
@@ -20,13 +22,6 @@ export function ChangeButton({ change, what, disabled, primary, children }: Prop
   // The change is kept as it was at the click, so that it cannot become another while the question is open.
   const [asked, setAsked] = useState<{ change: Change; what: string }>();
   const needed = ROLE_NEEDED[change.do];
-  const mayInsist = change.do === "deploy" || change.do === "promote";
-  const mayLeave = mayInsist || change.do === "rollback";
-  const send = (insist = false, leave = "") => {
-    const it = asked ?? { change, what };
-    const extras = { ...(insist && { insist }), ...(leave.trim() && { leave: byOutput(leave) }) };
-    save({ ...it.change, ...extras } as Change, it.what);
-  };
   return (
     <>
       <button
@@ -34,20 +29,13 @@ export function ChangeButton({ change, what, disabled, primary, children }: Prop
         class={primary ? "primary" : ""}
         disabled={disabled || !may(operator, needed)}
         title={may(operator, needed) ? undefined : `This needs the role ${needed}`}
-        onClick={() => (change.do === "shadow" || change.do === "drop" ? send() : setAsked({ change, what }))}
+        onClick={() =>
+          change.do === "shadow" || change.do === "drop" ? save(change, what) : setAsked({ change, what })
+        }
       >
         {children}
       </button>
-      {asked && (
-        <Confirmation
-          what={asked.what}
-          who={operator.name}
-          mayInsist={mayInsist}
-          mayLeave={mayLeave}
-          confirm={send}
-          close={() => setAsked(undefined)}
-        />
-      )}
+      {asked && <Confirmation {...asked} close={() => setAsked(undefined)} />}
     </>
   );
 }
@@ -63,28 +51,31 @@ function byOutput(text: string) {
   return Object.fromEntries(pairs.map((pair) => [pair.split("=")[0], pair.split("=")[1] ?? ""]));
 }
 
-type Asking = {
-  what: string;
-  who: string;
-  mayInsist: boolean;
-  mayLeave: boolean;
-  confirm: (insist: boolean, leave: string) => void;
-  close: () => void;
-};
-
-function Confirmation(props: Asking) {
+/** A change of program is first previewed. Unless its effect is known to be small, it needs a tick as well. */
+function Confirmation({ change, what, close }: { change: Change; what: string; close: () => void }) {
+  const { operator, status, save } = useCluster();
   const [insist, setInsist] = useState(false);
   const [leave, setLeave] = useState("");
+  const [isAccepted, setAccepted] = useState(false);
   const dialog = useRef<HTMLDialogElement>(null);
   useEffect(() => dialog.current?.showModal(), []);
+
+  const mayInsist = change.do === "deploy" || change.do === "promote";
+  const isGuarded = mayInsist || change.do === "rollback";
+  const leaving = { ...change, ...(leave.trim() && { leave: byOutput(leave) }) } as Change;
+  const preview = usePreview(isGuarded ? leaving : undefined, status.program?.revision);
+  // A tick counts only for the preview that was on the screen.
+  useLayoutEffect(() => setAccepted(false), [preview.value]);
+  const needsTick = isGuarded && (preview.value?.is_large ?? true);
   return (
-    <dialog ref={dialog} onClose={props.close}>
+    <dialog ref={dialog} onClose={close} class={isGuarded ? "wide" : ""}>
       <h2>Change what the grid runs?</h2>
-      <pre>{props.what}</pre>
+      <pre>{what}</pre>
+      {isGuarded && <PreviewView answer={preview} />}
       <p class="quiet">
-        It takes effect as soon as it is saved, and is kept in the history, signed by <b>{props.who}</b>.
+        It takes effect as soon as it is saved, and is kept in the history, signed by <b>{operator.name}</b>.
       </p>
-      {props.mayLeave && (
+      {isGuarded && (
         <p>
           <label>
             If it drops an output, leave that at{" "}
@@ -92,20 +83,36 @@ function Confirmation(props: Asking) {
           </label>
         </p>
       )}
-      {props.mayInsist && (
-        <p>
-          <label>
-            <input type="checkbox" checked={insist} onChange={(it) => setInsist(it.currentTarget.checked)} /> Insist,
-            even if the boards cannot keep the promises with this plan
-          </label>
-        </p>
+      {mayInsist && (
+        <Tick isOn={insist} set={setInsist}>
+          Insist, even if the boards cannot keep the promises with this plan
+        </Tick>
+      )}
+      {needsTick && (
+        <Tick isOn={isAccepted} set={setAccepted}>
+          <b>{preview.value ? "Go ahead with this large effect" : "Go ahead without knowing its effect"}</b>
+        </Tick>
       )}
       <form method="dialog" class="actions">
         <button>Cancel</button>
-        <button class="primary" onClick={() => props.confirm(insist, leave)}>
+        <button
+          class="primary"
+          disabled={(needsTick && !isAccepted) || Boolean(preview.value?.refusal)}
+          onClick={() => save({ ...leaving, ...(insist && { insist }) } as Change, what)}
+        >
           Sign and save
         </button>
       </form>
     </dialog>
+  );
+}
+
+function Tick({ isOn, set, children }: { isOn: boolean; set: (isOn: boolean) => void; children: ComponentChildren }) {
+  return (
+    <p>
+      <label>
+        <input type="checkbox" checked={isOn} onChange={(it) => set(it.currentTarget.checked)} /> {children}
+      </label>
+    </p>
   );
 }

@@ -8,6 +8,7 @@ mod cluster;
 mod columns;
 mod commands;
 mod grid_folder;
+mod guard;
 mod plot;
 mod saving;
 mod scenario_file;

@@ -4,12 +4,13 @@ use std::process::ExitCode;
 
 use anstream::eprintln;
 use anyhow::bail;
+use poletop_inspect::api::Preview;
 use poletop_language::NamedRow;
-use poletop_language::leave::Leave;
 use poletop_operator::{Change, Client, Outcome, printable};
 use serde::Serialize;
 
 use crate::cluster::Cluster;
+use crate::guard::{Guard, HEADING, Review};
 
 /// Apart from 1, which is a refusal, and 2, which is a mistake on the command line.
 const UNKNOWN: u8 = 3;
@@ -21,6 +22,8 @@ pub struct Saving {
     /// Send it under this request id. The keepers apply one id once, so this is how to repeat an unknown outcome
     #[arg(long, value_name = "ID")]
     id: Option<String>,
+    #[arg(skip)]
+    review: Review,
 }
 
 #[derive(clap::Args)]
@@ -33,18 +36,17 @@ pub struct FactRow {
     cells: Vec<(String, String)>,
 }
 
+/// For the commands that put another program in force.
 #[derive(clap::Args)]
-pub struct Leaving {
+#[command(next_help_heading = HEADING)]
+pub struct Consent {
+    /// Go ahead without asking, even if its effect on the setpoints is large or cannot be worked out
+    #[arg(long, short)]
+    yes: bool,
     /// What becomes of an output that this drops: a number or a column of its devices' table to hold it at, or
     /// `unwritten` to let it stay at its fail-safe. `unwritten` also accepts an output that some driver cannot write
     #[arg(long, value_name = "OUTPUT=VALUE", value_parser = output_and_value)]
     leave: Vec<(String, String)>,
-}
-
-impl Leaving {
-    pub fn outputs(&self) -> anyhow::Result<Leave> {
-        by_name(self.leave.clone())
-    }
 }
 
 fn output_and_value(text: &str) -> Result<(String, String), &'static str> {
@@ -57,6 +59,8 @@ struct Shown<'a, T> {
     outcome: &'a Outcome,
     #[serde(skip_serializing_if = "Option::is_none")]
     effect: Option<T>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    preview: Option<Preview>,
 }
 
 impl Saving {
@@ -71,6 +75,15 @@ impl Saving {
         Ok(ExitCode::from(UNKNOWN))
     }
 
+    /// Shows what a deploy, a rollback or a promotion would do, and asks if that is much. Gives the change to save.
+    /// If it is not confirmed, saving it will send nothing, and will say why.
+    pub fn guard(&mut self, change: Change, consent: Consent) -> anyhow::Result<Change> {
+        let (change, client) = (change.leaving(by_name(consent.leave)?), self.client()?);
+        let guard = Guard { client: &client, id: self.id.as_deref(), yes: consent.yes, is_quiet: self.cluster.json };
+        self.review = guard.review(&change);
+        Ok(change)
+    }
+
     pub fn save(self, change: Change) -> anyhow::Result<ExitCode> {
         self.save_and_show(change, |_| None::<()>, |()| Vec::new())
     }
@@ -83,12 +96,16 @@ impl Saving {
         lines: impl Fn(&T) -> Vec<String>,
     ) -> anyhow::Result<ExitCode> {
         let (client, what) = (self.cluster.client()?, change.to_string());
-        let outcome = match self.id {
-            Some(id) => client.change_as(id, change),
-            None => client.change(change),
+        let Review { preview, objection } = self.review;
+        let outcome = match (self.id, objection) {
+            (Some(id), None) => client.change_as(id, change),
+            (None, None) => client.change(change),
+            // Under a given id it may have been sent before, and may yet be saved.
+            (Some(id), Some(reason)) => Outcome::Unknown { id, reason },
+            (None, Some(reason)) => Outcome::Refused { reason },
         };
         let effect = matches!(outcome, Outcome::Saved { .. }).then(|| look(&client)).flatten();
-        self.cluster.print(&Shown { outcome: &outcome, effect }, |Shown { outcome, effect }| {
+        self.cluster.print(&Shown { outcome: &outcome, effect, preview }, |Shown { outcome, effect, .. }| {
             let (news, remarks) = match outcome {
                 Outcome::Saved { revision, warnings } => {
                     (Some(format!("Saved as revision {revision}: {what}")), warnings)

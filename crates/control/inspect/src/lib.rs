@@ -9,6 +9,7 @@ mod cut;
 mod doubts;
 mod drafts;
 mod post;
+mod preview;
 mod readings;
 mod rows;
 mod selection;

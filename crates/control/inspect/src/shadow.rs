@@ -3,34 +3,31 @@
 use std::collections::BTreeMap;
 
 use poletop_keeper::{ProgramText, Snapshot};
+use poletop_language::CONTROLLER;
 use poletop_reference::{Setpoint, Source};
 
-use crate::api::{self, Comparison, Computed, Difference, OutputChange, OutputTotals};
-use crate::readings::Live;
-use crate::world::Prepared;
+use crate::api::{self, Comparison, Computed, Difference, Freshness, OutputChange, OutputTotals};
+use crate::readings::{Device, Live};
+use crate::world::{Prepared, World};
 use crate::{Error, Inspector};
 
 const LISTED: usize = 100;
 
 /// By output and device: under the program in force, and under the shadow.
-type Pairs = BTreeMap<(String, String), [Option<Computed>; 2]>;
+pub type Pairs = BTreeMap<(String, String), [Option<Computed>; 2]>;
+
+pub struct Compared {
+    pub pairs: Pairs,
+    /// The readings of each of the two programs.
+    pub live: [Live; 2],
+    pub freshness: Freshness,
+}
 
 impl Inspector {
     pub fn shadow(&self, snapshot: &Snapshot, most: Option<usize>) -> Result<Comparison, Error> {
         let world = self.world(snapshot)?;
         let (in_force, shadow) = (&world.in_force, world.shadow(snapshot)?);
-        let picture = self.survey(&world, 0..world.sites.len());
-        let read = |prepared: &Prepared| self.read(&picture, prepared, &Vec::from_iter(prepared.all_devices()));
-        let live = [read(in_force), read(shadow)];
-
-        let mut pairs = Pairs::new();
-        for (side, prepared) in [in_force, shadow].into_iter().enumerate() {
-            prepared.with_reference(|reference| {
-                for it in reference.evaluate(&live[side].for_reference(prepared)).setpoints() {
-                    pairs.entry((it.output.to_owned(), it.device.to_owned())).or_default()[side] = Some(it.into());
-                }
-            });
-        }
+        let Compared { pairs, live, freshness } = self.compare(&world, shadow);
         Ok(Comparison {
             revision: world.revision.0,
             in_force: in_force.program().source.name.clone(),
@@ -39,9 +36,33 @@ impl Inspector {
             outputs: totals(&pairs),
             differences: largest_differences(pairs, most.unwrap_or(LISTED)),
             missing_readings: missing(shadow, &live[1]),
-            freshness: live[1].freshness(&picture),
+            freshness,
         })
     }
+
+    /// Runs the program in force and another on the same live readings. The other may have a grid model of its own.
+    pub(crate) fn compare(&self, world: &World, other: &Prepared) -> Compared {
+        let (picture, programs) = (self.survey(world, 0..world.sites.len()), [&world.in_force, other]);
+        let live = programs.map(|prepared| self.read(&picture, prepared, &devices_at_sites_of(world, prepared)));
+        let mut pairs = Pairs::new();
+        for (side, prepared) in programs.into_iter().enumerate() {
+            prepared.with_reference(|reference| {
+                for it in reference.evaluate(&live[side].for_reference(prepared)).setpoints() {
+                    pairs.entry((it.output.to_owned(), it.device.to_owned())).or_default()[side] = Some(it.into());
+                }
+            });
+        }
+        Compared { pairs, freshness: live[1].freshness(&picture), live }
+    }
+}
+
+/// Another grid model may order its controllers differently. A device at one that is not yet in the grid is left out.
+fn devices_at_sites_of<'p>(world: &World, prepared: &'p Prepared) -> Vec<Device<'p>> {
+    let site_now = |site: usize| {
+        let controller = prepared.model().rows[CONTROLLER][site][0].as_text()?;
+        world.in_force.model().row_of(CONTROLLER, controller)
+    };
+    prepared.all_devices().filter_map(|device| Some(Device { site: site_now(device.site)?, ..device })).collect()
 }
 
 fn totals(pairs: &Pairs) -> Vec<OutputChange> {
@@ -61,7 +82,7 @@ fn totals(pairs: &Pairs) -> Vec<OutputChange> {
     changes.into_values().collect()
 }
 
-fn largest_differences(pairs: Pairs, most: usize) -> Vec<Difference> {
+pub fn largest_differences(pairs: Pairs, most: usize) -> Vec<Difference> {
     let different = pairs.into_iter().filter(|(_, [in_force, shadow])| in_force != shadow);
     let difference =
         |((output, device), [in_force, shadow]): (_, [_; 2])| Difference { output, device, in_force, shadow };
@@ -73,7 +94,7 @@ fn largest_differences(pairs: Pairs, most: usize) -> Vec<Difference> {
     differences
 }
 
-fn missing(prepared: &Prepared, live: &Live) -> BTreeMap<String, usize> {
+pub fn missing(prepared: &Prepared, live: &Live) -> BTreeMap<String, usize> {
     let inputs = prepared.program().relations.iter().enumerate().filter(|(_, relation)| relation.kind.is_input());
     let lacking = |id| prepared.devices(id).count() - live.0.get(&id).map_or(0, Vec::len);
     inputs.map(|(id, input)| (input.name.clone(), lacking(id))).filter(|&(_, count)| count > 0).collect()

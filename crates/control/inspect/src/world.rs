@@ -61,7 +61,7 @@ self_cell::self_cell!(
 );
 
 impl Prepared {
-    fn on(program: Program, grid: &Grid) -> Result<Prepared, Diagnostics> {
+    pub fn on(program: Program, grid: &Grid) -> Result<Prepared, Diagnostics> {
         let model = Model::bind(&program, grid)?;
         Prepared::try_new((program, model), |(program, model)| Reference::prepare(program, model))
     }

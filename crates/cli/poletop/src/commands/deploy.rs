@@ -9,7 +9,8 @@ use poletop_operator::{Change, Client, ProgramText};
 use poletop_setup::init::with_addresses;
 
 use super::shadow;
-use crate::saving::{Leaving, Saving};
+use crate::guard::HEADING;
+use crate::saving::{Consent, Saving};
 
 #[derive(clap::Args)]
 pub struct Deploy {
@@ -23,17 +24,16 @@ pub struct Deploy {
     #[arg(long, conflicts_with_all = ["grid", "leave"])]
     shadow: bool,
     /// Go ahead even if the boards that controller.csv declares cannot keep the promises with this plan
-    #[arg(long, conflicts_with = "shadow")]
+    #[arg(long, conflicts_with = "shadow", help_heading = HEADING)]
     insist: bool,
     #[command(flatten)]
-    leaving: Leaving,
+    consent: Consent,
     #[command(flatten)]
     saving: Saving,
 }
 
 impl Deploy {
-    pub fn run(self) -> anyhow::Result<ExitCode> {
-        let leave = self.leaving.outputs()?;
+    pub fn run(mut self) -> anyhow::Result<ExitCode> {
         let program = self.program.as_deref().map(read).transpose()?;
         let grid = self.grid.as_deref().map(Grid::load).transpose()?;
         let grid = match grid.map(|grid| self.addressed(grid)).transpose() {
@@ -44,7 +44,11 @@ impl Deploy {
             Some(program) if self.shadow => {
                 self.saving.save_and_show(Change::Shadow { program }, compare, shadow::lines)
             }
-            program => self.saving.save(Change::deploy(program, grid.as_ref()).insisting(self.insist).leaving(leave)),
+            program => {
+                let change = Change::deploy(program, grid.as_ref()).insisting(self.insist);
+                let change = self.saving.guard(change, self.consent)?;
+                self.saving.save(change)
+            }
         }
     }
 

@@ -36,6 +36,8 @@ mod verify;
 mod watch;
 mod why;
 
+pub use shadow::table_of_differences;
+
 /// Lists each command once: for the parser, for `run`, and for the help, in which clap itself has no groups.
 macro_rules! commands {
     ($($title:literal { $($(#[$note:meta])* $name:ident($options:ty),)* })*) => {

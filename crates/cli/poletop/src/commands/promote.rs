@@ -4,7 +4,8 @@ use std::process::ExitCode;
 use anyhow::Context;
 use poletop_operator::{Change, HISTORY_RECORDS};
 
-use crate::saving::{Leaving, Saving};
+use crate::guard::HEADING;
+use crate::saving::{Consent, Saving};
 
 #[derive(clap::Args)]
 pub struct Promote {
@@ -12,16 +13,16 @@ pub struct Promote {
     /// shadow is another by now [default: the last shadow that you stored yourself]
     program: Option<String>,
     /// Go ahead even if the boards that controller.csv declares cannot keep the promises with this plan
-    #[arg(long)]
+    #[arg(long, help_heading = HEADING)]
     insist: bool,
     #[command(flatten)]
-    leaving: Leaving,
+    consent: Consent,
     #[command(flatten)]
     saving: Saving,
 }
 
 impl Promote {
-    pub fn run(self) -> anyhow::Result<ExitCode> {
+    pub fn run(mut self) -> anyhow::Result<ExitCode> {
         let fingerprint = match &self.program {
             Some(word) if word.len() == 32 && word.bytes().all(|digit| digit.is_ascii_hexdigit()) => {
                 word.to_lowercase()
@@ -32,7 +33,9 @@ impl Promote {
                 Err(error) => return self.saving.give_up(error),
             },
         };
-        self.saving.save(Change::Promote { fingerprint, insist: self.insist, leave: self.leaving.outputs()? })
+        let change = Change::Promote { fingerprint, insist: self.insist, leave: Default::default() };
+        let change = self.saving.guard(change, self.consent)?;
+        self.saving.save(change)
     }
 
     /// Taking whichever shadow is there now would let the role `operate` choose what an administrator deploys.

@@ -3,21 +3,21 @@ use std::process::ExitCode;
 use poletop_operator::api::Deployed;
 use poletop_operator::{Change, Client, Role};
 
-use crate::saving::{Leaving, Saving};
+use crate::saving::{Consent, Saving};
 
 #[derive(clap::Args)]
 pub struct Rollback {
     /// A revision from `poletop history` [default: the one before the last deploy or rollback, so twice comes back]
     revision: Option<u64>,
     #[command(flatten)]
-    leaving: Leaving,
+    consent: Consent,
     #[command(flatten)]
     saving: Saving,
 }
 
 impl Rollback {
-    pub fn run(self) -> anyhow::Result<ExitCode> {
-        let change = Change::Rollback { to: self.revision, leave: self.leaving.outputs()? };
+    pub fn run(mut self) -> anyhow::Result<ExitCode> {
+        let change = self.saving.guard(Change::rollback(self.revision), self.consent)?;
         self.saving.save_and_show(change, in_force, |Deployed { name, revision }| {
             vec![format!("In force since revision {revision}: {name}")]
         })

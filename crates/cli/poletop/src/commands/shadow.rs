@@ -37,10 +37,7 @@ pub fn lines(comparison: &Comparison) -> Vec<String> {
         missing_readings.iter().map(|(input, count)| format!("It would lack {input} from {count} of its devices.")),
     );
     lines.extend(outputs.iter().map(summary));
-    if !differences.is_empty() {
-        let header = ["output", "device", "in force", "shadow"].map(str::to_owned).to_vec();
-        lines.extend(align([header].into_iter().chain(differences.iter().map(row))));
-    }
+    lines.extend(table_of_differences(differences, "shadow"));
     let different: usize = outputs.iter().map(|output| output.different).sum();
     let unlisted = different.saturating_sub(differences.len());
     if unlisted > 0 {
@@ -48,6 +45,12 @@ pub fn lines(comparison: &Comparison) -> Vec<String> {
     }
     lines.push(format!("`poletop promote {}` deploys it, and `poletop drop` forgets it.", comparison.fingerprint));
     lines
+}
+
+/// `other` heads the column of the program that is not in force. With no differences there is no table.
+pub fn table_of_differences(differences: &[Difference], other: &str) -> Vec<String> {
+    let header = ["output", "device", "in force", other].map(str::to_owned).to_vec();
+    if differences.is_empty() { Vec::new() } else { align([header].into_iter().chain(differences.iter().map(row))) }
 }
 
 fn summary(OutputChange { output, devices, different, in_force, shadow }: &OutputChange) -> String {

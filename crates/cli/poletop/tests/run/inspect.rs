@@ -151,10 +151,10 @@ fn each_command_that_asks_the_cluster_answers_in_json() {
         ("deploy --shadow flat.rules", "revision"),
         ("shadow", "differences"),
         ("drop", "revision"),
-        ("deploy flat.rules", "revision"),
-        ("rollback", "revision"),
+        ("deploy flat.rules --yes", "revision"),
+        ("rollback --yes", "revision"),
         ("deploy --shadow flat.rules", "revision"),
-        ("promote", "revision"),
+        ("promote --yes", "revision"),
         ("revoke p9", "revision"),
         ("history", "records"),
     ] {
@@ -170,9 +170,7 @@ fn a_deploy_warns_of_what_it_leaves_behind() {
     let village = Village::start("");
     let warnings = |rules: &str| {
         village.write("next.rules", rules);
-        let output = village.output("deploy next.rules");
-        assert!(output.status.success());
-        String::from_utf8(output.stderr).unwrap()
+        village.json::<Value>("deploy next.rules --yes")["warnings"].as_str().unwrap().to_owned()
     };
     let follow = |input: &str, column: &str| {
         format!("input {input}(inverter; {column}: number) at inverter. limit(I, P) if {input}(I, P).")
@@ -192,7 +190,7 @@ fn an_output_is_dropped_only_as_the_operator_says_and_is_still_shown() {
     let refused = village.output(&deploy);
     assert!(!refused.status.success() && String::from_utf8_lossy(&refused.stderr).contains("--leave limit="));
 
-    village.say(&format!("{deploy} --leave limit=rated_kw"));
+    village.say(&format!("{deploy} --yes --leave limit=rated_kw"));
     let failsafes = |sites: &Sites| sites.sites.iter().map(|site| site.failsafes).sum::<usize>();
     let account =
         village.why("f1i0", |it| matches!(it, Reason::Rule { winner, .. } if winner.rule.text.contains("Value")));
@@ -200,7 +198,7 @@ fn an_output_is_dropped_only_as_the_operator_says_and_is_still_shown() {
     assert_eq!(account.setpoint.unwrap().value, number(&rated));
     village.until("sites", |sites| (failsafes(sites) == 0).then_some(()));
 
-    village.say(&format!("{deploy} --leave limit=unwritten"));
+    village.say(&format!("{deploy} --yes --leave limit=unwritten"));
     let rows = village.json::<Rows>("watch limit --once").table.rows;
     assert!(rows.len() == 150 && rows.iter().all(|row| row[2].to_string() == "dropped"), "{rows:?}");
     village.until("sites", |sites| (failsafes(sites) == 150).then_some(()));
@@ -212,7 +210,7 @@ fn an_output_is_dropped_only_as_the_operator_says_and_is_still_shown() {
         [("reactive", 1), ("limit", 1)]
     );
 
-    village.say("rollback 1 --leave reactive=0");
+    village.say("rollback 1 --leave reactive=0 --yes");
     village.until("sites", |sites| (failsafes(sites) == 0).then_some(()));
 }
 
@@ -234,8 +232,8 @@ fn neither_an_unmetered_bus_nor_an_output_that_a_driver_lacks_is_shown_as_someth
         failsafe tap(I, 0) if inverter(I, _, _).
         tap(I, 1) if inverter(I, _, _).",
     );
-    assert!(!village.output("deploy taps.rules --grid mine").status.success());
-    village.say("deploy taps.rules --grid mine --leave tap=unwritten");
+    assert!(!village.output("deploy taps.rules --grid mine --yes").status.success());
+    village.say("deploy taps.rules --grid mine --leave tap=unwritten --yes");
 
     let is_unmetered = |site: &Site| site.name == "p2" && site.missing_optional_readings == 1;
     village.until("sites", |sites: &Sites| sites.sites.iter().any(is_unmetered).then_some(()));
@@ -254,7 +252,7 @@ fn why_gives_the_very_readings_behind_a_setpoint_while_they_move() {
         total(sum V) if voltage(_, V).
         limit(I, Total / 100) if inverter(I, _, _), total(Total).",
     );
-    village.say("deploy sum.rules");
+    village.say("deploy sum.rules --yes");
     for device in ["f1i0", "f2i3", "f3i1", "f4i0"] {
         let account = village.why(device, |it| matches!(it, Reason::Rule { winner, .. } if winner.rule.line == 8));
         // Noise changes each reading five times a second, so no other cut would give this sum.
@@ -267,7 +265,7 @@ fn why_gives_the_very_readings_behind_a_setpoint_while_they_move() {
 
     village
         .write("fault.rules", "input power(inverter; kw: number) at inverter.\nlimit(I, sqrt(-1 - P)) if power(I, P).");
-    village.say("deploy fault.rules");
+    village.say("deploy fault.rules --yes");
     let account = village.why("f1i0", |it| matches!(it, Reason::Fault { fault, .. } if fault.contains("root")));
     assert_eq!(account.setpoint.map(|it| (it.value, it.source)), Some((1.0, Source::Failsafe)));
 }
@@ -312,7 +310,7 @@ fn why_says_where_the_break_is_when_a_lease_lapses() {
     let village = Village::start("");
     // A scope of two poles. The one with the sensor is the root.
     village.write("pair.rules", "input voltage(bus; pu: number) at bus.\nlimit(\"f1i16\", V) if voltage(\"f1b5\", V).");
-    village.say("deploy pair.rules");
+    village.say("deploy pair.rules --yes");
     village.why("f1i16", |it| matches!(it, Reason::Rule { winner, .. } if winner.rule.line == 7));
     village.site("p2", SiteState::Home).hosts.iter().for_each(|host| village.running.signal(host, Signal::SIGSTOP));
     let account = village.why("f1i16", |it| matches!(it, Reason::Lapsed { silent } if *silent == ["p2"]));
@@ -339,7 +337,7 @@ fn a_shadow_program_runs_on_readings_that_the_live_one_does_not_take_and_actuate
         "local.rules",
         "input voltage(bus; pu: number) at bus.\nlimit(I, V) if inverter(I, B, _), voltage(B, V).",
     );
-    village.say("deploy flat.rules");
+    village.say("deploy flat.rules --yes");
     assert_eq!(village.json::<Value>("deploy --shadow local.rules")["effect"]["shadow"], "local.rules");
 
     let is_whole = |it: &Comparison| it.missing_readings.is_empty().then(|| it.clone());
@@ -352,7 +350,7 @@ fn a_shadow_program_runs_on_readings_that_the_live_one_does_not_take_and_actuate
     };
     holds(2.0);
 
-    village.say("promote");
+    village.say("promote --yes");
     holds(voltage);
     assert!(!village.output("shadow").status.success());
     let client = village.client();
@@ -401,12 +399,12 @@ fn a_grid_with_no_addresses_keeps_those_in_force() {
     fs::write(folder.join("cap.csv"), "inverter,kw\nf1i0,3\n").unwrap();
     village.write("cap.rules", "table cap(inverter; kw: number) at inverter. limit(I, Kw) if cap(I, Kw).");
 
-    village.say("deploy cap.rules --grid mine");
+    village.say("deploy cap.rules --grid mine --yes");
     village.until("watch limit f1i0 --once", |rows| (numbers(rows).get("f1i0") == Some(&3.0)).then_some(()));
     assert_eq!(controllers(), before);
 
     let grown = fs::read_to_string(folder.join("controller.csv")).unwrap() + "new,s1,pole\n";
     fs::write(folder.join("controller.csv"), grown).unwrap();
-    let refusal = village.output("deploy --grid mine");
+    let refusal = village.output("deploy --grid mine --yes");
     assert!(!refusal.status.success() && String::from_utf8_lossy(&refusal.stderr).contains("init"), "{refusal:?}");
 }

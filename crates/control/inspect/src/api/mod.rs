@@ -1,10 +1,12 @@
 //! Questions and answers, as they travel in JSON. `docs/inspecting.md` is the guide to them.
 
+mod preview;
 mod programs;
 mod rows;
 mod sites;
 mod why;
 
+pub use preview::*;
 pub use programs::*;
 pub use rows::*;
 pub use sites::*;

@@ -15,7 +15,8 @@ use poletop_plan::{Contact, Revision, Revocation, SealedSlice, Slice};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
-use self::decide::{Judge, locate_keepers};
+pub(crate) use self::decide::Judge;
+use self::decide::locate_keepers;
 use self::departures::departures;
 pub use self::transfer::Transfer;
 use crate::ledger::{Content, Edit, LineageChange, facts};

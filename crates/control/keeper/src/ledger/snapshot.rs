@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use super::{Content, DroppedOutput, Fact, Ledger, Line, facts};
-use crate::ProgramText;
+use crate::job::Judge;
+use crate::{Change, ProgramText, Request};
 
 /// It shares nearly all its memory with the ledger. Working through it is for another thread than the keeper's.
 #[derive(Serialize, Deserialize)]
@@ -110,6 +111,21 @@ impl Snapshot {
     /// The grid model in force, with the facts that another program declares.
     pub fn grid_for(&self, program: &Program) -> Result<Grid, Diagnostics> {
         facts::apply(program, self.content.open()?.1, &self.content.facts)
+    }
+
+    /// How things would stand if this change were saved next, or why it would be refused. It is not compiled, so a
+    /// change that passes here may still be refused for its plan.
+    pub fn after(&self, change: Change) -> Result<Snapshot, Diagnostics> {
+        let (revision, time) = (Revision(self.revision.0 + 1), self.time);
+        let edit = Judge { content: &self.content, revision, time }.decide(Request::unsigned("", change))?;
+        let mut content = Content::clone(&self.content);
+        content.edit(edit, revision);
+        let (history, certificates, due) = Default::default();
+        Ok(Snapshot { revision, content: Arc::new(content), history, certificates, time, due })
+    }
+
+    pub fn has_the_model_of(&self, other: &Snapshot) -> bool {
+        self.content.model().map(|model| model.hash) == other.content.model().map(|model| model.hash)
     }
 
     /// The very plan that the controllers are given, compiled again.

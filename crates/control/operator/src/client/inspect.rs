@@ -1,14 +1,16 @@
 //! Looking inside the cluster: through the leader, or with none, through whichever keeper knows most.
 
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
-use poletop_inspect::api::{Checked, Comparison, Deploys, Devices, Draft, GridModel, Relations, Rows, Sites, Why};
+use poletop_inspect::api::{
+    Checked, Comparison, Deploys, Devices, Draft, GridModel, Preview, Relations, Rows, Sites, Why,
+};
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
 use super::http::Call;
 use super::search::Search;
 use super::{Client, Error, PAUSE, STATUS_PATIENCE, block_on};
-use crate::api::{Answer, ProgramText};
+use crate::api::{Answer, Change, ProgramText};
 
 impl Client {
     pub fn relations(&self) -> Result<Relations, Error> {
@@ -66,6 +68,12 @@ impl Client {
     pub fn check(&self, draft: &Draft) -> Result<Checked, Error> {
         let body = serde_json::to_vec(draft).expect("a draft always encodes").into();
         self.look(&Call { method: hyper::Method::POST, path: "/v1/check".to_owned(), body })
+    }
+
+    /// What a deploy, a rollback or a promotion would do. Nothing is saved.
+    pub fn preview(&self, change: &Change) -> Result<Preview, Error> {
+        let body = serde_json::to_vec(change).expect("a change always encodes").into();
+        self.look(&Call { method: hyper::Method::POST, path: "/v1/preview".to_owned(), body })
     }
 
     fn look<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {

@@ -10,7 +10,7 @@ use tokio_rustls::rustls::{ServerConfig, ServerConnection};
 
 use super::routes::Api;
 use super::worker::Input;
-use crate::api::{Answer, SignedChange, access_needed};
+use crate::api::{Answer, Change, SignedChange, access_needed};
 
 pub type Refusal = (StatusCode, Json<Answer>);
 
@@ -46,14 +46,18 @@ impl Caller {
 }
 
 impl Changer {
+    pub fn may_make(&self, change: &Change) -> Result<(), Refusal> {
+        self.0.require(access_needed(change))
+    }
+
     /// The request, if the caller may make it and has signed it.
     pub fn authorize(
         self,
         trust: &Trust,
         SignedChange { id, change, signature }: SignedChange,
     ) -> Result<Request, Refusal> {
+        self.may_make(&change)?;
         let Changer(caller) = self;
-        caller.require(access_needed(&change))?;
         let signer = trust.signer(Purpose::Change, change.statement(&id).as_bytes(), &signature);
         let signer = signer.map_err(|error| refusal(StatusCode::FORBIDDEN, error.to_string()))?;
         if signer != Identity::operator(&caller.name, caller.access) {

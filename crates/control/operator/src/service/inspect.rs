@@ -6,8 +6,8 @@ use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use poletop_inspect::api::{
-    Checked, Comparison, Deploys, Devices, DevicesQuery, Draft, GridModel, ModelQuery, Relations, Rows, RowsQuery,
-    ShadowQuery, Sites, Why,
+    Checked, Comparison, Deploys, Devices, DevicesQuery, Draft, GridModel, ModelQuery, Preview, Relations, Rows,
+    RowsQuery, ShadowQuery, Sites, Why,
 };
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -17,7 +17,7 @@ use super::compiler::Question;
 use super::routes::Api;
 use super::viewers::Encoded;
 use super::worker::Input;
-use crate::api::{Answer, MAX_DRAFT_BYTES, ProgramText};
+use crate::api::{Answer, Change, MAX_DRAFT_BYTES, ProgramText};
 
 type Looked = Result<Response, Refusal>;
 
@@ -30,6 +30,7 @@ pub fn paths() -> OpenApiRouter<Api> {
         .routes(routes!(why))
         .routes(routes!(sites))
         .routes(routes!(shadow))
+        .routes(routes!(preview))
         .routes(routes!(deploys))
         .routes(routes!(program))
         .merge(OpenApiRouter::new().routes(routes!(check)).layer(DefaultBodyLimit::max(MAX_DRAFT_BYTES)))
@@ -127,6 +128,23 @@ async fn program(State(api): State<Api>, _: Caller, Path(revision): Path<u64>) -
 async fn check(State(api): State<Api>, _: Changer, body: Result<Json<Draft>, JsonRejection>) -> Looked {
     let Json(draft) = body.map_err(|error| refusal(StatusCode::BAD_REQUEST, error.body_text()))?;
     look(api, Question::Check(draft)).await
+}
+
+/// What a deploy, a rollback or a promotion would do to the program's text, and to setpoints on live readings.
+/// Nothing is saved. It needs the role that the change itself would.
+#[utoipa::path(post, path = "/v1/preview", request_body = Change, responses(
+    (status = 200, body = Preview, description = "Whether or not the change would be refused"),
+    (status = 400, body = Answer),
+    (status = 403, body = Answer),
+    (status = 422, body = Answer, description = "Its effect is too costly to work out"),
+))]
+async fn preview(State(api): State<Api>, changer: Changer, body: Result<Json<Change>, JsonRejection>) -> Looked {
+    let Json(change) = body.map_err(|error| refusal(StatusCode::BAD_REQUEST, error.body_text()))?;
+    if !matches!(change, Change::Deploy { .. } | Change::Rollback { .. } | Change::Promote { .. }) {
+        return Err(refusal(StatusCode::BAD_REQUEST, "only a deploy, a rollback or a promotion has a preview"));
+    }
+    changer.may_make(&change)?;
+    look(api, Question::Preview(serde_json::to_string(&change).expect("a change always encodes"))).await
 }
 
 async fn look(api: Api, question: Question) -> Looked {

@@ -44,18 +44,20 @@ pub struct Inspectors {
     in_force: Viewers,
     shadow: Viewers,
     drafts: Viewers,
+    previews: Viewers,
 }
 
 impl Inspectors {
     pub fn new(launcher: &Launcher) -> Inspectors {
         let viewers = || Viewers { process: Arc::new(Process::new(launcher.clone())), answers: Arc::default() };
-        Inspectors { in_force: viewers(), shadow: viewers(), drafts: viewers() }
+        Inspectors { in_force: viewers(), shadow: viewers(), drafts: viewers(), previews: viewers() }
     }
 
     pub async fn answer(&self, snapshot: Snapshot, question: Question) -> Response {
         let Viewers { process, answers } = match question {
             Question::Shadow { .. } => &self.shadow,
             Question::Check(_) => &self.drafts,
+            Question::Preview(_) => &self.previews,
             _ => &self.in_force,
         };
         let (key, asked, idle) = (format!("{} {question:?}", snapshot.revision), process.clone(), process.clone());
@@ -68,6 +70,7 @@ impl Inspectors {
     pub fn deliver(&self, relay: ControllerId, replies: &[Letter<Vec<u8>>]) {
         self.in_force.process.deliver(relay, replies);
         self.shadow.process.deliver(relay, replies);
+        self.previews.process.deliver(relay, replies);
     }
 }
 

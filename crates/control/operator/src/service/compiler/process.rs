@@ -74,7 +74,7 @@ impl Process {
 
     /// Blocks until there is an answer, or a reason why there is none.
     pub fn ask(&self, snapshot: &Snapshot, question: &Question) -> Result<Encoded, String> {
-        let is_new_program = matches!(question, Question::Shadow { .. } | Question::Check(_));
+        let is_new_program = matches!(question, Question::Shadow { .. } | Question::Check(_) | Question::Preview(_));
         let bytes = self.call(self.launcher.limits.deadline_for(is_new_program), |id, running| {
             ToCompiler::Question { id, snapshot: running.snapshots.pack_snapshot(snapshot), question: question.clone() }
         })?;

@@ -13,13 +13,26 @@ const WHY_MS: u32 = 1_000;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Question {
     Relations,
-    Rows { relation: String, key: Option<String> },
-    Devices { of: Option<String> },
-    Model { only: Option<String> },
-    Why { device: String },
+    Rows {
+        relation: String,
+        key: Option<String>,
+    },
+    Devices {
+        of: Option<String>,
+    },
+    Model {
+        only: Option<String>,
+    },
+    Why {
+        device: String,
+    },
     Sites,
-    Shadow { most: Option<usize> },
+    Shadow {
+        most: Option<usize>,
+    },
     Check(Draft),
+    /// Of a change, in JSON, since the pipe's own format cannot carry one.
+    Preview(String),
 }
 
 impl Question {
@@ -35,6 +48,10 @@ impl Question {
             Question::Sites => encode(inspector.sites(now), |sites| sites.refresh_ms),
             Question::Shadow { most } => encode(inspector.shadow(now, *most), |it| it.freshness.refresh_ms),
             Question::Check(draft) => encode(Ok(poletop_inspect::check(now, draft)), |_| 0),
+            Question::Preview(change) => {
+                let change = serde_json::from_str(change).map_err(|error| Error::Refused(error.to_string()));
+                encode(change.and_then(|change| inspector.preview(now, change)), |_| 0)
+            }
         }
     }
 }

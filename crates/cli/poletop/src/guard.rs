@@ -1,0 +1,99 @@
+//! What stands before a deploy, a rollback or a promotion: showing what it would do, and asking if that is much.
+
+use std::io::{self, IsTerminal};
+use std::time::Duration;
+
+use anstream::{eprint, eprintln};
+use poletop_inspect::api::Preview;
+use poletop_operator::{Change, Client, printable};
+use poletop_trust::Access;
+
+use crate::commands::table_of_differences;
+
+/// The heading in the help for the flags that each lift one check.
+pub const HEADING: &str = "Going ahead";
+/// With `--yes` the preview is only for the record, and must not hold up a rollback in an emergency.
+const PATIENCE_WITH_YES: Duration = Duration::from_secs(5);
+/// A request that is being repeated is looked for among so many of the newest records.
+const RECENT_RECORDS: usize = 1_000;
+
+/// What came of looking at a change before sending it.
+#[derive(Default)]
+pub struct Review {
+    pub preview: Option<Preview>,
+    /// Why it must not be sent, if so.
+    pub objection: Option<String>,
+}
+
+pub struct Guard<'a> {
+    pub client: &'a Client,
+    /// The request id that the operator gave, if any.
+    pub id: Option<&'a str>,
+    pub yes: bool,
+    /// Show the preview only if there is a question to ask about it.
+    pub is_quiet: bool,
+}
+
+impl Guard<'_> {
+    pub fn review(&self, change: &Change) -> Review {
+        // The keepers will refuse it, or will only say again what became of it.
+        if self.client.identity().role.access() != Some(Access::Administer) || self.is_saved_already() {
+            return Review::default();
+        }
+        let hurried = self.client.another().with_patience(PATIENCE_WITH_YES);
+        let found = if self.yes { &hurried } else { self.client }.preview(change);
+        let doubt = match &found {
+            Ok(preview) => preview.is_large.then(|| "Its effect is large.".to_owned()),
+            Err(error) => Some(format!("Its effect could not be worked out: {error}")),
+        };
+        let preview = found.ok();
+        let asks = doubt.is_some() && !self.yes && io::stdin().is_terminal() && io::stderr().is_terminal();
+        if asks || !self.is_quiet {
+            let said = doubt.iter().filter(|_| asks || self.yes).flat_map(|doubt| doubt.lines().map(str::to_owned));
+            preview.iter().flat_map(lines).chain(said).for_each(|line| eprintln!("{}", printable(&line)));
+        }
+        let objection = match doubt {
+            Some(_) if asks => self.ask(preview.as_ref()).err().map(str::to_owned),
+            Some(doubt) if !self.yes => Some(format!("{doubt}\nTo go ahead, repeat it with --yes.")),
+            _ => None,
+        };
+        Review { preview, objection }
+    }
+
+    fn is_saved_already(&self) -> bool {
+        let Some(id) = self.id else { return false };
+        let records = self.client.history(Some(RECENT_RECORDS)).map(|history| history.records).unwrap_or_default();
+        records.iter().any(|record| record.request_id().as_deref() == Some(id))
+    }
+
+    fn ask(&self, preview: Option<&Preview>) -> Result<(), &'static str> {
+        eprint!("Go ahead? [y/N] ");
+        let answer = io::stdin().lines().next().and_then(Result::ok).unwrap_or_default();
+        if !["y", "yes"].contains(&answer.trim().to_lowercase().as_str()) {
+            return Err("It was not confirmed.");
+        }
+        // The question may have stood for hours, and a bare `rollback` would by now undo some other deploy.
+        let in_force = self.client.status().ok().and_then(|status| status.program).map(|it| it.revision);
+        match preview.and_then(|preview| preview.replaces).zip(in_force) {
+            Some((shown, now)) if shown != now => Err("Another deploy was saved meanwhile, so look again."),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Nothing for a first deploy, or for one that the keepers are about to refuse in their own words.
+fn lines(preview: &Preview) -> Vec<String> {
+    if preview.replaces.is_none() || preview.refusal.is_some() {
+        return Vec::new();
+    }
+    let mut lines = preview.diff.iter().map(|line| line.replace('\t', "    ")).collect::<Vec<_>>();
+    if lines.is_empty() {
+        lines.push("The program's text stays the same.".to_owned());
+    }
+    if !preview.grid_files.is_empty() {
+        lines.push(format!("The grid model changes in {}.", preview.grid_files.join(", ")));
+    }
+    lines.extend(table_of_differences(&preview.differences, "after"));
+    lines.extend(preview.summary.iter().cloned());
+    lines
+}

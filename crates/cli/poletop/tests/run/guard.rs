@@ -1,0 +1,65 @@
+//! What `deploy`, `promote` and `rollback` show before they save, and when they need `--yes`.
+
+use std::fs;
+use std::process::Output;
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+
+use crate::processes::Running;
+use crate::trial::Trial;
+
+/// It gives each of the village's 150 inverters a limit of KW.
+const PROGRAM: &str = "table bus(id; controller) at controller.
+table inverter(id; bus) at bus.
+input voltage(bus; pu: number) at bus.
+output limit(inverter; kw: number) at inverter.
+failsafe limit(I, 1) if inverter(I, _).
+limit(I, KW) if inverter(I, B), voltage(B, _).
+";
+
+#[test]
+fn a_change_of_program_shows_its_effect_and_a_large_one_needs_yes() {
+    let trial = Trial::village("curtail.rules", "seconds = 600");
+    let _running = Running::start(&trial, &["--live", "--profile", "profile.toml"]);
+    for (name, kw) in [("four.rules", "4"), ("less.rules", "3.9"), ("off.rules", "0")] {
+        fs::write(trial.path(name), PROGRAM.replace("KW", kw)).unwrap();
+    }
+    let run = |line: &str| -> Output {
+        trial.command(&line.split(' ').collect::<Vec<_>>()).env("POLETOP_PROFILE", "profile.toml").output().unwrap()
+    };
+    let json = |line: &str| serde_json::from_slice::<Value>(&run(&format!("{line} --json")).stdout).unwrap();
+    let said = |line: &str, code| {
+        let output = run(line);
+        assert_eq!(output.status.code(), Some(code), "{output:?}");
+        String::from_utf8(output.stderr).unwrap()
+    };
+    let settle_at = |name: &str, kw: f64| {
+        assert_eq!(json("status")["program"]["name"], name);
+        let deadline = Instant::now() + Duration::from_secs(60);
+        let is_set = |row: &&Value| row[1] == kw && row[2] == "rule";
+        while json("watch limit --once")["table"]["rows"].as_array().unwrap().iter().filter(is_set).count() < 150 {
+            assert!(Instant::now() < deadline, "the limits are not {kw}");
+        }
+    };
+    said("deploy four.rules --yes", 0);
+    settle_at("four.rules", 4.0);
+
+    let refusal = said("deploy off.rules", 1);
+    for part in ["-limit(I, 4)", "+limit(I, 0)", "150 of 150 setpoints would move, down by 600.0 kw", "--yes"] {
+        assert!(refusal.contains(part), "{refusal}");
+    }
+    said("deploy --shadow off.rules", 0);
+    let answer = json("promote --insist");
+    assert!(answer["outcome"] == "refused" && answer["preview"]["outputs"][0]["down"] == 600.0, "{answer}");
+    settle_at("four.rules", 4.0);
+
+    assert!(said("deploy less.rules", 0).contains("down by 15.0 kw"));
+    said("promote --yes", 0);
+    settle_at("off.rules", 0.0);
+    assert!(said("rollback", 1).contains("up by 585.0 kw"));
+    said("rollback --yes --id once", 0);
+    // Repeating a request is no new change, so it is not judged as one.
+    assert_eq!(said("rollback --id once", 0), "");
+    settle_at("less.rules", 3.9);
+}

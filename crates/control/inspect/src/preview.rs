@@ -1,0 +1,161 @@
+//! What a deploy, a rollback or a promotion would do: to the program's text, and to setpoints on live readings.
+
+use std::collections::BTreeSet;
+
+use imara_diff::{Algorithm, BasicLineDiffPrinter, Diff, InternedInput, UnifiedDiffConfig};
+use itertools::Itertools;
+use poletop_keeper::{Change, ProgramText, Snapshot};
+use poletop_language::{Grid, counted};
+
+use crate::api::{Computed, Effect, Preview, Source};
+use crate::shadow::{Compared, largest_differences, missing};
+use crate::world::Prepared;
+use crate::{Error, Inspector};
+
+const LISTED: usize = 5;
+/// A setpoint moves *far* if it moves by more than this share. An effect is large if this share of an output's
+/// setpoints move far, or if all its moves add up to more than this share of its total.
+const SHARE: f64 = 0.1;
+/// So many far moves are large on any grid. Without this, turning off one feeder in a hundred would pass unasked.
+const MANY: usize = 20;
+
+impl Inspector {
+    pub fn preview(&self, snapshot: &Snapshot, change: Change) -> Result<Preview, Error> {
+        let Some((replaces, in_force)) = snapshot.deploys().last() else { return Ok(Preview::default()) };
+        let replaces = Some(replaces.0);
+        let proposed = snapshot.after(change).and_then(|after| {
+            let (program, grid) = after.in_force()?;
+            Ok((Prepared::on(program, &grid)?, grid, after))
+        });
+        let (next, grid, after) = match proposed {
+            Ok(proposed) => proposed,
+            Err(refusal) => return Ok(Preview { replaces, refusal: Some(refusal.to_string()), ..Preview::default() }),
+        };
+        let world = self.world(snapshot)?;
+        let mut preview = Preview {
+            replaces,
+            diff: after.program().map(|next| diff(in_force, next)).unwrap_or_default(),
+            grid_files: if after.has_the_model_of(snapshot) { Vec::new() } else { changed_files(&world.grid, &grid) },
+            ..Preview::default()
+        };
+        let Compared { pairs, live, freshness } = self.compare(&world, &next);
+        if live.iter().all(|live| live.0.values().all(Vec::is_empty)) {
+            preview.summary.push("There are no live readings, so its effect cannot be shown.".to_owned());
+            return Ok(preview);
+        }
+        for (output, pairs) in &pairs.iter().chunk_by(|((output, _), _)| output) {
+            let unit = [&next, &world.in_force].into_iter().find_map(|it| unit_of(it, output)).unwrap_or_default();
+            preview.outputs.push(Effect { output: output.clone(), unit, ..effect(pairs.map(|(_, pair)| *pair)) });
+        }
+        preview.is_large = preview.outputs.iter().any(|effect| effect.is_large);
+        preview.summary.extend(preview.outputs.iter().map(sentence));
+        preview.summary.extend(missing(&next, &live[1]).into_iter().map(|(input, count)| {
+            format!("It was judged without {} of {input}, which could not be had.", counted(count, "reading"))
+        }));
+        if !freshness.unheard.is_empty() {
+            preview.summary.push(format!("Nothing was heard from {}.", counted(freshness.unheard.len(), "site")));
+        }
+        preview.differences = largest_differences(pairs, LISTED);
+        Ok(preview)
+    }
+}
+
+fn diff(old: &ProgramText, new: &ProgramText) -> Vec<String> {
+    if old.text == new.text {
+        return Vec::new();
+    }
+    let input = InternedInput::new(old.text.as_str(), new.text.as_str());
+    let mut diff = Diff::compute(Algorithm::Histogram, &input);
+    diff.postprocess_lines(&input);
+    let (printer, mut config) = (BasicLineDiffPrinter(&input.interner), UnifiedDiffConfig::default());
+    config.context_len(1);
+    let hunks = diff.unified_diff(&printer, config, &input).to_string();
+    [format!("--- {}", old.name), format!("+++ {}", new.name)]
+        .into_iter()
+        .chain(hunks.lines().map(Into::into))
+        .collect()
+}
+
+fn changed_files(old: &Grid, new: &Grid) -> Vec<String> {
+    let names: BTreeSet<_> = old.sheets.keys().chain(new.sheets.keys()).collect();
+    let differs =
+        |name: &&String| ![old, new].map(|grid| grid.sheets.get(*name).map(|it| it.text())).iter().all_equal();
+    names.into_iter().filter(differs).map(|name| format!("{name}.csv")).collect()
+}
+
+fn unit_of(prepared: &Prepared, output: &str) -> Option<String> {
+    let program = prepared.program();
+    let relation = &program.relations[program.relation_named(output)?];
+    Some(relation.columns.get(1).filter(|_| relation.kind.is_output())?.name.clone())
+}
+
+/// From each device's setpoint before and after the change.
+fn effect(pairs: impl Iterator<Item = [Option<Computed>; 2]>) -> Effect {
+    let (mut effect, mut total) = (Effect::default(), 0.0);
+    for [before, after] in pairs {
+        let [old, new] = [before, after].map(|it| it.map_or(0.0, |it| it.value));
+        let size = old.abs().max(new.abs());
+        let fails =
+            before.zip(after).is_some_and(|(old, new)| old.source == Source::Rule && new.source != Source::Rule);
+        let is_far = fails || before.is_none() || after.is_none() || (new - old).abs() > SHARE * size;
+        total += size;
+        effect.devices += 1;
+        effect.moved += usize::from(before != after);
+        effect.moved_far += usize::from(is_far);
+        effect.to_failsafe += usize::from(fails);
+        if after.is_none() {
+            effect.dropped += 1;
+        } else {
+            effect.up += (new - old).max(0.0);
+            effect.down += (old - new).max(0.0);
+        }
+    }
+    let many_move_far = effect.moved_far >= MANY || effect.moved_far as f64 >= SHARE * effect.devices as f64;
+    Effect { is_large: many_move_far || effect.up + effect.down > SHARE * total, ..effect }
+}
+
+/// As in "limit: 96 of 150 setpoints would move, down by 412.5 kw in all."
+fn sentence(Effect { output, unit, devices, moved, to_failsafe, dropped, up, down, .. }: &Effect) -> String {
+    let mut text = format!("{output}: {moved} of {} would move", counted(*devices, "setpoint"));
+    let ways = [("down", down), ("up", up)].into_iter().filter(|(_, by)| **by > 0.0);
+    let ways = ways.map(|(way, by)| format!("{way} by {by:.*} {unit}", if *by < 10.0 { 3 } else { 1 })).join(" and ");
+    if !ways.is_empty() {
+        text += &format!(", {ways} in all");
+    }
+    for (count, fate) in [(to_failsafe, "go to the fail-safe"), (dropped, "no longer be set")] {
+        if *count > 0 {
+            text += &format!("; {count} would {fate}");
+        }
+    }
+    text + "."
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// So many devices stay at 5, and the rest move as given.
+    fn of(steady: usize, moves: &[(f64, f64)]) -> Effect {
+        let pair = |&(old, new): &(f64, f64)| [old, new].map(|value| Some(Computed { value, source: Source::Rule }));
+        effect([(5.0, 5.0)].repeat(steady).iter().chain(moves).map(pair))
+    }
+
+    #[test]
+    fn small_moves_and_a_few_far_ones_are_not_large() {
+        assert!(!of(150, &[]).is_large);
+        assert!(!of(0, &[(5.0, 4.8); 150]).is_large);
+        assert!(!of(147, &[(5.0, 0.0); 3]).is_large);
+    }
+
+    #[test]
+    fn one_feeder_of_a_large_grid_or_one_very_large_device_is_large() {
+        assert!(of(50_000, &[(5.0, 0.0); 20]).is_large);
+        assert!(of(149, &[(500.0, 0.0)]).is_large);
+    }
+
+    #[test]
+    fn rises_and_falls_do_not_cancel() {
+        let effect = of(0, &[(5.0, 1.0), (1.0, 5.0)]);
+        assert_eq!((effect.up, effect.down, effect.is_large), (4.0, 4.0, true));
+    }
+}
