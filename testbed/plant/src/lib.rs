@@ -20,7 +20,6 @@ mod news;
 pub mod opendss;
 mod plant;
 #[allow(clippy::disallowed_methods, clippy::disallowed_types, reason = "it is the driver, with the sockets and clock")]
-#[cfg(any())]
 pub mod process;
 mod tally;
 mod unserved;

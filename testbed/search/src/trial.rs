@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use poletop_scenario::{Conditions, DeviceLink, Devices, Happening, PlantEvent, Request, Scenario};
+use poletop_scenario::{Conditions, Devices, Happening, PlantEvent, Request, Scenario};
 
 use crate::dice::Dice;
 use crate::faults::Faults;
@@ -88,7 +88,6 @@ fn devices(temper: Temper, dice: &mut Dice) -> Devices {
         noise_pu: dice.pick(&[0.0, 0.0002]),
         noise_kw: dice.pick(&[0.0, 0.01]),
         loss: if temper == Temper::Rough { dice.pick(&[0.0, 0.0, 0.01]) } else { 0.0 },
-        link: if dice.percent(15) { DeviceLink::PerDevice } else { DeviceLink::PerSite },
         ..Devices::default()
     }
 }

@@ -111,7 +111,7 @@ self_cell::self_cell!(
 );
 
 impl Prepared {
-    fn on(program: Program, grid: &Grid) -> Result<Prepared, Diagnostics> {
+    pub fn on(program: Program, grid: &Grid) -> Result<Prepared, Diagnostics> {
         let model = Model::bind(&program, grid)?;
         let (names, mut ids) = (Gateways::of(grid), GatewayIds::new());
         for (relation, table) in
