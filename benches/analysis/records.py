@@ -2,6 +2,7 @@
 
 import bisect
 import csv
+import itertools
 import json
 import math
 import tomllib
@@ -120,6 +121,51 @@ def reading_steps(record):
         lasts[scope, bisect.bisect(times[scope], at) - 1] = at
     starts = [((scope, step), at) for scope, its in times.items() for step, at in enumerate(its)]
     return spread(round(1000 * (lasts.get(step, math.inf) - at), 1) for step, at in starts)
+
+
+def crossings(record):
+    """From the reading that takes a feeder's solar over its first line's rating, to the last inverter's cut, in ms.
+
+    A cut is a limit below the inverter's reading. One that has not come within 2 s is infinite.
+    """
+    feeder_of = {bus["id"]: bus["feeder"] for bus in record.sheet("bus")}
+    feeder_of_inverter = {inverter["id"]: feeder_of[inverter["bus"]] for inverter in record.sheet("inverter")}
+    rating = {feeder_of[row["bus"]]: float(row["kw"]) for row in record.sheet("rating")}
+    readings = ((at, device, float(kw), "reading") for at, device, kw, *_ in record.rows("readings/power"))
+    latest, total, waiting, times = {}, Counter(), {}, []
+    for at, device, kw, source in sorted([*readings, *record.applied()]):
+        feeder = feeder_of_inverter[device]
+        if source == "reading":
+            before = total[feeder]
+            total[feeder], latest[device] = before + kw - latest.get(device, 0), kw
+            if before <= rating[feeder] < total[feeder] and at > 0:
+                times.append(math.inf)
+                waiting[feeder] = len(times) - 1, at, {name for name, its in feeder_of_inverter.items() if its == feeder}
+        elif source == "rule" and feeder in waiting and kw < latest.get(device, 0):
+            index, start, uncut = waiting[feeder]
+            uncut.discard(device)
+            if not uncut and at - start < 2:
+                times[index] = min(times[index], round(1000 * (at - start), 1))
+    return spread(times)
+
+
+def recovery(record):
+    """All controllers' packets in the first whole second that starts 3 s after a failure has healed, at the worst, as a
+    multiple of those in the second before that failure."""
+    by_controller = [usage["packets_by_second"] for usage in record.run["run"]["usage"].values()]
+    by_controller += record.run["field"]["packets_by_second"].values()
+    packets = [sum(second) for second in itertools.zip_longest(*by_controller, fillvalue=0)]
+    down, ratios = 0, []
+    for at, do, _ in record.rows("faults"):
+        # Packets are counted by the seconds of the plant's own clock.
+        at += record.zero
+        change = (do in ("kill", "pause", "cut")) - (do in ("restart", "resume", "heal"))
+        if change > 0 and not down:
+            normal = packets[max(0, int(at) - 1)]
+        down += change
+        if change < 0 and not down and math.ceil(at + 4) <= record.zero + record.seconds:
+            ratios.append(packets[math.ceil(at + 3)] / normal)
+    return max(ratios, default=None)
 
 
 def timeline(record):

@@ -4,7 +4,7 @@ import json
 import math
 import statistics
 
-PEERS = ("central", "textbook", "ideal")
+PEERS = ("central", "central-straight", "textbook", "ideal")
 
 
 class Run:

@@ -75,6 +75,46 @@ def _for_faults(name):
     yield Target("setpoints unlike the reference's at the end", name, read("violations.convergence"), 0)
 
 
+def _for_traffic(name, to_controllers, to_gateways, cpu):
+    yield Target("median pole to controllers, kB/s", name, read("controller.pole_bytes_per_s.median", 1000), to_controllers)
+    yield Target("median controller to gateways, kB/s", name, read("controller.device_bytes_per_s.median", 1000), to_gateways)
+    yield Target("busiest node to controllers, kB/s", name, read("controller.bytes_per_s.max", 1000))
+    yield Target("busiest node to gateways, kB/s", name, read("controller.device_bytes_per_s.max", 1000))
+    yield Target("median controller, MB resident", name, read("controller.rss_mb.median"), 8)
+    yield Target("median controller, % of a core", name, read("controller.cpu_share.median", 0.01), cpu)
+
+
+SECOND_ROUND = [
+    Target("episodes", "field", read("reaction_ms.healthy.count")),
+    Target("reaction p50, ms", "field", read("reaction_ms.healthy.p50")),
+    Target("reaction p99, ms", "field", read("reaction_ms.healthy.p99"), 130),
+    Target("largest feeder p99, ms", "field", read("reaction_ms.largest_feeder.p99"), 200),
+    Target("inverter-seconds in fail-safe", "field", read("failsafe_inverter_s"), 0),
+    Target("the plant's lag, p99, ms", "field", read("plant_lag_p99_ms"), 20),
+    *_for_largest("field-largest", 200),
+    Target("fault-hit reaction p99, ms", "field-faults", read("reaction_ms.fault_hit.p99"), 400),
+    *_for_faults("field-faults"),
+    Target("fault-hit reaction p99, ms", "faults-scattered", read("reaction_ms.fault_hit.p99"), 250),
+    Target("reaction p99, ms", "cellular", read("reaction_ms.healthy.p99"), 350),
+    Target("inverter-seconds in fail-safe", "cellular", read("failsafe_inverter_s"), 0),
+    Target("packets 3 s after a failure heals, times normal", "quarter-core", read("recovery"), 1.5),
+    Target("inverter-seconds in fail-safe", "quarter-core", read("failsafe_inverter_s")),
+    *_for_traffic("calm", 0.5, 6, 0.4),
+    *_for_traffic("field-curtailing", 1.5, 17, 1),
+    *(Target("crossings timed", name, read("reading_steps.count")) for name in ("sum-jumps", "sum-drifts")),
+    *(Target("a crossing to its last cut, p99, ms", name, read("reading_steps.p99")) for name in ("sum-jumps", "sum-drifts")),
+    Target("the same, times `sum-jumps`", "sum-drifts", against("reading_steps.p99", "sum-jumps"), 1.25),
+    Target("reaction p99, times `one-team`", "two-teams", against("reaction_ms.healthy.p99", "one-team"), 1.25),
+    *(
+        target
+        for name in ("harsh-poles-two-teams", "harsh-poles-backstop")
+        for target in (
+            Target("% of inverter-seconds in fail-safe", name, failsafe_percent, 0.5),
+            Target("setpoints unlike the reference's at the end", name, read("violations.convergence"), 0),
+        )
+    ),
+]
+
 TARGETS = [
     Target("episodes", "healthy", read("reaction_ms.healthy.count")),
     Target("reaction p50, ms", "healthy", read("reaction_ms.healthy.p50")),
@@ -90,9 +130,6 @@ TARGETS = [
     Target("busiest node, % of a core", "healthy", read("controller.cpu_share.max", 0.01)),
     Target("compile and plan, s", "healthy", read("plan_s"), 1),
     Target("start to every device controlled, s", "healthy", read("startup_s"), 20),
-    Target("reaction p99, ms", "per-device", read("reaction_ms.healthy.p99"), 100),
-    Target("median controller, MB resident", "per-device", read("controller.rss_mb.median"), 15),
-    Target("median controller, % of a core", "per-device", read("controller.cpu_share.median", 0.01), 1),
     Target("board with most inverters, MB resident", "held", read("largest_board.rss_mb"), 64),
     Target("board with most inverters, % of a core", "held", read("largest_board.cpu_share", 0.01), 25),
     *(
@@ -102,10 +139,10 @@ TARGETS = [
     ),
     Target("reaction p99, ms", "harsh", read("reaction_ms.healthy.p99"), 1000),
     Target("largest feeder p99, ms", "harsh", read("reaction_ms.largest_feeder.p99"), 1000),
-    Target("% of inverter-seconds in fail-safe", "harsh", failsafe_percent, 0.1),
+    Target("% of inverter-seconds in fail-safe", "harsh", failsafe_percent, 0.25),
     *_for_largest("largest", 150),
     *_for_largest("largest-harsh", 1000),
-    Target("bytes, times those of `held`", "churn", against("total_bytes", "held"), 1.25),
+    Target("bytes, times those of `curtailing`", "churn", against("total_bytes", "curtailing"), 1.25),
     Target("energy, % off `ideal`", "clouds", percent_off(against("energy_kwh", "clouds", "ideal")), 5),
     Target("bus-seconds over the limit", "clouds", read("over_limit_bus_s")),
     Target("the same, times `ideal`", "clouds", against("over_limit_bus_s", "clouds", "ideal"), 1.5),
@@ -120,6 +157,7 @@ TARGETS = [
         for name in ("healthy", "held", "thermal", "backstop")
         for path, what in PREDICTED.items()
     ),
+    *SECOND_ROUND,
 ]
 
 

@@ -17,7 +17,7 @@ NAMED = {"first-working": "602dc94ec65bb5897c8f9d47d8c2d88c05d13211"}
 class Contender:
     def __init__(self, name, options):
         self.name, self.is_peer = name, name in PEERS
-        self.verb = [name if self.is_peer else "sim" if options.sim else "run"]
+        self.verb = ["central", "--straight"] if name == "central-straight" else [name if self.is_peer else "sim" if options.sim else "run"]
         if self.is_peer:
             self.binary = options.peers.resolve() if options.peers else _build("poletop-peers")
             self.verb += ["--nats-server", nats_server()] if name == "central" else []

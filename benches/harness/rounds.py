@@ -19,7 +19,9 @@ FROM_RECORDS = {
     "thermal-readings": ("reading_steps", records.reading_steps),
     "backstop-readings": ("reading_steps", records.reading_steps),
     "kills-scattered": ("timeline", records.timeline),
-    "per-device": ("largest_board", records.largest_board),
+    "sum-drifts": ("reading_steps", records.crossings),
+    "sum-jumps": ("reading_steps", records.crossings),
+    "quarter-core": ("recovery", records.recovery),
     "held": ("largest_board", records.largest_board),
 }
 # Where the traffic is steady enough to be compared with `poletop explain`.

@@ -8,13 +8,14 @@ import argparse
 import inspect
 from pathlib import Path
 
+import second_round  # noqa: F401 (it adds to the catalogue)
 from catalogue import CATALOGUE
 from grid import Grid
 from scenario import Scenario
 
 
 def main():
-    names = "\n".join(f"  {name:20}{inspect.getdoc(fill).splitlines()[0]}" for name, fill in CATALOGUE.items())
+    names = "\n".join(f"  {name:24}{inspect.getdoc(fill).splitlines()[0]}" for name, fill in CATALOGUE.items())
     parser = argparse.ArgumentParser(
         description=__doc__, epilog=f"scenarios:\n{names}", formatter_class=argparse.RawDescriptionHelpFormatter
     )

@@ -34,13 +34,6 @@ def healthy(scenario):
 
 
 @listed
-def per_device(scenario):
-    """As `healthy`, with a connection for each device."""
-    scenario.devices["link"] = "per-device"
-    add_episodes(scenario)
-
-
-@listed
 def faults_scattered(scenario):
     """Reaction time while 3% of the controllers fail at once, half of them silently."""
     storms.add_storms(scenario, storms.scattered, storms.half_silent)
@@ -103,7 +96,7 @@ def mesh(scenario):
 
 @listed
 def churn(scenario):
-    """Every feeder oscillates about its limit. Compare its bytes with those of `held`."""
+    """Every feeder oscillates about its limit. Compare its bytes with those of `curtailing`."""
     oscillate_about_the_limit(scenario)
 
 

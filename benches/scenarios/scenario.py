@@ -7,9 +7,11 @@ import shutil
 from pathlib import Path
 
 PROGRAMS = Path(__file__).resolve().parents[2] / "examples" / "programs"
+SUITE = Path(__file__).resolve().parents[1] / "suite"
 
 STANDARD = dict(delay_ms=20, jitter_ms=10, loss=0.01)
 HARSH = dict(delay_ms=100, jitter_ms=100, loss=0.05, burst=3, pole_kbit_s=256)
+CELLULAR = dict(delay_ms=50, jitter_ms=30, loss=0.03)
 MESH = dict(delay_ms=300, jitter_ms=300, loss=0.05, pole_kbit_s=50)
 
 # The first promise: inputs still for 2 s, then 3 s to converge. The rest is the time in which it is checked.
@@ -28,6 +30,8 @@ class Scenario:
         self.sun = 0.3
         self.links = dict(STANDARD)
         self.devices = dict(noise_pu=0.0002, noise_kw=0.01)
+        self.device_links = None
+        self.board_cores = None
         self.readings = None
         self.traces = True
         self.events = []
@@ -37,6 +41,10 @@ class Scenario:
         if lasting is not None:
             fields["for"] = lasting
         self.events.append(dict(at=at, do=do, **fields))
+
+    def put_in_the_field(self, links=STANDARD):
+        """Gives each bus a gateway of its own, at the far end of these links."""
+        self.device_links = dict(links)
 
     def add_sheet(self, table, header, rows):
         """Runs on a copy of the grid that has these first rows of a fact."""
@@ -64,7 +72,7 @@ class Scenario:
         """Closes with a freeze after all else has ended, and writes the file."""
         still = max([self.seconds] + [e["at"] + e.get("for", e.get("over", 0)) for e in self.events]) + HEAL_S
         self.add(still, "freeze", FREEZE_S + 1)
-        shutil.copy(PROGRAMS / self.program, self.folder)
+        shutil.copy(next(path for it in (PROGRAMS, SUITE) if (path := it / self.program).exists()), self.folder)
         top = dict(
             grid=os.path.relpath(self.grid_folder, self.folder),
             program=self.program,
@@ -75,7 +83,11 @@ class Scenario:
         )
         if self.readings:
             top["readings"] = self.readings
-        tables = [("", top), ("[links]\n", self.links), ("[devices]\n", self.devices)]
+        if self.board_cores:
+            top["board_cores"] = self.board_cores
+        devices = self.devices | (dict(gateways="per-bus") if self.device_links else {})
+        tables = [("", top), ("[links]\n", self.links), ("[devices]\n", devices)]
+        tables += [("[device_links]\n", self.device_links)] if self.device_links else []
         tables += [("[[event]]\n", event) for event in sorted(self.events, key=lambda event: event["at"])]
         path = self.folder / f"{self.name}.toml"
         path.write_text("\n".join(header + _pairs(table, "\n") + "\n" for header, table in tables))

@@ -5,9 +5,9 @@ use std::process::ExitCode;
 
 use anyhow::{Result, ensure};
 use poletop_record::{Answer, Operation, Record, Report, Saved, Time};
-use poletop_scenario::{Happening, Request, Roster, Scenario};
+use poletop_scenario::{Fault, Happening, PlantEvent, Request, Roster, Scenario};
 
-use crate::devices::REVISION;
+use crate::field::REVISION;
 
 const CURTAIL: &str = include_str!("../../../examples/programs/curtail.rules");
 
@@ -29,6 +29,11 @@ impl Job {
         ensure!(scenario.program.text == CURTAIL, "the peers are written by hand, and run only curtail.rules");
         let has_operator = scenario.events.iter().any(|event| matches!(event.happening, Happening::Operator(_)));
         ensure!(!has_operator, "the peers take no `deploy`, `put` or `delete`");
+        let fails = |event: &PlantEvent| matches!(event, PlantEvent::Field { fault, .. } if !matches!(fault, Fault::Links(_) | Fault::Cut { .. }));
+        ensure!(
+            !scenario.plant_events().any(|(_, event)| fails(event)),
+            "the peers' gateways cannot be killed or paused"
+        );
         self.record.as_deref().map_or(Ok(()), Record::check_folder)?;
         Ok(scenario)
     }

@@ -38,6 +38,8 @@ pub struct Part {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Inverter {
     pub id: String,
+    /// An index into its part's buses.
+    pub bus: usize,
     pub rated: Number,
     pub shares: bool,
 }
@@ -82,6 +84,12 @@ impl State {
     }
 }
 
+impl Part {
+    pub fn inverters_at(&self, bus: usize) -> Vec<usize> {
+        self.inverters.iter().positions(|inverter| inverter.bus == bus).collect()
+    }
+}
+
 impl Inverter {
     pub fn failsafe(&self) -> Number {
         self.rated.min(Number::from_f64(1.5))
@@ -104,16 +112,16 @@ impl Model {
         let mut place_of_bus = HashMap::new();
         for [id, feeder, controller] in cells(grid, "bus", ["id", "feeder", "controller"]) {
             let (site, part) = model.part(*feeder_named.get(feeder).context("a bus has no feeder")?, site(controller)?);
+            place_of_bus.insert(id, (site, part, model.sites[site][part].buses.len()));
             model.sites[site][part].buses.push(id.to_owned());
-            place_of_bus.insert(id, (site, part));
         }
         let lines = cells(grid, "line", ["to_bus", "from_bus", "r_ohm"]);
         let upstream: HashMap<_, _> = lines.into_iter().map(|[to, from, ohms]| (to, (from, ohms))).collect();
         let mut fleets: BTreeMap<usize, Vec<(Number, Number)>> = BTreeMap::new();
         for [id, bus, rated] in cells(grid, "inverter", ["id", "bus", "rated_kw"]) {
-            let &(site, part) = place_of_bus.get(bus).context("an inverter has no bus")?;
+            let &(site, part, index) = place_of_bus.get(bus).context("an inverter has no bus")?;
             let (part, rated, shares) = (&mut model.sites[site][part], number(rated)?, !facts.exempt.contains(id));
-            part.inverters.push(Inverter { id: id.to_owned(), rated, shares });
+            part.inverters.push(Inverter { id: id.to_owned(), bus: index, rated, shares });
             if shares {
                 fleets.entry(part.feeder).or_default().push((rated, ohms_from_head(bus, &upstream)?));
             }

@@ -1,30 +1,29 @@
-//! A peer's end of the device link: it claims one site's devices, keeps their readings, and writes their limits.
+//! A peer's end of the device links: it keeps one site's readings, and sends its limits to its gateways.
 
 use std::time::Duration;
 
-use poletop_device::{Claimant, DeviceTime, Epoch, FromDevice, Reading, Setpoint, Source, ToDevice, Wanted};
 use poletop_language::Number;
-use poletop_plan::{ControllerId, DeviceName, Revision};
+use poletop_record::Time;
 
 use crate::curtail::{Part, Power};
+use crate::field::{Limits, Readings, encode};
 
-/// A peer has only one.
-pub const REVISION: Revision = Revision(1);
-/// Both as in Poletop: the longest that a setpoint outlives its oldest reading, and that a reading is used.
-pub const LEASE: Duration = Duration::from_millis(1_995);
-pub const READING_LIFE: Duration = Duration::from_millis(1_050);
+/// Limits that have not changed are sent again when their lease would gain this much, which is every second round.
+const WORTH_RENEWING: Duration = Duration::from_millis(300);
 
-pub struct Devices {
+/// `Origin` is how the driver names a gateway.
+pub struct Devices<Origin = usize> {
     pub parts: Vec<Part>,
-    /// These three are by part, and then as the part lists its devices.
-    pub voltages: Vec<Vec<Option<(DeviceTime, Number)>>>,
-    pub powers: Vec<Vec<Option<(DeviceTime, Power)>>>,
-    outputs: Vec<Vec<Output>>,
-    /// The gateway's clock, by its latest reading.
-    pub now: DeviceTime,
-    /// For the driver to send.
-    pub outbox: Vec<ToDevice>,
-    channels: Vec<Device>,
+    /// These four are by part, and then as the part lists its buses or its inverters.
+    pub voltages: Vec<Vec<Option<(Time, Number)>>>,
+    pub powers: Vec<Vec<Option<(Time, Power)>>>,
+    limits: Vec<Vec<Option<Number>>>,
+    buses: Vec<Vec<Bus<Origin>>>,
+    /// The time of the latest reading.
+    pub now: Time,
+    /// The buses that have been given a limit since the last flush, each with its lease.
+    stirred: Vec<(usize, usize, Time)>,
+    last_order: u64,
 }
 
 /// A part, and an index into its buses or inverters.
@@ -34,110 +33,80 @@ pub enum Device {
     Inverter(usize, usize),
 }
 
-#[derive(Clone, Copy, Default)]
-struct Output {
-    channel: u32,
-    is_claimed: bool,
-    version: u64,
-    /// The computed value that is in force.
-    running: Option<Number>,
+struct Bus<Origin> {
+    inverters: Vec<usize>,
+    /// Where its readings last came from.
+    origin: Option<Origin>,
+    /// What it was last sent.
+    limits: Vec<Option<Number>>,
+    expires: Time,
 }
 
-pub fn after(time: DeviceTime, span: Duration) -> DeviceTime {
-    DeviceTime(time.0 + span.as_micros() as u64)
-}
-
-impl Devices {
-    /// The epoch must be higher at each start.
-    pub fn claim(name: &str, parts: Vec<Part>, epoch: u64) -> Devices {
-        let mut devices = Devices {
+impl<Origin: Copy> Devices<Origin> {
+    pub fn new(parts: Vec<Part>) -> Self {
+        let buses = |part: &Part| {
+            let bus = |bus| Bus { inverters: part.inverters_at(bus), origin: None, limits: vec![], expires: Time(0) };
+            (0..part.buses.len()).map(bus).collect()
+        };
+        Devices {
             voltages: parts.iter().map(|part| vec![None; part.buses.len()]).collect(),
             powers: parts.iter().map(|part| vec![None; part.inverters.len()]).collect(),
-            outputs: parts.iter().map(|part| vec![Output::default(); part.inverters.len()]).collect(),
-            parts: Vec::new(),
-            now: DeviceTime(0),
-            outbox: Vec::new(),
-            channels: Vec::new(),
+            limits: parts.iter().map(|part| vec![None; part.inverters.len()]).collect(),
+            buses: parts.iter().map(buses).collect(),
+            parts,
+            now: Time(0),
+            stirred: Vec::new(),
+            last_order: 0,
+        }
+    }
+
+    /// Says which devices have a new reading.
+    pub fn handle(&mut self, origin: Origin, datagram: &[u8]) -> Vec<Device> {
+        let Ok(Readings { bus: (part, index), taken, voltage, powers }) = postcard::from_bytes(datagram) else {
+            return Vec::new();
         };
-        let claimant = Claimant { epoch: Epoch(epoch), site: ControllerId::of(name).home_site(), revision: REVISION };
-        for (part, Part { buses, inverters, .. }) in parts.iter().enumerate() {
-            for (index, bus) in buses.iter().enumerate() {
-                devices.claim_one(claimant, Device::Bus(part, index), bus);
-            }
-            for (index, inverter) in inverters.iter().enumerate() {
-                devices.outputs[part][index].channel = devices.channels.len() as u32;
-                devices.claim_one(claimant, Device::Inverter(part, index), &inverter.id);
+        let (bus, mut read) = (&mut self.buses[part][index], Vec::new());
+        (bus.origin, self.now) = (Some(origin), self.now.max(taken));
+        if keep_if_newer(&mut self.voltages[part][index], taken, voltage) {
+            read.push(Device::Bus(part, index));
+        }
+        for (&inverter, heard) in bus.inverters.iter().zip(powers) {
+            let power = heard.power(self.parts[part].inverters[inverter].rated);
+            if keep_if_newer(&mut self.powers[part][inverter], taken, power) {
+                read.push(Device::Inverter(part, inverter));
             }
         }
-        Devices { parts, ..devices }
+        read
     }
 
-    fn claim_one(&mut self, claimant: Claimant, device: Device, id: &str) {
-        let (table, input, columns, outputs): (_, _, &[&str], _) = match device {
-            Device::Bus(..) => ("bus", "voltage", &["pu"], Vec::new()),
-            Device::Inverter(..) => ("inverter", "power", &["kw", "limit_kw"], vec!["limit".into()]),
-        };
-        let inputs = vec![Wanted { name: input.into(), columns: columns.iter().map(|&name| name.into()).collect() }];
-        let (channel, name) = (self.channels.len() as u32, DeviceName { table: table.into(), id: id.into() });
-        self.outbox.push(ToDevice::Claim { channel, device: name, claimant, inputs, outputs });
-        self.channels.push(device);
+    /// `None` is the fail-safe.
+    pub fn set(&mut self, part: usize, index: usize, limit: Option<Number>, expires: Time) {
+        self.limits[part][index] = limit;
+        self.stirred.push((part, self.parts[part].inverters[index].bus, expires));
     }
 
-    /// Says which device has a new reading, if one has.
-    pub fn handle(&mut self, message: FromDevice) -> Option<Device> {
-        match message {
-            FromDevice::Reading { channel, reading } => self.read(channel, &reading),
-            FromDevice::Claimed { channel, readings, outputs } => {
-                if let Some(output) = self.output(channel) {
-                    output.is_claimed = true;
-                    if let Some(&Some(last)) = outputs.first() {
-                        let is_running = !last.lapsed && last.setpoint.source == Source::Rule;
-                        output.version = last.setpoint.version;
-                        output.running = is_running.then_some(last.setpoint.value);
-                    }
-                }
-                self.read(channel, readings.first()?)
-            }
-            FromDevice::Lapsed { channel, version, .. } => {
-                self.output(channel).filter(|output| output.version == version)?.running = None;
-                None
-            }
-            _ => None,
+    /// A datagram for each bus whose limits have changed or need renewing. The first cut is the one that must not wait
+    /// for the next round, so it goes twice.
+    pub fn flush(&mut self) -> Vec<(Origin, Vec<u8>)> {
+        let mut datagrams = Vec::new();
+        // The latest lease comes first, since it is that of the limits as they now stand.
+        for (part, index, expires) in self.stirred.drain(..).rev() {
+            let bus = &mut self.buses[part][index];
+            let limits: Vec<_> = bus.inverters.iter().map(|&inverter| self.limits[part][inverter]).collect();
+            let is_due = limits != bus.limits || expires >= bus.expires + WORTH_RENEWING;
+            let Some(origin) = bus.origin.filter(|_| is_due) else { continue };
+            let ratings = bus.inverters.iter().map(|&inverter| Some(self.parts[part].inverters[inverter].rated));
+            let is_first_cut = limits != bus.limits && ratings.eq(bus.limits.iter().copied());
+            (bus.limits, bus.expires) = (limits.clone(), expires);
+            self.last_order = self.now.0.max(self.last_order + 1);
+            let bytes = encode(&Limits { order: self.last_order, expires, limits });
+            datagrams.extend(std::iter::repeat_n((origin, bytes), 1 + usize::from(is_first_cut)));
         }
+        datagrams
     }
+}
 
-    fn output(&mut self, channel: u32) -> Option<&mut Output> {
-        let Device::Inverter(part, index) = *self.channels.get(channel as usize)? else { return None };
-        Some(&mut self.outputs[part][index])
-    }
-
-    fn read(&mut self, channel: u32, &Reading { taken, ref values, .. }: &Reading) -> Option<Device> {
-        let device = *self.channels.get(channel as usize)?;
-        match (device, &values[..]) {
-            (Device::Bus(part, index), &[pu]) => self.voltages[part][index] = Some((taken, pu)),
-            (Device::Inverter(part, index), &[kw, held]) => {
-                self.powers[part][index] = Some((taken, Power { kw, held }));
-            }
-            _ => return None,
-        }
-        self.now = self.now.max(taken);
-        Some(device)
-    }
-
-    /// Writes a limit that has changed, and renews one that has not. `None` is the fail-safe.
-    pub fn set(&mut self, part: usize, index: usize, limit: Option<Number>, expires: DeviceTime) {
-        let (output, failsafe) = (&mut self.outputs[part][index], self.parts[part].inverters[index].failsafe());
-        let channel = output.channel;
-        if !output.is_claimed {
-            return;
-        }
-        if output.running == limit {
-            let renewal = ToDevice::Renew { channel, output: 0, version: output.version, expires };
-            return self.outbox.extend(limit.map(|_| renewal));
-        }
-        (output.version, output.running) = (output.version + 1, limit);
-        let (value, source) = limit.map_or((failsafe, Source::Failsafe), |limit| (limit, Source::Rule));
-        let setpoint = Setpoint { revision: REVISION, version: output.version, value, source, failsafe, expires };
-        self.outbox.push(ToDevice::Write { channel, output: 0, setpoint });
-    }
+fn keep_if_newer<T>(latest: &mut Option<(Time, T)>, taken: Time, value: Option<T>) -> bool {
+    let is_newer = latest.as_ref().is_none_or(|(last, _)| *last < taken);
+    value.filter(|_| is_newer).map(|value| *latest = Some((taken, value))).is_some()
 }

@@ -7,33 +7,24 @@ use anyhow::Result;
 use poletop_record::{Record, Time};
 use poletop_scenario::Scenario;
 
-use crate::central::{Centre, Forwarder};
+use crate::central::Direct;
 use crate::curtail::Model;
 use crate::rig::Rig;
 
 const EVERY: Duration = Duration::from_millis(200);
 
-pub fn simulate(scenario: &Scenario) -> Result<Record> {
-    let (model, mut rig) = (Model::of(&scenario.grid)?, Rig::new(scenario)?);
-    let mut forwarders: Vec<_> = (0..model.sites.len()).map(|site| Forwarder::new(rig.connect(&model, site))).collect();
-    let (mut centre, mut next_batch) = (Centre::new(model.clone(), EVERY), Time(0) + EVERY);
+pub fn simulate(mut scenario: Scenario) -> Result<Record> {
+    scenario.device_links = Default::default();
+    let model = Model::of(&scenario.grid)?;
+    let mut rig = Rig::new(&scenario, &model)?;
+    let mut centre = Direct::new(&model, &Vec::from_iter(0..model.sites.len()), EVERY);
     while rig.step() {
         let now = rig.now - Time(0);
-        while let Some((site, message)) = rig.receive() {
-            let Some(crossing) = forwarders[site].handle_device(message) else { continue };
-            for &(site, part) in &model.feeders[model.sites[site][crossing.part].feeder].parts {
-                centre.handle(now, site, forwarders[site].batch(part, true));
-            }
+        while let Some((gateway, site, bytes)) = rig.plant.poll_datagram() {
+            centre.handle_datagram(now, site, gateway, &bytes);
         }
-        if rig.now >= next_batch {
-            next_batch = next_batch + EVERY;
-            for (site, forwarder) in forwarders.iter().enumerate() {
-                forwarder.batches().into_iter().for_each(|batch| centre.handle(now, site, batch));
-            }
-        }
-        for (site, orders) in centre.advance(now) {
-            orders.into_iter().for_each(|orders| forwarders[site].handle_orders(orders));
-            rig.send(site, &mut forwarders[site].devices);
+        for (site, gateway, bytes) in centre.advance(now) {
+            rig.plant.handle_datagram(rig.now, gateway, site, bytes);
         }
     }
     Ok(rig.finish())

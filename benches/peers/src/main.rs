@@ -5,6 +5,8 @@ mod central;
 mod conclude;
 mod curtail;
 mod devices;
+mod field;
+mod gateway;
 mod ideal;
 mod rig;
 mod textbook;
@@ -49,13 +51,18 @@ enum Command {
 fn main() -> Result<ExitCode> {
     match Command::parse() {
         Command::Central { job, settings } => job.conclude(&central::run(&job.load()?, &job.scenario, &settings)?),
-        Command::Ideal(job) => job.conclude(&ideal::simulate(&job.load()?)?),
+        Command::Ideal(job) => job.conclude(&ideal::simulate(job.load()?)?),
         Command::Textbook(job) => {
             let (record, tally) = textbook::simulate(&job.load()?)?;
             job.conclude(&record).inspect(|_| println!("{tally}"))
         }
         Command::Node { config, .. } => central::serve_forwarder(&config).map(|()| ExitCode::SUCCESS),
         Command::Centre { config } => central::serve_centre(&config).map(|()| ExitCode::SUCCESS),
-        Command::Plant { .. } => Ok(ExitCode::from(u8::from(!poletop_plant::process::serve_steered()))),
+        Command::Plant { .. } => {
+            let went_well = poletop_plant::process::serve_steered(|plant, scenario, _| {
+                gateway::install(plant, &curtail::Model::of(&scenario.grid)?)
+            });
+            Ok(ExitCode::from(u8::from(!went_well)))
+        }
     }
 }

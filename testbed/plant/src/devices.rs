@@ -62,7 +62,7 @@ impl Body {
     fn voltage_pu(self, feeders: &[Feeder]) -> Option<f64> {
         let (feeder, bus) = match self {
             Body::Bus(feeder, bus) => (feeder, bus),
-            Body::Inverter(feeder, at) => (feeder, feeders[feeder].inverters[at].bus),
+            Body::Inverter(feeder, at) => return Some(feeders[feeder].inverter_voltage_pu(at)),
             Body::Apparatus(feeder, at) => (feeder, feeders[feeder].apparatus[at].bus),
             Body::None => return None,
         };

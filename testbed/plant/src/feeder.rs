@@ -45,7 +45,21 @@ pub struct Feeder {
     load_kva: Vec<Complex64>,
     drawn_kva: Vec<Complex64>,
     flow: Flow,
+    /// If another program is the physics. Its inverters' outputs are that program's too, and `flow` is not used.
+    reported: Option<Reported>,
     tally: Tally,
+}
+
+struct Reported {
+    bus_pu: Vec<f64>,
+    inverter_pu: Vec<f64>,
+}
+
+/// One true value, from another program's physics, for the bus or inverter at this index.
+pub enum Truth {
+    BusVoltage(usize, f64),
+    InverterVoltage(usize, f64),
+    Output { inverter: usize, kva: Complex64, available_kw: f64 },
 }
 
 #[derive(Clone, Copy)]
@@ -99,6 +113,7 @@ impl Feeder {
             delayed: VecDeque::new(),
             drawn_kva: load_kva.clone(),
             load_kva,
+            reported: None,
             flow: Flow::new(wiring.base_kv, wiring.buses.iter().map(|bus| (bus.parent, bus.line_ohm))),
         };
         feeder.step(Time(0));
@@ -107,6 +122,32 @@ impl Feeder {
 
     pub fn begin(&mut self) {
         self.begun = true;
+    }
+
+    /// From now on it solves nothing, and is told the [`Truth`].
+    pub fn detach(&mut self) {
+        let (bus_pu, inverter_pu) = (vec![0.0; self.bus_count()], vec![0.0; self.inverters.len()]);
+        self.reported = Some(Reported { bus_pu, inverter_pu });
+    }
+
+    pub fn hear(&mut self, truth: Truth) {
+        let Some(reported) = &mut self.reported else { return };
+        match truth {
+            Truth::BusVoltage(bus, pu) => reported.bus_pu[bus] = pu,
+            Truth::InverterVoltage(inverter, pu) => reported.inverter_pu[inverter] = pu,
+            Truth::Output { inverter, kva, available_kw } => {
+                let Inverter { output, rated_kw, .. } = &mut self.inverters[inverter];
+                *output = kva;
+                if *rated_kw > Number::ZERO {
+                    self.lagging_sun = available_kw / rated_kw.to_f64();
+                }
+            }
+        }
+    }
+
+    /// Sun, load and source voltage.
+    pub fn weather(&self, now: Time) -> [f64; 3] {
+        [&self.sun, &self.load, &self.source_pu].map(|ramp| ramp.at(now))
     }
 
     pub fn ramp(&mut self, now: Time, quantity: Quantity, to: f64, over: Duration) {
@@ -138,13 +179,15 @@ impl Feeder {
                 Setpoint::Reactive(kvar) => self.inverters[inverter].setpoints.im = kvar.to_f64(),
             }
         }
-        let load = self.load.at(now);
-        self.drawn_kva.iter_mut().zip(&self.load_kva).for_each(|(drawn, own)| *drawn = own * load);
-        self.step_apparatus();
-        let output = self.step_inverters(self.sun.at(now));
-        self.flow.solve(self.source_pu.at(now), &self.drawn_kva);
+        if self.reported.is_none() {
+            let load = self.load.at(now);
+            self.drawn_kva.iter_mut().zip(&self.load_kva).for_each(|(drawn, own)| *drawn = own * load);
+            self.step_apparatus();
+            self.step_inverters(self.sun.at(now));
+            self.flow.solve(self.source_pu.at(now), &self.drawn_kva);
+        }
         if self.begun {
-            self.count(output);
+            self.count();
         }
     }
 
@@ -157,10 +200,8 @@ impl Feeder {
         self.flow.set_ratios(self.apparatus.iter().filter_map(Apparatus::ratio));
     }
 
-    /// Returns their total output.
-    fn step_inverters(&mut self, sun: f64) -> Complex64 {
+    fn step_inverters(&mut self, sun: f64) {
         self.lagging_sun = follow(self.lagging_sun.into(), sun.into(), self.behaviour.response).re;
-        let mut output = Complex64::ZERO;
         for inverter in &mut self.inverters {
             let bus = inverter.bus;
             if self.flow.is_dead(bus) {
@@ -168,16 +209,16 @@ impl Feeder {
                 continue;
             }
             inverter.step(sun, self.begun, &self.behaviour, || self.flow.voltage_pu(bus));
-            if self.begun {
-                inverter.produced_kwh += inverter.output.re * STEP_HOURS;
-            }
             self.drawn_kva[bus] -= inverter.output;
-            output += inverter.output;
         }
-        output
     }
 
-    fn count(&mut self, output: Complex64) {
+    fn count(&mut self) {
+        let mut output = Complex64::ZERO;
+        for inverter in &mut self.inverters {
+            inverter.produced_kwh += inverter.output.re * STEP_HOURS;
+            output += inverter.output;
+        }
         let ceiling_pu = self.ceiling_pu.to_f64();
         let (mut highest_bus, mut highest_pu, mut buses_over_limit) = (0, 0.0, 0);
         for (bus, pu) in self.voltages_pu().enumerate() {
@@ -205,7 +246,13 @@ impl Feeder {
     }
 
     pub fn voltage_pu(&self, bus: usize) -> f64 {
-        self.flow.voltage_pu(bus)
+        self.reported.as_ref().map_or_else(|| self.flow.voltage_pu(bus), |reported| reported.bus_pu[bus])
+    }
+
+    /// In an unbalanced model this differs from its bus's, which is the highest of all phases.
+    pub fn inverter_voltage_pu(&self, inverter: usize) -> f64 {
+        let at_its_bus = || self.flow.voltage_pu(self.inverters[inverter].bus);
+        self.reported.as_ref().map_or_else(at_its_bus, |reported| reported.inverter_pu[inverter])
     }
 
     pub fn limit_in_force(&self, inverter: usize) -> Number {

@@ -29,7 +29,7 @@ mod writes;
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus as Random;
 
-pub use field::{Configure, GatewayInfo};
+pub use field::{Configure, GatewayInfo, Rival};
 pub use inventory::shards;
 pub use news::{Facts, FeederState, GridModel, Outage, Progress};
 pub use plant::Plant;

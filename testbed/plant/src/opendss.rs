@@ -1,4 +1,4 @@
-//! Carries the Python package in `python/`, which imports OpenDSS models and runs them as a plant,
+//! Carries the Python package in `python/`, which imports OpenDSS models and runs them as a plant's physics,
 //! so that one binary is all that a user needs. On first use it is unpacked
 //! into a cache, beside a virtual environment with OpenDSSDirect.py.
 
@@ -18,22 +18,8 @@ macro_rules! modules {
     };
 }
 
-const MODULES: &[(&str, &str)] = modules![
-    "__init__",
-    "certificates",
-    "episodes",
-    "events",
-    "feeder",
-    "gateway",
-    "importer",
-    "inverters",
-    "model",
-    "network",
-    "physics",
-    "plant",
-    "quality",
-    "wire"
-];
+const MODULES: &[(&str, &str)] =
+    modules!["__init__", "equipment", "importer", "inverters", "model", "network", "physics"];
 
 /// The folder that holds the package and its virtual environment.
 pub struct Cache(PathBuf);
@@ -58,9 +44,9 @@ impl Cache {
         self.module("importer")
     }
 
-    /// Is steered through its standard input.
-    pub fn plant(&self) -> Result<Command> {
-        self.module("plant")
+    /// Takes its briefing on standard input, in JSON, and then attaches to a gateway's socket.
+    pub fn equipment(&self) -> Result<Command> {
+        self.module("equipment")
     }
 
     fn module(&self, name: &str) -> Result<Command> {
@@ -94,7 +80,7 @@ fn made_once(cache: &Path, kind: &str, recipe: &str, make: fn(&Path) -> Result<(
 fn install(venv: &Path) -> Result<()> {
     eprintln!("Installing OpenDSSDirect.py into {}. This happens once.", venv.display());
     let help = "cannot install OpenDSSDirect.py: it needs Python 3.10 or later with venv and pip. \
-                If some Python has it already, with blake3 and cryptography, set POLETOP_PYTHON to that";
+                If some Python has it already, set POLETOP_PYTHON to that";
     succeed(Command::new("python3").args(["-m", "venv", "--clear"]).arg(venv)).context(help)?;
     let pip = ["-m", "pip", "install", "--quiet", "--disable-pip-version-check"];
     succeed(Command::new(venv.join("bin/python")).args(pip).args(REQUIREMENTS.lines())).context(help)

@@ -20,7 +20,7 @@ fn main() -> Result<()> {
     let (roster, claim) = (Roster::of(&scenario.grid), Claim::any_loopback()?);
     let placement = Placement::new(&scenario, vec![claim.address], 0, 0)?;
     let network = Network::new(&roster, Conditions { delay_ms: DELAY_MS, ..Conditions::default() }, 0);
-    let relay = Relay::start(&placement, network, true)?;
+    let relay = Relay::start(&placement, network, std::time::Instant::now(), true)?;
     let sockets =
         (0..roster.0.len()).map(|end| UdpSocket::bind(placement.private(end))).collect::<Result<Vec<_>, _>>()?;
 

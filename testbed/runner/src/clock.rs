@@ -1,7 +1,7 @@
 //! The plant's clock, as the runner reads it.
 
 use std::path::Path;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
+use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
 use anyhow::Result;
 use nix::time::ClockId;
@@ -52,6 +52,12 @@ impl Clock {
     /// Time 0 by the wall clock as it stands now.
     pub fn origin(self) -> SystemTime {
         SystemTime::now() + self.until(Time(0)) - (self.now() - Time(0))
+    }
+
+    /// The same, for timers. If it is before this machine booted, it is now.
+    pub fn origin_instant(self) -> Instant {
+        let now = Instant::now();
+        (now + self.until(Time(0))).checked_sub(self.now() - Time(0)).unwrap_or(now)
     }
 
     pub fn until(self, at: Time) -> Duration {

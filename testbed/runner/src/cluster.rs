@@ -5,9 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use poletop_edge::Config;
-use poletop_edge::config::{Gateway, Link};
 use poletop_language::Grid;
-use poletop_scenario::{DeviceLink, Roster, Scenario};
+use poletop_scenario::{Roster, Scenario};
 use poletop_setup::init::{self, Addresses, Endpoint, Layout};
 use poletop_trust::{Access, Profile, Role};
 use tempfile::TempDir;
@@ -58,18 +57,16 @@ impl Cluster {
         }
         let known_as =
             |controller| if options.relay { placement.public(controller) } else { placement.private(controller) };
-        let link = if scenario.devices.link == DeviceLink::PerDevice { Link::PerDevice } else { Link::PerSite };
         let traces = (scenario.trace && !options.live).then(|| layout.0.join("traces"));
-        let settings = init::Options { link, counters: !options.live, traces, ..init::Options::default() };
+        let settings =
+            init::Options { skip_gateways: true, counters: !options.live, traces, ..init::Options::default() };
         let mut rows = 0..;
-        let deployment = init::init(&scenario.grid, &layout, &settings, |member| {
+        let deployment = init::init(&scenario.grid, &layout, &settings, |_| {
             let controller = rows.next().expect("the range has no end");
-            let (listen, shard) = (placement.private(controller), placement.shard_of(&member.area));
-            let peers = Endpoint { listen, known_as: known_as(controller).into() };
+            let listen = placement.private(controller);
             Ok(Addresses {
-                peers,
+                peers: Endpoint { listen, known_as: known_as(controller).into() },
                 api: Some(listen.into()),
-                gateway: Gateway::native(&shard.name, shard.address.into()),
             })
         })?;
 

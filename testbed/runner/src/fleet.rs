@@ -15,6 +15,7 @@ use crate::disk::DataFolder;
 use crate::meter::Meter;
 use crate::placement::Placement;
 use crate::process::Process;
+use crate::quota::Quota;
 use crate::wall_clock::WallClock;
 
 /// More controllers than this give way to the relay and the plant, which stand for things that are never late:
@@ -40,6 +41,8 @@ struct Board {
     /// Only where the scenario may step it, so that the others run with nothing preloaded.
     wall_clock: Option<WallClock>,
     process: Option<Process>,
+    /// After `process`, since it can be removed only once that has ended.
+    quota: Option<Quota>,
     meter: Meter,
 }
 
@@ -71,6 +74,9 @@ impl Fleet {
                 gives_way: placement.controllers_here().count() > CROWD,
                 wall_clock: wall_clock.transpose()?,
                 process: None,
+                quota: (scenario.board_cores < 1.0)
+                    .then(|| Quota::new(controller, scenario.board_cores))
+                    .transpose()?,
                 meter: Meter::new(cluster.layout.counters(name)),
             };
             boards.insert(controller, board);
@@ -172,6 +178,7 @@ impl Board {
             command.arg("node").arg(&self.config).arg("--exit-with-parent");
             self.wall_clock.iter().for_each(|clock| clock.govern(&mut command));
             let process = self.process.insert(Process::start(&mut command, &self.log)?);
+            self.quota.iter().try_for_each(|quota| quota.impose(process))?;
             if self.gives_way {
                 process.give_way();
             }

@@ -4,18 +4,15 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr, TcpListener};
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
-use poletop_scenario::{DeviceLink, Roster, Scenario};
+use poletop_scenario::{Roster, Scenario};
 
 /// All ports are fixed, and below those that the kernel hands out, so a killed controller gets its own back.
 const FIRST_PORT: u16 = 11_000;
-const FIRST_SHARD_PORT: u16 = FIRST_PORT + 1;
 const FIRST_CONTROLLER_PORT: u16 = 12_000;
 const MOST_CONTROLLERS: usize = 2_000;
 const MOST_ON_A_MACHINE: usize = 1_000;
-/// A shard is one thread. This keeps it well under a core, and its connections within the limit on open files.
+/// A shard is one thread. With a gateway for each bus this is some 600 sockets, and keeps it well under a core.
 const CONTROLLERS_IN_A_SHARD: usize = 64;
-/// With a link for each device, each reading is a system call, and the plant does twice the work.
-const CONTROLLERS_IN_A_BUSY_SHARD: usize = 32;
 
 #[derive(Clone, Debug)]
 pub struct Placement {
@@ -30,7 +27,7 @@ pub struct Placement {
 #[derive(Clone, Debug)]
 pub struct ShardPlace {
     pub name: String,
-    pub address: SocketAddr,
+    pub machine: IpAddr,
     pub areas: Vec<String>,
 }
 
@@ -55,11 +52,7 @@ impl Placement {
         ensure!(machines.iter().all_unique(), "each machine needs an address of its own");
         ensure!(plants < used, "with {plants} machines for the plant, none is left for the controllers");
         let plant_machines = if plants == 0 { used } else { plants };
-        let in_a_shard = match scenario.devices.link {
-            DeviceLink::PerSite => CONTROLLERS_IN_A_SHARD,
-            DeviceLink::PerDevice => CONTROLLERS_IN_A_BUSY_SHARD,
-        };
-        let count = members.len().div_ceil(in_a_shard).next_multiple_of(plant_machines);
+        let count = members.len().div_ceil(CONTROLLERS_IN_A_SHARD).next_multiple_of(plant_machines);
         let (mut hosts, mut shards, mut dealt) = (vec![0; members.len()], Vec::new(), 0);
         for (shard, areas) in poletop_plant::shards(scenario, count)?.into_iter().enumerate() {
             let machine = shard % plant_machines;
@@ -68,8 +61,7 @@ impl Placement {
                 hosts[controller] = if plants == 0 { machine } else { plants + dealt % (used - plants) };
                 dealt += 1;
             }
-            let address = SocketAddr::new(machines[machine], FIRST_SHARD_PORT + shard as u16);
-            shards.push(ShardPlace { name: format!("plant-{shard}"), address, areas });
+            shards.push(ShardPlace { name: format!("plant-{shard}"), machine: machines[machine], areas });
         }
         let fits = hosts.len() <= MOST_CONTROLLERS && hosts.iter().counts().values().all(|n| *n <= MOST_ON_A_MACHINE);
         ensure!(
@@ -99,14 +91,10 @@ impl Placement {
     }
 
     pub fn shards_here(&self) -> impl Iterator<Item = &ShardPlace> {
-        self.shards.iter().filter(|shard| shard.address.ip() == self.here())
+        self.shards.iter().filter(|shard| shard.machine == self.here())
     }
 
-    pub fn shard_of(&self, area: &str) -> &ShardPlace {
-        self.shards.iter().find(|shard| shard.areas.iter().any(|its| its == area)).expect("every area has a shard")
-    }
-
-    /// Where the controller itself listens: on UDP for its peers, and on TCP for operators.
+    /// Where the controller itself listens: on UDP for its peers and gateways, and on TCP for operators.
     pub fn private(&self, controller: usize) -> SocketAddr {
         SocketAddr::new(self.machines[self.hosts[controller]], FIRST_CONTROLLER_PORT + 2 * controller as u16)
     }

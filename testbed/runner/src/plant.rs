@@ -1,8 +1,10 @@
 //! This machine's shards of the plant, as one.
 
+use std::net::SocketAddr;
+
 use anyhow::Result;
 use poletop_plant::Progress;
-use poletop_plant::process::{Briefing, Command, Setup, Shard};
+use poletop_plant::process::{Command, Setup, Shard};
 use poletop_record::PlantRecord;
 use poletop_scenario::Scenario;
 
@@ -13,19 +15,25 @@ use crate::placement::{Placement, ShardPlace};
 pub struct Plant(Vec<Shard>);
 
 impl Plant {
-    /// Returns once all are listening.
-    pub fn start(scenario: &Scenario, cluster: &Cluster, placement: &Placement, options: &Options) -> Result<Plant> {
+    /// Returns once all have their sockets. `controllers` says where the gateways are to find each.
+    pub fn start(
+        scenario: &Scenario,
+        cluster: &Cluster,
+        placement: &Placement,
+        controllers: &[SocketAddr],
+        options: &Options,
+    ) -> Result<Plant> {
         let spawn = |place: &ShardPlace| {
             let setup = Setup {
                 scenario: options.scenario_file.clone(),
                 seed: Some(scenario.seed),
-                credentials: cluster.layout.gateway_credentials(&place.name),
-                listen: place.areas.iter().map(|area| (area.clone(), place.address)).collect(),
+                cluster: cluster.layout.0.clone(),
+                areas: place.areas.clone(),
+                host: place.machine,
+                controllers: controllers.to_vec(),
                 record: (!options.live).then(|| cluster.scratch().join(&place.name)),
             };
-            let Some(model) = &scenario.opendss else { return Shard::spawn(&options.poletop, &setup) };
-            let briefing = Briefing::new(scenario, model)?;
-            Shard::spawn_foreign(poletop_plant::opendss::Cache::usual()?.plant()?, &setup, briefing)
+            Shard::spawn(&options.poletop, &setup)
         };
         let mut shards: Vec<Shard> = placement.shards_here().map(spawn).collect::<Result<_>>()?;
         shards.iter_mut().try_for_each(|shard| shard.ready().map(drop))?;

@@ -53,18 +53,39 @@ impl Process {
         Some(format!("{status}; {}", lines[lines.len().saturating_sub(3)..].join(" ")))
     }
 
-    /// Of all its threads, past and present, to the nanosecond.
+    /// Of all its threads and of its children, such as a keeper's compilers, past and present.
     pub fn cpu(&self) -> Option<Duration> {
-        Some(nix::time::clock_getcpuclockid(self.pid()).ok()?.now().ok()?.into())
+        let of = |pid| Some(Duration::from(nix::time::clock_getcpuclockid(pid).ok()?.now().ok()?));
+        let (own, ended) = (of(self.pid())?, self.cpu_of_ended_children().unwrap_or_default());
+        Some(own + ended + self.children().filter_map(of).sum::<Duration>())
     }
 
+    fn cpu_of_ended_children(&self) -> Option<Duration> {
+        // These are `cutime` and `cstime` of proc(5). The program's name comes before them, and may contain spaces.
+        let stat = std::fs::read_to_string(format!("/proc/{}/stat", self.pid())).ok()?;
+        let fields = stat.rsplit_once(')')?.1.split_whitespace().skip(13).take(2);
+        let ticks: u32 = fields.filter_map(|field| field.parse::<u32>().ok()).sum();
+        Some(Duration::from_secs(1) * ticks / rustix::param::clock_ticks_per_second() as u32)
+    }
+
+    /// With that of its children. The pages of their program are its own, and are counted once.
     pub fn resident_bytes(&self) -> Option<u64> {
-        let status = std::fs::read_to_string(format!("/proc/{}/status", self.pid())).ok()?;
-        let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.strip_suffix("kB"))?;
-        Some(kib.trim().parse::<u64>().ok()? * 1024)
+        let of = |pid: Pid, field: &str| {
+            let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+            let kib = status.lines().find_map(|line| line.strip_prefix(field)?.strip_suffix("kB"))?;
+            Some(kib.trim().parse::<u64>().ok()? * 1024)
+        };
+        Some(of(self.pid(), "VmRSS:")? + self.children().filter_map(|child| of(child, "RssAnon:")).sum::<u64>())
     }
 
-    fn pid(&self) -> Pid {
+    /// Each is listed under the thread that started it.
+    fn children(&self) -> impl Iterator<Item = Pid> {
+        let threads = std::fs::read_dir(format!("/proc/{}/task", self.pid())).into_iter().flatten().flatten();
+        let lists = threads.filter_map(|thread| std::fs::read_to_string(thread.path().join("children")).ok());
+        lists.flat_map(|list| list.split_whitespace().flat_map(str::parse).map(Pid::from_raw).collect::<Vec<_>>())
+    }
+
+    pub fn pid(&self) -> Pid {
         Pid::from_raw(self.child.id() as i32)
     }
 }

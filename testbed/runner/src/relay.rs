@@ -66,8 +66,8 @@ struct Packet {
 }
 
 impl Relay {
-    /// Unless `carries`, it has no sockets and does nothing.
-    pub fn start(placement: &Placement, network: Network, carries: bool) -> Result<Relay> {
+    /// Unless `carries`, it has no sockets and does nothing. Its counts of packets are by the second from `origin`.
+    pub fn start(placement: &Placement, network: Network, origin: Instant, carries: bool) -> Result<Relay> {
         let bind = |controller| {
             let address = (placement.here(), placement.public(controller).port());
             let socket = UdpSocket::bind(address).with_context(|| format!("the relay cannot listen on {address:?}"))?;
@@ -77,7 +77,7 @@ impl Relay {
         };
         let sockets: Vec<_> = (0..placement.controllers()).filter(|_| carries).map(bind).collect::<Result<_>>()?;
         let threads = sockets.len().div_ceil(SOCKETS_FOR_A_THREAD).min(std::thread::available_parallelism()?.get());
-        let (placement, network, origin) = (placement.clone(), Mutex::new(network), Instant::now());
+        let (placement, network) = (placement.clone(), Mutex::new(network));
         let shared = Arc::new(Shared { placement, sockets, network, origin, stopping: AtomicBool::new(false) });
         let mut relay = Relay { shared, threads: Vec::new() };
         for first in 0..threads {
@@ -187,7 +187,7 @@ mod tests {
         let (roster, claim) = (Roster::of(&scenario.grid), Claim::any_loopback().unwrap());
         let placement = Placement::new(&scenario, vec![claim.address], 0, 0).unwrap();
         let network = Network::new(&roster, Conditions { delay_ms: 50.0, ..Conditions::default() }, 0);
-        let relay = Relay::start(&placement, network, true).unwrap();
+        let relay = Relay::start(&placement, network, Instant::now(), true).unwrap();
         let [p, q] = [0, 1].map(|controller| UdpSocket::bind(placement.private(controller)).unwrap());
         relay.network().change(&NetworkChange::Cut { event: 0, controllers: vec![1], one_way: true });
 

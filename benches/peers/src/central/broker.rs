@@ -19,7 +19,8 @@ pub const NAME: &str = "centre";
 
 pub struct Broker {
     folder: PathBuf,
-    nats_server: PathBuf,
+    /// `None` if gateways send straight to the centre.
+    nats_server: Option<PathBuf>,
     processes: Vec<Process>,
     /// Of those that are running, at second 0.
     cpu_before: Duration,
@@ -28,7 +29,13 @@ pub struct Broker {
 
 impl Broker {
     /// Writes its key and configurations, and starts nothing.
-    pub fn new(model: &Model, cluster: &Cluster, address: SocketAddr, settings: &Settings) -> Result<Broker> {
+    pub fn new(
+        model: &Model,
+        cluster: &Cluster,
+        address: SocketAddr,
+        straight: Option<Vec<SocketAddr>>,
+        settings: &Settings,
+    ) -> Result<Broker> {
         let (folder, authority) = (cluster.scratch(), Authority::load(&cluster.layout.authority_key())?);
         let (credentials, trusted) = (folder.join("centre.pem"), folder.join("authority.pem"));
         authority.issue(&Identity::gateway(NAME))?.save(&credentials)?;
@@ -45,21 +52,24 @@ impl Broker {
             workers.iter_mut().min_by_key(|worker| worker.len()).expect("there is an area").extend(sites);
         }
         let batch_every = settings.batch_every();
-        let config = CentreConfig { model: model.clone(), credentials, broker: address, batch_every, workers };
+        let config =
+            CentreConfig { model: model.clone(), credentials, broker: address, batch_every, workers, straight };
         std::fs::write(folder.join("centre.json"), serde_json::to_vec(&config)?)?;
-        let (nats_server, cpu_before, usage) = (settings.nats_server.clone(), Duration::ZERO, Usage::default());
+        let (nats_server, cpu_before, usage) =
+            ((!settings.straight).then(|| settings.nats_server.clone()), Duration::ZERO, Usage::default());
         Ok(Broker { folder, nats_server, processes: Vec::new(), cpu_before, usage })
     }
 
     pub fn start(&mut self, peers: &Path) -> Result<()> {
-        // nats-server does not watch its standard input, so the kernel is asked to end it with the runner.
-        let mut nats = Command::new("setpriv");
-        nats.args(["--pdeathsig", "KILL"]).arg(&self.nats_server).arg("-c").arg(self.folder.join("nats.conf"));
+        if let Some(nats_server) = &self.nats_server {
+            // nats-server does not watch its standard input, so the kernel is asked to end it with the runner.
+            let mut nats = Command::new("setpriv");
+            nats.args(["--pdeathsig", "KILL"]).arg(nats_server).arg("-c").arg(self.folder.join("nats.conf"));
+            self.processes.push(Process::start(&mut nats, &self.folder.join("nats.log"))?);
+        }
         let mut centre = Command::new(peers);
         centre.arg("centre").arg(self.folder.join("centre.json"));
-        for (mut command, log) in [(nats, "nats.log"), (centre, "centre.log")] {
-            self.processes.push(Process::start(&mut command, &self.folder.join(log))?);
-        }
+        self.processes.push(Process::start(&mut centre, &self.folder.join("centre.log"))?);
         Ok(())
     }
 

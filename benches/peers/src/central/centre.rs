@@ -8,9 +8,9 @@ use itertools::Itertools;
 use poletop_language::Number;
 
 use super::dataflow::{Dataflow, PowerRow};
-use super::wire::{Batch, Heard, Orders};
-use crate::curtail::{Model, Power};
-use crate::devices::{LEASE, READING_LIFE, after};
+use super::wire::{Batch, Orders};
+use crate::curtail::Model;
+use crate::field::{Heard, LEASE, READING_LIFE};
 
 pub struct Centre {
     model: Model,
@@ -96,11 +96,7 @@ impl Centre {
             let heard = batch.and_then(|batch| batch.powers.as_ref()).into_iter().flatten();
             let rows =
                 (0..).zip(heard).zip(&self.model.sites[site][part].inverters).filter_map(|((index, heard), its)| {
-                    let power = match *heard {
-                        Heard::Nothing => return None,
-                        Heard::Free(kw) => Power { kw, held: its.rated },
-                        Heard::Held(kw, held) => Power { kw, held },
-                    };
+                    let power = Heard::power(*heard, its.rated)?;
                     Some(PowerRow {
                         place: (site as u32, part as u32, index),
                         power,
@@ -124,7 +120,7 @@ impl Centre {
         }
     }
 
-    /// A feeder's devices are all behind one gateway, so their times can be compared.
+    /// Gateways' clocks are taken to be synchronised, so their times can be compared.
     fn order(&mut self, feeder: usize, orders: &mut BTreeMap<usize, Vec<Orders>>) {
         let parts = &self.model.feeders[feeder].parts;
         let batches = parts.iter().filter_map(|&(site, part)| self.parts[site][part].latest.as_ref());
@@ -136,7 +132,7 @@ impl Centre {
             }
             changed.extend((0..limits.len()).take_while(|_| *sequence == 0));
             let changes = std::mem::take(changed).into_iter().map(|index| (index, limits[index])).collect();
-            let expires = after(oldest, LEASE);
+            let expires = oldest + LEASE;
             orders.entry(site).or_default().push(Orders { part, sequence: *sequence, expires, changes });
             *sequence += 1;
         }

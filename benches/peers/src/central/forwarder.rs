@@ -2,18 +2,18 @@
 
 use std::time::Duration;
 
-use poletop_device::{DeviceTime, FromDevice};
 use poletop_language::Number;
+use poletop_record::Time;
 
-use super::wire::{Batch, Heard, Orders};
-use crate::curtail::Power;
-use crate::devices::{Device, Devices, READING_LIFE, after};
+use super::wire::{Batch, Orders};
+use crate::devices::{Device, Devices};
+use crate::field::{Heard, READING_LIFE};
 
 /// Orders that waited in a stalled link until they had less left than this are not written.
 const SHORTEST_LEASE: Duration = Duration::from_millis(300);
 
-pub struct Forwarder {
-    pub devices: Devices,
+pub struct Forwarder<Origin> {
+    pub devices: Devices<Origin>,
     parts: Vec<PartState>,
 }
 
@@ -24,15 +24,15 @@ struct PartState {
     limits: Vec<Option<Number>>,
 }
 
-impl Forwarder {
-    pub fn new(devices: Devices) -> Forwarder {
+impl<Origin: Copy> Forwarder<Origin> {
+    pub fn new(devices: Devices<Origin>) -> Self {
         let state = |powers: &Vec<_>| PartState { over: false, sequence: None, limits: vec![None; powers.len()] };
         Forwarder { parts: devices.powers.iter().map(state).collect(), devices }
     }
 
     /// Gives a batch to send at once if a part has crossed its limit, either way.
-    pub fn handle_device(&mut self, message: FromDevice) -> Option<Batch> {
-        let Device::Bus(part, _) = self.devices.handle(message)? else { return None };
+    pub fn handle_datagram(&mut self, origin: Origin, datagram: &[u8]) -> Option<Batch> {
+        let Device::Bus(part, _) = *self.devices.handle(origin, datagram).first()? else { return None };
         let over = self.devices.voltages[part].iter().flatten().any(|(_, pu)| *pu > self.devices.parts[part].top);
         (std::mem::replace(&mut self.parts[part].over, over) != over).then(|| self.batch(part, false))
     }
@@ -45,11 +45,7 @@ impl Forwarder {
         let (now, mut oldest) = (self.devices.now, self.devices.now);
         let voltages = self.devices.voltages[part].iter().map(|latest| fresh(*latest, now, &mut oldest)).collect();
         let inverters = self.devices.powers[part].iter().zip(&self.devices.parts[part].inverters);
-        let powers = inverters.map(|(latest, inverter)| match fresh(*latest, now, &mut oldest) {
-            None => Heard::Nothing,
-            Some(Power { kw, held }) if held == inverter.rated => Heard::Free(kw),
-            Some(Power { kw, held }) => Heard::Held(kw, held),
-        });
+        let powers = inverters.map(|(latest, inverter)| Heard::of(fresh(*latest, now, &mut oldest), inverter.rated));
         let powers = with_powers.then(|| powers.collect());
         Batch { part, oldest, voltages, powers, wants_all: self.parts[part].sequence.is_none() }
     }
@@ -58,14 +54,14 @@ impl Forwarder {
         let state = &mut self.parts[part];
         state.sequence = (sequence == 0 || state.sequence == Some(sequence - 1)).then_some(sequence);
         changes.into_iter().for_each(|(index, limit)| state.limits[index] = limit);
-        if state.sequence.is_some() && expires > after(self.devices.now, SHORTEST_LEASE) {
+        if state.sequence.is_some() && expires > self.devices.now + SHORTEST_LEASE {
             state.limits.iter().enumerate().for_each(|(index, limit)| self.devices.set(part, index, *limit, expires));
         }
     }
 }
 
-fn fresh<T>(latest: Option<(DeviceTime, T)>, now: DeviceTime, oldest: &mut DeviceTime) -> Option<T> {
-    let (taken, value) = latest.filter(|(taken, _)| after(*taken, READING_LIFE) > now)?;
+fn fresh<T>(latest: Option<(Time, T)>, now: Time, oldest: &mut Time) -> Option<T> {
+    let (taken, value) = latest.filter(|(taken, _)| *taken + READING_LIFE > now)?;
     *oldest = taken.min(*oldest);
     Some(value)
 }

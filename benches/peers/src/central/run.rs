@@ -29,6 +29,9 @@ pub struct Settings {
     /// How often a forwarder sends its readings. A voltage that crosses its limit is sent at once
     #[arg(long, value_name = "MS", default_value_t = 200, value_parser = clap::value_parser!(u64).range(10..=800))]
     batch_ms: u64,
+    /// Gateways send straight to the centre, over their own links. There are then no forwarders, and no NATS
+    #[arg(long)]
+    pub straight: bool,
     /// The centre's dataflow threads
     #[arg(long, value_name = "N", default_value_t = 8, value_parser = clap::value_parser!(u8).range(1..))]
     pub workers: u8,
@@ -108,11 +111,16 @@ impl<'a> Run<'a> {
             |share: &Share| share.machines[if settings.centre_apart { share.machines.len() - 1 } else { 0 }];
         let centre = options.share.as_ref().map_or(placement.here(), centre_of);
         let (address, is_here) = (SocketAddr::new(centre, BROKER_PORT), centre == placement.here());
+        // The plant tells controllers apart by address, so the centre has a port for each site that it stands in for.
+        let host = |site| if settings.straight { centre } else { placement.private(site).ip() };
+        let sites = 0..placement.controllers();
+        let hosts: Vec<_> = sites.map(|site| SocketAddr::new(host(site), placement.private(site).port())).collect();
+        let straight = settings.straight.then(|| hosts.clone());
         let mut run = Run {
             proxy: Proxy::start((&roster, scenario.links, scenario.seed), forwarders, address)?,
-            broker: is_here.then(|| Broker::new(&model, cluster, address, settings)).transpose()?,
+            broker: is_here.then(|| Broker::new(&model, cluster, address, straight, settings)).transpose()?,
             fleet: Fleet::new(options, scenario, cluster, placement)?,
-            plant: Plant::start(scenario, cluster, placement, options)?,
+            plant: Plant::start(scenario, cluster, placement, &hosts, options)?,
             clock: Clock::of(options, cluster)?,
             record: new_record(scenario, roster),
             options,
@@ -122,7 +130,9 @@ impl<'a> Run<'a> {
         run.plant.send(&Command::Start { origin: run.clock.origin() })?;
         std::thread::sleep(run.clock.until(Time(0)));
         run.broker.iter_mut().try_for_each(|broker| broker.start(&options.poletop))?;
-        run.fleet.start(&[])?;
+        if !settings.straight {
+            run.fleet.start(&[])?;
+        }
         Ok(run)
     }
 
@@ -186,13 +196,17 @@ impl<'a> Run<'a> {
 
     fn carry_out(&mut self, action: &Action) -> Result<()> {
         let at = self.clock.now();
-        self.fleet.carry_out(action)?;
+        // Poles that are not used cannot fail. Their faults are still recorded, so that the same episodes count as hit.
+        let is_moot = self.settings.straight && action.controller().is_some();
+        if !is_moot {
+            self.fleet.carry_out(action)?;
+        }
         let network = &mut lock(&self.proxy.links).network;
         if let Action::Network(change) = action {
             network.change(change);
         }
         self.record.note(at, action, network);
-        Outage::of(action).map_or(Ok(()), |outage| self.plant.send(&Command::Outage(outage)))
+        Outage::of(action).filter(|_| !is_moot).map_or(Ok(()), |outage| self.plant.send(&Command::Outage(outage)))
     }
 
     fn fail_centre(&mut self, elapsed: Duration) -> Result<()> {

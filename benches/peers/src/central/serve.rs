@@ -1,31 +1,33 @@
 //! The forwarder and the centre as processes. Both end when their standard input closes.
 
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, UNIX_EPOCH};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use async_nats::{Client, ConnectOptions};
 use futures_util::stream::select_all;
 use futures_util::{FutureExt, StreamExt};
-use poletop_device::{Decoder, encode};
 use poletop_edge::Config;
 use poletop_plan::ControllerId;
-use poletop_trust::{Credentials, Role, server_name};
+use poletop_trust::{Credentials, Role};
 use serde::{Deserialize, Serialize};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
+use tokio::net::UdpSocket;
+use tokio::sync::mpsc::unbounded_channel;
 use tokio::time::{Instant, sleep, sleep_until};
-use tokio_rustls::TlsConnector;
 
+use super::Direct;
+use super::centre::Centre;
+use super::forwarder::Forwarder;
 use super::wire::{self, Batch, Orders};
-use super::{Centre, Forwarder};
 use crate::curtail::{Model, Part};
 use crate::devices::Devices;
 
-/// Lies beside the `node.toml` that names the forwarder's key and gateway.
+/// Lies beside the `node.toml` that names the forwarder's key and address.
 pub const FORWARDER_FILE: &str = "forwarder.json";
+const LONGEST_DATAGRAM: usize = 2_048;
 const RECONNECT: Duration = Duration::from_millis(250);
 
 #[derive(Serialize, Deserialize)]
@@ -45,6 +47,8 @@ pub struct CentreConfig {
     pub batch_every: Duration,
     /// The sites of each worker: whole areas, so that workers have nothing to exchange.
     pub workers: Vec<Vec<usize>>,
+    /// If gateways send straight to the centre: where it listens for those of each site.
+    pub straight: Option<Vec<SocketAddr>>,
 }
 
 pub fn serve_forwarder(node_config: &Path) -> Result<()> {
@@ -59,37 +63,30 @@ pub fn serve_centre(config: &Path) -> Result<()> {
     let (ended, first_end) = std::sync::mpsc::channel();
     for worker in 0..config.workers.len() {
         let (config, ended) = (config.clone(), ended.clone());
-        std::thread::spawn(move || ended.send(block_on(decide(&config, &config.workers[worker]))));
+        std::thread::spawn(move || {
+            ended.send(match &config.straight {
+                Some(addresses) => block_on(decide_directly(&config, &config.workers[worker], addresses)),
+                None => block_on(decide(&config, &config.workers[worker])),
+            })
+        });
     }
     first_end.recv()?
 }
 
 async fn forward(node: Config, config: ForwarderConfig) -> Result<()> {
-    let (credentials, gateway) = (Credentials::load(&node.credentials)?, &node.gateways[0]);
-    let nats = connect(&credentials, config.broker).await?;
+    let nats = connect(&Credentials::load(&node.credentials)?, config.broker).await?;
     let mut orders = nats.subscribe(wire::down(config.site)).await?;
-    let tcp = TcpStream::connect(gateway.address.as_str()).await?;
-    tcp.set_nodelay(true)?;
-    let tls = TlsConnector::from(Arc::new(credentials.client_config(|who| who.role == Role::Gateway)));
-    let mut link = tls.connect(server_name(), tcp).await?;
-
-    let epoch = UNIX_EPOCH.elapsed()?.as_micros() as u64;
-    let mut forwarder = Forwarder::new(Devices::claim(&credentials.identity().name, config.parts.clone(), epoch));
-    let (mut decoder, mut bytes, mut next_batch) = (Decoder::default(), Vec::new(), config.next_batch()?);
+    let (socket, mut buffer) = (UdpSocket::bind(node.listen).await?, [0; LONGEST_DATAGRAM]);
+    let (mut forwarder, mut next_batch) = (Forwarder::new(Devices::new(config.parts.clone())), config.next_batch()?);
     loop {
-        forwarder.devices.outbox.drain(..).try_for_each(|message| encode(&message, &mut bytes))?;
-        link.write_all(&bytes).await?;
-        link.flush().await?;
-        bytes.clear();
-        bytes.reserve(4096);
+        for (gateway, bytes) in forwarder.devices.flush() {
+            socket.send_to(&bytes, gateway).await?;
+        }
         let mut batches = Vec::new();
         tokio::select! {
-            read = link.read_buf(&mut bytes) => {
-                ensure!(read? > 0, "the gateway closed the link");
-                decoder.push(bytes.drain(..).as_slice());
-                while let Some(message) = decoder.pop()? {
-                    batches.extend(forwarder.handle_device(message));
-                }
+            received = socket.recv_from(&mut buffer) => {
+                let (length, gateway) = received?;
+                batches.extend(forwarder.handle_datagram(gateway, &buffer[..length]));
             }
             message = orders.next() => {
                 let orders: Vec<Orders> = postcard::from_bytes(&message.context("NATS has gone")?.payload)?;
@@ -132,6 +129,33 @@ async fn decide(config: &CentreConfig, sites: &[usize]) -> Result<()> {
         }
         // The connection runs on this thread too, and must send before the next evaluation.
         tokio::task::yield_now().await;
+    }
+}
+
+async fn decide_directly(config: &CentreConfig, sites: &[usize], addresses: &[SocketAddr]) -> Result<()> {
+    let ((sender, mut datagrams), mut sockets) = (unbounded_channel(), BTreeMap::new());
+    for &site in sites {
+        let (socket, sender) = (Arc::new(UdpSocket::bind(addresses[site]).await?), sender.clone());
+        sockets.insert(site, socket.clone());
+        tokio::spawn(async move {
+            let mut buffer = [0; LONGEST_DATAGRAM];
+            while let Ok((length, gateway)) = socket.recv_from(&mut buffer).await {
+                // This fails only as the process ends.
+                let _ = sender.send((site, gateway, buffer[..length].to_vec()));
+            }
+        });
+    }
+    let (mut centre, start) = (Direct::new(&config.model, sites, config.batch_every), Instant::now());
+    loop {
+        let wait = centre.next_due().map_or(config.batch_every, |due| due.saturating_sub(start.elapsed()));
+        let mut next = tokio::select! { datagram = datagrams.recv() => datagram, () = sleep(wait) => None };
+        while let Some((site, gateway, bytes)) = next {
+            centre.handle_datagram(start.elapsed(), site, gateway, &bytes);
+            next = datagrams.try_recv().ok();
+        }
+        for (site, gateway, bytes) in centre.advance(start.elapsed()) {
+            sockets[&site].send_to(&bytes, gateway).await?;
+        }
     }
 }
 

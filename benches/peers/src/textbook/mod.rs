@@ -54,8 +54,9 @@ struct World {
 }
 
 pub fn simulate(scenario: &Scenario) -> Result<(Record, Tally)> {
-    let (model, mut rig) = (Model::of(&scenario.grid)?, Rig::new(scenario)?);
-    let sites = (0..model.sites.len()).map(|site| Some(Site::new(site, rig.connect(&model, site)))).collect();
+    let model = Model::of(&scenario.grid)?;
+    let rig = Rig::new(scenario, &model)?;
+    let sites = (0..model.sites.len()).map(|site| Some(Site::new(site, &model))).collect();
     let post = Post::new(scenario, &rig.record.run.roster);
     let mut world = World { model, rig, post, sites, tally: Tally::default() };
     let (mut timeline, mut at_zero) = (Timeline::new(scenario), Vec::new());
@@ -80,8 +81,8 @@ impl World {
     fn step(&mut self) {
         let World { model, rig, post, sites, tally } = self;
         post.now = rig.now - Time(0);
-        while let Some((site, message)) = rig.receive() {
-            sites[site].iter_mut().for_each(|site| site.handle_device(message.clone(), model, post));
+        while let Some((gateway, site, bytes)) = rig.plant.poll_datagram() {
+            sites[site].iter_mut().for_each(|site| site.handle_datagram(gateway, &bytes, model, post));
         }
         while let Some((site, message)) = post.receive() {
             sites[site].iter_mut().for_each(|site| site.handle_message(message, model, post));
@@ -97,11 +98,8 @@ impl World {
 
     fn undergo(&mut self, action: &Action) -> Result<()> {
         match *action {
-            Action::Kill(site) => {
-                self.sites[site] = None;
-                self.rig.disconnect(site);
-            }
-            Action::Restart(site, _) => self.sites[site] = Some(Site::new(site, self.rig.connect(&self.model, site))),
+            Action::Kill(site) => self.sites[site] = None,
+            Action::Restart(site, _) => self.sites[site] = Some(Site::new(site, &self.model)),
             Action::Network(ref change) => self.post.network.change(change),
             Action::Pause(_) => bail!("the imitation cannot be paused"),
             _ => {}

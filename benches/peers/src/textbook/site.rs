@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use poletop_device::FromDevice;
 use poletop_language::Number;
 
 use super::Tally;
 use super::head::Head;
 use super::post::{Marks, Message, Post, Row, Table};
 use crate::curtail::Model;
-use crate::devices::{Device, Devices, LEASE, after};
+use crate::devices::{Device, Devices};
+use crate::field::LEASE;
 
 pub struct Site {
     index: usize,
@@ -33,13 +33,17 @@ struct Limits {
 }
 
 impl Site {
-    pub fn new(index: usize, devices: Devices) -> Site {
+    pub fn new(index: usize, model: &Model) -> Site {
+        let devices = Devices::new(model.sites[index].clone());
         let (shipped, heads, limits, stirred) = Default::default();
         Site { index, devices, shipped, heads, limits, stirred }
     }
 
-    pub fn handle_device(&mut self, message: FromDevice, model: &Model, post: &mut Post) {
-        let Some(device) = self.devices.handle(message) else { return };
+    pub fn handle_datagram(&mut self, gateway: usize, datagram: &[u8], model: &Model, post: &mut Post) {
+        self.devices.handle(gateway, datagram).into_iter().for_each(|device| self.ship(device, model, post));
+    }
+
+    fn ship(&mut self, device: Device, model: &Model, post: &mut Post) {
         let (part, row) = match device {
             Device::Bus(part, bus) => {
                 (part, self.devices.voltages[part][bus].map(|(_, pu)| Row::Voltage((self.index, part, bus), pu)))
@@ -95,7 +99,7 @@ impl Site {
                 limits.newest = limits.newest.max(marks.derived);
             }
             limits.in_force = least;
-            self.devices.set(part, index, Some(least.unwrap_or(rated)), after(self.devices.now, LEASE));
+            self.devices.set(part, index, Some(least.unwrap_or(rated)), self.devices.now + LEASE);
         }
     }
 }

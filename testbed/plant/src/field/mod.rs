@@ -3,6 +3,7 @@
 mod clock;
 mod faults;
 mod node;
+mod rival;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
@@ -15,6 +16,7 @@ use poletop_protocol::link::{Datagram, Route};
 use poletop_record::{Fault, FieldRecord, PlantRecord, Time};
 use poletop_scenario::{Agenda, Conditions, Member, Network, Roster, Scenario, Timeline, Traffic};
 use rand::RngExt;
+pub use rival::Rival;
 use rustc_hash::FxHashMap;
 
 use crate::random_for;

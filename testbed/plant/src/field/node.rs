@@ -11,7 +11,7 @@ use poletop_scenario::{Disk, Scenario};
 use rand::RngExt;
 
 use super::clock::Clock;
-use super::{Configure, GatewayInfo};
+use super::{Configure, GatewayInfo, Rival};
 use crate::inputs::{Input, Values};
 use crate::{Random, random_for};
 
@@ -29,6 +29,8 @@ pub struct Node {
     pub timer: Time,
     pub is_cut: bool,
     pub is_disk_full: bool,
+    /// If there is one, it runs and no gateway of ours is started.
+    pub rival: Option<Box<dyn Rival>>,
     is_killed: bool,
     drift_ppm: f64,
     random: Random,
@@ -62,6 +64,7 @@ impl Node {
             timer,
             is_cut,
             is_disk_full,
+            rival: None,
             is_killed,
             drift_ppm,
             random,
@@ -128,6 +131,7 @@ impl Node {
     }
 
     pub fn receive(&mut self, now: Time, origin: SocketAddr, bytes: Vec<u8>) {
+        self.rival.iter_mut().for_each(|rival| rival.handle_datagram(now, &bytes));
         let Some(process) = &mut self.process else { return };
         match &mut process.backlog {
             Some(backlog) if backlog.len() < SOCKET_DATAGRAMS => backlog.push((origin, bytes)),
@@ -148,6 +152,9 @@ impl Node {
 
     /// Hands over the sample of the sensor whose turn this is, if it has one.
     pub fn sample(&mut self, now: Time, turn: usize, device: &DeviceName, input: &Input, values: Option<&Values>) {
+        if let Some((rival, values)) = self.rival.as_mut().zip(values) {
+            rival.handle_sample(device, &input.offered.name, values);
+        }
         let taken = self.clock.at(now);
         let Some(Process { gateway, sensors, .. }) = self.running() else { return };
         sensors.resize(sensors.len().max(turn + 1), None);
@@ -179,6 +186,9 @@ impl Node {
 
     /// Gives a time at which it must be woken, unless it will be by then anyway.
     pub fn advance(&mut self, now: Time) -> Option<Time> {
+        if let Some(due) = self.rival.as_mut().map(|rival| rival.advance(now)) {
+            return self.wake_by(now, due);
+        }
         let process = self.process.as_deref_mut().filter(|process| process.backlog.is_none())?;
         if let Some((saved, edition, _)) = process.saving.take_if(|(.., synced)| *synced <= now) {
             self.disk = saved;
@@ -198,7 +208,10 @@ impl Node {
     }
 
     pub fn poll_action(&mut self) -> Option<Action> {
-        self.running()?.gateway.poll_action()
+        match &mut self.rival {
+            Some(rival) => rival.poll_action(),
+            None => self.running()?.gateway.poll_action(),
+        }
     }
 
     /// Gives a time to be woken, as [`Node::advance`] does.

@@ -78,6 +78,7 @@ impl Plant {
             inputs: Vec::new(),
             settings: scenario.devices,
             feeders: Vec::new(),
+            detached: None,
             episodes: Episodes::default(),
             step_phases: vec![Vec::new(); STEP_PHASES],
             events: scenario.plant_events().map(|(at, event)| (at, event.clone())).collect(),

@@ -1,6 +1,7 @@
 //! The plant's state, and the calls that drive it.
 
 mod build;
+mod detached;
 mod events;
 mod recording;
 mod sampling;
@@ -15,13 +16,14 @@ use poletop_record::Time;
 use poletop_scenario::{Devices, PlantEvent};
 use rustc_hash::FxHashMap;
 
+use self::detached::Detached;
 use self::recording::FailsafeClock;
 use crate::devices::Device;
 use crate::episodes::Episodes;
 use crate::feeder::{Feeder, STEP};
 use crate::field::Field;
 use crate::inputs::Input;
-use crate::{Configure, Facts, GatewayInfo, GridModel, Outage, Progress};
+use crate::{Configure, Facts, GatewayInfo, GridModel, Outage, Progress, Rival};
 
 const TICK: Duration = Duration::from_millis(1);
 /// Each gateway samples its devices at one tick in this many.
@@ -45,6 +47,8 @@ pub struct Plant {
     settings: Devices,
     /// In order of name.
     feeders: Vec<Feeder>,
+    /// There while another program is the feeders' physics.
+    detached: Option<Detached>,
     episodes: Episodes,
     /// The feeders that move at each tick of a step.
     step_phases: Vec<Vec<usize>>,
@@ -79,6 +83,11 @@ impl Plant {
     /// Switches every gateway on. Until then the devices are sampled, and nothing is written to them.
     pub fn start_gateways(&mut self, configure: Configure) {
         self.field.start(self.next_tick, configure);
+    }
+
+    /// In place of [`start_gateways`](Plant::start_gateways), with one for each of [`gateways`](Plant::gateways).
+    pub fn start_rivals(&mut self, rivals: Vec<Box<dyn Rival>>) {
+        self.field.nodes.iter_mut().zip(rivals).for_each(|(node, rival)| node.rival = Some(rival));
     }
 
     /// Does all that is due by `now`, and returns when to call again.

@@ -144,6 +144,7 @@ impl Plant {
         }
         device.body.obey(write.at, output, write.value, &mut self.feeders);
         let Body::Inverter(feeder, inverter) = device.body else { return };
+        self.detached.iter_mut().for_each(|detached| detached.pass_on(&device.name, output, &write));
 
         // An output that a new program has dropped lapses for good, and that is no failure.
         let in_failsafe = write.source != Source::Rule && self.field.nodes[device.gateway].drives(&device.name, output);

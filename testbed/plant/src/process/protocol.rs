@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::io::Write;
-use std::net::SocketAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::path::PathBuf;
 use std::time::SystemTime;
 
@@ -20,10 +20,14 @@ pub struct Setup {
     pub scenario: PathBuf,
     /// In place of the scenario's own.
     pub seed: Option<u64>,
-    /// A gateway's.
-    pub credentials: PathBuf,
-    /// The areas to serve. Each port 0 becomes a free port of its own, and areas may share any other.
-    pub listen: BTreeMap<String, SocketAddr>,
+    /// The folder that `poletop init` made. Its authority signs the gateways' certificates.
+    pub cluster: PathBuf,
+    /// The areas to serve.
+    pub areas: Vec<String>,
+    /// The address on which each gateway opens its socket.
+    pub host: IpAddr,
+    /// Where each controller listens, by row of `controller.csv`.
+    pub controllers: Vec<SocketAddr>,
     /// Where to leave the `PlantRecord` at the end, in postcard. With none, it keeps none and can run without end.
     pub record: Option<PathBuf>,
 }
@@ -58,7 +62,7 @@ pub enum Command {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Notice {
-    /// Where it listens for each area.
+    /// Each gateway's socket, by name.
     Ready(BTreeMap<String, SocketAddr>),
     /// Ten times a second, while they are being read.
     Progress(Progress),

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail};
 use poletop_record::PlantRecord;
 
 use super::protocol::write_line;
-use super::{Briefing, Command, Notice, Setup};
+use super::{Command, Notice, Setup};
 use crate::Progress;
 
 /// A plant process. Dropping this ends it.
@@ -24,8 +24,6 @@ pub struct Shard {
     notices: Receiver<Notice>,
     progress: Arc<Mutex<Option<Progress>>>,
     record: Option<PathBuf>,
-    /// Only a foreign plant has one.
-    briefing: Option<Briefing>,
 }
 
 impl Shard {
@@ -33,22 +31,9 @@ impl Shard {
     pub fn spawn(poletop: &Path, setup: &Setup) -> Result<Shard> {
         let mut command = std::process::Command::new(poletop);
         command.args(["plant", "--steered"]);
-        Shard::start(command, setup)
-    }
-
-    /// Another program in the place of ours.
-    pub fn spawn_foreign(command: std::process::Command, setup: &Setup, briefing: Briefing) -> Result<Shard> {
-        let mut shard = Shard::start(command, setup)?;
-        // If it has died already, `ready` says so.
-        let _ = write_line(&mut shard.commands, &briefing.json);
-        shard.briefing = Some(briefing);
-        Ok(shard)
-    }
-
-    fn start(mut command: std::process::Command, setup: &Setup) -> Result<Shard> {
         // In a group of its own it does not see Ctrl-C, and the runner can still collect its record.
         command.stdin(Stdio::piped()).stdout(Stdio::piped()).process_group(0);
-        let mut child = command.spawn().with_context(|| format!("cannot start {}", command.get_program().display()))?;
+        let mut child = command.spawn().with_context(|| format!("cannot start {}", poletop.display()))?;
         let (commands, output) = child.stdin.take().zip(child.stdout.take()).expect("both were piped");
 
         let (sender, notices) = channel();
@@ -62,12 +47,12 @@ impl Shard {
                 }
             }
         });
-        let mut shard = Shard { child, commands, notices, progress, record: setup.record.clone(), briefing: None };
+        let mut shard = Shard { child, commands, notices, progress, record: setup.record.clone() };
         write_line(&mut shard.commands, setup)?;
         Ok(shard)
     }
 
-    /// Waits until it listens, and says where for each area. Call it once.
+    /// Waits until its gateways have their sockets, and says where those are. Call it once.
     pub fn ready(&mut self) -> Result<BTreeMap<String, SocketAddr>> {
         match self.next_notice()? {
             Notice::Ready(addresses) => Ok(addresses),
@@ -100,10 +85,7 @@ impl Shard {
         let Some(path) = &self.record else { return Ok(PlantRecord::default()) };
         let bytes = std::fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
         std::fs::remove_file(path)?;
-        match &self.briefing {
-            Some(briefing) => briefing.read_record(&bytes),
-            None => Ok(postcard::from_bytes(&bytes)?),
-        }
+        Ok(postcard::from_bytes(&bytes)?)
     }
 
     fn next_notice(&mut self) -> Result<Notice> {

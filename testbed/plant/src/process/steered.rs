@@ -5,10 +5,9 @@ use std::io::{BufWriter, Write, stdin, stdout};
 use std::path::Path;
 use std::sync::mpsc::{SyncSender, channel, sync_channel};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use poletop_record::PlantRecord;
 use poletop_scenario::Scenario;
-use poletop_trust::Credentials;
 use serde::de::DeserializeOwned;
 
 use super::protocol::write_line;
@@ -19,10 +18,12 @@ use crate::Plant;
 const MAX_UNREAD_NOTICES: usize = 16;
 
 /// Serves one shard as its standard input says. Returns whether all went well: if not, the runner has been told why.
-pub fn serve_steered() -> bool {
+///
+/// `equip` starts the plant's gateways.
+pub fn serve_steered(equip: impl FnOnce(&mut Plant, &Scenario, &Setup) -> Result<()>) -> bool {
     let (notices, unsent) = sync_channel(MAX_UNREAD_NOTICES);
     let writer = std::thread::spawn(move || unsent.iter().try_for_each(|notice| write_line(&mut stdout(), &notice)));
-    let outcome = serve(&notices);
+    let outcome = serve(&notices, equip);
     if let Err(error) = &outcome {
         // If the runner has gone, there is nobody to tell.
         let _ = notices.send(Notice::Failed(format!("{error:#}")));
@@ -32,10 +33,12 @@ pub fn serve_steered() -> bool {
     outcome.is_ok()
 }
 
-fn serve(notices: &SyncSender<Notice>) -> Result<()> {
+fn serve(notices: &SyncSender<Notice>, equip: impl FnOnce(&mut Plant, &Scenario, &Setup) -> Result<()>) -> Result<()> {
     let Some(setup) = read_line::<Setup>()? else { return Ok(()) };
-    let server = Server::bind(build(&setup)?, &Credentials::load(&setup.credentials)?, &setup.listen)?;
-    notices.send(Notice::Ready(server.addresses().clone()))?;
+    let (mut plant, scenario) = build(&setup)?;
+    equip(&mut plant, &scenario, &setup)?;
+    let server = Server::bind(plant, &scenario, setup.host, &setup.controllers)?;
+    notices.send(Notice::Ready(server.addresses()?))?;
 
     let (sender, commands) = channel();
     let reader = std::thread::spawn(move || -> Result<()> {
@@ -53,11 +56,14 @@ fn serve(notices: &SyncSender<Notice>) -> Result<()> {
     Ok(notices.send(Notice::Stopped)?)
 }
 
-fn build(setup: &Setup) -> Result<Plant> {
+fn build(setup: &Setup) -> Result<(Plant, Scenario)> {
     let mut scenario = Scenario::load(&setup.scenario)?;
     scenario.seed = setup.seed.unwrap_or(scenario.seed);
-    let plant = Plant::shard(&scenario, |area| setup.listen.contains_key(area))?;
-    Ok(if setup.record.is_some() { plant } else { plant.without_record() })
+    let plant = Plant::shard(&scenario, |area| setup.areas.iter().any(|served| served == area))?;
+    if let Some(unknown) = setup.areas.iter().find(|area| plant.areas().all(|known| known != *area)) {
+        bail!("no controller of this grid is in the area `{unknown}`");
+    }
+    Ok((if setup.record.is_some() { plant } else { plant.without_record() }, scenario))
 }
 
 fn read_line<T: DeserializeOwned>() -> Result<Option<T>> {

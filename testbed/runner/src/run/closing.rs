@@ -21,6 +21,7 @@ impl Run<'_> {
         for (controller, (now, at_zero)) in traffic.into_iter().zip(traffic_at_zero).enumerate() {
             let mut usage = usages.remove(&controller).unwrap_or_default();
             usage.traffic = now - *at_zero;
+            usage.packets_by_second = self.relay.network().packets_by_second(controller).to_vec();
             self.record.run.usage.insert(self.cluster.name(controller).to_owned(), usage);
         }
         self.display.stage("collecting the record".to_owned());

@@ -90,11 +90,12 @@ impl<'a> Run<'a> {
         display: Display,
         interrupt: &'a AtomicBool,
     ) -> Result<Run<'a>> {
-        let relay =
-            Relay::start(&placement, Network::new(&cluster.roster, scenario.links, scenario.seed), options.relay)?;
         let fleet = Fleet::new(options, scenario, cluster, &placement)?;
-        let mut plant = Plant::start(scenario, cluster, &placement, options)?;
+        let controllers: Vec<_> = (0..placement.controllers()).map(|row| placement.private(row)).collect();
+        let mut plant = Plant::start(scenario, cluster, &placement, &controllers, options)?;
         let clock = Clock::of(options, cluster)?;
+        let network = Network::new(&cluster.roster, scenario.links, scenario.seed);
+        let relay = Relay::start(&placement, network, clock.origin_instant(), options.relay)?;
         plant.send(&Command::Start { origin: clock.origin() })?;
         let mut record = Record::default();
         (record.run.seed, record.run.roster) = (scenario.seed, cluster.roster.clone());

@@ -5,11 +5,13 @@ use std::sync::mpsc::{channel, sync_channel};
 use std::time::{Duration, SystemTime};
 
 use anstream::println;
+use anyhow::Context;
 use poletop_plant::Progress;
 use poletop_plant::process::{Command, Server, serve_steered};
 use poletop_record::Time;
+use poletop_runner::{controller_addresses, start_gateways};
 use poletop_scenario::{START_LIMIT, Scenario};
-use poletop_trust::Credentials;
+use poletop_setup::init::Layout;
 
 use crate::terminal;
 
@@ -20,10 +22,13 @@ pub struct Plant {
     /// Gives the grid, the devices and the weather. What it does to controllers, and its length, are ignored
     #[arg(required_unless_present = "steered")]
     scenario: Option<PathBuf>,
-    /// The gateway's credentials, from `poletop init`
-    #[arg(long, value_name = "FILE", default_value = "cluster/gateways/gateway.pem")]
-    credentials: PathBuf,
-    /// Where the controllers call, as given to `poletop init --gateway`
+    /// The folder that `poletop init` made, for its authority and the controllers' addresses
+    #[arg(long, value_name = "DIR", default_value = "cluster")]
+    cluster: PathBuf,
+    /// In place of --cluster: any file inside that folder
+    #[arg(long, value_name = "FILE", conflicts_with = "cluster")]
+    credentials: Option<PathBuf>,
+    /// The gateways call the controllers from this address. Each takes a free port, so this one is not used
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:7399")]
     listen: SocketAddr,
     /// Take JSON orders on standard input, as from `poletop run`
@@ -35,20 +40,35 @@ impl Plant {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match &self.scenario {
             Some(scenario) => self.serve_alone(scenario).map(|()| ExitCode::SUCCESS),
-            None => Ok(if serve_steered() { ExitCode::SUCCESS } else { ExitCode::FAILURE }),
+            None => {
+                let went_well = serve_steered(|plant, scenario, setup| {
+                    start_gateways(plant, scenario, &setup.cluster, scenario.trace && setup.record.is_some())
+                });
+                Ok(if went_well { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+            }
         }
     }
 
-    /// Every area on one port, until the process is ended.
+    fn cluster(&self) -> anyhow::Result<&Path> {
+        let is_cluster = |folder: &&Path| Layout(folder.to_path_buf()).authority_key().exists();
+        let (named, depth) = self.credentials.as_ref().map_or((&self.cluster, 1), |file| (file, usize::MAX));
+        named.ancestors().take(depth).find(is_cluster).with_context(|| {
+            format!(
+                "{} does not lead to an authority.key: give --cluster the folder from `poletop init`",
+                named.display()
+            )
+        })
+    }
+
+    /// Every area, until the process is ended.
     fn serve_alone(&self, scenario: &Path) -> anyhow::Result<()> {
-        anyhow::ensure!(self.listen.port() != 0, "--listen needs a port that the controllers know");
-        let scenario = Scenario::load(scenario)?;
-        anyhow::ensure!(scenario.opendss.is_none(), "only `poletop run` starts the OpenDSS plant");
+        let (scenario, cluster) = (Scenario::load(scenario)?, self.cluster()?);
         terminal::show(&poletop_plant::unserved(&scenario));
-        let plant = poletop_plant::Plant::new(&scenario)?.without_record();
-        let listen = plant.areas().map(|area| (area.to_owned(), self.listen)).collect();
-        let server = Server::bind(plant, &Credentials::load(&self.credentials)?, &listen)?;
-        println!("the plant listens on {}; Ctrl-C stops it", self.listen);
+        let mut plant = poletop_plant::Plant::new(&scenario)?.without_record();
+        start_gateways(&mut plant, &scenario, cluster, false)?;
+        let (gateways, host) = (plant.gateways().count(), self.listen.ip());
+        let server = Server::bind(plant, &scenario, host, &controller_addresses(&scenario, cluster)?)?;
+        println!("the plant has {gateways} gateways on {host}; Ctrl-C stops it");
 
         // The terminal has a thread of its own, since it may block.
         let (lines, unshown) = sync_channel(1);

@@ -27,11 +27,14 @@ impl Station {
     fn start() -> Station {
         let cluster = Cluster::start(&["a", "b", "c", "d"].map(|name| (name, "s")));
         cluster.write("scenario.toml", "grid = \"cluster/grid\"\nprogram = \"first.rules\"\nseconds = 600\n");
+        let scenario = poletop_scenario::Scenario::load(&cluster.path("scenario.toml")).unwrap();
         let setup = Setup {
             scenario: cluster.path("scenario.toml"),
             seed: None,
-            credentials: cluster.path("cluster/gateways/gateway.pem"),
-            listen: [("s".to_owned(), cluster.gateway)].into(),
+            cluster: cluster.path("cluster"),
+            areas: vec!["s".to_owned()],
+            host: cluster.gateway.ip(),
+            controllers: poletop_runner::controller_addresses(&scenario, &cluster.path("cluster")).unwrap(),
             record: Some(cluster.path("record")),
         };
         let (mut plant, origin) = (Shard::spawn(POLETOP.as_ref(), &setup).unwrap(), SystemTime::now());

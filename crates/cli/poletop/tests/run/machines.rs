@@ -52,7 +52,7 @@ fn whole_areas_on_real_links_merge_into_one_checked_record() {
     let events = r#"event = [{ at = 0, do = "put", relation = "exempt", row = { inverter = "f1i1" } }, { at = 1, do = "freeze" }]"#;
     let machines = Machines::new(1, &format!("seconds = 8\nsun = 0.9\n{events}"));
     let record = machines.merge([0, 1, 2].map(|machine| machines.start(machine, "--no-relay")));
-    assert_eq!((record.plant.clock_offsets.len(), record.revisions.len()), (3, 2));
+    assert_eq!((record.plant.field.traffic.len(), record.revisions.len()), (record.run.roster.0.len(), 2));
     assert_eq!(machines.trial.figure("/checked/convergence"), 113.0);
 
     let check_only = |record| {

@@ -4,6 +4,7 @@ mod cases;
 mod closed_loop;
 mod compare;
 mod documents;
+mod field;
 mod guard;
 mod inspect;
 mod machines;
