@@ -57,10 +57,12 @@ export type Site = {
   home_answers: boolean;
   hosts: string[];
   holder: string | null;
-  epoch: number | null;
   slice_revision: number | null;
   latest_revision: number;
   silent_neighbours: string[];
+  gateways: number;
+  silent_gateways: string[];
+  silent_optional_gateways: number;
   missing_readings: number;
   missing_optional_readings: number;
   failsafes: number;
@@ -84,7 +86,7 @@ export type Diagnostic = {
 };
 export type Checked = { accepted: boolean; diagnostics: Diagnostic[]; rendered: string; plan_text: string | null };
 
-export type Source = "rule" | "failsafe" | "lapsed" | "presumed" | "dropped";
+export type Source = "rule" | "hold" | "failsafe" | "lapsed" | "presumed" | "unwritten" | "dropped";
 export type Computed = { value: number; source: Source };
 export type Totals = { sum: number; failsafes: number };
 export type Comparison = {
@@ -107,7 +109,14 @@ export type Preview = {
 export type Variable = { name: string; value: Cell };
 export type Rule = { file?: string; line: number; text: string };
 export type Candidate = { rule: Rule; value: number; variables: Variable[] };
-export type Missing = { input: string; device: string; site: string; site_silent: boolean };
+export type Missing = {
+  input: string;
+  device: string;
+  site: string;
+  site_silent: boolean;
+  gateway: string;
+  gateway_silent: boolean;
+};
 export type Reason =
   | { kind: "rule"; winner: Candidate; others: Candidate[] }
   | { kind: "missing_reading"; missing: Missing }
@@ -115,6 +124,9 @@ export type Reason =
   | { kind: "no_candidate" }
   | { kind: "conflict"; candidates: Candidate[] }
   | { kind: "lapsed"; silent: string[] }
+  | { kind: "partitioned"; parent: string }
+  | { kind: "gateway_silent" }
+  | { kind: "write_failed"; why: string }
   | { kind: "unreachable"; hosts: string[] }
   | { kind: "dropped"; revision: number }
   | { kind: "unwritable" }
@@ -124,6 +136,10 @@ export type Account = {
   site: string;
   holder: string | null;
   setpoint: (Computed & { version: number; revision: number }) | null;
+  gateway: string | null;
+  holds: boolean;
+  state: Variable[] | null;
+  command: { kind: "set" | "next" | "rate" | "hold" | "failsafe"; values: Variable[] } | null;
   reason: Reason;
   readings: { input: string; device: string; site: string; values: Variable[]; age_ms: number }[];
   missing: Missing[];

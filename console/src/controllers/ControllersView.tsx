@@ -13,7 +13,7 @@ const STATES: Record<SiteState, { severity: number; tone?: Tone; meaning: string
   home: { severity: 0, meaning: "on their own controller" },
   rehomed: { severity: 1, tone: "held", meaning: "on a standby" },
   stale: { severity: 2, tone: "warning", meaning: "on an old slice" },
-  unheld: { severity: 3, tone: "warning", meaning: "not taken up yet" },
+  unheld: { severity: 3, tone: "warning", meaning: "computed by no host" },
   unreachable: { severity: 4, tone: "alarm", meaning: "no host answers" },
   idle: { severity: 0, meaning: "with nothing to do" },
 };
@@ -22,7 +22,7 @@ export function ControllersView() {
   const { status, operator } = useCluster();
   const sites = useAnswer<Sites>("/v1/sites", { every });
   const [search, setSearch] = useState("");
-  const matches = (site: Site) => `${site.name} ${site.holder} ${site.state}`.includes(search);
+  const matches = (site: Site) => `${site.name} ${site.holder} ${site.state} ${site.silent_gateways}`.includes(search);
   return (
     <>
       <Keepers status={status} />
@@ -60,7 +60,17 @@ function Keepers({ status }: { status: Status }) {
   );
 }
 
+/** A gateway with only optional inputs may be for a bus that has no meter. */
+const lacksAGateway = (site: Site) => site.silent_gateways.length > site.silent_optional_gateways;
+
+function Gateways({ site }: { site: Site }) {
+  if (site.silent_gateways.length === 0) return <>{number(site.gateways)}</>;
+  return <Tag tone={lacksAGateway(site) && "alarm"}>no answer from {some(site.silent_gateways, 2)}</Tag>;
+}
+
 function Counts({ sites }: { sites: Site[] }) {
+  const silent = sites.flatMap((site) => site.silent_gateways);
+  const gateways = sites.reduce((sum, site) => sum + site.gateways, 0);
   return (
     <div class="figures">
       {Object.entries(STATES).map(([state, { tone, meaning }]) => {
@@ -71,6 +81,9 @@ function Counts({ sites }: { sites: Site[] }) {
           </Figure>
         );
       })}
+      <Figure label="Silent gateways" unit={`of ${number(gateways)}`} tone={sites.some(lacksAGateway) && "alarm"}>
+        {number(silent.length)}
+      </Figure>
     </div>
   );
 }
@@ -83,11 +96,11 @@ function columns({ revoked }: Status): Column<Site>[] {
     textColumn("Site", (it) => it.name),
     { title: "State", show: (it) => <Tag tone={STATES[it.state].tone}>{it.state}</Tag>, sort: severity },
     { title: "Its controller", show: (it) => <Tag tone={!it.home_answers && "alarm"}>{health(it)}</Tag>, sort: health },
-    textColumn("Held by", (it) => it.holder ?? "–"),
+    textColumn("Served by", (it) => it.holder ?? "–"),
     { title: "Hosts, best first", show: (it) => it.hosts.join(", ") },
     { title: "Does not hear", show: (it) => some(it.silent_neighbours) || "–" },
     { ...numberColumn("Slice revision", (it) => it.slice_revision), show: slice },
-    numberColumn("Epoch", (it) => it.epoch),
+    { title: "Gateways", show: (it) => <Gateways site={it} />, sort: (it) => it.silent_gateways.length },
     numberColumn("Missing readings", (it) => it.missing_readings),
     numberColumn("Fail-safes", (it) => it.failsafes),
   ];
@@ -103,6 +116,6 @@ const KILL: Column<Site> = {
 /** Within a state, those with something wrong come first. */
 function severity(site: Site) {
   const missing = site.missing_readings - site.missing_optional_readings;
-  const isTroubled = site.failsafes + missing + site.silent_neighbours.length > 0;
+  const isTroubled = site.failsafes + missing + site.silent_neighbours.length > 0 || lacksAGateway(site);
   return STATES[site.state].severity + (isTroubled ? 0.5 : 0);
 }

@@ -7,9 +7,11 @@ import { cell, count, number, some } from "../parts/format";
 
 const SOURCES = {
   rule: "by rule",
+  hold: "left as it was",
   failsafe: "fail-safe",
   lapsed: "lease lapsed: fail-safe",
   presumed: "presumed fail-safe",
+  unwritten: "not written",
   dropped: "dropped: fail-safe",
 };
 
@@ -43,15 +45,12 @@ function WhyDevice({ device }: { device: string }) {
 }
 
 function Explanation({ account }: { account: Account }) {
-  const { output, setpoint, site, holder, readings, missing, disagreement } = account;
+  const { setpoint, site, holder, gateway, readings, missing, disagreement } = account;
   return (
     <div class="why">
-      <p class="setpoint">
-        {output} = <b>{setpoint ? number(setpoint.value, 3, 0) : "unknown"}</b>{" "}
-        {setpoint && <Tag tone={setpoint.source !== "rule" && "warning"}>{SOURCES[setpoint.source]}</Tag>}
-      </p>
+      <Standing account={account} />
       <p class="quiet" hidden={account.reason.kind === "dropped" || account.reason.kind === "unwritable"}>
-        Site {site}, held by {holder ?? "nobody"}
+        Gateway {gateway}, at site {site}, served by {holder ?? "nobody"}
         {setpoint && `, on the plan of revision ${setpoint.revision}`}
       </p>
       {disagreement && <Notice tone="alarm">The central reference disagrees, which is a bug: {disagreement}</Notice>}
@@ -59,6 +58,29 @@ function Explanation({ account }: { account: Account }) {
       {missing.length > 0 && <p>Missing: {some(missing.map(({ input, device }) => `${input}(${device})`))}.</p>}
       {readings.length > 0 && <Readings readings={readings} />}
     </div>
+  );
+}
+
+/** What is so at the device now: a state's row and its command, or a setpoint and its source. */
+function Standing({ account: { output, setpoint, holds, state, command, reason } }: { account: Account }) {
+  const values = (all: Variable[]) => all.map(({ name, value }) => `${name} ${cell(value)}`).join(", ");
+  if (state) {
+    const isWell = command && command.kind !== "failsafe";
+    return (
+      <p class="setpoint">
+        {output}: <b>{values(state) || "unknown"}</b>{" "}
+        <Tag tone={!isWell && "warning"}>{command ? `${command.kind} ${values(command.values)}` : "no command"}</Tag>
+      </p>
+    );
+  }
+  const source = setpoint?.source ?? (reason.kind === "write_failed" ? "unwritten" : undefined);
+  const isFailsafe = source !== "rule" && source !== "hold";
+  return (
+    <p class="setpoint">
+      {output} = <b>{setpoint ? number(setpoint.value, 3, 0) : "unknown"}</b>{" "}
+      {source && <Tag tone={isFailsafe && "warning"}>{SOURCES[source]}</Tag>}
+      {holds && isFailsafe && " The device is left as it was."}
+    </p>
   );
 }
 
@@ -78,18 +100,28 @@ function Because({ reason }: { reason: Reason }) {
     case "fault":
       return <Derivation rule={reason.rule} variables={reason.variables} verdict={`failed: ${reason.fault}`} />;
     case "missing_reading": {
-      const { input, device, site, site_silent } = reason.missing;
+      const { input, device, site, site_silent, gateway, gateway_silent } = reason.missing;
       const where = site_silent
         ? `Nothing came from its site, ${site}.`
-        : `Its site, ${site}, does not hear the device.`;
+        : gateway_silent
+          ? `Its site, ${site}, does not hear its gateway, ${gateway}.`
+          : `Its site, ${site}, does not hear the device.`;
       return <p>{`It could depend on ${input}(${device}), which has no fresh reading. ${where}`}</p>;
     }
     case "no_candidate":
       return <p>No rule gives it a value.</p>;
     case "lapsed":
-      return <p>No fresh answer reaches its site. {reason.silent.length > 0 && `Silent: ${some(reason.silent)}.`}</p>;
+      return (
+        <p>No fresh answer reaches its gateway. {reason.silent.length > 0 && `Silent: ${some(reason.silent)}.`}</p>
+      );
+    case "partitioned":
+      return <p>It needs values from the site {reason.parent}, none of whose hosts can be reached.</p>;
+    case "gateway_silent":
+      return <p>Its gateway does not answer.</p>;
+    case "write_failed":
+      return <p>Its gateway's driver cannot write it: {reason.why}.</p>;
     case "unreachable":
-      return <p>None of the site's hosts ({some(reason.hosts)}) both holds it and answers.</p>;
+      return <p>None of the site's hosts ({some(reason.hosts)}) both computes it and answers.</p>;
     case "dropped":
       return <p>Revision {reason.revision} dropped this output, and left it unwritten.</p>;
     case "unwritable":

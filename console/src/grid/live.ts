@@ -59,7 +59,8 @@ export function liveOf({ readings, setpoints, freshness }: Devices): Live {
 
 function byDevice<T>(table: Table, column: string) {
   const at = table.columns.indexOf(column);
-  return new Map(table.rows.map((row) => [row[0] as string, row[at] as T]));
+  // A setpoint whose value is not known has an empty text in its place.
+  return new Map(table.rows.filter((row) => row[at] !== "").map((row) => [row[0] as string, row[at] as T]));
 }
 
 export const INVERTER_STATES = {
@@ -72,7 +73,7 @@ export const INVERTER_STATES = {
 export function inverterState({ id, ratedKw }: Inverter, live: Live): keyof typeof INVERTER_STATES {
   const sources = live.outputs.flatMap((output) => output.sources.get(id) ?? []);
   if (sources.length === 0) return live.freshness.unheard.length > 0 ? "unheard" : "normal";
-  if (sources.some((source) => source !== "rule")) return "failsafe";
+  if (sources.some((source) => source !== "rule" && source !== "hold")) return "failsafe";
   return (live.limitKw?.get(id) ?? Infinity) < (ratedKw ?? 0) - ROUNDING_KW ? "curtailed" : "normal";
 }
 

@@ -19,6 +19,8 @@ mod shadow;
 mod sites;
 mod survey;
 mod tables;
+#[cfg(test)]
+mod tests;
 mod why;
 mod world;
 

@@ -148,12 +148,17 @@ impl Prepared {
 impl World {
     pub fn prepare(snapshot: &Snapshot) -> Result<World, Diagnostics> {
         let (program, grid) = snapshot.in_force()?;
-        let (in_force, revision) = (Prepared::on(program, &grid)?, snapshot.revision);
+        let mut world = World::new(snapshot.revision, program, grid, snapshot.plan()?.slices)?;
+        snapshot.dropped_outputs().for_each(|output| world.add_dropped(output));
+        Ok(world)
+    }
+
+    pub fn new(revision: Revision, program: Program, grid: Grid, slices: Vec<Slice>) -> Result<World, Diagnostics> {
+        let in_force = Prepared::on(program, &grid)?;
         let (shadow, sites, by_id, scopes, dropped) = Default::default();
         let unwritable = unwritable(in_force.program(), &grid);
         let mut world = World { revision, grid, in_force, shadow, sites, by_id, scopes, unwritable, dropped };
-        snapshot.plan()?.slices.into_iter().for_each(|slice| world.add(slice));
-        snapshot.dropped_outputs().for_each(|output| world.add_dropped(output));
+        slices.into_iter().for_each(|slice| world.add(slice));
         Ok(world)
     }
 

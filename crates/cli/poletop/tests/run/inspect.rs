@@ -47,7 +47,7 @@ impl Village {
         serde_json::from_str(&self.say(&format!("{line} --json"))).unwrap()
     }
 
-    /// The first answer in which `find` finds something. A busy machine has real lapses and takeovers.
+    /// The first answer in which `find` finds something. A busy machine has real lapses and failovers.
     #[track_caller]
     fn until<T: DeserializeOwned + std::fmt::Debug, F>(&self, line: &str, find: impl Fn(&T) -> Option<F>) -> F {
         let deadline = Instant::now() + Duration::from_secs(60);
@@ -286,7 +286,7 @@ fn sites_and_why_follow_a_rehoming_and_the_loss_of_every_host() {
     let before = village.site("p2", SiteState::Home);
     village.running.signal("p2", Signal::SIGSTOP);
     let after = village.site("p2", SiteState::Rehomed);
-    assert!(!after.home_answers && after.epoch > before.epoch, "{after:?}");
+    assert!(!after.home_answers && after.silent_gateways.is_empty(), "{after:?}");
     assert!(before.hosts[1..].contains(&after.holder.unwrap()));
     assert!(village.say("status").contains("rehomed"));
 

@@ -6,6 +6,8 @@
 mod capture;
 mod gathering;
 mod messages;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

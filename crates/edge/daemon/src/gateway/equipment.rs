@@ -65,12 +65,14 @@ impl Equipment {
                     }
                 }
                 Event::Status { device, output, status: Status::Written } => {
+                    gateway.handle_status(&device, &output, Ok(()));
                     if self.failing.remove(&(device.clone(), output.clone())) {
                         tracing::info!("{device} {output}: written");
                     }
                 }
                 Event::Status { device, output, status } => {
                     tracing::warn!("{device} {output}: {status}");
+                    gateway.handle_status(&device, &output, Err(status.to_string()));
                     self.failing.insert((device, output));
                 }
             }

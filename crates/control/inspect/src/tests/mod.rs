@@ -1,0 +1,194 @@
+//! Looking at real controllers and gateways. The commands on top of this are tested on real processes.
+
+mod rig;
+
+use std::fmt::Debug;
+use std::time::{Duration, Instant};
+
+use poletop_plan::DeviceName;
+use rig::Village;
+
+use crate::api::{Account, Cell, CommandKind, Reason, Site, SiteState, Source};
+
+const LIMIT: &str = "output limit(inverter; kw: number) at inverter. failsafe limit(I, 1) if inverter(I, _, _).";
+const REQUIRED: &str = "input voltage(bus; pu: number) at bus.";
+const OPTIONAL: &str = "input voltage(bus; pu: number) at bus optional.";
+const FEEDER_SUM: &str = "total(F, sum V) if voltage(B, V), bus(B, F, _).
+    limit(I, T) if inverter(I, B, _), bus(B, F, _), total(F, T).";
+
+#[track_caller]
+fn until<T: Debug>(look: impl Fn() -> T, is_wanted: impl Fn(&T) -> bool) -> T {
+    let deadline = Instant::now() + Duration::from_secs(30);
+    loop {
+        let seen = look();
+        if is_wanted(&seen) {
+            return seen;
+        }
+        assert!(Instant::now() < deadline, "it is still {seen:#?}");
+        std::thread::sleep(Duration::from_millis(100));
+    }
+}
+
+impl Village {
+    /// Any disagreement with the reference, on the way too, fails the test.
+    #[track_caller]
+    fn why(&self, output: &str, device: &str, is_wanted: impl Fn(&Account) -> bool) -> Account {
+        let look = || {
+            let accounts = self.inspector.why(&self.snapshot, device).unwrap().outputs;
+            assert!(accounts.iter().all(|account| account.disagreement.is_none()), "{accounts:#?}");
+            accounts.into_iter().find(|account| account.output == output).unwrap()
+        };
+        until(look, is_wanted)
+    }
+
+    #[track_caller]
+    fn site(&self, name: &str, is_wanted: impl Fn(&Site) -> bool) -> Site {
+        let all = || self.inspector.sites(&self.snapshot).unwrap().sites;
+        until(|| all().into_iter().find(|site| site.name == name).unwrap(), is_wanted)
+    }
+
+    /// The device's row, as text, without its id.
+    fn row(&self, relation: &str, device: &str) -> Vec<String> {
+        let rows = self.inspector.rows(&self.snapshot, relation, Some(device)).unwrap().table.rows;
+        rows.iter().flat_map(|row| &row[1..]).map(Cell::to_string).collect()
+    }
+
+    fn cut_off(&self, names: &[impl ToString]) {
+        self.network().cut_off.extend(names.iter().map(ToString::to_string));
+    }
+}
+
+fn by_rule(account: &Account) -> bool {
+    matches!(account.reason, Reason::Rule { .. })
+}
+
+/// The readings change five times a second, so no other cut would give the same sum.
+fn sum_of_readings(account: &Account) -> f64 {
+    account.readings.iter().map(|it| it.values[0].value.to_string().parse::<f64>().unwrap()).sum()
+}
+
+#[test]
+fn why_gives_the_very_readings_behind_a_setpoint_through_a_failover() {
+    let village = Village::start(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"));
+    let check = |holder: &dyn Fn(&str) -> bool| {
+        let account = village.why("limit", "f1i11", |it| by_rule(it) && holder(it.holder.as_ref().unwrap()));
+        assert_eq!((account.readings.len(), account.missing.len()), (20, 0));
+        assert!((sum_of_readings(&account) - account.setpoint.unwrap().value).abs() < 1e-7, "{account:#?}");
+    };
+    check(&|holder| holder == "p2");
+    let before = village.site("p2", |it| it.state == SiteState::Home);
+    assert_eq!((before.gateways, before.failsafes, before.missing_readings), (2, 0, 0));
+
+    village.cut_off(&["p2"]);
+    let after = village.site("p2", |it| it.state == SiteState::Rehomed && it.failsafes == 0);
+    assert!(!after.home_answers && before.hosts[1..].contains(&after.holder.unwrap()));
+    check(&|holder| holder != "p2");
+}
+
+#[test]
+fn why_takes_each_lane_from_its_own_answer_and_does_not_miss_what_cannot_matter() {
+    // Only the first feeder's voltages go to the root. Every other stays at its own site.
+    let village = Village::start(&format!(
+        "{LIMIT} {REQUIRED} total(sum V) if voltage(B, V), bus(B, \"f1\", _).
+        limit(I, T + V) if inverter(I, B, _), voltage(B, V), total(T)."
+    ));
+    let account = village.why("limit", "f2i0", by_rule);
+    let of_first_feeder = account.readings.iter().filter(|it| it.device.starts_with("f1"));
+    assert_eq!((of_first_feeder.count(), account.missing.len()), (20, 0));
+    assert!(account.readings.iter().any(|it| it.device == "f2b1"));
+    village.why("limit", "f1i0", by_rule);
+}
+
+#[test]
+fn a_silent_gateway_is_named_and_its_devices_are_counted_as_in_failsafe() {
+    let village = Village::start(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"));
+    village.cut_off(&["bus/f1b5"]);
+    let site = village.site("p2", |it| it.failsafes == 5);
+    assert_eq!((site.state, site.missing_readings, site.silent_optional_gateways), (SiteState::Home, 1, 0));
+    assert_eq!(site.silent_gateways, ["bus/f1b5"]);
+    assert_eq!(village.row("limit", "f1i11"), ["1", "presumed"]);
+    village.why("limit", "f1i11", |it| matches!(it.reason, Reason::GatewaySilent));
+    village.why("limit", "f1i0", |it| {
+        matches!(&it.reason, Reason::MissingReading { missing } if missing.gateway == "bus/f1b5" && missing.gateway_silent)
+    });
+}
+
+#[test]
+fn a_gateway_that_only_a_standby_hears_is_not_silent() {
+    let village = Village::start(&format!("{LIMIT} {OPTIONAL} {FEEDER_SUM}"));
+    village.network().broken_link = Some(["p2", "bus/f1b5"]);
+    village.why("limit", "f1i11", |it| by_rule(it) && it.holder.as_deref() != Some("p2"));
+    village.site("p2", |it| it.silent_gateways.is_empty() && it.failsafes == 0);
+}
+
+#[test]
+fn the_gateway_of_an_unmetered_bus_is_no_trouble() {
+    let village = Village::start(&format!("{LIMIT} {OPTIONAL} {FEEDER_SUM}"));
+    village.cut_off(&["bus/f1b0"]);
+    let site = village.site("s1a", |it| it.silent_gateways == ["bus/f1b0"]);
+    assert_eq!((site.silent_optional_gateways, site.missing_readings, site.missing_optional_readings), (1, 1, 1));
+}
+
+#[test]
+fn a_site_with_no_host_is_unreachable_and_others_say_that_they_miss_it() {
+    let village = Village::start(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"));
+    village.cut_off(&village.site("p2", |_| true).hosts);
+    assert_eq!(village.site("p2", |it| it.state == SiteState::Unreachable).failsafes, 5);
+    let account = village.why("limit", "f1i11", |it| matches!(it.reason, Reason::Unreachable { .. }));
+    assert_eq!(account.setpoint.map(|it| (it.value, it.source)), Some((1.0, Source::Presumed)));
+    village.why("limit", "f1i75", |it| it.missing.iter().any(|it| it.site == "p2" && it.site_silent));
+}
+
+#[test]
+fn a_value_that_the_driver_cannot_write_is_never_shown_as_in_force() {
+    let village = Village::start(&format!("{LIMIT} limit(I, 2) if inverter(I, _, _)."));
+    let (device, output) = (DeviceName { table: "inverter".into(), id: "f1i11".into() }, "limit".into());
+    let report = |status| village.network().gateway("bus/f1b5").handle_status(&device, &output, status);
+    report(Err("unreachable: no route".to_owned()));
+    village.site("p2", |it| it.failsafes == 1);
+    assert_eq!(village.row("limit", "f1i11"), ["", "unwritten"]);
+    let is_failed = |it: &Account| matches!(&it.reason, Reason::WriteFailed { why } if why.contains("no route"));
+    assert_eq!(village.why("limit", "f1i11", is_failed).setpoint, None);
+
+    report(Ok(()));
+    until(|| village.row("limit", "f1i11"), |row| *row == ["2", "rule"]);
+}
+
+#[test]
+fn readings_are_shown_that_the_program_has_no_use_for() {
+    let village = Village::start(&format!("{LIMIT} {REQUIRED} limit(I, 2) if inverter(I, _, _)."));
+    // The first bus has no inverter, so its gateway has no assignment.
+    ["f1b0", "f1b1"].iter().for_each(|bus| _ = until(|| village.row("voltage", bus), |row| row.len() == 2));
+}
+
+#[test]
+fn states_timers_held_outputs_and_alarms_are_shown() {
+    let village = Village::start(&format!(
+        "{REQUIRED}
+        state count(bus; n: 0..3 starts 0) at bus.
+        output tap(bus; step: number) at bus hold.
+        alarm live(bus, pu: number) at bus.
+        live(B, V) if voltage(B, V), V > 0.5.
+        up(B) if voltage(B, V), V > 0.5.
+        next count(B, N + 1) if count(B, N), N < 3.
+        tap(B, 7) if up(B) for 1 h.
+        tap(\"f1b2\", 4) if count(\"f1b2\", 3)."
+    ));
+    until(|| village.row("count", "f1b1"), |row| row.len() == 3 && row[0] == "3" && row[2] == "hold");
+    until(|| village.row("up_for_3600", "f1b1"), |row| row.len() == 3 && row[0] != "0" && row[2] == "rate 1");
+    until(|| village.row("tap", "f1b1"), |row| *row == ["", "hold"]);
+    until(|| village.row("tap", "f1b2"), |row| *row == ["4", "rule"]);
+    until(|| village.row("live", "f1b1"), |row| row.len() == 1);
+    village.site("p1", |it| it.failsafes == 0 && it.missing_readings == 0);
+
+    let timer = village.why("up_for_3600", "f1b1", by_rule);
+    assert_eq!((timer.command.unwrap().kind, &*timer.state.unwrap()[0].name), (CommandKind::Rate, "s"));
+    assert!(
+        matches!(&timer.reason, Reason::Rule { winner, .. } if winner.rule.text.contains("rate up_for_3600")),
+        "{:?}",
+        timer.reason
+    );
+    let held = village.why("tap", "f1b1", |it| matches!(it.reason, Reason::NoCandidate));
+    assert_eq!((held.setpoint, held.command.unwrap().kind), (None, CommandKind::Hold));
+    assert_eq!(village.why("tap", "f1b2", by_rule).setpoint.unwrap().value, 4.0);
+}

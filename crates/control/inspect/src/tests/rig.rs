@@ -1,0 +1,249 @@
+//! The village's controllers and gateways in memory, on lossy links, with an inspector on the board `s1c`.
+//!
+//! The nodes' clock moves a millisecond at a time and never runs ahead of the real one, which the inspector uses.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::Path;
+use std::sync::{Arc, Mutex, MutexGuard, mpsc};
+use std::time::Duration;
+
+use poletop_controller::{self as controller, Controller, Instant};
+use poletop_gateway::{self as gateway, Gateway};
+use poletop_keeper::Snapshot;
+use poletop_language::{Grid, Number};
+use poletop_plan::{ControllerId, DeviceName, Revision, Signatures, Slice};
+use poletop_protocol::link::{Datagram, Route, Unsecured};
+
+use crate::world::World;
+use crate::{Errand, Inspector, Mailbox, lock};
+
+const KEEPER: &str = "s1c";
+const DELAY: Duration = Duration::from_millis(10);
+const LOSS: f64 = 0.02;
+const TABLES: &str = "table feeder(id; controller) at controller.
+    table bus(id; feeder, controller) at controller.
+    table inverter(id; bus, rated_kw: number) at bus.\n";
+
+pub struct Village {
+    pub inspector: Inspector,
+    /// Of the revision that the inspector has ready, so it needs no content.
+    pub snapshot: Snapshot,
+    network: Arc<Mutex<Network>>,
+}
+
+pub struct Network {
+    now: Instant,
+    random: fastrand::Rng,
+    nodes: Vec<Node>,
+    on_the_way: BTreeMap<Instant, Vec<(usize, usize, Parcel)>>,
+    /// Nothing reaches these nodes or leaves them.
+    pub cut_off: BTreeSet<String>,
+    /// Nothing passes between these two.
+    pub broken_link: Option<[&'static str; 2]>,
+    mailbox: Mailbox,
+    errands: mpsc::Receiver<Vec<Errand>>,
+}
+
+struct Node {
+    name: String,
+    id: ControllerId,
+    due: Instant,
+    machine: Machine,
+}
+
+enum Machine {
+    Controller(Box<Controller>),
+    /// With the bus whose voltage it samples.
+    Gateway(Box<Gateway>, DeviceName),
+}
+
+enum Parcel {
+    Datagram(Vec<u8>),
+    Inspection(Vec<u8>),
+}
+
+struct TrustEverySeal;
+
+impl Signatures for TrustEverySeal {
+    fn sealed_by(&self, _: &[u8], _: &[u8]) -> Option<ControllerId> {
+        Some(ControllerId::of(KEEPER))
+    }
+
+    fn is_an_administrators(&self, _: &str, _: &[u8]) -> bool {
+        false
+    }
+}
+
+impl Village {
+    /// `rules` begin on line 4. Every bus's voltage is about 1, and changes with each sample.
+    pub fn start(rules: &str) -> Village {
+        let grid = Grid::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../examples/grids/village")).unwrap();
+        let program = poletop_language::check("test.rules", &format!("{TABLES}{rules}")).unwrap();
+        let (revision, keepers) = (Revision(1), vec![KEEPER.to_owned()]);
+        let options = poletop_compiler::Options { revision, keepers, ..Default::default() };
+        let slices = poletop_compiler::compile(&program, &grid, &options).unwrap().slices;
+
+        let (to_network, errands) = mpsc::channel();
+        let (inspector, mailbox) = Inspector::new(ControllerId::of(KEEPER), move |all| _ = to_network.send(all));
+        let nodes = slices.iter().map(|own| Node::controller(own, &slices)).chain(gateways(&grid, &slices)).collect();
+        *lock(&inspector.world) = Some(Arc::new(World::new(revision, program, grid, slices).unwrap()));
+
+        let (now, random, (on_the_way, cut_off, broken_link)) =
+            (Instant(0), fastrand::Rng::with_seed(1), <_>::default());
+        let mut network = Network { now, random, nodes, on_the_way, cut_off, broken_link, mailbox, errands };
+        // No gateway writes in its first two seconds.
+        (0..4_000).for_each(|_| network.step());
+        let network = Arc::new(Mutex::new(network));
+        let running = Arc::downgrade(&network);
+        std::thread::spawn(move || {
+            let (began, mut steps) = (std::time::Instant::now(), 0);
+            while let Some(network) = running.upgrade() {
+                lock(&network).step();
+                steps += 1;
+                std::thread::sleep(Duration::from_millis(steps).saturating_sub(began.elapsed()));
+            }
+        });
+        let snapshot = serde_json::json!({ "revision": 1, "due": 1, "time": Duration::ZERO });
+        Village { inspector, snapshot: serde_json::from_value(snapshot).unwrap(), network }
+    }
+
+    pub fn network(&self) -> MutexGuard<'_, Network> {
+        lock(&self.network)
+    }
+}
+
+fn gateways(grid: &Grid, slices: &[Slice]) -> impl Iterator<Item = Node> {
+    let buses = &grid.sheets["bus"];
+    (0..buses.row_count()).map(move |row| {
+        let cell = |column| buses.cell(row, buses.column(column).unwrap());
+        let name = format!("bus/{}", cell("id"));
+        let id = ControllerId::of(&name);
+        let home = slices.iter().flat_map(|slice| &slice.contacts).find(|it| *it.name == *cell("controller"));
+        let config = gateway::Config {
+            name: name.as_str().into(),
+            boot: id.0,
+            secret: [0; 32],
+            contacts: home.into_iter().cloned().collect(),
+            trace: false,
+            signatures: Box::new(TrustEverySeal),
+            security: Box::new(Unsecured { me: id, is_gateway: true }),
+        };
+        let gateway = Box::new(Gateway::new(Instant(0), config, gateway::Saved::default()));
+        let bus = DeviceName { table: "bus".into(), id: cell("id").into() };
+        Node { name, id, due: Instant(0), machine: Machine::Gateway(gateway, bus) }
+    })
+}
+
+impl Node {
+    fn controller(own: &Slice, all: &[Slice]) -> Node {
+        let id = own.label.site.home();
+        let config = controller::Config {
+            id,
+            boot: id.0,
+            contacts: Vec::new(),
+            keepers: Vec::new(),
+            trace: false,
+            check_seal: Box::new(TrustEverySeal),
+            security: Box::new(Unsecured { me: id, is_gateway: false }),
+        };
+        let kept = all.iter().filter(|slice| own.keeps.contains(&slice.label.site));
+        let stored = controller::Stored { slices: kept.map(|it| it.seal(|_| Vec::new())).collect(), ..<_>::default() };
+        let machine = Machine::Controller(Box::new(Controller::new(Instant(0), config, stored)));
+        Node { name: own.name().to_owned(), id, due: Instant(0), machine }
+    }
+}
+
+impl Network {
+    pub fn gateway(&mut self, name: &str) -> &mut Gateway {
+        match self.nodes.iter_mut().find(|node| node.name == name) {
+            Some(Node { machine: Machine::Gateway(gateway, _), .. }) => gateway,
+            _ => panic!("there is no gateway {name}"),
+        }
+    }
+
+    fn step(&mut self) {
+        self.now = self.now + Duration::from_millis(1);
+        let now = self.now;
+        for (from, to, parcel) in self.on_the_way.remove(&now).unwrap_or_default() {
+            let (sender, origin) = (self.nodes[from].id, SocketAddr::from((Ipv4Addr::LOCALHOST, from as u16)));
+            match (&mut self.nodes[to].machine, parcel) {
+                (Machine::Controller(it), Parcel::Datagram(bytes)) => it.handle_datagram(now, origin, &bytes),
+                (Machine::Controller(it), Parcel::Inspection(bytes)) => it.handle_inspection(now, sender, &bytes),
+                (Machine::Gateway(it, _), Parcel::Datagram(bytes)) => it.handle_datagram(now, origin, &bytes),
+                (Machine::Gateway(..), Parcel::Inspection(_)) => panic!("a gateway has no streams"),
+            }
+            self.nodes[to].due = now;
+        }
+        for at in 0..self.nodes.len() {
+            self.feed(at);
+            if self.nodes[at].due <= now {
+                self.advance(at);
+            }
+        }
+    }
+
+    /// Gives the keeper's controller its errands, and a gateway its samples.
+    fn feed(&mut self, at: usize) {
+        let (now, Node { name, due, machine, .. }) = (self.now, &mut self.nodes[at]);
+        match machine {
+            Machine::Controller(controller) if name == KEEPER => {
+                for errand in self.errands.try_iter().flatten() {
+                    controller.inquire(now, errand.relay, errand.questions);
+                    *due = now;
+                }
+            }
+            Machine::Gateway(gateway, bus) if (now.0 / 1_000 + at as i64) % 200 == 0 => {
+                let sensor = gateway.sensor(bus, &"voltage".into(), &["pu".into()].into());
+                gateway.handle_sample(sensor, now, &[Number::try_from(self.random.i64(990_000..1_010_000)).unwrap()]);
+                *due = now;
+            }
+            _ => {}
+        }
+    }
+
+    fn advance(&mut self, at: usize) {
+        let (mut datagrams, mut streams, node) = (Vec::new(), Vec::new(), &mut self.nodes[at]);
+        match &mut node.machine {
+            Machine::Controller(controller) => {
+                node.due = controller.advance(self.now);
+                while let Some(action) = controller.poll_action() {
+                    match action {
+                        controller::Action::Datagram(datagram) => datagrams.push(datagram),
+                        controller::Action::Inspection { to, bytes } => streams.push((to, bytes)),
+                        controller::Action::Inspected { relay, replies } => self.mailbox.deliver(relay, replies),
+                        _ => {}
+                    }
+                }
+            }
+            Machine::Gateway(gateway, _) => {
+                node.due = gateway.advance(self.now);
+                while let Some(action) = gateway.poll_action() {
+                    match action {
+                        gateway::Action::Datagram(datagram) => datagrams.push(datagram),
+                        gateway::Action::Save { edition, .. } => gateway.handle_saved(edition),
+                        _ => {}
+                    }
+                }
+            }
+        }
+        for Datagram { to, bytes } in datagrams {
+            if self.random.f64() >= LOSS {
+                self.send(at, to, Parcel::Datagram(bytes));
+            }
+        }
+        streams.into_iter().for_each(|(to, bytes)| self.send(at, Route::Contact(to), Parcel::Inspection(bytes)));
+    }
+
+    fn send(&mut self, from: usize, to: Route, parcel: Parcel) {
+        let to = match to {
+            Route::Contact(id) => self.nodes.iter().position(|node| node.id == id).unwrap(),
+            Route::Origin(origin) => origin.port().into(),
+        };
+        let ends = [from, to].map(|at| self.nodes[at].name.as_str());
+        let is_broken = self.broken_link.is_some_and(|link| ends.iter().all(|end| link.contains(end)));
+        if !is_broken && !ends.iter().any(|&end| self.cut_off.contains(end)) {
+            self.on_the_way.entry(self.now + DELAY).or_default().push((from, to, parcel));
+        }
+    }
+}
