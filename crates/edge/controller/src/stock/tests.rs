@@ -1,11 +1,14 @@
 //! What a thief can and cannot do to the slices of one pole, by sealing them or by offering them.
 
+use std::collections::BTreeMap;
+use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use poletop_plan::{ControllerId, Label, Revision, Revocation, SealedSlice, Signatures, SignedRevocation, Slice};
+use poletop_plan::{ControllerId, Label, Revision, SealedSlice, Signatures, SignedRevocation, Slice};
+use poletop_protocol::link::{Event, Links, Route, Unsecured};
+use poletop_protocol::message::{Message, Offer, SliceTalk, encode};
 
-use crate::wire::{GREETING, Greeting, Message, Offer, encode, tag};
-use crate::{Action, Config, Controller, Instant};
+use crate::{Action, Config, Controller, Instant, Stored};
 
 /// A seal is its sealer's name, which begins with `keeper` if it is a substation controller. An administrator's
 /// signature is the statement itself.
@@ -42,7 +45,6 @@ fn slice(revision: u64, revocations: &[SignedRevocation]) -> Slice {
         neighbours: Default::default(),
         keeps: vec![site],
         keepers: Vec::new(),
-        revoked: Revocation::unsealed(revocations.iter().map(|revocation| id(&revocation.name)).collect()),
         revocations: revocations.to_vec(),
         contacts: Vec::new(),
     }
@@ -53,16 +55,27 @@ fn sealed(sealer: &str, revision: u64, revocations: &[SignedRevocation]) -> Seal
 }
 
 struct Board {
+    id: ControllerId,
     controller: Controller,
     now: Instant,
+    /// The other end of a session with each peer that has spoken, by its address.
+    peers: BTreeMap<SocketAddr, Links>,
+}
+
+fn address(peer: &str) -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, id(peer).0 as u16).into()
+}
+
+fn security(name: &str) -> Box<Unsecured> {
+    Box::new(Unsecured { me: id(name), is_gateway: false })
 }
 
 impl Board {
-    fn start(name: &str, stored: Vec<SealedSlice>) -> Board {
-        let (contacts, keepers, routes, trace) = Default::default();
-        let config =
-            Config { id: id(name), boot: BOOT, contacts, keepers, routes, trace, check_seal: Box::new(ByName) };
-        Board { controller: Controller::new(Instant(0), config, stored), now: Instant(0) }
+    fn start(name: &str, slices: Vec<SealedSlice>) -> Board {
+        let (contacts, keepers, trace, boots, peers) = Default::default();
+        let (id, check_seal, security) = (id(name), Box::new(ByName), security(name));
+        let config = Config { id, boot: BOOT, contacts, keepers, trace, check_seal, security };
+        Board { id, controller: Controller::new(Instant(0), config, Stored { slices, boots }), now: Instant(0), peers }
     }
 
     /// Gives back the revision that the board then keeps.
@@ -75,23 +88,43 @@ impl Board {
         self.controller.stock.kept.values().map(|kept| kept.label.revision.0).sum()
     }
 
-    fn hear(&mut self, from: &str, message: &Message) {
-        let greeting = encode(&Greeting { boot: id(from).0, clock: self.now.0, knows: Some(BOOT) });
-        for (tag, rest) in [(GREETING, greeting), (tag(id(from).0, BOOT), encode(message))] {
-            self.controller.handle_packet(self.now, id(from), &[&tag.to_le_bytes()[..], &rest].concat());
+    fn hear(&mut self, from: &str, talk: &SliceTalk) {
+        if !self.peers.contains_key(&address(from)) {
+            let mut links = Links::new(self.now, id(from), id(from).0, security(from));
+            links.introduce(self.id);
+            links.send(self.id, Message::Ping);
+            self.peers.insert(address(from), links);
+            (0..3).for_each(|_| self.exchange());
+        }
+        self.peers.get_mut(&address(from)).unwrap().send(self.id, Message::Slices(talk.clone()));
+        self.exchange();
+    }
+
+    /// Carries all datagrams to the board, and then all from it.
+    fn exchange(&mut self) {
+        for (&origin, links) in &mut self.peers {
+            links.flush();
+            while let Some(datagram) = links.poll_datagram() {
+                self.controller.handle_datagram(self.now, origin, &datagram.bytes);
+            }
+        }
+        self.controller.advance(self.now);
+        while let Some(action) = self.controller.poll_action() {
+            if let Action::Datagram(datagram) = action
+                && let Route::Origin(peer) = datagram.to
+            {
+                self.peers.get_mut(&peer).unwrap().handle_datagram(address("board"), &datagram.bytes);
+            }
         }
     }
 
-    /// Lets a tenth of a second pass, and says whether the board sent this message to that peer.
-    fn step_sends(&mut self, peer: &str, message: &Message) -> bool {
+    /// Lets a tenth of a second pass, and says whether the board has sent this to that peer since the last step.
+    fn step_sends(&mut self, peer: &str, talk: &SliceTalk) -> bool {
         self.now = self.now + Duration::from_millis(100);
-        self.controller.advance(self.now);
-        let (actions, message): (Vec<_>, _) =
-            (std::iter::from_fn(|| self.controller.poll_action()).collect(), encode(message));
-        actions.iter().any(|action| {
-            matches!(action, Action::Packet { to, bytes }
-                if *to == id(peer) && bytes.windows(message.len()).any(|it| it == message))
-        })
+        self.peers.values_mut().for_each(|links| links.set_time(self.now, self.now));
+        self.exchange();
+        let events: Vec<Event> = std::iter::from_fn(|| self.peers.get_mut(&address(peer))?.poll_event()).collect();
+        events.iter().any(|it| matches!(it, Event::Message(_, Message::Slices(sent)) if encode(sent) == encode(talk)))
     }
 }
 
@@ -139,11 +172,11 @@ fn a_stored_slice_is_dropped_if_another_revokes_its_sealer() {
 #[test]
 fn a_depot_reminds_a_pole_of_a_revocation_until_the_pole_polls_with_it() {
     let newest = sealed("keeper", Revision::first_of(1).0, &[signed(THIEF)]);
-    let reminder = Message::Offers(vec![super::offer(&newest, false)]);
+    let reminder = SliceTalk::Offers(vec![super::offer(&newest, false)]);
     let mut depot = Board::start("depot", vec![newest.clone()]);
-    depot.hear("pole", &Message::Want(Vec::new()));
+    depot.hear("pole", &SliceTalk::Want(Vec::new()));
     assert!((0..100).any(|_| depot.step_sends("pole", &reminder)));
-    depot.hear("pole", &Message::Have(vec![super::version(&newest)]));
+    depot.hear("pole", &SliceTalk::Have(vec![super::version(&newest)]));
     assert!(!(0..100).any(|_| depot.step_sends("pole", &reminder)));
 }
 
@@ -162,10 +195,10 @@ fn no_stream_of_offers_keeps_a_pole_from_asking_its_depot() {
         let mut pole = Board::start("pole", vec![sealed("keeper", 40, &[])]);
         let is_asked = (0..650).any(|step| {
             if step >= 200 && step % 12 == 0 {
-                pole.hear("depot", &Message::Offers(vec![offer(site, 41, false)]));
+                pole.hear("depot", &SliceTalk::Offers(vec![offer(site, 41, false)]));
             }
-            pole.hear("liar", &Message::Offers(lie(step)));
-            pole.step_sends("depot", &Message::Want(vec![site]))
+            pole.hear("liar", &SliceTalk::Offers(lie(step)));
+            pole.step_sends("depot", &SliceTalk::Want(vec![site]))
         });
         assert!(is_asked, "lie {case}");
     }
