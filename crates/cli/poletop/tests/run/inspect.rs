@@ -318,6 +318,33 @@ fn why_says_where_the_break_is_when_a_lease_lapses() {
 }
 
 #[test]
+fn a_dead_gateway_is_named_by_sites_status_and_why() {
+    let village = Village::start("event = [{ at = 0, do = \"kill\", gateways = [\"f1b5\"] }]");
+    let lacks_it = |site: &Site| site.name == "p2" && site.silent_gateways == ["bus/f1b5"];
+    village.until("sites --troubled", |all: &Sites| all.sites.iter().any(lacks_it).then_some(()));
+    village.until("status", |it: &Value| it["sites"].as_str()?.contains("silent gateways: 1 (bus/f1b5)").then_some(()));
+    village.why("f1i11", |reason| matches!(reason, Reason::GatewaySilent));
+    village.why("f1i0", |reason| matches!(reason, Reason::MissingReading { missing } if missing.gateway_silent));
+}
+
+#[test]
+fn why_and_watch_show_a_timer_and_its_command() {
+    let village = Village::start("");
+    village.write(
+        "timer.rules",
+        "input power(inverter; kw: number) at inverter.
+        on(I) if power(I, _).
+        limit(I, 2) if on(I) for 1 h.",
+    );
+    village.say("deploy timer.rules");
+    let is_running = |rows: &Rows| rows.table.rows.first().is_some_and(|row| row[3].to_string() == "rate 1");
+    village.until("watch on_for_3600 f1i0 --once", |rows| is_running(rows).then_some(()));
+    village
+        .why("f1i0", |it| matches!(it, Reason::Rule { winner, .. } if winner.rule.text.contains("rate on_for_3600")));
+    assert!(village.say("why f1i0").contains("on_for_3600 of f1i0 has s = "));
+}
+
+#[test]
 fn the_last_keeper_can_still_look() {
     let village = Village::start("");
     ["s1a", "s1b"].iter().for_each(|keeper| village.running.signal(keeper, Signal::SIGSTOP));
