@@ -47,7 +47,7 @@ fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
         let read = move |it: &Input| report?.reading(&it.name, &it.device.id, it.columns.iter().map(|name| &**name));
         gateway.inputs.iter().filter(move |(input, _)| read(input).is_none())
     });
-    let silent_gateways = || gateways.iter().filter(|(_, report)| report.is_none()).map(|&(gateway, _)| gateway);
+    let silent_gateways = || site.gateways.iter().filter(|gateway| picture.is_silent(index, gateway.id));
     let silent = holder.iter().flat_map(|holder| silent_neighbours(picture, holder));
     Site {
         name: world.name(index),

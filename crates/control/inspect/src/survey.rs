@@ -59,7 +59,11 @@ impl Inquiry {
     }
 
     pub fn report(&self, gateway: ControllerId) -> Option<Told<'_>> {
-        Some(Told { report: self.survey()?.reports.get(&gateway)?, through: self.controller, asked: self.asked })
+        Some(Told {
+            report: self.survey()?.reports.get(&gateway)?.as_ref()?,
+            through: self.controller,
+            asked: self.asked,
+        })
     }
 }
 
@@ -128,6 +132,13 @@ impl Picture<'_> {
     /// Only the site's own hosts are believed. `None` if the gateway is silent, or none of them has asked it.
     pub fn report(&self, site: SiteIndex, gateway: ControllerId) -> Option<Told<'_>> {
         self.report_at(&self.world.sites[site], gateway)
+    }
+
+    /// Whether some host has asked the gateway, and none was answered. A host with an old slice may not know of it.
+    pub fn is_silent(&self, site: SiteIndex, gateway: ControllerId) -> bool {
+        let mut surveys =
+            self.world.sites[site].label.hosts.iter().filter_map(|host| self.inquiries.get(host)?.survey());
+        surveys.any(|survey| survey.reports.contains_key(&gateway)) && self.report(site, gateway).is_none()
     }
 
     fn report_at(&self, site: &Site, gateway: ControllerId) -> Option<Told<'_>> {

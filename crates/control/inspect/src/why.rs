@@ -80,8 +80,8 @@ impl Inspector {
 
         let Some(reported) = report.map(|report| output.reported(report)) else {
             return match picture.is_heard(site) {
-                true if asked.is_empty() => account(Reason::GatewaySilent),
-                true => untraced("its gateway has stopped answering"),
+                _ if picture.is_silent(site, gateway.id) => account(Reason::GatewaySilent),
+                true => untraced("its gateway has stopped answering, or its host has yet to learn of it"),
                 false => account(Reason::Unreachable { hosts: world.names(&world.sites[site].label.hosts) }),
             };
         };

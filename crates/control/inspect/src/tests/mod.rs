@@ -140,6 +140,18 @@ fn a_site_with_no_host_is_unreachable_and_others_say_that_they_miss_it() {
 }
 
 #[test]
+fn a_revision_that_has_not_arrived_is_overdue_and_makes_no_gateway_silent() {
+    let mut village = Village::start(&format!("{LIMIT} limit(I, 2) if inverter(I, _, _)."));
+    assert_eq!(village.site("p2", |it| it.state == SiteState::Home).overdue, None);
+    village.save_unsent(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"));
+    let site = village.site("p2", |it| it.state == SiteState::Stale && it.overdue.is_some());
+    assert_eq!((site.slice_revision, site.latest_revision), (Some(1), 2));
+    // Only the new program has work for the gateways of its two feeder heads, so nobody has asked them.
+    let site = village.site("s1a", |it| it.overdue.is_some());
+    assert_eq!((site.gateways, site.silent_gateways.len()), (2, 0));
+}
+
+#[test]
 fn a_value_that_the_driver_cannot_write_is_never_shown_as_in_force() {
     let village = Village::start(&format!("{LIMIT} limit(I, 2) if inverter(I, _, _)."));
     let (device, output) = (DeviceName { table: "inverter".into(), id: "f1i11".into() }, "limit".into());

@@ -11,7 +11,7 @@ use std::time::Duration;
 use poletop_controller::{self as controller, Controller, Instant};
 use poletop_gateway::{self as gateway, Gateway};
 use poletop_keeper::Snapshot;
-use poletop_language::{Grid, Number};
+use poletop_language::{Grid, Number, Program};
 use poletop_plan::{ControllerId, DeviceName, Revision, Signatures, Slice};
 use poletop_protocol::link::{Datagram, Route, Unsecured};
 
@@ -78,16 +78,11 @@ impl Signatures for TrustEverySeal {
 impl Village {
     /// `rules` begin on line 4. Every bus's voltage is about 1, and changes with each sample.
     pub fn start(rules: &str) -> Village {
-        let grid = Grid::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../examples/grids/village")).unwrap();
-        let program = poletop_language::check("test.rules", &format!("{TABLES}{rules}")).unwrap();
-        let (revision, keepers) = (Revision(1), vec![KEEPER.to_owned()]);
-        let options = poletop_compiler::Options { revision, keepers, ..Default::default() };
-        let slices = poletop_compiler::compile(&program, &grid, &options).unwrap().slices;
-
+        let (program, grid, slices) = compile(rules, Revision(1));
         let (to_network, errands) = mpsc::channel();
         let (inspector, mailbox) = Inspector::new(ControllerId::of(KEEPER), move |all| _ = to_network.send(all));
         let nodes = slices.iter().map(|own| Node::controller(own, &slices)).chain(gateways(&grid, &slices)).collect();
-        *lock(&inspector.world) = Some(Arc::new(World::new(revision, program, grid, slices).unwrap()));
+        *lock(&inspector.world) = Some(Arc::new(World::new(Revision(1), program, grid, slices).unwrap()));
 
         let (now, random, (on_the_way, cut_off, broken_link)) =
             (Instant(0), fastrand::Rng::with_seed(1), <_>::default());
@@ -108,9 +103,24 @@ impl Village {
         Village { inspector, snapshot: serde_json::from_value(snapshot).unwrap(), network }
     }
 
+    /// As if the keepers had saved these rules long ago, as revision 2, and no controller had been sent them.
+    pub fn save_unsent(&mut self, rules: &str) {
+        let (program, grid, slices) = compile(rules, Revision(2));
+        *lock(&self.inspector.world) = Some(Arc::new(World::new(Revision(2), program, grid, slices).unwrap()));
+        (self.snapshot.revision, self.snapshot.due) = (Revision(2), Revision(2));
+    }
+
     pub fn network(&self) -> MutexGuard<'_, Network> {
         lock(&self.network)
     }
+}
+
+fn compile(rules: &str, revision: Revision) -> (Program, Grid, Vec<Slice>) {
+    let grid = Grid::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../examples/grids/village")).unwrap();
+    let program = poletop_language::check("test.rules", &format!("{TABLES}{rules}")).unwrap();
+    let options = poletop_compiler::Options { revision, keepers: vec![KEEPER.to_owned()], ..Default::default() };
+    let slices = poletop_compiler::compile(&program, &grid, &options).unwrap().slices;
+    (program, grid, slices)
 }
 
 fn gateways(grid: &Grid, slices: &[Slice]) -> impl Iterator<Item = Node> {

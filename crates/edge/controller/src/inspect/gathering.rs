@@ -42,8 +42,9 @@ impl Gathering {
     ) -> Gathering {
         let query = Query { number: out.links.next_number(), wants_answers: sites.is_none() };
         let gap = GAP.min(LONGEST_SPREAD / gateways.len().max(1) as u32);
+        let reports = gateways.iter().map(|&gateway| (gateway, None)).collect();
         let awaited = gateways.into_iter().zip(0..).map(|(gateway, place)| (gateway, (out.now + gap * place, 0)));
-        let survey = Survey { sites: sites.unwrap_or_default(), reports: BTreeMap::new() };
+        let survey = Survey { sites: sites.unwrap_or_default(), reports };
         Gathering { asker, id, survey, query, awaited: awaited.collect(), due: out.now }
     }
 
@@ -53,7 +54,7 @@ impl Gathering {
 
     pub fn hear(&mut self, gateway: ControllerId, report: Report) {
         self.awaited.remove(&gateway);
-        self.survey.reports.insert(gateway, report);
+        self.survey.reports.insert(gateway, Some(report));
     }
 
     /// Asks whoever is due, and says whether each gateway has now reported or been given up.

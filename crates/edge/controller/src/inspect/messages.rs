@@ -50,8 +50,8 @@ pub enum Reply {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Survey {
     pub sites: Vec<SiteSurvey>,
-    /// By gateway. One that was asked and is not here is silent.
-    pub reports: BTreeMap<ControllerId, Report>,
+    /// For each gateway that was asked. A silent one has none.
+    pub reports: BTreeMap<ControllerId, Option<Report>>,
 }
 
 /// Of one site that the controller may host.
