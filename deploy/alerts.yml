@@ -1,15 +1,15 @@
-# Example Prometheus rules, for a job called poletop that scrapes each controller's `metrics` address.
+# Example Prometheus rules, for a job called poletop that scrapes the `metrics` address of each controller and gateway.
 groups:
   - name: poletop
     rules:
-      - alert: ControllerDown
+      - alert: NodeDown
         expr: up{job="poletop"} == 0
         for: 2m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} does not answer. A standby should have its devices."
+          summary: "{{ $labels.instance }} does not answer. Standbys cover for a controller. Nothing covers for a gateway."
 
-      - alert: ControllerRestarting
+      - alert: NodeRestarting
         expr: resets(poletop_uptime_seconds[15m]) > 2
         labels: { severity: warning }
         annotations:
@@ -28,18 +28,39 @@ groups:
         annotations:
           summary: "Answers reach {{ $labels.instance }} too old to use, so its devices are falling to their fail-safe."
 
-      - alert: GatewayUnreachable
-        expr: rate(poletop_link_failures_total[2m]) > 0.05
+      - alert: OutputsInFailsafe
+        expr: poletop_outputs_in_failsafe > 0
         for: 2m
         labels: { severity: critical }
         annotations:
-          summary: "{{ $labels.instance }} cannot keep a link to its devices."
+          summary: "The gateway {{ $labels.instance }} has outputs at their fail-safe. Run `poletop sites --troubled`."
 
-      - alert: SiteChangingHands
-        expr: increase(poletop_takeovers_total[15m]) > 5
+      - alert: EquipmentFailing
+        expr: poletop_outputs_failing > 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: "The gateway {{ $labels.instance }} cannot write to some of its equipment. Its log says why."
+
+      - alert: GatewayConfigRefused
+        expr: poletop_config_refused > 0
+        for: 5m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} keeps taking sites over. Look for a flapping link in its area."
+          summary: "The gateway.toml of {{ $labels.instance }} has a mistake, and would stop its next start."
+
+      - alert: ClockLost
+        expr: poletop_clock_trusted == 0 and max_over_time(poletop_clock_trusted[1d]) == 1
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "The gateway {{ $labels.instance }} no longer trusts its time of day, so `clock` inputs are missing."
+
+      - alert: FrequentFailovers
+        expr: increase(poletop_failovers_total[15m]) > 50
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} keeps standing in for others. Look for a lossy or flapping link in its area."
 
       - alert: ControlThreadLate
         expr: rate(poletop_late_seconds_total[5m]) > 0.1
@@ -48,7 +69,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is short of CPU."
 
-      - alert: SlicesNotStored
+      - alert: DiskFailing
         expr: increase(poletop_disk_errors_total[5m]) > 0
         labels: { severity: warning }
         annotations:
@@ -60,4 +81,4 @@ groups:
           + increase(poletop_forged_total[10m]) > 10
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.instance }} is refusing certificates or messages. Its log has the addresses."
+          summary: "{{ $labels.instance }} is refusing certificates or messages."

@@ -1,7 +1,6 @@
 use std::os::unix::fs::PermissionsExt;
 
-use poletop_edge::Config;
-use poletop_edge::config::Gateway;
+use poletop_edge::{Config, gateway};
 use poletop_language::Grid;
 use poletop_setup::Roster;
 use poletop_setup::init::{AddressBook, Deployment, Layout, Options, init};
@@ -13,7 +12,7 @@ fn grid(controllers: &str) -> Grid {
 
 fn init_in(out: &Layout, controllers: &str) -> anyhow::Result<Deployment> {
     let grid = grid(controllers);
-    let mut book = AddressBook::new(&grid, out, 7400, "127.0.0.1:7399".parse()?)?;
+    let mut book = AddressBook::new(&grid, out, 7400)?;
     init(&grid, out, &Options::default(), |member| book.place(member))
 }
 
@@ -64,15 +63,14 @@ fn a_second_run_adds_controllers_and_disturbs_nothing() {
     let (_folder, out) = scratch();
     let first = init_in(&out, "id,substation,kind s,a,substation p,a,pole q,a,pole r,a,pole").unwrap();
     let text = std::fs::read_to_string(out.config("r")).unwrap();
-    let route = "[[gateway]]\nname = 'own'\naddress = 'own:1'\ndevices = ['inverter/i7']\n";
-    std::fs::write(out.config("r"), text + route).unwrap();
+    std::fs::write(out.config("r"), "metrics = '127.0.0.1:9'\n".to_owned() + &text).unwrap();
     let (before, key_before) = load(&out, "r");
 
     let second = init_in(&out, "id,substation,kind new,a,substation r,a,pole s,a,substation p,a,pole").unwrap();
     let ((after, key_after), (new, new_key)) = (load(&out, "r"), load(&out, "new"));
     assert_eq!((second.issued, second.roster.keepers), (1, first.roster.keepers));
     assert_eq!(key_after.pem(), key_before.pem());
-    assert_eq!((after.listen, &after.gateways, &new.keepers), (before.listen, &before.gateways, &before.keepers));
+    assert_eq!((after.listen, after.metrics, &new.keepers), (before.listen, before.metrics, &before.keepers));
     assert_eq!((after.contacts[0].name.as_str(), after.contacts[0].address.port()), ("new", 7404));
     assert_eq!(new.listen.port(), 7404);
     assert!(key_before.trust().sealer(b"x", &new_key.sign(Purpose::Seal, b"x")).is_some());
@@ -99,45 +97,101 @@ fn a_bad_grid_is_refused_with_the_reason() {
 fn a_bad_configuration_is_refused_with_the_reason() {
     let (_folder, out) = scratch();
     init_in(&out, "id,substation,kind s,a,substation").unwrap();
-    let (path, (mut config, _)) = (out.config("s"), load(&out, "s"));
+    let path = out.config("s");
     let refusal = || format!("{:#}", Config::load(&path).unwrap_err());
 
     std::fs::write(&path, "metircs = '127.0.0.1:1'\n".to_owned() + &std::fs::read_to_string(&path).unwrap()).unwrap();
     assert!(refusal().contains("unknown field `metircs`"));
-    config.gateways.push(Gateway { devices: vec!["i7".into()], ..config.gateways[0].clone() });
-    config.save(&path).unwrap();
-    assert!(refusal().contains("`inverter/i7`"));
 }
 
 #[test]
-fn sunspec_columns_reach_every_controller_of_the_area_and_bad_ones_are_explained() {
+fn an_older_configuration_is_accepted_with_a_warning() {
     let (_folder, out) = scratch();
-    let init_with = |inverters: &str| {
-        let tables = [
-            ("controller", "id,substation,kind s,a,substation p,a,pole q,b,pole"),
-            ("bus", "id,controller,sunspec,nominal_v b1,p,one:502,120 b2,q,,"),
-            ("inverter", &format!("id,bus,sunspec {inverters}")),
-        ];
-        let grid = Grid::parse(tables.map(|(table, rows)| (table.to_owned(), rows.replace(' ', "\n"))))?;
-        let mut book = AddressBook::new(&grid, &out, 7400, "127.0.0.1:7399".parse()?)?;
-        init(&grid, &out, &Options::default(), |member| book.place(member))
+    init_in(&out, "id,substation,kind,gateway s,a,substation,10.0.0.9:7399").unwrap();
+    let text = std::fs::read_to_string(out.config("s")).unwrap();
+    let older = format!("link = 'per-site'\n{text}[[gateway]]\nname = 'gateway'\naddress = 'own:1'\n");
+    std::fs::write(out.config("s"), older + "[[sunspec]]\ndevice = 'inverter/i7'\naddress = 'i7:502'\n").unwrap();
+    assert!(load(&out, "s").0.warning().unwrap().contains("do anything: `link`, [[gateway]], [[sunspec]];"));
+    init_in(&out, "id,substation,kind s,a,substation").unwrap();
+    assert!(load(&out, "s").0.warning().unwrap().contains("do anything: [[sunspec]];"));
+}
+
+/// The area `a` has a substation controller, and `b` has none.
+fn init_with(out: &Layout, tables: &[(&str, &str)]) -> anyhow::Result<Deployment> {
+    let controllers =
+        "id,substation,kind s,a,substation t,c,substation u,c,substation p,a,pole o,a,pole q,b,pole r,b,pole";
+    let tables = [&[("controller", controllers)], tables].concat();
+    let grid = Grid::parse(tables.into_iter().map(|(table, rows)| (table.to_owned(), rows.replace(' ', "\n"))))?;
+    let mut book = AddressBook::new(&grid, out, 7400)?;
+    init(&grid, out, &Options::default(), |member| book.place(member))
+}
+
+fn gateway_of(out: &Layout, name: &str) -> gateway::Config {
+    gateway::Config::read(&out.gateway_config(name)).unwrap()
+}
+
+#[test]
+fn every_row_that_is_somewhere_has_a_gateway_that_knows_whom_to_ask() {
+    let (_folder, out) = scratch();
+    let tables = [
+        ("feeder", "id,controller f,s"),
+        ("bus", "id,feeder,controller,gateway b1,f,p, ../b2,f,q, b3,f,p,yard b4,f,o,yard"),
+        ("inverter", "id,bus i1,b1"),
+        ("switch", "id,from_bus,to_bus w,b1,b3"),
+        ("tariff", "id,price day,3"),
+    ];
+    let mut names = init_with(&out, &tables).unwrap().gateways;
+    for name in &names {
+        assert_eq!(gateway::Config::check(&out.gateway_config(name)).unwrap().name, *name);
+        assert!(out.gateway(name).canonicalize().unwrap().starts_with(out.gateways().canonicalize().unwrap()));
+    }
+    names.retain(|name| !name.starts_with("controller/"));
+    assert_eq!(names, ["bus/../b2", "bus/b1", "feeder/f", "switch/w", "yard"]);
+    let contacts =
+        |name| gateway_of(&out, name).contacts.into_iter().map(|peer| peer.name).collect::<Vec<_>>().join(" ");
+    assert_eq!(["bus/b1", "bus/../b2", "yard"].map(contacts), ["p s", "q r", "p s o"]);
+    assert!(gateway_of(&out, "bus/b1").socket.is_some());
+
+    let key = || std::fs::read(out.gateway_credentials("bus/b1")).unwrap();
+    let before = key();
+    init_with(&out, &tables).unwrap();
+    assert_eq!(key(), before);
+}
+
+#[test]
+fn equipment_columns_reach_their_gateways_and_bad_ones_are_explained() {
+    let (_folder, out) = scratch();
+    let with_inverters = |inverters: &str| {
+        let buses = ("bus", "id,controller,sunspec,nominal_v b1,p,one:502,120 b2,q,,");
+        let capacitors = ("capacitor", "id,bus,modbus,modbus_map c1,b2,bank:502/3,bank.toml");
+        init_with(&out, &[buses, capacitors, ("inverter", &format!("id,bus,sunspec {inverters}"))])
     };
     let listed = |name| -> Vec<_> {
-        load(&out, name).0.sunspec.into_iter().map(|listed| (listed.device, listed.unit, listed.nominal_v)).collect()
+        gateway_of(&out, name)
+            .sunspec
+            .into_iter()
+            .map(|it| (it.device, it.unit, it.nominal_v, it.voltage_for))
+            .collect()
     };
-    init_with("i1,b1,one:502 i2,b2,two:502/7 i3,b2,").unwrap();
-    assert_eq!(listed("s"), [("bus/b1".into(), 1, Some(120.0)), ("inverter/i1".into(), 1, None)]);
-    assert_eq!(listed("q"), [("inverter/i2".into(), 7, None)]);
-    init_with("i2,b2,").unwrap();
-    assert_eq!(listed("q"), []);
+    with_inverters("i1,b1,one:502 i2,b2,two:502/7 i3,b2,").unwrap();
+    assert_eq!(listed("bus/b1"), [("inverter/i1".into(), None, Some(120.0), Some("bus/b1".into()))]);
+    assert_eq!(listed("bus/b2"), [("inverter/i2".into(), Some(7), None, None)]);
+    assert_eq!(gateway_of(&out, "bus/b2").modbus[0].map, Some("bank.toml".into()));
+
+    let mut tuned = gateway_of(&out, "bus/b1");
+    tuned.sunspec[0].write_gap_ms = Some(1_000);
+    tuned.save(&out.gateway_config("bus/b1")).unwrap();
+    with_inverters("i1,b1,one:502 i2,b2,").unwrap();
+    assert_eq!((gateway_of(&out, "bus/b1"), listed("bus/b2")), (tuned, Vec::new()));
 
     for (inverters, why) in [
         ("i1,b1,one", "is not host:port"),
         ("i1,b1,one:502/256", "is not a unit"),
         ("i1,b9,one:502", "known `controller`"),
         ("i1,b1,one:502 i2,b1,one:502/1", "are both unit 1"),
+        ("i1,b2,one:502", "give them the same `gateway`"),
     ] {
-        let error = init_with(inverters).unwrap_err().to_string();
+        let error = with_inverters(inverters).unwrap_err().to_string();
         assert!(error.contains(why), "{error}");
     }
 }

@@ -194,7 +194,7 @@ mod tests {
     fn slice(site: u64, revision: u64) -> SealedSlice {
         let site = ControllerId(site).home_site();
         let label = Label { site, revision: Revision(revision), hosts: vec![site.home()], depots: Vec::new() };
-        SealedSlice { label, body: [1, 2, 3].into(), seal: [4].into() }
+        SealedSlice { label, gateways: [].into(), assignments: [0; 32], body: [1, 2, 3].into(), seal: [4].into() }
     }
 
     /// As the home of site 1.
@@ -222,6 +222,15 @@ mod tests {
         assert!(open(data.path()).is_err_and(|error| error.to_string().contains("another controller")));
         drop(disk);
         assert_eq!(stored(data.path()), [slice(1, 2)]);
+    }
+
+    #[test]
+    fn the_gateways_boot_records_are_there_at_the_next_start() {
+        let data = tempfile::tempdir().unwrap();
+        let record = poletop_protocol::message::BootRecord { number: 7, nonce: [1; 8], tag: [2; 16] };
+        let boots = BootRecords::from([(ControllerId(9), record)]);
+        open(data.path()).unwrap().0.store_boots(boots.clone());
+        assert_eq!(open(data.path()).unwrap().1.boots, boots);
     }
 
     #[test]

@@ -19,7 +19,7 @@ use crate::PROTOCOL;
 /// What fits an IPv6 packet of 1,280 bytes. We send 1,200 at most.
 pub const MAX_UDP: u16 = 1_232;
 /// A connection ends when it has carried nothing for this long. Keepers that hear from each other keep theirs.
-const IDLE_TIMEOUT_MS: u32 = 20_000;
+const IDLE_TIMEOUT_MS: u32 = 30_000;
 /// Until it has a measurement, QUIC sends a handshake packet again after three times this.
 pub const BRISK_RTT: Duration = Duration::from_millis(100);
 

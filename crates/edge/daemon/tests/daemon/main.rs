@@ -1,5 +1,7 @@
 //! A whole node, attacked and restarted through real sockets.
 
+mod gateway;
+mod hostile;
 mod rig;
 
 use std::sync::Arc;
@@ -7,9 +9,10 @@ use std::time::Instant;
 
 use poletop_edge::Node;
 use poletop_plan::Contact;
+use poletop_protocol::Message;
 use poletop_trust::{Access, Authority, Identity, Role};
 use quinn_proto::ConnectionError;
-use rig::{Caller, Rig, eventually, node_id};
+use rig::{Caller, Rig, eventually, free_tcp_port, metrics, node_id};
 use rustls::client::ResolvesClientCert;
 
 fn connected(rig: &Rig, name: &str, role: Role) -> Caller {
@@ -59,27 +62,31 @@ fn a_controller_at_anothers_address_is_not_taken_for_it() {
     let mut caller = Caller::new(rig.issue("p", Role::Pole), rig.config.listen);
     let other = Contact { name: "other".into(), address: rig.config.listen.to_string().into() };
     caller.transport.add_contact(&other);
+    caller.callee = other.id();
     caller.pump_until("the dialler has refused", |caller| {
-        caller.transport.send_packet(Instant::now(), other.id(), vec![0]);
-        caller.transport.counters().refused > 0
+        caller.send(Message::Ping);
+        caller.transport.send_bulk(Instant::now(), other.id(), vec![0]);
+        caller.transport.counters().refused > 0 && caller.links.counters.refused > 0
     });
-    assert_eq!(caller.connections_made, 0);
+    assert_eq!((caller.sessions_made, caller.transport.counters().connected), (0, 0));
 }
 
 #[test]
 fn a_replayed_or_altered_packet_is_dropped_and_counted() {
     let rig = Rig::started();
     let mut caller = connected(&rig, "p", Role::Pole);
-    caller.pump_until("the node has the connection", |_| rig.totals().transport.connected > 0);
-    let before = rig.totals().transport.discarded;
     caller.send_nonsense();
-    let replay = caller.last_sent.lock().unwrap().clone();
+    let replay = caller.sent.last().unwrap().clone();
     let mut altered = replay.clone();
-    *altered.last_mut().unwrap() ^= 1;
+    // With a counter that has not been used, or it would only be one more replay.
+    altered[5] ^= 1;
     for packet in [&replay, &replay, &replay, &altered] {
         caller.socket.send_to(packet, rig.config.listen).unwrap();
     }
-    eventually("they are counted", || rig.totals().transport.discarded >= before + 4);
+    eventually("they are counted", || {
+        let links = rig.totals().controller.links;
+        (links.replayed, links.forged) == (3, 1)
+    });
     assert_eq!(rig.totals().controller.malformed, 1, "only the first copy reaches the controller");
 }
 
@@ -87,6 +94,8 @@ fn a_replayed_or_altered_packet_is_dropped_and_counted() {
 fn a_revoked_controller_is_cut_off_and_refused_even_after_a_restart() {
     let mut rig = Rig::started();
     let (mut keeper, mut stolen) = (connected(&rig, "s", Role::Substation), connected(&rig, "stolen", Role::Pole));
+    stolen.transport.send_bulk(Instant::now(), node_id(), vec![0, 0]);
+    stolen.pump_until("it has a connection", |_| rig.totals().transport.connected == 1);
     keeper.send_slice(1, &[rig.revocation("stolen", poletop_trust::Access::Administer)]);
     keeper.pump_until("the slice is in force", |_| rig.totals().revision == 1);
     stolen.pump_until("it is cut off", |stolen| stolen.transport.connection_count() == 0);
@@ -94,7 +103,8 @@ fn a_revoked_controller_is_cut_off_and_refused_even_after_a_restart() {
     for _start in 0..2 {
         stolen.pump_until("it is refused twice", |stolen| {
             stolen.send_nonsense();
-            rig.totals().transport.revoked >= 2
+            stolen.send_long_nonsense();
+            rig.totals().transport.revoked >= 2 && rig.totals().controller.links.revoked >= 2
         });
         let controller = rig.totals().controller;
         assert_eq!((controller.malformed, controller.forged), (0, 0), "nothing of it reaches the controller");
@@ -143,16 +153,14 @@ fn either_end_can_restart_and_be_heard_again() {
     };
     is_heard(&rig, &mut caller, 0);
 
-    // The caller misses the node's goodbye, as it would a crash, and so must be told by a stateless reset.
     rig.stop();
-    while caller.socket.recv(&mut [0; 1_500]).is_ok() {}
     rig.start();
     is_heard(&rig, &mut caller, 0);
-    assert!(caller.connections_made == 2 && rig.totals().transport.stray > 0);
+    assert!(caller.sessions_made == 2 && rig.totals().controller.links.stray > 0);
 
     drop(caller);
     let mut again = connected(&rig, "p", Role::Pole);
-    again.pump_until("the node has both connections", |_| rig.totals().transport.connected == 2);
+    again.pump_until("the node has had both sessions", |_| rig.totals().controller.links.connected == 2);
     is_heard(&rig, &mut again, rig.totals().controller.malformed);
 }
 
@@ -165,13 +173,15 @@ fn two_nodes_cannot_share_a_data_folder() {
 }
 
 #[test]
-fn the_metrics_page_has_all_that_the_example_alerts_use() {
+fn the_metrics_pages_have_all_that_the_example_alerts_use() {
     let mut rig = Rig::new();
-    rig.start_with_metrics();
-    let mut caller = connected(&rig, "p", Role::Pole);
-    caller.pump_until("the page shows it", |_| rig.metrics().contains("\npoletop_connected_total 1\n"));
+    rig.config.metrics = Some(free_tcp_port());
+    rig.start();
+    let gateway = rig.start_gateway();
+    let pages = || [rig.config.metrics, gateway.config.metrics].map(metrics);
+    eventually("both pages show the session", || pages().iter().all(|it| it.contains("\npoletop_connected_total 1\n")));
 
-    let (page, alerts) = (rig.metrics(), include_str!("../../../../../deploy/alerts.yml"));
+    let (page, alerts) = (pages().concat(), include_str!("../../../../../deploy/alerts.yml"));
     let used =
         alerts.split(|c: char| !c.is_ascii_alphanumeric() && c != '_').filter(|word| word.starts_with("poletop_"));
     assert!(used.inspect(|name| assert!(page.contains(&format!("\n{name} ")), "no {name} in {page}")).count() > 5);

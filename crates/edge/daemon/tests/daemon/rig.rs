@@ -2,14 +2,18 @@
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
-use poletop_edge::config::{Gateway, Link, Peer};
-use poletop_edge::transport::{Event, PROTOCOL, Transport};
-use poletop_edge::{Config, Node, Stopper, Totals};
-use poletop_plan::{Contact, ControllerId, Label, Revision, Revocation, SignedRevocation, Slice};
+use poletop_edge::config::Peer;
+use poletop_edge::noise::Noise;
+use poletop_edge::transport::Transport;
+use poletop_edge::{Config, Node, PROTOCOL, Stopper, Totals, gateway};
+use poletop_plan::{Contact, ControllerId, Label, Revision, SignedRevocation, Slice};
+use poletop_protocol::Message;
+use poletop_protocol::link::{self, Event, Links};
+use poletop_protocol::message::SliceTalk;
 use poletop_trust::{Access, Authority, Credentials, Identity, Purpose, Role};
 use quinn_proto::crypto::rustls::QuicClientConfig;
 use quinn_proto::{ClientConfig, DatagramEvent, Endpoint};
@@ -40,9 +44,9 @@ pub struct Rig {
     pub authority: Authority,
     pub config: Config,
     running: Option<(Stopper, JoinHandle<anyhow::Result<()>>)>,
-    /// Where the node's keeper and gateway would be. Nothing answers there.
+    /// Where the node's keeper would be. Nothing answers there.
     _void: UdpSocket,
-    _folder: tempfile::TempDir,
+    pub folder: tempfile::TempDir,
 }
 
 impl Rig {
@@ -59,13 +63,13 @@ impl Rig {
             metrics: None,
             counters: Some(folder.path().join("counters.json")),
             traces: None,
-            link: Link::PerSite,
-            gateways: vec![Gateway::native("gateway", nowhere())],
+            link: None,
+            gateway: None,
             keepers: vec![Peer { name: "absent".into(), address: nowhere() }],
-            sunspec: Vec::new(),
+            sunspec: None,
             contacts: Vec::new(),
         };
-        let rig = Rig { authority, config, running: None, _void: void, _folder: folder };
+        let rig = Rig { authority, config, running: None, _void: void, folder };
         rig.issue(NAME, Role::Pole).save(&rig.config.credentials).unwrap();
         rig
     }
@@ -102,16 +106,22 @@ impl Rig {
         Totals::read(self.config.counters.as_ref().unwrap()).unwrap_or_default()
     }
 
-    pub fn start_with_metrics(&mut self) {
-        self.config.metrics = Some(TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap());
-        self.start();
-    }
-
-    pub fn metrics(&self) -> String {
-        let (mut stream, mut page) = (TcpStream::connect(self.config.metrics.unwrap()).unwrap(), String::new());
-        stream.write_all(b"GET /metrics HTTP/1.1\r\nHost: node\r\n\r\n").unwrap();
-        stream.read_to_string(&mut page).unwrap();
-        page
+    /// Starts a gateway that calls this node, and can be reached at its `listen`.
+    pub fn start_gateway(&self) -> RunningGateway {
+        let config = gateway::Config {
+            credentials: self.folder.path().join("gateway.pem"),
+            data: "gateway-data".into(),
+            listen: Some(socket().local_addr().unwrap()),
+            metrics: Some(free_tcp_port()),
+            counters: Some(self.folder.path().join("gateway-counters.json")),
+            contacts: vec![Peer { name: NAME.into(), address: self.config.listen.into() }],
+            ..gateway::Config::default()
+        };
+        self.authority.issue(&Identity::gateway("bus/b1")).unwrap().save(&config.credentials).unwrap();
+        let file = self.folder.path().join("gateway.toml");
+        config.save(&file).unwrap();
+        let daemon = gateway::Daemon::start(&file).unwrap();
+        RunningGateway { config, file, running: Some((daemon.stopper(), std::thread::spawn(|| daemon.run()))) }
     }
 
     /// Dials with a bare QUIC client, which can present anything. Returns how the node ended the connection.
@@ -135,7 +145,13 @@ impl Rig {
             }
             match quic.poll() {
                 Some(quinn_proto::Event::ConnectionLost { reason }) => return reason,
-                Some(quinn_proto::Event::Connected) => drop(quic.datagrams().send(b"nonsense"[..].into(), true)),
+                Some(quinn_proto::Event::Connected) => {
+                    // There is no stream to be had if the refusal has come already.
+                    if let Some(stream) = quic.streams().open(quinn_proto::Dir::Uni) {
+                        quic.send_stream(stream).write(b"\0nonsense").unwrap();
+                        quic.send_stream(stream).finish().unwrap();
+                    }
+                }
                 _ => {}
             }
         }
@@ -148,26 +164,64 @@ impl Drop for Rig {
     }
 }
 
-/// Another controller's transport, with no controller behind it.
+pub fn free_tcp_port() -> SocketAddr {
+    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap()
+}
+
+pub fn metrics(address: Option<SocketAddr>) -> String {
+    let (mut stream, mut page) = (TcpStream::connect(address.unwrap()).unwrap(), String::new());
+    stream.write_all(b"GET /metrics HTTP/1.1\r\nHost: node\r\n\r\n").unwrap();
+    stream.read_to_string(&mut page).unwrap();
+    page
+}
+
+pub struct RunningGateway {
+    pub config: gateway::Config,
+    pub file: std::path::PathBuf,
+    running: Option<(Stopper, JoinHandle<anyhow::Result<()>>)>,
+}
+
+impl RunningGateway {
+    pub fn totals(&self) -> gateway::Totals {
+        gateway::Totals::read(self.config.counters.as_ref().unwrap()).unwrap_or_default()
+    }
+}
+
+impl Drop for RunningGateway {
+    fn drop(&mut self) {
+        let (stopper, thread) = self.running.take().unwrap();
+        stopper.stop();
+        thread.join().unwrap().unwrap();
+    }
+}
+
+/// Another node's sessions and QUIC, with no controller behind them. All that it sends goes to one address.
 pub struct Caller {
+    pub links: Links,
     pub transport: Transport,
     pub socket: UdpSocket,
-    pub last_sent: Arc<Mutex<Vec<u8>>>,
-    pub connections_made: usize,
+    /// Every datagram of its sessions, oldest first.
+    pub sent: Vec<Vec<u8>>,
+    pub sessions_made: usize,
     /// Who seals the slices that it sends. At first, itself.
     pub sealer: Credentials,
+    /// Whom it takes to be at that address.
+    pub callee: ControllerId,
+    address: SocketAddr,
+    started: Instant,
 }
 
 impl Caller {
-    pub fn new(credentials: Credentials, node: SocketAddr) -> Caller {
-        let (socket, last_sent) = (socket(), Arc::new(Mutex::new(Vec::new())));
-        let (outlet, tap) = (socket.try_clone().unwrap(), last_sent.clone());
-        let mut transport = Transport::new(Instant::now(), credentials.clone(), move |to, bytes| {
-            outlet.send_to(bytes, to).unwrap();
-            *tap.lock().unwrap() = bytes.to_vec();
-        });
-        transport.add_contact(&Contact { name: NAME.into(), address: node.to_string().into() });
-        Caller { transport, socket, last_sent, connections_made: 0, sealer: credentials }
+    pub fn new(credentials: Credentials, address: SocketAddr) -> Caller {
+        let (socket, started) = (socket(), Instant::now());
+        let outlet = socket.try_clone().unwrap();
+        let mut transport =
+            Transport::new(started, credentials.clone(), move |to, bytes| _ = outlet.send_to(bytes, to).unwrap());
+        transport.add_contact(&Contact { name: NAME.into(), address: address.to_string().into() });
+        let (id, noise) = (ControllerId::of(&credentials.identity().name), Box::new(Noise::new(&credentials)));
+        let links = Links::new(poletop_protocol::Instant(0), id, rand::random(), noise);
+        let (sealer, callee) = (credentials, node_id());
+        Caller { links, transport, socket, sent: Vec::new(), sessions_made: 0, sealer, callee, address, started }
     }
 
     pub fn pump_until(&mut self, what: &str, mut holds: impl FnMut(&mut Caller) -> bool) {
@@ -175,26 +229,56 @@ impl Caller {
         eventually(what, || {
             self.transport.advance(Instant::now());
             while let Ok((length, from)) = self.socket.recv_from(&mut buffer) {
-                self.transport.handle_udp(Instant::now(), from, &buffer[..length]);
+                if link::is_for_links(buffer[0]) {
+                    self.set_time();
+                    self.links.handle_datagram(from, &buffer[..length]);
+                    self.flush();
+                } else {
+                    self.transport.handle_udp(Instant::now(), from, &buffer[..length]);
+                }
             }
-            let events = std::iter::from_fn(|| self.transport.poll_event());
-            self.connections_made += events.filter(|event| matches!(event, Event::Connected(_))).count();
+            let events = std::iter::from_fn(|| self.links.poll_event());
+            self.sessions_made += events.filter(|event| matches!(event, Event::Connected { .. })).count();
             holds(self)
         });
     }
 
-    /// The controller counts each of these as malformed, which shows that it got that far.
-    pub fn send_nonsense(&mut self) {
-        self.transport.send_packet(Instant::now(), node_id(), vec![0xff; 3]);
+    fn set_time(&mut self) {
+        let now = poletop_protocol::Instant(0) + self.started.elapsed();
+        self.links.set_time(now, now);
     }
 
+    fn flush(&mut self) {
+        self.links.flush();
+        while let Some(datagram) = self.links.poll_datagram() {
+            self.socket.send_to(&datagram.bytes, self.address).unwrap();
+            self.sent.push(datagram.bytes);
+        }
+    }
+
+    pub fn send(&mut self, message: Message) {
+        self.set_time();
+        self.links.introduce(self.callee);
+        self.links.send(self.callee, message);
+        self.flush();
+    }
+
+    /// A controller counts each of these as malformed, which shows that it got that far.
+    pub fn send_nonsense(&mut self) {
+        self.send(Message::Slices(SliceTalk::Sent(vec![0xff; 3])));
+    }
+
+    /// The same, over QUIC.
+    pub fn send_long_nonsense(&mut self) {
+        self.transport.send_bulk(Instant::now(), node_id(), vec![0, 0xff, 0xff]);
+    }
+
+    /// Opens a session.
     pub fn connect(&mut self) {
-        let before = self.connections_made;
-        self.pump_until("it has connected", |caller| {
-            caller.connections_made > before || {
-                caller.transport.send_bulk(Instant::now(), node_id(), vec![0, 0]);
-                false
-            }
+        let before = self.sessions_made;
+        self.pump_until("it has a session", |caller| {
+            caller.send(Message::Ping);
+            caller.sessions_made > before
         });
     }
 
@@ -207,7 +291,6 @@ impl Caller {
             neighbours: Default::default(),
             keeps: vec![site],
             keepers: Vec::new(),
-            revoked: Revocation::unsealed(revoked.iter().map(|it| ControllerId::of(&it.name)).collect()),
             revocations: revoked.to_vec(),
             contacts: Vec::new(),
         };

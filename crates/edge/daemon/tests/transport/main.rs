@@ -1,19 +1,21 @@
-//! The transport on modelled links. With `--nocapture` these print the figures of `journal/transport.md`.
+//! Sessions and QUIC on modelled links. With `--nocapture` these print the figures of `journal/noise-sessions.md`.
 
 mod mesh;
+mod noise;
 
 use std::collections::BTreeMap;
 use std::sync::mpsc::channel;
 use std::time::Duration;
 
-use mesh::{Mesh, address, harsh, id, lossless, ms, standard};
-use poletop_controller::MAX_PACKET;
-use poletop_edge::transport::{Event, Transport};
+use mesh::{Event, Mesh, address, harsh, lossless, ms, standard};
+use poletop_edge::transport::Transport;
 use poletop_plan::Contact;
 use poletop_scenario::Conditions;
 use poletop_trust::Role::{Pole, Substation};
 use poletop_trust::{Authority, Identity};
 
+/// Nearly as long as a message can be in one datagram.
+const MAX_PACKET: usize = 1_100;
 const TICK: Duration = ms(200);
 
 /// How long after `since` every end had heard from end 0, and end 0 from it, by a frame sent since then.
@@ -36,7 +38,7 @@ fn longest_gap(mesh: &Mesh, from: usize, to: usize) -> Duration {
 fn in_steady_state_frames_are_all_that_is_sent() {
     for (name, links) in [("standard", standard()), ("harsh", harsh())] {
         for period in [TICK, TICK * 2] {
-            // Both ends dial at once, so this also needs them to settle on one connection.
+            // Both ends dial at once.
             let mut mesh = Mesh::new(&[Substation, Pole], links);
             mesh.frame(0, 1);
             mesh.exchange(period, ms(40_000));
@@ -49,7 +51,7 @@ fn in_steady_state_frames_are_all_that_is_sent() {
                 traffic.packets_out
             );
             assert!((1_000..=1_010).contains(&traffic.packets_out) && overhead < 64.0);
-            assert_eq!(mesh.ends[1].connection_count(), 1);
+            assert_eq!((mesh.links[1].session_count(), mesh.ends[1].connection_count()), (1, 0));
         }
     }
 }
@@ -60,11 +62,9 @@ fn each_packet_leaves_at_once_and_alone_whatever_has_been_lost() {
     mesh.exchange(TICK, ms(2_000));
     mesh.cut(0, true);
     for _ in 0..100 {
-        let (now, before) = (mesh.now(), mesh.ends[0].counters().udp_out);
         for length in [1, 1, MAX_PACKET, MAX_PACKET, MAX_PACKET] {
-            mesh.ends[0].send_packet(now, id(1), vec![7; length]);
+            assert_eq!(mesh.packet(0, 1, vec![7; length]), 1);
         }
-        assert!(mesh.ends[0].counters().udp_out - before >= 5);
         mesh.wait(TICK);
     }
 }
@@ -117,13 +117,13 @@ fn a_message_that_is_too_long_is_dropped_and_counted() {
 fn the_children_of_a_restarted_root_find_it_though_it_says_nothing() {
     let mut mesh = Mesh::new(&[[Substation].as_slice(), &[Pole; 49]].concat(), lossless(standard()));
     mesh.exchange(TICK, ms(2_000));
-    (mesh.ends[0], mesh.heard) = (mesh.boot(0), Vec::new());
+    ((mesh.ends[0], mesh.links[0]), mesh.heard) = (mesh.boot(0), Vec::new());
     let restart = mesh.time;
     for _ in 0..5 {
         (1..50).for_each(|end| mesh.frame(end, 0));
         mesh.wait(TICK);
     }
-    let connected = mesh.heard.iter().filter(|(_, end, event)| *end == 0 && matches!(event, Event::Connected(_)));
+    let connected = mesh.heard.iter().filter(|(_, end, event)| *end == 0 && matches!(event, Event::Connected));
     println!("49 children connected again after {:?}", connected.clone().next_back().unwrap().0 - restart);
     assert_eq!(connected.count(), 49);
     assert!((1..50).all(|end| !mesh.frames(end, 0).is_empty()));
@@ -147,7 +147,9 @@ fn frames_flow_soon_after_a_cut_of_any_length() {
 #[test]
 fn a_message_held_up_by_a_cut_goes_on_soon_after_it() {
     let mut mesh = Mesh::new(&[Substation; 2], lossless(standard()));
+    mesh.bulk(0, 1, b"opens the connection".to_vec());
     mesh.exchange(TICK, ms(2_000));
+    mesh.heard.clear();
     mesh.cut(0, false);
     mesh.bulk(0, 1, vec![0; 50_000]);
     mesh.wait(ms(20_000));
@@ -182,7 +184,7 @@ fn a_dial_that_finishes_late_does_not_replace_a_connection_that_works() {
             mesh.heal();
         }
         assert!(longest_gap(&mesh, 0, 1) <= ms(20), "with a loss at {second_loss}0 ms");
-        assert_eq!([0, 1].map(|end| mesh.ends[end].counters().refused), [0, 0]);
+        assert_eq!([0, 1].map(|end| mesh.links[end].counters.refused), [0, 0]);
     }
 }
 
@@ -231,7 +233,7 @@ fn strangers_who_never_finish_cost_a_bounded_amount_and_keep_nobody_out() {
     for number in 0..2_000 {
         let (now, contact) = (mesh.now(), Contact { name: format!("x{number}").into(), address: "10.0.0.1:1".into() });
         dialler.add_contact(&contact);
-        dialler.send_packet(now, contact.id(), Vec::new());
+        dialler.send_bulk(now, contact.id(), Vec::new());
         dialler.advance(now);
         hellos.try_iter().for_each(|hello| mesh.ends[0].handle_udp(now, address(9), &hello));
         mesh.ends[0].handle_udp(now, address(9), &vec![number as u8; number % 1_300]);
@@ -253,4 +255,26 @@ fn messages_that_waited_for_a_dial_that_failed_are_counted() {
     (1..=3).for_each(|length| mesh.bulk(0, 1, vec![7; length]));
     mesh.wait(ms(3_000));
     assert_eq!(mesh.ends[0].counters().bulk_dropped, 3);
+}
+
+#[test]
+fn an_idle_connection_ends_and_the_next_message_makes_another() {
+    let mut mesh = Mesh::new(&[Substation, Pole], lossless(standard()));
+    for sent in 1..=2 {
+        mesh.bulk(0, 1, vec![sent]);
+        mesh.wait(ms(40_000));
+        assert_eq!(mesh.messages().len(), usize::from(sent));
+        assert_eq!([0, 1].map(|end| mesh.ends[end].connection_count()), [0, 0]);
+    }
+}
+
+#[test]
+fn a_message_for_a_peer_that_has_restarted_is_sent_again_to_its_new_start() {
+    let mut mesh = Mesh::new(&[Substation, Pole], lossless(standard()));
+    mesh.bulk(0, 1, vec![1]);
+    mesh.wait(ms(2_000));
+    (mesh.ends[1], mesh.links[1]) = mesh.boot(1);
+    mesh.bulk(0, 1, vec![2; 100]);
+    mesh.wait(ms(1_000));
+    assert!(matches!(mesh.messages()[..], [(_, [1]), (_, [2, ..])]));
 }

@@ -1,12 +1,14 @@
-//! Real transports, joined by the scenarios' link model under a clock that the test moves.
+//! Real sessions and QUIC connections, joined by the scenarios' link model under a clock that the test moves.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::{Duration, Instant};
 
-use poletop_edge::transport::{Event, Transport};
+use poletop_edge::noise::Noise;
+use poletop_edge::transport::{Message, Transport};
 use poletop_plan::{Contact, ControllerId};
+use poletop_protocol::link::{self, Links, Route};
 use poletop_scenario::{Conditions, Member, Network, NetworkChange, Roster};
 use poletop_trust::{Authority, Credentials, Identity, Role};
 
@@ -42,10 +44,22 @@ struct Packet {
     travelling: bool,
 }
 
+#[derive(Debug)]
+pub enum Event {
+    /// A session with a new start of a peer.
+    Connected,
+    Packet {
+        from: ControllerId,
+        bytes: Vec<u8>,
+    },
+    Bulk(Message),
+}
+
 pub struct Mesh {
     pub time: Duration,
     pub network: Network,
     pub ends: Vec<Transport>,
+    pub links: Vec<Links>,
     /// When, by whom, and what.
     pub heard: Vec<(Duration, usize, Event)>,
     origin: Instant,
@@ -68,6 +82,7 @@ impl Mesh {
             time: Duration::ZERO,
             network: Network::new(&Roster(members.collect()), conditions, seed),
             ends: Vec::new(),
+            links: Vec::new(),
             heard: Vec::new(),
             origin: Instant::now(),
             credentials: ends()
@@ -77,12 +92,14 @@ impl Mesh {
             in_flight: BTreeMap::new(),
             numbered: 0,
         };
-        mesh.ends = (0..roles.len()).map(|end| mesh.boot(end)).collect();
+        (mesh.ends, mesh.links) = (0..roles.len()).map(|end| mesh.boot(end)).unzip();
         mesh
     }
 
     /// A new start of one end, which knows where all the others are.
-    pub fn boot(&self, from: usize) -> Transport {
+    pub fn boot(&self, from: usize) -> (Transport, Links) {
+        let (boot, noise) = ((self.time.as_micros() as u64) << 16 | from as u64, Noise::new(&self.credentials[from]));
+        let mut links = Links::new(self.clock(), id(from), boot, Box::new(noise));
         let sender = self.sent.0.clone();
         let mut transport = Transport::new(self.now(), self.credentials[from].clone(), move |to, bytes| {
             let to = usize::from(to.port()) - 1;
@@ -90,19 +107,51 @@ impl Mesh {
         });
         for end in 0..self.credentials.len() {
             transport.add_contact(&Contact { name: end.to_string().into(), address: address(end).to_string().into() });
+            links.introduce(id(end));
         }
-        transport
+        (transport, links)
+    }
+
+    fn clock(&self) -> poletop_protocol::Instant {
+        poletop_protocol::Instant(0) + self.time
+    }
+
+    /// One end's sessions, told the time.
+    fn links(&mut self, end: usize) -> &mut Links {
+        let now = self.clock();
+        self.links[end].set_time(now, now);
+        &mut self.links[end]
+    }
+
+    /// Sends what the end's sessions have for the network, and says how many datagrams that was.
+    fn flush(&mut self, from: usize) -> usize {
+        self.links[from].flush();
+        let datagrams: Vec<_> = std::iter::from_fn(|| self.links[from].poll_datagram()).collect();
+        for datagram in &datagrams {
+            let to = match datagram.to {
+                Route::Origin(address) => usize::from(address.port()) - 1,
+                Route::Contact(peer) => (0..).find(|&end| id(end) == peer).unwrap(),
+            };
+            self.sent.0.send(Packet { from, to, bytes: datagram.bytes.clone(), travelling: true }).unwrap();
+        }
+        datagrams.len()
+    }
+
+    pub fn packet(&mut self, from: usize, to: usize, bytes: Vec<u8>) -> usize {
+        self.links(from).upkeep();
+        self.links(from).send(id(to), poletop_protocol::Message::Question(bytes));
+        self.flush(from)
     }
 
     pub fn now(&self) -> Instant {
         self.origin + self.time
     }
 
-    /// A packet of 60 bytes that says when it was sent.
+    /// A message that says when it was sent. It is 60 bytes long, with its kind and its length.
     pub fn frame(&mut self, from: usize, to: usize) {
-        let (now, mut bytes) = (self.now(), (self.time.as_millis() as u64).to_le_bytes().to_vec());
-        bytes.resize(60, 0);
-        self.ends[from].send_packet(now, id(to), bytes);
+        let mut bytes = (self.time.as_millis() as u64).to_le_bytes().to_vec();
+        bytes.resize(58, 0);
+        self.packet(from, to, bytes);
     }
 
     pub fn bulk(&mut self, from: usize, to: usize, bytes: Vec<u8>) {
@@ -143,7 +192,7 @@ impl Mesh {
     /// With when each arrived.
     pub fn messages(&self) -> Vec<(Duration, &[u8])> {
         let bulk = self.heard.iter().filter_map(|(at, _, event)| match event {
-            Event::Bulk { bytes, .. } => Some((*at, &bytes[..])),
+            Event::Bulk(Message { bytes, .. }) => Some((*at, &bytes[..])),
             _ => None,
         });
         bulk.collect()
@@ -179,10 +228,24 @@ impl Mesh {
 
     fn land(&mut self) {
         let (now, (_, packet)) = (self.now(), self.in_flight.pop_first().unwrap());
-        if !packet.travelling {
+        if !packet.travelling && link::is_for_links(packet.bytes[0]) {
+            self.links(packet.to).handle_datagram(address(packet.from), &packet.bytes);
+            while let Some(event) = self.links[packet.to].poll_event() {
+                let event = match event {
+                    link::Event::Connected { .. } => Event::Connected,
+                    link::Event::Message(sender, poletop_protocol::Message::Question(bytes)) => {
+                        Event::Packet { from: sender.id, bytes }
+                    }
+                    other => panic!("nobody sent {other:?}"),
+                };
+                self.heard.push((self.time, packet.to, event));
+            }
+            self.flush(packet.to);
+        } else if !packet.travelling {
             let end = &mut self.ends[packet.to];
             end.handle_udp(now, address(packet.from), &packet.bytes);
-            self.heard.extend(std::iter::from_fn(|| end.poll_event()).map(|event| (self.time, packet.to, event)));
+            self.heard
+                .extend(std::iter::from_fn(|| end.poll_message()).map(|it| (self.time, packet.to, Event::Bulk(it))));
         } else if let Some(at) = self.network.arrive(self.time, packet.to, packet.bytes.len()) {
             self.schedule(at, Packet { travelling: false, ..packet });
         }

@@ -36,7 +36,8 @@ pub struct Unproven {
     peer: ControllerId,
     is_gateway: bool,
     clock: Instant,
-    /// Sent again if the same `HELLO` comes again.
+    /// The `welcome` is sent again only if all of this comes again, so that a short packet cannot draw a long one.
+    hello: Vec<u8>,
     welcome: Vec<u8>,
 }
 
@@ -79,7 +80,7 @@ impl Links {
     }
 
     pub(super) fn hear_hello(&mut self, origin: SocketAddr, theirs: Index, first: &[u8]) {
-        if let Some(call) = self.unproven.iter().find(|call| call.session.theirs == theirs) {
+        if let Some(call) = self.unproven.iter().find(|call| call.session.theirs == theirs && call.hello == first) {
             return self.datagrams.push_back(Datagram { to: Route::Origin(origin), bytes: call.welcome.clone() });
         }
         if !self.handshakes.take(self.now) {
@@ -95,7 +96,15 @@ impl Links {
         if self.unproven.len() == MOST_UNPROVEN {
             self.unproven.pop_front();
         }
-        self.unproven.push_back(Unproven { session, at: self.now, peer, is_gateway, clock, welcome });
+        self.unproven.push_back(Unproven {
+            session,
+            at: self.now,
+            peer,
+            is_gateway,
+            clock,
+            hello: first.to_vec(),
+            welcome,
+        });
     }
 
     pub(super) fn hear_welcome(&mut self, origin: SocketAddr, ours: Index, rest: &[u8]) {

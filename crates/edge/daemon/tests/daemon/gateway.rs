@@ -1,0 +1,57 @@
+//! The gateway's daemon and its files. What it does to equipment is tested in `crates/cli/poletop/tests/sunspec`.
+
+use std::fs;
+use std::os::unix::net::UnixStream;
+
+use poletop_edge::gateway::{Config, Daemon};
+use poletop_trust::Role;
+
+use crate::rig::{Rig, eventually};
+
+#[test]
+fn a_changed_list_of_equipment_is_applied_and_one_with_a_mistake_is_not() {
+    let rig = Rig::new();
+    let gateway = rig.start_gateway();
+    let is_listening = || UnixStream::connect(rig.folder.path().join("new.sock")).is_ok();
+    Config { socket: Some("new.sock".into()), ..gateway.config.clone() }.save(&gateway.file).unwrap();
+    eventually("it listens", is_listening);
+
+    let sound = fs::read_to_string(&gateway.file).unwrap();
+    fs::write(&gateway.file, sound.replace("new.sock", "other.sock") + "[[sunspec]]\ndevice = 'i7'\n").unwrap();
+    eventually("the mistake shows", || gateway.totals().is_config_refused);
+    assert!(is_listening());
+    fs::write(&gateway.file, sound).unwrap();
+    eventually("it is mended", || !gateway.totals().is_config_refused);
+}
+
+#[test]
+fn a_damaged_state_file_is_an_empty_one_and_the_folder_has_one_user() {
+    let rig = Rig::started();
+    fs::create_dir(rig.folder.path().join("gateway-data")).unwrap();
+    fs::write(rig.folder.path().join("gateway-data/state"), "poletop gateway 1\nnot what it wrote").unwrap();
+    let gateway = rig.start_gateway();
+    eventually("it calls its controller", || gateway.totals().gateway.links.connected == 1);
+
+    let second = rig.folder.path().join("second.toml");
+    Config { listen: None, ..gateway.config.clone() }.save(&second).unwrap();
+    assert!(Daemon::start(&second).is_err_and(|error| error.to_string().contains("another gateway is running")));
+}
+
+#[test]
+fn a_bad_configuration_is_refused_with_the_reason() {
+    let rig = Rig::new();
+    let file = rig.folder.path().join("gateway.toml");
+    rig.issue("p", Role::Pole).save(&rig.folder.path().join("pole.pem")).unwrap();
+    let contact = "[[contact]]\nname = 'p'\naddress = 'p:1'";
+    for (rest, reason) in [
+        (contact.to_owned(), "not a gateway"),
+        ("contact = []".to_owned(), "there must be a [[contact]]"),
+        (format!("sokcet = 'a'\n{contact}"), "unknown field `sokcet`"),
+        (format!("time_zone = 'Mars/Olympus'\n{contact}"), "is not a `time_zone`"),
+        (format!("{contact}\n[[sunspec]]\ndevice = 'inverter/i7'"), "give either `address`"),
+    ] {
+        fs::write(&file, format!("credentials = 'pole.pem'\ndata = 'data'\n{rest}")).unwrap();
+        let error = format!("{:#}", Config::check(&file).unwrap_err());
+        assert!(error.contains(reason), "{error}");
+    }
+}
