@@ -1,11 +1,16 @@
 """Stock inverters on one small feeder: pysunspec2's register maps, served by pymodbus.
 
-It prints each device's port, and then answers each line on standard input with a line of JSON:
+Its arguments are NAME=KIND for each device, after `coupled` if the inverters' output is to move the voltage. It prints
+each device's port, and then answers each line on standard input with a line of JSON:
 
     source PU                   sets the voltage at the feeder's head
+    NAME swell PU               adds this much at one device
     NAME well | hang | babble   sets how a device behaves
+    NAME freeze                 it goes on answering, with the measurements that it last had
+    NAME fragile                it hangs as soon as its reversion timer is switched off
     read                        what pysunspec2's own client finds in each device
     counts                      what each device has counted since it was last asked
+    log                         the time, and for each inverter every change of its limit: [time, percent, cause]
 """
 
 import asyncio
@@ -23,7 +28,7 @@ from pymodbus.simulator import DataType, SimData, SimDevice
 from sunspec2.device import Model
 from sunspec2.modbus.client import SunSpecModbusClientDeviceTCP
 
-BASE, HOST, NOMINAL_V, MAX_W = 40000, "127.0.0.1", 230, 5000
+BASE, HOST, NOMINAL_V, MAX_W = 40000, "127.0.0.1", 100, 5000
 READ_REGISTERS = 3
 PU_PER_W, RESPONSE_S, STEP_S = 0.3 / 160_000, 0.3, 0.02
 
@@ -33,23 +38,22 @@ def newer(watts_sf, percent_sf, reverts=True):
     if reverts:
         controls |= {"WMaxLimPctRvrt": 0, "WMaxLimPctEnaRvrt": 0, "WMaxLimPctRvrtTms": 0}
     rating = {"WMaxRtg": round(6000 / 10**watts_sf), "WMax": round(MAX_W / 10**watts_sf), "W_SF": watts_sf}
-    return {701: {"W_SF": watts_sf, "V_SF": -1}, 702: rating, 704: controls}
+    return {701: {"W_SF": watts_sf, "V_SF": -2, "A_SF": -1}, 702: rating, 704: controls}
 
 
 OLDER = {
-    103: {"W_SF": 0, "V_SF": -2},
+    103: {"W_SF": 0, "V_SF": -2, "A_SF": -1},
     120: {"WRtg": 60, "WRtg_SF": 2},
     121: {"WMax": MAX_W // 10, "WMax_SF": 1},
     123: {"WMaxLimPct": 0, "WMaxLimPct_RvrtTms": 0, "WMaxLim_Ena": 0, "WMaxLimPct_SF": -2},
 }
-DEVICES = {
-    "meter": {701: {"W_SF": 0, "V_SF": -1}},
+KINDS = {
+    "meter": {701: {"W_SF": 0, "V_SF": -2, "A_SF": -1}},
     "fine": newer(0, -1),
     "coarse": newer(1, 0),
     "older": OLDER,
     "timerless": newer(0, -1, reverts=False),
-    "hangs": newer(0, -1),
-    "babbles": newer(0, -2),
+    "finer": newer(0, -2),
 }
 # What each generation calls a point. The second name is missing where it has no such point.
 NAMES = {
@@ -61,6 +65,7 @@ NAMES = {
     "timer": ("WMaxLimPctRvrtTms", "WMaxLimPct_RvrtTms"),
     "watts": ("W",),
     "watts_sf": ("W_SF",),
+    "amps": ("A",),
     "volts": ("LNV", "PhVphA"),
     "volts_sf": ("V_SF",),
 }
@@ -94,6 +99,7 @@ class Device:
         }
         self.has_timer = self.at["timer"] in self.writable
         self.watts, self.known, self.started, self.reverts = 0, None, None, None
+        self.swell, self.log = 0, [(time.monotonic(), 100, "start")]
         self.mood, self.is_taken, self.counts = "well", False, collections.Counter()
 
     def __getitem__(self, role):
@@ -105,17 +111,27 @@ class Device:
     def scale(self, role):
         return 10 ** find(self.models, role + "_sf").value
 
+    def note(self, cause):
+        percent = round(self["percent"] * self.scale("percent"), 2) if self["on"] else 100
+        if percent != self.log[-1][1]:
+            self.log.append((time.monotonic(), percent, cause))
+
     def step(self, now, pu):
         if self.reverts and now >= self.reverts:
             before = self["on"], self["percent"]
             self["on"], self["percent"] = (self["then_on"], self["then_percent"]) if self.at["then_on"] else (0, 0)
             self.counts["reversions"] += before != (self["on"], self["percent"])
             self.reverts = None
+            self.note("timer")
+        if self.mood == "freeze":
+            return
         if self.at["on"]:
             allowed = MAX_W * (self["percent"] * self.scale("percent") / 100 if self["on"] else 1)
             self.watts += (allowed - self.watts) * STEP_S / RESPONSE_S
         self["watts"] = round(self.watts / self.scale("watts"))
-        self["volts"] = round(pu * NOMINAL_V / self.scale("volts"))
+        self["volts"] = round((pu + self.swell) * NOMINAL_V / self.scale("volts"))
+        # Live measurements flicker.
+        self["amps"] = (self["amps"] + 1) % 97
 
     async def access(self, _function, _start, address, count, registers, values):
         """pymodbus calls this before each request. By itself it is only a bank of registers."""
@@ -130,8 +146,9 @@ class Device:
     def write(self, span, values):
         before, now = (self["on"], self["percent"]), time.monotonic()
         self.registers[span.start : span.stop] = values
+        self.note("write")
         if self.at["percent"] in span:
-            # A fail-safe may cross with a reversion to it that no controller has read yet, which none can prevent.
+            # A fail-safe may cross with a reversion to it that the gateway has not read yet, which none can prevent.
             self.counts["repeats" if before == (1, self["percent"]) == (1, self.known) else "writes"] += 1
             self.known = self["percent"]
         if self.has_timer and self.at["timer"] in span:
@@ -139,9 +156,11 @@ class Device:
             gap_ms = round(1000 * (now - (self.started or now)))
             self.counts["longest_gap_ms"] = max(self.counts["longest_gap_ms"], gap_ms)
             self.started, self.reverts = now, self["timer"] and now + self["timer"]
+            if self.mood == "fragile" and not self["timer"]:
+                self.mood = "hang"
 
     async def listen(self):
-        """Controllers come through a front that takes one connection and can misbehave. `read` goes round it."""
+        """Gateways come through a front that takes one connection and can misbehave. `read` goes round it."""
         data = SimData(BASE, values=list(self.registers), datatype=DataType.REGISTERS)
         self.server = ModbusTcpServer(SimDevice(1, simdata=[data], action=self.access), address=(HOST, 0))
         await self.server.serve_forever(background=True)
@@ -157,7 +176,7 @@ class Device:
         from_server, to_server = await asyncio.open_connection(HOST, self.port)
         try:
             while question := await questions.read(1024):
-                if self.mood == "well":
+                if self.mood in ("well", "freeze", "fragile"):
                     self.note_read(question)
                     to_server.write(question)
                     answers.write(await from_server.read(1024))
@@ -192,13 +211,14 @@ def nonsense(question):
 
 
 class Feeder:
-    def __init__(self):
-        self.devices = {name: Device(name, points) for name, points in DEVICES.items()}
-        self.source_pu = 1.015
+    def __init__(self, arguments):
+        kinds = (argument.split("=") for argument in arguments if "=" in argument)
+        self.devices = {name: Device(name, KINDS[kind]) for name, kind in kinds}
+        self.source_pu, self.pu_per_w = (1.015, PU_PER_W) if "coupled" in arguments else (1, 0)
 
     async def run(self):
         while True:
-            pu = self.source_pu + PU_PER_W * sum(device.watts for device in self.devices.values())
+            pu = self.source_pu + self.pu_per_w * sum(device.watts for device in self.devices.values())
             for device in self.devices.values():
                 device.step(time.monotonic(), pu)
             await asyncio.sleep(STEP_S)
@@ -215,6 +235,11 @@ class Feeder:
                 for _, device in devices:
                     device.counts.clear()
                 return counts
+            case ["log"]:
+                return {"now": time.monotonic(), "limits": {name: device.log for name, device in devices}}
+            case [name, "swell", pu]:
+                self.devices[name].swell = float(pu)
+                return time.monotonic()
             case [name, mood]:
                 self.devices[name].mood = mood
 
@@ -222,7 +247,7 @@ class Feeder:
 async def main():
     logging.getLogger("pymodbus").setLevel(logging.CRITICAL)
     random.seed(1)
-    feeder = Feeder()
+    feeder = Feeder(sys.argv[1:])
     physics = asyncio.create_task(feeder.run())
     print(json.dumps({name: await device.listen() for name, device in feeder.devices.items()}), flush=True)
     while (line := await asyncio.to_thread(sys.stdin.readline)) and not physics.done():

@@ -1,28 +1,33 @@
-//! Five controllers as processes, set up as an operator would, and the devices of `devices.py`.
+//! Controllers and gateways as processes, set up as an operator would, and the devices of `devices.py`.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader, Lines, Write};
-use std::net::UdpSocket;
-use std::path::Path;
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
 use std::process::{Child, ChildStdout, Command, Stdio};
+use std::sync::Once;
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
+use poletop_edge::{Config, gateway};
+use poletop_setup::init::Layout;
 use serde_json::Value;
 use tempfile::TempDir;
 
-pub const CONTROLLERS: [&str; 5] = ["s1", "s2", "s3", "p1", "p2"];
-/// With each one's bus. `b1` is at `p1` and `b2` at `p2`; the feeder, and `b0` with its meter, are at `s1`.
-pub const INVERTERS: [(&str, &str); 6] =
-    [("fine", "b1"), ("older", "b1"), ("hangs", "b1"), ("babbles", "b1"), ("coarse", "b2"), ("timerless", "b2")];
-const PATIENCE: Duration = Duration::from_secs(60);
+use crate::relay::Relay;
+
+/// Only a failing test ever waits this long.
+pub const PATIENCE: Duration = Duration::from_secs(60);
 
 pub struct Rig {
-    controllers: BTreeMap<&'static str, Process>,
+    pub relay: Relay,
+    pub layout: Layout,
+    nodes: BTreeMap<&'static str, Process>,
     devices: Process,
     answers: Lines<BufReader<ChildStdout>>,
+    ports: Value,
     folder: TempDir,
 }
 
@@ -35,19 +40,69 @@ impl Drop for Process {
     }
 }
 
+fn is_gateway(node: &str) -> bool {
+    node.contains('/')
+}
+
 impl Rig {
-    pub fn start() -> Rig {
+    /// `devices` are the arguments of `devices.py`. It writes `grid/controller.csv`, and starts no node.
+    pub fn new(devices: &str, controllers: &[&'static str], gateways: &[&'static str]) -> Rig {
+        static INSTALL: Once = Once::new();
         let here = Path::new(env!("CARGO_MANIFEST_DIR"));
-        let mut python = Command::new(here.join("../../../scripts/sunspec-python"));
-        python.arg(here.join("tests/sunspec/devices.py")).stdin(Stdio::piped()).stdout(Stdio::piped());
-        let mut devices = Process(python.spawn().unwrap());
+        let python = || Command::new(here.join("../../../scripts/sunspec-python"));
+        INSTALL.call_once(|| assert!(python().args(["-c", ""]).status().unwrap().success()));
+        let mut python = python();
+        python.arg(here.join("tests/sunspec/devices.py")).args(devices.split(' '));
+        let mut devices = Process(python.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap());
         let answers = BufReader::new(devices.0.stdout.take().unwrap()).lines();
-        let mut rig = Rig { controllers: BTreeMap::new(), devices, answers, folder: tempfile::tempdir().unwrap() };
-        let ports = rig.answer();
-        write_grid(rig.folder.path(), &ports);
-        rig.run(&["init", "."]);
-        CONTROLLERS.into_iter().for_each(|name| rig.restart(name));
+
+        let (folder, relay) = (tempfile::tempdir().unwrap(), Relay::start([controllers, gateways].concat()));
+        let layout = Layout(folder.path().join("cluster"));
+        let mut rig = Rig { relay, layout, nodes: BTreeMap::new(), devices, answers, ports: Value::Null, folder };
+        rig.ports = rig.answer();
+        let row = |name: &&str| {
+            let kind = if name.starts_with('s') { "substation" } else { "pole" };
+            format!("{name},north,{kind},{}\n", rig.relay.public(name))
+        };
+        let rows: String = controllers.iter().map(row).collect();
+        rig.write("grid/controller.csv", &format!("id,substation,kind,address\n{rows}"));
         rig
+    }
+
+    /// Where a device listens.
+    pub fn place(&self, device: &str) -> String {
+        format!("127.0.0.1:{}", self.ports[device])
+    }
+
+    pub fn write(&self, file: &str, text: &str) {
+        let path = self.folder.path().join(file);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, text).unwrap();
+    }
+
+    /// Changes the one place in a file that has `old`.
+    pub fn edit(&self, file: &str, old: &str, new: &str) {
+        let text = fs::read_to_string(self.folder.path().join(file)).unwrap();
+        assert_eq!(text.matches(old).count(), 1, "{text}");
+        self.write(file, &text.replace(old, new));
+    }
+
+    /// Runs `init`, and moves each node behind the relay. A gateway also gets a socket, to be watched through.
+    pub fn init(&self) {
+        self.run(&["init", "grid"]);
+        for &node in self.relay.nodes().iter().filter(|node| self.config(node).exists()) {
+            let (path, listen) = (self.config(node), self.relay.private(node));
+            if is_gateway(node) {
+                let (listen, socket) = (Some(listen), Some("data/equipment.sock".into()));
+                gateway::Config { listen, socket, ..gateway::Config::read(&path).unwrap() }.save(&path).unwrap();
+            } else {
+                Config { listen, ..Config::read(&path).unwrap() }.save(&path).unwrap();
+            }
+        }
+    }
+
+    fn config(&self, node: &str) -> PathBuf {
+        if is_gateway(node) { self.layout.gateway_config(node) } else { self.layout.config(node) }
     }
 
     fn poletop(&self, arguments: &[&str]) -> Command {
@@ -57,28 +112,54 @@ impl Rig {
         command
     }
 
+    #[track_caller]
     pub fn run(&self, arguments: &[&str]) {
         let output = self.poletop(arguments).output().unwrap();
         assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
     }
 
-    pub fn restart(&mut self, name: &'static str) {
-        let log = File::options().create(true).append(true).open(self.folder.path().join(name)).unwrap();
-        let mut node = self.poletop(&["node", &format!("cluster/controllers/{name}/node.toml"), "--exit-with-parent"]);
-        self.controllers.insert(name, Process(node.stdin(Stdio::piped()).stderr(log).spawn().unwrap()));
+    pub fn start(&mut self, node: &'static str) {
+        let log = File::options().create(true).append(true).open(self.config(node).with_file_name("log")).unwrap();
+        let (kind, config) = (if is_gateway(node) { "gateway" } else { "node" }, self.config(node));
+        let mut command = self.poletop(&[kind, config.to_str().unwrap(), "--exit-with-parent"]);
+        self.nodes.insert(node, Process(command.stdin(Stdio::piped()).stderr(log).spawn().unwrap()));
     }
 
-    pub fn kill(&mut self, name: &str) {
-        let mut process = self.controllers.remove(name).unwrap();
-        assert!(process.0.try_wait().unwrap().is_none(), "{name} died by itself");
+    pub fn kill(&mut self, node: &str) {
+        let mut process = self.nodes.remove(node).unwrap();
+        assert!(process.0.try_wait().unwrap().is_none(), "{node} died by itself");
     }
 
-    pub fn signal(&self, name: &str, signal: Signal) {
-        kill(Pid::from_raw(self.controllers[name].0.id() as i32), signal).unwrap();
+    /// As for an upgrade.
+    pub fn stop(&mut self, node: &str) {
+        self.signal(node, Signal::SIGTERM);
+        let mut process = self.nodes.remove(node).unwrap();
+        assert!(process.0.wait().unwrap().success());
     }
 
-    pub fn log(&self, name: &str) -> String {
-        fs::read_to_string(self.folder.path().join(name)).unwrap_or_default()
+    pub fn empty_disk(&self, node: &str) {
+        fs::remove_dir_all(self.config(node).with_file_name("data")).unwrap();
+    }
+
+    pub fn signal(&self, node: &str, signal: Signal) {
+        kill(Pid::from_raw(self.nodes[node].0.id() as i32), signal).unwrap();
+    }
+
+    fn log_of(&self, node: &str) -> String {
+        fs::read_to_string(self.config(node).with_file_name("log")).unwrap_or_default()
+    }
+
+    pub fn logged(&self, node: &str, text: &str) -> bool {
+        self.log_of(node).contains(text)
+    }
+
+    /// The write that a gateway has in force, or else its next one, as its socket gives it.
+    pub fn write_in_force(&self, gateway: &str) -> Value {
+        let mut socket = UnixStream::connect(self.layout.gateway_socket(gateway)).unwrap();
+        socket.set_read_timeout(Some(PATIENCE)).unwrap();
+        socket.write_all(b"{\"type\":\"watch\"}\n").unwrap();
+        let mut lines = BufReader::new(socket).lines().map(|line| serde_json::from_str::<Value>(&line.unwrap()));
+        lines.find_map(|line| line.ok().filter(|line| line["type"] == "write")).unwrap()
     }
 
     /// A line for `devices.py`.
@@ -93,11 +174,11 @@ impl Rig {
 
     /// Until what the outside client reads passes the test.
     #[track_caller]
-    pub fn wait_until(&mut self, mut test: impl FnMut(&Rig, &Value) -> bool) -> Value {
+    pub fn wait_until(&mut self, mut test: impl FnMut(&Value) -> bool) -> Value {
         let start = Instant::now();
         loop {
             let read = self.ask("read");
-            if test(self, &read) {
+            if test(&read) {
                 return read;
             }
             assert!(start.elapsed() < PATIENCE, "it never came: {read}");
@@ -108,26 +189,8 @@ impl Rig {
 
 impl Drop for Rig {
     fn drop(&mut self) {
-        CONTROLLERS.into_iter().for_each(|name| println!("--- {name}\n{}", self.log(name)));
+        for node in self.relay.nodes().iter().filter(|_| std::thread::panicking()) {
+            println!("--- {node}\n{}", self.log_of(node));
+        }
     }
-}
-
-fn write_grid(folder: &Path, ports: &Value) {
-    let write = |table: &str, text: String| fs::write(folder.join(format!("{table}.csv")), text).unwrap();
-    let place = |device: &str| format!("127.0.0.1:{}", ports[device]);
-    // On an address of its own, so that no other test takes a port while its controller is down.
-    let [.., high, low] = std::process::id().to_be_bytes();
-    let sockets = CONTROLLERS.map(|_| UdpSocket::bind(format!("127.254.{high}.{low}:0")).unwrap());
-    let controllers = CONTROLLERS.iter().zip(&sockets).map(|(name, socket)| {
-        let kind = if name.starts_with('s') { "substation" } else { "pole" };
-        format!("{name},north,{kind},{}\n", socket.local_addr().unwrap())
-    });
-    write("controller", format!("id,substation,kind,address\n{}", controllers.collect::<String>()));
-    write("feeder", "id,controller,base_kv\nf1,s1,0.4\n".into());
-    write("line", "to_bus,from_bus,r_ohm\nb1,b0,0.3\nb2,b0,0.3\n".into());
-    let buses = [("b0", "s1", "meter"), ("b1", "p1", "older"), ("b2", "p2", "coarse")];
-    let buses = buses.map(|(bus, controller, device)| format!("{bus},f1,{controller},{}/1,230\n", place(device)));
-    write("bus", format!("id,feeder,controller,sunspec,nominal_v\n{}", buses.concat()));
-    let inverters = INVERTERS.map(|(name, bus)| format!("{name},{bus},5,{}\n", place(name)));
-    write("inverter", format!("id,bus,rated_kw,sunspec\n{}", inverters.concat()));
 }

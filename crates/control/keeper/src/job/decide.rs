@@ -188,13 +188,16 @@ pub fn locate_keepers(content: &Content) -> Result<Vec<Contact>, Diagnostics> {
     Ok(located)
 }
 
-/// Whether a certificate of this name belongs to the grid: a controller's, or that of a gateway that it lists.
+/// Whether a certificate of this name may belong to the grid: a controller's, or a gateway's. A gateway such as `bus/b7`
+/// counts for as long as its row is there, since a stolen one may have been replaced already.
 fn has_node(model: &Grid, name: &str) -> bool {
-    let lists = |file: &str| {
-        let Some(sheet) = model.sheets.get(file) else { return false };
-        sheet.column("id").is_some_and(|id| (0..sheet.row_count()).any(|row| sheet.cell(row, id) == name))
+    let lists = |table: &str, column: &str, wanted: &str| {
+        let Some(sheet) = model.sheets.get(table) else { return false };
+        sheet.column(column).is_some_and(|column| (0..sheet.row_count()).any(|row| sheet.cell(row, column) == wanted))
     };
-    lists("controller") || lists("gateway")
+    let is_named = |table: &String| table != "controller" && !name.is_empty() && lists(table, "gateway", name);
+    let is_a_rows = name.split_once('/').is_some_and(|(table, id)| lists(table, "id", id));
+    lists("controller", "id", name) || lists("gateway", "id", name) || is_a_rows || model.sheets.keys().any(is_named)
 }
 
 fn controller_cell<'a>(model: &'a Grid, controller: &str, column: &str) -> Option<&'a str> {
