@@ -11,31 +11,30 @@ const TURN_S: usize = 5;
 
 #[test]
 fn every_case_on_perfect_links() {
-    every_case("");
+    every_case("", 0);
 }
 
 #[test]
 fn every_case_with_loss_duplication_and_reordering() {
-    every_case("links = { delay_ms = 20, jitter_ms = 10, loss = 0.05, duplicate = 0.05, reorder = 0.05 }");
+    every_case("links = { delay_ms = 20, jitter_ms = 10, loss = 0.05, duplicate = 0.05, reorder = 0.05 }", 1);
 }
 
-fn every_case(links: &str) {
-    let cases: Vec<String> =
-        names_in("cases").into_iter().filter(|name| name != "refused" && !needs_a_gateway(name)).collect();
+fn every_case(links: &str, turn: usize) {
+    let cases: Vec<String> = names_in("cases").into_iter().filter(|name| name != "refused").collect();
     assert!(cases.len() >= 6);
     // One edition at a time, since a small machine cannot run all these clusters at once in real time.
     let (second, first): (Vec<_>, Vec<_>) = cases.iter().partition(|name| name.starts_with("second-"));
     for batch in [first, second] {
         std::thread::scope(|scope| {
             for case in batch {
-                scope.spawn(move || play(case, links));
+                scope.spawn(move || if has_commands(case) { play_one(case, links, turn) } else { play(case, links) });
             }
         });
     }
 }
 
-/// Whether the case has a state or an output that holds. Only a gateway that keeps state can serve those.
-fn needs_a_gateway(case: &str) -> bool {
+/// Whether the case has a state or an output that holds.
+fn has_commands(case: &str) -> bool {
     let program = poletop_language::load(&repository(&format!("cases/{case}/program.rules"))).unwrap();
     program.relations.iter().any(|relation| relation.is_state() || relation.role == poletop_language::Role::Hold)
 }
@@ -66,6 +65,18 @@ fn play(case: &str, links: &str) {
         assert_eq!(as_reference_prints(&record, end_of_turn), expected(turn), "{case}, {turn}");
     }
     assert_eq!(fs::read_to_string(trial.path("record/final.csv")).unwrap(), expected(turns.last().unwrap()), "{case}");
+}
+
+/// Commands are recorded only at the end of a run, so each of the two tests above plays one of such a case's two turns.
+fn play_one(case: &str, links: &str, turn: usize) {
+    let turns: [String; 2] = names_in(&format!("cases/{case}/readings")).try_into().unwrap();
+    let (folder, turn) = (repository(&format!("cases/{case}")), &turns[turn]);
+    let readings = folder.join("readings").join(turn);
+    let rest = format!("seconds = {}\nreadings = {readings:?}\nreadings_only = true\n{links}", TURN_S + 3);
+    let trial = Trial::new(&format!("cases/{case}/grid"), &format!("cases/{case}/program.rules"), &rest);
+    trial.run();
+    let expected = fs::read_to_string(folder.join(format!("expected/{turn}.csv"))).unwrap();
+    assert_eq!(fs::read_to_string(trial.path("record/final.csv")).unwrap(), expected, "{case}, {turn}");
 }
 
 fn as_reference_prints(record: &Record, at: Time) -> String {

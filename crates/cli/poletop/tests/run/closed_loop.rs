@@ -101,7 +101,9 @@ fn every_kind_of_fault_is_carried_out_and_survived() {
         "{answers:?}"
     );
     assert_eq!(record.faults.iter().filter(|fault| fault.kind == FaultKind::Kill).count(), 3);
-    assert_eq!(record.traces.len(), 12 + 3, "one for each start");
+    let controllers = Vec::from_iter(record.run.roster.0.iter().map(|member| ControllerId::of(&member.name)));
+    let starts = record.all_traces().filter(|traces| controllers.contains(&traces.controller));
+    assert_eq!(starts.count(), 12 + 3, "one for each start");
     for (controller, outages) in record.outages() {
         let (from, to) = (outages[0].0 + std::time::Duration::from_millis(500), outages[0].1);
         let mut its_writes =
