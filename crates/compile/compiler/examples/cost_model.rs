@@ -16,7 +16,7 @@ use poletop_compiler::explain::{Links, Report};
 use poletop_compiler::{Options, compile, constants};
 use poletop_engine::Evaluator;
 use poletop_language::{Grid, Model, Readings};
-use poletop_plan::Part;
+use poletop_plan::{Part, Rows};
 
 /// The best of several runs is little disturbed by whatever else the machine is doing.
 const REPEATS: usize = 7;
@@ -27,13 +27,11 @@ struct Measured {
     bytes_per_s: f64,
 }
 
-type Frame = Arc<[u8]>;
-
 struct Node {
     site: usize,
     part: Arc<Part>,
-    up: Frame,
-    down: Option<Frame>,
+    up: Rows,
+    down: Option<Rows>,
 }
 
 fn main() -> Result<(), Box<dyn Error>> {
@@ -60,7 +58,7 @@ fn main() -> Result<(), Box<dyn Error>> {
             scopes.entry(part.plan).or_default().push(Node {
                 site,
                 part: part.clone(),
-                up: Arc::default(),
+                up: Rows::default(),
                 down: None,
             });
         }
@@ -101,10 +99,11 @@ fn measure(mut nodes: Vec<Node>, readings: &Readings, boards: &mut [Measured]) {
         boards[nodes[at].site].pass_s += seconds;
         for (child, answer) in nodes[at].part.clone().children.iter().zip(answers) {
             let child = child.position as usize;
-            let on_the_wire = |rows: f64| {
+            let on_the_wire = |rows: &Rows| {
+                let rows = postcard::to_stdvec(rows).expect("rows always encode").len() as f64;
                 rows + (rows / constants::PACKET_PAYLOAD_BYTES).ceil().max(1.0) * constants::PACKET_OVERHEAD_BYTES
             };
-            let bytes = on_the_wire(nodes[child].up.len() as f64) + on_the_wire(answer.len() as f64);
+            let bytes = on_the_wire(&nodes[child].up) + on_the_wire(&answer);
             [at, child].iter().for_each(|&end| boards[nodes[end].site].bytes_per_s += constants::FRAMES_PER_S * bytes);
             nodes[child].down = Some(answer);
         }
@@ -112,7 +111,7 @@ fn measure(mut nodes: Vec<Node>, readings: &Readings, boards: &mut [Measured]) {
 }
 
 /// The seconds that it takes, the frame to the parent, and those to the children.
-fn pass(nodes: &[Node], at: usize, readings: &Readings) -> (f64, Frame, Vec<Frame>) {
+fn pass(nodes: &[Node], at: usize, readings: &Readings) -> (f64, Rows, Vec<Rows>) {
     let Node { part, down, .. } = &nodes[at];
     let mut evaluator = Evaluator::new(part.clone());
     for (index, input) in part.inputs.iter().enumerate() {
@@ -121,11 +120,14 @@ fn pass(nodes: &[Node], at: usize, readings: &Readings) -> (f64, Frame, Vec<Fram
     }
     let start = Instant::now();
     for (index, child) in part.children.iter().enumerate() {
-        evaluator.set_child(index, Some(&nodes[child.position as usize].up)).expect("the child made these rows");
+        for lane in 0..=part.depth {
+            let rows = &nodes[child.position as usize].up;
+            evaluator.set_child(index, lane, Some(rows)).expect("the child made these rows");
+        }
     }
-    let choice = evaluator.choose();
-    let mut answer = evaluator.answer(&choice, down.as_deref()).expect("the parent made these rows");
-    let answers = (0..part.children.len()).map(|child| answer.rows_down(child).bytes).collect();
-    black_box(answer.commands(part));
-    (start.elapsed().as_secs_f64(), choice.rows_up().bytes.clone(), answers)
+    let up = evaluator.rows_up();
+    evaluator.set_parent(down.as_ref()).expect("the parent made these rows");
+    let answers = (0..part.children.len()).map(|child| evaluator.rows_down(child)).collect();
+    (0..part.outputs.len()).for_each(|output| _ = black_box(evaluator.command(output)));
+    (start.elapsed().as_secs_f64(), up, answers)
 }

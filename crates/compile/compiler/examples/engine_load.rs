@@ -11,7 +11,7 @@ use poletop_compiler::{Options, compile};
 use poletop_engine::Evaluator;
 use poletop_lakeshore::{Size, generate};
 use poletop_language::Number;
-use poletop_plan::Part;
+use poletop_plan::{Part, Rows};
 
 const TICKS_PER_S: usize = 5;
 const SECONDS: usize = 2;
@@ -26,8 +26,9 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let busiest =
         [("most readings", most(|part| part.inputs.len())), ("most children", most(|part| part.children.len()))];
     for (name, part) in busiest {
-        let children = parts.iter().filter(|it| it.plan == part.plan && it.parent.is_some_and(|it| it.position == 0));
-        let frames: Vec<[Arc<[u8]>; 2]> = children.map(|child| two_frames(child)).collect();
+        let at = |position| parts.iter().find(|it| (it.plan, it.position) == (part.plan, position));
+        let children = part.children.iter().filter_map(|child| at(child.position));
+        let frames: Vec<[Rows; 2]> = children.map(|child| two_frames(child)).collect();
         let [moving, quiet] = [1, 20].map(|period| {
             (0..REPEATS).map(|_| microseconds_per_second(part, &frames, period)).fold(f64::INFINITY, f64::min)
         });
@@ -40,19 +41,19 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
 /// Over the limit, so that every rule has work to do.
 fn read(evaluator: &mut Evaluator, part: &Part, input: usize, variation: usize) {
     let value = Number::from_f64(1.06 + (variation % 7) as f64 / 1000.0);
-    black_box(evaluator.set_reading(input, Some(&[value; 8][..part.inputs[input].columns.len()])));
+    evaluator.set_reading(input, Some(&[value; 8][..part.inputs[input].columns.len()]));
 }
 
-fn two_frames(part: &Arc<Part>) -> [Arc<[u8]>; 2] {
+fn two_frames(part: &Arc<Part>) -> [Rows; 2] {
     let mut evaluator = Evaluator::new(part.clone());
     [0, 1].map(|variation| {
         (0..part.inputs.len()).for_each(|input| read(&mut evaluator, part, input, variation));
-        evaluator.choose().rows_up().bytes.clone()
+        evaluator.rows_up()
     })
 }
 
 /// In each tick: every reading, spread between the children's frames; an answer to each frame; and the setpoints.
-fn microseconds_per_second(part: &Arc<Part>, frames: &[[Arc<[u8]>; 2]], period: usize) -> f64 {
+fn microseconds_per_second(part: &Arc<Part>, frames: &[[Rows; 2]], period: usize) -> f64 {
     let mut evaluator = Evaluator::new(part.clone());
     let start = Instant::now();
     for tick in 0..SECONDS * TICKS_PER_S {
@@ -61,14 +62,12 @@ fn microseconds_per_second(part: &Arc<Part>, frames: &[[Arc<[u8]>; 2]], period: 
                 read(&mut evaluator, part, input, (tick + input) / period);
             }
             if let Some(frames) = frames.get(turn) {
-                evaluator.set_child(turn, Some(&frames[tick % 2])).expect("the child made these rows");
-            }
-            let choice = evaluator.choose();
-            let mut answer = evaluator.answer(&choice, None).expect("there are no rows to be malformed");
-            if turn < frames.len() {
-                black_box(answer.rows_down(turn));
+                for lane in 0..=part.depth {
+                    evaluator.set_child(turn, lane, Some(&frames[tick % 2])).expect("the child made these rows");
+                }
+                black_box(evaluator.rows_down(turn));
             } else {
-                black_box(answer.setpoints());
+                (0..part.outputs.len()).for_each(|output| _ = black_box(evaluator.command(output)));
             }
         }
     }

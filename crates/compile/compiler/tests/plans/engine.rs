@@ -1,7 +1,8 @@
 //! What the engine promises a controller beyond the right setpoints. The compiler is the only maker of its parts.
 
-use poletop_engine::{Change, Evaluator, Malformed};
-use poletop_language::{Grid, Number, check};
+use poletop_engine::{Allowances, Evaluator, Malformed};
+use poletop_language::{Grid, check};
+use poletop_plan::{Band, Command, Rows, Word};
 
 use crate::plan;
 
@@ -29,45 +30,70 @@ fn root_and_child() -> [Evaluator; 2] {
     [0, 1].map(|site| Evaluator::new(plan.slices[site].parts[0].clone()))
 }
 
-fn read(evaluator: &mut Evaluator, input: usize, value: &str) -> Change {
-    evaluator.set_reading(input, Some(&[value.parse().unwrap()]))
+fn read(evaluator: &mut Evaluator, input: usize, value: &str) {
+    evaluator.set_reading(input, Some(&[value.parse().unwrap()]));
+}
+
+fn commands(evaluator: &mut Evaluator) -> [Command; 2] {
+    [0, 1].map(|output| evaluator.command(output))
+}
+
+fn set(value: &str) -> Command {
+    Command::Set(value.parse().unwrap())
 }
 
 #[test]
-fn a_reading_is_urgent_when_it_comes_or_goes_or_crosses_a_threshold_a_rule_further_on() {
+fn a_readings_firm_band_ends_at_a_threshold_a_rule_further_on() {
     let [_, mut child] = root_and_child();
-    let changes = ["1.00", "1.01", "1.06", "1.07", "1.04"].map(|value| read(&mut child, 0, value));
-    assert_eq!(changes, [Change::Rows, Change::Values, Change::Rows, Change::Values, Change::Rows]);
-    assert_eq!([(); 2].map(|()| child.set_reading(0, None)), [Change::Rows, Change::Values]);
-}
-
-#[test]
-fn a_frame_is_urgent_when_its_shape_changes() {
-    let [mut root, mut child] = root_and_child();
-    let mut shape = child.choose().rows_up().shape;
-    for (value, expected) in [("1.00", Change::Rows), ("1.01", Change::Values), ("1.06", Change::Rows)] {
+    let mut firm_band = |value| {
         read(&mut child, 0, value);
-        let rows = child.choose().rows_up().clone();
-        assert_eq!(root.set_child(0, Some(&rows.bytes)), Ok(expected));
-        assert_eq!(std::mem::replace(&mut shape, rows.shape) == rows.shape, expected == Change::Values);
-    }
-    assert_eq!(root.set_child(0, None), Ok(Change::Rows));
+        let bands: Vec<Band> = child.bands(&Allowances::default()).of_reading(0).collect();
+        bands[0].firm
+    };
+    let (below, above) = (firm_band("1.00"), firm_band("1.06"));
+    assert!(below.contains(1_040_000) && !below.contains(1_050_001), "{below:?}");
+    assert!(above.contains(1_070_000) && !above.contains(1_050_000), "{above:?}");
 }
 
 #[test]
-fn an_answer_is_joined_with_the_choice_that_it_answers() {
+fn a_frames_shape_changes_when_a_row_comes_or_goes() {
+    let [_, mut child] = root_and_child();
+    let mut shape = child.rows_up().shape;
+    for (value, is_new) in [("1.00", true), ("1.01", false), ("1.06", true)] {
+        read(&mut child, 0, value);
+        let new = child.rows_up().shape;
+        assert_eq!(std::mem::replace(&mut shape, new) != shape, is_new);
+    }
+}
+
+#[test]
+fn an_answer_is_joined_with_the_readings_that_it_answers_whatever_was_reported_since() {
     let [mut root, mut child] = root_and_child();
     read(&mut child, 0, "1.10");
-    let first = child.choose();
+    let first = child.rows_up();
     read(&mut child, 0, "1.20");
     read(&mut child, 1, "1.30");
-    child.choose();
+    assert_ne!(child.rows_up(), first);
 
-    root.set_child(0, Some(&first.rows_up().bytes)).unwrap();
-    let choice = root.choose();
-    let down = root.answer(&choice, None).unwrap().rows_down(0);
-    assert_eq!(child.answer(&first, Some(&down.bytes)).unwrap().setpoints(), [Number::from_integer(1).ok(), None]);
-    assert_eq!(child.answer(&first, None).unwrap().setpoints(), [None, None]);
+    root.set_child(0, 0, Some(&first)).unwrap();
+    read(&mut child, 0, "1.10");
+    child.set_reading(1, None);
+    child.set_parent(Some(&root.rows_down(0))).unwrap();
+    assert_eq!(commands(&mut child), [set("1"), Command::Failsafe]);
+    child.set_parent(None).unwrap();
+    assert_eq!(commands(&mut child), [Command::Failsafe, Command::Failsafe]);
+}
+
+#[test]
+fn only_the_steps_that_a_change_reaches_are_run_again() {
+    let [mut root, _] = root_and_child();
+    let mut work = |value| {
+        read(&mut root, 0, value);
+        commands(&mut root);
+        root.take_work()
+    };
+    let (first, changed, same) = (work("1.00"), work("1.01"), work("1.01"));
+    assert!(first > changed && changed > same && same == 1, "{first}, {changed}, {same}");
 }
 
 #[test]
@@ -76,25 +102,30 @@ fn a_damaged_frame_is_refused_whole_or_does_no_harm() {
     read(&mut root, 0, "1.00");
     read(&mut child, 0, "1.10");
     read(&mut child, 1, "1.20");
-    let good = child.choose().rows_up().bytes.to_vec();
-    let setpoints = |root: &mut Evaluator| {
-        let choice = root.choose();
-        root.answer(&choice, None).unwrap().setpoints()
-    };
-    root.set_child(0, Some(&good)).unwrap();
-    let before = setpoints(&mut root);
-    assert_eq!(before, ["2.2".parse().ok(), None]);
+    let good = child.rows_up();
+    root.set_child(0, 0, Some(&good)).unwrap();
+    let before = commands(&mut root);
+    assert_eq!(before, [set("2.2"), Command::Failsafe]);
 
-    for damaged in (0..good.len()).map(|len| good[..len].to_vec()).chain([[&good[..], &[0]].concat()]) {
-        assert_eq!(root.set_child(0, Some(&damaged)), Err(Malformed));
-        assert_eq!(setpoints(&mut root), before);
+    let damaged = |damage: &dyn Fn(&mut Rows)| {
+        let mut rows = good.clone();
+        damage(&mut rows);
+        rows
+    };
+    let short = (0..good.words.len()).map(|len| damaged(&|rows| rows.words.truncate(len)));
+    let others = [damaged(&|it| it.words.push(0)), damaged(&|it| it.shape.push(0)), damaged(&|it| it.shape.clear())];
+    for rows in short.chain(others) {
+        assert_eq!(root.set_child(0, 0, Some(&rows)), Err(Malformed));
+        assert_eq!(commands(&mut root), before);
     }
-    let largest_word = [0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0x01];
-    for (at, byte) in (0..good.len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte))) {
-        for patch in [&[byte][..], &largest_word] {
-            let _ = root.set_child(0, Some(&[&good[..at], patch, &good[at + 1..]].concat()));
-            setpoints(&mut root);
-        }
+    let shapes = (0..good.shape.len()).flat_map(|at| (0..=u8::MAX).map(move |byte| (at, byte)));
+    let extremes = [Word::MIN, Word::MIN + 1, Word::MAX].into_iter().chain(-128..128);
+    let words = extremes.flat_map(|word| (0..good.words.len()).map(move |at| (at, word)));
+    let shapes = shapes.map(|(at, byte)| damaged(&|rows| rows.shape[at] = byte));
+    for rows in shapes.chain(words.map(|(at, word)| damaged(&|rows| rows.words[at] = word))) {
+        let _ = root.set_child(0, 0, Some(&rows));
+        commands(&mut root);
+        root.bands(&Allowances::default()).of_child(0);
     }
 }
 
@@ -122,16 +153,14 @@ fn a_frame_with_more_rows_than_any_readings_could_give_is_refused() {
         ends
     };
     let frames = |[mut root, mut child]: [Evaluator; 2]| {
-        let up = child.choose().rows_up().bytes.clone();
-        root.set_child(0, Some(&up)).unwrap();
-        let choice = root.choose();
-        (up, root.answer(&choice, None).unwrap().rows_down(0).bytes)
+        let up = child.rows_up();
+        root.set_child(0, 0, Some(&up)).unwrap();
+        (up, root.rows_down(0))
     };
     let [mut root, mut child] = ends(4);
-    let choice = child.choose();
     for (buses, fits) in [(4, true), (5, false)] {
         let (up, down) = frames(ends(buses));
-        assert_eq!(root.set_child(0, Some(&up)).is_ok(), fits);
-        assert_eq!(child.answer(&choice, Some(&down)).is_ok(), fits);
+        assert_eq!(root.set_child(0, 0, Some(&up)).is_ok(), fits);
+        assert_eq!(child.set_parent(Some(&down)).is_ok(), fits);
     }
 }

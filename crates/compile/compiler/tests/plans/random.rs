@@ -71,7 +71,7 @@ fn compare(seed: u64, write: fn(&World, u64) -> String) -> (bool, bool) {
         let plan = compile_with_fan_in(&program, world.grid(), &Options::default(), fan_in).expect(&context);
         let mut parts = plan.slices.iter().flat_map(|slice| &slice.parts);
         is_sorted |= parts.any(|part| part.circuit.merges.iter().any(|folds| Fold::are_running(folds)));
-        let mut wired = Wired::new(&plan);
+        let (mut wired, mut earlier) = (Wired::new(&plan), None);
         for turn in 0..6 {
             let files = if turn % 2 == 0 { world.complete_readings(seed + turn) } else { world.readings(seed + turn) };
             let readings =
@@ -80,6 +80,12 @@ fn compare(seed: u64, write: fn(&World, u64) -> String) -> (bool, bool) {
             let round = wired.round(&readings, None);
             assert_eq!(round.to_csv(), run.to_csv(), "{context}");
             compare_views(&program, &round, &run, &context);
+
+            if let Some(earlier) = earlier.replace(readings.clone()) {
+                let sets = [&earlier, &readings];
+                let run = reference.evaluate(&wired.cut(&sets));
+                assert_eq!(wired.round_by_lane(&sets, None).to_csv(), run.to_csv(), "by lane, {context}");
+            }
 
             let silent = plan.slices[(seed + turn) as usize % plan.slices.len()].label.site;
             compare_silence(&wired.round(&readings, Some(silent)), &reference, readings, &context);

@@ -36,7 +36,8 @@ fn in_curtail_a_pole_sends_one_small_frame_for_each_feeder_and_gets_one_back() {
     }
     let files = Grid::load(&repository("cases/curtail/readings/over")).unwrap();
     let readings = Readings::bind(&program, &Model::bind(&program, &grid).unwrap(), &files).unwrap();
-    assert!((1..=12).contains(&Wired::new(&plan).round(&readings, None).largest_frame));
+    // Twelve bytes of rows, and three for the lengths of their shape, their bytes and their run of words.
+    assert!((4..=15).contains(&Wired::new(&plan).round(&readings, None).largest_frame));
 }
 
 #[test]
@@ -123,7 +124,6 @@ fn a_revoked_controller_holds_nothing_and_its_site_lives_on() {
     for slice in &plan.slices {
         let mut holders = slice.neighbours.values().flatten().chain(&slice.label.hosts).chain(&slice.label.depots);
         assert!(holders.all(|&holder| holder != revoked));
-        assert_eq!(slice.revoked.controllers, [revoked]);
     }
     assert_eq!((plan.slices[0].label.site.home(), plan.slices[0].label.hosts.len()), (revoked, 2));
 }

@@ -1,12 +1,14 @@
 //! Every part of a plan in one process, passing encoded frames to each other.
+//!
+//! The evaluators last from one round to the next, so each round also tests that they rerun all that has changed.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use poletop_compiler::Plan;
-use poletop_engine::{Choice, Evaluator};
+use poletop_engine::Evaluator;
 use poletop_language::Readings;
-use poletop_plan::{Cell, Command, Input, Output, OutputKind, Part, PlanName, SiteId, View};
+use poletop_plan::{Cell, Command, Input, Lane, Output, OutputKind, Part, PlanName, Rows, SiteId, View};
 
 pub struct Wired {
     /// Each scope's nodes, by position.
@@ -17,6 +19,8 @@ struct Node {
     site: SiteId,
     part: Arc<Part>,
     evaluator: Evaluator,
+    /// Its frame to the parent for each set of readings in this round.
+    reports: Vec<Rows>,
 }
 
 #[derive(Default)]
@@ -26,6 +30,7 @@ pub struct Round {
     /// Those of the silent site, and of the sites below it.
     pub cut_off_setpoints: Vec<(Output, Command)>,
     pub cut_off_inputs: Vec<Input>,
+    /// In bytes.
     pub largest_frame: usize,
 }
 
@@ -36,7 +41,8 @@ impl Wired {
         for slice in plan.slices.iter().map(|slice| slice.seal(|_| Vec::new()).open().unwrap()) {
             for part in slice.parts {
                 assert!(poletop_engine::is_sound(&part), "a controller would refuse this part");
-                let node = Node { site: slice.label.site, evaluator: Evaluator::new(part.clone()), part: part.clone() };
+                let evaluator = Evaluator::new(part.clone());
+                let node = Node { site: slice.label.site, evaluator, part: part.clone(), reports: Vec::new() };
                 assert!(scopes.entry(part.plan).or_default().insert(part.position, node).is_none());
             }
         }
@@ -45,65 +51,100 @@ impl Wired {
 
     /// One pass up and one down. The `silent` site and its parents do not hear each other.
     pub fn round(&mut self, readings: &Readings, silent: Option<SiteId>) -> Round {
+        self.round_by_lane(&[readings], silent)
+    }
+
+    /// As when the parts at different depths answer at different times. Each set of readings is reported up the whole
+    /// tree. Then the lanes take the sets in turn, so the answers must be those for [`Wired::cut`].
+    pub fn round_by_lane(&mut self, sets: &[&Readings], silent: Option<SiteId>) -> Round {
         let mut round = Round::default();
         for nodes in &mut self.scopes {
-            let mut choices = BTreeMap::new();
-            go_up(nodes, 0, readings, silent, &mut choices);
-            Down { choices: &choices, silent, round: &mut round }.go(nodes, 0, None, false);
+            let mut passes = Passes { nodes, sets, silent, round: &mut round };
+            // A parent's position is before its children's.
+            (0..passes.nodes.len()).rev().for_each(|at| passes.go_up(at));
+            passes.go_down(0, None, false);
         }
         round
     }
+
+    /// Each reading from the set that its lane takes.
+    pub fn cut(&self, sets: &[&Readings]) -> Readings {
+        let mut cut = sets[0].clone();
+        for input in self.scopes.iter().flatten().flat_map(|node| &node.part.inputs) {
+            let devices = cut.inputs.entry(input.name.to_string()).or_default();
+            devices.remove(&input.device.id);
+            let values = reading(sets[usize::from(input.lane) % sets.len()], input);
+            devices.extend(values.map(|values| (input.device.id.clone(), values.to_vec())));
+        }
+        cut
+    }
 }
 
-fn go_up(
-    nodes: &mut [Node],
-    at: usize,
-    readings: &Readings,
-    silent: Option<SiteId>,
-    choices: &mut BTreeMap<usize, Choice>,
-) {
-    let part = nodes[at].part.clone();
-    for (index, child) in part.children.iter().enumerate() {
-        let position = child.position as usize;
-        assert_eq!(nodes[position].site, child.site);
-        assert_eq!(nodes[position].part.parent.map(|it| (it.site, it.position)), Some((nodes[at].site, at as u32)));
-        go_up(nodes, position, readings, silent, choices);
-        let rows = (Some(child.site) != silent).then(|| &*choices[&position].rows_up().bytes);
-        nodes[at].evaluator.set_child(index, rows).unwrap();
-    }
-    for (index, input) in part.inputs.iter().enumerate() {
-        let values = readings.inputs.get(&*input.name).and_then(|devices| devices.get(&input.device.id));
-        nodes[at].evaluator.set_reading(index, values.map(Vec::as_slice));
-    }
-    choices.insert(at, nodes[at].evaluator.choose());
+pub fn reading<'a>(readings: &'a Readings, input: &Input) -> Option<&'a [poletop_language::Number]> {
+    readings.inputs.get(&*input.name)?.get(&input.device.id).map(Vec::as_slice)
 }
 
-struct Down<'a> {
-    choices: &'a BTreeMap<usize, Choice>,
+struct Passes<'a> {
+    nodes: &'a mut [Node],
+    sets: &'a [&'a Readings],
     silent: Option<SiteId>,
     round: &'a mut Round,
 }
 
-impl Down<'_> {
-    fn go(&mut self, nodes: &mut [Node], at: usize, from_parent: Option<&[u8]>, cut_off: bool) {
-        let (part, choice) = (nodes[at].part.clone(), &self.choices[&at]);
-        let mut answer = nodes[at].evaluator.answer(choice, from_parent).unwrap();
-        let frames: Vec<_> = (0..part.children.len()).map(|child| answer.rows_down(child).bytes).collect();
-        let setpoints = part.outputs.iter().cloned().zip(answer.commands(&part));
+impl Passes<'_> {
+    fn go_up(&mut self, at: usize) {
+        self.nodes[at].reports.clear();
+        for set in 0..self.sets.len() {
+            self.load(at, |_| set);
+            let rows = self.nodes[at].evaluator.rows_up();
+            let rows = self.send(&rows);
+            self.nodes[at].reports.push(rows);
+        }
+    }
+
+    fn go_down(&mut self, at: usize, from_parent: Option<&Rows>, cut_off: bool) {
+        let (part, count) = (self.nodes[at].part.clone(), self.sets.len());
+        self.load(at, |lane| usize::from(lane) % count);
+        let evaluator = &mut self.nodes[at].evaluator;
+        evaluator.set_parent(from_parent).unwrap();
+        let setpoints = part.outputs.iter().enumerate().map(|(at, output)| (output.clone(), evaluator.command(at)));
         if cut_off {
             self.round.cut_off_setpoints.extend(setpoints);
             self.round.cut_off_inputs.extend(part.inputs.iter().cloned());
         } else {
             self.round.setpoints.extend(setpoints);
-            let views = part.circuit.views.iter().enumerate();
-            self.round.views.extend(views.map(|(index, view)| (view.clone(), answer.view(index).clone())));
+            let (views, cells) = (part.circuit.views.iter(), evaluator.cells());
+            self.round.views.extend(views.map(|view| (view.clone(), cells[view.cell as usize].clone())));
         }
-        self.round.largest_frame = self.round.largest_frame.max(choice.rows_up().bytes.len());
-        for (child, frame) in part.children.iter().zip(frames) {
-            self.round.largest_frame = self.round.largest_frame.max(frame.len());
-            let heard = Some(child.site) != self.silent;
-            self.go(nodes, child.position as usize, heard.then_some(&frame), cut_off || !heard);
+        for (index, child) in part.children.iter().enumerate() {
+            let rows = self.nodes[at].evaluator.rows_down(index);
+            let (rows, heard) = (self.send(&rows), Some(child.site) != self.silent);
+            self.go_down(child.position as usize, heard.then_some(&rows), cut_off || !heard);
         }
+    }
+
+    /// Gives a node each lane from the set of readings that `set_of` picks for it.
+    fn load(&mut self, at: usize, set_of: impl Fn(Lane) -> usize) {
+        let part = self.nodes[at].part.clone();
+        for (index, child) in part.children.iter().enumerate() {
+            let [node, below] = self.nodes.get_disjoint_mut([at, child.position as usize]).unwrap();
+            assert_eq!((below.site, below.part.depth), (child.site, part.depth + 1));
+            assert_eq!(below.part.parent.map(|it| (it.site, it.position)), Some((node.site, at as u32)));
+            for lane in 0..=part.depth {
+                let rows = (Some(child.site) != self.silent).then(|| &below.reports[set_of(lane)]);
+                node.evaluator.set_child(index, lane, rows).unwrap();
+            }
+        }
+        for (index, input) in part.inputs.iter().enumerate() {
+            self.nodes[at].evaluator.set_reading(index, reading(self.sets[set_of(input.lane)], input));
+        }
+    }
+
+    /// The rows as they come off the wire.
+    fn send(&mut self, rows: &Rows) -> Rows {
+        let bytes = postcard::to_stdvec(rows).unwrap();
+        self.round.largest_frame = self.round.largest_frame.max(bytes.len());
+        postcard::from_bytes(&bytes).unwrap()
     }
 }
 

@@ -31,11 +31,12 @@ impl<'a> Gateways<'a> {
         Gateways { named: named.collect(), buses: buses.collect() }
     }
 
-    /// For each table, the ids whose `gateway` cells are filled in, with those names.
+    /// For each table that has any, the ids whose `gateway` cells are filled in, with those names.
     pub fn named_in(grid: &Grid) -> Vec<(&str, Vec<(&str, &str)>)> {
         // In `controller.csv` the column once gave an address, and older grids still have it.
         let tables = grid.sheets.iter().filter(|(table, _)| *table != "controller");
-        tables.map(|(table, sheet)| (table.as_str(), cells(sheet, "gateway").collect())).collect()
+        let named = tables.map(|(table, sheet)| (table.as_str(), Vec::from_iter(cells(sheet, "gateway"))));
+        named.filter(|(_, rows)| !rows.is_empty()).collect()
     }
 
     /// The name in the certificate of this device's gateway.
