@@ -306,3 +306,13 @@ No limit, timing, workload or seed changed. In `tests/run/inspect.rs` and the tu
 live village now has `--yes`, since its effect is large. One of those tests has a fault: `why_says_where_the_break_is_when_a_lease_lapses`.
 `a_deploy_warns_of_what_it_leaves_behind` reads the warnings from `--json`, since standard error now has the preview too. The console's
 test of a dropped output sees the same refusal in the dialog, before anything is signed.
+
+## Inspection through gateways
+
+No limit, timing, workload or seed changed. None of this has been reviewed.
+
+- **`why_says_where_the_break_is_when_a_lease_lapses`** failed on the new core, and is now `…when_the_root_is_lost`, with the same program and fault. A part
+  that has lost its parent now writes fail-safes itself, so no lease lapses. The test still demands the fail-safe's value and the name of the lost site, but as a
+  missing reading. `a_lapse_is_shown_with_the_sites_that_are_not_heard`, in the crate `inspect`, asserts what the old one did, on a gateway that gets no answers.
+- **`sites_and_why_follow_a_rehoming…`** no longer asserts that the epoch rises, since there is none. It asserts that the standby hears every gateway.
+- The controller's `stock/tests.rs` speaks over real sessions in place of hand-made packets. Its cases and assertions are the same.

@@ -73,6 +73,11 @@ impl Inspector {
             let Some(Told { report, asked, .. }) = picture.report(site, gateway).or_else(of_idle) else { continue };
             let input = &relations[relation];
             let reading = report.reading(&input.name, id, input.columns[1..].iter().map(|column| column.name.as_str()));
+            // A state that only this program declares would begin at its starts.
+            let is_new = || input.is_state() && world.in_force.program().relation_named(&input.name).is_none();
+            let starts = || input.columns[1..].iter().filter_map(|column| column.start).collect();
+            let reading =
+                reading.or_else(|| is_new().then(|| Reading { device: id.clone(), age_ms: 0, values: starts() }));
             // Counted from the question, so that an age errs old.
             let aged =
                 |it: Reading| Reading { age_ms: it.age_ms.saturating_add(asked.elapsed().as_millis() as u32), ..it };

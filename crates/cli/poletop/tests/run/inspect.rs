@@ -1,5 +1,7 @@
 //! Looking inside a running village, by command.
 
+mod failures;
+
 use std::collections::BTreeMap;
 use std::fs;
 use std::time::{Duration, Instant};
@@ -271,63 +273,6 @@ fn why_gives_the_very_readings_behind_a_setpoint_while_they_move() {
 }
 
 #[test]
-fn why_names_the_silent_sensor_and_the_silent_inverter() {
-    let village = Village::start("event = [{ at = 0, do = \"mute\", buses = [\"f1b5\"], inverters = [\"f2i0\"] }]");
-    village.why("f1i0", |reason| {
-        matches!(reason, Reason::MissingReading { missing } if (&*missing.device, &*missing.site) == ("f1b5", "p2") && !missing.site_silent)
-    });
-    let account = village.why("f2i0", |reason| matches!(reason, Reason::NoCandidate));
-    assert_eq!((&*account.missing[0].input, &*account.missing[0].device), ("power", "f2i0"));
-}
-
-#[test]
-fn sites_and_why_follow_a_rehoming_and_the_loss_of_every_host() {
-    let village = Village::start("");
-    let before = village.site("p2", SiteState::Home);
-    village.running.signal("p2", Signal::SIGSTOP);
-    let after = village.site("p2", SiteState::Rehomed);
-    assert!(!after.home_answers && after.silent_gateways.is_empty(), "{after:?}");
-    assert!(before.hosts[1..].contains(&after.holder.unwrap()));
-    assert!(village.say("status").contains("rehomed"));
-
-    before.hosts.iter().for_each(|host| village.running.signal(host, Signal::SIGSTOP));
-    village.site("p2", SiteState::Unreachable);
-    village.until("watch peak --once", |rows: &Rows| rows.freshness.unheard.contains(&"p2".to_owned()).then_some(()));
-    assert!(village.site("p2", SiteState::Unreachable).failsafes > 0, "its devices are presumed to have lapsed");
-    let presumed =
-        |rows: &Rows| rows.table.rows.iter().find(|row| row[2].to_string() == "presumed").map(|row| row[0].to_string());
-    let device = village.until("watch limit --once", presumed);
-    assert!(village.say(&format!("why {device}")).contains("is presumed to be"));
-    let own = village.client().devices(Some("controller:p1")).unwrap().setpoints[0].rows[0][0].to_string();
-    village.why(
-        &own,
-        |it| matches!(it, Reason::MissingReading { missing } if missing.site == "p2" && missing.site_silent),
-    );
-}
-
-#[test]
-fn why_says_where_the_break_is_when_a_lease_lapses() {
-    let village = Village::start("");
-    // A scope of two poles. The one with the sensor is the root.
-    village.write("pair.rules", "input voltage(bus; pu: number) at bus.\nlimit(\"f1i16\", V) if voltage(\"f1b5\", V).");
-    village.say("deploy pair.rules --yes");
-    village.why("f1i16", |it| matches!(it, Reason::Rule { winner, .. } if winner.rule.line == 7));
-    village.site("p2", SiteState::Home).hosts.iter().for_each(|host| village.running.signal(host, Signal::SIGSTOP));
-    let account = village.why("f1i16", |it| matches!(it, Reason::Lapsed { silent } if *silent == ["p2"]));
-    assert_eq!(account.setpoint.map(|it| (it.value, it.source)), Some((1.0, Source::Lapsed)));
-}
-
-#[test]
-fn a_dead_gateway_is_named_by_sites_status_and_why() {
-    let village = Village::start("event = [{ at = 0, do = \"kill\", gateways = [\"f1b5\"] }]");
-    let lacks_it = |site: &Site| site.name == "p2" && site.silent_gateways == ["bus/f1b5"];
-    village.until("sites --troubled", |all: &Sites| all.sites.iter().any(lacks_it).then_some(()));
-    village.until("status", |it: &Value| it["sites"].as_str()?.contains("silent gateways: 1 (bus/f1b5)").then_some(()));
-    village.why("f1i11", |reason| matches!(reason, Reason::GatewaySilent));
-    village.why("f1i0", |reason| matches!(reason, Reason::MissingReading { missing } if missing.gateway_silent));
-}
-
-#[test]
 fn why_and_watch_show_a_timer_and_its_command() {
     let village = Village::start("");
     village.write(
@@ -336,21 +281,14 @@ fn why_and_watch_show_a_timer_and_its_command() {
         on(I) if power(I, _).
         limit(I, 2) if on(I) for 1 h.",
     );
-    village.say("deploy timer.rules");
+    village.say("deploy --shadow timer.rules");
+    village.until("shadow", |it: &Comparison| it.missing_readings.is_empty().then_some(()));
+    village.say("deploy timer.rules --yes");
     let is_running = |rows: &Rows| rows.table.rows.first().is_some_and(|row| row[3].to_string() == "rate 1");
     village.until("watch on_for_3600 f1i0 --once", |rows| is_running(rows).then_some(()));
     village
         .why("f1i0", |it| matches!(it, Reason::Rule { winner, .. } if winner.rule.text.contains("rate on_for_3600")));
     assert!(village.say("why f1i0").contains("on_for_3600 of f1i0 has s = "));
-}
-
-#[test]
-fn the_last_keeper_can_still_look() {
-    let village = Village::start("");
-    ["s1a", "s1b"].iter().for_each(|keeper| village.running.signal(keeper, Signal::SIGSTOP));
-    // The standbys of s1a are s1b and the pole p1.
-    assert_eq!(village.site("s1a", SiteState::Rehomed).holder.unwrap(), "p1");
-    village.why("f1i0", |reason| matches!(reason, Reason::Rule { .. }));
 }
 
 #[test]

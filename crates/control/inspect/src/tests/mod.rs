@@ -140,6 +140,19 @@ fn a_site_with_no_host_is_unreachable_and_others_say_that_they_miss_it() {
 }
 
 #[test]
+fn a_lapse_is_shown_with_the_sites_that_are_not_heard() {
+    let village = Village::start(&format!("{LIMIT} {OPTIONAL} {FEEDER_SUM}"));
+    village.network().starved = Some("bus/f1b19");
+    let account =
+        village.why("limit", "f1i75", |it| matches!(&it.reason, Reason::Lapsed { silent } if silent.is_empty()));
+    assert_eq!(account.setpoint.map(|it| (it.value, it.source)), Some((1.0, Source::Lapsed)));
+    until(|| village.row("limit", "f1i75"), |row| *row == ["1", "lapsed"]);
+
+    village.cut_off(&village.site("p2", |_| true).hosts);
+    village.why("limit", "f1i75", |it| matches!(&it.reason, Reason::Lapsed { silent } if *silent == ["p2"]));
+}
+
+#[test]
 fn a_revision_that_has_not_arrived_is_overdue_and_makes_no_gateway_silent() {
     let mut village = Village::start(&format!("{LIMIT} limit(I, 2) if inverter(I, _, _)."));
     assert_eq!(village.site("p2", |it| it.state == SiteState::Home).overdue, None);

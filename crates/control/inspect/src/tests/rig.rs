@@ -13,7 +13,8 @@ use poletop_gateway::{self as gateway, Gateway};
 use poletop_keeper::Snapshot;
 use poletop_language::{Grid, Number, Program};
 use poletop_plan::{ControllerId, DeviceName, Revision, Signatures, Slice};
-use poletop_protocol::link::{Datagram, Route, Unsecured};
+use poletop_protocol::link::{Datagram, Route, TAG_BYTES, Unsecured};
+use poletop_protocol::message::{Message, encode};
 
 use crate::world::World;
 use crate::{Errand, Inspector, Mailbox, lock};
@@ -41,6 +42,8 @@ pub struct Network {
     pub cut_off: BTreeSet<String>,
     /// Nothing passes between these two.
     pub broken_link: Option<[&'static str; 2]>,
+    /// This gateway hears questions, and nothing else.
+    pub starved: Option<&'static str>,
     mailbox: Mailbox,
     errands: mpsc::Receiver<Vec<Errand>>,
 }
@@ -61,6 +64,19 @@ enum Machine {
 enum Parcel {
     Datagram(Vec<u8>),
     Inspection(Vec<u8>),
+}
+
+impl Parcel {
+    /// Datagrams are not encrypted here, and a question takes only a few bytes.
+    fn ends_with_a_question(&self) -> bool {
+        let Parcel::Datagram(bytes) = self else { return false };
+        let plain = &bytes[..bytes.len().saturating_sub(TAG_BYTES)];
+        let is_question = |length: usize| {
+            let last = &plain[plain.len().saturating_sub(length)..];
+            last.get(2..).is_some_and(|query| encode(&Message::Question(query.to_vec())) == last)
+        };
+        (4..9).any(is_question)
+    }
 }
 
 struct TrustEverySeal;
@@ -84,9 +100,9 @@ impl Village {
         let nodes = slices.iter().map(|own| Node::controller(own, &slices)).chain(gateways(&grid, &slices)).collect();
         *lock(&inspector.world) = Some(Arc::new(World::new(Revision(1), program, grid, slices).unwrap()));
 
-        let (now, random, (on_the_way, cut_off, broken_link)) =
+        let (now, random, (on_the_way, cut_off, broken_link, starved)) =
             (Instant(0), fastrand::Rng::with_seed(1), <_>::default());
-        let mut network = Network { now, random, nodes, on_the_way, cut_off, broken_link, mailbox, errands };
+        let mut network = Network { now, random, nodes, on_the_way, cut_off, broken_link, starved, mailbox, errands };
         // No gateway writes in its first two seconds.
         (0..4_000).for_each(|_| network.step());
         let network = Arc::new(Mutex::new(network));
@@ -252,7 +268,8 @@ impl Network {
         };
         let ends = [from, to].map(|at| self.nodes[at].name.as_str());
         let is_broken = self.broken_link.is_some_and(|link| ends.iter().all(|end| link.contains(end)));
-        if !is_broken && !ends.iter().any(|&end| self.cut_off.contains(end)) {
+        let is_withheld = self.starved == Some(ends[1]) && !parcel.ends_with_a_question();
+        if !is_broken && !is_withheld && !ends.iter().any(|&end| self.cut_off.contains(end)) {
             self.on_the_way.entry(self.now + DELAY).or_default().push((from, to, parcel));
         }
     }
