@@ -77,7 +77,7 @@ fn start() -> Rig {
 fn curtailment_drives_stock_inverters_through_faults() {
     let mut rig = start();
     rig.wait_until(|read| pu(read) > 1.07);
-    rig.run(&["deploy", PROGRAM, "--grid", "cluster/grid"]);
+    rig.run(&["deploy", PROGRAM, "--grid", "cluster/grid", "--yes"]);
     regulates(&mut rig, "deployed", 1.015, &[]);
     let read = rig.ask("read");
     for name in ["fine", "coarse", "hangs", "babbles"] {

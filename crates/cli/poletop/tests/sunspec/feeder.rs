@@ -94,7 +94,7 @@ impl Rig {
     /// With the grid as `init` last wrote it.
     pub fn deploy(&self, rules: &str) {
         self.write("program.rules", &[DECLARATIONS, rules].concat());
-        self.run(&["deploy", "program.rules", "--grid", "cluster/grid"]);
+        self.run(&["deploy", "program.rules", "--grid", "cluster/grid", "--yes"]);
     }
 
     pub fn log(&mut self) -> Log {
