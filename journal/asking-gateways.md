@@ -1,7 +1,7 @@
 # Inspection when nobody holds a site
 
 [Inspection](inspecting.md) used to ask a site's holder, which had the readings, the setpoints and the links to the devices.
-Now any host may compute a site, and only gateways know what is in force. The choices below were reasoned, not measured.
+Now any host may compute a site, and only gateways know what is in force. The choices were reasoned; only the costs were measured.
 
 ## Whom to ask
 
@@ -30,6 +30,28 @@ which its branch meets the setpoint's.
 
 A part that cannot reach its parent gives fail-safes even where the readings above are optional and the reference gives a
 value. That is reported as a partition, and not as a disagreement.
+
+## What it costs
+
+    poletop generate lakeshore --controllers 60 --seed 3 --out g
+    python3 benches/scenarios --grid g --seed 3 --out . --seconds 25 healthy
+    benches/viewers healthy.toml peak 0 1 20
+
+Each viewer reads a view over all 600 buses twice a second. Device links are local. These are single runs of a dev build on a
+shared machine at a load of 35 to 70, with 93 reactions in the first and last, so p99 is only the slowest one.
+
+| viewers | MB between controllers | busiest pole, kB/s | median controller's device traffic, kB/s | reaction p50 / p99, ms |
+| --- | --- | --- | --- | --- |
+| 0 | 2.7 | 4.5 | 6.9 | 1.9 / 57 |
+| 1 (void) | 13.1 | 15.2 | 60.9 | 773 / 1,047 |
+| 1, again | 11.7 | 8.8 | 12.2 | 2.4 / 62 |
+| 20 | 11.7 | 9.2 | 11.8 | 3.6 / 72 |
+
+Twenty viewers cost the same as one. No run broke a promise. In the void run the plant was 1.3 s late at p99, and the grid sent
+some 80,000 packets a second in place of 7,500, from the first second until the 29th. Surveys add only about 3,500, so most
+of that was control. Its record was not kept, and I do not know what began it or why it lasted.
+
+On the village with a dead gateway and 20 to 30 ms on every link, `sites` took 0.6 s and `why` 0.9 to 1.8 s.
 
 ## Limits
 
