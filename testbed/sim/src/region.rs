@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use poletop_keeper::Ticket;
-use poletop_plan::{Contact, ControllerId};
+use poletop_plan::ControllerId;
 use poletop_plant::Plant;
 use poletop_protocol::link::{Datagram, Route};
 use poletop_record::Time;
@@ -121,8 +121,8 @@ impl Region {
 
 /// A grid model that is deployed later may name controllers that have no board. What is sent to them goes nowhere.
 impl Surroundings {
-    pub fn introduce(&mut self, board: usize, contact: &Contact) {
-        if let Some(contact) = self.directory.row_of(ControllerId::of(&contact.name)) {
+    pub fn introduce(&mut self, board: usize, peer: ControllerId) {
+        if let Some(contact) = self.directory.row_of(peer) {
             self.transport.introduce(board, contact);
         }
     }

@@ -1,6 +1,7 @@
 //! What the controller asks of whoever drives it: the daemon or the simulator.
 
 use std::collections::BTreeMap;
+use std::net::SocketAddr;
 
 use poletop_plan::{Contact, ControllerId, SealedSlice, Signatures, SiteId};
 use poletop_protocol::link::{self, Datagram, Security};
@@ -57,6 +58,11 @@ pub enum Action {
     },
     /// Where a controller is. Comes before anything is sent to it by name.
     Contact(Contact),
+    /// A controller that has no contact here has called from this address. Streams to it go there.
+    Met {
+        peer: ControllerId,
+        origin: SocketAddr,
+    },
     /// All who are revoked now. Close their streams and take no new ones.
     Revoked(Vec<ControllerId>),
     /// Keep for the next start, in place of the site's last. Nothing waits for it, and it may fail.

@@ -6,7 +6,7 @@ use poletop_plan::ControllerId;
 use poletop_protocol::link::{Event, Sender};
 use poletop_protocol::message::{Message, SliceTalk};
 
-use crate::{Controller, Instant};
+use crate::{Action, Controller, Instant};
 
 impl Controller {
     /// `now` must have been read after the datagram arrived.
@@ -37,9 +37,12 @@ impl Controller {
             has_heard = true;
             match event {
                 Event::Message(sender, message) => self.hear(sender, message),
-                Event::Connected { peer, is_gateway } => {
+                Event::Connected { peer, is_gateway, origin } => {
                     self.parts.handle_connected(peer);
                     if !is_gateway {
+                        if self.contacts.iter().all(|contact| contact.id() != peer) {
+                            self.out.actions.push_back(Action::Met { peer, origin });
+                        }
                         self.stock.hear_new_session(peer, &mut self.out);
                     }
                 }

@@ -176,6 +176,7 @@ impl Node {
                 }
             }
             Action::Contact(contact) => self.add_contact(&contact),
+            Action::Met { peer, origin } => self.transport.add_origin(peer, origin),
             Action::Revoked(revoked) => {
                 tracing::info!(count = revoked.len(), "the list of the revoked has changed");
                 self.transport.set_revoked(std::time::Instant::now(), &revoked);

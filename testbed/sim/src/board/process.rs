@@ -135,7 +135,8 @@ impl Board {
             Action::Bulk { to, bytes } => around.send_bulk(self.me.board, to, Addressee::Controller, bytes),
             // No operator looks inside a simulation.
             Action::Inspection { .. } | Action::Inspected { .. } => {}
-            Action::Contact(contact) => around.introduce(self.me.board, &contact),
+            Action::Contact(contact) => around.introduce(self.me.board, contact.id()),
+            Action::Met { peer, .. } => around.introduce(self.me.board, peer),
             // The controller itself drops what the revoked send.
             Action::Revoked(_) => {}
             Action::Notice(text) => tracing::info!("{now} {}: {text}", self.settings.name),
@@ -153,7 +154,7 @@ impl Board {
     fn serve_keeper(&mut self, action: KeeperAction, controller: &mut Controller, around: &mut Surroundings) {
         match action {
             KeeperAction::Send { to, bytes } => around.send_bulk(self.me.board, to, Addressee::Keeper, bytes),
-            KeeperAction::Contact(contact) => around.introduce(self.me.board, &contact),
+            KeeperAction::Contact(contact) => around.introduce(self.me.board, contact.id()),
             KeeperAction::Write { record, replace } => {
                 self.disk.write_record(record, replace);
                 self.tell_keeper(Duration::from_micros(around.random.u64(SYNC_MICROS)), KeeperInput::Synced, around);

@@ -117,6 +117,11 @@ impl Transport {
         self.peers.entry(contact.id()).or_default().set_address(&contact.address);
     }
 
+    /// For a peer whose contact is not known. A contact that comes later takes its place.
+    pub fn add_origin(&mut self, peer: ControllerId, origin: SocketAddr) {
+        self.peers.entry(peer).or_default().set_address(&origin.to_string().into());
+    }
+
     /// All who are revoked now. Their connections are closed.
     pub fn set_revoked(&mut self, now: Instant, revoked: &[ControllerId]) {
         self.revoked = revoked.iter().copied().collect();

@@ -160,7 +160,7 @@ impl Links {
             self.owners.remove(&session.ours);
         }
         if is_new_start {
-            self.events.push_back(Event::Connected { peer: id, is_gateway });
+            self.events.push_back(Event::Connected { peer: id, is_gateway, origin });
         }
     }
 

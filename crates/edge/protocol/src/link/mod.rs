@@ -67,6 +67,7 @@ pub enum Event {
     Connected {
         peer: ControllerId,
         is_gateway: bool,
+        origin: SocketAddr,
     },
     Message(Sender, Message),
 }
