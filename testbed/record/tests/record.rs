@@ -5,7 +5,7 @@ use std::time::Duration;
 use poletop_language::{Grid, Number};
 use poletop_plan::{ControllerId, Revision};
 use poletop_record::*;
-use poletop_scenario::{ProgramText, Roster};
+use poletop_scenario::{Conditions, ProgramText, Roster};
 
 fn at(seconds: f64) -> Time {
     Duration::from_secs_f64(seconds).into()
@@ -85,6 +85,12 @@ fn a_record_comes_back_from_disk() {
         ..lapse
     };
     record.plant.writes.insert("limit".into(), [("i".into(), vec![lapse, late])].into());
+    let held = Write { at: at(2.5), source: Source::Rule, expires: Time::NEVER, ..lapse };
+    record.plant.writes.insert("tap".into(), [("r".into(), vec![held])].into());
+    record.plant.commands.push(("ramp.x".into(), "i".into(), Some(value), "rate".into()));
+    record.plant.commands.push(("tap".into(), "r".into(), None, "hold".into()));
+    record.plant.field.links.push((at(0.0), Conditions { loss: 0.5, ..Conditions::default() }));
+    record.plant.field.packets_by_second.insert("p".into(), vec![3, 4]);
     record.plant.totals.lag.add(Duration::from_millis(3), 5);
     record.run.relay_lag.add(Duration::from_millis(1), 2);
     record.faults.push(Fault { at: at(4.0), kind: FaultKind::CutDevices, controller: "q".into() });
@@ -107,8 +113,21 @@ fn a_record_comes_back_from_disk() {
     assert_eq!((&back.faults, &back.operator), (&record.faults, &record.operator));
     assert_eq!(back.revisions[&Revision(2)].grid.sheets["bus"].row_count(), 2);
     let held = std::fs::read_to_string(folder.path().join("final.csv")).unwrap();
-    assert_eq!(held, "output,device,value,source\nlimit,i,1.500000,failsafe\n");
+    assert_eq!(held, "output,device,value,source\nlimit,i,1.500000,failsafe\nramp.x,i,1.500000,rate\ntap,r,,hold\n");
     assert!(record.save(&folder.path().join("readings")).is_err(), "a folder of other files was written over");
+}
+
+#[test]
+fn on_disk_the_faults_and_traces_of_gateways_join_those_of_controllers() {
+    let mut record = record();
+    let fault = |seconds, name: &str| Fault { at: at(seconds), kind: FaultKind::Kill, controller: name.into() };
+    (record.faults, record.plant.faults) = (vec![fault(4.0, "q")], vec![fault(3.0, "bus/b")]);
+    record.plant.traces.push(Traces { controller: ControllerId::of("bus/b"), boot: 1, bytes: vec![3] });
+    let folder = tempfile::tempdir().unwrap();
+    record.save(folder.path()).unwrap();
+    let back = Record::load(folder.path()).unwrap();
+    assert_eq!(back.all_faults(), [&fault(3.0, "bus/b"), &fault(4.0, "q")]);
+    assert!(back.all_traces().eq(&record.plant.traces));
 }
 
 #[test]

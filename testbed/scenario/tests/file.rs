@@ -42,9 +42,46 @@ fn every_event_is_read_and_put_in_order() {
     let scenario = load(&format!("{START}{events}\n[links]\ndelay_ms = 20\n[devices]\nlink = \"per-device\"")).unwrap();
     assert_eq!((scenario.events.len(), scenario.plant_events().count(), scenario.deployments().len()), (15, 7, 2));
     assert_eq!((scenario.length, scenario.links.delay_ms), (Duration::from_secs(10), 20.0));
-    assert_eq!((scenario.devices.link, scenario.devices.response_s), (DeviceLink::PerDevice, 0.3));
+    assert_eq!(scenario.devices.response_s, 0.3);
     let Happening::Operator(last) = &scenario.events[14].happening else { panic!("not in order of time") };
     assert_eq!(last.to_string(), "ceiling feeder=f1 pu=1.04");
+}
+
+#[test]
+fn gateways_their_links_and_their_faults_are_read_saved_and_read_again() {
+    let text = r#"board_cores = 0.25
+    event = [
+        { at = 1, do = "kill", gateways = ["b1"], for = 2, disk = "old" },
+        { at = 2, do = "pause", gateways = "all", for = 1 },
+        { at = 3, do = "cut", gateways = ["b1"], one_way = true },
+        { at = 4, do = "fill", gateways = ["b1"], for = 1 },
+        { at = 5, do = "device_links", loss = 0.5, for = 1 },
+        { at = 6, do = "device_links", gateways = ["b1"], controllers = ["pole1"], delay_ms = 80 },
+    ]
+    device_links = { delay_ms = 20, loss = 0.01 }
+    devices = { gateways = "per-bus" }"#;
+    let read = load(&format!("{START}{text}")).unwrap();
+    let folder = tempfile::tempdir().unwrap();
+    let read_again = Scenario::load(&read.save(folder.path()).unwrap()).unwrap();
+
+    let links = Fault::Links;
+    let expected = [
+        ("b1", "", Fault::Kill { disk: Disk::Old }, Some(2)),
+        ("", "", Fault::Pause, Some(1)),
+        ("b1", "", Fault::Cut { one_way: true, devices: false }, None),
+        ("b1", "", Fault::FullDisk, Some(1)),
+        ("", "", links(ConditionsChange { loss: Some(0.5), ..Default::default() }), Some(1)),
+        ("b1", "pole1", links(ConditionsChange { delay_ms: Some(80.0), ..Default::default() }), None),
+    ];
+    for scenario in [read, read_again] {
+        let Scenario { board_cores, links, device_links, .. } = scenario;
+        assert_eq!((board_cores, links.delay_ms, device_links.delay_ms, device_links.loss), (0.25, 0.0, 20.0, 0.01));
+        assert_eq!(scenario.events.len(), expected.len());
+        for ((_, event), expected) in scenario.plant_events().zip(expected) {
+            let PlantEvent::Field { buses, controllers, fault, lasting } = event else { panic!("{event:?}") };
+            assert_eq!((&*buses.concat(), &*controllers.concat(), *fault, lasting.map(|it| it.as_secs())), expected);
+        }
+    }
 }
 
 #[test]
@@ -74,6 +111,10 @@ fn a_mistake_is_refused_with_its_line_and_a_suggestion() {
         (format!("{event}do = \"kill\""), 4, "`controllers` is missing"),
         (format!("{event}do = \"pause\"\ncontrollers = [\"pole2\"]"), 7, "did you mean `pole1`?"),
         (format!("{event}do = \"pause\"\ncontrollers = \"pole1\""), 7, "such as [\"pole1\"]"),
+        ("[device_links]\ndelay = 20".to_owned(), 5, "`delay_ms`"),
+        ("board_cores = 0".to_owned(), 4, "a number from 0.001"),
+        (format!("{event}do = \"kill\"\ngateways = [\"b2\"]"), 7, "`b1`"),
+        (format!("{event}do = \"kill\"\ngateways = []"), 7, "this list is empty"),
         (format!("{event}do = \"freeze\"\nfor = 1e300"), 7, "a number from 0 to"),
         (format!("{event}do = \"freeze\"\nto = 1"), 7, "`to` means nothing here"),
     ] {

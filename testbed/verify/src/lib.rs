@@ -15,7 +15,7 @@ mod verdict;
 use poletop_record::Record;
 use rayon::prelude::*;
 
-use checks::{convergence, duplicate, failsafe, lost_save, mixed_revision, order, phantom, probe, stale};
+use checks::{commands, convergence, duplicate, failsafe, lost_save, mixed_revision, order, phantom, probe, stale};
 use cuts::Cuts;
 use grants::Grants;
 use history::History;
@@ -30,7 +30,7 @@ pub fn verify(record: &Record) -> Verdict {
 
 pub fn verify_with(record: &Record, effort: Effort) -> Verdict {
     let cuts = Cuts::new(record);
-    let mut tallies = check_devices(record, &cuts);
+    let mut tallies = check_devices(record, &cuts).merged(commands::check(&cuts));
     lost_save::check(record, &mut tallies.lost_save);
     tallies = tallies.merged(check_against_reference(record, &cuts, effort));
     Verdict::new(record, tallies)

@@ -3,7 +3,8 @@
 use std::ops::RangeInclusive;
 
 use poletop_language::Number;
-use poletop_plan::{Command, ControllerId, Input, Lane, Output, PlanName, Revision};
+use poletop_plan::{Command, ControllerId, Input, Lane, Output, OutputKind, PlanName, Revision};
+use poletop_protocol::report::is_clock;
 use poletop_protocol::{Instant, Remote, Trace};
 use poletop_record::{Record, Series, Time, Traces};
 use rustc_hash::FxHashMap;
@@ -71,6 +72,13 @@ fn time(instant: Instant) -> Time {
 }
 
 impl<'a> Start<'a> {
+    /// Whether the input is a clock or one of this gateway's states. Only their values are taken from a trace.
+    fn keeps(&self, input: &Input) -> bool {
+        let is_the_state =
+            |it: &Output| matches!(it.kind, OutputKind::State(_)) && it.name == input.name && it.device == input.device;
+        is_clock(&input.name) || self.parts.iter().rev().flat_map(|part| &part.outputs).any(is_the_state)
+    }
+
     /// Only controllers have a `name`. A trace of no known part is dropped, and whatever rests on it is then found false.
     pub fn read(record: &'a Record, traces: &Traces, name: Option<&'a str>) -> Self {
         let (name, parts, choices, answers) = (name.unwrap_or("a gateway"), Vec::new(), <_>::default(), <_>::default());
@@ -88,7 +96,9 @@ impl<'a> Start<'a> {
                     let Some(&part) = numbers.get(&part) else { continue };
                     let readings = readings.into_iter().take(start.parts[part].inputs.len()).enumerate();
                     let readings = readings.filter_map(|(input, reading)| {
-                        reading.map(|it| Reading { input, at: time(it.taken), own: it.own.map(|own| own[..].into()) })
+                        let reading = reading?;
+                        let own = reading.own.filter(|_| start.keeps(&start.parts[part].inputs[input].0));
+                        Some(Reading { input, at: time(reading.taken), own: own.map(|own| own[..].into()) })
                     });
                     let (readings, children, lanes) = (readings.collect(), Box::default(), Known::new());
                     start.choices.insert(choice, Choice { part, readings, children, lanes });

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use poletop_device::Source;
 use poletop_plant::{Plant, unserved};
+use poletop_record::Source;
 use poletop_scenario::{Curves, PlantEvent, Quantity, Scenario};
 
 use crate::rig::{Rig, event, files, reading, step, tiny};

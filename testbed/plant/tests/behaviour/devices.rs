@@ -1,13 +1,11 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use poletop_device::{ConnectionId, FromDevice, ToDevice};
 use poletop_lakeshore::{Size, generate};
 use poletop_language::Grid;
-use poletop_plan::ControllerId;
-use poletop_plant::{Outage, Output, Plant, shards};
-use poletop_record::{Outcome, PlantRecord, Source, Time};
-use poletop_scenario::{PlantEvent, Quantity, Scenario};
+use poletop_plant::{Plant, shards};
+use poletop_record::{PlantRecord, Time};
+use poletop_scenario::{PlantEvent, Quantity, Scenario, cells};
 
 use crate::rig::{Rig, at, event, files, lasting, reading, repository, scenario, step, tiny};
 
@@ -22,16 +20,20 @@ fn times(record: &PlantRecord, input: &str, device: &str) -> Vec<Time> {
 }
 
 #[test]
-fn each_device_reports_on_its_own_phase_with_the_noise_and_loss_asked_for() {
-    let record = Rig::new(&noisy(12)).finish(9.9999);
+fn each_gateways_devices_report_on_its_own_phase_with_the_noise_and_loss_asked_for() {
+    let scenario = noisy(12);
+    let record = Rig::new(&scenario).finish(9.9999);
     let inverters = &record.readings["power"].devices;
-    let mut phases = BTreeSet::new();
-    for device in inverters.keys() {
-        let own: BTreeSet<_> = times(&record, "power", device).iter().map(|time| time.0 % 200_000).collect();
+    let (mut phases, mut buses) = (BTreeSet::new(), BTreeSet::new());
+    for [inverter, bus] in cells(&scenario.grid, "inverter", ["id", "bus"]) {
+        let samples = [times(&record, "power", inverter), times(&record, "voltage", bus)].concat();
+        let own: BTreeSet<_> = samples.iter().map(|time| time.0 % 200_000).collect();
         assert_eq!(own.len(), 1);
         phases.extend(own);
+        buses.insert(bus);
     }
-    assert!(phases.len() > 150);
+    let by_chance = 200.0 * (1.0 - (-(buses.len() as f64) / 200.0).exp());
+    assert!(buses.len() > 50 && phases.len() as f64 > 0.85 * by_chance, "{phases:?}");
     let arrived = inverters.values().map(|series| series.len()).sum::<usize>() as f64 / (50 * inverters.len()) as f64;
     assert!((arrived - 0.9).abs() < 0.01, "{arrived}");
 
@@ -58,7 +60,7 @@ fn a_seed_gives_one_record_however_the_plant_is_sharded() {
     for areas in shards {
         merged.merge(run(&scenario, Plant::shard(&scenario, |area| areas.iter().any(|own| own == area)).unwrap()));
     }
-    assert!(whole.readings == merged.readings && whole.clock_offsets == merged.clock_offsets);
+    assert!(whole.readings == merged.readings);
     assert!(!whole.episodes.is_empty() && whole.episodes == merged.episodes);
     assert!((whole.totals.energy_kwh - merged.totals.energy_kwh).abs() < 1e-9);
 
@@ -67,14 +69,16 @@ fn a_seed_gives_one_record_however_the_plant_is_sharded() {
 }
 
 #[test]
-fn a_feeder_through_two_areas_keeps_them_in_one_shard_and_each_reaches_only_its_own() {
+fn a_feeder_through_two_areas_keeps_them_in_one_shard_and_each_has_its_own_gateways() {
     let mut scenario = tiny("curtail", 0.0);
     let buses = files(&[("bus", "id,feeder,controller,load_kw,load_kvar\nb0,f,head,0,0\nb1,f,far,0,0\n")]);
     scenario.grid.sheets.extend(buses.sheets);
     assert_eq!(shards(&scenario, 2).unwrap(), [["north", "south"]]);
     assert!(Plant::shard(&scenario, |area| area == "north").is_err());
-    let rig = Rig::new(&scenario);
-    assert_eq!(["b0", "b1", "i1"].map(|device| rig.holder(device).unwrap().0), [0, 2, 2]);
+    let mut rig = Rig::new(&scenario);
+    rig.run_to(0.2);
+    assert_eq!(["b0", "b1", "i1"].map(|device| &rig.sampled_by[device]), ["bus/b0", "bus/b1", "bus/b1"]);
+    assert!(rig.plant.gateways().map(|gateway| &*gateway.area).eq(["north", "south"]));
 }
 
 #[test]
@@ -131,59 +135,4 @@ fn a_stamp_is_the_plants_time() {
     let record = Rig::new(&tiny("probe", 0.0)).finish(1.0);
     let sample = record.readings["stamp"].devices["i1"].latest(at(1.0)).unwrap();
     assert_eq!(sample.values[0].millionths() as u64, sample.at.0);
-    assert_ne!(record.clock_offsets["north"], record.clock_offsets["south"]);
-}
-
-#[test]
-fn the_record_has_writes_and_lapses_and_how_far_each_lease_ran() {
-    let mut rig = Rig::new(&tiny("curtail", 1.0));
-    rig.limit("i1", 9.0);
-    rig.run_to(1.0);
-    rig.renew("i1");
-    rig.run_to(4.0);
-    rig.limit("i1", 8.0);
-    rig.run_to(4.5);
-    rig.renew("i1");
-    let record = rig.finish(5.0);
-    let writes = &record.writes["limit"]["i1"];
-    let rows: Vec<_> =
-        writes.iter().map(|w| (w.at.seconds(), w.version, w.value.to_f64(), w.source, w.expires.seconds())).collect();
-    assert_eq!(
-        rows,
-        [(0.0, 1, 9.0, Source::Rule, 3.0), (3.0, 1, 1.5, Source::Lapse, 3.0), (4.0, 2, 8.0, Source::Rule, 6.5)]
-    );
-    assert!(writes.iter().all(|write| write.controller == ControllerId::of("head")));
-    assert_eq!(reading(&record, "power", "i1", 3.9)[1], 1.5);
-    assert_eq!(record.totals.failsafe_inverter_s, 1.0);
-}
-
-#[test]
-fn a_cut_holds_both_directions_until_it_heals() {
-    let mut rig = Rig::new(&tiny("curtail", 1.0));
-    rig.plant.handle_outage(rig.now, Outage::DevicesCut(0, true));
-    rig.readings.inputs.clear();
-    rig.limit("i1", 4.0);
-    rig.run_to(3.0);
-    assert!(rig.readings.inputs.is_empty() && rig.heard.is_empty());
-
-    rig.plant.handle_outage(rig.now, Outage::DevicesCut(0, false));
-    rig.run_to(3.0);
-    assert_eq!(rig.readings.inputs["power"].len(), 2);
-    assert!(matches!(rig.heard[..], [Output::Send(_, FromDevice::Lapsed { version: 1, .. })]));
-    let record = rig.finish(4.0);
-    assert!(
-        matches!(record.writes["limit"]["i1"][..], [write] if write.outcome == Outcome::Expired && write.at == at(3.0))
-    );
-    assert_eq!(reading(&record, "power", "i1", 4.0), [10.0, 10.0]);
-}
-
-#[test]
-fn a_violation_closes_its_connection() {
-    let mut rig = Rig::new(&tiny("curtail", 1.0));
-    let renewal = |channel| ToDevice::Renew { channel, output: 9, version: 0, expires: Default::default() };
-    (0..20).for_each(|channel| rig.plant.handle_message(rig.now, ConnectionId(0), renewal(channel)));
-    rig.readings.inputs.clear();
-    rig.run_to(1.0);
-    assert_eq!(rig.heard, [Output::Close(ConnectionId(0))]);
-    assert!(rig.readings.inputs.is_empty());
 }

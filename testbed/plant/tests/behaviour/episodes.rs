@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use poletop_device::Source;
 use poletop_language::Number;
 use poletop_plant::{Facts, Outage};
-use poletop_record::{Episode, Time};
+use poletop_record::{Episode, Source, Time};
 use poletop_scenario::{Event, PlantEvent, Scenario};
 
 use crate::rig::{Rig, at, event, files, lasting, tiny};

@@ -1,9 +1,10 @@
-//! The plant, from outside: driven through its device links, and judged by its record.
+//! The plant, from outside: driven by hand or through its gateways, and judged by its record.
 
 mod apparatus;
 mod closed_loop;
 mod devices;
 mod episodes;
+mod gateways;
 mod physics;
 mod remodels;
 mod rig;

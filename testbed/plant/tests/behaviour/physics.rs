@@ -1,9 +1,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use poletop_device::Source;
 use poletop_language::Grid;
 use poletop_plant::Plant;
+use poletop_record::Source;
 use poletop_scenario::{PlantEvent, Quantity, cells};
 
 use crate::rig::{Rig, at, event, files, reading, repository, scenario, step, tiny};

@@ -32,12 +32,7 @@ fn scenario(first: Grid, later: &Grid) -> Scenario {
 
 /// The one episode, if `later` is in force from `saved` on and each of these inverters is cut at its time.
 fn episode(later: &Grid, saved: f64, cuts: &[(&str, f64)]) -> Episode {
-    let mut scenario = scenario(grid(BUSES, INVERTERS), later);
-    let plant = Plant::new(&scenario).unwrap();
-    // So that the rig claims the inverters of both models.
-    scenario.grid = grid(BUSES, &format!("{INVERTERS} i3,b1,10"));
-    let mut rig = Rig::before_zero(&scenario, plant);
-    rig.plant.begin(Time(0));
+    let mut rig = Rig::new(&scenario(grid(BUSES, INVERTERS), later));
 
     let mut steps = Vec::from_iter(cuts.iter().map(|&(inverter, time)| (time, Some(inverter))).chain([(saved, None)]));
     steps.sort_by(|a, b| a.0.total_cmp(&b.0));

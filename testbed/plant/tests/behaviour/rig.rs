@@ -1,16 +1,17 @@
-//! A plant with one bare controller in each area, which holds every device there.
+//! A plant with no controllers or gateways. The test sees each sample, and writes to the equipment by hand.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::mpsc::{Receiver, Sender, channel};
 use std::time::Duration;
 
-use poletop_device::{Claimant, ConnectionId, DeviceTime, Epoch, FromDevice, Setpoint, Source, ToDevice, Wanted};
+use poletop_gateway::Action;
 use poletop_language::{Grid, Kind, Model, Number, Program, Readings, Type};
 use poletop_plan::{ControllerId, DeviceName, Revision};
-use poletop_plant::{Output, Plant};
-use poletop_record::{PlantRecord, Time};
+use poletop_plant::{Plant, Rival};
+use poletop_record::{Outcome, PlantRecord, Source, Time, Write};
 use poletop_reference::Reference;
-use poletop_scenario::{Event, Happening, PlantEvent, ProgramText, Quantity, Roster, Scenario, cells};
+use poletop_scenario::{Event, Happening, PlantEvent, ProgramText, Quantity, Scenario};
 
 pub fn repository(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
@@ -62,136 +63,97 @@ pub fn reading(record: &PlantRecord, input: &str, device: &str, seconds: f64) ->
 pub struct Rig {
     pub plant: Plant,
     pub now: Time,
-    /// The latest that the controllers have heard.
+    /// The latest sample of each of the program's inputs.
     pub readings: Readings,
-    /// All that the plant asked for besides readings and the answers that the rig uses.
-    pub heard: Vec<Output>,
+    /// By device, the gateway that has been given its samples.
+    pub sampled_by: BTreeMap<String, String>,
     program: Program,
-    /// By channel.
-    claims: Vec<Claim>,
-    held: BTreeMap<String, u32>,
-    clock_offsets: BTreeMap<ConnectionId, u64>,
+    samples: Receiver<Sample>,
     version: u64,
 }
 
-struct Claim {
-    id: String,
-    inputs: Vec<Wanted>,
-    outputs: Vec<String>,
-    connection: Option<ConnectionId>,
+/// A gateway's name, a device, an input and its values.
+type Sample = (String, DeviceName, String, Vec<Number>);
+
+/// Stands where a gateway would, and only passes its samples to the rig.
+struct Listener(String, Sender<Sample>);
+
+impl Rival for Listener {
+    fn handle_sample(&mut self, device: &DeviceName, input: &str, values: &[Number]) {
+        _ = self.1.send((self.0.clone(), device.clone(), input.into(), values.to_vec()));
+    }
+
+    fn handle_datagram(&mut self, _: Time, _: &[u8]) {}
+
+    fn advance(&mut self, _: Time) -> Time {
+        Time::NEVER
+    }
+
+    fn poll_action(&mut self) -> Option<Action> {
+        None
+    }
 }
 
 impl Rig {
-    /// With second 0 at time 0. A connection is numbered by its controller's row.
+    /// With second 0 at time 0.
     pub fn new(scenario: &Scenario) -> Rig {
         let mut rig = Rig::before_zero(scenario, Plant::new(scenario).unwrap());
         rig.plant.begin(Time(0));
         rig
     }
 
-    pub fn before_zero(scenario: &Scenario, plant: Plant) -> Rig {
+    pub fn before_zero(scenario: &Scenario, mut plant: Plant) -> Rig {
         let program = poletop_language::check("", &scenario.program.text).unwrap();
-        let (readings, heard, claims, held, clock_offsets) = Default::default();
-        let mut rig = Rig { plant, now: Time(0), readings, heard, program, claims, held, clock_offsets, version: 0 };
-        let roster = Roster::of(&scenario.grid);
-        for area in rig.plant.areas().map(str::to_owned).collect::<Vec<_>>() {
-            let row = roster.0.iter().position(|member| member.area == area).unwrap();
-            let connection = ConnectionId(row as u64);
-            rig.plant.handle_opened(Time(0), connection, ControllerId::of(&roster.0[row].name), &area);
-            rig.plant.handle_message(Time(0), connection, ToDevice::Ping { token: 0 });
-            for table in 0..rig.program.relations.len() {
-                rig.claim_all(connection, &scenario.grid, table);
-            }
-            rig.run_to(0.0);
-        }
+        let (sender, samples) = channel();
+        let listeners = plant.gateways().map(|it| Box::new(Listener(it.name.to_string(), sender.clone())) as _);
+        plant.start_rivals(listeners.collect());
+        let (readings, sampled_by) = Default::default();
+        let mut rig = Rig { plant, now: Time(0), readings, sampled_by, program, samples, version: 0 };
+        rig.run_to(0.0);
         rig
     }
 
-    /// It asks for every device of the table, and gets those that it can reach.
-    fn claim_all(&mut self, connection: ConnectionId, grid: &Grid, table: usize) {
-        let bound = self
-            .program
-            .relations
-            .iter()
-            .filter(|bound| bound.columns.first().is_some_and(|key| key.ty == Type::Id(table)));
-        let (mut inputs, mut outputs) = (Vec::new(), Vec::new());
-        for relation in bound {
-            let columns = relation.columns[1..].iter().map(|column| column.name.as_str().into()).collect();
-            match relation.kind {
-                Kind::Input { .. } => inputs.push(Wanted { name: relation.name.as_str().into(), columns }),
-                Kind::Output { .. } => outputs.push(relation.name.clone()),
-                _ => {}
-            }
-        }
-        let table = self.program.relations[table].name.as_str();
-        for [id] in cells(grid, table, ["id"]) {
-            let claim = ToDevice::Claim {
-                channel: self.claims.len() as u32,
-                device: DeviceName { table: table.into(), id: id.into() },
-                claimant: Claimant { epoch: Epoch(1), site: ControllerId(0).home_site(), revision: Revision(1) },
-                inputs: inputs.clone(),
-                outputs: outputs.iter().map(|name| name.as_str().into()).collect(),
-            };
-            self.plant.handle_message(self.now, connection, claim);
-            self.claims.push(Claim {
-                id: id.into(),
-                inputs: inputs.clone(),
-                outputs: outputs.clone(),
-                connection: None,
-            });
-        }
+    /// The table of a relation's devices, and how many value columns it has.
+    fn declared(&self, name: &str) -> Option<(&str, usize)> {
+        let relation = &self.program.relations[self.program.relation_named(name)?];
+        let (Kind::Input { .. } | Kind::Output { .. }, Type::Id(table)) = (&relation.kind, relation.columns[0].ty)
+        else {
+            return None;
+        };
+        Some((&self.program.relations[table].name, relation.columns.len() - 1))
     }
 
     pub fn run_to(&mut self, seconds: f64) {
         self.now = at(seconds);
         self.plant.advance(self.now);
-        while let Some(output) = self.plant.poll_output() {
-            match output {
-                Output::Send(connection, FromDevice::Pong { now, .. }) => {
-                    self.clock_offsets.insert(connection, now.0);
-                }
-                Output::Send(connection, FromDevice::Claimed { channel, .. }) => {
-                    self.claims[channel as usize].connection = Some(connection);
-                    assert_eq!(self.held.insert(self.claims[channel as usize].id.clone(), channel), None);
-                }
-                Output::Send(_, FromDevice::Reading { channel, reading }) => {
-                    let claim = &self.claims[channel as usize];
-                    let input = self.readings.inputs.entry(claim.inputs[usize::from(reading.input)].name.to_string());
-                    input.or_default().insert(claim.id.as_str().into(), reading.values.to_vec());
-                }
-                Output::Send(_, FromDevice::Unknown { .. }) => {}
-                other => self.heard.push(other),
+        while let Ok((gateway, device, input, mut values)) = self.samples.try_recv() {
+            self.sampled_by.insert(device.id.to_string(), gateway);
+            if let Some((_, width)) = self.declared(&input).filter(|(table, _)| **table == *device.table) {
+                values.truncate(width);
+                self.readings.inputs.entry(input).or_default().insert(device.id, values);
             }
         }
-    }
-
-    pub fn holder(&self, device: &str) -> Option<ConnectionId> {
-        self.claims[*self.held.get(device)? as usize].connection
     }
 
     /// A lease of 2 s, with a fail-safe of 1.5.
     pub fn write(&mut self, output: &str, device: &str, value: f64, source: Source) {
         self.version += 1;
-        let (channel, connection) = (self.held[device], self.holder(device).unwrap());
-        let output = self.claims[channel as usize].outputs.iter().position(|name| name == output).unwrap() as u8;
-        let (value, failsafe, expires) = (Number::from_f64(value), Number::from_f64(1.5), self.expiry(connection));
-        let setpoint = Setpoint { revision: Revision(1), version: self.version, value, source, failsafe, expires };
-        self.plant.handle_message(self.now, connection, ToDevice::Write { channel, output, setpoint });
+        let device = DeviceName { table: self.declared(output).unwrap().0.into(), id: device.into() };
+        let write = Write {
+            at: self.now,
+            controller: ControllerId::of("head"),
+            revision: Revision(1),
+            version: self.version,
+            value: Number::from_f64(value),
+            source,
+            outcome: Outcome::Applied,
+            expires: self.now + Duration::from_secs(2),
+        };
+        self.plant.write_by_hand(&device, output, write, Number::from_f64(1.5));
     }
 
     pub fn limit(&mut self, inverter: &str, kw: f64) {
         self.write("limit", inverter, kw, Source::Rule);
-    }
-
-    /// The last write, which was to this device's first output.
-    pub fn renew(&mut self, device: &str) {
-        let (channel, connection) = (self.held[device], self.holder(device).unwrap());
-        let renewal = ToDevice::Renew { channel, output: 0, version: self.version, expires: self.expiry(connection) };
-        self.plant.handle_message(self.now, connection, renewal);
-    }
-
-    fn expiry(&self, connection: ConnectionId) -> DeviceTime {
-        DeviceTime(self.clock_offsets[&connection] + self.now.0 + 2_000_000)
     }
 
     /// Runs the program centrally, five times a second and with no delay.
@@ -203,10 +165,8 @@ impl Rig {
             self.run_to(self.now.seconds() + 0.2);
             for setpoint in reference.evaluate(&self.readings).setpoints() {
                 let is_computed = setpoint.source == poletop_reference::Source::Rule;
-                if self.held.contains_key(setpoint.device) {
-                    let source = if is_computed { Source::Rule } else { Source::Failsafe };
-                    self.write(setpoint.output, setpoint.device, setpoint.value.to_f64(), source);
-                }
+                let source = if is_computed { Source::Rule } else { Source::Failsafe };
+                self.write(setpoint.output, setpoint.device, setpoint.value.to_f64(), source);
             }
         }
     }

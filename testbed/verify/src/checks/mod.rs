@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+pub mod commands;
 pub mod convergence;
 pub mod duplicate;
 pub mod failsafe;

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeMap;
 
+use itertools::Itertools;
 use poletop_language::{Number, Readings};
 use poletop_plan::{Command, Output, PlanName, Revision};
 use poletop_protocol::Remote;
@@ -136,9 +137,9 @@ impl<'c, 'a> Served<'c, 'a> {
     }
 
     fn describe(&self, at: Time, top: Remote, output: &Output, (version, got): (u64, &Command), run: &Run) -> Finding {
-        let expected =
-            run.command(&output.name, &output.device.id).map_or("no such output".into(), |it| format!("{it:?}"));
-        let what = format!("was served {got:?} as version {version}, but on its cut the reference gives {expected}");
+        let expected = run.command(&output.name, &output.device.id).map(as_planned);
+        let (got, expected) = (in_words(got), expected.as_ref().map_or("no such output".into(), in_words));
+        let what = format!("was served {got} as version {version}, but on its cut the reference gives {expected}");
         let mut evidence = Vec::new();
         self.cuts.visit(top, &mut |part, Reading { input, at, own }| {
             let (input, series) = &part.inputs[*input];
@@ -148,6 +149,16 @@ impl<'c, 'a> Served<'c, 'a> {
         });
         evidence.truncate(SHOWN);
         Finding { evidence, ..Finding::new(at, what).about(&output.name, &output.device.id) }
+    }
+}
+
+fn in_words(command: &Command) -> String {
+    match command {
+        Command::Failsafe => "its fail-safe".into(),
+        Command::Hold => "hold".into(),
+        Command::Set(value) => value.to_string(),
+        Command::Next(row) => format!("next {}", row.iter().join(", ")),
+        Command::Rate(row) => format!("rate {}", row.iter().join(", ")),
     }
 }
 

@@ -1,20 +1,18 @@
 //! The record of a small run that keeps every promise, written by hand so that tests can doctor it.
 //!
-//! `pole` holds bus `a`, and `head` holds bus `b`. Each 200 ms both buses report, `pole` sends its choice up, `head`
-//! answers, and `pole` serves the sum to `a`. Bus `a` counts up for the first second, and then all is still.
+//! The gateway `a` is under `pole`, and the gateway `b` under the root, `head`. Each 200 ms both buses report, `pole`
+//! sends its choice up, `head` answers, and `a` gives the sum to its lamp. Bus `a` counts up for the first second, and
+//! then all is still.
 
-use poletop_controller::{Remote, Trace};
-use poletop_device::DeviceTime;
 use poletop_language::{Grid, Number};
-use poletop_plan::{ControllerId, DeviceName, Input, Output, PlanName, Revision};
+use poletop_plan::{Command, ControllerId, DeviceName, Input, Lane, Output, OutputKind, PlanName, Revision};
+use poletop_protocol::{Instant, Reading, Remote, Trace};
 use poletop_record::{
     Answer, HistoryEntry, InputRecord, Operation, Outcome, Record, Saved, Series, Source, Time, Traces, Write,
 };
 use poletop_scenario::{ProgramText, Roster};
 
 pub const ROUNDS: u64 = 50;
-/// The gateway's clock is this far ahead of the plant's.
-const OFFSET: u64 = 7_000_000;
 
 const PROGRAM: &str = r#"
     table bus(id; controller) at controller.
@@ -31,6 +29,8 @@ pub struct Story {
     pub record: Record,
     pub pole: Vec<Trace>,
     pub head: Vec<Trace>,
+    pub a: Vec<Trace>,
+    pub b: Vec<Trace>,
 }
 
 pub fn ms(millis: u64) -> Time {
@@ -41,38 +41,61 @@ pub fn number(whole: u64) -> Number {
     Number::from_integer(whole as i64).unwrap()
 }
 
-pub fn on_device(time: Time) -> DeviceTime {
-    DeviceTime(time.0 + OFFSET)
+/// The plant has put its gateways' traces on its own clock.
+pub fn instant(time: Time) -> Instant {
+    Instant(time.0 as i64)
+}
+
+pub fn remote(name: &str, number: u64) -> Remote {
+    Remote { controller: ControllerId::of(name), boot: 1, number }
+}
+
+/// Of equipment, whose values are in the plant's record.
+pub fn sampled(at: Time) -> Option<Reading> {
+    Some(Reading { taken: instant(at), own: None })
 }
 
 impl Story {
     pub fn new() -> Story {
-        let glow = Output {
-            device: device("lamp", "l"),
-            name: "glow".into(),
-            kind: poletop_plan::OutputKind::Leased { failsafe: number(1).negated() },
-        };
-        let (pole, head) = (vec![started("pole", "a", vec![glow])], vec![started("head", "b", Vec::new())]);
-        let mut story = Story { record: empty_record(), pole, head };
+        let glow = lamps("glow", OutputKind::Leased { failsafe: number(1).negated() });
+        let mut story = Story::begin(PROGRAM, vec![input("level", device("bus", "a"), 0)], vec![glow]);
         (1..=ROUNDS).for_each(|round| story.round(round));
         story
     }
 
-    /// In round N, each controller's choice is number 2 N and its answer 2 N + 1.
+    /// Before the first round. The inputs and outputs are those of the gateway `a`.
+    pub fn begin(program: &str, inputs: Vec<Input>, outputs: Vec<Output>) -> Story {
+        let started = |inputs, outputs| {
+            vec![Trace::Started { part: 0, plan: PlanName(1), revision: Revision(1), inputs, outputs }]
+        };
+        let (a, b) = (started(inputs, outputs), started(vec![input("level", device("bus", "b"), 0)], Vec::new()));
+        let (pole, head) = (started(Vec::new(), Vec::new()), started(Vec::new(), Vec::new()));
+        Story { record: empty_record(program), pole, head, a, b }
+    }
+
+    /// In round N, each node's choice going up is number 2 N, and each controller's answer is 2 N + 1.
     fn round(&mut self, round: u64) {
         let (taken, level) = (ms(200 * round), round.min(5));
         let (choice, answer, expires) = (2 * round, 2 * round + 1, ms(200 * round + 1990));
         self.series("a").push(taken, &[number(0), number(level)]);
         self.series("b").push(taken, &[number(round), number(10)]);
 
-        let remote = |name, number| Some(Remote { controller: ControllerId::of(name), boot: 1, number });
-        let chose = |children| Trace::Chose { part: 0, choice, readings: vec![Some(on_device(taken))], children };
+        let read = Trace::Read { part: 0, choice, readings: vec![sampled(taken)] };
         let (version, value) = (level, number(10 + level));
-        self.head.extend([chose(vec![remote("pole", choice)]), Trace::Answered { answer, choice, parent: None }]);
+        self.b.push(read.clone());
+        self.head.extend([
+            Trace::Chose { part: 0, choice: answer, children: vec![remote("pole", choice), remote("bus/b", choice)] },
+            Trace::Answered { answer, lane: 0, parent: None },
+        ]);
         self.pole.extend([
-            chose(Vec::new()),
-            Trace::Answered { answer, choice, parent: remote("head", answer) },
-            Trace::Served { answer, expires: on_device(expires), outputs: vec![(0, version, value)] },
+            Trace::Chose { part: 0, choice, children: vec![remote("bus/a", choice)] },
+            Trace::Chose { part: 0, choice: answer, children: vec![remote("bus/a", choice)] },
+            Trace::Answered { answer, lane: 1, parent: Some(remote("head", answer)) },
+        ]);
+        let outputs = vec![(0, version, Command::Set(value))];
+        self.a.extend([
+            read,
+            Trace::Served { part: 0, answer: remote("pole", answer), expires: instant(expires), outputs },
         ]);
         if level == round {
             let (at, controller, revision) = (ms(200 * round + 60), ControllerId::of("pole"), Revision(1));
@@ -95,26 +118,29 @@ impl Story {
     }
 
     pub fn finish(mut self) -> Record {
-        for (name, said) in [("pole", self.pole), ("head", self.head)] {
+        for (name, said) in [("pole", self.pole), ("head", self.head), ("bus/a", self.a), ("bus/b", self.b)] {
             let mut traces = Traces::new(ControllerId::of(name), 1);
             said.iter().for_each(|trace| traces.push(trace));
-            self.record.traces.push(traces);
+            if name.starts_with("bus/") { &mut self.record.plant.traces } else { &mut self.record.traces }.push(traces);
         }
         self.record
     }
 }
 
-fn device(table: &str, id: &str) -> DeviceName {
+pub fn device(table: &str, id: &str) -> DeviceName {
     DeviceName { table: table.into(), id: id.into() }
 }
 
-fn started(controller: &str, bus: &str, outputs: Vec<Output>) -> Trace {
-    let inputs = vec![Input { device: device("bus", bus), name: "level".into(), columns: ["x".into()].into() }];
-    let site = ControllerId::of(controller).home_site();
-    Trace::Started { part: 0, site, plan: PlanName(1), revision: Revision(1), inputs, outputs }
+pub fn input(name: &str, device: DeviceName, lane: Lane) -> Input {
+    Input { device, name: name.into(), columns: ["x".into()].into(), lane }
 }
 
-fn empty_record() -> Record {
+/// An output of the one lamp.
+pub fn lamps(name: &str, kind: OutputKind) -> Output {
+    Output { device: device("lamp", "l"), name: name.into(), kind }
+}
+
+fn empty_record(program: &str) -> Record {
     let files = [
         ("controller", "id,substation,kind\nhead,s,substation\npole,s,pole\n"),
         ("bus", "id,controller\na,pole\nb,head\n"),
@@ -125,9 +151,8 @@ fn empty_record() -> Record {
     (record.run.roster, record.run.zero, record.run.end) = (Roster::of(&grid), ms(300), ms(200 * ROUNDS + 100));
     record.run.history = Some(vec![HistoryEntry { revision: Revision(1), request: "first".into() }]);
     record.operator.push(operation("first", Time(0), Answer::Saved(Revision(1))));
-    let program = ProgramText { name: "sum.rules".into(), text: PROGRAM.into() };
+    let program = ProgramText { name: "sum.rules".into(), text: program.into() };
     record.revisions.insert(Revision(1), Saved { program, grid });
-    record.plant.clock_offsets.insert("s".into(), OFFSET);
     // The program does not read the first column, which never stops changing.
     let columns = vec!["unread".into(), "x".into()];
     record.plant.readings.insert("level".into(), InputRecord { key: "bus".into(), columns, ..Default::default() });

@@ -1,20 +1,25 @@
 //! Each check passes an honest record, and fails one that has been doctored to break its promise.
 
 mod honest;
+mod second_edition;
 
-use poletop_controller::{Remote, Trace};
 use poletop_language::Number;
-use poletop_plan::{ControllerId, Revision};
+use poletop_plan::{Command, ControllerId, Revision};
+use poletop_protocol::{Reading, Remote, Trace};
 use poletop_record::{Answer, Fault, FaultKind, HistoryEntry, InputRecord, Outcome, Promises, Source, Write};
 use poletop_scenario::Conditions;
 use poletop_verify::{Verdict, verify};
 
-use honest::{ROUNDS, Story, ms, number, on_device, operation};
+use honest::{ROUNDS, Story, ms, number, operation, sampled};
 
 /// Asserts that exactly these checks fail.
 #[track_caller]
 fn breaks(expected: &[&str], doctor: impl FnOnce(&mut Story)) -> Verdict {
-    let mut story = Story::new();
+    story_breaks(Story::new(), expected, doctor)
+}
+
+#[track_caller]
+fn story_breaks(mut story: Story, expected: &[&str], doctor: impl FnOnce(&mut Story)) -> Verdict {
     doctor(&mut story);
     let verdict = verify(&story.finish());
     let broken = verdict.violations.named().into_iter().filter(|&(_, count)| count > 0);
@@ -36,22 +41,28 @@ fn fall_back(story: &mut Story, millis: u64) {
     override_last(story, millis, Source::Failsafe, number(1).negated());
 }
 
-/// Changes what the pole served as this version, in its traces and at the device alike.
+/// Changes what the gateway served as this version, in its traces and at the device alike.
 fn serve_instead(story: &mut Story, version: u64, value: Number) {
-    for trace in &mut story.pole {
+    for trace in &mut story.a {
         if let Trace::Served { outputs, .. } = trace
             && outputs[0].1 == version
         {
-            outputs[0].2 = value;
+            outputs[0].2 = Command::Set(value);
         }
     }
     story.writes()[version as usize - 1].value = value;
 }
 
-/// Changes the head's choice in the third round.
-fn head_chose(story: &mut Story, change: impl FnOnce(&mut Option<poletop_device::DeviceTime>, &mut Option<Remote>)) {
-    let Trace::Chose { readings, children, .. } = &mut story.head[5] else { panic!("not a choice") };
-    change(&mut readings[0], &mut children[0]);
+/// The children of the head's choice in the third round: the pole's choice, and then its own gateway's.
+fn head_chose(story: &mut Story) -> &mut Vec<Remote> {
+    let Trace::Chose { children, .. } = &mut story.head[5] else { panic!("not a choice") };
+    children
+}
+
+/// What the head's gateway says that it read in the third round.
+fn b_read(story: &mut Story) -> &mut Option<Reading> {
+    let Trace::Read { readings, .. } = &mut story.b[3] else { panic!("not a reading") };
+    &mut readings[0]
 }
 
 #[test]
@@ -84,6 +95,25 @@ fn convergence_waits_for_controllers_to_return_and_no_longer() {
 }
 
 #[test]
+fn convergence_waits_for_gateways_and_their_links_too() {
+    let paused_until = |resumed| {
+        move |story: &mut Story| {
+            fall_back(story, 2000);
+            let fault = |millis, kind| Fault { at: ms(millis), kind, controller: "bus/b".into() };
+            story.record.plant.faults = vec![fault(1500, FaultKind::Pause), fault(resumed, FaultKind::Resume)];
+        }
+    };
+    breaks(&[], paused_until(5200));
+    breaks(&["convergence"], paused_until(5000));
+    for (failsafe_at, broken) in [(9000, &[][..]), (2000, &["convergence"])] {
+        breaks(broken, |story| {
+            story.record.plant.field.links = vec![(ms(0), Conditions { delay_ms: 200.0, ..Conditions::default() })];
+            fall_back(story, failsafe_at);
+        });
+    }
+}
+
+#[test]
 fn a_silent_device_counts_as_missing() {
     let silent_after_the_rounds = |story: &mut Story| story.record.run.end = ms(16_000);
     let lapse = |story: &mut Story| {
@@ -111,7 +141,7 @@ fn poor_links_excuse_a_later_failsafe_but_not_never_converging() {
 
 #[test]
 fn a_lease_may_not_outlast_its_oldest_reading_anywhere_in_the_tree() {
-    breaks(&["stale"], |story| head_chose(story, |reading, _| *reading = Some(on_device(ms(400)))));
+    breaks(&["stale"], |story| *b_read(story) = sampled(ms(400)));
 }
 
 #[test]
@@ -123,7 +153,7 @@ fn a_renewal_that_no_trace_accounts_for_is_stale() {
 fn a_write_cannot_land_before_its_readings_or_long_after() {
     breaks(&["stale"], |story| story.writes()[0].at = ms(100));
     let verdict = breaks(&["stale"], |story| {
-        story.pole.truncate(16);
+        story.a.truncate(11);
         (story.last_write().at, story.last_write().expires) = (ms(4100), ms(2990));
     });
     assert!(verdict.to_string().contains("landed with readings that were taken from 1.000000"), "{verdict}");
@@ -158,23 +188,30 @@ fn a_write_must_carry_the_saved_revision_that_computed_it() {
 #[test]
 fn a_value_that_its_cut_does_not_give_is_a_phantom() {
     let told = breaks(&["phantom"], |story| serve_instead(story, 3, number(23))).to_string();
-    assert!(told.contains("glow(l) was served 23.000000 as version 3, but on its cut the reference gives 13.000000"));
+    assert!(
+        told.contains("glow(l) was served 23.000000 as version 3, but on its cut the reference gives 13.000000"),
+        "{told}"
+    );
     assert!(told.contains("pole wrote 12.000000 (computed) as version 2") && told.contains("level(a)"), "{told}");
 }
 
 #[test]
 fn an_answer_joined_with_the_wrong_choice_is_a_phantom() {
-    breaks(&["stale", "phantom"], |story| head_chose(story, |_, child| child.as_mut().unwrap().number -= 2));
-    breaks(&["phantom"], |story| head_chose(story, |_, child| *child = None));
+    breaks(&["stale", "phantom"], |story| head_chose(story)[0].number -= 2);
+    breaks(&["phantom"], |story| _ = head_chose(story).remove(0));
 }
 
 #[test]
 fn traces_are_not_believed() {
     breaks(&["phantom"], |story| story.writes()[2].value = number(23));
-    breaks(&["phantom"], |story| head_chose(story, |reading, _| *reading = Some(on_device(ms(601)))));
-    breaks(&["phantom"], |story| head_chose(story, |_, child| child.as_mut().unwrap().number = 999));
+    breaks(&["phantom"], |story| *b_read(story) = sampled(ms(601)));
+    breaks(&["phantom"], |story| head_chose(story)[0].number = 999);
+    breaks(&["phantom"], |story| head_chose(story)[0].controller = ControllerId::of("head"));
+    breaks(&["phantom"], |story| head_chose(story)[0] = honest::remote("head", 7));
+    // A gateway passes off a value that no meter gave as if it were one of its own states.
     breaks(&["phantom"], |story| {
-        head_chose(story, |_, child| child.as_mut().unwrap().controller = ControllerId::of("head"))
+        b_read(story).as_mut().unwrap().own = Some([number(20)][..].into());
+        serve_instead(story, 3, number(23));
     });
 }
 
@@ -186,7 +223,12 @@ fn only_a_kill_excuses_the_lost_tail_of_a_trace() {
         lose_tail(story);
         fault(story, 1100, FaultKind::Kill, "pole");
     });
-    assert_eq!((verdict.unchecked.phantom, verdict.unchecked.stale, verdict.checked.stale), (1, 1, 4));
+    assert_eq!((verdict.unchecked.phantom, verdict.unchecked.stale, verdict.checked.stale), (ROUNDS - 4, 1, 4));
+    // The plant keeps its gateways' traces itself, so nothing excuses a gap in those.
+    breaks(&["phantom"], |story| {
+        story.a.truncate(9);
+        story.record.plant.faults.push(Fault { at: ms(1100), kind: FaultKind::Kill, controller: "bus/a".into() });
+    });
 }
 
 #[test]
@@ -222,7 +264,7 @@ fn versions_and_revisions_never_go_down() {
 fn a_setpoint_in_force_is_not_actuated_again() {
     breaks(&["duplicate"], |story| {
         override_last(story, 10_060, Source::Rule, number(15));
-        let Some(Trace::Served { outputs, .. }) = story.pole.last_mut() else { panic!("not served") };
+        let Some(Trace::Served { outputs, .. }) = story.a.last_mut() else { panic!("not served") };
         outputs[0].1 = 6;
         story.writes()[4].expires = ms(11_790);
     });

@@ -2,7 +2,7 @@
 
 use poletop_compiler::{Options, compile};
 use poletop_keeper::{Answer, Change, Request, Role, Ticket};
-use poletop_plan::{ControllerId, Revision};
+use poletop_plan::Revision;
 
 use crate::bench::{Cluster, NAMES, STANDARD, seconds};
 use crate::operator::{CURTAIL, delete, deploy, grid, grid_with, program, promote, put, replace};
@@ -194,10 +194,27 @@ fn a_revocation_reaches_every_slice_and_outlasts_retirement() {
     assert!(revoked == Revision::first_of(1) && parts.all(|part| part.revision == revoked));
     let retired = Revision(cluster.save(Change::rollback(None)));
     assert!(
-        cluster.plans[&retired]
+        cluster.plans[&retired].iter().all(|slice| slice
+            .open()
+            .unwrap()
+            .revocations
             .iter()
-            .all(|slice| slice.open().unwrap().revoked.controllers == [ControllerId::of("p99")])
+            .map(|it| &it.name)
+            .eq(["p99"]))
     );
+}
+
+#[test]
+fn a_gateway_is_revoked_by_the_name_in_its_certificate() {
+    let mut cluster = Cluster::of(3);
+    let revoke = |name: &str| Change::Revoke { controller: name.into() };
+    // An inverter is behind its bus's gateway, and has none of its own.
+    ["bus/b9999", "inverter/f1i0", "f1b0", "controller/p3"]
+        .into_iter()
+        .for_each(|name| cluster.assert_refuses(revoke(name), name));
+    let revoked = Revision(cluster.save(revoke("bus/f1b0")));
+    let mut slices = cluster.plans[&revoked].iter().map(|slice| slice.open().unwrap());
+    assert!(slices.all(|slice| slice.revocations.iter().map(|it| &it.name).eq(["bus/f1b0"])));
 }
 
 #[test]

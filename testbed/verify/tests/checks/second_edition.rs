@@ -1,0 +1,189 @@
+//! Lanes, states and outputs that are declared `hold`, in a story of their own.
+//!
+//! The levels are summed at `head`, in lane 0. The lamp's dial and its state go no higher than `pole`, in lane 1. The
+//! head answers a round late, so each cut has the levels of one round and the dial of the next.
+
+use std::sync::Arc;
+
+use poletop_plan::{Command, ControllerId, OutputKind, Revision, StateColumn, StateSpec};
+use poletop_protocol::{Reading, Trace};
+use poletop_record::{InputRecord, Outcome, Promises, Source, Time, Write};
+
+use crate::honest::{ROUNDS, Story, device, input, instant, lamps, ms, number, remote, sampled};
+use crate::story_breaks;
+
+const PROGRAM: &str = "
+    table bus(id; controller) at controller.
+    table lamp(id; bus) at bus.
+    input level(bus; x: number) at bus optional.
+    input dial(lamp; x: number) at lamp.
+    state wear(lamp; x: 0..9999 starts 0) at lamp.
+    output tap(lamp; x: number) at lamp hold.
+    total(sum X) if level(_, X).
+    tap(L, X + D) if dial(L, D), total(X).
+    rate wear(L, X + D + W) if wear(L, W), dial(L, D), total(X).
+";
+
+/// In round N, bus `a` reads N and the dial 100 N, up to the fifth. Bus `b` reads 10, and the state 7.
+fn story() -> Story {
+    let lamp = || device("lamp", "l");
+    let inputs = vec![input("level", device("bus", "a"), 0), input("dial", lamp(), 1), input("wear", lamp(), 1)];
+    let column = StateColumn { name: "x".into(), low: number(0), high: number(9999), start: number(0) };
+    let wear = OutputKind::State(Arc::new(StateSpec { columns: vec![column], kept: false }));
+    let mut story = Story::begin(PROGRAM, inputs, vec![lamps("tap", OutputKind::Hold), lamps("wear", wear)]);
+    let mut dial = InputRecord { key: "lamp".into(), columns: vec!["x".into()], ..Default::default() };
+    for round in 1..=ROUNDS {
+        let (taken, choice, answer) = (ms(200 * round), 2 * round, 2 * round + 1);
+        story.series("a").push(taken, &[number(0), number(round.min(5))]);
+        story.series("b").push(taken, &[number(0), number(10)]);
+        dial.devices.entry("l".into()).or_default().push(taken, &[number(100 * round.min(5))]);
+        let wear = Some(Reading { taken: instant(taken), own: Some([number(7)][..].into()) });
+        story.a.push(Trace::Read { part: 0, choice, readings: vec![sampled(taken), sampled(taken), wear] });
+        story.b.push(Trace::Read { part: 0, choice, readings: vec![sampled(taken)] });
+        story.head.extend([
+            Trace::Chose { part: 0, choice: answer, children: vec![remote("pole", choice), remote("bus/b", choice)] },
+            Trace::Answered { answer, lane: 0, parent: None },
+        ]);
+        story.pole.push(Trace::Chose { part: 0, choice, children: vec![remote("bus/a", choice)] });
+        if round > 1 {
+            serve(&mut story, round);
+        }
+    }
+    story.record.plant.readings.insert("dial".into(), dial);
+    story
+}
+
+fn serve(story: &mut Story, round: u64) {
+    let (answer, version) = (2 * round + 1, round.min(6));
+    let sum = 10 + (round - 1).min(5) + 100 * round.min(5);
+    story.pole.extend([
+        Trace::Chose { part: 0, choice: answer, children: vec![remote("bus/a", 2 * round)] },
+        Trace::Answered { answer, lane: 1, parent: Some(remote("head", answer - 2)) },
+    ]);
+    let outputs = vec![(0, version, Command::Set(number(sum))), (1, 0, Command::Rate([number(sum + 7)][..].into()))];
+    let expires = instant(ms(200 * (round - 1) + 1990));
+    story.a.push(Trace::Served { part: 0, answer: remote("pole", answer), expires, outputs });
+    if version == round {
+        let (at, controller, revision) = (ms(200 * round + 60), ControllerId::of("pole"), Revision(1));
+        let (value, source, outcome, expires) = (number(sum), Source::Rule, Outcome::Applied, Time::NEVER);
+        taps(story).push(Write { at, controller, revision, version, value, source, outcome, expires });
+    }
+}
+
+fn taps(story: &mut Story) -> &mut Vec<Write> {
+    story.record.plant.writes.entry("tap".into()).or_default().entry("l".into()).or_default()
+}
+
+#[track_caller]
+fn breaks(expected: &[&str], doctor: impl FnOnce(&mut Story)) {
+    story_breaks(story(), expected, doctor);
+}
+
+/// What the gateway served in the third round. The tap is then 312, and the rate 319.
+fn served(story: &mut Story) -> &mut Vec<(u32, u64, Command)> {
+    let Trace::Served { outputs, .. } = &mut story.a[5] else { panic!("not served") };
+    outputs
+}
+
+/// The pole's answer in the third round.
+fn answered(story: &mut Story) -> &mut Trace {
+    &mut story.pole[7]
+}
+
+/// Leaves the state alone to be served, so that no write can show what is wrong.
+fn without_the_tap(story: &mut Story) {
+    for trace in &mut story.a {
+        if let Trace::Served { outputs, .. } = trace {
+            outputs.remove(0);
+        }
+    }
+    story.record.plant.writes.clear();
+    story.record.run.end = ms(3000);
+}
+
+#[test]
+fn an_honest_record_is_checked_in_full() {
+    let verdict = story_breaks(story(), &[], |_| ());
+    let (stale, phantom) = (5 + ROUNDS - 1, 2 * (ROUNDS - 1));
+    let checked =
+        Promises { convergence: 1, stale, mixed_revision: stale, phantom, lost_save: 1, order: 5, duplicate: 5 };
+    assert_eq!((verdict.checked, verdict.unchecked), (checked, Promises::default()));
+}
+
+#[test]
+fn each_lane_is_read_from_the_choice_of_its_own_depth() {
+    // The newest level with the newest dial, and then the head's level with the dial that the head's choice had.
+    for wrong in [313, 212] {
+        breaks(&["phantom"], |story| {
+            served(story)[0].2 = Command::Set(number(wrong));
+            taps(story)[1].value = number(wrong);
+        });
+    }
+    breaks(&["phantom"], |story| {
+        *answered(story) = Trace::Answered { answer: 7, lane: 2, parent: Some(remote("head", 5)) };
+    });
+}
+
+#[test]
+fn a_part_with_no_parent_answers_for_every_lane_from_its_own_choice() {
+    let orphan = |story: &mut Story| *answered(story) = Trace::Answered { answer: 7, lane: 1, parent: None };
+    breaks(&["phantom"], orphan);
+    breaks(&[], |story| {
+        orphan(story);
+        *served(story) = vec![(0, 3, Command::Set(number(303))), (1, 0, Command::Rate([number(310)][..].into()))];
+        taps(story)[1].value = number(303);
+    });
+}
+
+#[test]
+fn a_lease_runs_from_the_oldest_reading_of_any_lane() {
+    let from_the_dial = |story: &mut Story| {
+        let Trace::Served { expires, .. } = &mut story.a[5] else { panic!("not served") };
+        *expires = instant(ms(600 + 1990));
+    };
+    breaks(&["stale"], from_the_dial);
+    breaks(&["stale"], |story| [without_the_tap, from_the_dial].iter().for_each(|doctor| doctor(story)));
+}
+
+#[test]
+fn a_command_to_a_state_must_be_the_references_on_the_row_that_was_sent() {
+    let row = || [number(319)][..].into();
+    for wrong in [Command::Next(row()), Command::Rate([number(312)][..].into()), Command::Hold] {
+        breaks(&["phantom"], |story| served(story)[1].2 = wrong);
+    }
+    breaks(&["phantom"], |story| {
+        let Trace::Read { readings, .. } = &mut story.a[4] else { panic!("not a reading") };
+        readings[2].as_mut().unwrap().own = Some([number(8)][..].into());
+    });
+}
+
+#[test]
+fn a_command_to_a_state_must_come_from_one_plan_and_a_real_cut() {
+    breaks(&[], without_the_tap);
+    breaks(&["mixed_revision"], |story| {
+        without_the_tap(story);
+        let Trace::Started { revision, .. } = &mut story.b[0] else { panic!("not a start") };
+        *revision = Revision(2);
+    });
+    breaks(&["phantom"], |story| {
+        without_the_tap(story);
+        *answered(story) = Trace::Answered { answer: 7, lane: 1, parent: Some(remote("head", 999)) };
+    });
+}
+
+#[test]
+fn an_output_that_is_declared_hold_is_owed_its_value_and_never_a_failsafe() {
+    breaks(&["convergence"], |story| _ = taps(story).pop());
+    breaks(&["phantom"], |story| taps(story)[1].value = number(1));
+    breaks(&["stale"], |story| taps(story)[0].at = ms(100));
+    for source in [Source::Failsafe, Source::Lapse] {
+        breaks(&["stale"], |story| {
+            let write = Write { at: ms(50), version: 0, source, ..taps(story)[0] };
+            taps(story).insert(0, write);
+        });
+    }
+    breaks(&["duplicate"], |story| {
+        let again = Write { at: ms(1270), ..taps(story)[4] };
+        taps(story).push(again);
+    });
+}
