@@ -196,7 +196,7 @@ fn has_node(model: &Grid, name: &str) -> bool {
         sheet.column(column).is_some_and(|column| (0..sheet.row_count()).any(|row| sheet.cell(row, column) == wanted))
     };
     let is_named = |table: &String| table != "controller" && !name.is_empty() && lists(table, "gateway", name);
-    let is_a_rows = name.split_once('/').is_some_and(|(table, id)| lists(table, "id", id));
+    let is_a_rows = name.split_once('/').is_some_and(|(table, id)| table != "controller" && lists(table, "id", id));
     lists("controller", "id", name) || lists("gateway", "id", name) || is_a_rows || model.sheets.keys().any(is_named)
 }
 

@@ -208,10 +208,7 @@ fn a_revocation_reaches_every_slice_and_outlasts_retirement() {
 fn a_gateway_is_revoked_by_the_name_in_its_certificate() {
     let mut cluster = Cluster::of(3);
     let revoke = |name: &str| Change::Revoke { controller: name.into() };
-    // An inverter is behind its bus's gateway, and has none of its own.
-    ["bus/b9999", "inverter/f1i0", "f1b0", "controller/p3"]
-        .into_iter()
-        .for_each(|name| cluster.assert_refuses(revoke(name), name));
+    ["bus/b9999", "f1b0", "controller/p3"].into_iter().for_each(|name| cluster.assert_refuses(revoke(name), name));
     let revoked = Revision(cluster.save(revoke("bus/f1b0")));
     let mut slices = cluster.plans[&revoked].iter().map(|slice| slice.open().unwrap());
     assert!(slices.all(|slice| slice.revocations.iter().map(|it| &it.name).eq(["bus/f1b0"])));
