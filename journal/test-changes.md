@@ -316,3 +316,17 @@ No limit, timing, workload or seed changed. None of this has been reviewed.
   missing reading. `a_lapse_is_shown_with_the_sites_that_are_not_heard`, in the crate `inspect`, asserts what the old one did, on a gateway that gets no answers.
 - **`sites_and_why_follow_a_rehoming…`** no longer asserts that the epoch rises, since there is none. It asserts that the standby hears every gateway.
 - The controller's `stock/tests.rs` speaks over real sessions in place of hand-made packets. Its cases and assertions are the same.
+
+## The plant's process, with real gateways
+
+None of this has been reviewed. The TCP device link is gone, and with it the subject of three tests in `tests/plant/main.rs`.
+
+- `a_caller_that_stalls_talks_nonsense_or_never_reads_holds_up_nobody` is replaced by `a_flood_of_nonsense_at_one_gateway_holds_up_nobody`.
+  Datagrams cannot stall or go unread, so it floods one gateway, from a stranger and from a controller's address, while every gateway must go on calling.
+- `a_controller_drives_an_inverter_and_the_record_says_so` is deleted. Every test in `tests/run` does that with real controllers.
+- `only_a_controller_of_the_area_reaches_a_device` is deleted. The plant no longer decides whom to trust: the product's gateway does.
+- `python/test_gateway.py` went with the Python gateway that it tested.
+
+In `every_kind_of_fault_is_carried_out_and_survived`, the count of traces now leaves out those of gateways. Its faults, timings and seed are
+the same, but its `link = "per-device"` no longer means anything. `whole_areas_on_real_links…` counted three areas' clock offsets, and now
+asks for the device traffic of every controller.
