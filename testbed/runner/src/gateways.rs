@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::Path;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use poletop_edge::Config;
@@ -13,6 +14,9 @@ use poletop_scenario::Scenario;
 use poletop_setup::init::Layout;
 use poletop_setup::{Member, Roster};
 use poletop_trust::{Authority, Identity};
+
+/// A gateway's first handshakes take a few milliseconds. All at once, they would leave the plant seconds behind.
+const START_GAP: Duration = Duration::from_millis(3);
 
 /// `cluster` is the folder that `poletop init` made. The certificates are kept in memory alone.
 pub fn start_gateways(plant: &mut Plant, scenario: &Scenario, cluster: &Path, trace: bool) -> Result<()> {
@@ -28,10 +32,13 @@ pub fn start_gateways(plant: &mut Plant, scenario: &Scenario, cluster: &Path, tr
         let contacts: Vec<_> = home.into_iter().flat_map(|home| roster.gateway_contacts(home)).map(contact).collect();
         issued.insert(gateway.name.clone(), (authority.issue(&Identity::gateway(&gateway.name))?, contacts));
     }
-    plant.start_gateways(Box::new(move |gateway, boot| {
-        let (credentials, contacts) = &issued[&gateway.name];
-        poletop_edge::gateway::core_config(credentials, contacts.clone(), boot, trace)
-    }));
+    plant.start_gateways_in_turn(
+        START_GAP,
+        Box::new(move |gateway, boot| {
+            let (credentials, contacts) = &issued[&gateway.name];
+            poletop_edge::gateway::core_config(credentials, contacts.clone(), boot, trace)
+        }),
+    );
     Ok(())
 }
 

@@ -11,8 +11,8 @@ const FIRST_PORT: u16 = 11_000;
 const FIRST_CONTROLLER_PORT: u16 = 12_000;
 const MOST_CONTROLLERS: usize = 2_000;
 const MOST_ON_A_MACHINE: usize = 1_000;
-/// A shard is one thread. With a gateway for each bus this is some 600 sockets, and keeps it well under a core.
-const CONTROLLERS_IN_A_SHARD: usize = 64;
+/// A shard is one thread. With a gateway for each bus this is some 300 sockets, and keeps it well under a core.
+const CONTROLLERS_IN_A_SHARD: usize = 32;
 
 #[derive(Clone, Debug)]
 pub struct Placement {

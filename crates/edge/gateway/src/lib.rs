@@ -115,6 +115,12 @@ impl Gateway {
         }
     }
 
+    /// The driver is working through a backlog, and `now` is really `by` in the past. The next call then counts as that
+    /// late, so that the gateway blames no host for a reply that its driver has yet to read.
+    pub fn handle_backlog(&mut self, now: Instant, by: std::time::Duration) {
+        self.due = self.due.min(now - by);
+    }
+
     /// That edition of [`Action::Save`] is synced.
     pub fn handle_saved(&mut self, edition: u64) {
         self.out.disk.note_synced(edition);

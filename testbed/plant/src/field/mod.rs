@@ -8,6 +8,7 @@ mod rival;
 use std::collections::{BTreeMap, VecDeque};
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
+use std::time::Duration;
 
 use node::Node;
 use poletop_gateway::{Action, Config};
@@ -60,6 +61,8 @@ pub struct Field {
     /// By row, at second 0.
     traffic_before: Vec<Traffic>,
     pub keeps_record: bool,
+    /// As a driver with a real clock last read it. A simulation is never behind, and leaves it at 0.
+    pub real_time: Time,
 }
 
 #[derive(Default)]
@@ -69,6 +72,7 @@ struct Controller {
 }
 
 enum Event {
+    SwitchOn(usize),
     /// A gateway's timer. It may have been set for another time since.
     Wake(usize),
     /// A datagram has come to an end of the network, which may have a queue.
@@ -104,6 +108,7 @@ impl Field {
             conditions: vec![(Time(0), scenario.device_links)],
             traffic_before: vec![Traffic::default(); controllers.len()],
             keeps_record: true,
+            real_time: Time(0),
             roster,
             controllers,
             rows,
@@ -118,6 +123,14 @@ impl Field {
     pub fn start(&mut self, now: Time, configure: Configure) {
         self.configure = Some(configure);
         (0..self.nodes.len()).for_each(|gateway| self.switch_on(now, gateway));
+    }
+
+    /// Switches them on one after another, this long apart.
+    pub fn start_in_turn(&mut self, now: Time, gap: Duration, configure: Configure) {
+        self.configure = Some(configure);
+        for gateway in 0..self.nodes.len() {
+            self.agenda.add(now - Time(0) + gap * gateway as u32, Event::SwitchOn(gateway));
+        }
     }
 
     fn switch_on(&mut self, now: Time, gateway: usize) {
@@ -143,7 +156,8 @@ impl Field {
         let now = Time::from(now);
         match event {
             Event::Wake(gateway) if self.nodes[gateway].timer == now => self.run(now, gateway),
-            Event::Wake(_) => {}
+            Event::SwitchOn(gateway) if self.nodes[gateway].is_yet_to_start() => self.switch_on(now, gateway),
+            Event::Wake(_) | Event::SwitchOn(_) => {}
             Event::Reached(packet) => match self.network.arrive(now - Time(0), packet.to, packet.bytes.len()) {
                 Some(passed) if Time::from(passed) <= now => self.deliver(now, packet),
                 Some(passed) => self.agenda.add(passed, Event::Delivered(packet)),
@@ -182,7 +196,7 @@ impl Field {
 
     /// Lets a gateway do all that is due, and carries out what it asks.
     pub fn run(&mut self, now: Time, gateway: usize) {
-        if let Some(timer) = self.nodes[gateway].advance(now) {
+        if let Some(timer) = self.nodes[gateway].advance(now, self.real_time - now) {
             self.agenda.add(timer - Time(0), Event::Wake(gateway));
         }
         while let Some(action) = self.nodes[gateway].poll_action() {

@@ -111,6 +111,10 @@ impl Node {
         backlog.into_iter().flatten().for_each(|(origin, bytes)| self.receive(now, origin, bytes));
     }
 
+    pub fn is_yet_to_start(&self) -> bool {
+        self.process.is_none() && !self.is_killed
+    }
+
     /// Whether it is killed or paused.
     pub fn is_stopped(&self) -> bool {
         self.is_killed || self.process.as_ref().is_some_and(|process| process.backlog.is_some())
@@ -185,7 +189,7 @@ impl Node {
     }
 
     /// Gives a time at which it must be woken, unless it will be by then anyway.
-    pub fn advance(&mut self, now: Time) -> Option<Time> {
+    pub fn advance(&mut self, now: Time, behind: Duration) -> Option<Time> {
         if let Some(due) = self.rival.as_mut().map(|rival| rival.advance(now)) {
             return self.wake_by(now, due);
         }
@@ -193,6 +197,9 @@ impl Node {
         if let Some((saved, edition, _)) = process.saving.take_if(|(.., synced)| *synced <= now) {
             self.disk = saved;
             process.gateway.handle_saved(edition);
+        }
+        if !behind.is_zero() {
+            process.gateway.handle_backlog(self.clock.at(now), behind);
         }
         let due = process.gateway.advance(self.clock.at(now));
         let due = if due == Instant::NEVER { Time::NEVER } else { self.clock.time_of(due) };

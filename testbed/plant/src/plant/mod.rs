@@ -85,6 +85,18 @@ impl Plant {
         self.field.start(self.next_tick, configure);
     }
 
+    /// The same, but this long apart, for a driver that pays for their handshakes in real time.
+    pub fn start_gateways_in_turn(&mut self, gap: Duration, configure: Configure) {
+        self.field.start_in_turn(self.next_tick, gap, configure);
+    }
+
+    /// As [`advance`](Plant::advance), for a driver with a real clock. Each thing is still done at the time when it was
+    /// due, but gateways are told how late that is, and hold back as overloaded ones do.
+    pub(crate) fn catch_up(&mut self, now: Time) {
+        self.field.real_time = now;
+        self.advance(now);
+    }
+
     /// In place of [`start_gateways`](Plant::start_gateways), with one for each of [`gateways`](Plant::gateways).
     pub fn start_rivals(&mut self, rivals: Vec<Box<dyn Rival>>) {
         self.field.nodes.iter_mut().zip(rivals).for_each(|(node, rival)| node.rival = Some(rival));

@@ -101,6 +101,7 @@ impl Server {
 
     fn obey(&mut self, command: Command) -> Result<()> {
         let now = self.clock.now();
+        self.plant.catch_up(now);
         match command {
             Command::Start { .. } => bail!("the plant has already started"),
             Command::Begin { zero } => self.plant.begin(zero),
@@ -121,12 +122,14 @@ impl Server {
         let Server { plant, sockets, clock, .. } = self;
         // The clock is read after the bytes, so that an answer is never taken to have come sooner than it did.
         sockets.receive(plant.next_time() - clock.now(), |gateway, controller, bytes| {
-            plant.handle_datagram(clock.now(), gateway, controller, bytes.to_vec());
+            let now = clock.now();
+            plant.catch_up(now);
+            plant.handle_datagram(now, gateway, controller, bytes.to_vec());
         })
     }
 
     fn send(&mut self) -> Result<()> {
-        self.plant.advance(self.clock.now());
+        self.plant.catch_up(self.clock.now());
         let next_tick = self.plant.next_tick();
         while let Some((gateway, controller, bytes)) = self.plant.poll_datagram() {
             self.sockets.send(gateway, controller, &bytes);
