@@ -111,7 +111,8 @@ impl Edge {
     fn urgency_of(&self, new: &Frame, now: Instant) -> Urgency {
         let Some(old) = self.sent.back() else { return Urgency::Loud };
         let has_moved = !self.facing.is_up() && self.has_left_bands(old, new);
-        let is_fresher = new.oldest - old.oldest >= FRESHER;
+        // A gateway always has something fresher, and keeps it until the lease needs it.
+        let is_fresher = new.oldest - old.oldest >= FRESHER && self.facing != Facing::Site;
         let news = |frame: &Frame| frame.stirs.iter().fold(0, |sum: u8, stir| sum.wrapping_add(stir.news));
         if is_fresher && now - old.oldest > self.renewal.max(LEASE / 2) + FRESHER {
             Urgency::Loud
