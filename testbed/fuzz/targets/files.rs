@@ -21,6 +21,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     std::fs::write(path, input).unwrap();
     _ = poletop_scenario::Scenario::load(path).map_err(|errors| errors.to_string());
     _ = poletop_edge::Config::load(path);
+    _ = poletop_edge::gateway::Config::check(path);
     _ = poletop_edge::TraceFile::read(path);
     _ = poletop_edge::Totals::read(path);
     _ = poletop_trust::Profile::load(path);

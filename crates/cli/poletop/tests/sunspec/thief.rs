@@ -176,6 +176,8 @@ fn a_thiefs_own_fail_safe_is_never_in_force() {
     let _thief = Thief::start(&rig, Lies { kw: vec!["4"], also, ..Lies::default() });
     sleep(4.0);
     assert!(rig.logged("bus/b2", "had no right to send"), "the forgeries arrived");
+    assert!(!rig.logged("bus/b2", &format!("assignment of revision {LAST_REVISION}")), "a forgery was believed");
+    assert_eq!(rig.ask("read")["i2"]["then_percent"], FAILSAFE);
     rig.run(&["revoke", "p2"]);
     sleep(3.0);
 
