@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use node::Node;
 use poletop_gateway::{Action, Config};
-use poletop_plan::{ControllerId, DeviceName};
+use poletop_plan::{Contact, ControllerId, DeviceName};
 use poletop_protocol::link::{Datagram, Route};
 use poletop_record::{Fault, FieldRecord, PlantRecord, Time};
 use poletop_scenario::{Agenda, Conditions, Member, Network, Roster, Scenario, Timeline, Traffic};
@@ -61,6 +61,9 @@ pub struct Field {
     /// By row, at second 0.
     traffic_before: Vec<Traffic>,
     pub keeps_record: bool,
+    /// Controllers that the scenario's grid lacks, and that assignments have named. Their rows come after every end of
+    /// `network`, so their links are perfect. It is `None` where there can be none, as in a simulation.
+    pub newcomers: Option<Vec<(usize, Contact)>>,
     /// As a driver with a real clock last read it. A simulation is never behind, and leaves it at 0.
     pub real_time: Time,
 }
@@ -108,6 +111,7 @@ impl Field {
             conditions: vec![(Time(0), scenario.device_links)],
             traffic_before: vec![Traffic::default(); controllers.len()],
             keeps_record: true,
+            newcomers: None,
             real_time: Time(0),
             roster,
             controllers,
@@ -170,7 +174,8 @@ impl Field {
 
     /// A controller has sent a datagram to a gateway.
     pub fn hear(&mut self, now: Time, gateway: usize, row: usize, bytes: Vec<u8>) {
-        self.send(now, Packet { from: row, to: self.controllers.len() + gateway, bytes });
+        let packet = Packet { from: row, to: self.controllers.len() + gateway, bytes };
+        if row < self.roster.0.len() { self.send(now, packet) } else { self.deliver(now, packet) }
     }
 
     /// Gateways reach only the controllers of their own area.
@@ -217,8 +222,17 @@ impl Field {
                     }
                 }
                 Action::Trace(trace) => node.keep_trace(trace),
-                Action::Contact(_) | Action::Notice(_) => {}
+                Action::Contact(contact) => self.meet(contact),
+                Action::Notice(_) => {}
             }
+        }
+    }
+
+    fn meet(&mut self, contact: Contact) {
+        if let Some(newcomers) = self.newcomers.as_mut().filter(|_| !self.rows.contains_key(&contact.id())) {
+            let row = self.roster.0.len() + newcomers.len();
+            self.rows.insert(contact.id(), row);
+            newcomers.push((row, contact));
         }
     }
 
@@ -228,8 +242,10 @@ impl Field {
             Route::Origin(SocketAddr::V4(address)) => Some(address.ip().to_bits() as usize),
             Route::Origin(SocketAddr::V6(_)) => None,
         };
-        if let Some(to) = row {
-            self.send(now, Packet { from: self.controllers.len() + gateway, to, bytes });
+        match row {
+            Some(to) if to >= self.roster.0.len() => self.outbox.push_back((gateway, to, bytes)),
+            Some(to) => self.send(now, Packet { from: self.controllers.len() + gateway, to, bytes }),
+            None => {}
         }
     }
 

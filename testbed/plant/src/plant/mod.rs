@@ -97,6 +97,12 @@ impl Plant {
         self.advance(now);
     }
 
+    /// The controllers that have been added to the grid since the plant started, each with the row that stands for it.
+    /// Gateways call them only once this has been asked.
+    pub(crate) fn newcomers(&mut self) -> &[(usize, poletop_plan::Contact)] {
+        self.field.newcomers.get_or_insert_default()
+    }
+
     /// In place of [`start_gateways`](Plant::start_gateways), with one for each of [`gateways`](Plant::gateways).
     pub fn start_rivals(&mut self, rivals: Vec<Box<dyn Rival>>) {
         self.field.nodes.iter_mut().zip(rivals).for_each(|(node, rival)| node.rival = Some(rival));

@@ -21,6 +21,8 @@ pub struct Server {
     sockets: Sockets,
     /// Only where OpenDSS takes the place of the plant's own.
     physics: Option<Physics>,
+    /// How many of the plant's the sockets have been told of.
+    newcomers: usize,
     clock: Clock,
     /// The datagrams of every tick before this have gone to the kernel.
     sent_until: Time,
@@ -55,6 +57,7 @@ impl Server {
             sockets: Sockets::bind(host, plant.gateways().count(), controllers)?,
             physics: scenario.opendss.as_ref().map(|model| Physics::start(&mut plant, scenario, model)).transpose()?,
             plant,
+            newcomers: 0,
             clock: Clock::from(SystemTime::now()),
             sent_until: Time(0),
             lag: Lag::default(),
@@ -131,6 +134,10 @@ impl Server {
     fn send(&mut self) -> Result<()> {
         self.plant.catch_up(self.clock.now());
         let next_tick = self.plant.next_tick();
+        for (row, contact) in &self.plant.newcomers()[self.newcomers..] {
+            self.sockets.add_controller(*row, &contact.address);
+            self.newcomers += 1;
+        }
         while let Some((gateway, controller, bytes)) = self.plant.poll_datagram() {
             self.sockets.send(gateway, controller, &bytes);
         }

@@ -1,7 +1,7 @@
 //! The gateways' UDP sockets: one for each, as in the field, so that a controller sees every gateway as a separate peer.
 
 use std::io::ErrorKind;
-use std::net::{IpAddr, SocketAddr};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -20,7 +20,7 @@ pub struct Sockets {
     /// By gateway.
     sockets: Vec<UdpSocket>,
     /// By row of `controller.csv`.
-    controllers: Vec<SocketAddr>,
+    controllers: FxHashMap<usize, SocketAddr>,
     rows: FxHashMap<SocketAddr, usize>,
     /// The gateways that may have something to read.
     unread: Vec<usize>,
@@ -40,8 +40,16 @@ impl Sockets {
             format!("cannot open a socket on {host} for each of {gateways} gateways, with {limit} open files allowed")
         })?;
         let rows = controllers.iter().copied().zip(0..).collect();
-        let (events, controllers) = (Events::with_capacity(1_024), controllers.to_vec());
+        let (events, controllers) = (Events::with_capacity(1_024), controllers.iter().copied().enumerate().collect());
         Ok(Sockets { poll, events, sockets, controllers, rows, unread: Vec::new() })
+    }
+
+    /// One whose name cannot be looked up stays out of reach.
+    pub fn add_controller(&mut self, row: usize, address: &str) {
+        if let Some(address) = address.to_socket_addrs().ok().and_then(|mut found| found.next()) {
+            self.controllers.insert(row, address);
+            self.rows.entry(address).or_insert(row);
+        }
     }
 
     /// By gateway.
@@ -74,10 +82,9 @@ impl Sockets {
         Ok(())
     }
 
-    /// A datagram that the kernel will not take is lost, as it might be anywhere. So is one to a controller that only a
-    /// later grid has, since that is never started.
+    /// A datagram that the kernel will not take is lost, as it might be anywhere.
     pub fn send(&self, gateway: usize, controller: usize, bytes: &[u8]) {
-        if let Some(&address) = self.controllers.get(controller) {
+        if let Some(&address) = self.controllers.get(&controller) {
             let _ = self.sockets[gateway].send_to(bytes, address);
         }
     }
