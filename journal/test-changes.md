@@ -338,7 +338,7 @@ These have not been reviewed.
 | test | change, and why |
 | --- | --- |
 | `tests/plant/revocation.rs` | Deleted with the device link that it spoke. `tests/sunspec/thief.rs` plays a thief with a pole's real key against real gateways. Lists of the revoked under a keeper's seal are gone too; `only_an_administrators_signature_revokes` covers what replaced them. |
-| `curtailment_drives_stock_inverters_through_faults` | Now has gateways. Its faults are the same, plus a paused gateway. A paused pole must now cause no fail-safe, where it had to cause one. It waits for no takeover in the log, since there are none. The timer is 3 s, not 1, and regulation must last 2.2 s, not 1.2. The nominal voltage is 100. |
+| `curtailment_drives_stock_inverters_through_faults` | Now has gateways. Its faults are the same, plus a paused gateway. The feeder must now be regulated while a pole is paused, where that had to cause a fail-safe. It waits for no takeover in the log, since there are none. The timer is 3 s, not 1, and regulation must last 2.2 s, not 1.2. The nominal voltage is 100. |
 | The daemon's `links/tests.rs` | Deleted with the device link. |
 | The daemon's `tests/transport` | Frames go through `Links` and Noise, with the same limits, faults and seeds. A frame's 60 bytes now include its kind and length. `a_message_held_up_by_a_cut…` failed, because frames no longer open the connection that it assumes. It now opens one with a long message first. |
 | `a_replayed_or_altered_packet…` | The altered packet has a new counter, and replays and forgeries are now counted apart, exactly. |

@@ -1,4 +1,4 @@
-//! `poletop init` and `poletop node` as processes.
+//! `poletop init`, `poletop node` and `poletop gateway` as processes.
 
 use std::io::{BufRead, BufReader};
 use std::net::UdpSocket;
@@ -38,6 +38,30 @@ fn a_node_stops_on_sigterm() {
 #[test]
 fn a_node_stops_with_its_parent() {
     stops_cleanly(|node| drop(node.stdin.take()));
+}
+
+#[test]
+fn one_process_runs_every_gateway_in_a_folder_and_they_stop_together() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("controller.csv"), "id,substation,kind\ns,a,substation\n").unwrap();
+    std::fs::write(folder.path().join("bus.csv"), "id,controller\nb1,s\nb2,s\n").unwrap();
+    let nobody = UdpSocket::bind("127.0.0.1:0").unwrap();
+    let init = format!("init . --first-port {} --gateway 127.0.0.1:7399", nobody.local_addr().unwrap().port());
+    let warnings = String::from_utf8(poletop(folder.path(), &init).output().unwrap().stderr).unwrap();
+    assert!(warnings.contains("--gateway no longer does anything"));
+
+    let mut command = poletop(folder.path(), "gateway cluster/gateways/bus --exit-with-parent --log-json");
+    let mut process = command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let lines = BufReader::new(process.stderr.take().unwrap()).lines();
+    let mut log = lines.map(|line| serde_json::from_str::<serde_json::Value>(&line.unwrap()).unwrap());
+    for message in ["running", "stopped"] {
+        let lines = log.by_ref().filter(|line| line["fields"]["message"] == message);
+        let mut names: Vec<_> = lines.take(2).map(|line| line["span"]["name"].as_str().unwrap().to_owned()).collect();
+        names.sort();
+        assert_eq!(names, ["bus/b1", "bus/b2"]);
+        drop(process.stdin.take());
+    }
+    assert!(process.wait().unwrap().success());
 }
 
 #[test]
