@@ -56,7 +56,7 @@ fn one_process_runs_every_gateway_in_a_folder_and_they_stop_together() {
     let mut log = lines.map(|line| serde_json::from_str::<serde_json::Value>(&line.unwrap()).unwrap());
     for message in ["running", "stopped"] {
         let lines = log.by_ref().filter(|line| line["fields"]["message"] == message);
-        let mut names: Vec<_> = lines.take(2).map(|line| line["span"]["name"].as_str().unwrap().to_owned()).collect();
+        let mut names: Vec<_> = lines.take(2).map(|line| line["span"]["id"].as_str().unwrap().to_owned()).collect();
         names.sort();
         assert_eq!(names, ["bus/b1", "bus/b2"]);
         drop(process.stdin.take());

@@ -52,7 +52,7 @@ impl Daemon {
         let core =
             core_config(&credentials, config.contacts.iter().map(Peer::contact).collect(), boot, traces.is_some());
         Ok(Daemon {
-            span: tracing::error_span!("gateway", name),
+            span: tracing::error_span!("gateway", id = name),
             wall_clock: WallClock::new(&config)?,
             equipment: Equipment::start(config_file, &config, socket.waker())?,
             traces: TraceWriter::create(traces.as_deref(), ControllerId::of(name), boot)?,
