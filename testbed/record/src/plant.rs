@@ -52,8 +52,29 @@ impl FieldRecord {
         let times: BTreeSet<Time> = all.into_iter().flatten().map(|(since, _)| *since).collect();
         let worst = |time| Some((time, at(time).into_iter().flatten().reduce(Conditions::worst)?));
         self.links = times.into_iter().filter_map(worst).collect();
-        self.traffic.extend(other.traffic);
-        self.packets_by_second.extend(other.packets_by_second);
+        self.add_counts(other.traffic, other.packets_by_second, |name| name);
+    }
+
+    /// Counts all the traffic as that of one node, which stands in for every controller.
+    pub fn credit_to(&mut self, node: &str) {
+        let (traffic, packets) = (std::mem::take(&mut self.traffic), std::mem::take(&mut self.packets_by_second));
+        self.add_counts(traffic, packets, |_| node.to_owned());
+    }
+
+    fn add_counts(
+        &mut self,
+        traffic: BTreeMap<String, Traffic>,
+        packets: BTreeMap<String, Vec<u32>>,
+        owner: impl Fn(String) -> String,
+    ) {
+        for (name, theirs) in traffic {
+            let ours = self.traffic.entry(owner(name)).or_default();
+            *ours = *ours + theirs;
+        }
+        for (name, theirs) in packets {
+            let ours = self.packets_by_second.entry(owner(name)).or_default();
+            *ours = crate::merge::added(ours, &theirs);
+        }
     }
 }
 

@@ -234,6 +234,10 @@ impl<'a> Run<'a> {
         }
         let ours: Vec<_> = placement.controllers_here().chain([centre]).map(|end| &run.roster.0[end].name).collect();
         faults.retain(|fault| ours.contains(&&fault.controller));
-        Ok(Record { plant: self.plant.finish()?, ..self.record })
+        let mut plant = self.plant.finish()?;
+        if self.settings.straight {
+            plant.field.credit_to(broker::NAME);
+        }
+        Ok(Record { plant, ..self.record })
     }
 }

@@ -138,9 +138,7 @@ impl Server {
             self.sockets.add_controller(*row, &contact.address);
             self.newcomers += 1;
         }
-        while let Some((gateway, controller, bytes)) = self.plant.poll_datagram() {
-            self.sockets.send(gateway, controller, &bytes);
-        }
+        self.sockets.send(std::iter::from_fn(|| self.plant.poll_datagram()));
         let overdue = self.physics.as_mut().map_or(Ok(Duration::ZERO), |physics| physics.exchange(&mut self.plant))?;
         let sent = Time::from(self.clock.origin.elapsed());
         for (due, gateways) in self.plant.turns(self.sent_until..next_tick) {

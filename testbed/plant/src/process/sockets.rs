@@ -2,6 +2,8 @@
 
 use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::sync::Arc;
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -13,12 +15,22 @@ use rustc_hash::FxHashMap;
 const BUFFER_BYTES: usize = 2_048;
 /// A socket gives up this many datagrams in one turn, so that a flood at one gateway delays no other.
 const MOST_IN_A_TURN: usize = 32;
+/// Sending is half of a plant's work, since on loopback it also wakes the receiver. A feeder cannot be split between
+/// shards, so a plant has a thread to send for each so many gateways.
+const GATEWAYS_FOR_A_SENDER: usize = 1_000;
+/// With this many batches waiting for a sender the plant waits too, so that the delay shows in its lag.
+const MOST_WAITING_BATCHES: usize = 4;
+
+/// Datagrams, each with the gateway that sends it and where it goes.
+type Batch = Vec<(usize, SocketAddr, Vec<u8>)>;
 
 pub struct Sockets {
     poll: Poll,
     events: Events,
     /// By gateway.
-    sockets: Vec<UdpSocket>,
+    sockets: Arc<Vec<UdpSocket>>,
+    /// Each thread ends with its channel. With none, the plant's own thread sends.
+    senders: Vec<SyncSender<Batch>>,
     /// By row of `controller.csv`.
     controllers: FxHashMap<usize, SocketAddr>,
     rows: FxHashMap<SocketAddr, usize>,
@@ -39,9 +51,16 @@ impl Sockets {
         let sockets = (0..gateways).map(bind).collect::<Result<_, _>>().with_context(|| {
             format!("cannot open a socket on {host} for each of {gateways} gateways, with {limit} open files allowed")
         })?;
+        let sockets: Arc<Vec<_>> = Arc::new(sockets);
+        let start_sender = |_| {
+            let (sockets, (sender, batches)) = (sockets.clone(), sync_channel(MOST_WAITING_BATCHES));
+            std::thread::spawn(move || batches.iter().for_each(|batch| transmit(&sockets, batch)));
+            sender
+        };
+        let senders = (0..gateways / GATEWAYS_FOR_A_SENDER).map(start_sender).collect();
         let rows = controllers.iter().copied().zip(0..).collect();
         let (events, controllers) = (Events::with_capacity(1_024), controllers.iter().copied().enumerate().collect());
-        Ok(Sockets { poll, events, sockets, controllers, rows, unread: Vec::new() })
+        Ok(Sockets { poll, events, sockets, senders, controllers, rows, unread: Vec::new() })
     }
 
     /// One whose name cannot be looked up stays out of reach.
@@ -82,10 +101,25 @@ impl Sockets {
         Ok(())
     }
 
-    /// A datagram that the kernel will not take is lost, as it might be anywhere.
-    pub fn send(&self, gateway: usize, controller: usize, bytes: &[u8]) {
-        if let Some(&address) = self.controllers.get(&controller) {
-            let _ = self.sockets[gateway].send_to(bytes, address);
+    /// Each datagram comes with its gateway and its controller's row.
+    pub fn send(&self, datagrams: impl Iterator<Item = (usize, usize, Vec<u8>)>) {
+        let mut batches = vec![Batch::new(); self.senders.len().max(1)];
+        for (gateway, row, bytes) in datagrams {
+            let batch = gateway % batches.len();
+            batches[batch].extend(self.controllers.get(&row).map(|&address| (gateway, address, bytes)));
         }
+        for (index, batch) in batches.into_iter().enumerate().filter(|(_, batch)| !batch.is_empty()) {
+            match self.senders.get(index) {
+                Some(sender) => sender.send(batch).expect("a sender outlives its channel"),
+                None => transmit(&self.sockets, batch),
+            }
+        }
+    }
+}
+
+/// A datagram that the kernel will not take is lost, as it might be anywhere.
+fn transmit(sockets: &[UdpSocket], batch: Batch) {
+    for (gateway, address, bytes) in batch {
+        let _ = sockets[gateway].send_to(&bytes, address);
     }
 }
