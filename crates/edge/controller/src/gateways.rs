@@ -58,7 +58,9 @@ impl Gateways {
             && let Some(slice) = sealed.open()
             && let Some(excerpt) = Assignments::of(&slice).excerpt(gateway, sealed)
         {
-            let unknown = slice.revocations.into_iter().skip(check_in.revocations as usize).collect();
+            // Those that it knows need not be the first, since a thief may have chosen which to show it.
+            let lacks_any = (check_in.revocations as usize) < slice.revocations.len();
+            let unknown = if lacks_any { slice.revocations } else { Vec::new() };
             out.links.send(gateway, Message::Assignment(Box::new(excerpt), unknown));
         }
         let former = stock.kept().find(|sealed| Some(sealed.label.site) == check_in.site);

@@ -227,7 +227,12 @@ mod tests {
     #[test]
     fn the_gateways_boot_records_are_there_at_the_next_start() {
         let data = tempfile::tempdir().unwrap();
-        let record = poletop_protocol::message::BootRecord { number: 7, nonce: [1; 8], tag: [2; 16] };
+        let record = poletop_protocol::message::BootRecord {
+            number: 7,
+            revision: Default::default(),
+            nonce: [1; 8],
+            tag: [2; 16],
+        };
         let boots = BootRecords::from([(ControllerId(9), record)]);
         open(data.path()).unwrap().0.store_boots(boots.clone());
         assert_eq!(open(data.path()).unwrap().1.boots, boots);

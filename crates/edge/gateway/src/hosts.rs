@@ -17,7 +17,7 @@ const ROUTINE: Duration = Duration::from_secs(20);
 const UNASSIGNED: Duration = Duration::from_secs(2);
 
 /// The hosts of the assignment, and the contacts of the configuration.
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Hosts {
     peers: Vec<Peer>,
     /// When the first assignment of this start said who the hosts are.
@@ -26,6 +26,7 @@ pub struct Hosts {
     announced: Option<BootRecord>,
 }
 
+#[derive(Clone, Debug)]
 struct Peer {
     contact: Contact,
     id: ControllerId,

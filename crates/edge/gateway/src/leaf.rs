@@ -164,10 +164,8 @@ impl Leaf {
     pub fn serve(&mut self, devices: &mut Devices, out: &mut Outside) {
         let Some(edge) = &mut self.edge else { return };
         edge.review(&mut out.links);
-        let Some(answer) = edge.believed().filter(|it| Some(it.remote()) != self.served && devices.outputs.may_write())
-        else {
-            return;
-        };
+        let may_write = devices.outputs.may_write(self.duty.revision);
+        let Some(answer) = edge.believed().filter(|it| Some(it.remote()) != self.served && may_write) else { return };
         let Heard { frame, rank, host, .. } = answer;
         self.served = Some(answer.remote());
         let widths = self.duty.outputs.iter().map(|output| match &output.kind {

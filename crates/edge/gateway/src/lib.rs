@@ -15,6 +15,8 @@ mod driver;
 mod hosts;
 mod inspect;
 mod leaf;
+#[cfg(test)]
+mod models;
 mod outputs;
 mod outside;
 mod sensors;
@@ -92,7 +94,7 @@ impl Gateway {
     /// `taken` is no later than the measurement. A sample that is older than the last is ignored.
     pub fn handle_sample(&mut self, sensor: SensorId, taken: Instant, values: &[Number]) {
         self.out.counters.samples += 1;
-        self.devices.sensors.set(sensor, taken, values);
+        self.devices.sensors.set(sensor, taken, values, self.out.now);
     }
 
     /// `None` while the time of day is not to be trusted.
@@ -151,7 +153,7 @@ impl Gateway {
         self.set_time(now);
         let Gateway { out, leaves, devices, hosts, boots, .. } = self;
         out.wake = Instant::NEVER;
-        devices.outputs.set_boot(boots.advance(hosts, out));
+        devices.outputs.set_boot(self.assignment.as_ref().and_then(|own| boots.advance(own, hosts, out)));
         hosts.advance(self.assignment.as_ref(), boots.record(), out);
 
         devices.states.advance(out);

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use poletop_number::Number;
 use poletop_plan::{Command, DeviceName, Output, OutputKind, Revision};
+use poletop_protocol::message::BootRecord;
 use poletop_protocol::report::Obeyed;
 use poletop_protocol::timing::LEASE;
 
@@ -19,14 +20,15 @@ const VERSIONS_IN_A_BOOT: u64 = 10_000_000_000;
 /// A lapsed output is not given a lease so short that it would lapse again before the next answer.
 const SHORTEST_NEW_LEASE: Duration = Duration::from_millis(300);
 
-#[derive(Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Outputs {
     ports: Vec<Port>,
     /// `None` until the gateway has caught up after its start.
-    boot: Option<u32>,
+    boot: Option<BootRecord>,
 }
 
 /// One output of one device, or one state.
+#[derive(Clone, Debug)]
 pub struct Port {
     pub device: DeviceName,
     pub name: Arc<str>,
@@ -53,12 +55,13 @@ pub struct Grant<'a> {
 }
 
 impl Outputs {
-    pub fn set_boot(&mut self, boot: Option<u32>) {
+    pub fn set_boot(&mut self, boot: Option<BootRecord>) {
         self.boot = boot;
     }
 
-    pub fn may_write(&self) -> bool {
-        self.boot.is_some()
+    /// Whether the gateway has caught up, and has recorded that it may have written under this revision.
+    pub fn may_write(&self, revision: Revision) -> bool {
+        self.boot.is_some_and(|boot| revision <= boot.revision)
     }
 
     pub fn port(&self, port: usize) -> &Port {
@@ -98,7 +101,10 @@ impl Outputs {
         self.ports.iter_mut().for_each(|port| port.assigned = None);
         for (revision, output) in outputs {
             let port = self.find_or_add(output);
-            self.ports[port].assigned = Some((revision, output.kind.failsafe()));
+            let port = &mut self.ports[port];
+            port.assigned = Some((revision, output.kind.failsafe()));
+            // The last start may have moved to this plan, so an old one that came from the disk gets no turn.
+            port.floor = if self.boot.is_none() { port.floor.max(revision) } else { port.floor };
         }
     }
 
@@ -123,7 +129,7 @@ impl Outputs {
         grant: &Grant,
         out: &mut Outside,
     ) -> Option<u64> {
-        let (boot, port) = (self.boot?, &mut self.ports[port]);
+        let (boot, port) = (self.boot?.number, &mut self.ports[port]);
         port.lapse_if_due(out);
         let lease = kind.failsafe().map(|failsafe| Lease { failsafe, expires: grant.expires });
         let (value, source) = match (command, lease) {
@@ -155,13 +161,17 @@ impl Outputs {
     pub fn advance(&mut self, out: &mut Outside) {
         for port in &mut self.ports {
             port.lapse_if_due(out);
-            // A fail-safe is replaced too if the assignment now has another, since a thief may have sealed the old one.
             if let (Some(boot), Some((revision, Some(failsafe)))) = (self.boot, port.assigned)
-                && port.last.as_ref().is_none_or(|last| last.source == Source::Lapse && last.value != failsafe)
+                && (port.floor..=boot.revision).contains(&revision)
             {
-                let lease = Some(Lease { failsafe, expires: out.now + LEASE });
-                port.floor = revision;
-                port.write(boot, (failsafe, Source::Failsafe), (revision, out.name.clone()), lease, out);
+                let due = port.unspoken_from(failsafe);
+                if due <= out.now {
+                    let lease = Some(Lease { failsafe, expires: out.now + LEASE });
+                    port.floor = revision;
+                    port.write(boot.number, (failsafe, Source::Failsafe), (revision, out.name.clone()), lease, out);
+                } else {
+                    out.wake_by(due);
+                }
             }
             port.running_lease().into_iter().for_each(|lease| out.wake_by(lease.expires));
         }
@@ -172,6 +182,18 @@ impl Port {
     /// Whether it would take an answer under this revision.
     pub fn takes(&self, revision: Revision) -> bool {
         self.assigned.is_some() && revision >= self.floor
+    }
+
+    /// From when the gateway itself must write this fail-safe, because no lease of its last write will.
+    fn unspoken_from(&self, failsafe: Number) -> Instant {
+        match &self.last {
+            None => Instant::LONG_AGO,
+            // It was written while the output was declared `hold`.
+            Some(Write { lease: None, .. }) => self.basis.1,
+            // The assignment now has another fail-safe. A thief may have sealed the old one.
+            Some(Write { source: Source::Lapse, value, .. }) if *value != failsafe => Instant::LONG_AGO,
+            Some(_) => Instant::NEVER,
+        }
     }
 
     fn running_lease(&self) -> Option<Lease> {

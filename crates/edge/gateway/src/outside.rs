@@ -24,6 +24,7 @@ pub struct Outside {
 }
 
 /// What should be on the disk. Each change makes a new edition.
+#[derive(Clone, Debug)]
 pub struct Disk {
     saved: Saved,
     edition: u64,

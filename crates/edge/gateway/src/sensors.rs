@@ -63,9 +63,11 @@ impl Sensors {
         self.sensors[id.0].is_offered
     }
 
-    pub fn set(&mut self, id: SensorId, taken: Instant, values: &[Number]) {
+    /// A sample that is dated far ahead is no reason to ignore those that follow it.
+    pub fn set(&mut self, id: SensorId, taken: Instant, values: &[Number], now: Instant) {
         let sensor = &mut self.sensors[id.0];
-        if values.len() == sensor.columns.len() && sensor.sample.as_ref().is_none_or(|(last, _)| *last <= taken) {
+        let is_newest = sensor.sample.as_ref().is_none_or(|(last, _)| *last <= taken || *last - now > READING_LIFE);
+        if values.len() == sensor.columns.len() && is_newest {
             sensor.sample = Some((taken, values.into()));
             self.edition += 1;
         }

@@ -71,11 +71,15 @@ impl States {
                 _ => {
                     let restored =
                         self.restored.iter().find(|it| spec.kept && it.device == *device && it.name == *name);
+                    // A jump that was waiting for the disk has not been reported, so it is never made.
+                    let known = known.map(|state| State { unsaved: None, ..state });
                     State::new(device, name, spec, known.as_ref().map(State::to_saved).as_ref().or(restored), out.now)
                 }
             });
         }
-        self.restored.retain(|saved| !self.states.iter().any(|it| it.device == saved.device && it.name == saved.name));
+        // The rows go to the disk in the same edition as the assignment that says what they are.
+        self.restored.clear();
+        self.save(out);
         self.edition += 1;
     }
 
@@ -136,8 +140,7 @@ impl States {
 
     fn save(&mut self, out: &mut Outside) {
         self.next_save = out.now + SAVE_PERIOD;
-        let kept = self.states.iter().filter(|state| state.spec.kept).map(State::to_saved);
-        let rows: Vec<SavedState> = kept.chain(self.restored.iter().cloned()).collect();
+        let rows = Vec::from_iter(self.states.iter().filter(|state| state.spec.kept).map(State::to_saved));
         let is_awaited = self.states.iter().any(|state| state.unsaved.is_some());
         if is_awaited || out.disk.saved().states != rows {
             let edition = out.disk.change(|saved| saved.states = rows);

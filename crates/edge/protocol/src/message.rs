@@ -18,7 +18,7 @@ pub enum Message {
     CheckIn(CheckIn),
     /// A controller also sends it unasked, to say that there is a newer slice.
     Receipt(Receipt),
-    /// With the revocations that the gateway has not said that it knows.
+    /// With every revocation, unless the gateway has said that it knows as many.
     Assignment(Box<SealedAssignment>, Vec<SignedRevocation>),
 
     /// For an operator who is looking. See [`report`](crate::report). Neither is ever on the control path.
@@ -122,6 +122,8 @@ pub struct Receipt {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BootRecord {
     pub number: u32,
+    /// It writes under no higher revision than this, and no later start writes until its assignment is as new.
+    pub revision: Revision,
     /// Random, to tell two starts that chose the same number.
     pub nonce: [u8; 8],
     /// Made with a secret of the gateway's own, so that a stolen host cannot make it skip numbers.

@@ -143,7 +143,7 @@ fn false_news_a_time_in_the_future_and_a_false_boot_record_lock_nothing() {
     rig.wait_for(&["i2"], NORMAL, 0.0);
     assert!(rig.log().last("i2").at < gone + 2.0);
 
-    let boot = Some(BootRecord { number: u32::MAX - 1, nonce: [1; 8], tag: [2; 16] });
+    let boot = Some(BootRecord { number: u32::MAX - 1, revision: Default::default(), nonce: [1; 8], tag: [2; 16] });
     let receipt = Message::Receipt(Receipt { revision: Revision(u64::MAX), boot });
     let _thief = Thief::start(&rig, Lies { kw: vec!["0.5"], also: vec![receipt], ..Lies::default() });
     rig.wait_for(&["i2"], 10.0, 0.0);

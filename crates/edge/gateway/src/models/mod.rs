@@ -1,0 +1,70 @@
+//! The gateway's order, checked in every state within small bounds. `--nocapture` shows how many states there are.
+//!
+//! The states hold the real `Outputs`, `Boots` and `Hosts`. Only the few lines that call them are repeated here, and
+//! each flaw leaves one of those calls out.
+
+mod answers;
+mod restarts;
+
+use std::fmt::Debug;
+use std::hash::{Hash, Hasher};
+
+use poletop_plan::ControllerId;
+use poletop_protocol::link::{Links, Unsecured};
+use stateright::{Checker, HasDiscoveries, Model};
+
+use crate::outside::Outside;
+use crate::{Instant, Saved};
+
+const VERSIONS_RISE: &str = "versions rise";
+const REVISIONS_NEVER_FALL: &str = "revisions never fall";
+
+/// Two states are the same if they print the same, so that the real types need derive nothing more.
+#[derive(Clone, Debug)]
+struct Printed<T>(T);
+
+impl<T: Debug> Hash for Printed<T> {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        format!("{:?}", self.0).hash(hasher);
+    }
+}
+
+impl<T: Debug> PartialEq for Printed<T> {
+    fn eq(&self, other: &Self) -> bool {
+        format!("{:?}", self.0) == format!("{:?}", other.0)
+    }
+}
+
+fn outside(now: Instant, saved: Saved) -> Outside {
+    let me = ControllerId(0);
+    Outside::new(
+        now,
+        "gateway".into(),
+        Links::new(now, me, 0, Box::new(Unsecured { me, is_gateway: true })),
+        saved,
+        false,
+    )
+}
+
+fn assert_holds<M>(model: M)
+where
+    M: Model<State: Clone + Debug + Hash + PartialEq + Send + Sync, Action: Clone + Debug + PartialEq>
+        + Send
+        + Sync
+        + 'static,
+{
+    let checker = model.checker().threads(2).spawn_bfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+fn assert_fails<M>(model: M, property: &'static str)
+where
+    M: Model<State: Clone + Debug + Hash + PartialEq + Send + Sync, Action: Clone + Debug + PartialEq>
+        + Send
+        + Sync
+        + 'static,
+{
+    let checker = model.checker().finish_when(HasDiscoveries::AllOf([property].into())).spawn_bfs().join();
+    println!("{property}: {:?}", checker.assert_any_discovery(property).into_actions());
+}

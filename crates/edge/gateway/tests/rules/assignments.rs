@@ -1,0 +1,128 @@
+//! What a thief can and cannot do to a gateway, with a stolen pole or a stolen keeper.
+
+use poletop_gateway::Source::{Failsafe, Lapse, Rule};
+use poletop_plan::Revision;
+use poletop_protocol::message::{Message, Receipt, encode};
+use poletop_protocol::timing::{LEASE, TICK};
+
+use crate::host::{Plan, leased, revocation};
+use crate::leases::limited;
+use crate::rig::{Answer, Rig, START, THIEF, ms, set};
+
+const LAST_OF_THE_GENERATION: u64 = 999_999_999;
+
+fn revision(rig: &Rig) -> u64 {
+    rig.gateway.assignment().unwrap().revision.0
+}
+
+fn thiefs(revision: u64) -> Plan {
+    let outputs = [leased("limit", 99.0), leased("junk", 99.0)];
+    Plan { sealer: "keeper-stolen", hosts: vec!["thief"], ..Plan::new(revision, outputs) }
+}
+
+fn after_revoking(names: &[&str]) -> Plan {
+    let revision = Revision::first_of(names.len() as u64).0;
+    let revocations = names.iter().map(|name| revocation(name)).collect();
+    Plan { revocations, ..Plan::new(revision, [leased("limit", 1.5)]) }
+}
+
+#[test]
+fn an_assignment_is_taken_from_anyone_but_only_if_it_is_sealed_newer_and_its_own() {
+    let mut rig = Rig::new(Plan::new(5, [leased("limit", 1.5)]));
+    let plan = |revision| Plan::new(revision, [leased("limit", 99.0)]);
+    for refused in [Plan { sealer: "pole", ..plan(6) }, Plan { gateway: "bus/c", ..plan(6) }, plan(5), plan(4)] {
+        rig.say(0, refused.message());
+    }
+    rig.say(0, plan(LAST_OF_THE_GENERATION + 1).message());
+    assert_eq!((revision(&rig), rig.gateway.counters().forged), (5, 2));
+
+    let bytes = encode(&plan(6).sealed());
+    for place in 0..bytes.len() {
+        let mut damaged = bytes.clone();
+        damaged[place] ^= 1;
+        if let Ok(damaged) = postcard::from_bytes(&damaged) {
+            rig.say(0, Message::Assignment(damaged, Vec::new()));
+        }
+    }
+    assert_eq!(revision(&rig), 5);
+    rig.say(THIEF, plan(6).message());
+    assert_eq!(revision(&rig), 6);
+}
+
+#[test]
+fn an_answer_from_a_controller_that_is_no_host_is_refused_and_counted() {
+    let mut rig = limited();
+    rig.answer(THIEF, [set(9.0)]);
+    assert_eq!((rig.written(), rig.gateway.counters().forged), (vec![], 1));
+}
+
+#[test]
+fn a_claim_that_there_is_a_newer_slice_stops_nothing() {
+    let mut rig = limited();
+    rig.restart(rig.disk.clone());
+    for claim in 1..=12 {
+        rig.say(1, Message::Receipt(Receipt { revision: Revision(claim << 40), boot: None }));
+        rig.wait(TICK);
+    }
+    rig.answer(0, [set(9.0)]);
+    assert_eq!(rig.written(), [(1.5, Failsafe), (9.0, Rule)]);
+}
+
+#[test]
+fn the_highest_claims_of_a_stolen_host_end_with_its_revocation() {
+    let mut rig = limited();
+    let lie = Answer { news: Some(u32::MAX), ..[set(99.0)].into() };
+    rig.answer(0, lie.clone());
+    rig.answer(1, [set(9.0)]);
+    assert_eq!(rig.written(), [(99.0, Rule)], "until then it wins");
+
+    // Even a list of hosts that still had it would not let it back in.
+    rig.deploy(after_revoking(&["first"]));
+    for round in 0..30 {
+        if round == 10 {
+            rig.restart(rig.disk.clone());
+        }
+        rig.answer(0, lie.clone());
+        rig.answer(1, [set(9.0)]);
+        rig.wait(TICK);
+    }
+    assert_eq!(rig.written(), [(9.0, Rule); 2]);
+}
+
+#[test]
+fn neither_a_thiefs_failsafe_nor_its_outputs_outlive_the_stolen_keepers_revocation() {
+    for restarts in [false, true] {
+        let mut rig = limited();
+        rig.hosts[THIEF].plan = thiefs(LAST_OF_THE_GENERATION);
+        rig.say(THIEF, thiefs(LAST_OF_THE_GENERATION).message());
+        rig.wait(TICK);
+        rig.answer(THIEF, [set(50.0), set(50.0)]);
+        rig.wait(LEASE * 2);
+        assert!(rig.gateway.in_force().all(|write| (write.value.to_f64(), write.source) == (99.0, Lapse)));
+
+        // No honest host answers yet, so only the assignment can put it right.
+        rig.deploy(after_revoking(&["keeper-stolen"]));
+        if restarts {
+            rig.restart(rig.disk.clone());
+            rig.wait(START);
+        }
+        assert_eq!((&*rig.last().output, rig.last().value.to_f64()), ("limit", 1.5));
+        assert!(rig.gateway.commands().map(|(output, _)| &*output.name).eq(["limit"]));
+        rig.written();
+        rig.say(THIEF, thiefs(Revision::first_of(1).0 + 7).message());
+        rig.answer(THIEF, Answer { revision: Some(LAST_OF_THE_GENERATION), ..[set(50.0), set(50.0)].into() });
+        rig.wait(ms(10));
+        rig.answer(0, [set(9.0)]);
+        assert_eq!((rig.written(), revision(&rig)), (vec![(9.0, Rule)], Revision::first_of(1).0));
+    }
+}
+
+#[test]
+fn a_revocation_that_no_administrator_signed_shuts_nobody_out() {
+    let mut rig = limited();
+    let mut plan = after_revoking(&["first"]);
+    plan.revocations[0].signature.clear();
+    rig.say(THIEF, plan.message());
+    rig.answer(0, [set(9.0)]);
+    assert_eq!((rig.written(), revision(&rig)), (vec![(9.0, Rule)], 1));
+}

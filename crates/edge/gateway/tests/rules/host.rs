@@ -1,0 +1,146 @@
+//! A stub host, and a stub keeper's plans and seals.
+
+use std::sync::Arc;
+
+use poletop_number::Number;
+use poletop_plan::{
+    Assignments, Contact, ControllerId, DeviceName, Input, Label, Leaf, Output, OutputKind, Part, PlanName, Revision,
+    SealedAssignment, Signatures, SignedRevocation, Slice,
+};
+use poletop_protocol::link::{Event, Links, Unsecured};
+use poletop_protocol::message::{BootRecord, Message, Note, Receipt};
+use poletop_protocol::{Frame, Instant};
+
+pub const GATEWAY: &str = "bus/b";
+pub const HOSTS: [&str; 3] = ["first", "second", "third"];
+
+pub fn id(name: &str) -> ControllerId {
+    ControllerId::of(name)
+}
+
+pub fn contact(name: &str) -> Contact {
+    Contact { name: name.into(), address: "".into() }
+}
+
+/// The only one.
+pub fn device() -> DeviceName {
+    DeviceName { table: "inverter".into(), id: "i".into() }
+}
+
+pub fn leased(name: &str, failsafe: f64) -> Output {
+    output(name, OutputKind::Leased { failsafe: Number::from_f64(failsafe) })
+}
+
+pub fn output(name: &str, kind: OutputKind) -> Output {
+    Output { device: device(), name: name.into(), kind }
+}
+
+pub fn input(name: &str, columns: &[&str]) -> Input {
+    Input { device: device(), name: name.into(), columns: columns.iter().map(|&it| it.into()).collect(), lane: 0 }
+}
+
+/// A seal is the hash of what is sealed, and then the sealer's name. That begins with `keeper` if it may seal.
+pub struct Seals;
+
+impl Signatures for Seals {
+    fn sealed_by(&self, body: &[u8], seal: &[u8]) -> Option<ControllerId> {
+        let name = str::from_utf8(seal.strip_prefix(blake3::hash(body).as_bytes())?).ok()?;
+        name.starts_with("keeper").then(|| id(name))
+    }
+
+    fn is_an_administrators(&self, statement: &str, signature: &[u8]) -> bool {
+        statement.as_bytes() == signature
+    }
+}
+
+pub fn revocation(name: &str) -> SignedRevocation {
+    let unsigned = SignedRevocation { name: name.into(), request: "1".into(), signature: Vec::new() };
+    SignedRevocation { signature: unsigned.statement().into(), ..unsigned }
+}
+
+/// One scope's plan, which is named by its revision.
+#[derive(Clone)]
+pub struct Plan {
+    pub revision: u64,
+    pub gateway: &'static str,
+    pub sealer: &'static str,
+    pub hosts: Vec<&'static str>,
+    pub inputs: Vec<Input>,
+    pub outputs: Vec<Output>,
+    pub revocations: Vec<SignedRevocation>,
+}
+
+impl Plan {
+    pub fn new(revision: u64, outputs: impl Into<Vec<Output>>) -> Plan {
+        let (hosts, inputs, outputs, revocations) = (HOSTS.into(), Vec::new(), outputs.into(), Vec::new());
+        Plan { revision, gateway: GATEWAY, sealer: "keeper", hosts, inputs, outputs, revocations }
+    }
+
+    pub fn sealed(&self) -> SealedAssignment {
+        let (revision, all) = (Revision(self.revision), |count| Vec::from_iter(0..count as u32));
+        let (inputs, outputs) = (all(self.inputs.len()), all(self.outputs.len()));
+        let part = Part {
+            plan: PlanName(self.revision as u32),
+            revision,
+            position: 0,
+            depth: 0,
+            parent: None,
+            children: Vec::new(),
+            gateways: vec![Leaf { name: self.gateway.into(), position: 1, inputs, outputs }],
+            inputs: self.inputs.clone(),
+            outputs: self.outputs.clone(),
+            circuit: Default::default(),
+        };
+        let (hosts, contacts) = self.hosts.iter().map(|name| (id(name), contact(name))).unzip();
+        let label = Label { site: id(HOSTS[0]).home_site(), revision, hosts, depots: Vec::new() };
+        let (neighbours, keeps, keepers, revocations) = Default::default();
+        let slice = Slice { label, parts: vec![Arc::new(part)], neighbours, keeps, keepers, revocations, contacts };
+        let sealed = slice.seal(|body| [blake3::hash(body).as_bytes(), self.sealer.as_bytes()].concat());
+        Assignments::of(&slice).excerpt(id(self.gateway), &sealed).unwrap()
+    }
+
+    pub fn message(&self) -> Message {
+        Message::Assignment(Box::new(self.sealed()), self.revocations.clone())
+    }
+}
+
+/// It answers check-ins as a controller does, and computes nothing.
+pub struct Host {
+    pub name: &'static str,
+    pub links: Links,
+    pub is_reachable: bool,
+    pub plan: Plan,
+    pub boot: Option<BootRecord>,
+    /// The newest that the gateway has sent.
+    pub note: Option<Note>,
+    pub readings: Option<Arc<Frame>>,
+}
+
+impl Host {
+    pub fn new(name: &'static str, plan: Plan) -> Host {
+        let security = Box::new(Unsecured { me: id(name), is_gateway: false });
+        let links = Links::new(Instant(0), id(name), id(name).0, security);
+        Host { name, links, is_reachable: true, plan, boot: None, note: None, readings: None }
+    }
+
+    pub fn reply(&mut self) {
+        while let Some(event) = self.links.poll_event() {
+            match event {
+                Event::Message(_, Message::CheckIn(check_in)) => {
+                    let revision = Revision(self.plan.revision);
+                    if revision > check_in.revision {
+                        self.links.send(id(GATEWAY), self.plan.message());
+                    }
+                    self.boot = check_in.boot.or(self.boot);
+                    self.links.send(id(GATEWAY), Message::Receipt(Receipt { revision, boot: self.boot }));
+                }
+                Event::Message(_, Message::Note(note)) => {
+                    self.readings = note.frame.clone().map(|(_, frame)| frame).or(self.readings.take());
+                    self.note = Some(note);
+                }
+                _ => {}
+            }
+        }
+        self.links.flush();
+    }
+}

@@ -1,0 +1,190 @@
+//! Leases, fail-safes, outputs that are declared `hold`, and changes of plan.
+
+use poletop_gateway::Source::{Failsafe, Lapse, Rule};
+use poletop_plan::{Command, OutputKind};
+use poletop_protocol::timing::{LEASE, TICK};
+
+use crate::host::{GATEWAY, Plan, leased, output};
+use crate::rig::{Answer, Rig, ms, set};
+
+pub fn limited() -> Rig {
+    Rig::new(Plan::new(1, [leased("limit", 1.5)]))
+}
+
+fn under(revision: u64, value: f64, missing: u32) -> Answer {
+    Answer { revision: Some(revision), missing, ..[set(value)].into() }
+}
+
+#[test]
+fn an_output_that_nobody_has_spoken_for_gets_its_failsafe() {
+    let rig = limited();
+    assert_eq!((rig.writes.len(), rig.last().value.to_f64(), rig.last().source), (1, 1.5, Failsafe));
+    assert_eq!(&*rig.last().host, GATEWAY);
+}
+
+#[test]
+fn a_lease_runs_from_the_oldest_reading_and_is_renewed_without_a_write() {
+    let mut rig = limited();
+    for _ in 0..5 {
+        rig.wait(ms(1_000));
+        rig.answer(0, Answer { age: ms(700), ..[set(9.0)].into() });
+    }
+    let ends = rig.now - ms(700) + LEASE;
+    rig.wait(LEASE * 3);
+    rig.assert_written_by(ends);
+    assert_eq!(rig.written(), [(9.0, Rule), (1.5, Lapse)]);
+}
+
+#[test]
+fn a_new_value_may_end_sooner_than_the_one_it_replaces_but_a_renewal_never_shortens_a_lease() {
+    for (value, lost) in [(9.0, 0), (8.0, 1_000)] {
+        let mut rig = limited();
+        rig.answer(0, [set(9.0)]);
+        rig.answer(0, Answer { age: ms(1_000), ..[set(value)].into() });
+        let ends = rig.now - ms(lost) + LEASE;
+        rig.wait(LEASE);
+        rig.assert_written_by(ends);
+        assert_eq!(rig.last().source, Lapse);
+    }
+}
+
+#[test]
+fn an_answer_that_comes_too_late_is_counted_and_never_written() {
+    let mut rig = limited();
+    rig.answer(0, Answer { age: LEASE, ..[set(9.0)].into() });
+    assert_eq!((rig.written(), rig.gateway.counters().late_answers), (vec![], 1));
+}
+
+#[test]
+fn a_gateway_that_was_paused_ends_the_lease_first_of_all() {
+    let mut rig = limited();
+    rig.answer(0, [set(9.0)]);
+    rig.pause(LEASE * 2);
+    rig.answer(0, [set(9.0)]);
+    assert_eq!(rig.written(), [(9.0, Rule), (1.5, Lapse), (9.0, Rule)]);
+}
+
+#[test]
+fn a_failover_and_a_failback_write_nothing() {
+    let mut rig = limited();
+    for host in [0, 0, 1, 1, 2, 0, 0] {
+        rig.reach_only(&[host]);
+        rig.wait(ms(1_000));
+        rig.answer(host, Answer { news: Some(1), ..[set(9.0)].into() });
+    }
+    assert_eq!(rig.written(), [(9.0, Rule)]);
+}
+
+#[test]
+fn a_host_that_is_cut_off_from_the_tree_does_not_fight_its_standby() {
+    let mut rig = limited();
+    rig.answer(1, [set(0.0)]);
+    for _ in 0..75 {
+        rig.answer(0, Answer { missing: 5, ..[set(9.0)].into() });
+        rig.wait(TICK);
+        rig.answer(1, Answer { news: Some(1), ..[set(0.0)].into() });
+    }
+    assert_eq!(rig.written(), [(0.0, Rule)]);
+}
+
+#[test]
+fn a_command_that_is_no_setpoint_gives_the_sealed_failsafe_and_a_damaged_answer_gives_nothing() {
+    let mut rig = limited();
+    for command in [Command::Failsafe, Command::Hold, Command::Rate([Default::default()][..].into())] {
+        rig.answer(0, [set(9.0)]);
+        rig.answer(0, [command]);
+        assert_eq!(rig.written(), [(9.0, Rule), (1.5, Failsafe)]);
+    }
+    rig.answer(0, []);
+    assert_eq!((rig.written(), rig.gateway.counters().malformed), (vec![], 1));
+}
+
+#[test]
+fn a_new_plan_takes_over_for_good_and_with_no_failsafe_once_it_covers_as_much_as_the_old() {
+    let mut rig = limited();
+    rig.answer(0, [set(9.0)]);
+    rig.deploy(Plan::new(2, [leased("limit", 2.5)]));
+    for _ in 0..4 {
+        rig.answer(0, under(2, 5.0, 1));
+        rig.wait(ms(1_000));
+        rig.answer(0, under(1, 9.0, 0));
+    }
+    assert_eq!(rig.written(), [(9.0, Rule)]);
+    rig.answer(0, under(2, 8.0, 0));
+    rig.answer(0, under(1, 7.0, 0));
+    rig.wait(LEASE);
+    rig.answer(0, under(1, 7.0, 0));
+    assert_eq!(rig.written(), [(8.0, Rule), (2.5, Lapse)]);
+}
+
+#[test]
+fn a_new_plan_that_covers_less_takes_over_in_the_end_or_as_soon_as_the_old_one_stops() {
+    for old_rounds in [0, 20] {
+        let mut rig = limited();
+        rig.answer(0, [set(9.0)]);
+        rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
+        for round in 0..old_rounds.max(4) {
+            rig.answer(0, under(2, 5.0, 1));
+            rig.wait(ms(1_000));
+            if round < old_rounds {
+                rig.answer(0, under(1, 9.0, 0));
+            }
+        }
+        assert_eq!(rig.written(), [(9.0, Rule), (5.0, Rule)]);
+    }
+}
+
+#[test]
+fn a_bus_moves_to_other_hosts_with_one_write() {
+    let mut rig = Rig::new(Plan { hosts: vec!["first"], ..Plan::new(1, [leased("limit", 1.5)]) });
+    rig.answer(0, [set(9.0)]);
+    rig.deploy(Plan { hosts: vec!["second", "third"], ..Plan::new(2, [leased("limit", 1.5)]) });
+    for round in 0..20 {
+        rig.answer(0, under(1, 9.0, 0));
+        rig.wait(TICK);
+        if round > 12 {
+            rig.answer(1, under(2, 8.0, 0));
+        }
+    }
+    assert_eq!(rig.written(), [(9.0, Rule), (8.0, Rule)]);
+}
+
+#[test]
+fn a_dropped_output_goes_to_its_last_failsafe_whatever_the_old_plan_says() {
+    let mut rig = limited();
+    rig.answer(0, [set(9.0)]);
+    let ends = rig.now + LEASE;
+    rig.deploy(Plan::new(2, []));
+    for value in [9.0, 8.0, 9.0, 9.0] {
+        rig.answer(0, under(1, value, 0));
+        rig.wait(ms(1_000));
+    }
+    rig.assert_written_by(ends);
+    assert_eq!(rig.written(), [(9.0, Rule), (1.5, Lapse)]);
+}
+
+#[test]
+fn an_output_that_is_declared_hold_is_written_when_the_rules_ask_and_otherwise_left() {
+    let mut rig = Rig::new(Plan::new(1, [output("tap", OutputKind::Hold)]));
+    assert!(rig.writes.is_empty());
+    for (host, command) in [(0, set(3.0)), (1, set(3.0)), (0, Command::Hold), (0, Command::Failsafe)] {
+        rig.answer(host, [command]);
+        rig.wait(LEASE * 2);
+    }
+    assert_eq!((rig.written(), rig.last().lease), (vec![(3.0, Rule)], None));
+    // Someone may have moved it by hand meanwhile.
+    rig.answer(0, [set(3.0)]);
+    rig.answer(0, Answer { age: LEASE, ..[set(4.0)].into() });
+    assert_eq!(rig.written(), [(3.0, Rule)]);
+}
+
+#[test]
+fn a_held_value_gets_no_more_time_than_a_lease_once_its_output_has_a_failsafe() {
+    let mut rig = Rig::new(Plan::new(1, [output("tap", OutputKind::Hold)]));
+    rig.answer(0, [set(3.0)]);
+    let ends = rig.now + LEASE;
+    rig.deploy(Plan::new(2, [leased("tap", 0.0)]));
+    rig.wait(LEASE);
+    rig.assert_written_by(ends);
+    assert_eq!(rig.written(), [(3.0, Rule), (0.0, Failsafe)]);
+}

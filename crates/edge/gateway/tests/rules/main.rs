@@ -1,0 +1,8 @@
+//! The gateway's rules, from outside: stub hosts say whatever a test likes, and the test watches the equipment.
+
+mod assignments;
+mod host;
+mod leases;
+mod restarts;
+mod rig;
+mod states;

@@ -1,0 +1,110 @@
+//! Order through restarts. The rig itself fails any write whose version does not rise, or whose revision falls.
+
+use poletop_gateway::Saved;
+use poletop_gateway::Source::{Failsafe, Rule};
+use poletop_protocol::message::BootRecord;
+use poletop_protocol::timing::LEASE;
+
+use crate::host::{Plan, leased};
+use crate::leases::limited;
+use crate::rig::{Answer, Rig, START, THIEF, ms, set};
+
+/// Has a new value written, by the first host that can be reached.
+#[track_caller]
+fn control(rig: &mut Rig) {
+    rig.wait(START);
+    rig.answer(rig.hosts.iter().position(|host| host.is_reachable).unwrap(), [set(9.0)]);
+    assert_eq!(rig.written().last(), Some(&(9.0, Rule)));
+}
+
+#[test]
+fn versions_rise_with_any_disk_so_long_as_one_host_is_reached() {
+    let mut rig = limited();
+    let first_disk = rig.disk.clone();
+    for reached in [&[0, 1, 2][..], &[2], &[0, 2], &[0]] {
+        rig.reach_only(reached);
+        for disk in [Some(Saved::default()), None, Some(first_disk.clone())] {
+            rig.restart(disk.unwrap_or(rig.disk.clone()));
+            control(&mut rig);
+        }
+    }
+}
+
+#[test]
+fn versions_rise_when_every_host_has_lost_its_disk() {
+    let mut rig = limited();
+    control(&mut rig);
+    rig.hosts.iter_mut().for_each(|host| host.boot = None);
+    rig.restart(rig.disk.clone());
+    control(&mut rig);
+}
+
+#[test]
+fn nothing_is_written_until_the_last_starts_leases_have_ended() {
+    let mut rig = limited();
+    control(&mut rig);
+    rig.restart(rig.disk.clone());
+    let ended = rig.now + LEASE;
+    rig.wait(ms(1_000));
+    rig.answer(0, [set(9.0)]);
+    rig.wait(ms(1_100));
+    rig.assert_written_by(ended);
+    assert_eq!(rig.written(), [(9.0, Rule)]);
+}
+
+#[test]
+fn nothing_is_written_until_the_boot_number_is_saved_in_two_places() {
+    let mut rig = limited();
+    rig.is_disk_full = true;
+    for (reached, written) in [(&[][..], &[][..]), (&[1], &[]), (&[1, 2], &[(1.5, Failsafe)])] {
+        rig.reach_only(reached);
+        rig.restart(rig.disk.clone());
+        rig.wait(START);
+        assert_eq!(rig.written(), written);
+    }
+}
+
+#[test]
+fn a_stolen_host_cannot_make_it_skip_boot_numbers() {
+    let mut rig = limited();
+    let version = rig.last().version;
+    let forged = rig.hosts[0].boot.map(|record| BootRecord { number: u32::MAX, ..record });
+    (rig.hosts[0].boot, rig.hosts[THIEF].boot) = (forged, forged);
+    rig.restart(rig.disk.clone());
+    control(&mut rig);
+    assert!(rig.last().version < 3 * version);
+}
+
+/// Has moved from revision 1 to revision 2, and gives the disk as it was before that.
+fn moved_on(rig: &mut Rig) -> Saved {
+    let old_disk = rig.disk.clone();
+    rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
+    control(rig);
+    old_disk
+}
+
+#[test]
+fn an_old_disk_does_not_bring_back_a_plan_that_the_hosts_are_still_running() {
+    let mut rig = limited();
+    let old_disk = moved_on(&mut rig);
+    rig.restart(old_disk);
+    rig.wait(ms(1_000));
+    rig.answer(0, Answer { revision: Some(1), ..[set(7.0)].into() });
+    control(&mut rig);
+}
+
+#[test]
+fn a_host_with_an_old_slice_does_not_take_the_revision_back() {
+    for is_empty in [false, true] {
+        let mut rig = limited();
+        let old_disk = moved_on(&mut rig);
+        rig.hosts[1].plan = Plan::new(1, [leased("limit", 1.5)]);
+        rig.reach_only(&[1]);
+        rig.restart(if is_empty { Saved::default() } else { old_disk });
+        rig.wait(START);
+        rig.answer(1, [set(7.0)]);
+        assert_eq!(rig.written(), []);
+        rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
+        control(&mut rig);
+    }
+}

@@ -1,0 +1,207 @@
+//! One real gateway, its disk, and stub hosts, on links that take no time.
+
+use std::net::{Ipv4Addr, SocketAddr};
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_gateway::{Action, Config, Gateway, Instant, Saved, Source, Write};
+use poletop_number::Number;
+use poletop_plan::{Command, PlanName};
+use poletop_protocol::Frame;
+use poletop_protocol::edge::Post;
+use poletop_protocol::leaf::encode_commands;
+use poletop_protocol::link::{Route, Unsecured};
+use poletop_protocol::message::{Channel, Flags, Message, Note};
+use poletop_protocol::timing::{LEASE, TICK};
+
+use crate::host::{GATEWAY, HOSTS, Host, Plan, Seals, contact, id};
+
+/// The place among the hosts of a controller that the gateway knows, and that no honest plan names.
+pub const THIEF: usize = 3;
+/// Long enough for a gateway to start, whichever hosts it reaches.
+pub const START: Duration = LEASE.saturating_add(TICK);
+
+pub fn ms(millis: u64) -> Duration {
+    Duration::from_millis(millis)
+}
+
+pub fn set(value: f64) -> Command {
+    Command::Set(Number::from_f64(value))
+}
+
+#[derive(Clone, Default)]
+pub struct Answer {
+    /// Of the plan. By default it is that of the host's own.
+    pub revision: Option<u64>,
+    pub commands: Vec<Command>,
+    /// Of the oldest reading.
+    pub age: Duration,
+    pub missing: u32,
+    /// By default there is more than in any answer before, so that it is believed.
+    pub news: Option<u32>,
+}
+
+impl<const N: usize> From<[Command; N]> for Answer {
+    fn from(commands: [Command; N]) -> Answer {
+        Answer { commands: commands.into(), ..Answer::default() }
+    }
+}
+
+pub struct Rig {
+    pub gateway: Gateway,
+    pub hosts: Vec<Host>,
+    pub now: Instant,
+    pub disk: Saved,
+    pub is_disk_full: bool,
+    /// Through all its starts.
+    pub writes: Vec<(Instant, Write)>,
+    /// How many of them `written` has given.
+    shown: usize,
+    due: Instant,
+    counter: u32,
+}
+
+fn address(place: usize) -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, place as u16).into()
+}
+
+fn start(now: Instant, boot: u32, disk: Saved) -> Gateway {
+    let config = Config {
+        name: GATEWAY.into(),
+        boot: boot.into(),
+        secret: [7; 32],
+        contacts: HOSTS.into_iter().chain(["thief"]).map(contact).collect(),
+        trace: false,
+        signatures: Box::new(Seals),
+        security: Box::new(Unsecured { me: id(GATEWAY), is_gateway: true }),
+    };
+    Gateway::new(now, config, disk)
+}
+
+impl Rig {
+    /// The gateway has its assignment, may write, and has given each output its fail-safe.
+    pub fn new(plan: Plan) -> Rig {
+        let hosts = HOSTS.into_iter().chain(["thief"]).map(|name| Host::new(name, plan.clone())).collect();
+        let (now, disk, is_disk_full, writes) = (Instant(0), Saved::default(), false, Vec::new());
+        let gateway = start(now, 1, disk.clone());
+        let mut rig = Rig { gateway, hosts, now, disk, is_disk_full, writes, shown: 0, due: now, counter: 1 };
+        rig.wait(START);
+        rig.written();
+        rig
+    }
+
+    pub fn restart(&mut self, disk: Saved) {
+        self.counter += 1;
+        (self.gateway, self.disk) = (start(self.now, self.counter, disk.clone()), disk);
+        self.settle();
+    }
+
+    pub fn reach_only(&mut self, places: &[usize]) {
+        self.hosts.iter_mut().enumerate().for_each(|(place, host)| host.is_reachable = places.contains(&place));
+    }
+
+    /// The gateway is woken only when it has asked to be.
+    pub fn wait(&mut self, time: Duration) {
+        let end = self.now + time;
+        while self.now < end {
+            self.now = self.due.min(end).max(Instant(self.now.0 + 1));
+            self.settle();
+        }
+    }
+
+    /// As if the process had been stopped for this long.
+    pub fn pause(&mut self, time: Duration) {
+        self.now = self.now + time;
+        self.settle();
+    }
+
+    fn settle(&mut self) {
+        self.hosts.iter_mut().for_each(|host| host.links.set_time(self.now, self.now));
+        let mut is_busy = true;
+        while std::mem::take(&mut is_busy) {
+            for (place, host) in self.hosts.iter_mut().enumerate() {
+                host.reply();
+                for datagram in std::iter::from_fn(|| host.links.poll_datagram()).filter(|_| host.is_reachable) {
+                    self.gateway.handle_datagram(self.now, address(place), &datagram.bytes);
+                }
+            }
+            self.due = self.gateway.advance(self.now);
+            while let Some(action) = self.gateway.poll_action() {
+                is_busy = true;
+                self.carry_out(action);
+            }
+        }
+    }
+
+    fn carry_out(&mut self, action: Action) {
+        match action {
+            Action::Datagram(datagram) => {
+                let is_for = |(place, host): &(usize, &mut Host)| {
+                    [Route::Contact(id(host.name)), Route::Origin(address(*place))].contains(&datagram.to)
+                };
+                if let Some((_, host)) = self.hosts.iter_mut().enumerate().find(is_for).filter(|it| it.1.is_reachable) {
+                    host.links.handle_datagram(address(99), &datagram.bytes);
+                }
+            }
+            Action::Write(write) => {
+                let is_same_output = |(_, it): &&(Instant, Write)| it.output == write.output;
+                if let Some((_, last)) = self.writes.iter().rfind(is_same_output) {
+                    let is_in_order = write.version > last.version || write.source == Source::Lapse;
+                    assert!(is_in_order && write.revision >= last.revision, "{write:?} came after {last:?}");
+                }
+                self.writes.push((self.now, write));
+            }
+            Action::Save { edition, saved } if !self.is_disk_full => {
+                self.disk = *saved;
+                self.gateway.handle_saved(edition);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn say(&mut self, host: usize, message: Message) {
+        self.hosts[host].links.send(id(GATEWAY), message);
+        self.settle();
+    }
+
+    /// Every host gets the plan, and the first that can be reached passes it on.
+    pub fn deploy(&mut self, plan: Plan) {
+        self.hosts.iter_mut().for_each(|host| host.plan = plan.clone());
+        self.say(self.hosts.iter().position(|host| host.is_reachable).unwrap(), plan.message());
+        self.wait(TICK);
+    }
+
+    pub fn answer(&mut self, host: usize, answer: impl Into<Answer>) {
+        let (Answer { revision, commands, age, missing, news }, stub) = (answer.into(), &mut self.hosts[host]);
+        self.counter += 1;
+        let (number, news) = (stub.links.next_number(), news.unwrap_or(self.counter));
+        let (rows, (stirs, answers)) = (encode_commands(commands.into_iter()), Default::default());
+        let frame = Frame { id: number, oldest: self.now, missing, news, timing_ms: 1_700, stirs, answers, rows };
+        let note = Note {
+            channel: Channel { plan: PlanName(revision.unwrap_or(stub.plan.revision) as u32), child: 1 },
+            flags: Flags::empty(),
+            number,
+            echo: stub.note.as_ref().map_or(0, |note| note.number),
+            frame: Some((age.as_millis() as u16, Arc::new(frame))),
+            bands: None,
+        };
+        self.say(host, Message::Note(note));
+    }
+
+    /// The value and source of each write since the last call.
+    pub fn written(&mut self) -> Vec<(f64, Source)> {
+        let new = &self.writes[std::mem::replace(&mut self.shown, self.writes.len())..];
+        new.iter().map(|(_, write)| (write.value.to_f64(), write.source)).collect()
+    }
+
+    pub fn last(&self) -> &Write {
+        &self.writes.last().unwrap().1
+    }
+
+    /// Requires that the last write was made at this time, or earlier by no more than dating a reading can cost.
+    #[track_caller]
+    pub fn assert_written_by(&self, time: Instant) {
+        let (at, write) = self.writes.last().unwrap();
+        assert!(*at <= time && time - *at < ms(30), "{write:?} came at {at:?}, not {time:?}");
+    }
+}

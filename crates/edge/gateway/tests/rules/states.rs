@@ -1,0 +1,264 @@
+//! Each thing that the language says a gateway does with states, clocks and samples.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_gateway::{Calendar, Saved};
+use poletop_number::Number;
+use poletop_plan::{Command, OutputKind, StateColumn, StateSpec};
+use poletop_protocol::leaf::split_readings;
+use poletop_protocol::timing::{LEASE, READING_LIFE, TICK};
+
+use crate::host::{Plan, device, input, output};
+use crate::rig::{Answer, Rig, START, ms};
+
+fn numbers<T: FromIterator<Number>>(values: &[f64]) -> T {
+    values.iter().copied().map(Number::from_f64).collect()
+}
+
+fn next(x: f64) -> [Command; 1] {
+    [Command::Next(numbers(&[x, 1.0]))]
+}
+
+fn rate(x: f64) -> [Command; 1] {
+    [Command::Rate(numbers(&[x, 0.0]))]
+}
+
+/// The state `name(inverter; x: -5..high starts 2, second: 0..1 starts 0)`.
+fn declaring(revision: u64, name: &str, second: &str, high: f64, kept: bool) -> Plan {
+    let column = |name: &str, range| {
+        let [low, high, start] = numbers::<Vec<_>>(range)[..] else { unreachable!() };
+        StateColumn { name: name.into(), low, high, start }
+    };
+    let (first, other) = ([-5.0, high, 2.0], [0.0, 1.0, 0.0]);
+    let spec = StateSpec { columns: vec![column("x", &first), column(second, &other)], kept };
+    let outputs = [output(name, OutputKind::State(Arc::new(spec)))];
+    Plan { inputs: vec![input(name, &["x", second])], ..Plan::new(revision, outputs) }
+}
+
+fn with_state(kept: bool) -> Rig {
+    Rig::new(declaring(1, "s", "y", 1_000.0, kept))
+}
+
+fn x(rig: &Rig) -> f64 {
+    rig.gateway.read_own(&input("s", &["x"])).unwrap()[0].to_f64()
+}
+
+/// The one reading that the first host has last been sent, in millionths.
+fn reported(rig: &Rig, width: usize) -> Option<Vec<i64>> {
+    split_readings(&rig.hosts[0].readings.as_ref()?.rows, [width].into_iter()).next()?.map(Vec::from)
+}
+
+/// Lets enough time pass that a fresh answer's readings are surely later than all that has happened.
+fn command(rig: &mut Rig, host: usize, answer: impl Into<Answer>) {
+    rig.wait(ms(100));
+    rig.answer(host, answer);
+}
+
+#[test]
+fn a_state_begins_at_its_starts_and_next_sets_every_column_at_once() {
+    let mut rig = with_state(false);
+    assert_eq!(reported(&rig, 2).unwrap(), [2_000_000, 0]);
+    command(&mut rig, 0, next(7.0));
+    rig.wait(LEASE);
+    assert_eq!(reported(&rig, 2).unwrap(), [7_000_000, 1_000_000]);
+    assert!(rig.writes.is_empty(), "no equipment is told");
+}
+
+#[test]
+fn each_command_replaces_the_last_and_all_but_a_rate_stand_still() {
+    for (stop, expected) in [([Command::Hold], 5.3), ([Command::Failsafe], 5.3), (rate(0.0), 5.3), (next(0.0), 0.0)] {
+        let mut rig = with_state(false);
+        command(&mut rig, 0, rate(10.0));
+        // Rates never add, whoever sends them.
+        command(&mut rig, 1, rate(10.0));
+        command(&mut rig, 0, rate(13.0));
+        command(&mut rig, 0, stop);
+        rig.wait(LEASE);
+        assert_eq!(x(&rig), expected);
+    }
+}
+
+#[test]
+fn a_rate_ends_when_its_oldest_reading_is_two_seconds_old_even_through_a_pause() {
+    for pass in [Rig::wait, Rig::pause] {
+        let mut rig = with_state(false);
+        command(&mut rig, 0, Answer { age: ms(500), ..rate(1.0).into() });
+        pass(&mut rig, LEASE * 5);
+        assert!((3.47..=3.5).contains(&x(&rig)), "{}", x(&rig));
+    }
+}
+
+#[test]
+fn a_rate_drops_no_remainders() {
+    let mut rig = with_state(false);
+    for _ in 0..100 {
+        rig.answer(0, rate(0.000_001));
+        rig.wait(ms(100));
+    }
+    assert_eq!(x(&rig), 2.000_01);
+}
+
+#[test]
+fn values_stay_within_their_ranges_and_nothing_winds_up_beyond_them() {
+    let mut rig = Rig::new(declaring(1, "s", "y", 3.0, false));
+    command(&mut rig, 0, rate(100.0));
+    command(&mut rig, 0, rate(-1.0));
+    assert_eq!(x(&rig), 3.0);
+    command(&mut rig, 0, [Command::Hold]);
+    assert_eq!(x(&rig), 2.9);
+    command(&mut rig, 0, next(-99.0));
+    assert_eq!(x(&rig), -5.0);
+}
+
+/// The rule is `next s(X + 1) if s(X), event()`. Each host sees the event, and the state as it is when it answers.
+#[test]
+fn one_reading_causes_one_jump_however_many_hosts_answer() {
+    for kept in [false, true] {
+        let mut rig = with_state(kept);
+        for event in 0..200 {
+            rig.wait(ms(100));
+            let taken = rig.now;
+            for turn in 0..4 {
+                rig.wait(ms(event % 7 * turn * 20));
+                let answer = Answer { age: rig.now - taken, ..next(x(&rig) + 1.0).into() };
+                rig.answer(((event + turn) % 2) as usize, answer);
+            }
+        }
+        assert_eq!(x(&rig), 202.0);
+    }
+}
+
+#[test]
+fn a_rate_from_before_a_jump_is_ignored_but_a_next_that_changes_nothing_is_no_jump() {
+    let mut rig = with_state(false);
+    let old_rate = Answer { age: ms(150), ..rate(10.0).into() };
+    command(&mut rig, 0, next(7.0));
+    command(&mut rig, 0, old_rate.clone());
+    command(&mut rig, 0, next(7.0));
+    assert_eq!(x(&rig), 7.0);
+    command(&mut rig, 0, old_rate);
+    rig.wait(ms(100));
+    assert_eq!(x(&rig), 8.0);
+}
+
+#[test]
+fn a_restart_is_a_jump_to_the_starts_or_to_the_row_that_was_kept() {
+    for (kept, has_disk, expected) in [(false, true, 2.0), (true, true, 7.0), (true, false, 2.0)] {
+        let mut rig = with_state(kept);
+        command(&mut rig, 0, next(7.0));
+        rig.restart(if has_disk { rig.disk.clone() } else { Saved::default() });
+        rig.wait(ms(100));
+        rig.answer(0, Answer { age: ms(101), ..next(9.0).into() });
+        rig.wait(START);
+        assert_eq!(x(&rig), expected);
+    }
+}
+
+#[test]
+fn a_kept_state_is_saved_before_its_jump_is_reported() {
+    let mut rig = with_state(true);
+    rig.is_disk_full = true;
+    command(&mut rig, 0, next(7.0));
+    rig.wait(LEASE * 2);
+    assert_eq!((x(&rig), reported(&rig, 2).unwrap()[0]), (2.0, 2_000_000));
+    rig.is_disk_full = false;
+    rig.wait(LEASE * 2);
+    assert_eq!((x(&rig), reported(&rig, 2).unwrap()[0]), (7.0, 7_000_000));
+}
+
+#[test]
+fn a_kept_state_is_saved_each_minute() {
+    let mut rig = with_state(true);
+    for _ in 0..170 {
+        rig.answer(0, rate(1.0));
+        rig.wait(Duration::from_secs(1));
+    }
+    rig.restart(rig.disk.clone());
+    assert!((112.0..=172.0).contains(&x(&rig)), "{}", x(&rig));
+}
+
+#[test]
+fn a_new_program_keeps_a_state_of_the_same_name_and_columns_and_clamps_it() {
+    let programs = [("y", 1_000.0, 7.0), ("y", 4.0, 4.0), ("z", 1_000.0, 2.0)];
+    for ((second, high, expected), kept) in programs.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut rig = with_state(kept);
+        command(&mut rig, 0, next(7.0));
+        rig.deploy(declaring(2, "s", second, high, kept));
+        assert_eq!(x(&rig), expected);
+        if kept {
+            rig.deploy(declaring(3, "s", second, 1_000.0, kept));
+            rig.restart(rig.disk.clone());
+            assert_eq!(x(&rig), expected, "what was reported was not saved");
+        }
+    }
+}
+
+#[test]
+fn a_changed_declaration_is_a_jump_and_ends_the_old_programs_commands() {
+    let mut rig = with_state(false);
+    rig.wait(ms(1_000));
+    rig.answer(0, rate(1.0));
+    rig.deploy(declaring(2, "s", "y", 500.0, false));
+    command(&mut rig, 0, Answer { revision: Some(1), ..next(8.0).into() });
+    command(&mut rig, 0, Answer { age: ms(1_000), ..next(9.0).into() });
+    assert_eq!(x(&rig), 2.0);
+    command(&mut rig, 0, next(9.0));
+    assert_eq!(x(&rig), 9.0);
+}
+
+#[test]
+fn a_kept_state_that_a_program_has_dropped_starts_afresh_even_after_a_restart() {
+    let mut rig = with_state(true);
+    command(&mut rig, 0, next(7.0));
+    rig.deploy(declaring(2, "other", "y", 1_000.0, false));
+    assert_eq!(rig.gateway.read_own(&input("s", &["x"])), None);
+    rig.restart(rig.disk.clone());
+    rig.deploy(declaring(3, "s", "y", 1_000.0, true));
+    assert_eq!(x(&rig), 2.0);
+}
+
+#[test]
+fn the_calendar_moves_in_seconds_and_is_missing_while_it_is_distrusted() {
+    let mut rig = Rig::new(Plan { inputs: vec![input("meter_clock", &["hour", "day"])], ..Plan::new(1, []) });
+    assert_eq!(reported(&rig, 2), None);
+    rig.gateway.handle_calendar(Some(Calendar { at: rig.now, local_ms: 20_001 * 86_400_000 - 1_000 }));
+    let mut after = |millis| {
+        rig.wait(ms(millis));
+        ["clock", "clockwork"].map(|name| rig.gateway.read_own(&input(name, &["day", "hour"])).map(|it| it.to_vec()))
+    };
+    assert_eq!(after(0), [Some(numbers(&[20_000.0, 23.999_722])), None]);
+    assert_eq!(after(999), [Some(numbers(&[20_000.0, 23.999_722])), None]);
+    assert_eq!(after(1), [Some(numbers(&[20_001.0, 0.0])), None]);
+    rig.wait(LEASE);
+    assert_eq!(reported(&rig, 2).unwrap()[1], 20_001_000_000);
+    rig.gateway.handle_calendar(None);
+    rig.wait(LEASE);
+    assert_eq!(reported(&rig, 2), None);
+}
+
+#[test]
+fn a_sample_is_missing_once_it_is_old_and_one_from_the_future_or_the_past_changes_nothing() {
+    let mut rig = Rig::new(Plan { inputs: vec![input("power", &["kw"])], ..Plan::new(1, []) });
+    let power = rig.gateway.sensor(&device(), &"power".into(), &input("power", &["limit_kw", "kw"]).columns);
+    let sample = |rig: &mut Rig, taken, kw| rig.gateway.handle_sample(power, taken, &numbers::<Vec<_>>(&[9.0, kw]));
+    let now = rig.now;
+    sample(&mut rig, now, 4.0);
+    sample(&mut rig, now - TICK, 5.0);
+    rig.wait(ms(1));
+    rig.wait(ms(999));
+    assert_eq!(reported(&rig, 1).unwrap(), [4_000_000]);
+    rig.wait(READING_LIFE - ms(1_000) + TICK);
+    assert_eq!(reported(&rig, 1), None);
+
+    // A driver's slip must not silence the sensor until that time comes.
+    let now = rig.now;
+    sample(&mut rig, now + Duration::from_secs(3_600), 6.0);
+    rig.wait(TICK);
+    assert_eq!(reported(&rig, 1), None);
+    let now = rig.now;
+    sample(&mut rig, now, 7.0);
+    rig.wait(ms(1));
+    rig.wait(ms(999));
+    assert_eq!(reported(&rig, 1).unwrap(), [7_000_000]);
+}
