@@ -91,8 +91,8 @@ def take_sums_over(scenario, is_drift):
     In a drift every inverter creeps up by a little at each reading. In a jump a single inverter reads high enough to do it.
     """
     scenario.put_in_the_field()
-    catalogue.rate_the_lines(scenario)
-    feeders = scenario.grid.feeders
+    scenario.program, feeders = "thermal.rules", scenario.grid.feeders
+    scenario.add_sheet("rating", "bus,kw", [(min(it.ohms, key=it.ohms.get), round(0.6 * it.fleet_kw, 3)) for it in feeders])
 
     def play(at, share, extra={}):
         rows = [(name, share * kw + extra.get(name, 0)) for feeder in feeders for name, _, kw in feeder.inverters]

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 
@@ -50,8 +51,11 @@ impl Quota {
 
 impl Drop for Quota {
     fn drop(&mut self) {
-        // This fails only if a child of the controller has yet to end.
-        let _ = fs::remove_dir(&self.0);
+        // A keeper's compiler ends a moment after the keeper, and the group is busy until then.
+        let deadline = Instant::now() + Duration::from_secs(1);
+        while fs::remove_dir(&self.0).is_err() && Instant::now() < deadline {
+            std::thread::sleep(Duration::from_millis(10));
+        }
     }
 }
 
