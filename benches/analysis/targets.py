@@ -103,7 +103,7 @@ SECOND_ROUND = [
     *_for_traffic("field-curtailing", 1.5, 17, 1),
     *(Target("crossings timed", name, read("reading_steps.count")) for name in ("sum-jumps", "sum-drifts")),
     *(Target("a crossing to its last cut, p99, ms", name, read("reading_steps.p99")) for name in ("sum-jumps", "sum-drifts")),
-    Target("the same, times `sum-jumps`", "sum-drifts", against("reading_steps.p99", "sum-jumps"), 1.25),
+    *(Target(f"{it}, times `sum-jumps`", "sum-drifts", against(f"reading_steps.{it}", "sum-jumps"), 1.25) for it in ("p50", "p99")),
     Target("reaction p99, times `one-team`", "two-teams", against("reaction_ms.healthy.p99", "one-team"), 1.25),
     *(
         target
