@@ -92,3 +92,26 @@ second, so it takes them every 200 ms and when `over` changes. Resends are free 
 943 ms for `backstop`, in simulation, with up to 200 ms of waiting for the reading. When it rises, limits feed back into the
 readings, and setpoints were still moving 4 s later. `benches/analysis steps` gives both, and when the last device first moved.
 [control-quality.md](control-quality.md) times single readings, in an open loop.
+
+## Central on field links
+
+The peers have a gateway of their own for each bus, which runs inside the plant on the same device links as Poletop's. It sends
+each round of samples at once, and twice when its voltage crosses the limit. A first cut goes down twice too. Limits that have not
+changed are renewed every second round. With `--straight` gateways send to the centre itself, with no pole and no broker.
+
+`benches/run --size N --seed 7 --seconds 12 --with tree central central-straight SCENARIO`, single runs on a busy machine:
+
+| reaction p99, ms | Poletop | Central, through poles | Central, straight |
+| --- | --- | --- | --- |
+| `field`, 60 controllers | 106 | 119 | 60 |
+| `cellular`, 40 controllers | 177 | 307 | 154 |
+
+Poletop's `field` figure is from `poletop run` on the same file, after [a fix to the plant](plant-with-gateways.md).
+**Sending straight wins on reaction**, since it has two hops where Poletop has up to four, and it has no poles to fail.
+
+**In Central's favour:** its clocks are taken to be synchronised. Its datagrams are padded for a header and a tag, but nothing is
+encrypted and there are no handshakes. Its gateways never fail. The link from a pole to the centre still loses nothing. A gateway's link
+to a far centre is taken to be as good as its link to the nearest pole.
+
+**Against it:** its gateways report every 200 ms even when all is calm. It could be given thresholds as Poletop's are, so its bytes on
+a calm grid say nothing about being central.

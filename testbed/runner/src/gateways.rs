@@ -16,7 +16,9 @@ use poletop_setup::{Member, Roster};
 use poletop_trust::{Authority, Identity};
 
 /// A gateway's first handshakes take a few milliseconds. All at once, they would leave the plant seconds behind.
-const START_GAP: Duration = Duration::from_millis(3);
+const START_GAP: Duration = Duration::from_millis(8);
+/// A plant with very many starts them closer together, so that all are under control before second 0.
+const LONGEST_START: Duration = Duration::from_secs(10);
 
 /// `cluster` is the folder that `poletop init` made. The certificates are kept in memory alone.
 pub fn start_gateways(plant: &mut Plant, scenario: &Scenario, cluster: &Path, trace: bool) -> Result<()> {
@@ -32,8 +34,9 @@ pub fn start_gateways(plant: &mut Plant, scenario: &Scenario, cluster: &Path, tr
         let contacts: Vec<_> = home.into_iter().flat_map(|home| roster.gateway_contacts(home)).map(contact).collect();
         issued.insert(gateway.name.clone(), (authority.issue(&Identity::gateway(&gateway.name))?, contacts));
     }
+    let gap = START_GAP.min(LONGEST_START / issued.len().max(1) as u32);
     plant.start_gateways_in_turn(
-        START_GAP,
+        gap,
         Box::new(move |gateway, boot| {
             let (credentials, contacts) = &issued[&gateway.name];
             poletop_edge::gateway::core_config(credentials, contacts.clone(), boot, trace)

@@ -17,7 +17,7 @@ const BUFFER_BYTES: usize = 2_048;
 const MOST_IN_A_TURN: usize = 32;
 /// Sending is half of a plant's work, since on loopback it also wakes the receiver. A feeder cannot be split between
 /// shards, so a plant has a thread to send for each so many gateways.
-const GATEWAYS_FOR_A_SENDER: usize = 1_000;
+const GATEWAYS_FOR_A_SENDER: usize = 400;
 /// With this many batches waiting for a sender the plant waits too, so that the delay shows in its lag.
 const MOST_WAITING_BATCHES: usize = 4;
 
