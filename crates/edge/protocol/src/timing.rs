@@ -19,9 +19,9 @@ pub const READING_LIFE: Duration = ms(1_050);
 
 /// A gain in freshness that is worth passing on, or changing hosts for.
 pub const FRESHER: Duration = ms(300);
-/// How often a message that must be acknowledged is repeated: just over a standard round trip.
+/// The least gap between repeats of a message that must be acknowledged: just over a standard round trip.
 pub const REPEAT: Duration = ms(70);
-/// How often a neighbour is called once it has been given up.
+/// The greatest, which is how often a neighbour is called once it has been given up.
 pub const RETRY: Duration = ms(500);
 /// How long a part stays awake after it was last wanted, and how long a host that has spoken is kept informed.
 pub const AWAKE: Duration = ms(2_000);

@@ -29,7 +29,7 @@ pub use sending::{Stance, Timer, Urgency};
 
 use crate::link::Sender;
 use crate::message::{Channel, Flags, Note};
-use crate::timing::{AWAKE, Patience};
+use crate::timing::{AWAKE, Patience, REPEAT};
 use crate::{Frame, Instant};
 
 /// What an edge needs of its node. [`Links`](crate::link::Links) is one, and tests have another.
@@ -82,6 +82,8 @@ pub struct Edge {
     wish: Wish,
     budgets: Budgets,
     asked: Instant,
+    /// How long after that to ask again. Once every host has been tried in vain it doubles each time.
+    repeat_gap: Duration,
     says_stuck: bool,
 }
 
@@ -113,6 +115,7 @@ impl Edge {
             wish: Wish::default(),
             budgets: Budgets::FULL,
             asked: Instant::LONG_AGO,
+            repeat_gap: REPEAT,
             says_stuck: false,
         }
     }

@@ -17,6 +17,9 @@ use crate::{Frame, Instant};
 /// Bands come back within a round trip, which on the slowest links is this many frames.
 const FRAMES_REMEMBERED: usize = 8;
 
+/// On a slow link an ask is repeated while its reply may still be on the way, since a lease cannot wait for a second try.
+const REPEATS_IN_A_TIMEOUT: u32 = 6;
+
 /// How soon our frame should be sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Urgency {
@@ -34,8 +37,8 @@ pub enum Urgency {
 pub struct Budgets {
     regular: Budget<3, 200>,
     news: Budget<4, 1_500>,
-    /// For [`Urgency::Loud`] and for repeats.
-    trouble: Budget<12, 100>,
+    /// For [`Urgency::Loud`]. It has enough to try every host, and then little.
+    trouble: Budget<6, 500>,
 }
 
 impl Budgets {
@@ -139,15 +142,13 @@ impl Edge {
     /// When a timer rings. That may be in the past, or [`Instant::NEVER`].
     pub fn time_of(&self, timer: Timer, now: Instant) -> Instant {
         let oldest = self.believed.as_ref().map_or(Instant::LONG_AGO, |heard| heard.frame.oldest);
-        let is_given_up = self.is_vain() && now - oldest >= self.stale;
         let time = match timer {
             Timer::Silence => Some(self.hedge.deadline()),
             Timer::Stale => Some(oldest + self.stale).filter(|&time| time > now),
-            Timer::Renew if is_given_up => Some(self.asked + RETRY),
-            Timer::Renew => Some((self.asked + TICK).max(oldest + self.renewal)),
-            Timer::Repeat => self.hedge.stage().filter(|_| !is_given_up).map(|stage| {
+            Timer::Renew => self.hedge.stage().is_none().then(|| (self.asked + TICK).max(oldest + self.renewal)),
+            Timer::Repeat => self.hedge.stage().map(|stage| {
                 let matters_from = if stage == Stage::Quiet { oldest + self.renewal } else { Instant::LONG_AGO };
-                (self.asked + REPEAT).max(matters_from).max(self.budgets.trouble.ready_at())
+                (self.asked + self.repeat_gap).max(matters_from)
             }),
             Timer::Turn => (self.urgency > Urgency::None).then(|| self.budgets.regular.ready_at()),
         };
@@ -175,7 +176,7 @@ impl Edge {
         };
         if is_loud {
             self.broadcast(Some(Stage::Loud), stance, post);
-        } else if is_due(self, Timer::Renew) || is_due(self, Timer::Repeat) && self.budgets.trouble.take(now) {
+        } else if is_due(self, Timer::Renew) || is_due(self, Timer::Repeat) {
             self.broadcast(Some(Stage::Quiet), stance, post);
         } else if is_due(self, Timer::Turn) {
             self.broadcast(self.asks_in_turn(now).then_some(Stage::Quiet), stance, post);
@@ -205,17 +206,22 @@ impl Edge {
     }
 
     /// To the hosts within reach, and to any others that have spoken lately, since each needs all its neighbours.
+    /// Those others are not asked for a reply, and get no repeats: they ask for themselves.
     fn broadcast(&mut self, ask: Option<Stage>, stance: Stance, post: &mut impl Post) {
         let (now, number) = (post.now(), post.next_number());
-        let flags = if ask.is_some() { Flags::ASK } else { Flags::empty() };
+        let is_repeat = ask == Some(Stage::Quiet) && self.hedge.stage().is_some() && self.urgency == Urgency::None;
         for rank in 0..self.hosts.len() {
-            if rank <= self.hedge.reach || now - self.hosts[rank].heard < AWAKE {
+            let is_within_reach = rank <= self.hedge.reach;
+            if is_within_reach || !is_repeat && now - self.hosts[rank].heard < AWAKE {
+                let flags = if ask.is_some() && is_within_reach { Flags::ASK } else { Flags::empty() };
                 self.write(rank, number, flags, ask == Some(Stage::Loud), stance, post);
             }
         }
         if let Some(stage) = ask {
-            self.asked = now;
-            self.hedge.note_ask(number, stage, now + self.timeout(post));
+            let timeout = self.timeout(post);
+            let gap = if self.is_vain() { self.repeat_gap * 2 } else { timeout / REPEATS_IN_A_TIMEOUT };
+            (self.asked, self.repeat_gap) = (now, gap.clamp(REPEAT, RETRY));
+            self.hedge.note_ask(number, stage, now + timeout);
         }
         self.note_sent(now, true);
     }
