@@ -18,9 +18,24 @@ pub struct Heard {
     pub rank: usize,
     pub boot: u64,
     pub frame: Arc<Frame>,
+    /// When that host's frames first had this count of news. The news had happened by then.
+    pub news_since: Instant,
 }
 
 impl Heard {
+    /// The `news_since` of a frame that has just come, given the same host's frame before it.
+    pub fn date_news(before: Option<&Heard>, frame: &Frame, now: Instant) -> Instant {
+        before.filter(|before| before.frame.news == frame.news).map_or(now, |before| before.news_since)
+    }
+
+    /// Whether it has news that the other may have missed.
+    ///
+    /// A higher count does not say so for ever. Counts fall when a gateway restarts, and differ for good between hosts
+    /// that lack different gateways. Readings that were all taken after the news had happened cannot have missed it.
+    fn knows_more_than(&self, other: &Heard) -> bool {
+        self.frame.news > other.frame.news && other.frame.oldest <= self.news_since
+    }
+
     pub fn remote(&self) -> Remote {
         Remote { controller: self.host, boot: self.boot, number: self.frame.id }
     }
@@ -33,8 +48,6 @@ impl Heard {
 /// The frame that is believed, and what else the rule needs to know.
 pub struct Belief<'a> {
     pub held: &'a Heard,
-    /// When the count of news last changed.
-    pub news_since: Instant,
     /// Whether the host of `held` has failed to reply in time.
     pub is_suspect: bool,
     /// The age from which a frame is of little use.
@@ -55,11 +68,12 @@ impl Belief<'_> {
         if frame.missing != old.missing {
             return frame.missing < old.missing;
         }
-        if frame.news != old.news {
-            // A count falls when a gateway restarts. Readings that are all later than ours cannot have missed anything.
-            return frame.news > old.news || frame.oldest > self.news_since;
+        if new.knows_more_than(self.held) || self.held.knows_more_than(new) {
+            return frame.news > old.news;
         }
-        let is_worse_host = new.rank > self.held.rank && !self.is_suspect;
-        frame.oldest >= old.oldest + if is_worse_host { FRESHER } else { Duration::ZERO }
+        if new.rank <= self.held.rank {
+            return frame.oldest >= old.oldest;
+        }
+        frame.oldest > old.oldest && (self.is_suspect || frame.oldest - old.oldest >= FRESHER)
     }
 }

@@ -67,7 +67,6 @@ pub struct Edge {
     hedge: Hedge,
 
     believed: Option<Heard>,
-    news_since: Instant,
     /// The age of the believed frame at which to ask for another.
     renewal: Duration,
     /// The age at which it is given up.
@@ -106,7 +105,6 @@ impl Edge {
             facing,
             hosts,
             believed: None,
-            news_since: Instant::LONG_AGO,
             renewal: patience.renewal(),
             stale: patience.limit(),
             offered: None,
@@ -185,7 +183,8 @@ impl Edge {
             // The sender's clock may run a little slow.
             let oldest = sender.sent - Duration::from_micros(u64::from(age_ms) * 1_001);
             let frame = Arc::new(Frame { oldest, ..Arc::unwrap_or_clone(frame) });
-            host.theirs = Some(Heard { host: sender.id, rank, boot: sender.boot, frame });
+            let news_since = Heard::date_news(host.theirs.as_ref(), &frame, now);
+            host.theirs = Some(Heard { host: sender.id, rank, boot: sender.boot, frame, news_since });
         }
         if let Some((base, bytes)) = note.bands
             && let Some(frame) = self.sent.iter().find(|frame| frame.id == base)
@@ -218,15 +217,12 @@ impl Edge {
         let Some(new) = &self.hosts[rank].theirs else { return };
         if let Some(held) = &self.believed {
             let is_suspect = self.hedge.reach > held.rank;
-            if !(Belief { held, news_since: self.news_since, is_suspect, stale: self.stale }).yields_to(new, now) {
+            if !(Belief { held, is_suspect, stale: self.stale }).yields_to(new, now) {
                 return;
             }
             if !new.is_from_same_start(held) {
                 self.wish = Wish { edition: self.wish.edition, ..Wish::default() };
             }
-        }
-        if self.believed.as_ref().is_none_or(|held| held.frame.news != new.frame.news) {
-            self.news_since = now;
         }
         self.believed = Some(new.clone());
     }

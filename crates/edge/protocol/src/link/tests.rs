@@ -1,1 +1,337 @@
+//! Sessions between two nodes, with the test as the network and the attacker. The daemon's tests use the real Noise.
 
+use std::hash::BuildHasher;
+use std::net::Ipv4Addr;
+
+use rustc_hash::FxBuildHasher;
+
+use super::*;
+
+const A: ControllerId = ControllerId(1);
+const B: ControllerId = ControllerId(2);
+
+/// Like Noise, each handshake agrees on a new key, and each datagram's tag depends on that, its sender and its counter.
+#[derive(Clone, Copy)]
+struct Keyed {
+    me: ControllerId,
+    /// Our share of the key, and after the handshake the whole.
+    key: u64,
+    peer: ControllerId,
+}
+
+impl Keyed {
+    fn agree(self, message: &[u8]) -> Option<Agreed> {
+        let (peer, share, payload): (_, u64, _) = postcard::from_bytes(message).ok()?;
+        Some(Agreed {
+            peer,
+            is_gateway: false,
+            payload,
+            cipher: Box::new(Keyed { key: self.key + share, peer, ..self }),
+        })
+    }
+
+    fn tag(&self, sender: ControllerId, counter: u32, plain: &[u8]) -> [u8; TAG_BYTES] {
+        u128::from(FxBuildHasher.hash_one((self.key, sender, counter, plain))).to_le_bytes()
+    }
+}
+
+impl Security for Keyed {
+    fn initiate(&mut self, payload: &[u8]) -> (Vec<u8>, Box<dyn Handshake>) {
+        self.key += 1;
+        (encode(&(self.me, self.key, payload)), Box::new(*self))
+    }
+
+    fn respond(&mut self, first: &[u8], payload: &[u8]) -> Option<(Vec<u8>, Agreed)> {
+        Some((self.initiate(payload).0, self.agree(first)?))
+    }
+}
+
+impl Handshake for Keyed {
+    fn finish(&mut self, second: &[u8]) -> Option<Agreed> {
+        self.agree(second)
+    }
+}
+
+impl Cipher for Keyed {
+    fn encrypt(&self, counter: u32, plain: &[u8], onto: &mut Vec<u8>) {
+        onto.extend(plain.iter().chain(&self.tag(self.me, counter, plain)));
+    }
+
+    fn decrypt(&self, counter: u32, sealed: &[u8], into: &mut Vec<u8>) -> bool {
+        let Some((plain, tag)) = sealed.split_last_chunk() else { return false };
+        plain.clone_into(into);
+        *tag == self.tag(self.peer, counter, plain)
+    }
+}
+
+fn node(me: ControllerId, boot: u64) -> Links {
+    let mut links = Links::new(Instant(0), me, boot, Box::new(Keyed { me, key: boot << 32, peer: me }));
+    links.introduce(if me == A { B } else { A });
+    links
+}
+
+fn address(port: u16) -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, port).into()
+}
+
+fn datagrams(from: &mut Links) -> Vec<Vec<u8>> {
+    from.flush();
+    std::iter::from_fn(|| from.poll_datagram()).map(|datagram| datagram.bytes).collect()
+}
+
+fn deliver<'a>(to: &mut Links, datagrams: impl IntoIterator<Item = &'a Vec<u8>>) {
+    datagrams.into_iter().for_each(|bytes| to.handle_datagram(address(1), bytes));
+}
+
+/// Both send at once, until neither has more to say. Gives all that `a` sent.
+fn exchange(a: &mut Links, b: &mut Links) -> Vec<Vec<u8>> {
+    let mut all = Vec::new();
+    for _ in 0..10 {
+        let (from_a, from_b) = (datagrams(a), datagrams(b));
+        if from_a.is_empty() && from_b.is_empty() {
+            return all;
+        }
+        deliver(b, &from_a);
+        deliver(a, &from_b);
+        all.extend(from_a);
+    }
+    panic!("they never stop");
+}
+
+fn say(from: &mut Links, bytes: impl Into<Vec<u8>>) {
+    from.send(if from.me == A { B } else { A }, Message::Question(bytes.into()));
+}
+
+/// How many new starts of its peer it has learned of, and what it has been told.
+fn heard(links: &mut Links) -> (usize, Vec<u8>) {
+    let (mut starts, mut told) = (0, Vec::new());
+    while let Some(event) = links.poll_event() {
+        match event {
+            Event::Connected { .. } => starts += 1,
+            Event::Message(_, Message::Question(bytes)) => told.extend(bytes),
+            Event::Message(_, other) => panic!("{other:?}"),
+        }
+    }
+    (starts, told)
+}
+
+fn pass(time: Duration, nodes: [&mut Links; 2]) {
+    nodes.into_iter().for_each(|links| links.set_time(links.now + time, Instant::NEVER));
+}
+
+fn connected() -> (Links, Links) {
+    let (mut a, mut b) = (node(A, 1), node(B, 2));
+    say(&mut a, [0]);
+    exchange(&mut a, &mut b);
+    assert_eq!((heard(&mut a), heard(&mut b)), ((1, vec![]), (1, vec![])), "the first message only starts a handshake");
+    (a, b)
+}
+
+#[track_caller]
+fn assert_they_talk(a: &mut Links, b: &mut Links, new_starts: [usize; 2]) {
+    say(a, [1]);
+    say(b, [2]);
+    exchange(a, b);
+    assert_eq!((heard(a), heard(b)), ((new_starts[0], vec![2]), (new_starts[1], vec![1])));
+}
+
+#[test]
+fn messages_share_a_datagram_and_second_copies_share_another() {
+    let (mut a, mut b) = connected();
+    say(&mut a, [1]);
+    [2, 3].into_iter().for_each(|byte| a.send_copies(B, Message::Question(vec![byte]), true));
+    assert_eq!((exchange(&mut a, &mut b).len(), heard(&mut b).1), (2, vec![1, 2, 3, 2, 3]));
+}
+
+#[test]
+fn a_datagram_is_taken_once_in_any_order_unless_it_is_very_late() {
+    let (mut a, mut b) = connected();
+    let sent = Vec::from_iter((0..200).flat_map(|byte| {
+        say(&mut a, [byte]);
+        datagrams(&mut a)
+    }));
+    deliver(&mut b, [5, 3, 5, 4, 3, 199, 100, 100, 6].map(|place| &sent[place]));
+    assert_eq!((heard(&mut b).1, b.counters.replayed), (vec![5, 3, 4, 199, 100], 4));
+}
+
+#[test]
+fn no_altered_shortened_or_reflected_datagram_is_believed_or_spoils_the_session() {
+    let (mut a, mut b) = connected();
+    say(&mut a, [7]);
+    let genuine = datagrams(&mut a).remove(0);
+    for bit in 0..genuine.len() * 8 {
+        let mut altered = genuine.clone();
+        altered[bit / 8] ^= 1 << (bit % 8);
+        deliver(&mut b, [&altered, &genuine[..bit / 8].to_vec()]);
+    }
+    deliver(&mut a, [&genuine]);
+    assert_eq!((heard(&mut a), heard(&mut b)), ((0, vec![]), (0, vec![])));
+    assert!(b.counters.forged > 0);
+    deliver(&mut b, [&genuine]);
+    assert_eq!(heard(&mut b).1, [7]);
+    assert_they_talk(&mut a, &mut b, [0, 0]);
+}
+
+#[test]
+fn a_replay_of_a_whole_earlier_start_displaces_nothing() {
+    let (mut a, mut b) = (node(A, 1), node(B, 2));
+    let mut recording = Vec::new();
+    for _ in 0..2 {
+        say(&mut a, [9]);
+        recording.extend(exchange(&mut a, &mut b));
+    }
+    let mut a = node(A, 3);
+    say(&mut a, [0]);
+    exchange(&mut a, &mut b);
+    assert_eq!((heard(&mut a).0, heard(&mut b)), (1, (2, vec![9])));
+    deliver(&mut b, &recording);
+    assert_they_talk(&mut a, &mut b, [0, 0]);
+}
+
+#[test]
+fn a_node_that_restarts_and_says_nothing_is_found_again() {
+    let (mut a, _) = connected();
+    let mut b = node(B, 3);
+    say(&mut a, [0]);
+    exchange(&mut a, &mut b);
+    assert_they_talk(&mut a, &mut b, [1, 1]);
+    assert_eq!(a.connection(B).unwrap().boot(), 3);
+}
+
+#[test]
+fn a_forged_reset_costs_a_few_calls_and_no_message() {
+    let (mut a, mut b) = connected();
+    let reset = [&[RESET][..], &a.connection(B).unwrap().sessions[0].theirs].concat();
+    deliver(&mut a, std::iter::repeat_n(&reset, 1_000));
+    assert_eq!(a.counters.dials, 2);
+    assert_they_talk(&mut a, &mut b, [0, 0]);
+    assert_they_talk(&mut a, &mut b, [0, 0]);
+}
+
+/// Each schedule loses some of the first ten datagrams, and delivers the others twice.
+#[test]
+fn two_nodes_that_call_each_other_at_once_end_up_talking_whatever_is_lost() {
+    for schedule in 0..1 << 10 {
+        let (mut a, mut b, mut fates) =
+            (node(A, 1), node(B, 2), (0..).map(|bit: u32| bit < 10 && schedule >> bit & 1 == 1));
+        for _ in 0..40 {
+            pass(Duration::from_millis(500), [&mut a, &mut b]);
+            say(&mut a, []);
+            say(&mut b, []);
+            let mut crossing =
+                |from| Vec::from_iter(datagrams(from).into_iter().filter(|_| fates.next() == Some(false)));
+            let (from_a, from_b) = (crossing(&mut a), crossing(&mut b));
+            deliver(&mut b, from_a.iter().chain(&from_a));
+            deliver(&mut a, from_b.iter().chain(&from_b));
+        }
+        assert_they_talk(&mut a, &mut b, [1, 1]);
+    }
+}
+
+#[test]
+fn a_call_that_another_node_answers_makes_no_session() {
+    let (mut a, mut other) = (node(A, 1), node(ControllerId(3), 2));
+    say(&mut a, [0]);
+    exchange(&mut a, &mut other);
+    assert_eq!((a.session_count(), a.counters.refused, other.session_count()), (0, 1, 0));
+}
+
+#[test]
+fn a_long_message_goes_in_pieces_that_fit_and_arrives_whole_or_not_at_all() {
+    let (mut a, mut b) = connected();
+    for length in [PIECE - 4, PIECE - 3, PIECE, 3 * PIECE, 100_000] {
+        let message = Vec::from_iter((0..length).map(|place| (place % 251) as u8));
+        say(&mut a, message.clone());
+        let pieces = datagrams(&mut a);
+        assert!(pieces.iter().all(|piece| piece.len() <= MAX_DATAGRAM));
+        deliver(&mut b, pieces[1..].iter().rev());
+        assert!(heard(&mut b).1.is_empty());
+        deliver(&mut b, &pieces[..1]);
+        assert!(heard(&mut b).1 == message, "{length}");
+    }
+}
+
+#[test]
+fn a_message_that_was_held_up_is_dated_from_before_it_was_sent() {
+    let (mut a, mut b) = connected();
+    pass(Duration::from_secs(1), [&mut a, &mut b]);
+    say(&mut a, [1]);
+    let (held, sent) = (datagrams(&mut a), b.now);
+    pass(Duration::from_secs(5), [&mut a, &mut b]);
+    deliver(&mut b, &held);
+    let Some(Event::Message(sender, _)) = b.poll_event() else { panic!("not heard") };
+    assert!(sender.sent <= sent && sent - sender.sent < Duration::from_millis(5));
+}
+
+#[test]
+fn a_revoked_node_is_shut_out_at_any_point_in_a_handshake_and_after_its_restart() {
+    for (steps, revoker_calls) in (0..5).flat_map(|steps| [(steps, false), (steps, true)]) {
+        let (mut a, mut b) = (node(A, 1), node(B, 2));
+        say(if revoker_calls { &mut b } else { &mut a }, [0]);
+        for _ in 0..steps {
+            let (from_a, from_b) = (datagrams(&mut a), datagrams(&mut b));
+            deliver(&mut b, &from_a);
+            deliver(&mut a, &from_b);
+        }
+        heard(&mut b);
+        b.revoke(A);
+        for mut a in [a, node(A, 3)] {
+            for _ in 0..3 {
+                pass(Duration::from_secs(3), [&mut a, &mut b]);
+                say(&mut a, [1]);
+                say(&mut b, [2]);
+                exchange(&mut a, &mut b);
+            }
+            assert_eq!((heard(&mut a).1, heard(&mut b), b.session_count()), (vec![], (0, vec![]), 0));
+        }
+    }
+}
+
+#[test]
+fn a_flood_of_calls_costs_a_bounded_amount_and_disturbs_no_session() {
+    let (mut a, mut b) = connected();
+    for boot in 10..2_000 {
+        let mut stranger = node(A, boot);
+        say(&mut stranger, [0]);
+        deliver(&mut b, &datagrams(&mut stranger));
+    }
+    assert!(datagrams(&mut b).len() < 500 && b.counters.deferred > 1_000);
+    assert_they_talk(&mut a, &mut b, [0, 0]);
+}
+
+#[test]
+fn replies_follow_a_peer_to_its_new_address_but_not_a_replay() {
+    let (mut a, mut b) = connected();
+    say(&mut a, [1]);
+    let moved = datagrams(&mut a).remove(0);
+    [2, 3].into_iter().for_each(|port| b.handle_datagram(address(port), &moved));
+    say(&mut b, [2]);
+    b.flush();
+    assert_eq!(b.poll_datagram().unwrap().to, Route::Origin(address(2)));
+}
+
+#[test]
+fn only_a_session_that_is_kept_warm_outlasts_a_long_silence() {
+    for is_warm in [false, true] {
+        let (mut a, mut b) = connected();
+        a.keep_warm(&is_warm.then_some(B).into_iter().collect());
+        for _ in 0..2 * FORGET.as_secs() {
+            pass(Duration::from_secs(1), [&mut a, &mut b]);
+            a.upkeep();
+            b.upkeep();
+            exchange(&mut a, &mut b);
+        }
+        assert_eq!([a.session_count(), b.session_count()], [usize::from(is_warm); 2]);
+        assert_eq!(a.counters.dials, 1);
+    }
+}
+
+#[test]
+fn a_node_is_overloaded_only_while_it_is_late_for_its_own_timer() {
+    let mut a = node(A, 1);
+    let mut when_late_by = |lateness| {
+        a.set_time(Instant(0) + lateness, Instant(0));
+        a.is_overloaded()
+    };
+    assert_eq!([OVERLOADED * 2, OVERLOADED].map(&mut when_late_by), [true, false]);
+}

@@ -1,0 +1,102 @@
+//! Which frame an edge believes. Each frame here is an age, a count of news and a count of missing gateways.
+
+use super::*;
+use crate::timing::{FRESHER, Patience, TICK};
+
+const NEW: Duration = Duration::ZERO;
+
+/// It blames nobody for silence, so no host is suspect.
+fn listening() -> Rig {
+    let mut rig = Rig::new();
+    rig.out.is_overloaded = true;
+    rig
+}
+
+#[test]
+fn a_frame_that_covers_more_beats_a_fresher_one_with_more_news_until_it_is_stale() {
+    let mut rig = listening();
+    assert_eq!([rig.say(0, Some((NEW, 9, 2))), rig.say(1, Some((FRESHER, 0, 1)))], [0, 1]);
+    rig.run(Patience::at_root(NEW).limit() - FRESHER - ms(2));
+    assert_eq!(rig.say(0, Some((NEW, 9, 2))), 1);
+    rig.run_until(ms(3), |rig| rig.believed() == 0);
+}
+
+#[test]
+fn more_news_beats_fresher_readings_that_may_have_missed_it() {
+    let mut rig = listening();
+    assert_eq!([rig.say(0, Some((NEW, 1, 0))), rig.say(3, Some((FRESHER, 2, 0)))], [0, 3]);
+    rig.run(TICK);
+    assert_eq!(rig.say(0, Some((TICK, 1, 0))), 3);
+    assert_eq!(rig.say(0, Some((TICK, 2, 0))), 0);
+}
+
+#[test]
+fn a_worse_host_must_be_much_fresher_and_a_better_one_only_no_older() {
+    let mut rig = listening();
+    assert_eq!(rig.say(0, Some((FRESHER, 0, 0))), 0);
+    assert_eq!([ms(10), NEW].map(|age| rig.say(1, Some((age, 0, 0)))), [0, 1]);
+    assert_eq!([ms(10), NEW].map(|age| rig.say(0, Some((age, 0, 0)))), [1, 0]);
+}
+
+#[test]
+fn a_count_that_has_fallen_with_a_gateways_restart_is_believed_and_the_old_one_does_not_return() {
+    let mut rig = listening();
+    rig.say(1, Some((NEW, 50, 0)));
+    rig.run(TICK);
+    assert_eq!(rig.say(0, Some((NEW, 0, 0))), 0);
+    assert_eq!(rig.say(1, None), 0, "a note with no frame brought the old one back");
+    assert_eq!(rig.say(1, Some((TICK, 50, 0))), 0);
+}
+
+#[test]
+fn two_hosts_whose_counts_differ_for_good_do_not_take_turns() {
+    // Each lacks one gateway, but not the same one.
+    for counts in [[3, 8], [8, 3]] {
+        let (mut rig, mut believed) = (listening(), Vec::new());
+        for turn in 0..100 {
+            rig.run(TICK / 2);
+            believed.push(rig.say(turn % 2, Some((ms(50), counts[turn % 2], 1))));
+        }
+        assert_eq!(believed[4..], [0; 96]);
+    }
+}
+
+#[test]
+fn two_frames_of_one_age_do_not_take_turns_while_the_first_host_is_suspect() {
+    let mut rig = Rig::new();
+    rig.run(TIMEOUT * 2);
+    rig.say(0, Some((NEW, 0, 0)));
+    rig.say(1, Some((NEW, 0, 0)));
+    assert_eq!([0, 1, 0, 1].map(|rank| rig.say(rank, None)), [0; 4]);
+}
+
+#[test]
+fn a_note_that_was_overtaken_is_dropped_unless_its_sender_has_restarted() {
+    let mut rig = listening();
+    let [older, newer] = [1, 2].map(|news| rig.note(0, Some((NEW, news, 0))));
+    let mut news_after = |boot, note| {
+        rig.run(ms(1));
+        rig.deliver(0, boot, note);
+        rig.edge.believed().unwrap().frame.news
+    };
+    assert_eq!([news_after(1, newer), news_after(1, older.clone()), news_after(2, older)], [2, 2, 1]);
+}
+
+#[test]
+fn a_frame_is_dated_no_later_than_its_sender_says_and_a_rival_is_owed_an_answer_of_its_own() {
+    let mut rig = listening();
+    rig.say(0, Some((TICK, 0, 0)));
+    rig.say(1, Some((TICK, 0, 0)));
+    assert!(rig.edge.believed().unwrap().frame.oldest < rig.out.now - TICK);
+    assert!(rig.edge.rivals(rig.out.now).map(|rival| rival.rank).eq([1]));
+}
+
+#[test]
+fn a_new_list_of_hosts_keeps_only_the_frame_of_one_that_stays() {
+    let mut rig = listening();
+    rig.say(1, Some((NEW, 0, 0)));
+    rig.edge.set_hosts([1, 2].map(ControllerId).into());
+    assert_eq!(rig.edge.believed().map(|heard| (heard.host, heard.rank)), Some((ControllerId(1), 0)));
+    rig.edge.set_hosts([2, 3].map(ControllerId).into());
+    assert_eq!(rig.edge.believed(), None);
+}
