@@ -30,7 +30,9 @@ Only some 800 of J1's buses have an inverter. The gateways of the rest get no as
 asking four controllers for one every 2 s. By arithmetic that is nearly half of the 22,000 packets a second that were counted, so
 `benches/control-quality` lets those buses share gateways. With all 3,433, a release build held the feeder for 40 s and then had
 repeated storms of up to 250,000 packets a second. A wrong guess was that fewer gateways would cure that by itself: with 860, no
-sending threads, and starts 3 ms apart, the run began in a storm.
+sending threads, and starts 3 ms apart, the run began in a storm. With two sending threads and starts 8 ms apart it had none: the
+lag was 12.4 ms at p99, and `prices.rules` delivered 97.4% at 1.052 pu. The margin is thin, since a storm on this feeder sustains itself
+for seconds once anything starts it.
 
 ## OpenDSS
 
