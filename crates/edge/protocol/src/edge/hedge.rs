@@ -16,14 +16,37 @@ pub enum Stage {
     Vain,
 }
 
+#[derive(Clone, Copy, Debug)]
+struct Ask {
+    number: u64,
+    deadline: Instant,
+}
+
+impl Unanswered {
+    fn from(first: Ask, stage: Stage) -> Unanswered {
+        Unanswered {
+            stage,
+            first: first.number,
+            last_loud: first,
+            newest: first,
+            widenings: 0,
+            deadline: first.deadline,
+        }
+    }
+}
+
 /// The asks that have not been answered.
 #[derive(Clone, Copy, Debug)]
 pub struct Unanswered {
     pub stage: Stage,
     /// The number of the earliest. An echo of it shows that a host is alive.
     first: u64,
-    /// The number of the latest loud one. Only an echo of it shows that the news has arrived.
-    last: u64,
+    /// The latest loud one. Only an echo of it shows that the news has arrived.
+    last_loud: Ask,
+    /// The latest of all.
+    newest: Ask,
+    /// How often their silence has widened the reach.
+    pub widenings: u8,
     /// When silence begins to count. There is none while the next step is waiting to be sent.
     deadline: Instant,
 }
@@ -53,9 +76,11 @@ impl Hedge {
 
     /// An ask has gone out. More news does not put a deadline off, or a stream of it would hide a dead host.
     pub fn note_ask(&mut self, number: u64, stage: Stage, deadline: Instant) {
-        let earlier = self.unanswered.get_or_insert(Unanswered { stage, first: number, last: number, deadline });
+        let ask = Ask { number, deadline };
+        let earlier = self.unanswered.get_or_insert(Unanswered::from(ask, stage));
+        earlier.newest = ask;
         if stage == Stage::Loud {
-            earlier.last = number;
+            earlier.last_loud = ask;
         }
         if earlier.stage != Stage::Vain && (stage > earlier.stage || earlier.deadline == Instant::NEVER) {
             (earlier.stage, earlier.deadline) = (stage.max(earlier.stage), deadline);
@@ -73,7 +98,10 @@ impl Hedge {
         unanswered.deadline = Instant::NEVER;
         match unanswered.stage {
             Stage::Quiet => unanswered.stage = Stage::Loud,
-            _ if self.reach < self.last_rank => self.widen(number),
+            _ if self.reach < self.last_rank => {
+                unanswered.widenings += 1;
+                self.widen(number);
+            }
             _ => unanswered.stage = Stage::Vain,
         }
         self.stage() != Some(Stage::Vain)
@@ -84,8 +112,9 @@ impl Hedge {
         (self.reach, self.widened_at) = (self.last_rank.min(2 * self.reach + 1), number);
     }
 
-    /// A host that is not stuck has echoed one of our numbers. `deadline` is for any later ask that it has not.
-    pub fn note_echo(&mut self, rank: usize, echo: u64, deadline: Instant) {
+    /// A host that is not stuck has echoed one of our numbers. Any later ask keeps its own deadline, or a reply that was
+    /// held back would hide that the link has died since.
+    pub fn note_echo(&mut self, rank: usize, echo: u64) {
         if rank > self.reach {
             return;
         }
@@ -93,9 +122,10 @@ impl Hedge {
             self.reach = rank;
         }
         self.unanswered = match self.unanswered {
-            Some(Unanswered { last, .. }) if echo >= last => None,
-            Some(Unanswered { first, last, .. }) if echo >= first => {
-                Some(Unanswered { stage: Stage::Loud, first: last, last, deadline })
+            Some(asks) if echo >= asks.newest.number => None,
+            Some(asks) if echo >= asks.last_loud.number => Some(Unanswered::from(asks.newest, Stage::Quiet)),
+            Some(asks) if echo >= asks.first => {
+                Some(Unanswered { newest: asks.newest, ..Unanswered::from(asks.last_loud, Stage::Loud) })
             }
             unanswered => unanswered,
         };

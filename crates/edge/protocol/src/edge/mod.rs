@@ -158,6 +158,11 @@ impl Edge {
         self.hedge.stage() == Some(Stage::Vain)
     }
 
+    /// Whether the fault is probably at this end: two of the neighbour's hosts have been silent, or all that it has.
+    pub fn is_stuck(&self) -> bool {
+        self.is_vain() || self.hedge.unanswered.is_some_and(|asks| asks.widenings >= 2)
+    }
+
     /// Whether the neighbour has yet to send a frame, or to be given up.
     pub fn is_awaited(&self) -> bool {
         self.believed.is_none() && !self.is_vain()
@@ -194,7 +199,7 @@ impl Edge {
         self.consider(rank, now);
 
         if !note.flags.contains(Flags::STUCK) {
-            self.hedge.note_echo(rank, note.echo, now + post.timeout(sender.id));
+            self.hedge.note_echo(rank, note.echo);
         } else if self.hedge.reach == 0 && self.hosts.len() > 1 {
             self.hedge.widen(post.next_number());
             self.press(Urgency::Loud);

@@ -187,7 +187,8 @@ impl Edge {
                 let (number, twice) = (post.next_number(), self.hosts[rank].asks > 1);
                 self.write(rank, number, Flags::empty(), twice, stance, post);
                 let is_believed = self.believed.as_ref().is_some_and(|heard| heard.rank == rank);
-                if is_believed || self.facing != Facing::Child {
+                let id = |frame: &Option<Arc<Frame>>| frame.as_ref().map(|frame| frame.id);
+                if is_believed || id(&self.hosts[rank].ours) == id(&self.offered) {
                     let is_alone = is_believed && self.rivals(now).next().is_none();
                     self.note_sent(now, is_alone && self.urgency == Urgency::Regular);
                 }

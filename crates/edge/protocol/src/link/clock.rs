@@ -24,14 +24,16 @@ pub struct Stamp {
     /// The least that the receiver's clock can read.
     #[serde(with = "postcard::fixint::le")]
     receivers: u32,
-    /// How far behind that the receiver's last datagram alone would put it, which gives a true round trip.
-    lag_ms: i16,
+    /// How far behind that the receiver's last datagram alone would put it, which gives a true round trip. It is told once
+    /// for each datagram, or one that was held back would count again in every stamp until the next arrived.
+    lag_ms: Option<i16>,
 }
 
 pub struct PeerClock {
     /// The pair of readings, ours and then the peer's, that gives the highest floor.
     best: (i64, i64),
     latest: (i64, i64),
+    is_lag_told: bool,
     /// The mean round trip and its mean deviation, once there is a sample.
     round_trip: Option<(Duration, Duration)>,
 }
@@ -39,7 +41,7 @@ pub struct PeerClock {
 impl PeerClock {
     /// When our clock read `now`, the peer's had already read `theirs`.
     pub fn new(now: Instant, theirs: Instant) -> PeerClock {
-        PeerClock { best: (now.0, theirs.0), latest: (now.0, theirs.0), round_trip: None }
+        PeerClock { best: (now.0, theirs.0), latest: (now.0, theirs.0), is_lag_told: false, round_trip: None }
     }
 
     fn floor(&self, now: Instant) -> i64 {
@@ -47,9 +49,10 @@ impl PeerClock {
         self.best.1.saturating_add(elapsed - elapsed.abs() / DRIFT)
     }
 
-    pub fn stamp(&self, now: Instant) -> Stamp {
+    pub fn stamp(&mut self, now: Instant) -> Stamp {
         let (floor, by_latest) = (self.floor(now), self.latest.1.saturating_add(now.0 - self.latest.0));
         let lag_ms = (floor.saturating_sub(by_latest) / 1_000).clamp(i16::MIN.into(), i16::MAX.into()) as i16;
+        let lag_ms = (!std::mem::replace(&mut self.is_lag_told, true)).then_some(lag_ms);
         Stamp { senders: millis(now.0), receivers: millis(floor), lag_ms }
     }
 
@@ -59,11 +62,14 @@ impl PeerClock {
         let floor = self.floor(now);
         let ahead_ms = stamp.senders.wrapping_sub(millis(floor)) as i32;
         self.latest = (now.0, (floor.div_euclid(1_000) + i64::from(ahead_ms)).saturating_mul(1_000));
+        self.is_lag_told = false;
         if self.latest.1 > floor {
             self.best = self.latest;
         }
         let age_ms = i64::from(millis(now.0).wrapping_sub(stamp.receivers));
-        self.measure(Duration::from_millis((age_ms + i64::from(stamp.lag_ms)).max(0) as u64));
+        if let Some(lag_ms) = stamp.lag_ms {
+            self.measure(Duration::from_millis((age_ms + i64::from(lag_ms)).max(0) as u64));
+        }
         Instant((now.0.div_euclid(1_000) - age_ms) * 1_000)
     }
 
@@ -116,9 +122,22 @@ mod tests {
     }
 
     #[test]
+    fn one_datagram_that_was_held_back_counts_once() {
+        let at = |ms: i64| Instant(ms * 1_000);
+        let (mut at_us, mut at_peer) = (PeerClock::new(at(20), at(0)), PeerClock::new(at(20), at(0)));
+        for (sent, delay) in [(100, 20), (200, 400)] {
+            at_peer.hear(at(sent + delay), &at_us.stamp(at(sent)));
+            at_us.hear(at(sent + delay + 20), &at_peer.stamp(at(sent + delay)));
+        }
+        let before = at_us.timeout();
+        (7..20).for_each(|turn| _ = at_us.hear(at(turn * 100 + 20), &at_peer.stamp(at(turn * 100))));
+        assert_eq!(at_us.timeout(), before);
+    }
+
+    #[test]
     fn a_time_in_the_future_is_refused() {
         let now = Instant(5_000_000);
-        let stamp = Stamp { senders: 0, receivers: millis(now.0) + 1, lag_ms: 0 };
+        let stamp = Stamp { senders: 0, receivers: millis(now.0) + 1, lag_ms: None };
         assert!(now - PeerClock::new(now, now).hear(now, &stamp) > Duration::from_secs(86_400));
     }
 }
