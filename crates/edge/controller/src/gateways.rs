@@ -1,5 +1,6 @@
 //! What a controller does for gateways besides control: it hands each its assignment, and saves its boot record.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use poletop_plan::{Assignments, ControllerId, Revision, SealedSlice, Slice};
@@ -11,22 +12,19 @@ use crate::{Action, BootRecords, Instant};
 
 /// The first host sends new assignments at once. In case that fails, each host in turn mentions them, this far apart.
 const REMINDER_GAP: Duration = Duration::from_millis(250);
+/// A gateway that was paused or cut off has no other way to know that it missed a change, so reminders are repeated.
+const REMINDER_PERIOD: Duration = Duration::from_secs(1);
 
 pub struct Gateways {
     boots: BootRecords,
     has_unsaved_boots: bool,
-    reminders: Vec<Reminder>,
-}
-
-struct Reminder {
-    at: Instant,
-    revision: Revision,
-    gateways: Vec<ControllerId>,
+    /// The revision that each gateway has yet to note, and when to remind it.
+    reminders: BTreeMap<ControllerId, (Revision, Instant)>,
 }
 
 impl Gateways {
     pub fn new(boots: BootRecords) -> Gateways {
-        Gateways { boots, has_unsaved_boots: false, reminders: Vec::new() }
+        Gateways { boots, has_unsaved_boots: false, reminders: BTreeMap::new() }
     }
 
     /// Tells a site's gateways of its new slice. So it does those that the slice before had, which may have moved.
@@ -40,11 +38,17 @@ impl Gateways {
                 out.links.send(gateway, Message::Assignment(Box::new(excerpt), Vec::new()));
             }
         }
-        let mut gateways = [&*sealed.gateways, before.map_or(&[], |before| &before.gateways)].concat();
-        gateways.sort_unstable();
-        gateways.dedup();
         let at = out.now + REMINDER_GAP * (rank as u32 + 1);
-        self.reminders.push(Reminder { at, revision: slice.label.revision, gateways });
+        for &gateway in sealed.gateways.iter().chain(before.iter().flat_map(|before| before.gateways.iter())) {
+            let (revision, due) = self.reminders.entry(gateway).or_insert((slice.label.revision, at));
+            (*revision, *due) = (slice.label.revision.max(*revision), at.min(*due));
+        }
+    }
+
+    pub fn hear_noted(&mut self, gateway: ControllerId, noted: Revision) {
+        if self.reminders.get(&gateway).is_some_and(|&(revision, _)| revision <= noted) {
+            self.reminders.remove(&gateway);
+        }
     }
 
     /// A gateway sends its record only once it has seen ours, so ours is never needed again.
@@ -64,19 +68,23 @@ impl Gateways {
             out.links.send(gateway, Message::Assignment(Box::new(excerpt), unknown));
         }
         let former = stock.kept().find(|sealed| Some(sealed.label.site) == check_in.site);
-        self.send_receipt(gateway, current.or(former).map_or(Revision(0), |sealed| sealed.label.revision), out);
-    }
-
-    fn send_receipt(&self, gateway: ControllerId, revision: Revision, out: &mut Outside) {
+        let revision = current.or(former).map_or(Revision(0), |sealed| sealed.label.revision);
         out.links.send(gateway, Message::Receipt(Receipt { revision, boot: self.boots.get(&gateway).copied() }));
     }
 
     pub fn advance(&mut self, out: &mut Outside) {
-        let now = out.now;
-        for reminder in self.reminders.extract_if(.., |reminder| reminder.at <= now).collect::<Vec<_>>() {
-            reminder.gateways.into_iter().for_each(|gateway| self.send_receipt(gateway, reminder.revision, out));
-        }
-        self.reminders.iter().for_each(|reminder| out.wake_by(reminder.at));
+        self.reminders.retain(|&gateway, (revision, due)| {
+            if *due <= out.now {
+                // A gateway checks in whenever a session begins, so one that has none needs no reminder.
+                if out.links.heard(gateway).is_none() {
+                    return false;
+                }
+                out.links.send(gateway, Message::Reminder(*revision));
+                *due = out.now + REMINDER_PERIOD;
+            }
+            out.wake_by(*due);
+            true
+        });
         if out.round.is_some() && std::mem::take(&mut self.has_unsaved_boots) {
             out.actions.push_back(Action::StoreBoots(self.boots.clone()));
         }

@@ -60,6 +60,7 @@ impl Controller {
                 self.parts.hear(sender, note, out);
             }
             (Message::CheckIn(check_in), true) => self.gateways.hear_check_in(sender.id, &check_in, &self.stock, out),
+            (Message::Noted(revision), true) => self.gateways.hear_noted(sender.id, revision),
             (Message::Reply(bytes), true) => self.hear_report(sender.id, &bytes),
             (Message::Slices(talk), false) => self.hear_slice_talk(sender.id, talk),
             _ => out.counters.forged += 1,

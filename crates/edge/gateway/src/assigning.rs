@@ -23,6 +23,7 @@ impl Gateway {
     fn learn(&mut self, revocation: &SignedRevocation) {
         if self.revocations.learn(std::slice::from_ref(revocation), &*self.signatures) {
             self.out.links.revoke(ControllerId::of(&revocation.name));
+            self.hosts.distrust(ControllerId::of(&revocation.name));
             self.out.disk.change(|saved| saved.revocations.push(revocation.clone()));
         }
     }

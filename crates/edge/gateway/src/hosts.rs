@@ -13,14 +13,14 @@ use crate::{Action, Instant};
 const FIRST_RETRY: Duration = Duration::from_millis(200);
 /// How often a controller is checked in with when all is well. It is short enough to keep a router's mapping open.
 const ROUTINE: Duration = Duration::from_secs(20);
-/// The longest between tries while the gateway has no assignment at all.
-const UNASSIGNED: Duration = Duration::from_secs(2);
+/// The longest between tries while the gateway lacks the newest assignment, or may not write yet.
+const CATCHING_UP: Duration = Duration::from_millis(1_500);
 
 /// The hosts of the assignment, and the contacts of the configuration.
 #[derive(Clone, Debug, Default)]
 pub struct Hosts {
     peers: Vec<Peer>,
-    /// When the first assignment of this start said who the hosts are.
+    /// When an assignment last named a host that the one before did not.
     pub known_since: Option<Instant>,
     /// The record that check-ins last carried.
     announced: Option<BootRecord>,
@@ -34,6 +34,8 @@ struct Peer {
     is_configured: bool,
     /// Its last, since it or this gateway started.
     receipt: Option<Receipt>,
+    /// The highest revision that it has spoken of.
+    newest: Revision,
     asked: Instant,
     /// How long after that to ask again, if things are not settled.
     retry: Duration,
@@ -45,7 +47,9 @@ impl Hosts {
     }
 
     pub fn follow(&mut self, hosts: &[Contact], out: &mut Outside) {
-        self.known_since.get_or_insert(out.now);
+        if !hosts.iter().all(|host| self.peers.iter().any(|peer| peer.is_host && peer.id == host.id())) {
+            self.known_since = Some(out.now);
+        }
         self.peers.iter_mut().for_each(|peer| peer.is_host = false);
         hosts.iter().for_each(|host| self.meet(host, out).is_host = true);
         self.peers.retain(|peer| peer.is_host || peer.is_configured);
@@ -60,7 +64,8 @@ impl Hosts {
         }
         let at = known.unwrap_or_else(|| {
             let (contact, asked, retry) = (contact.clone(), Instant::LONG_AGO, FIRST_RETRY / 2);
-            self.peers.push(Peer { contact, id, is_host: false, is_configured: false, receipt: None, asked, retry });
+            let (is_host, is_configured, receipt, newest) = Default::default();
+            self.peers.push(Peer { contact, id, is_host, is_configured, receipt, newest, asked, retry });
             self.peers.len() - 1
         });
         self.peers[at].contact = contact.clone();
@@ -84,36 +89,51 @@ impl Hosts {
         }
     }
 
-    /// False if it is from a stranger. Word of a newer slice is only a hint, and makes the gateway ask everyone.
-    pub fn hear_receipt(
-        &mut self,
-        from: ControllerId,
-        receipt: &Receipt,
-        own: Option<&Assignment>,
-        now: Instant,
-    ) -> bool {
-        let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from) else { return false };
-        let last = peer.receipt.replace(receipt.clone()).map_or(Revision(0), |last| last.revision);
-        if receipt.revision > last.max(revision_of(own)) {
-            // No sooner than a retry, however often a liar raises its claim.
-            self.peers.iter_mut().for_each(|peer| (peer.retry, peer.asked) = (FIRST_RETRY / 2, peer.asked.min(now)));
-        }
-        true
+    /// What a revoked controller has said of revisions is not to hold the gateway up.
+    pub fn distrust(&mut self, id: ControllerId) {
+        self.peers.iter_mut().filter(|peer| peer.id == id).for_each(|peer| peer.newest = Revision(0));
     }
 
-    pub fn advance(&mut self, own: Option<&Assignment>, record: Option<BootRecord>, out: &mut Outside) {
+    /// False if it is from a stranger.
+    pub fn hear_receipt(&mut self, from: ControllerId, receipt: &Receipt, own: Option<&Assignment>) -> bool {
+        self.hear_of(from, receipt.revision, own);
+        let peer = self.peers.iter_mut().find(|peer| peer.id == from);
+        peer.map(|peer| peer.receipt = Some(receipt.clone())).is_some()
+    }
+
+    /// Word of a newer slice is only a hint, and makes the gateway ask everyone.
+    pub fn hear_of(&mut self, from: ControllerId, revision: Revision, own: Option<&Assignment>) {
+        let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from && peer.newest < revision) else { return };
+        peer.newest = revision;
+        if revision > revision_of(own) {
+            // No sooner than a retry, however often a liar raises its claim.
+            self.peers.iter_mut().for_each(|peer| peer.retry = FIRST_RETRY / 2);
+        }
+    }
+
+    /// Whether there is no assignment, or anyone has spoken of a newer one.
+    fn is_behind(&self, own: Option<&Assignment>) -> bool {
+        own.is_none_or(|own| self.peers.iter().any(|peer| peer.newest > own.revision))
+    }
+
+    /// `is_in_use` once the record has been saved in enough places to write under.
+    pub fn advance(
+        &mut self,
+        own: Option<&Assignment>,
+        record: Option<BootRecord>,
+        is_in_use: bool,
+        out: &mut Outside,
+    ) {
         if std::mem::replace(&mut self.announced, record) != record {
             self.peers.iter_mut().for_each(|peer| peer.retry = FIRST_RETRY / 2);
         }
-        let revision = revision_of(own);
-        let is_behind =
-            own.is_none() || self.peers.iter().flat_map(|peer| &peer.receipt).any(|it| it.revision > revision);
-        let longest = if own.is_none() { UNASSIGNED } else { ROUTINE };
+        let (revision, is_behind) = (revision_of(own), self.is_behind(own));
+        let longest = if is_behind || !is_in_use { CATCHING_UP } else { ROUTINE };
         for peer in &mut self.peers {
             // A host's record is replaced only once it has been seen.
             let boot = record.filter(|_| peer.is_host && peer.receipt.is_some());
             let is_settled = !is_behind && peer.receipt.as_ref().is_some_and(|it| boot.is_none() || it.boot == boot);
-            let due = |peer: &Peer| peer.asked + if is_settled { ROUTINE } else { peer.retry };
+            let due = |peer: &Peer| peer.asked + if is_settled { ROUTINE } else { peer.retry.min(longest) };
             if due(peer) <= out.now {
                 (peer.asked, peer.retry) = (out.now, (peer.retry * 2).min(longest));
                 let (site, revocations) = (own.map(|own| own.site), out.disk.saved().revocations.len() as u32);

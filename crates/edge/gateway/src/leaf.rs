@@ -41,7 +41,7 @@ impl Devices {
 
     pub fn follow(&mut self, assignment: &Assignment, out: &mut Outside) {
         let outputs = || assignment.duties.iter().flat_map(|duty| duty.outputs.iter().map(|it| (duty.revision, it)));
-        self.outputs.follow(outputs());
+        self.outputs.follow(outputs(), out.now);
         self.states.follow(outputs().map(|(_, output)| output), out);
     }
 
@@ -99,7 +99,7 @@ impl Leaf {
         out.trace(|| Trace::Started { part: number, plan, revision, inputs: inputs.clone(), outputs: outputs.clone() });
         Leaf {
             sensors: vec![None; inputs.len()],
-            ports: outputs.iter().map(|output| devices.outputs.find_or_add(output)).collect(),
+            ports: outputs.iter().map(|output| devices.outputs.find_or_add(output, out.now)).collect(),
             duty,
             number,
             hosts: assignment.hosts.clone(),

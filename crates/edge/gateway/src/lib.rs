@@ -138,9 +138,13 @@ impl Gateway {
                 }
             }
             Message::Receipt(receipt) => {
-                if self.hosts.hear_receipt(sender.id, &receipt, self.assignment.as_ref(), out.now) {
+                if self.hosts.hear_receipt(sender.id, &receipt, self.assignment.as_ref()) {
                     self.boots.hear_record(receipt.boot);
                 }
+            }
+            Message::Reminder(revision) => {
+                self.hosts.hear_of(sender.id, revision, self.assignment.as_ref());
+                out.links.send(sender.id, Message::Noted(revision));
             }
             Message::Assignment(assignment, revocations) => self.hear_assignment(*assignment, &revocations),
             Message::Question(bytes) => self.hear_question(sender.id, &bytes),
@@ -153,8 +157,9 @@ impl Gateway {
         self.set_time(now);
         let Gateway { out, leaves, devices, hosts, boots, .. } = self;
         out.wake = Instant::NEVER;
-        devices.outputs.set_boot(self.assignment.as_ref().and_then(|own| boots.advance(own, hosts, out)));
-        hosts.advance(self.assignment.as_ref(), boots.record(), out);
+        let boot = self.assignment.as_ref().and_then(|own| boots.advance(own, hosts, out));
+        devices.outputs.set_boot(boot);
+        hosts.advance(self.assignment.as_ref(), boots.record(), boot.is_some() && boot == boots.record(), out);
 
         devices.states.advance(out);
         leaves.retain(|leaf| !leaf.is_over(now));

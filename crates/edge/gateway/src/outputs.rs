@@ -34,6 +34,8 @@ pub struct Port {
     pub name: Arc<str>,
     /// The revision of the newest assignment's duty for it, with any fail-safe. `None` if that has dropped it.
     assigned: Option<(Revision, Option<Number>)>,
+    /// When it was first assigned. It is given its fail-safe if nobody speaks for it within a lease of that.
+    added: Instant,
     /// No answer under a lower revision is taken.
     pub floor: Revision,
     /// Of the last answer that was taken: how many gateways it lacked, and when it expires.
@@ -87,20 +89,20 @@ impl Outputs {
         obeyed.map_or(Command::Failsafe, |obeyed| obeyed.command.clone())
     }
 
-    pub fn find_or_add(&mut self, Output { device, name, .. }: &Output) -> usize {
+    pub fn find_or_add(&mut self, Output { device, name, .. }: &Output, added: Instant) -> usize {
         self.ports.iter().position(|port| port.device == *device && port.name == *name).unwrap_or_else(|| {
             let (device, name, basis) = (device.clone(), name.clone(), (u32::MAX, Instant::LONG_AGO));
             let (assigned, floor, last, obeyed, is_asked, count) = Default::default();
-            self.ports.push(Port { device, name, assigned, floor, basis, last, obeyed, is_asked, count });
+            self.ports.push(Port { device, name, assigned, added, floor, basis, last, obeyed, is_asked, count });
             self.ports.len() - 1
         })
     }
 
     /// An output that is not among these is served no more, and goes to its last fail-safe when its lease ends.
-    pub fn follow<'a>(&mut self, outputs: impl Iterator<Item = (Revision, &'a Output)>) {
+    pub fn follow<'a>(&mut self, outputs: impl Iterator<Item = (Revision, &'a Output)>, now: Instant) {
         self.ports.iter_mut().for_each(|port| port.assigned = None);
         for (revision, output) in outputs {
-            let port = self.find_or_add(output);
+            let port = self.find_or_add(output, now);
             let port = &mut self.ports[port];
             port.assigned = Some((revision, output.kind.failsafe()));
             // The last start may have moved to this plan, so an old one that came from the disk gets no turn.
@@ -187,7 +189,7 @@ impl Port {
     /// From when the gateway itself must write this fail-safe, because no lease of its last write will.
     fn unspoken_from(&self, failsafe: Number) -> Instant {
         match &self.last {
-            None => Instant::LONG_AGO,
+            None => self.added + LEASE,
             // It was written while the output was declared `hold`.
             Some(Write { lease: None, .. }) => self.basis.1,
             // The assignment now has another fail-safe. A thief may have sealed the old one.

@@ -16,7 +16,6 @@ pub enum Message {
 
     /// From a gateway to a controller, which answers with `Receipt`, and first with `Assignment` if it has a newer one.
     CheckIn(CheckIn),
-    /// A controller also sends it unasked, to say that there is a newer slice.
     Receipt(Receipt),
     /// With every revocation, unless the gateway has said that it knows as many.
     Assignment(Box<SealedAssignment>, Vec<SignedRevocation>),
@@ -35,6 +34,9 @@ pub enum Message {
         count: u16,
         bytes: Vec<u8>,
     },
+    /// To a gateway: a slice of this revision has it, or has dropped it. It is repeated until it is `Noted`.
+    Reminder(Revision),
+    Noted(Revision),
 }
 
 /// An edge of a scope's tree, named by its lower end.

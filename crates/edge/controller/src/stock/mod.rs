@@ -251,9 +251,9 @@ impl Stock {
     pub fn hear_new_session(&mut self, peer: ControllerId, out: &mut Outside) {
         self.awaited.give_up_on(out.now, peer);
         self.granted.retain(|(to, _), _| *to != peer);
-        // What was said of these as they were published went nowhere.
-        let published: Vec<_> = self.published_to(peer).cloned().collect();
-        published.iter().for_each(|slice| self.mention(peer, slice));
+        // What was said of these before went nowhere, or the peer has restarted and may have lost them.
+        let theirs: Vec<_> = self.meant_for(peer).into_values().cloned().collect();
+        theirs.iter().for_each(|slice| self.mention(peer, slice));
         if self.sources.is_worth_asking_at_once(peer) {
             self.poll(peer, out);
         }

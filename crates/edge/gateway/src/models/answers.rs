@@ -57,7 +57,7 @@ impl State {
         self.plans.push(kind.clone());
         let (device, revision) = (DeviceName { table: "t".into(), id: "d".into() }, Revision(self.plans.len() as u64));
         let output = kind.map(|kind| Output { device, name: "o".into(), kind });
-        self.outputs.follow(output.iter().map(|output| (revision, output)));
+        self.outputs.follow(output.iter().map(|output| (revision, output)), self.now());
         self.outputs.set_boot(Some(BootRecord { number: 1, revision, nonce: [0; 8], tag: [0; 16] }));
     }
 

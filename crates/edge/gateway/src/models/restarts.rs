@@ -115,7 +115,7 @@ impl State {
         if is_answered {
             let receipt = Receipt { revision: Revision(0), boot: self.at_hosts[host] };
             self.running.has_heard_a_copy |= self.covers_the_last_write(receipt.boot);
-            self.running.hosts.hear_receipt(ControllerId::of(HOSTS[host]), &receipt, None, Instant(0));
+            self.running.hosts.hear_receipt(ControllerId::of(HOSTS[host]), &receipt, None);
             self.running.boots.hear_record(receipt.boot.filter(|_| flaw != Some(Flaw::TrustsItsDisk)));
         }
     }
