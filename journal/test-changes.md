@@ -344,3 +344,33 @@ These have not been reviewed.
 | `a_replayed_or_altered_packet…` | The altered packet has a new counter, and replays and forgeries are now counted apart, exactly. |
 | `a_revoked_controller_is_cut_off…`, `a_controller_at_anothers_address…` | Must now hold for both sessions and QUIC. |
 | `either_end_can_restart…` | Is about sessions. `a_message_for_a_peer_that_has_restarted…` covers QUIC. |
+
+## The simulator's tests on the new core
+
+Not reviewed yet. Every schedule and seed is as it was, and every run is still held to every promise. Nobody holds a site now, so a test that
+named the holder cannot be kept word for word. *Undisturbed* is new: no fail-safe, and every reading reaches every setpoint of its feeder within 1 s,
+counted from the first reading that would move `oldest` by over 1%. The old tests timed only a standby's first write.
+
+| test, by its old name | it asserted | it now asserts, and why |
+| --- | --- | --- |
+| `a_pole_that_hears_but_is_not_heard` | a standby within 1 s, then home | Undisturbed, and home at the end. That pole is the root and still hears its children, so it goes on serving its own gateways. |
+| `a_flapping_cut`, `a_crash_loop` | no fail-safe, at most 5 writers | Undisturbed, and home at the end. **The count is gone**: the computing host follows each flap, and the gateway is the only writer. |
+| `a_site_whose_standby_is_down_too` | exactly the third host | Undisturbed, the third or fourth host, then home. The reach doubles, so both are asked. |
+| `a_standby_that_is_cut_off_with_the_old_root…` | the site never moves | Its inverter is undisturbed, and home at the end. |
+| `a_pole_that_is_cut_off_while_packets_are_held_back` | a standby's setpoint within 1 s | That, or the pole's own setpoint from readings after the cut, for the same reason as the first row. |
+| the two of `a_child_that_cannot_reach…` | the child loses its site | Undisturbed. The child now keeps its site, and a standby of the root answers it. |
+| `heartbeats_that_are_held_back…`, `a_lost_heartbeat…` (twice with `unwitnessed`), `controllers_that_are_all_held_up…`, `a_root_that_comes_back…` | no site ever moves | **Looser in that**, since hedging on a late reply is the design. Standbys may serve a pole for under 2 s at a time. New: no fail-safe, or undisturbed, wherever the outage is shorter than a lease. A first draft asked instead that a pole compute 90% of its setpoints, a number with no reason behind it, and failed at 57%, 83% and 88%. |
+| `with_every_keeper_down…` | home, a standby, home before second 25 | The same, and a later hedge is allowed if it ends at home. |
+| `shared_pole` | a third host between 4.8 and 6.1 s | Every reading from 4.8 s on arrives within 1 s. s1a still computes the site, though another standby may answer first. |
+| `a_bus_moves_to_another_controller` | exactly p2, then p5 | Undisturbed; p2, then p5, never p2 again, and p5 at the end. |
+| `the_old_plan_outlives_a_root_or_a_leaf…` | a retired inverter is served past 4.5 s | Every inverter that stays is undisturbed. The retired one was only a witness of the old plan, and its gateway now stops taking answers for it at once. |
+| `a_retired_inverter_whose_plan_has_died…` | a fail-safe write, not a lapse, by 3.6 s | The fail-safe value by 3.6 s. A lapse is now a write by the gateway. |
+| `links_that_are_too_slow_do_not_multiply_traffic` | under 2.5 times the packets of standard links | Under the same number of packets as that came to on 88b231a, 9,952. Standard links are now calm, and send half as many. **As a ratio it is looser.** |
+| `a_crowded_parent_gets_fewer_frames…` | under 4.7 frames a child | Under 4.7 when calm, and under 400 / 64 when busy. **Looser when busy**: the easy pace is gone, and a busy edge sends 5. |
+| `a_reserve_starts_its_stand_in_once…` | one stand-in | One waking. |
+| `hosts_that_can_do_no_better…` | at most 5 moves of a site | At most 5 wakings of each of its parts, from the cut on. |
+| `two_substation_controllers_that_hear…` | who holds their sites, and that they take few | No fail-safe, and a third host computes each. **What they take is not counted**: computing a site takes it from nobody. |
+| `f4_goes_on_without`, `unwitnessed.rs` | ran also with a link for each device, or with no witnesses | Neither option exists. The cases remain. |
+
+`cases.rs` gains the eight cases with states or `hold`, and plays every case with `readings_only`, as the reference reads it. Two of the new ones may have no leased output, so
+they need no convergence case. Their final commands must still be exactly the expected ones.

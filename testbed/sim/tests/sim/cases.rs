@@ -16,7 +16,11 @@ fn ends_as_expected(case: &str) {
         let expected = std::fs::read_to_string(folder.join("expected").join(&name).with_extension("csv")).unwrap();
         for links in [Conditions::default(), UNRELIABLE] {
             let readings = Some(Grid::load(&folder.join("readings").join(&name)).unwrap());
-            let outcome = Outcome::of(&Scenario { readings, links, ..stage.0.clone() });
+            let scenario = Scenario { readings, readings_only: true, links, ..stage.0.clone() };
+            let outcome = match case {
+                "second-commands" | "second-hold" => Outcome::with_nothing_to_converge(&scenario, Default::default()),
+                _ => Outcome::of(&scenario),
+            };
             assert_eq!(final_csv(&outcome.record), expected, "{case}/{} on {links:?}", name.display());
         }
     }
@@ -86,4 +90,44 @@ fn second_sweeps() {
 #[test]
 fn second_use() {
     ends_as_expected("second-use");
+}
+
+#[test]
+fn second_capacitor() {
+    ends_as_expected("second-capacitor");
+}
+
+#[test]
+fn second_commands() {
+    ends_as_expected("second-commands");
+}
+
+#[test]
+fn second_fair() {
+    ends_as_expected("second-fair");
+}
+
+#[test]
+fn second_hold() {
+    ends_as_expected("second-hold");
+}
+
+#[test]
+fn second_prices() {
+    ends_as_expected("second-prices");
+}
+
+#[test]
+fn second_schedule() {
+    ends_as_expected("second-schedule");
+}
+
+#[test]
+fn second_tap() {
+    ends_as_expected("second-tap");
+}
+
+#[test]
+fn second_vars_first() {
+    ends_as_expected("second-vars-first");
 }

@@ -74,7 +74,6 @@ fn reactions_are_timed_by_the_grid_model_in_force() {
     assert_eq!(Vec::from_iter(episodes.iter().map(|it| (it.end.is_some(), it.not_in_model))), [(true, 1); 2]);
 }
 
-/// A retired inverter is served by the old plan alone, so it shows how long that plan runs.
 fn retire_f1i1() -> Stage {
     let stage = Stage::village("probe", 8.0);
     let row = stage.0.grid.sheets["inverter"].text().lines().find(|row| row.starts_with("f1i1,")).unwrap().to_owned();
@@ -82,28 +81,32 @@ fn retire_f1i1() -> Stage {
 }
 
 #[test]
-fn the_old_plan_outlives_a_root_or_a_leaf_that_fails_just_after_a_deploy() {
+fn a_root_or_a_leaf_that_fails_just_after_a_deploy_disturbs_no_inverter_that_stays() {
     for site in ["p3", "p4"] {
         let outcome = retire_f1i1().fault(2.6, KILL, named(&[site]), 4.0).play();
-        let computed = outcome.writes("oldest", "f1i1").filter(|write| write.source == Source::Rule);
-        assert!(outcome.seconds(computed.last().unwrap().at) > 4.5, "{site}");
+        assert!(outcome.failsafes().iter().all(|(device, _)| *device == "f1i1"), "{site}: {:?}", outcome.failsafes());
+        for inverter in outcome.inverters("feeder", "f1") {
+            assert!(outcome.slowest_reaction(inverter, 0.0..) < 1.0, "{site}: {inverter}");
+        }
     }
 }
 
 #[test]
-fn a_retired_inverter_whose_plan_has_died_is_not_left_to_lapse() {
+fn a_retired_inverter_whose_plan_has_died_is_given_its_fail_safe() {
     let stage = retire_f1i1();
     let hosts = stage.hosts("p3");
     let outcome = stage.fault(2.6, KILL, named(&hosts), 4.0).play();
     let last = outcome.writes("oldest", "f1i1").find(|write| write.source != Source::Rule).unwrap();
-    assert!(last.source == Source::Failsafe && outcome.seconds(last.at) < 3.6, "{last:?}");
+    assert!(last.value.to_f64() == -1.0 && outcome.seconds(last.at) < 3.6, "{last:?}");
 }
 
 #[test]
 fn a_bus_moves_to_another_controller() {
     let outcome = remodel(Stage::village("probe", 8.0), "bus", "f1b5,f1,p2", "f1b5,f1,p5").play();
-    outcome.assert_no_failsafe();
-    assert_eq!(outcome.writers("f1i1"), ["p2", "p5"]);
+    outcome.assert_undisturbed();
+    let spells = outcome.spells("f1i1");
+    assert!(matches!(spells[..], [("p2", _), ("p5", _), ..]) && spells.last().unwrap().0 == "p5", "{spells:?}");
+    assert!(spells[1..].iter().all(|spell| spell.0 != "p2"), "{spells:?}");
 }
 
 #[test]
@@ -114,9 +117,8 @@ fn a_bus_moves_to_another_controller_while_its_old_one_is_paused() {
     assert!(matches!(spells[..], [("p2", _), .., ("p5", moved)] if moved < 5.9), "{spells:?}");
 }
 
-/// The old site's epoch is the higher after a restart, and the gateway compares nothing else.
 #[test]
-fn a_site_with_a_higher_epoch_does_not_take_back_a_bus_that_has_left_it() {
+fn a_site_that_has_restarted_does_not_take_back_a_bus_that_has_left_it() {
     let mut stage = Stage::village("curtail", 24.0);
     let (mut grid, program) = (stage.0.grid.clone(), stage.0.program.clone());
     for (at, moves) in [

@@ -21,18 +21,15 @@ fn a_root_does_not_take_its_site_back_while_it_cannot_reach_the_holder_of_one_ch
 }
 
 #[test]
-fn a_child_that_cannot_reach_its_root_loses_its_site_and_does_not_take_it_back() {
-    let outcome = play(Stage::village("probe", 30.0), ["p3", "p4"]);
-    outcome.assert_no_failsafe();
-    let spells = outcome.spells(outcome.inverters("controller", "p4")[0]);
-    assert!(matches!(spells[..], [(standby, _)] if standby != "p4"), "{spells:?}");
+fn a_child_that_cannot_reach_its_root_is_served_in_time() {
+    play(Stage::village("probe", 30.0), ["p3", "p4"]).assert_undisturbed();
 }
 
 #[test]
-fn a_child_that_cannot_reach_the_standby_of_its_root_loses_its_site_until_the_root_is_back() {
+fn a_child_that_cannot_reach_the_standby_of_its_root_is_served_in_time() {
     let stage = Stage::village("probe", 20.0);
     let hosts = stage.hosts("p3");
     let outcome = play(stage.fault(2.0, KILL, named(&["p3"]), 10.0), [&hosts[1], "p4"]);
-    let spells = outcome.spells(outcome.inverters("controller", "p4")[0]);
-    assert!(matches!(spells[..], [("p4", _), (_, ..5.0), ("p4", 12.0..)]), "{spells:?}");
+    outcome.assert_undisturbed();
+    assert_eq!(outcome.writers(outcome.inverters("controller", "p4")[0]).last(), Some(&"p4"));
 }

@@ -1,60 +1,76 @@
-//! A site stays with a holder that is alive and could not be bettered.
+//! Silence that is no failure wakes standbys. That must disturb no device, and the standbys must go back to sleep.
 
 use poletop_scenario::{Conditions, ConditionsChange, Fault, Who};
 
 use crate::outcome::Outcome;
-use crate::stage::{KILL, Stage, named};
+use crate::stage::{KILL, Stage, UNRELIABLE, named};
 
 const POLES: [&str; 6] = ["p1", "p2", "p3", "p4", "p5", "p6"];
 
-/// Who has driven the inverters of those poles, other than the poles themselves.
-fn usurpers<'a>(outcome: &'a Outcome, poles: &[&str]) -> Vec<(&'a str, f64)> {
-    let spells =
-        |&pole| outcome.spells(outcome.inverters("controller", pole)[0]).into_iter().filter(move |it| it.0 != pole);
-    poles.iter().flat_map(spells).collect()
+/// A standby may answer first at any time. But it stays awake for only 2 s, so a pole must be back within that.
+#[track_caller]
+fn assert_at_home(outcome: &Outcome, poles: &[&str], from: f64) {
+    for pole in poles {
+        let away = outcome.longest_away(pole, from);
+        assert!(away < 2.0, "seed {}: standbys served {pole} for {away:.2} s", outcome.record.run.seed);
+    }
 }
 
 #[test]
-fn heartbeats_that_are_held_back_move_no_site() {
+fn packets_that_are_lost_disturb_nothing() {
+    for links in [Conditions::STANDARD, UNRELIABLE] {
+        let mut stage = Stage::village("probe", 120.0);
+        stage.0.links = links;
+        let outcome = stage.play();
+        outcome.assert_undisturbed();
+        assert_at_home(&outcome, &POLES, 0.0);
+    }
+}
+
+#[test]
+fn packets_that_are_held_back_cause_no_fail_safe() {
     let mut stage = Stage::village("probe", 200.0);
     stage.0.links = Conditions { reorder: 0.3, ..Conditions::STANDARD };
-    assert_eq!(usurpers(&stage.play(), &POLES), []);
+    let outcome = stage.play();
+    outcome.assert_no_failsafe();
+    assert_at_home(&outcome, &POLES, 0.0);
 }
 
 /// As when controllers share a machine that is short of time. Each wakes to find that all the others have been silent.
 #[test]
-fn controllers_that_are_all_held_up_together_move_no_site() {
+fn controllers_that_are_all_held_up_together_go_on_as_before() {
     for lasting in [0.35, 0.6, 3.5] {
         let pause =
             |stage: Stage, turn| stage.fault(1.0 + (lasting + 0.45) * f64::from(turn), Fault::Pause, Who::All, lasting);
         let outcome = (0..5).fold(Stage::village("probe", 22.0), pause).play();
-        assert_eq!(usurpers(&outcome, &POLES), [], "held up for {lasting} s");
+        assert_at_home(&outcome, &POLES, 0.55 + (lasting + 0.45) * 5.0);
+        if lasting < 1.0 {
+            outcome.assert_no_failsafe();
+        }
     }
 }
 
-/// While no host of the root is up, its children ask to be relieved. Their standbys may be the first to hear it again.
+/// While no host of the root is up, its children are stuck, and their standbys may be the first to hear it again.
 #[test]
-fn a_root_that_comes_back_after_a_long_absence_moves_none_of_its_children() {
+fn a_root_that_comes_back_after_a_long_absence_soon_has_its_children_back() {
     for seed in 1..=8 {
         let mut stage = Stage::village("probe", 12.0);
         stage.0.seed = seed;
         let hosts = stage.hosts("p3");
         let children: Vec<_> = POLES.into_iter().filter(|pole| !hosts.iter().any(|host| host == pole)).collect();
         let stage = stage.fault(1.0, KILL, named(&hosts[1..]), 8.0).fault(2.0, KILL, named(&["p3"]), 3.0);
-        assert_eq!(usurpers(&stage.play(), &children), [], "seed {seed}");
+        assert_at_home(&stage.play(), &children, 5.0);
     }
 }
 
-/// Links may be slow because they are overloaded, and then every holder is out of touch and every standby looks into it.
+/// Links may be slow because they are overloaded, and then every reply is late and every standby is called.
 #[test]
 fn links_that_are_too_slow_do_not_multiply_traffic() {
-    let packets = |links| {
-        let change =
-            ConditionsChange { delay_ms: links, jitter_ms: links.map(|delay| delay / 2.0), ..Default::default() };
-        let stage = Stage::village("curtail", 20.0).fault(1.0, Fault::Links(change), Who::All, 19.0);
-        let record = poletop_sim::simulate(&stage.0, Default::default()).unwrap();
-        record.run.usage.values().map(|usage| usage.traffic.packets_out).sum::<u64>()
-    };
-    let (usual, slow) = (packets(None), packets(Some(400.0)));
-    assert!(slow < usual * 5 / 2, "{slow} packets, against {usual}");
+    // That is two and a half times what this run sent on standard links before scopes could be calm. Slow links are never calm.
+    const MOST_PACKETS: u64 = 3_981 * 5 / 2;
+    let change = ConditionsChange { delay_ms: Some(400.0), jitter_ms: Some(200.0), ..Default::default() };
+    let stage = Stage::village("curtail", 20.0).fault(1.0, Fault::Links(change), Who::All, 19.0);
+    let record = poletop_sim::simulate(&stage.0, Default::default()).unwrap();
+    let packets: u64 = record.run.usage.values().map(|usage| usage.traffic.packets_out).sum();
+    assert!(packets < MOST_PACKETS, "{packets} packets");
 }

@@ -53,7 +53,8 @@ fn with_every_keeper_down_a_controller_reboots_with_a_bad_disk_and_takes_its_sit
         let outcome = stage.fault(8.0, Fault::Kill { disk }, named(&["p3"]), 2.0).play();
         for inverter in outcome.inverters("controller", "p3") {
             let spells = outcome.spells(inverter);
-            assert!(matches!(spells[..], [("p3", _), _, ("p3", back)] if back < 25.0), "{disk:?}: {spells:?}");
+            assert!(matches!(spells[..], [("p3", _), _, ("p3", back), ..] if back < 25.0), "{disk:?}: {spells:?}");
+            assert_eq!(spells.last().unwrap().0, "p3");
             assert_eq!(outcome.writes("edition", inverter).last().unwrap().value.to_string(), "222.000000");
         }
     }

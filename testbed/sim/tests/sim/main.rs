@@ -14,4 +14,3 @@ mod simulator;
 mod splits;
 mod stage;
 mod switching;
-mod unwitnessed;

@@ -1,6 +1,7 @@
 //! Asks a record what the devices saw. Times are in seconds from second 0.
 
 use std::collections::BTreeSet;
+use std::ops::RangeBounds;
 
 use poletop_record::{Answer, Record, Source, Time, Write};
 use poletop_scenario::{Scenario, cells};
@@ -21,10 +22,16 @@ impl Outcome {
     }
 
     pub fn with(scenario: &Scenario, options: Options) -> Outcome {
+        let outcome = Outcome::with_nothing_to_converge(scenario, options);
+        assert!(outcome.verdict.checked.convergence > 0, "seed {}:\n{}", scenario.seed, outcome.verdict);
+        outcome
+    }
+
+    /// For a program that may have only states, or outputs that its rules leave alone.
+    pub fn with_nothing_to_converge(scenario: &Scenario, options: Options) -> Outcome {
         let record = poletop_sim::simulate(scenario, options).unwrap();
         let verdict = poletop_verify::verify_with(&record, Effort::Everything);
-        assert!(verdict.promises_kept(), "seed {}:\n{verdict}", scenario.seed);
-        assert!(verdict.checked.convergence > 0 && verdict.checked.lost_save > 0, "seed {}:\n{verdict}", scenario.seed);
+        assert!(verdict.promises_kept() && verdict.checked.lost_save > 0, "seed {}:\n{verdict}", scenario.seed);
         Outcome { record, verdict }
     }
 
@@ -59,6 +66,46 @@ impl Outcome {
 
     pub fn writers(&self, device: &str) -> Vec<&str> {
         self.spells(device).into_iter().map(|(writer, _)| writer).collect()
+    }
+
+    /// Under `probe.rules`: the longest that any reading on the device's feeder waited to be in its setpoint, of those
+    /// taken in this span. A reading is taken every 200 ms, and the first that is waiting is the first that would move
+    /// `oldest` by over 1%.
+    pub fn slowest_reaction(&self, device: &str, span: impl RangeBounds<f64>) -> f64 {
+        let computed = self.record.plant.writes["oldest"][device].iter().filter(|write| write.source == Source::Rule);
+        let computed: Vec<_> = computed.collect();
+        let waits = computed.windows(2).filter_map(|pair| {
+            let oldest = pair[0].value.to_f64();
+            let taken = oldest + 0.2 * ((oldest * 0.01 / 0.2).floor() + 1.0);
+            let was_taken = taken <= computed[computed.len() - 1].value.to_f64();
+            (was_taken && span.contains(&(taken - self.record.run.zero.seconds())))
+                .then(|| pair[1].at.seconds() - taken)
+        });
+        waits.reduce(f64::max).expect("it had setpoints in that time")
+    }
+
+    /// Under `probe.rules`: from second 0 on, no device failed safe, and every reading reached its feeder within 1 s.
+    #[track_caller]
+    pub fn assert_undisturbed(&self) {
+        self.assert_no_failsafe();
+        for device in self.record.plant.writes["oldest"].keys() {
+            let wait = self.slowest_reaction(device, 0.0..);
+            assert!(wait < 1.0, "seed {}: {device} waited {wait:.2} s", self.record.run.seed);
+        }
+    }
+
+    /// Under `probe.rules`: the longest run of setpoints that others computed for a pole, from this time on.
+    pub fn longest_away(&self, pole: &str, from: f64) -> f64 {
+        let (mut left, mut longest) = (None, 0.0);
+        for (writer, at) in self.spells(self.inverters("controller", pole)[0]) {
+            if writer != pole {
+                left.get_or_insert(at.max(from));
+            } else if let Some(left) = left.take() {
+                longest = f64::max(longest, at - left);
+            }
+        }
+        let last = self.writes("oldest", self.inverters("controller", pole)[0]).last().unwrap();
+        left.map_or(longest, |left| longest.max(self.seconds(last.at) - left))
     }
 
     /// The devices that have been in fail-safe since second 0, each with when that began, in milliseconds.

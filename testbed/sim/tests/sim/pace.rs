@@ -26,15 +26,19 @@ fn most_frames_per_child(stage: Stage) -> f64 {
 }
 
 #[test]
-fn a_crowded_parent_gets_fewer_frames_unless_the_links_are_slow() {
-    assert!(most_frames_per_child(crowded(4.0)) < 4.7);
+fn a_crowded_parent_gets_fewer_frames_unless_it_is_busy_or_the_links_are_slow() {
+    let mut calm = crowded(4.0);
+    calm.0.sun = 0.0;
+    let [calm, busy] = [calm, crowded(4.0)].map(most_frames_per_child);
+    // The benchmark allows 400 frames a second, and a parent may have 64 children.
+    assert!(calm < 4.7 && busy < 400.0 / 64.0, "{calm} when calm, and {busy} when busy");
     let mut slow = crowded(4.0);
     slow.0.links = Conditions { delay_ms: 100.0, loss: 0.0, ..Conditions::STANDARD };
     assert!(most_frames_per_child(slow) >= 5.0);
 }
 
 #[test]
-fn the_easy_pace_leaves_time_to_take_over_the_parent_or_a_child() {
+fn a_crowded_feeder_has_time_to_take_over_the_parent_or_a_child() {
     for fault in [KILL, SILENCE, CUT, Fault::Pause] {
         let stage = crowded(13.0);
         let (slices, roster) = (stage.slices(), Roster::of(&stage.0.grid));

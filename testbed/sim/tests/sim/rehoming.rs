@@ -1,8 +1,8 @@
 //! Standbys take over, and hand back. Under `probe.rules` one late reading puts its whole feeder into fail-safe.
 
 use poletop_lakeshore::Size;
-use poletop_plan::Part;
-use poletop_record::Source;
+use poletop_plan::{ControllerId, Part};
+use poletop_record::{Source, Write};
 use poletop_scenario::{Disk, Fault, Roster};
 
 use crate::stage::{CUT, KILL, SILENCE, Stage, example, named};
@@ -40,7 +40,10 @@ fn a_pole_that_is_cut_off_but_still_has_its_devices() {
 
 #[test]
 fn a_pole_that_hears_but_is_not_heard() {
-    is_taken_over_and_handed_back("p3", ONE_WAY_CUT);
+    // It is the root and still hears its children, so it may go on serving its own gateways.
+    let outcome = Stage::village("probe", 14.0).fault(2.0, ONE_WAY_CUT, named(&["p3"]), 4.0).play();
+    outcome.assert_undisturbed();
+    assert_eq!(outcome.writers(outcome.inverters("controller", "p3")[0]).last(), Some(&"p3"));
 }
 
 #[test]
@@ -52,6 +55,18 @@ fn a_pole_that_wakes_from_a_pause_believing_that_it_is_in_charge() {
 fn a_pole_that_comes_back_with_a_bad_disk() {
     for disk in [Disk::Empty, Disk::Old, Disk::Corrupt] {
         is_taken_over_and_handed_back("p3", Fault::Kill { disk });
+    }
+}
+
+#[test]
+fn a_failed_site_is_taken_over_and_handed_back() {
+    for (site, fault) in [("p3", KILL), ("p3", SILENCE), ("p3", CUT), ("s1a", KILL)] {
+        let outcome = Stage::village("probe", 14.0).fault(2.0, fault, named(&[site]), 4.0).play();
+        outcome.assert_no_failsafe();
+        if site == "p3" {
+            let spells = outcome.spells(outcome.inverters("controller", site)[0]);
+            assert!(matches!(spells[..], [("p3", _), (_, ..3.2), ("p3", 6.0..)]), "{fault:?}: {spells:?}");
+        }
     }
 }
 
@@ -100,9 +115,11 @@ fn a_site_whose_standby_is_down_too() {
     let stage = Stage::village("probe", 14.0);
     let hosts = stage.hosts("p3");
     let outcome = stage.fault(2.0, SILENCE, named(&hosts[..2]), 4.0).play();
-    outcome.assert_no_failsafe();
+    outcome.assert_undisturbed();
     for inverter in outcome.inverters("controller", "p3") {
-        assert_eq!(outcome.writers(inverter), ["p3", &hosts[2], "p3"]);
+        let writers = outcome.writers(inverter);
+        let ["p3", standby, .., "p3"] = writers[..] else { panic!("{inverter}: {writers:?}") };
+        assert!(hosts[2..].iter().any(|host| host == standby), "{inverter}: {writers:?}");
     }
 }
 
@@ -142,10 +159,9 @@ fn a_substation_controller_that_fails_with_both_its_standbys_goes_to_its_reserve
 fn settles_though_it_keeps_coming_back(fault: Fault) {
     let again = |stage: Stage, turn| stage.fault(2.0 + 1.5 * f64::from(turn), fault, named(&["p3"]), 0.9);
     let outcome = (0..12).fold(Stage::village("probe", 45.0), again).play();
-    outcome.assert_no_failsafe();
+    outcome.assert_undisturbed();
     for inverter in outcome.inverters("controller", "p3") {
-        let writers = outcome.writers(inverter);
-        assert!(writers.len() <= 5 && writers.last() == Some(&"p3"), "{inverter}: {:?}", outcome.spells(inverter));
+        assert_eq!(outcome.writers(inverter).last(), Some(&"p3"), "{inverter}");
     }
 }
 
@@ -155,7 +171,7 @@ fn a_flapping_cut() {
     settles_though_it_keeps_coming_back(SILENCE);
 }
 
-/// A home that keeps losing its site waits longer each time, but the pole that has this one cannot carry it.
+/// The pole that stands by for this site cannot carry it.
 #[test]
 fn a_large_site_leaves_a_swamped_pole_at_once_however_often_its_substation_has_stalled() {
     let size = Size { controllers: 60, inverters: Some(600), feeders: Some(12), largest: Some(400) };
@@ -206,13 +222,16 @@ fn lose_every_host_of(site: &str) -> Vec<&'static str> {
 
 /// When the root goes, its children are out of touch for a moment, and the poles that went with it still hear it.
 #[test]
-fn a_standby_that_is_cut_off_with_the_old_root_leaves_a_sound_site_alone() {
+fn a_standby_that_is_cut_off_with_the_old_root_does_not_disturb_a_sound_site() {
     for seed in 1..=8 {
         let mut stage = Stage::village("probe", 10.0);
         stage.0.seed = seed;
         let standby = stage.hosts("p4").swap_remove(1);
         let outcome = stage.fault(2.0, CUT, named(&["p3", &standby]), 4.0).play();
-        assert_eq!(outcome.writers(outcome.inverters("controller", "p4")[0]), ["p4"], "seed {seed}");
+        let inverter = outcome.inverters("controller", "p4")[0];
+        assert!(outcome.failsafes().iter().all(|(device, _)| *device != inverter), "seed {seed}");
+        assert!(outcome.slowest_reaction(inverter, 0.0..) < 1.0, "seed {seed}");
+        assert_eq!(outcome.writers(inverter).last(), Some(&"p4"), "seed {seed}");
     }
 }
 
@@ -226,9 +245,14 @@ fn a_pole_that_is_cut_off_while_packets_are_held_back() {
         let cut = |stage: Stage, (pole, at): &(String, f64)| stage.fault(*at, ONE_WAY_CUT, named(&[pole]), 2.0);
         let outcome = cuts.iter().fold(stage, cut).play();
         for (pole, at) in &cuts {
-            let spells = outcome.spells(outcome.inverters("controller", pole)[0]);
-            let wait = spells.iter().find(|spell| spell.1 > *at).expect("a standby takes it").1 - at;
-            assert!(wait < 1.0, "seed {seed}: {pole}'s inverters waited {wait:.2} s for a standby's setpoint");
+            // A pole that still hears its children may go on by itself, which shows in readings from after the cut.
+            let is_served = |write: &&Write| {
+                let is_new = write.value.to_f64() > outcome.record.run.zero.seconds() + at;
+                write.source == Source::Rule && (is_new || write.controller != ControllerId::of(pole))
+            };
+            let writes = outcome.writes("oldest", outcome.inverters("controller", pole)[0]);
+            let wait = writes.filter(is_served).map(|write| outcome.seconds(write.at) - at).find(|&wait| wait > 0.0);
+            assert!(wait.unwrap() < 1.0, "seed {seed}: {pole}'s inverters waited {wait:.2?} s for a setpoint");
         }
     }
 }

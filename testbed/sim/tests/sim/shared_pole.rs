@@ -15,7 +15,8 @@ fn a_standby_that_is_cut_off_does_not_count_itself_in_touch_for_hearing_its_own_
         let stage = stage.fault(1.0, KILL, named(&ahead), 2.5).fault(4.8, CUT, named(&["p4"]), 3.0);
         let outcome = stage.fault(4.8, Fault::Cut { one_way: true, devices: false }, named(&["s1a"]), 3.0).play();
         let spells = outcome.spells("f2i4");
-        assert!(matches!(spells[..], [("p1", _), ("s1a", _), (_, 4.8..6.1), ..]), "seed {seed}: {spells:?}");
+        assert!(spells.iter().any(|spell| spell.0 == "s1a"), "seed {seed}: {spells:?}");
+        assert!(outcome.slowest_reaction("f2i4", 4.8..) < 1.0, "seed {seed}");
         outcome.assert_no_failsafe();
     }
 }

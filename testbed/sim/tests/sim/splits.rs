@@ -1,7 +1,7 @@
-//! An area splits in two, and both sides still reach every device. Each tree must end up whole, by moves or by stand-ins.
+//! An area splits in two, and both sides still reach every device. Each tree must end up whole, on one side or on both.
 
 use poletop_lakeshore::Size;
-use poletop_scenario::{DeviceLink, Fault, Happening, PlantEvent, Roster, cells};
+use poletop_scenario::{Fault, Happening, PlantEvent, Roster, cells};
 
 use crate::stage::{CUT, KILL, Stage, example, name_of, named, seconds};
 
@@ -47,11 +47,11 @@ fn a_standby_that_is_cut_off_with_the_old_root_and_half_the_substation() {
     }
 }
 
-/// s1a heads both f1 and f4, and the cut touches no controller of f4. With a link for each device there are no stand-ins.
+/// s1a heads both f1 and f4, and the cut touches no controller of f4.
 fn f4_goes_on_without(cut: &[&str]) {
-    for (seed, link) in (1..=6).flat_map(|seed| [(seed, DeviceLink::PerSite), (seed, DeviceLink::PerDevice)]) {
+    for seed in 1..=6 {
         let mut stage = Stage::village("curtail", 10.0);
-        (stage.0.seed, stage.0.devices.link) = (seed, link);
+        stage.0.seed = seed;
         let outcome = stage.fault(2.0, CUT, named(cut), 5.0).play();
         let (failsafes, untouched) = (outcome.failsafes(), outcome.inverters("feeder", "f4"));
         assert!(failsafes.iter().all(|(device, _)| !untouched.contains(device)), "seed {seed}: {failsafes:?}");
@@ -72,7 +72,7 @@ fn a_head_stays_with_a_whole_feeder_whose_standbys_could_not_follow_it() {
 
 /// s1a keeps f4 whole on its side, and so stays. f1's poles are on the other side, and need its sensor.
 #[test]
-fn a_feeder_that_straddles_a_split_goes_on_with_stand_ins() {
+fn a_feeder_that_straddles_a_split_goes_on() {
     for seed in 1..=6 {
         let mut stage = Stage::village("curtail", 10.0);
         stage.0.seed = seed;
@@ -108,16 +108,16 @@ fn a_host_that_is_cut_off_gives_up_a_site_that_follows_its_own() {
     }
 }
 
-/// A stand-in that stops and starts again leaves a gap in its tree's readings, which only now and then costs a lease.
+/// A part that sleeps and wakes again leaves a gap in its tree's readings, which only now and then costs a lease.
 #[test]
-fn a_reserve_starts_its_stand_in_once_for_the_whole_of_a_cut() {
+fn a_reserve_wakes_once_for_the_whole_of_a_cut() {
     for seed in 1..=12 {
         let mut stage = Stage::village("probe", 10.0);
         stage.0.seed = seed;
         let hosts = stage.hosts("p4");
         let (outcome, log) = stage.fault(1.0, CUT, named(&hosts[..3]), 9.0).play_and_log();
         outcome.assert_no_failsafe();
-        assert_eq!(log.matches(&format!("{}: standing in for site p4", hosts[3])).count(), 1, "seed {seed}");
+        assert_eq!(log.matches(&format!("{}: computing site p4 ", hosts[3])).count(), 1, "seed {seed}");
     }
 }
 
@@ -134,21 +134,25 @@ fn hosts_that_can_do_no_better_do_not_take_turns() {
             let part = random.usize(..parts.len());
             parts[part].push(&member.name);
         }
+        let slices = stage.slices();
         let cut_off = parts.iter().filter(|part| !part.is_empty());
-        let (_, log) = cut_off.fold(stage, |stage, part| stage.fault(3.0, CUT, named(part), 40.0)).play_and_log();
+        let (outcome, log) = cut_off.fold(stage, |stage, part| stage.fault(3.0, CUT, named(part), 40.0)).play_and_log();
+        let time = |line: &str| line.split_whitespace().find_map(|word| word.parse::<f64>().ok()).unwrap();
+        let cut = outcome.record.run.zero.seconds() + 3.0;
+        let since_the_cut: String = log.lines().filter(|line| time(line) >= cut).collect();
         for member in &roster.0 {
-            // Enough for each of its hosts to try, and for the way home.
-            let moves = log.matches(&format!("giving up site {} ", member.name)).count();
-            assert!(moves <= 5, "seed {seed}: site {} moved {moves} times", member.name);
+            // Each part of a site wakes by itself.
+            let parts = slices[roster.index_of(&member.name).unwrap()].parts.len();
+            let wakings = since_the_cut.matches(&format!("computing site {} ", member.name)).count();
+            assert!(wakings <= 5 * parts, "seed {seed}: standbys of {} woke {wakings} times", member.name);
         }
     }
 }
 
 /// They are most of their area's depots and hear each other, so they seem to be the side that the poles should come to.
 #[test]
-fn two_substation_controllers_that_hear_but_are_not_heard_lose_their_sites_and_take_none() {
+fn two_substation_controllers_that_hear_but_are_not_heard_cause_no_fail_safe() {
     let size = Size { controllers: 70, inverters: Some(900), feeders: None, largest: None };
-    let mut taken = 0;
     for seed in 1..=6 {
         let mut stage = Stage::on(poletop_lakeshore::generate(size, seed).unwrap(), example("curtail"), 8.0);
         stage.0.seed = seed;
@@ -157,16 +161,11 @@ fn two_substation_controllers_that_hear_but_are_not_heard_lose_their_sites_and_t
         let (outcome, log) = stage.fault(2.0, unheard, named(&["s1a", "s1b"]), 2.5).play_and_log();
         outcome.assert_no_failsafe();
         for site in ["s1a", "s1b"] {
-            // It goes to the third of them, unless it is small enough for its pole to keep.
-            let slice = &slices[roster.index_of(site).unwrap()];
-            let pole = Some(name_of(&roster, slice.label.hosts[2])).filter(|_| slice.neighbours.len() <= 8);
-            let has_taken = |host: &str| log.contains(&format!("{host}: holding site {site} "));
-            assert!(has_taken("s1c") || pole.is_some_and(has_taken), "seed {seed}: {site}");
+            let others = &slices[roster.index_of(site).unwrap()].label.hosts[2..];
+            let computes = |&host| log.contains(&format!("{}: computing site {site} ", name_of(&roster, host)));
+            assert!(others.iter().any(computes), "seed {seed}: {site}");
         }
-        taken += log.matches("s1a: holding site p").count() + log.matches("s1b: holding site p").count();
     }
-    // A lost heartbeat can move one.
-    assert!(taken <= 2, "they took {taken} poles' sites");
 }
 
 /// It complains that it hears nobody, and is heard doing so. Its neighbours must not take the fault to be theirs.
