@@ -15,5 +15,5 @@ pub use conditions::{Conditions, ConditionsChange};
 pub use event::{Disk, Event, Fault, Happening, PlantEvent, Quantity, Request, Who};
 pub use network::{HEADER_BYTES, Network, NetworkChange, Traffic};
 pub use roster::{Member, Roster, cells};
-pub use scenario::{Curves, Devices, ProgramText, START_LIMIT, Scenario};
+pub use scenario::{Curves, Devices, ProgramText, START_LIMIT, Scenario, WrongBands};
 pub use timeline::{Action, Group, Timeline};

@@ -32,6 +32,8 @@ pub struct Scenario {
     pub devices: Devices,
     /// The share of a core that each board has. In simulation only.
     pub board_cores: f64,
+    /// Controllers hand out wrong bands, to show that no promise rests on them. In simulation only.
+    pub wrong_bands: Option<WrongBands>,
     /// Each controller's monotonic clock runs fast or slow by up to this much. In simulation only.
     pub drift_ppm: f64,
     /// Whether controllers log the cut behind each setpoint, so that it can be checked.
@@ -86,6 +88,21 @@ pub enum Curves {
     Ieee1547,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum WrongBands {
+    /// No change is ever worth sending.
+    Wide,
+    /// Every change is news.
+    Narrow,
+    /// Each value is given one of those, its true band, or a band that it is not in.
+    Erratic,
+}
+
+impl WrongBands {
+    pub const NAMED: [(&str, WrongBands); 3] =
+        [("wide", WrongBands::Wide), ("narrow", WrongBands::Narrow), ("erratic", WrongBands::Erratic)];
+}
+
 impl Scenario {
     /// With perfect links and devices, no sun and no events.
     pub fn new(grid: Grid, program: ProgramText, length: Duration) -> Scenario {
@@ -102,6 +119,7 @@ impl Scenario {
             device_links: Conditions::default(),
             devices: Devices::default(),
             board_cores: 1.0,
+            wrong_bands: None,
             drift_ppm: 0.0,
             trace: true,
             events: Vec::new(),

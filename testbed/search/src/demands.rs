@@ -1,10 +1,12 @@
 //! What a trial must show beyond the promises: that it healed, and that gentle treatment left no mark.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_compiler::explain;
+use poletop_plan::Command;
+use poletop_protocol::Trace;
 use poletop_record::{Answer, Outcome, Record, Saved, Source};
-use poletop_scenario::Conditions;
+use poletop_scenario::{Conditions, PlantEvent};
 use poletop_verify::Verdict;
 
 use crate::{Temper, Trial};
@@ -14,12 +16,15 @@ pub fn unmet(trial: &Trial, record: &Record, verdict: &Verdict) -> Vec<String> {
     if record.run.history.is_none() {
         unmet.push("the keepers never recovered".to_owned());
     }
-    if verdict.checked.convergence == 0 {
+    // A program of the second edition may have only states, and outputs that are left alone.
+    let has_leases = record.revisions.values().next_back().is_none_or(|last| last.program.text.contains("failsafe "));
+    if verdict.checked.convergence == 0 && has_leases {
         unmet.push("convergence was never checked".to_owned());
     }
     if let Some(refused) = record.operator.iter().find(|operation| operation.answer == Answer::Refused) {
         unmet.push(format!("`{} {}` is valid, and was refused at {}", refused.verb, refused.what, refused.answered));
     }
+    unmet.extend(first_double_jump(trial, record));
     if trial.temper == Temper::Gentle {
         unmet.extend(first_failsafe(record));
     }
@@ -55,4 +60,34 @@ fn first_failsafe(record: &Record) -> Option<String> {
         "{output}({device}) had a needless fail-safe ({:?}) at {}; second 0 was at {}",
         write.source, write.at, record.run.zero
     ))
+}
+
+/// Under `jumps.rules`, the counts that one start of a gateway is told to reach must rise, until the plant freezes them.
+fn first_double_jump(trial: &Trial, record: &Record) -> Option<String> {
+    let (frozen, _) = trial.scenario.plant_events().find(|(_, event)| matches!(event, PlantEvent::Freeze { .. }))?;
+    let frozen = (record.run.zero + frozen).0 as i64;
+    for traces in &record.plant.traces {
+        let (mut duties, mut counts) = (BTreeMap::new(), BTreeMap::new());
+        for trace in traces.iter() {
+            match trace {
+                Trace::Started { part, outputs, .. } => _ = duties.insert(part, outputs),
+                Trace::Served { part, expires, outputs, .. } if expires.0 < frozen => {
+                    for (place, _, command) in outputs {
+                        let state = &duties[&part][place as usize];
+                        if let (Command::Next(row), "jumps" | "saved_jumps") = (command, &*state.name)
+                            && let Some(last) = counts.insert((state.name.clone(), state.device.id.clone()), row[0])
+                            && last >= row[0]
+                        {
+                            return Some(format!(
+                                "a jump: {}({}) went to {} after {last}",
+                                state.name, state.device.id, row[0]
+                            ));
+                        }
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+    None
 }

@@ -22,17 +22,11 @@ impl Faults {
         Faults { names: roster.0.iter().map(|member| member.name.clone()).collect(), roster, spared, unlucky }
     }
 
-    /// One fault, or the same one several times over: a crash loop, or a link that flaps.
     pub fn add_any(&self, at: Duration, scenario: &mut Scenario, dice: &mut Dice) {
         let who = self.victims(dice);
         let fault = self.fault(&who, dice);
-        let (times, longest_ms) =
-            if dice.percent(20) { (dice.0.u32(2..6), 900) } else { (1, dice.pick(&[600, 2_500, 6_000])) };
-        let mut at = at;
-        for _ in 0..times {
-            let lasting = dice.ms(1..longest_ms);
+        for (at, lasting) in spells(at, dice) {
             scenario.add(at, Happening::Fault { who: who.clone(), fault, lasting: Some(lasting) });
-            at += lasting + dice.ms(1..1_500);
         }
     }
 
@@ -94,15 +88,7 @@ impl Faults {
             0..35 => self.kill(who, dice),
             35..55 => Fault::Pause,
             55..82 => Fault::Cut { one_way: dice.percent(35), devices: dice.percent(35) },
-            82..94 => Fault::Links(ConditionsChange {
-                delay_ms: Some(dice.pick(&[0.0, 100.0, 300.0, 900.0])),
-                jitter_ms: Some(dice.pick(&[10.0, 300.0, 2_500.0])),
-                loss: Some(dice.pick(&[0.0, 0.1, 0.5])),
-                duplicate: Some(dice.pick(&[0.0, 0.5])),
-                reorder: Some(dice.pick(&[0.0, 0.5])),
-                burst: Some(dice.pick(&[1.0, 8.0])),
-                pole_kbit_s: dice.pick(&[None, None, Some(20.0)]),
-            }),
+            82..94 => bad_links(dice),
             _ => Fault::Clock { offset_s: dice.pick(&[-1e8, -300.0, -1.5, 1.5, 300.0, 1e8]) },
         }
     }
@@ -112,4 +98,28 @@ impl Faults {
         let disks = [Disk::Keep, Disk::Empty, Disk::Old, Disk::Old, Disk::Corrupt];
         Fault::Kill { disk: if may_harm { dice.pick(&disks) } else { Disk::Keep } }
     }
+}
+
+/// When a fault begins and how long it lasts: once, or several times over, as a crash loop or a link that flaps.
+pub fn spells(mut at: Duration, dice: &mut Dice) -> Vec<(Duration, Duration)> {
+    let (times, longest_ms) =
+        if dice.percent(20) { (dice.0.u32(2..6), 900) } else { (1, dice.pick(&[600, 2_500, 6_000])) };
+    let spell = |_| {
+        let spell = (at, dice.ms(1..longest_ms));
+        at += spell.1 + dice.ms(1..1_500);
+        spell
+    };
+    (0..times).map(spell).collect()
+}
+
+pub fn bad_links(dice: &mut Dice) -> Fault {
+    Fault::Links(ConditionsChange {
+        delay_ms: Some(dice.pick(&[0.0, 100.0, 300.0, 900.0])),
+        jitter_ms: Some(dice.pick(&[10.0, 300.0, 2_500.0])),
+        loss: Some(dice.pick(&[0.0, 0.1, 0.5])),
+        duplicate: Some(dice.pick(&[0.0, 0.5])),
+        reorder: Some(dice.pick(&[0.0, 0.5])),
+        burst: Some(dice.pick(&[1.0, 8.0])),
+        pole_kbit_s: dice.pick(&[None, None, Some(20.0)]),
+    })
 }

@@ -4,7 +4,9 @@
 mod demands;
 mod dice;
 mod faults;
+mod field;
 pub mod remodel;
+mod shrink;
 mod subject;
 mod trial;
 

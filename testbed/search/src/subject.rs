@@ -17,10 +17,13 @@ pub struct Subject {
 
 enum Kind {
     /// Random programs on readings that are played back.
-    Random(World),
+    Random(World, Writer),
     /// One of the example programs, on the plant's physics.
     Example(Example),
 }
+
+/// Writes a random program for a seed.
+type Writer = fn(&World, u64) -> String;
 
 #[derive(Clone, Copy)]
 enum Example {
@@ -28,13 +31,14 @@ enum Example {
     Thermal,
     Backstop,
     Probe,
+    Jumps,
 }
 
 impl Subject {
     pub fn random(dice: &mut Dice) -> Subject {
         let shape = Shape::small(dice.seed());
         let world = World::with_shape(dice.seed(), Shape { poles: shape.poles + dice.0.usize(..4), ..shape });
-        Subject { grid: world.grid().clone(), kind: Kind::Random(world), editions: 0 }
+        Subject { grid: world.grid().clone(), kind: Kind::Random(world, World::program), editions: 0 }
     }
 
     /// Now and then on so many poles that a tree has a second level.
@@ -52,11 +56,21 @@ impl Subject {
         Subject { grid, kind: Kind::Example(example), editions: 0 }
     }
 
+    /// May turn to programs that have lanes, states, timers, ranges or sweeps.
+    pub fn vary(&mut self, dice: &mut Dice) {
+        match &mut self.kind {
+            Kind::Random(_, write) => {
+                *write = dice.pick(&[World::program as Writer, World::mixed_program, World::second_edition_program]);
+            }
+            Kind::Example(example) => *example = if dice.percent(20) { Example::Jumps } else { *example },
+        }
+    }
+
     /// Another each time.
     pub fn program(&mut self, dice: &mut Dice) -> ProgramText {
         self.editions += 1;
         let text = match &self.kind {
-            Kind::Random(world) => world.program(dice.seed()),
+            Kind::Random(world, write) => write(world, dice.seed()),
             Kind::Example(example) => example.edition(self.editions),
         };
         ProgramText { name: format!("edition-{}.rules", self.editions), text }
@@ -64,7 +78,7 @@ impl Subject {
 
     /// `None` if the physics gives them.
     pub fn readings(&self, dice: &mut Dice) -> Option<Grid> {
-        let Kind::Random(world) = &self.kind else { return None };
+        let Kind::Random(world, _) = &self.kind else { return None };
         Some(if dice.percent(40) { world.readings(dice.seed()) } else { world.complete_readings(dice.seed()) })
     }
 
@@ -103,7 +117,7 @@ impl Subject {
 
     fn fact(&self, dice: &mut Dice) -> Option<Request> {
         let (relation, key, value) = match &self.kind {
-            Kind::Random(world) => {
+            Kind::Random(world, _) => {
                 let change = world.fact_change(dice.seed());
                 return Some(fact_request(change.put, change.relation, change.row));
             }
@@ -111,7 +125,7 @@ impl Subject {
             Kind::Example(Example::Curtail) => ("ceiling", Some("feeder"), Some(("pu", dice.pick(&["1.02", "1.04"])))),
             Kind::Example(Example::Thermal) => ("rating", Some("bus"), Some(("kw", dice.pick(&["2", "15", "60"])))),
             Kind::Example(Example::Backstop) => ("cap", None, Some(("kw", dice.pick(&["10", "50", "500"])))),
-            Kind::Example(Example::Probe) => return None,
+            Kind::Example(Example::Probe | Example::Jumps) => return None,
         };
         // Only the first few, so that the same row is put and deleted again, and none is on an inverter added later.
         let key =
@@ -175,6 +189,7 @@ impl Example {
                 .replace("Most - Kw", &format!("Most - Kw - {number}")),
             Example::Backstop => include_str!("../../../examples/programs/backstop.rules")
                 .replace("Cap - Kw", &format!("Cap - Kw - {number}")),
+            Example::Jumps => include_str!("jumps.rules").replace("Least + 0", &format!("Least + {number}")),
             Example::Probe => include_str!("../../../examples/programs/probe.rules")
                 .replace("T - T + 1.", &format!("T - T + {number}."))
                 .replace("M + 10)", &format!("M + {number}0)"))

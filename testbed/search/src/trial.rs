@@ -6,15 +6,22 @@ use poletop_scenario::{Conditions, Devices, Happening, PlantEvent, Request, Scen
 
 use crate::dice::Dice;
 use crate::faults::Faults;
+use crate::field;
 use crate::subject::Subject;
 
 /// For a request to be answered, keepers who all lost power having first to find each other; and then to converge.
 const LULL: Duration = Duration::from_secs(20);
 
-/// Seeds from here on have four times the requests and twice the faults in the same few seconds. Some bugs need three
-/// plans to overlap, which the others seldom bring about.
-const FIRST_FRANTIC: u64 = 1_000_000;
+/// Seeds from here on also have faults in the field, and programs of every kind.
+const FIRST_IN_THE_FIELD: u64 = 2_000_000;
 
+/// Such a seed has four times the requests and twice the faults in the same few seconds. Some bugs need three plans to
+/// overlap, which the others seldom bring about.
+fn is_frantic(seed: u64) -> bool {
+    if seed < FIRST_IN_THE_FIELD { seed >= 1_000_000 } else { (seed / 10).is_multiple_of(4) }
+}
+
+#[derive(Clone)]
 pub struct Trial {
     pub scenario: Scenario,
     pub temper: Temper,
@@ -35,6 +42,9 @@ impl Trial {
         let temper = if dice.percent(20) { Temper::Gentle } else { Temper::Rough };
         let is_random = temper == Temper::Rough && dice.percent(60);
         let mut subject = if is_random { Subject::random(dice) } else { Subject::example(dice) };
+        if seed >= FIRST_IN_THE_FIELD {
+            subject.vary(dice);
+        }
         let program = subject.program(dice);
         let mut scenario = Scenario {
             seed,
@@ -55,13 +65,18 @@ impl Trial {
             Temper::Gentle => add_requests(&mut scenario, &mut subject, dice),
             Temper::Rough => {
                 add_requests(&mut scenario, &mut subject, dice);
-                for _ in 0..dice.0.u32(1..if seed < FIRST_FRANTIC { 9 } else { 18 }) {
+                for _ in 0..dice.0.u32(1..if is_frantic(seed) { 18 } else { 9 }) {
                     faults.add_any(moment(&scenario, dice), &mut scenario, dice);
                 }
             }
         }
         if temper == Temper::Rough && seed % 10 == 9 {
             faults.add_full_disks(moment(&scenario, dice), &mut scenario, dice);
+        }
+        if seed >= FIRST_IN_THE_FIELD {
+            field::set_conditions(&mut scenario, temper, dice);
+            let count = if temper == Temper::Rough { dice.0.u32(..if is_frantic(seed) { 12 } else { 6 }) } else { 0 };
+            (0..count).for_each(|_| field::add_fault(moment(&scenario, dice), &mut scenario, dice));
         }
         add_lull(&mut scenario);
         // Chance alone almost never lines these up. They follow the lull, so all before is judged as it would have been.
@@ -93,7 +108,7 @@ fn devices(temper: Temper, dice: &mut Dice) -> Devices {
 }
 
 fn add_requests(scenario: &mut Scenario, subject: &mut Subject, dice: &mut Dice) {
-    let count = dice.0.u32(0..if scenario.seed < FIRST_FRANTIC { 7 } else { 28 });
+    let count = dice.0.u32(0..if is_frantic(scenario.seed) { 28 } else { 7 });
     let mut times: Vec<_> = (0..count).map(|_| moment(scenario, dice)).collect();
     times.sort();
     let mut deployed = scenario.program.clone();
@@ -131,7 +146,10 @@ fn add_save_and_power_cut(scenario: &mut Scenario, subject: &mut Subject, faults
 
 /// As often as not just after a fault or a request, since bugs live where two things overlap.
 fn moment(scenario: &Scenario, dice: &mut Dice) -> Duration {
-    let stirs = scenario.events.iter().filter(|event| !matches!(event.happening, Happening::Plant(_)));
+    let stirs = scenario.events.iter().filter(|event| match &event.happening {
+        Happening::Plant(event) => matches!(event, PlantEvent::Field { .. }),
+        _ => true,
+    });
     let times: Vec<_> = stirs.map(|event| event.at).filter(|&at| at < scenario.length).collect();
     if times.is_empty() || dice.percent(50) {
         return dice.before(scenario.length);
@@ -142,7 +160,8 @@ fn moment(scenario: &Scenario, dice: &mut Dice) -> Duration {
 
 fn add_lull(scenario: &mut Scenario) {
     let ends = scenario.events.iter().map(|event| match event.happening {
-        Happening::Fault { lasting: Some(lasting), .. } => event.at + lasting,
+        Happening::Fault { lasting: Some(lasting), .. }
+        | Happening::Plant(PlantEvent::Field { lasting: Some(lasting), .. }) => event.at + lasting,
         _ => event.at,
     });
     let healed = ends.fold(scenario.length, Duration::max) + Duration::from_millis(250);

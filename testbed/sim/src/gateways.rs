@@ -41,7 +41,7 @@ impl From<SocketAddr> for Address {
 pub fn configure(roster: Arc<Roster>, trace: bool) -> Configure {
     Box::new(move |GatewayInfo { name, controller, .. }, boot| {
         let home = roster.members.iter().filter(|member| *member.name == **controller);
-        let contacts = home.flat_map(|home| std::iter::once(home).chain(roster.contacts(home)));
+        let contacts = home.flat_map(|home| roster.gateway_contacts(home));
         Config {
             name: name.clone(),
             boot,

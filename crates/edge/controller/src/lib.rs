@@ -28,7 +28,7 @@ use gateways::Gateways;
 use inspect::Inquiries;
 use outside::Outside;
 use parts::Parts;
-use poletop_plan::{Contact, SiteId, Slice};
+use poletop_plan::{Band, Contact, SiteId, Slice, Word};
 use poletop_protocol::link::Links;
 pub use poletop_protocol::{Instant, Remote, Trace};
 use stock::{Sources, Stock};
@@ -114,6 +114,12 @@ impl Controller {
     /// Datagrams come last, so that whatever they rest on has been traced, and whoever they are for introduced.
     pub fn poll_action(&mut self) -> Option<Action> {
         self.out.actions.pop_front().or_else(|| self.out.links.poll_datagram().map(Action::Datagram))
+    }
+
+    /// Passes each band that is handed out through this function, with the value that it is for. The fault search uses
+    /// it to show that a wrong band costs only time or traffic.
+    pub fn distort_bands(&mut self, distortion: fn(Word, Band) -> Band) {
+        self.out.distortion = Some(distortion);
     }
 
     /// [`Counters::cells`] alone, which is cheap enough to ask for at every turn.

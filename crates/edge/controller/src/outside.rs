@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use poletop_plan::ControllerId;
+use poletop_plan::{Band, ControllerId, Word};
 use poletop_protocol::link::Links;
 use poletop_protocol::message::{Message, SliceTalk};
 
@@ -22,13 +22,15 @@ pub struct Outside {
     /// There are signs that a newer slice exists.
     pub behind: bool,
     pub capture: Capture,
+    /// See [`Controller::distort_bands`](crate::Controller::distort_bands).
+    pub distortion: Option<fn(Word, Band) -> Band>,
     is_tracing: bool,
 }
 
 impl Outside {
     pub fn new(now: Instant, me: ControllerId, links: Links, is_tracing: bool) -> Outside {
         let (round, actions, counters, behind, capture) = Default::default();
-        Outside { me, now, round, wake: now, links, actions, counters, behind, capture, is_tracing }
+        Outside { me, now, round, wake: now, links, actions, counters, behind, capture, distortion: None, is_tracing }
     }
 
     /// Has the controller advanced again by this time.

@@ -223,7 +223,7 @@ impl Field {
                 }
                 Action::Trace(trace) => node.keep_trace(trace),
                 Action::Contact(contact) => self.meet(contact),
-                Action::Notice(_) => {}
+                Action::Notice(text) => tracing::info!("{now} {}: {text}", node.info.name),
             }
         }
     }

@@ -99,6 +99,7 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
     let trace = fields.flag("trace").unwrap_or(true);
     let device_links = Conditions::default().changed(&section(&mut fields, "device_links", links));
     let board_cores = fields.number("board_cores", 0.001..=1000.0).unwrap_or(1.0);
+    let wrong_bands = fields.choice("wrong_bands", &crate::WrongBands::NAMED);
     let links = Conditions::default().changed(&section(&mut fields, "links", links));
     let devices = section(&mut fields, "devices", devices);
     let drift_ppm = section(&mut fields, "clocks", |clocks| clocks.number("drift_ppm", 0.0..=1e5).unwrap_or(0.0));
@@ -117,6 +118,7 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
         device_links,
         devices,
         board_cores,
+        wrong_bands,
         drift_ppm,
         trace,
         events,

@@ -40,6 +40,10 @@ impl Scenario {
                 self.opendss.as_ref().map(|model| Fields::default().with("opendss", &*model.to_string_lossy()).0),
             )
             .with("board_cores", self.board_cores)
+            .maybe(
+                "wrong_bands",
+                crate::WrongBands::NAMED.iter().find(|it| Some(it.1) == self.wrong_bands).map(|it| it.0),
+            )
             .with("links", Fields::of_links(self.links).0)
             .with("device_links", Fields::of_links(self.device_links).0)
             .with("devices", devices.0)

@@ -4,6 +4,7 @@ mod clock;
 mod disk;
 mod process;
 mod processor;
+mod wrong_bands;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,7 +16,7 @@ use poletop_keeper::{Compiled, Keeper, Request, Role, Ticket};
 use poletop_plan::{Contact, ControllerId, Revision, Signatures};
 use poletop_protocol::link::Unsecured;
 use poletop_record::{Time, Traces, Usage};
-use poletop_scenario::Scenario;
+use poletop_scenario::{Scenario, WrongBands};
 use poletop_setup::Roster;
 use process::Process;
 use processor::Processor;
@@ -68,6 +69,7 @@ struct Settings {
     keepers: Vec<Contact>,
     may_keep: bool,
     cores: f64,
+    wrong_bands: Option<WrongBands>,
     trace: bool,
 }
 
@@ -101,6 +103,7 @@ impl Board {
             keepers: keepers.collect(),
             may_keep,
             cores: scenario.board_cores,
+            wrong_bands: scenario.wrong_bands,
             trace: scenario.trace,
         };
         Board {
@@ -117,7 +120,8 @@ impl Board {
     }
 
     pub fn start(&mut self, around: &mut Surroundings) {
-        let (time, Settings { name, contacts, keepers, may_keep, cores, trace }) = (around.agenda.now, &self.settings);
+        let (time, Settings { name, contacts, keepers, may_keep, cores, wrong_bands, trace }) =
+            (around.agenda.now, &self.settings);
         self.clock.restart(&mut around.random);
         let (now, id, boot) = (self.clock.monotonic(time), ControllerId::of(name), around.random.u64(..));
         let config = poletop_controller::Config {
@@ -130,7 +134,8 @@ impl Board {
             check_seal: Box::new(Checksums),
         };
         let (slices, boots) = (self.disk.synced.slices.values().cloned().collect(), self.disk.synced.boots.clone());
-        let controller = Controller::new(now, config, Stored { slices, boots });
+        let mut controller = Controller::new(now, config, Stored { slices, boots });
+        wrong_bands.iter().for_each(|&kind| controller.distort_bands(wrong_bands::distortion(kind)));
         let keeper = may_keep.then(|| Box::new(self.keeper_from_disk(time, boot)));
         self.traces.extend(trace.then(|| Traces::new(id, boot)));
         self.process = Some(Process::new(controller, keeper, Processor::new(*cores)));

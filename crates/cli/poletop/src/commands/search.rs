@@ -11,7 +11,7 @@ use poletop_search::{Outcome, Trial};
 
 #[derive(clap::Args)]
 pub struct Search {
-    /// From A up to but without B; or one seed. Those from 1000000 on have far more changes and faults
+    /// From A up to but without B; or one seed. Those from 2000000 on have every kind of fault and program
     #[arg(long, value_name = "A..B", value_parser = seeds)]
     seeds: Range<u64>,
     /// How many to try at once [default: one for each core]
@@ -20,6 +20,9 @@ pub struct Search {
     /// Try none, but write each seed's scenario to DIR/SEED, for `poletop sim`
     #[arg(long, value_name = "DIR")]
     write: Option<PathBuf>,
+    /// With --write: first take out of each failing seed all that it does not need in order to fail
+    #[arg(long, requires = "write")]
+    shrink: bool,
 }
 
 fn seeds(text: &str) -> Result<Range<u64>, &'static str> {
@@ -36,7 +39,12 @@ impl Search {
         let Some(folder) = self.write else { return self.search() };
         for seed in self.seeds {
             let folder = folder.join(seed.to_string());
-            let saved = Trial::new(seed).scenario.save(&folder);
+            let trial = Trial::new(seed);
+            let Some(trial) = (if self.shrink { trial.shrink() } else { Some(trial) }) else {
+                println!("seed {seed} does not fail");
+                continue;
+            };
+            let saved = trial.scenario.save(&folder);
             println!("{}", saved.with_context(|| format!("cannot write {}", folder.display()))?.display());
         }
         Ok(ExitCode::SUCCESS)
@@ -65,7 +73,7 @@ impl Search {
 
 fn replay(seed: u64) -> String {
     format!(
-        "replay it: poletop search --seeds {seed} --write out && \
+        "replay it: poletop search --seeds {seed} --shrink --write out && \
          poletop sim out/{seed}/scenario.toml --record out/{seed}/record"
     )
 }

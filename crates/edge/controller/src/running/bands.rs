@@ -27,7 +27,7 @@ impl Running {
         for (place, (below, heard)) in self.below.iter_mut().zip(&view.frames).enumerate() {
             let Some(Heard { frame, .. }) = heard else { continue };
             let Some(gateway) = place.checked_sub(self.part.children.len()) else {
-                below.edge.wish(&bands.of_child(place));
+                tell(&mut below.edge, &bands.of_child(place), out);
                 continue;
             };
             let mut wish = Vec::with_capacity(frame.rows.words.len());
@@ -36,10 +36,15 @@ impl Running {
                 let mut own = bands.of_reading(input);
                 wish.extend(words.into_iter().flatten().map(|&word| own.next().unwrap_or(Band::busy(word))));
             }
-            below.edge.wish(&wish);
+            tell(&mut below.edge, &wish, out);
         }
         if let Some(parent) = self.parent.as_mut().filter(|_| self.answered.parent.is_some()) {
-            parent.wish(&bands.of_parent());
+            tell(parent, &bands.of_parent(), out);
         }
     }
+}
+
+fn tell(edge: &mut Edge, bands: &[Band], out: &Outside) {
+    let Some((distort, heard)) = out.distortion.zip(edge.believed()) else { return edge.wish(bands) };
+    edge.wish(&Vec::from_iter(heard.frame.rows.words.iter().zip(bands).map(|(&word, &band)| distort(word, band))));
 }

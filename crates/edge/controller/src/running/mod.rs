@@ -260,8 +260,8 @@ impl Running {
     fn send(&mut self, out: &mut Outside) {
         let (now, patience) = (out.now, self.patience(out));
         // A neighbour that cannot be reached from here may be reachable from a standby, so the other side is told.
-        let is_stuck_below = self.below.iter().any(|below| below.edge.is_vain() && below.edge.fresh(now).is_some());
-        let is_stuck_above = self.parent.as_ref().map_or(is_stuck_below, Edge::is_vain);
+        let is_stuck_below = self.below.iter().any(|below| below.edge.is_stuck() && below.edge.fresh(now).is_some());
+        let is_stuck_above = self.parent.as_ref().map_or(is_stuck_below, Edge::is_stuck);
         if let Some(parent) = &mut self.parent {
             let depth = self.view.as_ref().map_or(Duration::ZERO, |view| view.depth);
             parent.set_ages(patience.renewal(), answer_life(depth));
