@@ -69,4 +69,10 @@ impl Contact {
     pub fn id(&self) -> ControllerId {
         ControllerId::of(&self.name)
     }
+
+    /// The name of the *hub* that this controller is the first host of. A hub is a site with no devices and no home,
+    /// whose hosts are in several areas. It holds the nodes of a tree that are above those areas.
+    pub fn hub(&self) -> Contact {
+        Contact { name: format!("hub/{}", self.name).into(), address: "".into() }
+    }
 }

@@ -54,10 +54,11 @@ pub struct SealedSlice {
 }
 
 impl Slice {
-    /// The site's name, which is its home's.
-    pub fn name(&self) -> &str {
-        let home = self.contacts.iter().find(|contact| contact.id() == self.label.site.home());
-        home.map_or("of a revoked controller", |home| &home.name)
+    /// The site's name, which is its home's, unless it is a hub.
+    pub fn name(&self) -> String {
+        let mut names = self.contacts.iter().cloned().chain(self.contacts.iter().map(Contact::hub));
+        let home = names.find(|contact| contact.id() == self.label.site.home());
+        home.map_or("of a revoked controller".into(), |home| home.name.to_string())
     }
 
     pub fn seal(&self, sign: impl FnOnce(&[u8]) -> Vec<u8>) -> SealedSlice {

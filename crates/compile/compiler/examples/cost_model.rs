@@ -67,7 +67,7 @@ fn main() -> Result<(), Box<dyn Error>> {
 
         let most = |amount: fn(&Measured) -> f64| {
             let site = (0..boards.len()).max_by(|&a, &b| amount(&boards[a]).total_cmp(&amount(&boards[b])))?;
-            let report = Report::new(&program, &plan, Some(plan.slices[site].name()), Links::STANDARD).ok()?;
+            let report = Report::new(&program, &plan, Some(&plan.slices[site].name()), Links::STANDARD).ok()?;
             Some((amount(&boards[site]), report.busiest.into_iter().next()?))
         };
         let ((pass_s, slowest), (bytes, loudest)) =

@@ -1,6 +1,6 @@
 //! A summary of where a plan put each rule and what it sends, in the program's terms. Slices hold none of this.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use poletop_language::{RelationId, RuleId};
@@ -11,7 +11,7 @@ use crate::cost::sizes::Sizes;
 use crate::ground::Ground;
 use crate::localize::{Local, Task};
 use crate::place::{Pass, Way};
-use crate::roster::Roster;
+use crate::roster::{Roster, Site};
 use crate::scope::Scope;
 use crate::tree::Tree;
 
@@ -58,6 +58,15 @@ pub struct Send {
     pub value_bytes: f64,
     /// A bit for each measured column that no cell carries.
     pub unread: u64,
+}
+
+impl Layout {
+    /// The first host of each hub, in order.
+    pub fn hubs(&self) -> Vec<Site> {
+        let nodes = self.scopes.iter().flat_map(|scope| scope.tree.sites.iter().zip(&scope.tree.is_hub));
+        let hubs: BTreeSet<Site> = nodes.filter(|(_, is_hub)| **is_hub).map(|(&site, _)| site).collect();
+        hubs.into_iter().collect()
+    }
 }
 
 impl Send {

@@ -2,13 +2,15 @@
 //!
 //! The passes, in order: `running` turns aggregates over inequalities into running totals;
 //! `skeleton` evaluates all that no reading can change; `ground` turns the live rules into a
-//! graph of cells; `split` cuts it into scopes; `tree` gives each a tree of sites; `place` and `localize` give each
+//! graph of cells; `split` cuts it into scopes; `clusters` finds what is local in each;
+//! `tree` gives each a tree of sites; `place` and `localize` give each
 //! node its work and its sends; `lower` writes them as parts, with their `lanes` and `leaves`;
 //! `slices` gathers those by site. `planner` runs them on only
 //! the piece of the grid that a change touches.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
+mod clusters;
 mod cost;
 pub mod explain;
 mod ground;
@@ -74,7 +76,7 @@ pub struct Options {
 
 #[derive(Debug)]
 pub struct Plan {
-    /// One for each controller, in the order of `controller.csv`.
+    /// One for each controller, in the order of `controller.csv`, and then one for each hub.
     pub slices: Vec<Slice>,
     pub lineage: Lineage,
     /// About the grid and the plan. Those about the program alone are in [`Program::warnings`].
@@ -158,21 +160,24 @@ impl Passes<'_> {
         let mut skeleton = Skeleton::evaluate(program, &model)?;
         let failsafes = skeleton::failsafes(&mut skeleton)?;
         let mut ground = Ground::new(skeleton)?;
-        let scopes = split::scopes(&mut ground, &model, roster);
+        let scopes = split::scopes(&mut ground, &model, roster, fan_in);
 
-        let outlines: Vec<Outline> = scopes.par_iter().map(|scope| Outline::new(&ground, scope, links)).collect();
+        let outline = |scope| {
+            let sizes = Sizes::of(&ground, scope);
+            (Outline::new(&ground, scope, sizes.widest_root(&ground, scope), links), sizes)
+        };
+        let (outlines, sizes): (Vec<Outline>, Vec<Sizes>) = scopes.par_iter().map(outline).unzip();
         let (trees, disturbed) = grow_trees(Forest::new(roster, fan_in), &outlines, kept);
 
         let gateways = Gateways::of_piece(whole, grid);
         let lowering = Lowering::new(&ground, roster, &gateways, &failsafes);
-        let plan = |((scope, outline), tree)| {
-            let sizes = Sizes::of(&ground, &scope);
+        let plan = |(((scope, sizes), outline), tree)| {
             let locals = localize::localize(&ground, &scope, &sizes, &tree);
             let plan = ScopePlan::new(lowering.parts(&scope, &tree, &locals), &tree, roster, options);
             let doubts = Doubts::of(&ground, &scope);
             (PlannedScope { outline, plan, doubts }, ScopeLayout::new(&ground, &scope, &sizes, tree, &locals))
         };
-        let scopes = scopes.into_par_iter().zip(outlines).zip(trees).map(plan).collect();
+        let scopes = scopes.into_par_iter().zip(sizes).zip(outlines).zip(trees).map(plan).collect();
         Ok(PlannedScopes { scopes, disturbed, fullness: ground.fullness() })
     }
 }
@@ -189,8 +194,9 @@ impl Plan {
         mut scopes: Vec<(PlannedScope, ScopeLayout)>,
         earlier: Option<(Plan, Vec<bool>)>,
     ) -> Plan {
-        let mut earlier_slices = Vec::new();
+        let (mut earlier_slices, mut earlier_hubs) = (Vec::new(), Vec::new());
         if let Some((plan, is_kept)) = earlier {
+            earlier_hubs = plan.layout.hubs();
             let old = plan.scopes.into_iter().zip(plan.layout.scopes).zip(is_kept);
             scopes.extend(old.filter_map(|(scope, is_kept)| is_kept.then_some(scope)));
             // A bus that has moved can give a pole another head, and so other standbys.
@@ -203,11 +209,15 @@ impl Plan {
         scopes.iter_mut().for_each(|scope| scope.plan.date(options));
 
         let layout = Layout { roster, boards, scopes: layouts };
+        let hubs = layout.hubs();
+        if hubs != earlier_hubs {
+            earlier_slices.clear();
+        }
         let plans: Vec<&ScopePlan> = scopes.iter().map(|scope| &scope.plan).collect();
         let mut warnings = Model::warnings_of(program, grid);
         warnings.0.extend(warnings::doubts(program, grid, scopes.iter().map(|scope| &scope.doubts)));
         let ((slice_hashes, slices, lineage), unfit) = rayon::join(
-            || Custody::new(&layout.roster, options).slices(&layout.scopes, &plans, earlier_slices),
+            || Custody::new(&layout.roster, options, hubs).slices(&layout.scopes, &plans, earlier_slices),
             || warnings::costs(program, &layout, &mut warnings),
         );
         Plan { slices, lineage, warnings, unfit, layout, scopes, slice_hashes }

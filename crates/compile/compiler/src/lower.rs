@@ -63,7 +63,7 @@ impl<'a> Lowering<'a> {
     pub fn parts(&self, scope: &Scope, tree: &Tree, locals: &[Local]) -> Vec<Part> {
         let children = tree.children();
         let neighbour =
-            |node: Node| Neighbour { site: self.roster.site_id(tree.sites[node]), position: node as u32, gateways: 0 };
+            |node: Node| Neighbour { site: tree.site_id(node, self.roster), position: node as u32, gateways: 0 };
         let part = |node: Node| Part {
             position: node as u32,
             depth: tree.edges(node, 0).count() as Lane,

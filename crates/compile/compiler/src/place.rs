@@ -11,7 +11,6 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use poletop_plan::{Derivation, Fold};
-use rustc_hash::FxHashMap;
 
 use crate::cost::constants::{
     BUDGET_BYTES_PER_S, DEFAULT_CORES, FRAMES_PER_S, OPERATION_CPU_S, STEP_OPERATIONS, VALUE_BYTES, VALUE_OPERATIONS,
@@ -119,7 +118,6 @@ pub struct Placer<'a> {
 
 impl<'a> Placer<'a> {
     pub fn new(ground: &'a Ground, scope: &'a Scope, sizes: &'a Sizes, tree: &'a Tree) -> Self {
-        let nodes: FxHashMap<_, Node> = tree.sites.iter().zip(0..).collect();
         let reads = scope.derivations.items.iter().zip(0..).flat_map(|(derivation, at): (&Derivation, u32)| {
             let reads = &ground.residuals[derivation.template as usize].reads;
             let negated =
@@ -138,7 +136,9 @@ impl<'a> Placer<'a> {
             sizes,
             tree,
             components: scope.components(),
-            homes: scope.cells.iter().map(|cell| cell.home.map(|site| nodes[&site])).collect(),
+            homes: (0..scope.cells.len())
+                .map(|at| Some(tree.seat(scope.cells[at].home?, scope.clusters.of(at))))
+                .collect(),
             readers: Lists::grouped(scope.cells.len(), reads),
             lowest: Placement { cells: vec![(0, Pass::Up); scope.constants.len()], derivations: Vec::new() },
         };

@@ -9,6 +9,9 @@ use rustc_hash::FxHashMap;
 /// A controller's row in `controller.csv`, and so its site.
 pub type Site = u32;
 
+/// How many of an area's substation controllers stock its slices.
+pub const DEPOTS: usize = 3;
+
 #[derive(Debug, PartialEq)]
 pub struct Controller {
     pub contact: Contact,
@@ -85,6 +88,22 @@ impl Roster {
 
     pub fn substations(&self, area: usize) -> impl Iterator<Item = Site> {
         self.areas[area].iter().copied().filter(|&site| self.at(site).is_substation)
+    }
+
+    /// `None` if they are in several areas, or there are none.
+    pub fn common_area(&self, sites: impl IntoIterator<Item = Site>) -> Option<usize> {
+        let mut areas = sites.into_iter().map(|site| self.at(site).area);
+        areas.next().filter(|&first| areas.all(|area| area == first))
+    }
+
+    /// The controllers of an area that get their slices straight from the keepers, and so may host a hub.
+    pub fn hub_hosts(&self, area: usize) -> impl Iterator<Item = Site> {
+        let has_depots = self.substations(area).next().is_some();
+        self.areas[area].iter().copied().filter(move |&site| self.at(site).is_substation == has_depots).take(DEPOTS)
+    }
+
+    pub fn hub_id(&self, first_host: Site) -> SiteId {
+        self.at(first_host).contact.hub().id().home_site()
     }
 
     pub fn sites_by_name(&self) -> FxHashMap<&str, Site> {

@@ -10,6 +10,7 @@ use petgraph::graph::DiGraph;
 use poletop_plan::{Cell, CellId, Derivation, Word};
 use rustc_hash::FxHashMap;
 
+use crate::clusters::Clusters;
 use crate::ground::Ground;
 use crate::lists::Lists;
 use crate::roster::Site;
@@ -23,6 +24,7 @@ pub struct Scope {
     pub derivations: Lists<Derivation>,
     /// How many of the scope's readings, setpoints and view rows live at each site.
     pub sites: BTreeMap<Site, usize>,
+    pub clusters: Clusters,
     /// Whether it holds every tiny connected piece that has these sites, rather than one large one.
     pub is_packed: bool,
 }
@@ -60,7 +62,8 @@ impl Scope {
         }
 
         let places = places(&cells);
-        let mut scope = Scope { cells, constants, derivations: Lists::new(), sites: BTreeMap::new(), is_packed: false };
+        let (sites, clusters) = Default::default();
+        let mut scope = Scope { cells, constants, derivations: Lists::new(), sites, clusters, is_packed: false };
         for cell in &scope.cells {
             let renamed = derivations(cell.id).iter().map(|derivation| renamed(derivation, |read| places[&read]));
             scope.derivations.push(renamed.map(with_sorted_negations)).sort_unstable();

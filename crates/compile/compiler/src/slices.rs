@@ -3,16 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use poletop_plan::{ControllerId, Label, Part, PlanName, Revision, Slice};
+use poletop_plan::{ControllerId, Label, Part, PlanName, Revision, SiteId, Slice};
 use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::layout::ScopeLayout;
-use crate::roster::{Roster, Site};
-use crate::tree::Tree;
+use crate::roster::{DEPOTS, Roster, Site};
+use crate::tree::{Node, Tree};
 use crate::{Lineage, Options, standbys};
-
-const DEPOTS: usize = 3;
 
 /// The parts of one scope, by node.
 #[derive(Debug)]
@@ -24,7 +22,7 @@ pub struct ScopePlan {
 
 impl ScopePlan {
     pub fn new(parts: Vec<Part>, tree: &Tree, roster: &Roster, options: &Options) -> ScopePlan {
-        let each = parts.par_iter().zip(&tree.sites).map(|(part, &site)| hash(&(roster.site_id(site), part)));
+        let each = parts.par_iter().enumerate().map(|(node, part)| hash(&(tree.site_id(node, roster), part)));
         let hash_of_all = hash(&each.collect::<Vec<u64>>());
         let (plan, revision) = name(hash_of_all, options);
         let parts = parts.into_iter().map(|part| Arc::new(Part { plan, revision, ..part })).collect();
@@ -56,10 +54,12 @@ fn since(hash: u64, options: &Options) -> Revision {
     options.lineage.get(&hash).copied().unwrap_or(options.revision)
 }
 
-/// Who may hold each site's slice.
+/// Who may hold each site's slice. Here the hubs are sites too, numbered after the controllers'.
 pub struct Custody<'a> {
     roster: &'a Roster,
     options: &'a Options,
+    /// The first host of each hub that is in use, in order.
+    hubs: Vec<Site>,
     /// By site.
     pub hosts: Vec<Vec<Site>>,
     /// By area.
@@ -70,25 +70,45 @@ pub struct Custody<'a> {
 }
 
 impl<'a> Custody<'a> {
-    pub fn new(roster: &'a Roster, options: &'a Options) -> Self {
+    pub fn new(roster: &'a Roster, options: &'a Options, hubs: Vec<Site>) -> Self {
         let by_name = roster.sites_by_name();
         let sites = |names: &[String]| names.iter().filter_map(|name| by_name.get(name.as_str()).copied()).collect();
         let revoked: Vec<Site> = sites(&options.revoked);
         let trusted = |site: &Site| !revoked.contains(site);
         let mut hosts = standbys::hosts(roster);
+        hosts.extend(hubs.iter().map(|&first| standbys::hub_hosts(roster, first)));
         // A host's place is its rank of preference, so those after a revoked one move up. Nobody is added in its stead,
         // which would move standbys all over the area just when the operator wants the least change.
         hosts.iter_mut().for_each(|hosts| hosts.retain(trusted));
         let depots = |area| roster.substations(area).filter(trusted).take(DEPOTS).collect();
         let depots: Vec<Vec<Site>> = (0..roster.areas.len()).map(depots).collect();
-        let mut keeps = vec![BTreeSet::new(); hosts.len()];
-        for (hosts, site) in hosts.iter().zip(0..) {
-            hosts
-                .iter()
-                .chain(&depots[roster.at(site).area])
-                .for_each(|&holder| _ = keeps[holder as usize].insert(site));
+        let keeps = vec![BTreeSet::new(); roster.controllers.len()];
+        let mut custody = Custody { roster, options, hubs, hosts, depots, keeps, keepers: sites(&options.keepers) };
+        for site in 0..custody.hosts.len() as Site {
+            for holder in [&custody.hosts[site as usize], custody.depots_of(site)].concat() {
+                custody.keeps[holder as usize].insert(site);
+            }
         }
-        Custody { roster, options, hosts, depots, keeps, keepers: sites(&options.keepers) }
+        custody
+    }
+
+    /// A hub has none: its hosts are depots themselves.
+    fn depots_of(&self, site: Site) -> &[Site] {
+        self.roster.controllers.get(site as usize).map_or(&[], |controller| &self.depots[controller.area])
+    }
+
+    fn site_of(&self, tree: &Tree, node: Node) -> Site {
+        let hub = || self.roster.controllers.len() + self.hubs.partition_point(|&hub| hub < tree.sites[node]);
+        if tree.is_hub[node] { hub() as Site } else { tree.sites[node] }
+    }
+
+    /// The first host of the site, if it is a hub.
+    fn hub_at(&self, site: Site) -> Option<Site> {
+        (site as usize).checked_sub(self.roster.controllers.len()).map(|hub| self.hubs[hub])
+    }
+
+    fn id(&self, site: Site) -> SiteId {
+        self.hub_at(site).map_or_else(|| self.roster.site_id(site), |first| self.roster.hub_id(first))
     }
 
     /// Each site's slice, with its hash. `earlier` has those of a plan with the same custody, or is empty. A slice may
@@ -102,10 +122,11 @@ impl<'a> Custody<'a> {
         let mut parts = vec![Vec::new(); self.hosts.len()];
         let mut neighbours = vec![BTreeSet::new(); self.hosts.len()];
         for (ScopeLayout { tree, .. }, plan) in layouts.iter().zip(plans) {
-            for (&site, part) in tree.sites.iter().zip(&plan.parts) {
-                parts[site as usize].push((plan.hash, part));
+            for (node, part) in plan.parts.iter().enumerate() {
+                parts[self.site_of(tree, node) as usize].push((plan.hash, part));
             }
-            for (_, child, parent) in tree.links() {
+            for (node, ..) in tree.links() {
+                let [child, parent] = [node, tree.parents[node]].map(|node| self.site_of(tree, node));
                 neighbours[child as usize].insert(parent);
                 neighbours[parent as usize].insert(child);
             }
@@ -132,19 +153,14 @@ impl<'a> Custody<'a> {
         let ids = |sites: &[Site]| sites.iter().map(|&site| roster.at(site).id).collect();
         let named = |names: &[String]| names.iter().map(|name| ControllerId::of(name)).collect();
         let hosts = |site: Site| &self.hosts[site as usize];
-        let depots = &self.depots[roster.at(site).area];
+        let depots = self.depots_of(site);
         let known: BTreeSet<&Site> =
             neighbours.iter().chain([&site]).flat_map(|&it| hosts(it)).chain(depots).chain(&self.keepers).collect();
         let mut slice = Slice {
-            label: Label {
-                site: roster.site_id(site),
-                revision: Revision(0),
-                hosts: ids(hosts(site)),
-                depots: ids(depots),
-            },
+            label: Label { site: self.id(site), revision: Revision(0), hosts: ids(hosts(site)), depots: ids(depots) },
             parts: Vec::new(),
-            neighbours: BTreeMap::from_iter(neighbours.iter().map(|&it| (roster.site_id(it), ids(hosts(it))))),
-            keeps: self.keeps[site as usize].iter().map(|&kept| roster.site_id(kept)).collect(),
+            neighbours: BTreeMap::from_iter(neighbours.iter().map(|&it| (self.id(it), ids(hosts(it))))),
+            keeps: self.keeps.get(site as usize).into_iter().flatten().map(|&kept| self.id(kept)).collect(),
             keepers: named(&self.options.keepers),
             revocations: Vec::new(),
             contacts: known.into_iter().map(|&known| roster.at(known).contact.clone()).collect(),

@@ -9,6 +9,7 @@ use poletop_language::{CONTROLLER, Home, Model, Type};
 use poletop_plan::{CellId, Circuit, Derivation, Step};
 use rayon::prelude::*;
 
+use crate::clusters::Clusters;
 use crate::ground::Ground;
 use crate::lists::Lists;
 use crate::lower::unnamed_part;
@@ -19,7 +20,7 @@ use crate::syntax::structural;
 /// Pieces with fewer readings and setpoints than this share one scope, and so one frame, if they have the same sites.
 const TINY: usize = 32;
 
-pub fn scopes(ground: &mut Ground, model: &Model, roster: &Roster) -> Vec<Scope> {
+pub fn scopes(ground: &mut Ground, model: &Model, roster: &Roster, fan_in: usize) -> Vec<Scope> {
     let (homes, live) = rayon::join(|| homes(ground, model, roster), || live_cells(ground));
     let cells = 0..homes.len() as CellId;
     let wanted = cells.clone().filter(|&cell| homes[cell as usize].is_some() && !is_input(ground, cell));
@@ -40,7 +41,10 @@ pub fn scopes(ground: &mut Ground, model: &Model, roster: &Roster) -> Vec<Scope>
     let ground = &*ground;
     let scope = |(cells, is_packed): (Vec<CellId>, bool)| Scope { is_packed, ..Scope::new(ground, &cells, &homes) };
     let mut scopes: Vec<Scope> = packed.into_par_iter().map(scope).collect();
-    scopes.par_iter_mut().for_each(|scope| scope.rank_texts(ground));
+    scopes.par_iter_mut().for_each(|scope| {
+        scope.rank_texts(ground);
+        scope.clusters = Clusters::find(scope, roster, fan_in);
+    });
     scopes
 }
 

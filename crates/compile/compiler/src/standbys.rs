@@ -55,6 +55,19 @@ pub fn hosts(roster: &Roster) -> Vec<Vec<Site>> {
     hosts
 }
 
+/// The hosts of the hub whose first host is given. They are in different areas, far apart in the file, as far as the grid
+/// has areas.
+pub fn hub_hosts(roster: &Roster, first: Site) -> Vec<Site> {
+    let (own, count) = (roster.at(first).area, roster.areas.len());
+    let stride = (count / (STANDBYS + 1)).max(1);
+    let mut hosts = vec![first];
+    for turn in 1..=2 * (STANDBYS + 1) {
+        let free = roster.hub_hosts((own + turn * stride) % count).filter(|host| !hosts.contains(host)).last();
+        hosts.extend(free.filter(|_| hosts.len() <= STANDBYS));
+    }
+    hosts
+}
+
 /// Pairs stand by for each other, so that each heartbeat acknowledges the last. Neighbours in the file are likely to be
 /// neighbours in the street, and to fail together, so the two are as far apart as they can be.
 fn partner(at: usize, count: usize) -> Option<usize> {

@@ -1,8 +1,15 @@
-//! Gives each scope a tree over its sites: as flat as the bound on fan-in allows, and grouped by area beyond that.
+//! Gives each scope a tree: as flat as the bound on fan-in allows, and grouped by area beyond that.
+//!
+//! Two rules shape it further. A cluster is never spread over two branches, so that its news is answered inside one.
+//! And a node that is above several areas, or several such branches, is a *hub*: a site with no devices, whose hosts are
+//! in different areas. So losing one area takes nothing from the others but its readings.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
+use poletop_plan::SiteId;
+
+use crate::clusters::Weights;
 use crate::roster::{Roster, Site};
 
 /// This many sites are worth heading with a substation controller that has nothing else in their scope.
@@ -17,12 +24,31 @@ pub type Node = usize;
 
 #[derive(Debug, Default, PartialEq)]
 pub struct Tree {
+    /// For a hub, its first host.
     pub sites: Vec<Site>,
+    pub is_hub: Vec<bool>,
     /// The root is its own parent.
     pub parents: Vec<Node>,
+    /// By cluster.
+    bundles: Vec<Bundle>,
+    /// The nodes that have each site's devices: one for each bundle that the site is in.
+    seats: BTreeMap<(Site, Bundle), Node>,
 }
 
+/// Some clusters of one area that share a branch. One branch for many is fewer nodes and frames than one for each.
+type Bundle = u32;
+
 impl Tree {
+    /// The node for a cell that lives at this site.
+    pub fn seat(&self, site: Site, cluster: Option<u32>) -> Node {
+        let bundle = cluster.map_or(0, |cluster| self.bundles[cluster as usize]);
+        *self.seats.range((site, bundle)..).next().expect("each of a scope's sites has a node").1
+    }
+
+    pub fn site_id(&self, node: Node, roster: &Roster) -> SiteId {
+        if self.is_hub[node] { roster.hub_id(self.sites[node]) } else { roster.site_id(self.sites[node]) }
+    }
+
     pub fn lowest_common(&self, mut a: Node, mut b: Node) -> Node {
         while a != b {
             (a, b) = (a.min(b), self.parents[a.max(b)]);
@@ -56,12 +82,26 @@ pub struct Forest<'a> {
     roster: &'a Roster,
     fan_in: usize,
     children: Vec<usize>,
-    /// How many poles each controller is the head of, and so hears heartbeats from.
+    /// How many poles each controller is the head of, and so stands by for.
     wards: Vec<usize>,
 }
 
-/// A site, and how much of the scope lives there.
-type Member = (Site, usize);
+/// A site's place in a tree, and how much of the scope lives there.
+#[derive(Clone, Copy, PartialEq)]
+struct Member {
+    site: Site,
+    bundle: Bundle,
+    weight: usize,
+}
+
+/// What a tree must be like, as far as its scope decides that.
+#[derive(Debug)]
+pub struct Needs {
+    pub sites: Weights,
+    pub clusters: Vec<Weights>,
+    /// The most children that its root can bear, if that is a hub.
+    pub width: usize,
+}
 
 impl<'a> Forest<'a> {
     pub fn new(roster: &'a Roster, fan_in: usize) -> Self {
@@ -70,46 +110,102 @@ impl<'a> Forest<'a> {
         Forest { roster, fan_in: fan_in.max(2), children: vec![0; wards.len()], wards }
     }
 
-    pub fn grow(&mut self, sites: &BTreeMap<Site, usize>) -> Tree {
-        let mut members: Vec<Member> = sites.iter().map(|(&site, &weight)| (site, weight)).collect();
-        members.sort_by_key(|&(site, _)| self.roster.at(site).area);
-        let mut tree = Tree::default();
-        self.branch(&mut tree, 0, &members, &mut sites.keys().copied().collect());
+    pub fn grow(&mut self, needs: &Needs) -> Tree {
+        let (bundles, mut members) = self.bundle(needs);
+        members.sort_by_key(|it| (self.roster.at(it.site).area, it.bundle));
+        let mut tree = Tree { bundles, ..Tree::default() };
+        self.branch(&mut tree, 0, &members, needs.width, &mut needs.sites.keys().copied().collect());
         tree
     }
 
+    /// Packs the clusters, largest first, into as few bundles as will each fit under one parent. The sites that are in
+    /// no cluster fill what room is left. Gives each cluster's bundle, and all the members.
+    fn bundle(&self, Needs { sites, clusters, .. }: &Needs) -> (Vec<Bundle>, Vec<Member>) {
+        if clusters.is_empty() {
+            return (Vec::new(), sites.iter().map(|(&site, &weight)| Member { site, bundle: 0, weight }).collect());
+        }
+        let clustered: BTreeSet<&Site> = clusters.iter().flat_map(Weights::keys).collect();
+        let loose = sites.iter().filter(|(site, _)| !clustered.contains(site));
+        let loose: Vec<Weights> = loose.map(|(&site, &weight)| Weights::from([(site, weight)])).collect();
+        let mut all: Vec<(usize, &Weights)> = clusters.iter().chain(&loose).enumerate().collect();
+        all.sort_by_key(|(_, cluster)| Reverse(cluster.len()));
+
+        let (mut bundles, mut bundle_of) = (Vec::<Weights>::new(), vec![0; all.len()]);
+        let mut by_area = BTreeMap::<_, Vec<usize>>::new();
+        for (at, cluster) in all {
+            let open = by_area.entry(self.roster.common_area(cluster.keys().copied())).or_default();
+            let has_room = |bundle: &Weights| {
+                let added = cluster.keys().filter(|site| !bundle.contains_key(site)).count();
+                bundle.len() + added <= self.fan_in
+            };
+            let bundle = open.iter().copied().find(|&bundle| has_room(&bundles[bundle])).unwrap_or_else(|| {
+                open.push(bundles.len());
+                bundles.push(Weights::new());
+                bundles.len() - 1
+            });
+            cluster.iter().for_each(|(&site, weight)| *bundles[bundle].entry(site).or_default() += weight);
+            bundle_of[at] = bundle as Bundle;
+        }
+        bundle_of.truncate(clusters.len());
+        let members = bundles
+            .into_iter()
+            .zip(0..)
+            .flat_map(|(sites, bundle)| sites.into_iter().map(move |(site, weight)| Member { site, bundle, weight }));
+        (bundle_of, members.collect())
+    }
+
     /// `taken` are the sites that have a node in this tree, or will have.
-    fn branch(&mut self, tree: &mut Tree, parent: Node, members: &[Member], taken: &mut BTreeSet<Site>) {
-        let head = self.head(members, taken);
+    fn branch(&mut self, tree: &mut Tree, parent: Node, members: &[Member], width: usize, taken: &mut BTreeSet<Site>) {
+        let bundles: Vec<&[Member]> = members.chunk_by(|a, b| a.bundle == b.bundle).collect();
+        let is_hub = bundles.len() > 1 || self.by_area(members).count() > 1;
+        let head = if is_hub { self.hub(members) } else { self.head(members, tree, taken) };
         let node = tree.sites.len();
         taken.insert(head);
         tree.sites.push(head);
+        tree.is_hub.push(is_hub);
         tree.parents.push(parent);
-        let rest: Vec<Member> = members.iter().copied().filter(|&(site, _)| site != head).collect();
-        let groups = self.groups(&rest);
+        let (own, rest): (Vec<Member>, Vec<Member>) = members.iter().partition(|it| it.site == head && !is_hub);
+        tree.seats.extend(own.iter().map(|it| ((it.site, it.bundle), node)));
+        let groups = if bundles.len() > 1 { bundles } else { self.groups(&rest) };
+        let groups = runs(&rest, groups, if is_hub { width.min(self.fan_in) } else { self.fan_in });
         self.children[head as usize] += groups.len();
-        groups.into_iter().for_each(|group| self.branch(tree, node, group, taken));
+        groups.into_iter().for_each(|group| self.branch(tree, node, group, self.fan_in, taken));
+    }
+
+    /// The first host of a hub: a controller in one of the members' areas, with room and with least else to do.
+    fn hub(&self, members: &[Member]) -> Site {
+        let hosts = self.by_area(members).flat_map(|area| self.roster.hub_hosts(self.roster.at(area[0].site).area));
+        let rank = |&site: &Site| {
+            let (controller, excess) = (self.roster.at(site), self.excess(site, members.len()));
+            (!controller.is_substation, excess, controller.buses, self.wards[site as usize], site)
+        };
+        hosts.min_by_key(rank).expect("an area has a controller")
+    }
+
+    /// By how many a controller would pass the bound on fan-in, with this many more channels.
+    fn excess(&self, site: Site, channels: usize) -> usize {
+        (self.children[site as usize] + channels.min(self.fan_in)).saturating_sub(self.fan_in)
     }
 
     /// The best of those with room for the channels. Load only breaks a tie once none has room, so that a change to
     /// one scope seldom moves another.
-    fn head(&self, members: &[Member], taken: &BTreeSet<Site>) -> Site {
+    fn head(&self, members: &[Member], tree: &Tree, taken: &BTreeSet<Site>) -> Site {
         let count = members.len();
         // Even if that makes the tree deeper: a pole with every channel in use would fill a link of 256 kbit/s.
         let relayed = count >= WORTH_A_RELAY;
-        let areas = self.by_area(members).filter(|_| relayed).map(|area| self.roster.at(area[0].0).area);
+        let areas = self.by_area(members).filter(|_| relayed).map(|area| self.roster.at(area[0].site).area);
         let relays = areas.flat_map(|area| self.roster.substations(area)).filter(|site| !taken.contains(site));
         let rank = |&(site, weight, channels): &(Site, usize, usize)| {
-            let excess = (self.children[site as usize] + channels.min(self.fan_in)).saturating_sub(self.fan_in);
-            let is_pole = !self.roster.at(site).is_substation;
-            (excess, is_pole && count > FEW, Reverse(weight), is_pole, self.wards[site as usize], site)
+            let (excess, is_pole) = (self.excess(site, channels), !self.roster.at(site).is_substation);
+            let has_root = relayed && tree.sites.first() == Some(&site);
+            (excess, is_pole && count > FEW, has_root, Reverse(weight), is_pole, self.wards[site as usize], site)
         };
-        let own = members.iter().map(|&(site, weight)| (site, weight, count - 1));
+        let own = members.iter().map(|it| (it.site, it.weight, count - 1));
         own.chain(relays.map(|site| (site, 0, count))).min_by_key(rank).expect("a scope has a site").0
     }
 
     fn by_area<'m>(&self, members: &'m [Member]) -> impl Iterator<Item = &'m [Member]> {
-        members.chunk_by(|a, b| self.roster.at(a.0).area == self.roster.at(b.0).area)
+        members.chunk_by(|a, b| self.roster.at(a.site).area == self.roster.at(b.site).area)
     }
 
     /// The most sites in one branch, in the shallowest tree that has this many under its head. A branch's own head is not
@@ -144,4 +240,12 @@ impl<'a> Forest<'a> {
         let mut rest = members;
         sizes.into_iter().filter_map(|size| rest.split_off(..size)).collect()
     }
+}
+
+/// Joins neighbouring groups, which are all of `members` in order, until there are no more than `most`.
+fn runs<'m>(mut members: &'m [Member], groups: Vec<&[Member]>, most: usize) -> Vec<&'m [Member]> {
+    // The fewest runs that fit under one parent each keep the tree shallow.
+    let count = if groups.len() <= most { groups.len() } else { groups.len().div_ceil(most).clamp(2, most) };
+    let run = |at: usize| &groups[at * groups.len() / count..(at + 1) * groups.len() / count];
+    (0..count).filter_map(|at| members.split_off(..run(at).iter().map(|group| group.len()).sum())).collect()
 }

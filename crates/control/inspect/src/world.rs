@@ -183,9 +183,10 @@ impl World {
     fn add(&mut self, slice: Slice) {
         let (site, gateways) = (self.sites.len(), Gateway::of_site(&slice.parts));
         slice.parts.iter().for_each(|part| self.scopes.entry(part.plan).or_default().add(site, part));
-        // A revoked controller is in nobody's contacts.
+        // Neither a revoked controller nor a hub is in anybody's contacts.
+        let row = self.in_force.model().rows[CONTROLLER].get(site);
+        let name = row.and_then(|row| row[0].as_text().cloned()).unwrap_or_else(|| slice.name().into());
         let home = slice.contacts.into_iter().find(|contact| contact.id() == slice.label.site.home());
-        let name = self.in_force.model().rows[CONTROLLER][site][0].as_text().cloned().unwrap_or_default();
         self.by_id.insert(slice.label.site, site);
         let home = home.unwrap_or(Contact { name, address: "".into() });
         let (label, has_work) = (slice.label, !slice.parts.is_empty());
@@ -208,6 +209,11 @@ impl World {
             Ok(Prepared::on(program, &grid)?)
         };
         self.shadow.get_or_init(prepare).as_ref().map_err(Error::clone)
+    }
+
+    /// Hubs are the sites that have no controller of their own. They come last.
+    pub fn is_hub(&self, site: SiteIndex) -> bool {
+        site >= self.in_force.model().rows[CONTROLLER].len()
     }
 
     pub fn index_of(&self, site: SiteId) -> Option<SiteIndex> {

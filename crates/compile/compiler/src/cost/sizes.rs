@@ -6,12 +6,18 @@
 use poletop_engine::known_column;
 use poletop_plan::{Derivation, Fold, Formula, Mode, Pattern, Template};
 
-use super::constants::{DERIVATION_OPERATIONS, HALVING_OPERATIONS, ROW_OPERATIONS, RUNS_IN_A_CYCLE};
+use super::constants::{
+    BUDGET_BYTES_PER_S, DERIVATION_OPERATIONS, FRAMES_PER_S, HALVING_OPERATIONS, ROW_OPERATIONS, RUNS_IN_A_CYCLE,
+    VALUE_BYTES,
+};
 use crate::ground::Ground;
 use crate::scope::Scope;
 
 /// Far more than any board could bear. It keeps products of products finite.
 const MOST_ROWS: f64 = 1e15;
+
+/// Fewer would only move the load to the root's children.
+const NARROW_ROOT: usize = 4;
 
 pub struct Sizes {
     /// By cell: the most rows that it can have.
@@ -54,6 +60,14 @@ impl Sizes {
             }
         }
         sizes
+    }
+
+    /// The most children that a root above several areas should have. If one cell alone could overload it, few children
+    /// are better, since rows that are equal in their groups then merge on the way. Whether they do is up to the readings.
+    pub fn widest_root(&self, ground: &Ground, scope: &Scope) -> usize {
+        let values = |cell: usize| self.rows[cell] * ground.family(scope.cells[cell].id).folds.len() as f64;
+        let most = (scope.constants.len()..scope.cells.len()).map(values).fold(0.0, f64::max);
+        if most * VALUE_BYTES * FRAMES_PER_S > BUDGET_BYTES_PER_S { NARROW_ROOT } else { usize::MAX }
     }
 
     /// Follows the engine's join, one atom after another.

@@ -160,13 +160,16 @@ impl<'a> Outlook<'a> {
     }
 
     fn channels(&self) -> Vec<Channel> {
-        let name = |site: Site| self.loads[site as usize].site.clone();
         let of_scope = |scope: &'a ScopeLayout| {
             let links = scope.tree.links().filter(|&(_, child, parent)| self.shows(child) || self.shows(parent));
-            links.map(move |(node, child, parent)| Channel {
+            let name = move |node: usize| {
+                let contact = &self.layout.roster.at(scope.tree.sites[node]).contact;
+                if scope.tree.is_hub[node] { contact.hub().name.to_string() } else { contact.name.to_string() }
+            };
+            links.map(move |(node, ..)| Channel {
                 scope: scope.name.clone(),
-                child: name(child),
-                parent: name(parent),
+                child: name(node),
+                parent: name(scope.tree.parents[node]),
                 up_bytes: scope.nodes[node].frame_bytes(Pass::Up),
                 down_bytes: scope.nodes[node].frame_bytes(Pass::Down),
             })

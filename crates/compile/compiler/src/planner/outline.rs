@@ -4,7 +4,7 @@
 //! controllers that earlier trees have loaded. Both are decided again for every change, from outlines alone.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use poletop_language::{RelationId, Type, Value};
 
@@ -14,20 +14,20 @@ use crate::ground::Ground;
 use crate::roster::Site;
 use crate::scope::Scope;
 use crate::syntax::structural;
-use crate::tree::{Forest, Tree};
+use crate::tree::{Forest, Needs, Tree};
 
 #[derive(Debug)]
 pub struct Outline {
     /// The relation and key of one of its cells, which no other scope has.
     name: (RelationId, Vec<Value>),
-    sites: BTreeMap<Site, usize>,
+    needs: Needs,
     is_packed: bool,
     /// An id of each piece that the scope draws on. Only a packed one draws on more than one.
     pub anchors: Vec<LinkId>,
 }
 
 impl Outline {
-    pub fn new(ground: &Ground, scope: &Scope, links: Option<&Links>) -> Outline {
+    pub fn new(ground: &Ground, scope: &Scope, width: usize, links: Option<&Links>) -> Outline {
         let last = scope.last_wanted();
         let relation = ground.relation(last);
         let key = structural(relation, &relation.columns).zip(ground.key(last));
@@ -45,7 +45,7 @@ impl Outline {
             cells.take(if scope.is_packed { usize::MAX } else { 1 }).filter_map(anchor).collect();
         Outline {
             name: (ground.family(last).relation, key.collect()),
-            sites: scope.sites.clone(),
+            needs: Needs { sites: scope.sites.clone(), clusters: scope.clusters.sites.clone(), width },
             is_packed: scope.is_packed,
             anchors: anchors.into_iter().collect(),
         }
@@ -53,11 +53,11 @@ impl Outline {
 
     /// Scopes are given their trees in this order, and a slice lists its parts in it: the widest first.
     pub fn order(&self) -> impl Ord + '_ {
-        (Reverse(self.sites.len()), &self.name)
+        (Reverse(self.needs.sites.len()), &self.name)
     }
 
     fn pack(&self) -> Option<Vec<Site>> {
-        self.is_packed.then(|| self.sites.keys().copied().collect())
+        self.is_packed.then(|| self.needs.sites.keys().copied().collect())
     }
 }
 
@@ -68,7 +68,7 @@ pub fn grow_trees(mut forest: Forest, new: &[Outline], kept: &[(&Outline, &Tree)
     let mut order: Vec<usize> = (0..outlines.len()).collect();
     order.sort_by_key(|&at| outlines[at].order());
     let mut trees: Vec<Tree> = outlines.iter().map(|_| Tree::default()).collect();
-    order.into_iter().for_each(|at| trees[at] = forest.grow(&outlines[at].sites));
+    order.into_iter().for_each(|at| trees[at] = forest.grow(&outlines[at].needs));
 
     let packs: BTreeSet<Vec<Site>> = new.iter().filter_map(Outline::pack).collect();
     let kept = kept.iter().zip(trees.split_off(new.len()));

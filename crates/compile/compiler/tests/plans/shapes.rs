@@ -133,9 +133,9 @@ fn the_hosts_that_are_left_after_a_revocation_keep_their_order_and_nobody_joins_
     let (program, grid) = (example("curtail"), case_grid("curtail"));
     let before = plan(&program, &grid);
     for name in before.slices.iter().map(|slice| slice.name()) {
-        let after = compile(&program, &grid, &Options { revoked: vec![name.into()], ..Options::default() }).unwrap();
+        let after = compile(&program, &grid, &Options { revoked: vec![name.clone()], ..Options::default() }).unwrap();
         for (before, after) in before.slices.iter().zip(&after.slices) {
-            let left = before.label.hosts.iter().filter(|&&host| host != ControllerId::of(name));
+            let left = before.label.hosts.iter().filter(|&&host| host != ControllerId::of(&name));
             assert!(left.eq(&after.label.hosts) && !after.label.hosts.is_empty());
             let hosts_of = |site| &before.neighbours[site];
             assert!(after.neighbours.iter().all(|(site, hosts)| hosts.iter().all(|it| hosts_of(site).contains(it))));

@@ -176,7 +176,7 @@ impl Node {
         let kept = all.iter().filter(|slice| own.keeps.contains(&slice.label.site));
         let stored = controller::Stored { slices: kept.map(|it| it.seal(|_| Vec::new())).collect(), ..<_>::default() };
         let machine = Machine::Controller(Box::new(Controller::new(Instant(0), config, stored)));
-        Node { name: own.name().to_owned(), id, due: Instant(0), machine }
+        Node { name: own.name(), id, due: Instant(0), machine }
     }
 }
 
