@@ -9,7 +9,7 @@ use poletop_language::{Grid, Model, Readings, load};
 use crate::wired::Wired;
 use crate::{case_grid, repository};
 
-fn entries(folder: &Path) -> Vec<PathBuf> {
+pub fn entries(folder: &Path) -> Vec<PathBuf> {
     let mut entries: Vec<PathBuf> = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path()).collect();
     entries.sort();
     assert!(!entries.is_empty());

@@ -56,6 +56,19 @@ fn a_readings_firm_band_ends_at_a_threshold_a_rule_further_on() {
 }
 
 #[test]
+fn a_child_that_has_given_no_bands_makes_nothing_busy() {
+    let [mut root, mut child] = root_and_child();
+    read(&mut child, 0, "1.10");
+    root.set_child(0, 0, Some(&child.rows_up())).unwrap();
+    let busy: Vec<Band> = root.rows_down(0).words.iter().map(|&word| Band::busy(word)).collect();
+    let mut is_busy = |allowed: &[Band]| {
+        let bands = root.bands(&Allowances { parent: &[], children: vec![allowed] }).of_child(0);
+        bands.iter().any(|band| band.calm.low == 1_100_000 && band.calm.high == 1_100_000)
+    };
+    assert!(is_busy(&busy) && !is_busy(&[]));
+}
+
+#[test]
 fn a_frames_shape_changes_when_a_row_comes_or_goes() {
     let [_, mut child] = root_and_child();
     let mut shape = child.rows_up().shape;

@@ -1,5 +1,6 @@
 //! Compiles programs, wires their slices together in memory, and looks at what comes out.
 
+mod bands;
 mod cases;
 mod changes;
 mod costs;
@@ -9,6 +10,7 @@ mod incremental;
 mod random;
 mod refusals;
 mod shapes;
+mod trees;
 mod wired;
 
 use std::path::{Path, PathBuf};
@@ -23,6 +25,10 @@ fn repository(path: &str) -> PathBuf {
 fn example(name: &str) -> Program {
     let name = format!("{name}.rules");
     check(&name, &std::fs::read_to_string(repository("examples/programs").join(&name)).unwrap()).unwrap()
+}
+
+fn suite(name: &str) -> Program {
+    poletop_language::load(&repository("benches/suite").join(format!("{name}.rules"))).unwrap()
 }
 
 fn case_grid(name: &str) -> Grid {

@@ -6,9 +6,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use poletop_compiler::Plan;
-use poletop_engine::Evaluator;
+use poletop_engine::{Allowances, Evaluator};
 use poletop_language::Readings;
-use poletop_plan::{Cell, Command, Input, Lane, Output, OutputKind, Part, PlanName, Rows, SiteId, View};
+use poletop_plan::{Band, Cell, Command, Input, Lane, Output, OutputKind, Part, PlanName, Rows, SiteId, View};
 
 pub struct Wired {
     /// Each scope's nodes, by position.
@@ -30,6 +30,8 @@ pub struct Round {
     /// Those of the silent site, and of the sites below it.
     pub cut_off_setpoints: Vec<(Output, Command)>,
     pub cut_off_inputs: Vec<Input>,
+    /// For each cell that is sent, or is a view's: whether it is marked, and its rows.
+    pub row_counts: Vec<(bool, u32)>,
     /// In bytes.
     pub largest_frame: usize,
 }
@@ -65,6 +67,27 @@ impl Wired {
             passes.go_down(0, None, false);
         }
         round
+    }
+
+    /// The band of each value of each reading in the last round. The room that setpoints have goes up the tree, and
+    /// what is left of it is dealt out on the way down.
+    pub fn bands(&mut self) -> Vec<(Input, Vec<Band>)> {
+        let mut found = Vec::new();
+        for nodes in &mut self.scopes {
+            let (mut on_answers, mut on_reports) = (vec![Vec::new(); nodes.len()], vec![Vec::new(); nodes.len()]);
+            let count = nodes.len();
+            for (at, is_final) in (0..count).rev().map(|at| (at, false)).chain((0..count).map(|at| (at, true))) {
+                let Node { part, evaluator, .. } = &mut nodes[at];
+                let children = part.children.iter().map(|child| child.position as usize);
+                let allowed = children.clone().map(|child| &on_answers[child][..]).collect();
+                let bands = evaluator.bands(&Allowances { parent: &on_reports[at], children: allowed });
+                on_answers[at] = bands.of_parent();
+                children.enumerate().for_each(|(index, child)| on_reports[child] = bands.of_child(index));
+                let inputs = part.inputs.iter().enumerate().filter(|_| is_final);
+                found.extend(inputs.map(|(index, input)| (input.clone(), bands.of_reading(index).collect())));
+            }
+        }
+        found
     }
 
     /// Each reading from the set that its lane takes.
@@ -116,6 +139,10 @@ impl Passes<'_> {
             let (views, cells) = (part.circuit.views.iter(), evaluator.cells());
             self.round.views.extend(views.map(|view| (view.clone(), cells[view.cell as usize].clone())));
         }
+        let sent = part.circuit.to_parent.iter().chain(&part.circuit.from_parent).map(|field| field.cell);
+        let cells = evaluator.cells();
+        let shown = sent.chain(part.circuit.views.iter().map(|view| view.cell)).map(|cell| &cells[cell as usize]);
+        self.round.row_counts.extend(shown.map(|cell| (cell.marked, cell.count)));
         for (index, child) in part.children.iter().enumerate() {
             let rows = self.nodes[at].evaluator.rows_down(index);
             let (rows, heard) = (self.send(&rows), Some(child.site) != self.silent);

@@ -7,7 +7,8 @@
 mod slack;
 
 use poletop_plan::{
-    Band, Cell, CellId, Circuit, Derivation, FAULT, Field, Fold, Formula, Mode, Part, Pattern, Step, Template, Word,
+    Band, Cell, CellId, Circuit, Derivation, FAULT, Field, Fold, Formula, Mode, Part, Pattern, Ranges, Step, Template,
+    Word,
 };
 use slack::{Registers, Slack};
 use smallvec::{SmallVec, smallvec};
@@ -19,10 +20,12 @@ use crate::frame::sent_words;
 /// A derivation with more bindings than this is not worth going through. All that it reads is busy.
 const MOST_BINDINGS: u64 = 64;
 
-/// The bands that a part's neighbours have put on the rows that it sends them. A word without one is busy.
+/// The bands that a part's neighbours have put on the rows that it sends them.
 #[derive(Default)]
 pub struct Allowances<'a> {
+    /// A word without one is busy.
     pub parent: &'a [Band],
+    /// A child that has given none asks for nothing. Otherwise one dead child would make a whole scope busy.
     pub children: Vec<&'a [Band]>,
 }
 
@@ -46,9 +49,10 @@ pub fn derive<'a>(part: &'a Part, cells: &'a [Cell], allowed: &Allowances) -> Ba
             bands.slack(cell, at).narrow(Slack::within(Band::of_setpoint(word), word));
         }
     }
+    (0..).zip(&circuit.reading_ranges).for_each(|(input, ranges)| bands.keep_in_range(input, ranges));
     bands.allow(&circuit.to_parent, allowed.parent);
-    for (index, child) in circuit.children.iter().enumerate() {
-        bands.allow(&child.down, allowed.children.get(index).copied().unwrap_or_default());
+    for (child, allowed) in circuit.children.iter().zip(&allowed.children).filter(|(_, it)| !it.is_empty()) {
+        bands.allow(&child.down, allowed);
     }
 
     let up_end = cells.len() - circuit.down.len() - circuit.from_parent.len();
@@ -106,6 +110,13 @@ impl Bands<'_> {
         (0..self.cells[cell as usize].words.len()).for_each(|at| self.slack(cell, at).narrow(slack));
     }
 
+    fn keep_in_range(&mut self, cell: CellId, ranges: &Ranges) {
+        let words = self.cells[cell as usize].words.iter().zip(ranges.iter().cycle());
+        for (at, (&word, range)) in words.enumerate() {
+            range.iter().for_each(|&range| self.slack(cell, at).narrow(Slack::in_range(range, word)));
+        }
+    }
+
     fn allow(&mut self, fields: &[Field], bands: &[Band]) {
         let mut bands = bands.iter();
         for field in fields {
@@ -122,12 +133,19 @@ impl Bands<'_> {
     fn step_back(&mut self, step: &Step, cell: CellId) {
         let (circuit, cells) = (self.circuit, self.cells);
         if cells[cell as usize].marked {
+            // A mark that was read can only go as news. A fault may go with any move.
+            if !step.reads().any(|read| cells[read as usize].marked) {
+                step.reads().for_each(|read| self.narrow_all(read, Slack::BUSY));
+            }
             return;
         }
         let is_plain = |it: &Derivation| circuit.templates[it.template as usize].mode == Mode::Plain;
         if Fold::are_running(&circuit.merges[step.merge as usize]) || !step.derivations.iter().all(is_plain) {
             // Any move may change an order, and with it every running total.
             return step.reads().for_each(|read| self.narrow_all(read, Slack::BUSY));
+        }
+        if step.whole {
+            self.keep_in_range(cell, &circuit.merge_ranges[step.merge as usize]);
         }
         let terms = Terms::new(self, step, cell);
         for &share in &step.shares {
@@ -217,7 +235,10 @@ impl Bands<'_> {
         };
         if let Some((left, op, right)) = template.tests.iter().find(fails) {
             registers.keep_outcome(left, *op, right);
+            [left, right].into_iter().for_each(|side| registers.avoid_faults(side));
         } else {
+            let tested = template.tests.iter().flat_map(|(left, _, right)| [left, right]);
+            tested.chain(&template.head).for_each(|formula| registers.avoid_faults(formula));
             template.tests.iter().for_each(|(left, op, right)| registers.keep_outcome(left, *op, right));
             if !self.is_negated(template, derivation, &mut registers) {
                 for (column, formula) in template.head.iter().enumerate() {
@@ -226,6 +247,7 @@ impl Bands<'_> {
             }
         }
         for (register, formula) in template.assignments.iter().rev() {
+            registers.avoid_faults(formula);
             registers.hold(formula, registers.slacks.get(*register as usize).copied().unwrap_or(Slack::ANY));
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! The rules here are first-order estimates in floating point. They decide only when a value is sent, never what it is.
 
-use poletop_number::{Binary, Compare, Unary};
+use poletop_number::{Binary, Bounds, Compare, Unary};
 use poletop_plan::{Band, Formula, Interval, Word};
 
 use crate::derive::compute;
@@ -84,10 +84,18 @@ impl Slack {
         })
     }
 
-    /// A gain holds only near the value at which it was found, so a side that is bounded at all is kept this short.
-    fn near(self, reach: f32) -> Slack {
-        let short = |side: f32| if side.is_finite() { side.min(reach) } else { side };
-        self.each(|room| Room { below: short(room.below), above: short(room.above) })
+    /// A gain holds only near the value at which it was found, which is of this `size`. So a room that is bounded at all
+    /// is shortened, by as much as the gain of a square or a reciprocal can grow within it.
+    fn near(self, size: f32) -> Slack {
+        let short = |side: f32| (1.0 / (1.0 / side + 1.0 / size)).min(size / 2.0);
+        self.each(
+            |room| if room == Room::ANY { room } else { Room { below: short(room.below), above: short(room.above) } },
+        )
+    }
+
+    /// A value that leaves its declared range takes its row with it.
+    pub fn in_range(range: Bounds, word: Word) -> Slack {
+        Slack::firm(Room::within(Interval { low: range.low.millionths(), high: range.high.millionths() }, word))
     }
 
     /// The slack of one candidate for a minimum. All must stay above its lower end, but only the winner below its upper.
@@ -141,6 +149,20 @@ impl Registers<'_> {
         }
     }
 
+    /// Keeps the operand of each square root on its side of zero, since below zero it is a fault.
+    pub fn avoid_faults(&mut self, formula: &Formula) {
+        match formula {
+            Formula::Literal(_) | Formula::Register(_) => {}
+            Formula::Unary(op, operand) => {
+                if *op == Unary::Sqrt {
+                    self.keep_outcome(operand, Compare::Ge, &Formula::Literal(0));
+                }
+                self.avoid_faults(operand);
+            }
+            Formula::Binary(_, left, right) => [left, right].into_iter().for_each(|side| self.avoid_faults(side)),
+        }
+    }
+
     fn hold_binary(&mut self, op: Binary, left: &Formula, right: &Formula, slack: Slack) {
         let (a, b) = (self.value(left), self.value(right));
         let (x, y) = (a as f32 / ONE, b as f32 / ONE);
@@ -148,7 +170,11 @@ impl Registers<'_> {
             Binary::Add => self.share(slack, [(left, 1.0), (right, 1.0)], false),
             Binary::Subtract => self.share(slack, [(left, 1.0), (right, -1.0)], false),
             Binary::Multiply => self.share(slack, [(left, y), (right, x)], self.varies(left) && self.varies(right)),
-            Binary::Divide => self.share(slack, [(left, 1.0 / y), (right, -x / (y * y))], self.varies(right)),
+            Binary::Divide => {
+                self.share(slack, [(left, 1.0 / y), (right, -x / (y * y))], self.varies(right));
+                // However small the divisor is, it must stay well away from zero.
+                self.hold(right, slack.divided(-x / (y * y)).near(b.unsigned_abs() as f32));
+            }
             Binary::Min => [(left, a), (right, b)].into_iter().for_each(|(side, word)| {
                 self.hold(side, slack.of_minimum(a.min(b), word));
             }),
@@ -174,8 +200,8 @@ impl Registers<'_> {
         let moving = operands.iter().filter(|(operand, _)| self.varies(operand)).count() as f32;
         for (operand, gain) in operands {
             let own = slack.divided(gain * moving);
-            let reach = (self.value(operand).unsigned_abs() as f32).max(ONE) / 2.0;
-            self.hold(operand, if is_curved { own.near(reach) } else { own });
+            let size = (self.value(operand).unsigned_abs() as f32).max(ONE);
+            self.hold(operand, if is_curved { own.near(size) } else { own });
         }
     }
 
@@ -203,7 +229,11 @@ fn before_unary(op: Unary, operand: Word, slack: Slack) -> Slack {
             let through = |room: Room| if room.below >= size { 2.0 * size + room.above } else { room.below };
             slack.each(|room| Room { below: through(room), ..room }).divided(if operand < 0 { -1.0 } else { 1.0 })
         }
-        Unary::Sqrt => slack.divided(0.5 / (size / ONE).sqrt().max(1e-3)).near(size / 2.0),
+        Unary::Sqrt => {
+            let root = (size * ONE).sqrt();
+            let below = |side: f32| if side < root { side * (2.0 * root - side) / ONE } else { f32::INFINITY };
+            slack.each(|room| Room { below: below(room.below), above: room.above * (2.0 * root + room.above) / ONE })
+        }
         Unary::Floor => {
             let fraction = operand.rem_euclid(ONE as Word) as f32;
             let whole = |side: f32| (side / ONE).floor() * ONE;

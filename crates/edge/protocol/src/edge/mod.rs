@@ -265,7 +265,9 @@ impl Edge {
     /// Puts these bands on the words of the believed frame, and tells its host if it must know.
     pub fn wish(&mut self, bands: &[Band]) {
         let Some(Heard { frame, .. }) = &self.believed else { return };
-        let fit = bands::fit(&self.wish.told, &frame.rows, bands);
+        // A parent takes no bands to mean that we need nothing, so it must be told even those that are all busy.
+        let is_untold = self.facing == Facing::Parent && self.wish.told.of(&frame.rows).len() < bands.len();
+        let fit = if is_untold { Fit::Wrong } else { bands::fit(&self.wish.told, &frame.rows, bands) };
         if fit != Fit::Good {
             let bytes = bands::encode(&frame.rows, bands);
             let (told, edition) = (Banded::decode(&frame.rows, &bytes), self.wish.edition + 1);
