@@ -11,6 +11,7 @@ Run it from the project's root, or set POLETOP (the binary) and WORK (a scratch 
 """
 
 import argparse
+import csv
 import json
 import os
 import re
@@ -29,6 +30,7 @@ LINKS = {
     "capped": "delay_ms = 20\njitter_ms = 10\nloss = 0.01\npole_kbit_s = 256",
     "harsh": "delay_ms = 100\njitter_ms = 100\nloss = 0.05\nburst = 3\npole_kbit_s = 256",
 }
+WEAK_SUN = 0.3
 # The sensor that dies is of the first of these inputs that the program has.
 VICTIMS = ["position", "clock", "voltage", "demand", "available", "offer"]
 
@@ -81,6 +83,23 @@ def plan(options, grid):
     return result
 
 
+def harm_outside(grid, area, writes):
+    """How many inverters of the other areas went to fail-safe after second 0, and how many were held below the sun."""
+    rows = lambda name: csv.DictReader((grid / f"{name}.csv").read_text().splitlines())
+    controllers = {row["id"] for row in rows("controller") if row["substation"] != area}
+    buses = {row["id"] for row in rows("bus") if row["controller"] in controllers}
+    rated = {row["id"]: float(row["rated_kw"]) for row in rows("inverter") if row["bus"] in buses}
+    failsafe, curtailed = set(), set()
+    with open(writes) as file:
+        for row in csv.DictReader(file):
+            if row["device"] in rated and row["output"] == "limit" and float(row["at_s"]) > 0:
+                if row["source"] != "rule":
+                    failsafe.add(row["device"])
+                elif float(row["value"]) < WEAK_SUN * rated[row["device"]]:
+                    curtailed.add(row["device"])
+    return dict(inverters=len(rated), failsafe=len(failsafe), curtailed=len(curtailed))
+
+
 def simulate(options, grid, is_dead):
     text = options.program.read_text()
     inputs = re.findall(r"^input\s+(\w+)", text, re.M)
@@ -103,13 +122,13 @@ def simulate(options, grid, is_dead):
         result["area"] = options.area
     (folder / "scenario.toml").write_text(
         f'grid = "{grid}"\nprogram = "{options.program}"\nseconds = {7 if is_dead else 14}\nseed = {options.seed}\n'
-        + f"sun = 0.3\ntrace = false\n" + 'readings = "readings"\n' * any(played.iterdir())
+        + f"sun = {WEAK_SUN}\ntrace = false\n" + 'readings = "readings"\n' * any(played.iterdir())
         + f"[links]\n{LINKS[options.links]}\n"
         + ("" if is_dead else f"[devices]\nnoise_pu = 0.0002\nnoise_kw = 0.01\n{sunrise}")
     )
     how = ["run"] if options.what == "real" else ["sim", "--cpu"]
     command = [POLETOP, *how, folder / "scenario.toml", "--report", folder / "report.json"]
-    code, _, err, cost = run(command + ["--record", folder / "record"] * is_dead, options.limit)
+    code, _, err, cost = run(command + ["--record", folder / "record"] * (is_dead or options.what == "cut"), options.limit)
     result |= dict(code=code, cost=cost)
     if (folder / "report.json").exists():
         report = json.loads((folder / "report.json").read_text())
@@ -118,7 +137,9 @@ def simulate(options, grid, is_dead):
         result["reaction"] = {key: report["reaction_ms"]["healthy"].get(key) for key in ["count", "p50", "p99"]}
     else:
         result["error"] = err[-400:]
-    if (folder / "record/final.csv").exists():
+    if options.what == "cut" and (folder / "record/writes.csv").exists():
+        result["outside"] = harm_outside(grid, options.area, folder / "record/writes.csv")
+    elif (folder / "record/final.csv").exists():
         final = (folder / "record/final.csv").read_text().splitlines()
         code, out, _, cost = run([POLETOP, "eval", options.program, "--grid", grid, "--readings", played], options.limit)
         result |= dict(setpoints=len(final) - 1, failsafe=sum(row.endswith("failsafe") for row in final), eval=cost)

@@ -1,5 +1,6 @@
 //! Whole clusters in the simulator. Every run here is also held to every promise.
 
+mod areas;
 mod cases;
 mod changes;
 mod dead_link;

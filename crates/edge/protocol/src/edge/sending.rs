@@ -1,6 +1,6 @@
 //! When an edge sends, and how insistently.
 //!
-//! Every send but a reply is paid for from one of three budgets, so neither oscillating readings nor a dead neighbour
+//! Every send but a reply is paid for from one of a few budgets, so neither oscillating readings nor a dead neighbour
 //! can multiply traffic.
 
 use std::sync::Arc;
@@ -27,6 +27,8 @@ pub enum Urgency {
     None,
     /// Once, now, but no more often than once a tick for long. Values have moved, or the frame is much fresher.
     Regular,
+    /// As [`Urgency::News`], for readings that go on to a higher part. It has its own budget, so local news never waits.
+    FarNews,
     /// Twice, and until it is acknowledged. Rows have come or gone, or a reading has crossed a threshold.
     News,
     /// In the same way, because a neighbour is silent or leases are running out.
@@ -37,12 +39,14 @@ pub enum Urgency {
 pub struct Budgets {
     regular: Budget<3, 200>,
     news: Budget<4, 1_500>,
+    far_news: Budget<4, 1_500>,
     /// For [`Urgency::Loud`]. It has enough to try every host, and then little.
     trouble: Budget<6, 500>,
 }
 
 impl Budgets {
-    pub const FULL: Budgets = Budgets { regular: Budget::FULL, news: Budget::FULL, trouble: Budget::FULL };
+    pub const FULL: Budgets =
+        Budgets { regular: Budget::FULL, news: Budget::FULL, far_news: Budget::FULL, trouble: Budget::FULL };
 }
 
 /// What the owner of an edge says of itself in each note.
@@ -117,10 +121,13 @@ impl Edge {
         // A gateway always has something fresher, and keeps it until the lease needs it.
         let is_fresher = new.oldest - old.oldest >= FRESHER && self.facing != Facing::Site;
         let news = |frame: &Frame| frame.stirs.iter().fold(0, |sum: u8, stir| sum.wrapping_add(stir.news));
+        let nearest = |frame: &Frame| frame.stirs.last().map(|stir| stir.news);
         if is_fresher && now - old.oldest > self.renewal.max(LEASE / 2) + FRESHER {
             Urgency::Loud
-        } else if new.rows.shape != old.rows.shape || news(new) != news(old) || has_moved && new.news != old.news {
+        } else if new.rows.shape != old.rows.shape || has_moved && new.news != old.news {
             Urgency::News
+        } else if news(new) != news(old) {
+            if nearest(new) != nearest(old) { Urgency::News } else { Urgency::FarNews }
         } else if has_moved || is_fresher || new.stirs != old.stirs || new.missing < old.missing {
             Urgency::Regular
         } else {
@@ -172,6 +179,7 @@ impl Edge {
         let is_loud = match self.urgency {
             Urgency::Loud => self.budgets.trouble.take(now),
             Urgency::News => self.budgets.news.take(now),
+            Urgency::FarNews => self.budgets.far_news.take(now),
             Urgency::Regular | Urgency::None => false,
         };
         if is_loud {

@@ -1,0 +1,31 @@
+//! Under a program that spans the whole grid, an area that is cut off harms no other.
+
+use std::collections::BTreeSet;
+
+use poletop_lakeshore::{Size, generate};
+use poletop_language::Grid;
+use poletop_scenario::cells;
+
+use crate::stage::{CUT, Stage, named, program_at, repository};
+
+#[test]
+fn whichever_area_is_cut_off_no_inverter_of_another_fails_safe() {
+    let mut grid = generate(Size { inverters: Some(300), ..Size::of(60) }, 1).unwrap();
+    grid.sheets.extend(Grid::parse([("ceiling_kw".to_owned(), "kw\n1000000\n".to_owned())]).unwrap().sheets);
+    let controllers = cells(&grid, "controller", ["id", "substation"]);
+    let areas: BTreeSet<&str> = controllers.iter().map(|[_, area]| *area).collect();
+    assert!(areas.len() >= 3);
+    for area in areas {
+        let inside: Vec<&str> = controllers.iter().filter(|[_, it]| *it == area).map(|[name, _]| *name).collect();
+        let stage = Stage::on(grid.clone(), program_at(&repository().join("benches/suite/two-teams.rules")), 8.0);
+        let outcome = stage.fault(1.0, CUT, named(&inside), 5.0).play();
+        assert!(outcome.record.run.all_controlled);
+
+        let buses = cells(&grid, "bus", ["id", "controller"]);
+        let buses: Vec<&str> = buses.iter().filter(|[_, it]| inside.contains(it)).map(|[bus, _]| *bus).collect();
+        let inverters = cells(&grid, "inverter", ["id", "bus"]);
+        let is_inside = |device: &str| inverters.iter().any(|[id, bus]| *id == device && buses.contains(bus));
+        let harmed: Vec<_> = outcome.failsafes().into_iter().filter(|(device, _)| !is_inside(device)).collect();
+        assert!(harmed.is_empty(), "with {area} cut off, {} fail-safes, such as {:?}", harmed.len(), harmed[0]);
+    }
+}
