@@ -83,16 +83,18 @@ def plan(options, grid):
     return result
 
 
-def harm_outside(grid, area, writes):
-    """How many inverters of the other areas went to fail-safe after second 0, and how many were held below the sun."""
+def harm_outside(grid, area, record):
+    """How many inverters of the other areas went to fail-safe after the partition began, and how many were held below the sun."""
     rows = lambda name: csv.DictReader((grid / f"{name}.csv").read_text().splitlines())
     controllers = {row["id"] for row in rows("controller") if row["substation"] != area}
     buses = {row["id"] for row in rows("bus") if row["controller"] in controllers}
     rated = {row["id"]: float(row["rated_kw"]) for row in rows("inverter") if row["bus"] in buses}
     failsafe, curtailed = set(), set()
-    with open(writes) as file:
+    faults = csv.DictReader((record / "faults.csv").read_text().splitlines())
+    since = min((float(row["at_s"]) for row in faults), default=float("inf"))
+    with open(record / "writes.csv") as file:
         for row in csv.DictReader(file):
-            if row["device"] in rated and row["output"] == "limit" and float(row["at_s"]) > 0:
+            if row["device"] in rated and row["output"] == "limit" and float(row["at_s"]) > since:
                 if row["source"] != "rule":
                     failsafe.add(row["device"])
                 elif float(row["value"]) < WEAK_SUN * rated[row["device"]]:
@@ -138,7 +140,7 @@ def simulate(options, grid, is_dead):
     else:
         result["error"] = err[-400:]
     if options.what == "cut" and (folder / "record/writes.csv").exists():
-        result["outside"] = harm_outside(grid, options.area, folder / "record/writes.csv")
+        result["outside"] = harm_outside(grid, options.area, folder / "record")
     elif (folder / "record/final.csv").exists():
         final = (folder / "record/final.csv").read_text().splitlines()
         code, out, _, cost = run([POLETOP, "eval", options.program, "--grid", grid, "--readings", played], options.limit)
