@@ -10,7 +10,8 @@ use crate::stage::{CUT, Stage, named, program_at, repository};
 
 #[test]
 fn whichever_area_is_cut_off_no_inverter_of_another_fails_safe() {
-    let mut grid = generate(Size { inverters: Some(300), largest: Some(20), ..Size::of(80) }, 1).unwrap();
+    let mut grid =
+        generate(Size { inverters: Some(600), feeders: Some(40), largest: Some(30), ..Size::of(80) }, 1).unwrap();
     grid.sheets.extend(Grid::parse([("ceiling_kw".to_owned(), "kw\n1000000\n".to_owned())]).unwrap().sheets);
     let controllers = cells(&grid, "controller", ["id", "substation"]);
     let areas: BTreeSet<&str> = controllers.iter().map(|[_, area]| *area).collect();
