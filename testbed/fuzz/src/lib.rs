@@ -1,16 +1,21 @@
 //! What the fuzz targets share: real slices, and a way to damage real messages.
 
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use poletop_compiler::{Options, Plan, compile_with_fan_in};
-use poletop_language::Grid;
+use poletop_engine::{Allowances, Evaluator};
+use poletop_language::{Grid, Number};
+use poletop_plan::{ControllerId, Part, Rows, SealedSlice, Signatures};
 
-/// Its frames have shares of every aggregate, cells of many rows, and an unread column.
+/// Its frames have shares of every aggregate, cells of many rows, and an unread column. Its gateways have a state.
 const PROGRAM: &str = "
 table bus(id; controller) at controller.
 input voltage(bus; pu: number) at bus optional.
 output excess(bus; pu: number) at bus.
 failsafe excess(B, 0) if bus(B, _).
+state wear(bus; x: 0..9 starts 0) at bus kept.
+rate wear(B, V) if voltage(B, V), V > 1.05.
+next wear(B, 0) if wear(B, X), X > 1.
 
 levels(V, sum V, avg V, min V, max V, count) if voltage(_, V).
 excess(B, S / A + V * N) if voltage(B, V), levels(V, S, A, _, _, N), not levels(_, V, _, _, _, 1).
@@ -25,6 +30,44 @@ pub static PLAN: LazyLock<Plan> = LazyLock::new(|| {
     let options = Options { revision: poletop_plan::Revision(1), keepers: vec!["c0".into()], ..Options::default() };
     compile_with_fan_in(&program, &grid, &options, 2).unwrap()
 });
+
+pub static SLICES: LazyLock<Vec<SealedSlice>> =
+    LazyLock::new(|| PLAN.slices.iter().map(|slice| slice.seal(|text| text.into())).collect());
+
+/// Only the plan's own slices are sealed.
+pub struct OnlyThePlan;
+
+impl Signatures for OnlyThePlan {
+    fn sealed_by(&self, text: &[u8], seal: &[u8]) -> Option<ControllerId> {
+        (text == seal && SLICES.iter().any(|slice| *slice.seal == *seal)).then(|| ControllerId::of("c0"))
+    }
+
+    fn is_an_administrators(&self, _: &str, _: &[u8]) -> bool {
+        false
+    }
+}
+
+/// Asks a part for all that it can compute, with these rows from each of its neighbours.
+pub fn evaluate(part: &Arc<Part>, rows: Option<&Rows>) {
+    let mut evaluator = Evaluator::new(part.clone());
+    for (place, input) in part.inputs.iter().enumerate() {
+        evaluator.set_reading(place, Some(&vec![Number::ZERO; input.columns.len()]));
+    }
+    for child in 0..part.children.len() {
+        (0..=part.depth).for_each(|lane| _ = evaluator.set_child(child, lane, rows));
+    }
+    for parent in [None, rows] {
+        _ = evaluator.set_parent(parent);
+        evaluator.rows_up();
+        (0..part.children.len()).for_each(|child| _ = evaluator.rows_down(child));
+        (0..part.outputs.len()).for_each(|output| _ = evaluator.command(output));
+        let allowances = Allowances::default();
+        let bands = evaluator.bands(&allowances);
+        bands.of_parent();
+        (0..part.children.len()).for_each(|child| _ = bands.of_child(child));
+        (0..part.inputs.len()).for_each(|input| bands.of_reading(input).for_each(drop));
+    }
+}
 
 /// Deals those blows of the input that are meant for the `nth` message. Each blow is five bytes.
 pub fn damage(message: &mut Vec<u8>, nth: u16, input: &[u8]) {

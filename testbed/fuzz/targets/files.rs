@@ -7,7 +7,8 @@ use std::sync::LazyLock;
 
 /// Beside the example grids and programs, so that the paths in the example scenarios lead somewhere.
 static FILE: LazyLock<(tempfile::TempDir, PathBuf)> = LazyLock::new(|| {
-    let (folder, examples) = (tempfile::tempdir().unwrap(), Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples"));
+    let (folder, examples) =
+        (tempfile::tempdir().unwrap(), Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples"));
     for name in ["grids", "programs"] {
         std::os::unix::fs::symlink(examples.join(name), folder.path().join(name)).unwrap();
     }

@@ -2,21 +2,12 @@
 
 #![no_main]
 
-use poletop_engine::Evaluator;
-use poletop_fuzz::PLAN;
-use poletop_language::Number;
+use poletop_fuzz::{PLAN, evaluate};
+use poletop_plan::Rows;
 
-libfuzzer_sys::fuzz_target!(|rows: &[u8]| {
-    for part in PLAN.slices.iter().flat_map(|slice| &slice.parts) {
-        let mut evaluator = Evaluator::new(part.clone());
-        evaluator.set_reading(0, Some(&[Number::ZERO]));
-        (0..part.children.len()).for_each(|child| _ = evaluator.set_child(child, Some(rows)));
-        let choice = evaluator.choose();
-        for parent in [None, Some(rows)] {
-            if let Ok(mut answer) = evaluator.answer(&choice, parent) {
-                (0..part.children.len()).for_each(|child| _ = answer.rows_down(child));
-                answer.setpoints();
-            }
-        }
-    }
+libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
+    let Ok(rows) = postcard::from_bytes::<Rows>(bytes) else { return };
+    let again: Rows = postcard::from_bytes(&postcard::to_stdvec(&rows).unwrap()).unwrap();
+    assert_eq!((&again.shape, &again.words), (&rows.shape, &rows.words));
+    PLAN.slices.iter().flat_map(|slice| &slice.parts).for_each(|part| evaluate(part, Some(&rows)));
 });

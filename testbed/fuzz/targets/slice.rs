@@ -6,9 +6,8 @@
 
 use std::sync::{Arc, LazyLock};
 
-use poletop_engine::{Evaluator, is_sound, watched_inputs};
-use poletop_fuzz::{PLAN, damaged};
-use poletop_language::Number;
+use poletop_engine::is_sound;
+use poletop_fuzz::{PLAN, damaged, evaluate};
 use poletop_plan::{Part, SealedSlice, Slice};
 
 static ENVELOPE: LazyLock<Vec<u8>> =
@@ -16,29 +15,21 @@ static ENVELOPE: LazyLock<Vec<u8>> =
 static PLAIN: LazyLock<Vec<u8>> = LazyLock::new(|| postcard::to_stdvec(&PLAN.slices[0]).unwrap());
 
 fn run(part: &Arc<Part>) {
-    watched_inputs(part);
-    let mut evaluator = Evaluator::new(part.clone());
-    if part.circuit.up.iter().chain(&part.circuit.down).any(|step| step.cycle > 0) {
-        return;
+    if part.circuit.up.iter().chain(&part.circuit.down).all(|step| step.cycle == 0) {
+        evaluate(part, None);
     }
-    (0..part.inputs.len()).for_each(|input| _ = evaluator.set_reading(input, Some(&[Number::ZERO])));
-    (0..part.children.len()).for_each(|child| _ = evaluator.set_child(child, None));
-    let choice = evaluator.choose();
-    let mut answer = evaluator.answer(&choice, None).unwrap();
-    (0..part.children.len()).for_each(|child| _ = answer.rows_down(child));
-    (0..part.circuit.views.len()).for_each(|view| _ = answer.view(view));
-    answer.setpoints();
 }
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     for bytes in [input, &damaged(&ENVELOPE, input)] {
         if let Ok(sealed) = postcard::from_bytes::<SealedSlice>(bytes) {
-            sealed.is_truly_labelled();
+            sealed.text();
             assert!(sealed.open().is_none_or(|slice| slice.label == sealed.label));
         }
     }
     for bytes in [input, &damaged(&PLAIN, input)] {
         if let Ok(slice) = postcard::from_bytes::<Slice>(bytes) {
+            slice.assignments();
             slice.parts.iter().filter(|part| is_sound(part)).for_each(run);
         }
     }

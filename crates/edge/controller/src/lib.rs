@@ -18,6 +18,8 @@ mod outside;
 mod parts;
 mod running;
 mod stock;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

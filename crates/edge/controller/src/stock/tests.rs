@@ -31,7 +31,7 @@ fn id(name: &str) -> ControllerId {
     ControllerId::of(name)
 }
 
-fn signed(name: &str) -> SignedRevocation {
+pub fn signed(name: &str) -> SignedRevocation {
     let unsigned = SignedRevocation { name: name.into(), request: "1".into(), signature: Vec::new() };
     SignedRevocation { signature: unsigned.statement().into(), ..unsigned }
 }

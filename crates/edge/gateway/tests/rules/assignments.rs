@@ -90,6 +90,19 @@ fn the_highest_claims_of_a_stolen_host_end_with_its_revocation() {
 }
 
 #[test]
+fn revoking_a_dead_host_leaves_alone_what_its_standby_has_renewed() {
+    let mut rig = limited();
+    rig.answer(0, [set(9.0)]);
+    rig.reach_only(&[1, 2]);
+    rig.deploy(after_revoking(&["first"]));
+    for _ in 0..5 {
+        rig.answer(1, Answer { revision: Some(1), ..[set(9.0)].into() });
+        rig.wait(ms(1_000));
+    }
+    assert_eq!(rig.written(), [(9.0, Rule)]);
+}
+
+#[test]
 fn neither_a_thiefs_failsafe_nor_its_outputs_outlive_the_stolen_keepers_revocation() {
     for restarts in [false, true] {
         let mut rig = limited();

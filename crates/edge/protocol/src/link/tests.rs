@@ -264,6 +264,27 @@ fn a_message_that_was_held_up_is_dated_from_before_it_was_sent() {
 }
 
 #[test]
+fn a_round_trip_that_was_held_up_is_soon_forgotten_and_a_link_that_has_slowed_is_waited_for() {
+    let (quick, slow) = (Duration::from_millis(50), Duration::from_millis(300));
+    let after = |round_trips: &[Duration]| {
+        let (mut a, mut b) = connected();
+        for &round_trip in round_trips {
+            a.send(B, Message::Ping);
+            let ping = datagrams(&mut a);
+            pass(round_trip / 2, [&mut a, &mut b]);
+            deliver(&mut b, &ping);
+            let pong = datagrams(&mut b);
+            pass(round_trip / 2, [&mut a, &mut b]);
+            deliver(&mut a, &pong);
+        }
+        a
+    };
+    assert!(after(&[&[slow; 6][..], &[quick; 4]].concat()).round_trip(B) < quick * 2);
+    assert!(after(&[&[quick; 6][..], &[slow * 100]].concat()).round_trip(B) < quick * 2);
+    assert!(after(&[&[quick; 6][..], &[slow; 20]].concat()).timeout(B) > slow);
+}
+
+#[test]
 fn a_revoked_node_is_shut_out_at_any_point_in_a_handshake_and_after_its_restart() {
     for (steps, revoker_calls) in (0..5).flat_map(|steps| [(steps, false), (steps, true)]) {
         let (mut a, mut b) = (node(A, 1), node(B, 2));

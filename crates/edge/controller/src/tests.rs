@@ -1,0 +1,289 @@
+//! Who may say what to a controller. A node with a good certificate says what it may not, and then a rightful one says it.
+
+use std::net::{Ipv4Addr, SocketAddr};
+
+use poletop_compiler::{Options, compile};
+use poletop_language::Grid;
+use poletop_plan::{ControllerId, Revision, SealedSlice, Signatures};
+use poletop_protocol::edge::Post;
+use poletop_protocol::link::{Event, Route, Unsecured};
+use poletop_protocol::message::{BootRecord, Channel, CheckIn, Flags, Message, Note, SliceTalk, encode};
+use poletop_protocol::timing::{AWAKE, OVERLOADED, TICK};
+
+use super::*;
+use crate::stock::tests::signed;
+
+const PROGRAM: &str = "table bus(id; controller) at controller.
+    input voltage(bus; pu: number) at bus optional.
+    output peak(bus; pu: number) at bus.
+    failsafe peak(B, 0) if bus(B, _).
+    highest(max V) if voltage(_, V).
+    peak(B, V) if bus(B, _), highest(V).";
+
+/// A host of one site, with nobody else running.
+struct Victim {
+    controller: Controller,
+    slice: Slice,
+    now: Instant,
+    /// The other end of a session with each node that has spoken. Its port is its place here.
+    peers: Vec<(ControllerId, Links)>,
+    /// All that it has asked for but datagrams.
+    actions: Vec<Action>,
+}
+
+fn thief() -> ControllerId {
+    ControllerId::of("thief")
+}
+
+fn sealed(slice: &Slice) -> SealedSlice {
+    slice.seal(|text| text.into())
+}
+
+/// A keeper's seal is the sealed text itself, so it fits nothing else.
+struct Seals;
+
+impl Signatures for Seals {
+    fn sealed_by(&self, text: &[u8], seal: &[u8]) -> Option<ControllerId> {
+        (text == seal).then(|| ControllerId::of("keeper"))
+    }
+
+    fn is_an_administrators(&self, statement: &str, signature: &[u8]) -> bool {
+        statement.as_bytes() == signature
+    }
+}
+
+fn address(port: usize) -> SocketAddr {
+    (Ipv4Addr::LOCALHOST, port as u16).into()
+}
+
+impl Victim {
+    /// It is the host of this rank, of the root's site or of one below it.
+    fn new(is_root: bool, rank: usize) -> Victim {
+        let files = [
+            ("controller", "id,substation\na,here\nb,here\nc,here\nthief,elsewhere\n"),
+            ("bus", "id,controller\nb1,a\nb2,b\nb3,c\n"),
+        ];
+        let grid = Grid::parse(files.map(|(name, text)| (name.to_owned(), text.to_owned()))).unwrap();
+        let program = poletop_language::check("peak.rules", PROGRAM).unwrap();
+        let slices = compile(&program, &grid, &Options { revision: Revision(1), ..Options::default() }).unwrap().slices;
+        let is_wanted = |slice: &Slice| slice.parts.first().is_some_and(|part| part.parent.is_none() == is_root);
+        let slice = slices.into_iter().find(is_wanted).unwrap();
+
+        let (id, (contacts, keepers, trace, peers, actions)) = (slice.label.hosts[rank], Default::default());
+        let (check_seal, security) = (Box::new(Seals), Box::new(Unsecured { me: id, is_gateway: false }));
+        let config = Config { id, boot: 7, contacts, keepers, trace, check_seal, security };
+        let controller =
+            Controller::new(Instant(0), config, Stored { slices: vec![sealed(&slice)], ..Stored::default() });
+        Victim { controller, slice, now: Instant(0), peers, actions }
+    }
+
+    fn gateway(&self) -> ControllerId {
+        ControllerId::of(&self.slice.parts[0].gateways[0].name)
+    }
+
+    /// Opens a session if there is none, and gives the node's place.
+    fn meet(&mut self, me: ControllerId) -> usize {
+        self.peers.iter().position(|(id, _)| *id == me).unwrap_or_else(|| {
+            let is_gateway = ["bus/b1", "bus/b2", "bus/b3"].map(ControllerId::of).contains(&me);
+            let mut links = Links::new(self.now, me, me.0, Box::new(Unsecured { me, is_gateway }));
+            links.introduce(self.controller.out.me);
+            links.send(self.controller.out.me, Message::Ping);
+            self.peers.push((me, links));
+            (0..3).for_each(|_| self.exchange());
+            self.peers.len() - 1
+        })
+    }
+
+    /// Gives what the node is told in return.
+    fn say(&mut self, from: ControllerId, message: Message) -> Vec<Message> {
+        let place = self.meet(from);
+        while self.peers[place].1.poll_event().is_some() {}
+        self.peers[place].1.send(self.controller.out.me, message);
+        self.exchange();
+        let message = |event| if let Event::Message(_, message) = event { Some(message) } else { None };
+        std::iter::from_fn(|| self.peers[place].1.poll_event()).filter_map(message).collect()
+    }
+
+    fn exchange(&mut self) {
+        for (place, (_, links)) in self.peers.iter_mut().enumerate() {
+            links.set_time(self.now, self.now);
+            links.flush();
+            while let Some(datagram) = links.poll_datagram() {
+                self.controller.handle_datagram(self.now, address(place), &datagram.bytes);
+            }
+        }
+        self.controller.advance(self.now);
+        while let Some(action) = self.controller.poll_action() {
+            match action {
+                Action::Datagram(datagram) => {
+                    if let Route::Origin(origin) = datagram.to {
+                        self.peers[usize::from(origin.port())].1.handle_datagram(address(99), &datagram.bytes);
+                    }
+                }
+                other => self.actions.push(other),
+            }
+        }
+    }
+
+    fn wait(&mut self, time: Duration) {
+        let end = self.now + time;
+        while self.now < end {
+            self.now = self.controller.due.min(end).max(Instant(self.now.0 + 1));
+            self.exchange();
+        }
+    }
+
+    /// Asks on the edge above this position, and says whether there was a reply.
+    fn is_answered(&mut self, from: ControllerId, child: u32, direction: Flags) -> bool {
+        let (place, channel) = (self.meet(from), Channel { plan: self.slice.parts[0].plan, child });
+        let (flags, number) = (direction | Flags::WANT | Flags::ASK, self.peers[place].1.next_number());
+        let told = self.say(from, Message::Note(Note { channel, flags, number, echo: 0, frame: None, bands: None }));
+        told.iter().any(|it| matches!(it, Message::Note(note) if note.channel == channel && note.echo == number))
+    }
+
+    /// Whether the part is asleep or awake, only the rightful node is heard.
+    #[track_caller]
+    fn assert_only_one_speaks(
+        mut self,
+        rightful: ControllerId,
+        impostors: &[ControllerId],
+        child: u32,
+        direction: Flags,
+    ) {
+        for parts_awake in [0, 1] {
+            for &impostor in impostors {
+                let forged = self.controller.counters().forged;
+                assert!(!self.is_answered(impostor, child, direction));
+                let counters = self.controller.counters();
+                assert_eq!((counters.forged, counters.parts_awake), (forged + 1, parts_awake));
+            }
+            assert!(self.is_answered(rightful, child, direction));
+        }
+    }
+
+    fn other_host_of(&self, site: SiteId) -> ControllerId {
+        let hosts = self.slice.neighbours.get(&site).unwrap_or(&self.slice.label.hosts);
+        *hosts.iter().find(|&&host| host != self.controller.out.me).unwrap()
+    }
+
+    fn hosted(&self) -> &Slice {
+        &self.controller.slices[&self.slice.label.site]
+    }
+
+    fn receive(&mut self, slice: SealedSlice) {
+        self.controller.handle_bulk(self.now, thief(), &encode(&vec![slice]));
+        self.wait(TICK * 10);
+    }
+}
+
+#[test]
+fn a_frame_for_anothers_child_is_refused_and_counted() {
+    let victim = Victim::new(true, 0);
+    let child = victim.slice.parts[0].children[0];
+    let (host, impostors) = (victim.other_host_of(child.site), [thief(), victim.gateway()]);
+    victim.assert_only_one_speaks(host, &impostors, child.position, Flags::UP);
+}
+
+#[test]
+fn an_answer_for_anothers_parent_is_refused_and_counted() {
+    let victim = Victim::new(false, 0);
+    let part = victim.slice.parts[0].clone();
+    let (host, impostors) = (victim.other_host_of(part.parent.unwrap().site), [thief(), victim.gateway()]);
+    victim.assert_only_one_speaks(host, &impostors, part.position, Flags::empty());
+}
+
+#[test]
+fn readings_for_another_gateway_are_refused_and_counted() {
+    let victim = Victim::new(false, 0);
+    let (gateway, position) = (victim.gateway(), victim.slice.parts[0].gateways[0].position);
+    let other = ["bus/b1", "bus/b2"].map(ControllerId::of).into_iter().find(|&other| other != gateway).unwrap();
+    let impostors = [other, victim.other_host_of(victim.slice.label.site)];
+    victim.assert_only_one_speaks(gateway, &impostors, position, Flags::UP);
+}
+
+#[test]
+fn an_overloaded_board_wakes_for_its_own_site_but_not_as_a_standby_and_sleeps_when_it_is_not_wanted() {
+    for rank in [0, 1] {
+        let mut victim = Victim::new(false, rank);
+        let (gateway, position) = (victim.gateway(), victim.slice.parts[0].gateways[0].position);
+        victim.meet(gateway);
+        victim.now = victim.controller.due + OVERLOADED * 2;
+        assert_eq!(victim.is_answered(gateway, position, Flags::UP), rank == 0);
+        assert!(victim.is_answered(gateway, position, Flags::UP), "it has caught up");
+        assert_eq!(victim.controller.counters().failovers, rank as u64);
+        victim.wait(AWAKE + TICK);
+        assert_eq!(victim.controller.counters().parts_awake, 0);
+    }
+}
+
+#[test]
+fn a_slice_that_a_pole_sealed_or_relabelled_is_refused_and_counted() {
+    let mut victim = Victim::new(true, 0);
+    let mut newer = victim.slice.clone();
+    newer.label.revision = Revision(9);
+    let relabelled = SealedSlice { label: newer.label.clone(), ..sealed(&victim.slice) };
+    let mut offer = |slice| {
+        victim.receive(slice);
+        (victim.hosted().label.revision.0, victim.controller.counters().forged)
+    };
+    assert_eq!(offer(newer.seal(|_| b"thief".into())), (1, 1));
+    assert_eq!(offer(relabelled), (1, 2));
+    assert_eq!(offer(sealed(&newer)), (9, 2), "a sealed slice may come from anyone");
+}
+
+#[test]
+fn a_sealed_slice_that_cannot_be_run_is_counted_and_the_old_one_goes_on() {
+    let mut victim = Victim::new(true, 0);
+    let mut broken = victim.slice.clone();
+    broken.label.revision = Revision(9);
+    let part = Arc::make_mut(&mut broken.parts[0]);
+    (part.revision, part.gateways[0].outputs[0]) = (Revision(9), 9_999);
+    victim.receive(sealed(&broken));
+    assert_eq!((victim.hosted(), victim.controller.counters().malformed), (&victim.slice, 1));
+}
+
+#[test]
+fn a_host_that_asks_again_and_again_for_a_slice_is_sent_it_only_now_and_then() {
+    let mut victim = Victim::new(true, 0);
+    let site = victim.slice.label.site;
+    let copies = |ticks: u32| {
+        victim.wait(TICK * ticks);
+        victim.actions.clear();
+        let told = victim.say(victim.other_host_of(site), Message::Slices(SliceTalk::Want(vec![site])));
+        let in_streams = victim.actions.iter().filter(|it| matches!(it, Action::Bulk { .. })).count();
+        // A slice that is small enough for a datagram goes in two.
+        in_streams + told.iter().filter(|it| matches!(it, Message::Slices(SliceTalk::Sent(_)))).count().div_ceil(2)
+    };
+    assert_eq!([0, 3, 12].map(copies), [1, 0, 1]);
+}
+
+fn check_in(revocations: u32, boot: Option<BootRecord>) -> Message {
+    Message::CheckIn(CheckIn { site: None, revision: Revision(0), revocations, boot })
+}
+
+#[test]
+fn a_gateway_that_lacks_any_revocation_is_sent_them_all_with_its_assignment() {
+    let mut victim = Victim::new(false, 1);
+    let mut newer = Slice { revocations: vec![signed("one"), signed("two")], ..victim.slice.clone() };
+    newer.label.revision = Revision::first_of(2);
+    victim.receive(sealed(&newer));
+    for (known, sent) in [(0, 2), (1, 2), (2, 0)] {
+        let told = victim.say(victim.gateway(), check_in(known, None));
+        let [Message::Assignment(assignment, revocations), Message::Receipt(_)] = &told[..] else { panic!("{told:?}") };
+        let (assignment, _) = assignment.open(&Seals).unwrap();
+        assert_eq!((ControllerId::of(&assignment.gateway), revocations.len()), (victim.gateway(), sent));
+    }
+}
+
+#[test]
+fn a_boot_record_is_kept_for_the_gateway_that_sent_it_and_for_no_controller() {
+    let mut victim = Victim::new(false, 1);
+    let record = BootRecord { number: 3, revision: Revision(1), nonce: [1; 8], tag: [2; 16] };
+    assert!(victim.say(thief(), check_in(0, Some(record))).is_empty());
+    victim.say(victim.gateway(), check_in(0, Some(record)));
+    let told = victim.say(victim.gateway(), check_in(0, None));
+    assert!(matches!(told.last(), Some(Message::Receipt(receipt)) if receipt.boot == Some(record)));
+    victim.wait(CHORES);
+    let expected = BootRecords::from([(victim.gateway(), record)]);
+    assert!(victim.actions.iter().any(|it| matches!(it, Action::StoreBoots(boots) if *boots == expected)));
+}
