@@ -71,7 +71,9 @@ impl Running {
         }
         let (answer, last) = (self.parents_answer(now), self.answered.parent.as_ref());
         if !is_same(answer, last) || self.is_orphaned(now) != self.answered.was_orphaned {
-            self.stale.is_news |= answer.map(|it| it.frame.news) != last.map(|it| it.frame.news);
+            // An answer that has given a child up comes when leases are nearly over, so it cannot wait either.
+            let counts = |heard: &Heard| (heard.frame.news, heard.frame.missing);
+            self.stale.is_news |= answer.map(counts) != last.map(counts);
             self.stale.answer = true;
         }
     }
