@@ -10,7 +10,7 @@
 use crate::roster::{Roster, Site};
 
 pub const STANDBYS: usize = 2;
-/// Each site costs its standbys its heartbeats. Past this many, the poles of one head have a second pole in its place.
+/// A standby may have to compute all its sites at once. Past this many, the poles of one head have a second pole in its place.
 const MOST_DUTIES: usize = 64;
 
 /// For each site: its home, then its standbys, then any reserve.
@@ -24,7 +24,7 @@ pub fn hosts(roster: &Roster) -> Vec<Vec<Site>> {
             for (at, &site) in kind.iter().enumerate() {
                 let own = &mut hosts[site as usize];
                 own.extend(partner(at, kind.len()).map(|partner| kind[partner]));
-                // A pole's frames go to its feeder's head, and a heartbeat that goes with them costs no packet.
+                // A pole's frames go to its feeder's head, so the two already have a session.
                 let head = roster.at(site).head.filter(|head| other_kind.contains(head));
                 let is_crowded_out = head.is_some_and(|head| duties[head as usize] >= MOST_DUTIES);
                 // Away from both the pole and its partner.
@@ -68,7 +68,7 @@ pub fn hub_hosts(roster: &Roster, first: Site) -> Vec<Site> {
     hosts
 }
 
-/// Pairs stand by for each other, so that each heartbeat acknowledges the last. Neighbours in the file are likely to be
+/// Pairs stand by for each other. Neighbours in the file are likely to be
 /// neighbours in the street, and to fail together, so the two are as far apart as they can be.
 fn partner(at: usize, count: usize) -> Option<usize> {
     let half = count / 2;

@@ -4,21 +4,39 @@ use std::collections::BTreeSet;
 
 use poletop_lakeshore::{Size, generate};
 use poletop_language::Grid;
-use poletop_scenario::cells;
+use poletop_scenario::{ProgramText, cells};
 
 use crate::stage::{CUT, Stage, named, program_at, repository};
 
+/// Four areas, with a cap that never binds.
+fn grid() -> Grid {
+    let size = Size { inverters: Some(600), feeders: Some(40), largest: Some(30), ..Size::of(80) };
+    let mut grid = generate(size, 1).unwrap();
+    grid.sheets.extend(Grid::parse([("ceiling_kw".to_owned(), "kw\n1000000\n".to_owned())]).unwrap().sheets);
+    grid
+}
+
+fn suite(name: &str) -> ProgramText {
+    program_at(&repository().join(format!("benches/suite/{name}.rules")))
+}
+
+#[test]
+fn hubs_come_and_go_with_a_deploy_and_cause_no_failsafe() {
+    let stage = Stage::on(grid(), suite("one-team"), 12.0).deploy(1.0, suite("two-teams"));
+    let outcome = stage.deploy(7.0, suite("one-team")).play();
+    outcome.assert_all_saved();
+    outcome.assert_no_failsafe();
+}
+
 #[test]
 fn whichever_area_is_cut_off_no_inverter_of_another_fails_safe() {
-    let mut grid =
-        generate(Size { inverters: Some(600), feeders: Some(40), largest: Some(30), ..Size::of(80) }, 1).unwrap();
-    grid.sheets.extend(Grid::parse([("ceiling_kw".to_owned(), "kw\n1000000\n".to_owned())]).unwrap().sheets);
+    let grid = grid();
     let controllers = cells(&grid, "controller", ["id", "substation"]);
     let areas: BTreeSet<&str> = controllers.iter().map(|[_, area]| *area).collect();
     assert!(areas.len() >= 3);
     for area in areas {
         let inside: Vec<&str> = controllers.iter().filter(|[_, it]| *it == area).map(|[name, _]| *name).collect();
-        let stage = Stage::on(grid.clone(), program_at(&repository().join("benches/suite/two-teams.rules")), 8.0);
+        let stage = Stage::on(grid.clone(), suite("two-teams"), 8.0);
         let outcome = stage.fault(1.0, CUT, named(&inside), 5.0).play();
         assert!(outcome.record.run.all_controlled);
 

@@ -105,7 +105,7 @@ fn each_site_has_two_standbys_in_its_area_and_no_pole_has_many_duties() {
 }
 
 #[test]
-fn no_controller_hears_the_heartbeats_of_hundreds_of_poles() {
+fn no_controller_stands_by_for_hundreds_of_poles() {
     let size =
         poletop_lakeshore::Size { controllers: 600, inverters: Some(5_000), feeders: Some(20), largest: Some(4_000) };
     let plan = plan(&example("voltvar"), &poletop_lakeshore::generate(size, 1).unwrap());
