@@ -7,6 +7,7 @@ use poletop_plan::{ControllerId, DeviceName};
 use poletop_protocol::message::{Message, encode};
 use poletop_protocol::report::{Obeyed, OutputReport, Query, Reading, Report, Written};
 
+use crate::outputs::Port;
 use crate::{Gateway, Write};
 
 #[derive(Default)]
@@ -15,6 +16,13 @@ pub struct Inspection {
     queries: BTreeMap<(ControllerId, u64), Query>,
     /// By device and output, why the driver cannot write it.
     failures: BTreeMap<(DeviceName, Arc<str>), String>,
+}
+
+impl Inspection {
+    /// Why the driver cannot write this output, if it cannot.
+    pub fn failure(&self, port: &Port) -> Option<&String> {
+        if self.failures.is_empty() { None } else { self.failures.get(&(port.device.clone(), port.name.clone())) }
+    }
 }
 
 impl Gateway {
@@ -38,7 +46,15 @@ impl Gateway {
 
     pub(crate) fn answer_questions(&mut self) {
         while let Some(((host, _), query)) = self.inspection.queries.pop_first() {
-            let reply = encode(&(query.number, self.report(query.wants_answers)));
+            let report = match query.history {
+                Some((pace, after)) => {
+                    self.history.follow(self.out.now, pace);
+                    let outputs = self.devices.outputs.ports().iter().map(|it| (it.device.clone(), it.name.clone()));
+                    Report { history: Some(self.history.page(after, outputs.collect())), ..Report::default() }
+                }
+                None => self.report(query.wants_answers),
+            };
+            let reply = encode(&(query.number, report));
             self.out.links.send(host, Message::Reply(reply));
         }
     }
@@ -67,7 +83,7 @@ impl Gateway {
                 device: port.device.id.clone(),
                 written: port.last.as_ref().map(written),
                 obeyed: obeyed.map(|it| Obeyed { answer: it.answer.filter(|_| wants_answers), ..it }),
-                failure: self.inspection.failures.get(&(port.device.clone(), port.name.clone())).cloned(),
+                failure: self.inspection.failure(port).cloned(),
             };
             report.add_output(&port.name, output);
         }

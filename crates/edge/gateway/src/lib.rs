@@ -5,13 +5,15 @@
 //!
 //! A sample goes to `sensors`, and up the tree from each `leaf`. An answer comes down to `outputs`, which numbers the
 //! versions and holds the leases, or to `states`. `hosts` fetches the assignment that says what to do, and `boots`
-//! makes sure that no version is used twice. `inspect` answers an operator's questions.
+//! makes sure that no version is used twice. `inspect` answers an operator's questions, and `history` sums up
+//! each minute.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
 mod assigning;
 mod boots;
 mod driver;
+mod history;
 mod hosts;
 mod inspect;
 mod leaf;
@@ -27,6 +29,7 @@ use std::sync::Arc;
 
 use boots::Boots;
 pub use driver::{Action, Config, Counters, Lease, Saved, Source, Write};
+use history::History;
 use hosts::Hosts;
 use inspect::Inspection;
 use leaf::{Devices, Leaf};
@@ -50,6 +53,7 @@ pub struct Gateway {
     hosts: Hosts,
     boots: Boots,
     inspection: Inspection,
+    history: History,
     /// When the driver was last asked to call again.
     due: Instant,
 }
@@ -68,6 +72,7 @@ impl Gateway {
             leaves: Vec::new(),
             hosts: Hosts::default(),
             inspection: Inspection::default(),
+            history: History::new(now, config.boot),
             due: Instant::NEVER,
         };
         gateway.hosts.add_contacts(&config.contacts, &mut gateway.out);
@@ -155,6 +160,7 @@ impl Gateway {
     /// Does all that is due, and says when to call again.
     pub fn advance(&mut self, now: Instant) -> Instant {
         self.set_time(now);
+        self.history.advance(now, &mut self.devices, &self.inspection);
         let Gateway { out, leaves, devices, hosts, boots, .. } = self;
         out.wake = Instant::NEVER;
         let boot = self.assignment.as_ref().and_then(|own| boots.advance(own, hosts, out));

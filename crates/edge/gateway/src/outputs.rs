@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use poletop_number::Number;
 use poletop_plan::{Command, DeviceName, Output, OutputKind, Revision};
+use poletop_protocol::history::Control;
 use poletop_protocol::message::BootRecord;
 use poletop_protocol::report::Obeyed;
 use poletop_protocol::timing::LEASE;
@@ -196,6 +197,24 @@ impl Port {
             Some(Write { source: Source::Lapse, value, .. }) if *value != failsafe => Instant::LONG_AGO,
             Some(_) => Instant::NEVER,
         }
+    }
+
+    /// The value in force, and what is deciding it. `None` for a state, and for an output that has never been written.
+    pub fn control(&self, now: Instant) -> Option<(Number, Control)> {
+        let last = self.last.as_ref()?;
+        let control = match (last.lease, last.source) {
+            (Some(_), Source::Rule) => Control::Rule,
+            (Some(_), Source::Failsafe) => Control::Failsafe,
+            (Some(_), Source::Lapse) => Control::Lapsed,
+            // An output that is declared `hold` keeps its value whatever happens, so only its command tells.
+            (None, _) => match self.obeyed.as_ref().filter(|_| now < self.basis.1).map(|it| &it.command) {
+                Some(Command::Set(_)) => Control::Rule,
+                Some(Command::Hold) => Control::Hold,
+                Some(_) => Control::Failsafe,
+                None => Control::Lapsed,
+            },
+        };
+        Some((last.value, control))
     }
 
     fn running_lease(&self) -> Option<Lease> {

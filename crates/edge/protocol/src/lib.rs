@@ -9,6 +9,7 @@
 mod budget;
 pub mod edge;
 mod frame;
+pub mod history;
 pub mod leaf;
 pub mod link;
 pub mod message;

@@ -7,6 +7,7 @@ use poletop_plan::{Command, ControllerId, Revision};
 use serde::{Deserialize, Serialize};
 
 use crate::Remote;
+use crate::history::{Cursor, Pace, Page};
 use crate::leaf::Values;
 
 /// The content of [`Message::Question`](crate::Message::Question). The reply is `number` and then a [`Report`].
@@ -15,6 +16,8 @@ pub struct Query {
     pub number: u64,
     /// Whether to name the answer behind each command, which only `why` needs.
     pub wants_answers: bool,
+    /// Asks for the periods after this one, and for nothing of the present.
+    pub history: Option<(Pace, Cursor)>,
 }
 
 /// All that a gateway knows at one moment. It names everything, so it can be read whatever plan the gateway has.
@@ -29,6 +32,8 @@ pub struct Report {
     /// The day and the hour, if it trusts its time.
     pub calendar: Option<[Number; 2]>,
     pub outputs: Vec<OutputReports>,
+    /// Only in answer to [`Query::history`].
+    pub history: Option<Page>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

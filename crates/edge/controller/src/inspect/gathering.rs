@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use poletop_plan::ControllerId;
 use poletop_protocol::edge::Post;
+use poletop_protocol::history::{Cursor, Pace};
 use poletop_protocol::message::{Message, encode};
 use poletop_protocol::report::{Query, Report};
 use poletop_protocol::timing::REPEAT;
@@ -27,6 +28,9 @@ pub struct Gathering {
     pub id: u64,
     pub survey: Survey,
     query: Query,
+    /// Set if it is the past that is wanted.
+    history: Option<(Pace, BTreeMap<ControllerId, Cursor>)>,
+    began: Instant,
     /// For each gateway that has yet to report: when to ask it next, and how often it has been asked.
     awaited: BTreeMap<ControllerId, (Instant, u32)>,
     due: Instant,
@@ -38,14 +42,15 @@ impl Gathering {
         (asker, id): (ControllerId, u64),
         sites: Option<Vec<SiteSurvey>>,
         gateways: BTreeSet<ControllerId>,
+        history: Option<(Pace, BTreeMap<ControllerId, Cursor>)>,
         out: &mut Outside,
     ) -> Gathering {
-        let query = Query { number: out.links.next_number(), wants_answers: sites.is_none() };
+        let query = Query { number: out.links.next_number(), wants_answers: sites.is_none(), history: None };
         let gap = GAP.min(LONGEST_SPREAD / gateways.len().max(1) as u32);
         let reports = gateways.iter().map(|&gateway| (gateway, None)).collect();
         let awaited = gateways.into_iter().zip(0..).map(|(gateway, place)| (gateway, (out.now + gap * place, 0)));
         let survey = Survey { sites: sites.unwrap_or_default(), reports };
-        Gathering { asker, id, survey, query, awaited: awaited.collect(), due: out.now }
+        Gathering { asker, id, survey, query, history, began: out.now, awaited: awaited.collect(), due: out.now }
     }
 
     pub fn awaits(&self, gateway: ControllerId, number: u64) -> bool {
@@ -62,7 +67,11 @@ impl Gathering {
         if self.due <= out.now {
             self.awaited.retain(|_, (due, tries)| *tries < TRIES || out.now < *due);
             for (&gateway, (due, tries)) in self.awaited.iter_mut().filter(|(_, (due, _))| *due <= out.now) {
-                out.links.send(gateway, Message::Question(encode(&self.query)));
+                let history = self.history.as_ref().map(|(pace, cursors)| {
+                    let unix_ms = pace.unix_ms.saturating_add((out.now - self.began).as_millis() as i64);
+                    (Pace { unix_ms, ..*pace }, cursors[&gateway])
+                });
+                out.links.send(gateway, Message::Question(encode(&Query { history, ..self.query })));
                 (*due, *tries) = (out.now + out.links.timeout(gateway).clamp(REPEAT, LONGEST_WAIT), *tries + 1);
             }
             self.due = self.awaited.values().map(|&(due, _)| due).min().unwrap_or(Instant::NEVER);

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use poletop_plan::{ControllerId, PlanName, Revision, Rows, SiteId};
+use poletop_protocol::history::{Cursor, Pace};
 use poletop_protocol::report::Report;
 use serde::{Deserialize, Serialize};
 
@@ -37,11 +38,13 @@ pub enum Question {
     Gateways(Vec<ControllerId>),
     /// Remember this plan's steps for a few seconds from now, and tell these, which were remembered earlier.
     Recall(PlanName, Vec<Remote>),
+    /// For what these gateways remember of the periods after these.
+    History(Pace, Vec<(ControllerId, Cursor)>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Reply {
-    /// To `Survey` and to `Gateways`.
+    /// To `Survey`, `Gateways` and `History`.
     Surveyed(Survey),
     /// Without those that are not remembered.
     Recalled(Vec<(Remote, Step)>),

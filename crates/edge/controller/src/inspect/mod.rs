@@ -117,6 +117,7 @@ impl Controller {
     }
 
     fn hear_question(&mut self, asker: ControllerId, id: u64, question: Question) {
+        let mut history = None;
         let (sites, gateways) = match question {
             Question::Recall(plan, wanted) => {
                 let out = &mut self.out;
@@ -127,12 +128,16 @@ impl Controller {
             }
             _ if self.inquiries.gatherings.len() >= MOST_GATHERINGS => return,
             Question::Gateways(gateways) => (None, gateways.into_iter().collect()),
+            Question::History(pace, cursors) => {
+                let (_, cursors) = history.insert((pace, BTreeMap::from_iter(cursors)));
+                (None, cursors.keys().copied().collect())
+            }
             Question::Survey => {
                 let (sites, gateways) = self.survey_sites();
                 (Some(sites), gateways)
             }
         };
-        self.inquiries.gatherings.push(Gathering::new((asker, id), sites, gateways, &mut self.out));
+        self.inquiries.gatherings.push(Gathering::new((asker, id), sites, gateways, history, &mut self.out));
     }
 
     /// With the gateways to ask. A standby that is not computing a site leaves its gateways alone.

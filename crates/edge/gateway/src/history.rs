@@ -1,0 +1,275 @@
+//! Sums up each minute, and keeps an hour of those summaries in memory for the historian to collect.
+//!
+//! It sets no timer, sends nothing unasked and never touches the disk, so it cannot change what the gateway does.
+//! Collecting a period does not remove it: the historian may crash before it has saved it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_number::Number;
+use poletop_plan::DeviceName;
+use poletop_protocol::history::{
+    Control, Cursor, InputName, InputSummary, OutputSummary, PERIODS_KEPT, Pace, Page, Period, Spread, USUAL_PERIOD,
+};
+use poletop_protocol::message::encode;
+use poletop_protocol::timing::LEASE;
+
+use crate::Instant;
+use crate::inspect::Inspection;
+use crate::leaf::Devices;
+
+const PAGE_BYTES: usize = 1_000;
+/// The time in a question is late by however long the question took. Later than this, a clock has been set back.
+const LONGEST_DELAY_MS: i64 = 3_000;
+/// More than a crystal gains in a minute.
+const DRIFT_MS: i64 = 20;
+
+pub struct History {
+    boot: u32,
+    period_ms: i64,
+    /// Added to the gateway's clock, it gives milliseconds since 1970. `None` until the historian has called.
+    to_unix_ms: Option<i64>,
+    /// Of the open period.
+    began: Instant,
+    /// The outputs have been tallied up to this time.
+    tallied: Instant,
+    /// By port.
+    outputs: Vec<OutputTally>,
+    inputs: Vec<InputName>,
+    /// Each encoded, oldest first. The last has the number `count`.
+    closed: VecDeque<Vec<u8>>,
+    count: u32,
+}
+
+/// One value over time.
+#[derive(Clone, Copy, Default)]
+pub struct Tally {
+    /// The least and the most.
+    range: Option<(Number, Number)>,
+    /// Millionths times microseconds.
+    area: i128,
+    time: Duration,
+}
+
+#[derive(Clone, Default)]
+struct OutputTally {
+    values: Tally,
+    times: [Duration; 5],
+    last: Option<(Number, Control)>,
+}
+
+impl Tally {
+    /// The value was this for so long.
+    pub fn add(&mut self, value: Number, time: Duration) {
+        self.range = Some(self.range.map_or((value, value), |(least, most)| (least.min(value), most.max(value))));
+        self.area += i128::from(value.millionths()) * time.as_micros() as i128;
+        self.time += time;
+    }
+
+    pub fn ms(&self) -> u32 {
+        rounded_ms(self.time)
+    }
+
+    pub fn spread(&self) -> Option<Spread> {
+        let (least, most) = self.range?;
+        let mean = self.area.checked_div(self.time.as_micros() as i128).and_then(|it| Number::from_millionths(it).ok());
+        Some(Spread { least, mean: mean.unwrap_or(least), most })
+    }
+}
+
+impl History {
+    pub fn new(now: Instant, boot: u64) -> History {
+        History {
+            boot: boot as u32,
+            period_ms: USUAL_PERIOD.as_millis() as i64,
+            to_unix_ms: None,
+            began: now,
+            tallied: now,
+            outputs: Vec::new(),
+            inputs: Vec::new(),
+            closed: VecDeque::new(),
+            count: 0,
+        }
+    }
+
+    /// Notes what has been in force since the last call, so it must come before anything changes that.
+    pub fn advance(&mut self, now: Instant, devices: &mut Devices, inspection: &Inspection) {
+        // A gateway that was paused for longer cannot say what its equipment did.
+        let watched = (now - self.tallied).min(LEASE);
+        self.outputs.resize(devices.outputs.ports().len(), OutputTally::default());
+        for (tally, port) in self.outputs.iter_mut().zip(devices.outputs.ports()) {
+            let Some((value, control)) = port.control(self.tallied) else { continue };
+            let control = if inspection.failure(port).is_some() { Control::Unwritten } else { control };
+            tally.values.add(value, watched);
+            tally.times[control as usize] += watched;
+            tally.last = Some((value, control));
+        }
+        self.tallied = now;
+        if self.is_over(now) {
+            self.close(now, devices);
+        }
+    }
+
+    /// A period ends at the first whole minute that is not just after its start.
+    fn is_over(&self, now: Instant) -> bool {
+        let minute = |ms: i64| (ms + self.to_unix_ms.unwrap_or(0)).div_euclid(self.period_ms);
+        minute(ms(now)) > minute(ms(self.began) + self.period_ms / 8)
+    }
+
+    fn close(&mut self, now: Instant, devices: &mut Devices) {
+        let mut inputs = devices.sensors.sum_up(now);
+        for (device, name, spec, values) in devices.states.rows() {
+            let columns = spec.columns.iter().map(|column| column.name.clone()).collect();
+            let name = InputName { device: device.clone(), name: name.clone(), columns };
+            inputs.push((name, InputSummary { last: Some(values), ..InputSummary::default() }));
+        }
+        let inputs = inputs.into_iter().map(|(name, it)| InputSummary { input: self.place_of(name), ..it }).collect();
+        let outputs = std::mem::take(&mut self.outputs).into_iter().zip(0..).filter_map(|(tally, output)| {
+            Some(OutputSummary {
+                output,
+                values: tally.values.spread()?,
+                last: tally.last?,
+                ms: tally.times.map(rounded_ms),
+            })
+        });
+        self.count += 1;
+        let period = Period {
+            number: self.count,
+            began_ms: ms(self.began),
+            length_ms: rounded_ms(now - self.began),
+            inputs,
+            outputs: outputs.collect(),
+            calendar: devices.sensors.day_and_hour(now),
+        };
+        if self.closed.len() == PERIODS_KEPT {
+            self.closed.pop_front();
+        }
+        self.closed.push_back(encode(&period).as_slice().into());
+        self.began = now;
+    }
+
+    fn place_of(&mut self, name: InputName) -> u32 {
+        self.inputs.iter().position(|known| *known == name).unwrap_or_else(|| {
+            self.inputs.push(name);
+            self.inputs.len() - 1
+        }) as u32
+    }
+
+    /// Of all the times that it is told, the gateway believes the one that was least delayed.
+    pub fn follow(&mut self, now: Instant, pace: Pace) {
+        let told = pace.unix_ms.clamp(0, i64::MAX / 4) - ms(now);
+        let known = self.to_unix_ms.filter(|known| (told..told + LONGEST_DELAY_MS).contains(known));
+        // It gives way a little each time, in case its own clock runs fast.
+        self.to_unix_ms = Some(known.map_or(told, |known| told.max(known - DRIFT_MS)));
+        self.period_ms = i64::from(pace.period_s.max(1)) * 1_000;
+    }
+
+    pub fn page(&self, after: Cursor, outputs: Vec<(DeviceName, Arc<str>)>) -> Page {
+        let collected = if after.boot == self.boot { after.number } else { 0 };
+        let wanted = (self.count.saturating_sub(collected) as usize).min(self.closed.len());
+        let (mut periods, mut bytes) = (Vec::new(), 0);
+        for period in self.closed.range(self.closed.len() - wanted..) {
+            bytes += period.len();
+            if bytes > PAGE_BYTES && !periods.is_empty() {
+                break;
+            }
+            periods.push(period.clone());
+        }
+        if periods.is_empty() {
+            return Page::default();
+        }
+        let (to_unix_ms, has_more) = (self.to_unix_ms.unwrap_or(0), periods.len() < wanted);
+        Page { boot: self.boot, to_unix_ms, inputs: self.inputs.clone(), outputs, periods, has_more }
+    }
+}
+
+fn ms(time: Instant) -> i64 {
+    time.0.div_euclid(1_000)
+}
+
+fn rounded_ms(time: Duration) -> u32 {
+    u32::try_from((time.as_micros() + 500) / 1_000).unwrap_or(u32::MAX)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const BOOT: u32 = 7;
+
+    /// A gateway's history, with one sensor that is sampled five times a second.
+    struct Rig {
+        history: History,
+        devices: Devices,
+        now: Instant,
+    }
+
+    impl Rig {
+        fn new() -> Rig {
+            Rig { history: History::new(Instant(0), BOOT.into()), devices: Devices::new(Vec::new()), now: Instant(0) }
+        }
+
+        fn run(&mut self, seconds: u32, kw: Option<i64>) {
+            let device = DeviceName { table: "inverter".into(), id: "i1".into() };
+            let sensor = self.devices.sensors.find_or_add(&device, &"power".into(), &["kw".into()].into());
+            for _ in 0..5 * seconds {
+                kw.into_iter().for_each(|kw| {
+                    self.devices.sensors.set(sensor, self.now, &[Number::from_integer(kw).unwrap()], self.now)
+                });
+                self.history.advance(self.now, &mut self.devices, &Inspection::default());
+                self.now = self.now + Duration::from_millis(200);
+            }
+        }
+
+        /// Page by page.
+        fn collect(&self, mut after: Cursor) -> Vec<Period> {
+            let mut periods: Vec<Period> = Vec::new();
+            loop {
+                let page = self.history.page(after, Vec::new());
+                assert!(page.periods.concat().len() <= PAGE_BYTES);
+                periods.extend(page.periods.iter().map(|bytes| postcard::from_bytes::<Period>(bytes).unwrap()));
+                if !page.has_more {
+                    return periods;
+                }
+                after = Cursor { boot: page.boot, number: periods.last().unwrap().number };
+            }
+        }
+    }
+
+    #[test]
+    fn a_minute_has_its_extremes_and_its_mean_over_the_time_that_was_watched() {
+        let mut rig = Rig::new();
+        [(45, Some(2)), (15, Some(6)), (20, Some(4)), (20, None), (21, Some(4))]
+            .into_iter()
+            .for_each(|(s, kw)| rig.run(s, kw));
+        let [whole, broken] = &rig.collect(Cursor::default())[..] else { panic!("two minutes have ended") };
+        let (whole, broken) = (&whole.inputs[0], &broken.inputs[0]);
+        let Spread { least, mean, most } = whole.spreads[0];
+        assert_eq!((whole.covered_ms, [least, mean, most].map(Number::to_f64)), (60_000, [2.0, 3.0, 6.0]));
+        assert_eq!((broken.covered_ms, broken.has_gap, broken.spreads[0].mean.to_f64()), (39_800, true, 4.0));
+    }
+
+    #[test]
+    fn over_an_hour_is_kept_however_often_it_is_collected() {
+        let mut rig = Rig::new();
+        rig.run(100 * 60 + 1, Some(1));
+        let numbers = |after| rig.collect(after).iter().map(|period| period.number).collect::<Vec<_>>();
+        assert_eq!(numbers(Cursor::default()), Vec::from_iter(31..=100));
+        assert_eq!(numbers(Cursor { boot: BOOT, number: 98 }), [99, 100]);
+        assert_eq!(numbers(Cursor { boot: BOOT, number: 100 }), [0; 0]);
+        assert_eq!(numbers(Cursor { boot: BOOT + 1, number: 100 }), Vec::from_iter(31..=100), "it has restarted");
+    }
+
+    #[test]
+    fn periods_end_on_the_historians_minutes_though_some_questions_come_late() {
+        let (mut rig, at_zero_ms) = (Rig::new(), 1_799_161_223_000);
+        for delay_ms in [0, 900, 50, 2_000, 10] {
+            rig.history.follow(rig.now, Pace { unix_ms: at_zero_ms + ms(rig.now) - delay_ms, period_s: 60 });
+            rig.run(60, Some(1));
+        }
+        let periods = rig.collect(Cursor::default());
+        let past_the_minute = |it: &Period| (at_zero_ms + it.began_ms + i64::from(it.length_ms)) % 60_000;
+        assert!(periods.len() == 5 && periods.iter().all(|it| past_the_minute(it) <= 400), "{periods:?}");
+    }
+}

@@ -1,0 +1,113 @@
+//! What a gateway remembers of each minute, and how the historian collects it. Control never depends on any of this.
+//!
+//! A *period* is normally a minute. Its summary names nothing: it points into the lists of the [`Page`] that carries it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_number::Number;
+use poletop_plan::DeviceName;
+use serde::{Deserialize, Serialize};
+
+use crate::leaf::Values;
+
+pub const USUAL_PERIOD: Duration = Duration::from_secs(60);
+/// An hour of minutes, and a little more so that there is time to collect them.
+pub const PERIODS_KEPT: usize = 70;
+
+/// A gateway need not know the time, so each question tells it. All gateways then end their periods together.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pace {
+    /// When this was sent.
+    pub unix_ms: i64,
+    pub period_s: u16,
+}
+
+/// Names one period of one gateway. As a question, it asks for all that came after.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Cursor {
+    /// Random, and new at each start of the gateway.
+    pub boot: u32,
+    /// Counts from 1 at each start.
+    pub number: u32,
+}
+
+/// The oldest periods that were asked for: as many as fit in about one datagram, and at least one.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Page {
+    pub boot: u32,
+    /// Added to a time on the gateway's clock, it gives milliseconds since 1970.
+    pub to_unix_ms: i64,
+    /// Inputs and states.
+    pub inputs: Vec<InputName>,
+    pub outputs: Vec<(DeviceName, Arc<str>)>,
+    /// Each is an encoded [`Period`].
+    pub periods: Vec<Vec<u8>>,
+    pub has_more: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InputName {
+    pub device: DeviceName,
+    pub name: Arc<str>,
+    pub columns: Arc<[Arc<str>]>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Period {
+    pub number: u32,
+    /// On the gateway's clock.
+    pub began_ms: i64,
+    pub length_ms: u32,
+    pub inputs: Vec<InputSummary>,
+    pub outputs: Vec<OutputSummary>,
+    /// The day and the hour at its end, if the gateway trusted its time.
+    pub calendar: Option<[Number; 2]>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct InputSummary {
+    /// A place in [`Page::inputs`].
+    pub input: u32,
+    /// For how long there was a reading.
+    pub covered_ms: u32,
+    /// Whether the reading was missing at any moment.
+    pub has_gap: bool,
+    /// By column, over the time covered. A state has none.
+    pub spreads: Vec<Spread>,
+    /// The reading as the period ended, unless it was missing.
+    pub last: Option<Values>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spread {
+    pub least: Number,
+    /// Weighted by time.
+    pub mean: Number,
+    pub most: Number,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OutputSummary {
+    /// A place in [`Page::outputs`].
+    pub output: u32,
+    pub values: Spread,
+    /// As the period ended.
+    pub last: (Number, Control),
+    /// The milliseconds under each [`Control`], in the order of its variants.
+    pub ms: [u32; 5],
+}
+
+/// What was deciding an output.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Control {
+    Rule,
+    /// It is declared `hold`, and no rule gave it a value.
+    Hold,
+    /// The rules gave no value that could be trusted.
+    Failsafe,
+    /// No fresh answer reached the gateway.
+    Lapsed,
+    /// The driver could not get the value to the equipment.
+    Unwritten,
+}
