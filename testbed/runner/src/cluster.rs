@@ -119,6 +119,19 @@ impl Cluster {
         Ok(Profile::load(&self.layout.profile(Access::Administer))?)
     }
 
+    pub fn history(&self) -> PathBuf {
+        self.layout.0.join("history")
+    }
+
+    /// Tells each operator's profile where the historian listens.
+    pub fn name_historian(&self, address: &str) -> Result<()> {
+        let own = [Access::View, Access::Operate, Access::Administer].map(|role| self.layout.profile(role));
+        for path in own.iter().chain(self.lent_profile.iter().map(|lent| &lent.0)) {
+            Profile { historian: Some(address.to_owned()), ..Profile::load(path)? }.save(path)?;
+        }
+        Ok(())
+    }
+
     /// A grid to deploy, with this run's addresses. A controller that the first grid lacks is never started.
     pub fn addressed(&self, grid: &Grid) -> Result<Grid> {
         const NOWHERE: &str = "127.0.0.1:9";

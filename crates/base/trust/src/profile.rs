@@ -9,6 +9,8 @@ use crate::{Credentials, Error, files};
 #[derive(Clone, Debug)]
 pub struct Profile {
     pub keepers: Vec<KeeperApi>,
+    /// `host:port`, if it is not in its usual place.
+    pub historian: Option<String>,
     pub credentials: Credentials,
 }
 
@@ -24,6 +26,8 @@ pub struct KeeperApi {
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 struct ProfileFile {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    historian: Option<String>,
     credentials: String,
     #[serde(rename = "keeper")]
     keepers: Vec<KeeperApi>,
@@ -34,12 +38,14 @@ impl Profile {
         files::read(path, |text| -> Result<Profile, Box<dyn std::error::Error>> {
             // Only the message: toml's own display would quote the file, and the key with it.
             let file: ProfileFile = toml::from_str(text).map_err(|error| error.message().to_owned())?;
-            Ok(Profile { keepers: file.keepers, credentials: Credentials::parse(&file.credentials)? })
+            let credentials = Credentials::parse(&file.credentials)?;
+            Ok(Profile { keepers: file.keepers, historian: file.historian, credentials })
         })
     }
 
     pub fn save(&self, path: &Path) -> Result<(), Error> {
-        let file = ProfileFile { credentials: self.credentials.pem().to_owned(), keepers: self.keepers.clone() };
+        let (historian, keepers) = (self.historian.clone(), self.keepers.clone());
+        let file = ProfileFile { historian, credentials: self.credentials.pem().to_owned(), keepers };
         files::write_secret(path, &toml::to_string(&file).expect("a profile always encodes"))
     }
 }

@@ -72,7 +72,7 @@ fn files_come_back_the_same_and_only_their_owner_can_read_them() {
     let credentials = authority.issue(&Identity::operator("ann", Access::Operate)).unwrap();
     let keepers = vec![KeeperApi { name: "s".into(), address: "127.0.0.1:1".into() }];
     authority.save(&key).unwrap();
-    Profile { keepers: keepers.clone(), credentials }.save(&profile).unwrap();
+    Profile { historian: None, keepers: keepers.clone(), credentials }.save(&profile).unwrap();
 
     let (again, loaded) = (Authority::load(&key).unwrap(), Profile::load(&profile).unwrap());
     assert_eq!(again.certificate_pem(), authority.certificate_pem());

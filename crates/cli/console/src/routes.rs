@@ -74,6 +74,7 @@ pub fn router(client: Client, logins: Logins, demo: Option<SyncSender<DemoButton
         .route("/local/changes", post(change))
         .route("/local/demo", post(press))
         .route("/v1/{*call}", get(relay).post(relay))
+        .route("/historian/{*call}", get(relay).post(relay))
         .layer(map_response(safeguard))
         .with_state(Arc::new(Desk { client, logins: Mutex::new(logins), demo, announce }))
 }
@@ -128,7 +129,10 @@ async fn press(State(desk): Shared, _: Session, Json(button): Json<DemoButton>) 
 
 async fn relay(State(desk): Shared, _: Session, method: Method, uri: Uri, body: Bytes) -> Result<Response, Refusal> {
     let path = uri.path_and_query().map_or("", |path| path.as_str());
-    let (code, answer) = desk.client.relay(method, path.to_owned(), body).await?;
+    let (code, answer) = match path.starts_with("/historian/") {
+        true => desk.client.relay_to_historian(method, path.to_owned(), body).await?,
+        false => desk.client.relay(method, path.to_owned(), body).await?,
+    };
     Ok((code, [(header::CONTENT_TYPE, "application/json")], answer).into_response())
 }
 

@@ -34,7 +34,7 @@ fn keeper(authority: &Authority, page: &'static [u8]) -> KeeperApi {
 fn browse(page: &'static [u8]) -> String {
     let authority = Authority::generate().unwrap();
     let credentials = authority.issue(&Identity::operator("ada", Access::Administer)).unwrap();
-    let client = Client::new(Profile { keepers: vec![keeper(&authority, page)], credentials });
+    let client = Client::new(Profile { historian: None, keepers: vec![keeper(&authority, page)], credentials });
     let (say, said) = mpsc::channel();
     let options = Options { port: 0, open: false };
     let _console = Console::start(client, options, None, move |line| say.send(line).unwrap()).unwrap();

@@ -18,6 +18,9 @@ pub struct Reach {
     /// An operator's profile, from `poletop init` [default: ~/.config/poletop/profile.toml]
     #[arg(long, value_name = "FILE", env = "POLETOP_PROFILE")]
     profile: Option<PathBuf>,
+    /// Where `poletop historian` listens [default: as in the profile, or else 127.0.0.1:7450]
+    #[arg(long, value_name = "HOST:PORT", env = "POLETOP_HISTORIAN")]
+    historian: Option<String>,
     /// How long to go on trying
     #[arg(long, value_name = "TIME", default_value = "30s", value_parser = span)]
     timeout: Duration,
@@ -34,10 +37,14 @@ pub struct Cluster {
 }
 
 impl Reach {
-    pub fn client(&self) -> anyhow::Result<Client> {
+    pub fn profile(&self) -> anyhow::Result<Profile> {
         let path = self.profile.clone().or_else(|| default_profile().filter(|path| path.exists()));
-        let path = path.context(NO_CLUSTER)?;
-        Ok(Client::new(Profile::load(&path)?).with_patience(self.timeout))
+        let profile = Profile::load(&path.context(NO_CLUSTER)?)?;
+        Ok(Profile { historian: self.historian.clone().or(profile.historian), ..profile })
+    }
+
+    pub fn client(&self) -> anyhow::Result<Client> {
+        Ok(Client::new(self.profile()?).with_patience(self.timeout))
     }
 }
 
@@ -57,6 +64,12 @@ impl Cluster {
             result => Ok(result.map(|()| true)?),
         }
     }
+}
+
+/// In this machine's time zone, which it names.
+pub fn local_time(unix_ms: i64) -> String {
+    let time = jiff::Timestamp::from_millisecond(unix_ms).unwrap_or_default();
+    time.to_zoned_datetime(jiff::tz::TimeZone::system()).strftime("%F %T %Z").to_string()
 }
 
 /// Whole seconds, so few that no clock overflows.

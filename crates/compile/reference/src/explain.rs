@@ -1,5 +1,7 @@
 //! Why a device has its setpoint.
 
+use std::collections::BTreeMap;
+
 use poletop_language::{Fault, Number, RelationId, RuleId, Value};
 
 use crate::run::Mark;
@@ -44,6 +46,23 @@ impl<'p> Run<'_, 'p> {
     /// a run. A `next` hides every `rate`, and `NoCandidate` is the reason for a `hold` too.
     pub fn explain(&self, name: &str, device: &str) -> Option<Explanation> {
         let (output, device) = self.find(name, device)?;
+        self.verdict(output, device, || self.candidates(output, Some(device)).remove(device).unwrap_or_default())
+    }
+
+    /// The same for each device of an output, for the cost of explaining one.
+    pub fn explain_all(&self, output: RelationId) -> BTreeMap<&'p str, Explanation> {
+        let mut candidates = self.candidates(output, None);
+        let explain =
+            |device| Some((device, self.verdict(output, device, || candidates.remove(device).unwrap_or_default())?));
+        self.reference.devices(output).filter_map(explain).collect()
+    }
+
+    fn verdict(
+        &self,
+        output: RelationId,
+        device: &'p str,
+        candidates: impl FnOnce() -> Vec<Candidate>,
+    ) -> Option<Explanation> {
         let winner = match (self.mark(output, device), self.command_of(output, device)) {
             (Some(&Mark::Missing { input, device }), _) => {
                 return Some(Explanation::MissingReading { input, device: device.into() });
@@ -56,7 +75,7 @@ impl<'p> Run<'_, 'p> {
             (None, Command::Next(values) | Command::Rate(values)) => values.first().copied(),
             (None, Command::Hold | Command::Failsafe) => None,
         };
-        let mut others = self.candidates(output, device);
+        let mut others = candidates();
         Some(match others.iter().position(|candidate| Some(candidate.value) == winner) {
             Some(at) => Explanation::Rule { winner: others.remove(at), others },
             None if others.is_empty() => Explanation::NoCandidate,
@@ -64,11 +83,14 @@ impl<'p> Run<'_, 'p> {
         })
     }
 
-    fn candidates(&self, output: RelationId, device: &'p str) -> Vec<Candidate> {
-        let mut candidates = std::collections::BTreeMap::new();
+    /// By device, for one or for all.
+    fn candidates(&self, output: RelationId, only: Option<&'p str>) -> BTreeMap<&'p str, Vec<Candidate>> {
+        let mut candidates = BTreeMap::new();
         for clause in self.reference.strata.iter().flatten().filter(|clause| clause.rule.head == output) {
             binding::for_each(clause, &self.tables, |binding| {
-                if let Some(row) = binding.head(clause).ok().filter(|row| row[0] == Cell::Text(device)) {
+                if let Some(row) =
+                    binding.head(clause).ok().filter(|row| only.is_none_or(|it| row[0] == Cell::Text(it)))
+                {
                     let (rule, value) = (clause.id, row[1].number());
                     let candidate = || Candidate { rule, value, variables: binding.named(clause) };
                     candidates.entry((rule, row)).or_insert_with(candidate);
@@ -79,6 +101,8 @@ impl<'p> Run<'_, 'p> {
             let winning_kind = candidates.keys().filter_map(|(_, row)| row.last().copied()).max();
             candidates.retain(|(_, row), _| row.last().copied() == winning_kind);
         }
-        candidates.into_values().collect()
+        let mut by_device: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        candidates.into_iter().for_each(|((_, row), it)| by_device.entry(row[0].text()).or_default().push(it));
+        by_device
     }
 }

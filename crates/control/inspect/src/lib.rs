@@ -8,6 +8,7 @@ pub mod api;
 mod cut;
 mod doubts;
 mod drafts;
+mod periods;
 mod post;
 mod preview;
 mod readings;
@@ -32,6 +33,7 @@ use poletop_keeper::Snapshot;
 use poletop_language::Diagnostics;
 use poletop_plan::ControllerId;
 pub use post::Mailbox;
+pub use world::Prepared;
 
 use crate::post::Post;
 use crate::survey::Surveys;

@@ -21,13 +21,21 @@ const REFRESH_FOR_EACH_SITE: Duration = Duration::from_millis(1);
 const FASTEST_REFRESH: Duration = Duration::from_millis(200);
 const SLOWEST_REFRESH: Duration = Duration::from_secs(2);
 /// A quarter of a pole's link on poor LTE. A pole with many devices is asked less often, so that frames keep the rest.
-const POLE_BYTES_PER_S: f64 = 8_000.0;
+pub const POLE_BYTES_PER_S: f64 = 8_000.0;
 /// Nor does a controller ask more than a hundred gateways a second.
 const REST_FOR_EACH_GATEWAY: Duration = Duration::from_millis(10);
 
 /// The latest to each controller.
 #[derive(Default)]
 pub struct Surveys(Mutex<BTreeMap<ControllerId, Arc<Inquiry>>>);
+
+impl Surveys {
+    /// How long to wait for a reply from this controller: not long, if it left its last survey unanswered.
+    pub fn patience(&self, controller: ControllerId) -> Duration {
+        let is_silent = |last: &Arc<Inquiry>| last.reply().is_none() && last.asked.elapsed() > PATIENCE_WITH_THE_SILENT;
+        if lock(&self.0).get(&controller).is_some_and(is_silent) { PATIENCE_WITH_THE_SILENT } else { PATIENCE }
+    }
+}
 
 /// What the hosts of some sites have said.
 pub struct Picture<'w> {

@@ -4,9 +4,11 @@ pub mod api;
 mod client;
 mod service;
 
-pub use client::{Client, Error, Outcome, default_profile};
+pub use client::{Client, Error, Outcome, USUAL_HISTORIAN, default_profile, escape};
 pub use poletop_keeper::{Change, HISTORY_RECORDS, ProgramText, Role, Status, printable, spell};
-pub use service::{ConsoleFile, Limits, Output, Service, ServiceConfig, openapi, serve_as_compiler, start_keeper};
+pub use service::{
+    Caller, ConsoleFile, Limits, Output, Server, Service, ServiceConfig, openapi, serve_as_compiler, start_keeper,
+};
 
 /// Unpredictable enough for an id or a seed: the standard library keys each of these from the system.
 fn random() -> u64 {

@@ -88,7 +88,7 @@ impl Cluster {
 
     fn client(&self, access: Access) -> Client {
         let api = |at: usize| KeeperApi { name: NAMES[at].into(), address: self.addresses[at].to_string() };
-        Client::new(Profile { keepers: (0..4).map(api).collect(), credentials: self.operator(access) })
+        Client::new(Profile { historian: None, keepers: (0..4).map(api).collect(), credentials: self.operator(access) })
             .with_patience(PATIENCE)
     }
 

@@ -2,6 +2,7 @@ use std::process::ExitCode;
 
 use clap::Subcommand;
 
+mod alarms;
 mod check;
 mod completions;
 mod conclude;
@@ -14,6 +15,7 @@ mod explain;
 mod facts;
 mod gateway;
 mod generate;
+mod historian;
 mod history;
 mod import;
 mod init;
@@ -23,6 +25,7 @@ mod node;
 mod plant;
 mod promote;
 mod put;
+mod report;
 mod revoke;
 mod rollback;
 mod run;
@@ -36,6 +39,7 @@ mod test;
 mod verify;
 mod watch;
 mod why;
+mod why_then;
 
 pub use shadow::table_of_differences;
 
@@ -94,12 +98,16 @@ commands! {
     "Look inside a running cluster" {
         /// Show the keepers, and what they have in force
         Status(status::Status),
+        /// List the alarms, acknowledge them, or show their log
+        Alarms(alarms::Alarms),
         /// Show who holds each site, and what is stale or unreachable
         Sites(sites::Sites),
         /// Show the live rows of any relation, as if the grid were one database
         Watch(watch::Watch),
-        /// Show the rule and the readings behind a device's setpoint, or what caused its fail-safe
+        /// Show the rule and the readings behind a device's setpoint, or what caused its fail-safe, now or in the past
         Why(why::Why),
+        /// Show the energy that was produced and lost, by feeder or by customer, for any dates
+        Report(report::Report),
         /// Show how the shadow program's setpoints would differ, on live readings
         Shadow(shadow::Shadow),
         /// List the facts in force
@@ -130,6 +138,8 @@ commands! {
         Node(node::Node),
         /// Run a gateway: the one writer to some equipment
         Gateway(gateway::Gateway),
+        /// Keep the history and the alarms, on a machine that is not a controller
+        Historian(historian::Historian),
         /// Serve rows and facts to a SCADA system, over IEC 60870-5-104 and Modbus TCP
         Scada(scada::Scada),
         /// Change which controllers are keepers

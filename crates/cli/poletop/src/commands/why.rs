@@ -16,6 +16,9 @@ pub struct Why {
     /// List every reading behind the setpoint, and every one that is missing
     #[arg(long)]
     all: bool,
+    /// Answer from the history, for a time such as "2027-01-05 14:30", "14:30" or "10m ago"
+    #[arg(long, value_name = "TIME", conflicts_with = "all")]
+    at: Option<String>,
     #[command(flatten)]
     cluster: Cluster,
 }
@@ -23,6 +26,9 @@ pub struct Why {
 impl Why {
     /// Fails if the controllers and the reference run disagree.
     pub fn run(self) -> anyhow::Result<ExitCode> {
+        if let Some(at) = &self.at {
+            return super::why_then::run(&self.cluster, &self.device, at);
+        }
         let why = self.cluster.client()?.why(&self.device)?;
         self.cluster.print(&why, |why| why.outputs.iter().flat_map(|account| self.lines(why, account)).collect())?;
         let disagrees = why.outputs.iter().any(|account| account.disagreement.is_some());
@@ -144,7 +150,7 @@ fn quote(heading: String, rule: &Rule, variables: &[Variable]) -> Vec<String> {
     [heading].into_iter().chain(body).collect()
 }
 
-fn values(variables: &[Variable]) -> String {
+pub fn values(variables: &[Variable]) -> String {
     variables.iter().map(|Variable { name, value }| format!("{name} = {value}")).collect::<Vec<_>>().join(", ")
 }
 

@@ -6,6 +6,7 @@ mod compare;
 mod documents;
 mod field;
 mod guard;
+mod history;
 mod inspect;
 mod machines;
 mod opendss;

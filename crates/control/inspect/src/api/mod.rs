@@ -1,11 +1,13 @@
 //! Questions and answers, as they travel in JSON. `docs/inspecting.md` is the guide to them.
 
+mod periods;
 mod preview;
 mod programs;
 mod rows;
 mod sites;
 mod why;
 
+pub use periods::*;
 pub use preview::*;
 pub use programs::*;
 pub use rows::*;

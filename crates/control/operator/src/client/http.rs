@@ -1,4 +1,4 @@
-//! HTTPS exchanges with one keeper.
+//! HTTPS exchanges with one keeper, or with the historian.
 
 use std::error::Error;
 use std::sync::Arc;
@@ -9,7 +9,7 @@ use hyper::body::Bytes;
 use hyper::client::conn::http1::{self, SendRequest};
 use hyper::{Method, Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
-use poletop_trust::{Credentials, KeeperApi, Role, server_name};
+use poletop_trust::{Access, Credentials, Identity, KeeperApi, Role, server_name};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
@@ -57,8 +57,17 @@ impl Call {
 
 impl Connection {
     pub async fn open(keeper: &KeeperApi, me: &Credentials, wait: Duration) -> Result<Connection, String> {
-        let sender = within(&keeper.name, CONNECT_WITHIN.min(wait), connect(keeper, me)).await?;
+        let name = keeper.name.clone();
+        let connecting = connect(&keeper.address, me, move |it| it.role == Role::Substation && it.name == name);
+        let sender = within(&keeper.name, CONNECT_WITHIN.min(wait), connecting).await?;
         Ok(Connection { keeper: keeper.clone(), sender })
+    }
+
+    /// A historian shows the certificate of an operator who may operate.
+    pub async fn to_historian(address: &str, me: &Credentials) -> Result<Connection, String> {
+        let server = KeeperApi { name: format!("no historian answers at {address}"), address: address.to_owned() };
+        let connecting = connect(address, me, |it| it.role.access() >= Some(Access::Operate));
+        Ok(Connection { sender: within(&server.name, CONNECT_WITHIN, connecting).await?, keeper: server })
     }
 
     pub fn is_closed(&self) -> bool {
@@ -78,10 +87,13 @@ impl Connection {
     }
 }
 
-async fn connect(keeper: &KeeperApi, me: &Credentials) -> Result<SendRequest<Full<Bytes>>, AnyError> {
-    let name = keeper.name.clone();
-    let config = me.client_config(move |server| server.role == Role::Substation && server.name == name);
-    let stream = TcpStream::connect(&keeper.address).await?;
+async fn connect(
+    address: &str,
+    me: &Credentials,
+    accept: impl Fn(&Identity) -> bool + Send + Sync + 'static,
+) -> Result<SendRequest<Full<Bytes>>, AnyError> {
+    let config = me.client_config(accept);
+    let stream = TcpStream::connect(address).await?;
     stream.set_nodelay(true)?;
     let stream = TlsConnector::from(Arc::new(config)).connect(server_name(), stream).await?;
     let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;

@@ -2,7 +2,8 @@
 
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use poletop_inspect::api::{
-    Checked, Comparison, Deploys, Devices, Draft, GridModel, Preview, Relations, Rows, Sites, Why,
+    Checked, Comparison, Deploys, Devices, Draft, GridModel, Periods, PeriodsQuery, Preview, Relations, Rows, Sites,
+    Why,
 };
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
@@ -76,6 +77,11 @@ impl Client {
         self.look(&Call { method: hyper::Method::POST, path: "/v1/preview".to_owned(), body })
     }
 
+    pub fn periods(&self, query: &PeriodsQuery) -> Result<Periods, Error> {
+        let body = serde_json::to_vec(query).expect("a query always encodes").into();
+        self.look(&Call { method: hyper::Method::POST, path: "/v1/periods".to_owned(), body })
+    }
+
     fn look<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
         block_on(async {
             let deadline = Instant::now() + self.patience;
@@ -114,6 +120,6 @@ impl Client {
     }
 }
 
-fn escape(text: &str) -> impl std::fmt::Display {
+pub fn escape(text: &str) -> impl std::fmt::Display {
     utf8_percent_encode(text, NON_ALPHANUMERIC)
 }

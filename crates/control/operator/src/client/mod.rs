@@ -1,5 +1,6 @@
 //! A blocking client. It finds the leader, and tries until it has an answer or its patience is over.
 
+mod historian;
 mod http;
 mod inspect;
 mod relay;
@@ -15,7 +16,9 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep};
 
+pub use self::historian::USUAL_HISTORIAN;
 use self::http::{Call, Connection};
+pub use self::inspect::escape;
 use self::search::Search;
 use crate::api::{Answer, Change, Facts, History, MAX_BODY_BYTES, Programs, SignedChange, Status};
 

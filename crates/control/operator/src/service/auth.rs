@@ -18,7 +18,7 @@ pub type Refusal = (StatusCode, Json<Answer>);
 #[derive(Clone)]
 pub struct Caller {
     pub name: String,
-    access: Access,
+    pub access: Access,
 }
 
 /// One who may make some changes. So a viewer cannot make a keeper read megabytes.

@@ -6,8 +6,8 @@ use axum::extract::{DefaultBodyLimit, Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use poletop_inspect::api::{
-    Checked, Comparison, Deploys, Devices, DevicesQuery, Draft, GridModel, ModelQuery, Preview, Relations, Rows,
-    RowsQuery, ShadowQuery, Sites, Why,
+    Checked, Comparison, Deploys, Devices, DevicesQuery, Draft, GridModel, ModelQuery, Periods, PeriodsQuery, Preview,
+    Relations, Rows, RowsQuery, ShadowQuery, Sites, Why,
 };
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -31,6 +31,7 @@ pub fn paths() -> OpenApiRouter<Api> {
         .routes(routes!(sites))
         .routes(routes!(shadow))
         .routes(routes!(preview))
+        .routes(routes!(periods))
         .routes(routes!(deploys))
         .routes(routes!(program))
         .merge(OpenApiRouter::new().routes(routes!(check)).layer(DefaultBodyLimit::max(MAX_DRAFT_BYTES)))
@@ -145,6 +146,17 @@ async fn preview(State(api): State<Api>, changer: Changer, body: Result<Json<Cha
     }
     changer.may_make(&change)?;
     look(api, Question::Preview(serde_json::to_string(&change).expect("a change always encodes"))).await
+}
+
+/// For the historian: what the gateways remember of past minutes. It sets their pace, so it needs the role operate.
+#[utoipa::path(post, path = "/v1/periods", request_body = PeriodsQuery, responses(
+    (status = 200, body = Periods),
+    (status = 400, body = Answer),
+    (status = 403, body = Answer),
+))]
+async fn periods(State(api): State<Api>, _: Changer, body: Result<Json<PeriodsQuery>, JsonRejection>) -> Looked {
+    let Json(query) = body.map_err(|error| refusal(StatusCode::BAD_REQUEST, error.body_text()))?;
+    look(api, Question::Periods(query)).await
 }
 
 async fn look(api: Api, question: Question) -> Looked {

@@ -24,6 +24,8 @@ use std::sync::Mutex;
 use std::sync::mpsc::{self, SyncSender};
 use std::thread::{self, JoinHandle};
 
+pub use self::auth::Caller;
+pub use self::server::Server;
 use anyhow::Context;
 pub use compiler::{Limits, serve_as_compiler};
 pub use console::ConsoleFile;

@@ -31,23 +31,30 @@ const IDLE_FOR: Duration = Duration::from_secs(30);
 
 /// Dropping it closes the port and every connection.
 pub struct Server {
+    pub address: SocketAddr,
     stop: Option<(oneshot::Sender<()>, JoinHandle<()>)>,
 }
 
 impl Server {
-    pub fn start(
+    pub(super) fn start(
         address: SocketAddr,
         credentials: &Credentials,
         keeper: SyncSender<Input>,
         inspectors: Arc<Inspectors>,
     ) -> io::Result<Server> {
+        Server::serve(address, credentials, routes::router(keeper, credentials.trust().clone(), inspectors))
+    }
+
+    /// Serves any operator of the cluster. Each request has an `Option<Caller>` among its extensions.
+    pub fn serve(address: SocketAddr, credentials: &Credentials, router: Router) -> io::Result<Server> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(2).build()?;
         let listener = runtime.block_on(TcpListener::bind(address))?;
         let acceptor = TlsAcceptor::from(Arc::new(auth::tls_config(credentials)));
-        runtime.spawn(accept(listener, acceptor, routes::router(keeper, credentials.trust().clone(), inspectors)));
+        let address = listener.local_addr()?;
+        runtime.spawn(accept(listener, acceptor, router));
         let (stop, stopped) = oneshot::channel();
         let thread = thread::Builder::new().name("api".to_owned()).spawn(move || drop(runtime.block_on(stopped)))?;
-        Ok(Server { stop: Some((stop, thread)) })
+        Ok(Server { address, stop: Some((stop, thread)) })
     }
 }
 

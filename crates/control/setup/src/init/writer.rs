@@ -111,7 +111,7 @@ impl Writer<'_> {
                 Ok(held) if self.is_current(&held.credentials, &identity) => held.credentials,
                 _ => self.authority.issue(&identity)?,
             };
-            Profile { keepers: keepers.clone(), credentials }.save(&path)?;
+            Profile { historian: None, keepers: keepers.clone(), credentials }.save(&path)?;
         }
         Ok(())
     }

@@ -1,0 +1,83 @@
+use std::process::ExitCode;
+
+use poletop_historian::api::{self, ReportRow};
+use poletop_operator::escape;
+
+use crate::cluster::Cluster;
+use crate::columns::align;
+
+#[derive(clap::Args)]
+pub struct Report {
+    /// The first date, as in 2027-01-05, in the historian's time zone [default: the last]
+    #[arg(long, value_name = "DATE")]
+    from: Option<String>,
+    /// The last date, which is included [default: today]
+    #[arg(long, value_name = "DATE")]
+    to: Option<String>,
+    /// What each row is. A customer is one inverter
+    #[arg(long, value_enum, default_value = "feeder")]
+    by: By,
+    /// Only this feeder
+    #[arg(long, value_name = "ID")]
+    feeder: Option<String>,
+    /// Print CSV, with no total
+    #[arg(long, conflicts_with = "json")]
+    csv: bool,
+    #[command(flatten)]
+    cluster: Cluster,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum By {
+    Feeder,
+    Customer,
+}
+
+impl Report {
+    pub fn run(self) -> anyhow::Result<ExitCode> {
+        let mut path = format!("/historian/report?by_customer={}", self.by == By::Customer);
+        for (name, value) in [("from", &self.from), ("to", &self.to), ("feeder", &self.feeder)] {
+            path.extend(value.as_ref().map(|value| format!("&{name}={}", escape(value))));
+        }
+        let report: api::Report = self.cluster.client()?.ask_historian(&path)?;
+        self.cluster.print(&report, |report| self.lines(report))?;
+        Ok(ExitCode::SUCCESS)
+    }
+
+    fn lines(&self, report: &api::Report) -> Vec<String> {
+        let who = if self.by == By::Customer { "customer" } else { "customers" };
+        let header = ["feeder", who, "energy_kwh", "lost_kwh", "lost_percent", "failsafe_h", "recorded_percent"];
+        let rows = [header.map(str::to_owned).to_vec()].into_iter().chain(report.rows.iter().map(cells));
+        if self.csv {
+            return rows.map(|cells| cells.iter().map(|cell| quoted(cell)).collect::<Vec<_>>().join(",")).collect();
+        }
+        let dates = format!("from {} to {} ({})", report.from, report.to, report.zone);
+        if report.rows.is_empty() {
+            return vec![format!("No energy is recorded {dates}.")];
+        }
+        let total = cells(&ReportRow { feeder: "all".to_owned(), ..report.total.clone() });
+        [
+            vec![format!("Energy {dates}. What is not recorded is left out, and not estimated.")],
+            align(rows.chain([total])),
+        ]
+        .concat()
+    }
+}
+
+/// A loss that is not known is an empty cell.
+fn cells(row: &ReportRow) -> Vec<String> {
+    let share = row.lost_kwh.map(|lost| if lost > 0.0 { 100.0 * lost / (lost + row.energy_kwh) } else { 0.0 });
+    vec![
+        row.feeder.clone(),
+        row.customer.clone().unwrap_or(row.customers.to_string()),
+        format!("{:.3}", row.energy_kwh),
+        row.lost_kwh.map(|lost| format!("{lost:.3}")).unwrap_or_default(),
+        share.map(|share| format!("{share:.1}")).unwrap_or_default(),
+        format!("{:.3}", row.failsafe_h),
+        format!("{:.1}", row.recorded_percent),
+    ]
+}
+
+fn quoted(cell: &str) -> String {
+    if cell.contains([',', '"']) { format!("\"{}\"", cell.replace('"', "\"\"")) } else { cell.to_owned() }
+}

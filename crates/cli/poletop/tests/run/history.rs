@@ -1,0 +1,183 @@
+//! `poletop historian` on a running village, through failures of controllers, of gateways and of itself.
+//!
+//! PyPI's `duckdb` reads its files, and the plant's own record says what the energy should be.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Read, Write};
+use std::net::TcpStream;
+use std::process::{Child, Output, Stdio};
+use std::time::{Duration, Instant};
+
+use serde_json::Value;
+
+use crate::trial::{STANDARD_LINKS, Trial, repository, succeeded};
+
+/// It is dark at both ends, so the plant and the history cover the same energy however they are lined up. The last
+/// seconds are for the historian to catch up.
+const SCENARIO: &str = r#"seconds = 36
+sun = 0.0
+event = [
+  { at = 2, do = "sun", to = 1.0, over = 1 },
+  { at = 4, do = "kill", controllers = ["p1"], for = 16 },
+  { at = 5, do = "cut", gateways = ["f2b2"], for = 15 },
+  { at = 12, do = "kill", gateways = ["f3b2"], for = 2 },
+  { at = 22, do = "sun", to = 0.0, over = 1 },
+]"#;
+const ALARM: &str = "alarm bright(feeder, kw: number) at feeder.\nbright(F, Kw) if total(F, Kw), Kw > 20.\n";
+
+struct Process(Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+struct Historian<'t> {
+    trial: &'t Trial,
+    address: String,
+    metrics: String,
+    _process: Process,
+}
+
+impl Historian<'_> {
+    fn start(trial: &Trial) -> Historian<'_> {
+        let line = "historian history --profile work/operators/operate.toml --period 2s --look 1s \
+                    --listen 127.0.0.1:0 --metrics 127.0.0.1:0";
+        let mut command = trial.command(&Vec::from_iter(line.split_whitespace()));
+        let mut process = Process(command.stdout(Stdio::piped()).spawn().unwrap());
+        let mut said = BufReader::new(process.0.stdout.take().unwrap()).lines();
+        let mut address = || said.next().unwrap().unwrap().rsplit(' ').next().unwrap().to_owned();
+        Historian { trial, address: address(), metrics: address(), _process: process }
+    }
+
+    fn ask_as(&self, role: &str, arguments: &[&str]) -> Output {
+        let profile = format!("work/operators/{role}.toml");
+        self.trial.command(arguments).args(["--profile", &profile, "--historian", &self.address]).output().unwrap()
+    }
+
+    fn ask(&self, arguments: &[&str]) -> String {
+        succeeded(self.ask_as("view", arguments))
+    }
+
+    /// Waits until an alarm with these words is listed, and gives it.
+    fn alarm(&self, words: &str) -> Value {
+        let deadline = Instant::now() + Duration::from_secs(30);
+        loop {
+            let listed: Value = serde_json::from_str(&self.ask(&["alarms", "--json"])).unwrap();
+            match listed["alarms"].as_array().unwrap().iter().find(|it| it["message"].as_str().unwrap().contains(words))
+            {
+                Some(alarm) => return alarm.clone(),
+                None => assert!(Instant::now() < deadline, "no `{words}` in {listed:#}"),
+            }
+            std::thread::sleep(Duration::from_millis(200));
+        }
+    }
+
+    fn scrape(&self) -> String {
+        let (mut stream, mut page) = (TcpStream::connect(&self.metrics).unwrap(), String::new());
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        stream.read_to_string(&mut page).unwrap();
+        page
+    }
+}
+
+/// The first cell of each query's answer.
+fn duckdb<const N: usize>(trial: &Trial, queries: [&str; N]) -> [String; N] {
+    let script = "import duckdb, sys\n\
+        for table in ['devices', 'setpoints']: duckdb.sql(f\"create view {table} as from 'history/{table}/*/*.parquet'\")\n\
+        for query in sys.argv[1:]: print(duckdb.sql(query).fetchall()[0][0])";
+    let mut python = trial.other_command(repository("scripts/sunspec-python").to_str().unwrap());
+    let printed = succeeded(python.args(["-c", script]).args(queries).output().unwrap());
+    printed.lines().map(str::to_owned).collect::<Vec<_>>().try_into().unwrap()
+}
+
+#[test]
+fn history_and_alarms_come_through_failures() {
+    let trial = Trial::empty();
+    let program = fs::read_to_string(repository("examples/programs/curtail.rules")).unwrap() + ALARM;
+    // In a recorded run the plant offers `available_kw` only if the program declares it.
+    let program = program.replace("limit_kw: number", "limit_kw: number, available_kw: number");
+    let program = program.replace("power(I, P, _)", "power(I, P, _, _)").replace("power(I, _, _)", "power(I, _, _, _)");
+    fs::write(trial.path("alarmed.rules"), program.replace("power(I, _, Held)", "power(I, _, Held, _)")).unwrap();
+    let grid = repository("examples/grids/village");
+    let scenario = format!("grid = {grid:?}\nprogram = \"alarmed.rules\"\n{STANDARD_LINKS}\n{SCENARIO}");
+    fs::write(trial.path("scenario.toml"), scenario).unwrap();
+    let mut command = trial.command(&["run", "scenario.toml", "--work", "work", "--report", "report.json"]);
+    let mut run = Process(command.stderr(Stdio::piped()).spawn().unwrap());
+    let mut progress = BufReader::new(run.0.stderr.take().unwrap());
+    progress.read_line(&mut String::new()).unwrap();
+    std::thread::spawn(move || std::io::copy(&mut progress, &mut std::io::stderr()));
+
+    let historian = Historian::start(&trial);
+    historian.alarm("bright: feeder f1, kw ");
+    let dead = historian.alarm("Controller p1 does not answer")["id"].to_string();
+    historian.alarm("Gateway bus/f2b2");
+    historian.alarm("in fail-safe on feeder f2");
+    let page = historian.scrape();
+    for name in ["voltage_max_pu", "output_kw", "curtailed_inverters", "failsafe_devices"] {
+        assert!(page.contains(&format!("poletop_feeder_{name}{{feeder=\"f4\"}} ")), "{page}");
+    }
+    let refused = historian.ask_as("view", &["alarms", "--ack", &dead]);
+    assert!(!refused.status.success() && String::from_utf8_lossy(&refused.stderr).contains("needs the role operate"));
+    succeeded(historian.ask_as("operate", &["alarms", "--ack", &dead, "--note", "crew sent"]));
+
+    // It is killed in full sun, and stays dead for several periods.
+    drop(historian);
+    std::thread::sleep(Duration::from_secs(6));
+    let historian = Historian::start(&trial);
+    assert!(run.0.wait().unwrap().success(), "the run broke a promise");
+
+    let [produced, lost, in_the_gap, holes, twice, curtailed_at, failsafe_at, gap_at] = duckdb(
+        &trial,
+        [
+            "select sum(energy_kwh) from devices",
+            "select sum(lost_kwh) from devices",
+            // The gateway that was killed forgot some seconds. Its 37 kW of inverters did as the feeder's other 204 kW.
+            "select sum(if(gateway = 'bus/f3b2', -1, 37 / 204) * energy_kwh) from devices where feeder = 'f3'",
+            "select count(*) from (select device from devices where gateway != 'bus/f3b2' \
+             group by device having max(period) != count(*))",
+            "select count(*) - count(distinct (device, boot, period)) from devices",
+            "select epoch_ms(max(time)) || ' ' || arg_max(device, time) from setpoints \
+             where feeder = 'f1' and value < rated_kw - 0.5 and rule is not null and cause is null and peak_pu > 1.045",
+            "select epoch_ms(min(time)) || ' ' || arg_min(device, time) from setpoints where cause like '%voltage of f2b2%'",
+            "select min(epoch_ms(time)) || ' f3b2' from devices where device = 'f4b2' and lowest_pu > 0 \
+             and time > (select min(time) from devices where device = 'f3b2') \
+             and time not in (select time from devices where device = 'f3b2')",
+        ],
+    );
+    let (produced, lost): (f64, f64) = (produced.parse().unwrap(), lost.parse().unwrap());
+    let (true_produced, true_lost) = (trial.figure("/energy_kwh"), trial.figure("/energy_lost_kwh"));
+    let in_the_gap: f64 = in_the_gap.parse().unwrap();
+    println!("produced {produced} of {true_produced} kWh with {in_the_gap} in the gap, lost {lost} of {true_lost}");
+    assert!(
+        ((produced + in_the_gap) / true_produced - 1.0).abs() < 0.01,
+        "{produced} kWh, and the plant says {true_produced}"
+    );
+    assert!((lost / true_lost - 1.0).abs() < 0.05, "{lost} kWh lost, and the plant says {true_lost}");
+    assert_eq!([holes, twice], ["0", "0"], "every other gateway has each of its periods stored once");
+
+    // The cluster has gone, and the historian still answers.
+    let why = |found: &str| {
+        let (time, device) = found.split_once(' ').unwrap_or_else(|| panic!("there is no such row"));
+        let at = jiff::Timestamp::from_millisecond(time.parse::<i64>().unwrap() + 1_000).unwrap();
+        historian.ask(&["why", device, "--at", &at.to_string()])
+    };
+    let (curtailed, failsafe, gap) = (why(&curtailed_at), why(&failsafe_at), why(&gap_at));
+    println!("{curtailed}{failsafe}{gap}");
+    assert!([" was held to ", "while bus f1b", "alarmed.rules:", " I = f1i"].iter().all(|it| curtailed.contains(it)));
+    assert!(failsafe.contains("because the voltage of f2b2 was missing"));
+    assert!(gap.starts_with("There is a gap"));
+
+    let csv = historian.ask(&["report", "--from", "2020-01-01", "--by", "customer", "--csv"]);
+    let reported: Vec<f64> = csv.lines().skip(1).map(|row| row.split(',').nth(2).unwrap().parse().unwrap()).collect();
+    assert!(reported.len() == 150 && (reported.iter().sum::<f64>() - produced).abs() < 150.0 * 0.0005, "{csv}");
+
+    historian.alarm("The keepers cannot save");
+    let log = historian.ask(&["alarms", "--log", "999"]);
+    println!("{log}{}{}", historian.ask(&["alarms"]), historian.ask(&["report"]));
+    let of_p1: Vec<_> = log.lines().filter(|line| line.contains("Controller p1")).collect();
+    assert!(of_p1.iter().any(|it| it.contains("acknowledged by operate") && it.ends_with("Note: crew sent")));
+    assert!(of_p1.iter().any(|it| it.contains("cleared")));
+}

@@ -1,0 +1,168 @@
+//! The alarms that are listed, and the event log from which that list is rebuilt after a restart.
+//!
+//! An alarm is listed from when it is raised until it has both cleared and been acknowledged, in either order. So one
+//! that came and went in the night is still there in the morning.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::fs::{File, OpenOptions};
+use std::io::{BufRead, BufReader, Write};
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
+
+use super::Findings;
+use crate::api::{Acknowledge, Alarm, Condition, Event, Happening};
+
+/// The log itself keeps them all.
+const EVENTS_IN_MEMORY: usize = 10_000;
+
+type Key = Vec<String>;
+
+pub struct Book {
+    log: File,
+    /// How much of the log is whole lines.
+    length: u64,
+    /// Events that could not be written yet, as lines. They go before the next.
+    unwritten: Vec<u8>,
+    listed: BTreeMap<Key, Alarm>,
+    /// Conditions that have not yet lasted long enough: when each was first seen, and when it will have.
+    pending: BTreeMap<Key, (i64, i64)>,
+    last_id: u64,
+    recent: VecDeque<Event>,
+}
+
+impl Book {
+    pub fn open(path: &Path) -> Result<Book> {
+        let log = OpenOptions::new().create(true).read(true).append(true).open(path)?;
+        path.parent().filter(|it| it.is_dir()).map(|folder| File::open(folder)?.sync_all()).transpose()?;
+        let (mut lines, mut line) = (BufReader::new(log.try_clone()?), Vec::new());
+        let (length, unwritten, listed, pending, last_id, recent) = Default::default();
+        let mut book = Book { log, length, unwritten, listed, pending, last_id, recent };
+        // A last line with no end was being written at a crash, and nobody was told that it was saved.
+        while lines.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
+            match serde_json::from_slice(&line) {
+                Ok(event) => book.apply(event),
+                Err(error) => tracing::warn!("a damaged line of {} is passed over: {error}", path.display()),
+            }
+            book.length += std::mem::take(&mut line).len() as u64;
+        }
+        Ok(book)
+    }
+
+    /// Raises and clears. If the log cannot be written the list changes all the same, since a full disk must hide nothing.
+    pub fn review(&mut self, now_ms: i64, findings: &Findings) -> Result<()> {
+        let present: BTreeMap<&Key, _> = findings.present.iter().map(|it| (&it.0.key, it)).collect();
+        let event = |event, id, condition: &Condition| Event {
+            time_ms: now_ms,
+            event,
+            id,
+            condition: condition.clone(),
+            operator: None,
+            note: None,
+        };
+        let is_gone = |key: &Key| !present.contains_key(key) && !findings.is_unknown(key);
+        let gone = self.listed.iter().filter(|(key, alarm)| alarm.cleared_ms.is_none() && is_gone(key));
+        let mut events = gone.map(|(_, alarm)| event(Happening::Cleared, alarm.id, &alarm.condition)).collect_vec();
+        self.pending.retain(|key, _| present.contains_key(key));
+        for (&key, (condition, lasting_ms)) in &present {
+            let listed = self.listed.get_mut(key);
+            let id = listed.as_ref().map(|alarm| alarm.id);
+            if let Some(active) = listed.filter(|alarm| alarm.cleared_ms.is_none()) {
+                // One that has grown worse must be looked at again.
+                if condition.priority < active.condition.priority {
+                    events.push(event(Happening::Raised, active.id, condition));
+                }
+                active.condition = Condition { priority: active.condition.priority, ..condition.clone() };
+            } else if self.pending.entry(key.clone()).or_insert((now_ms, now_ms + lasting_ms)).1 <= now_ms {
+                self.pending.remove(key);
+                self.last_id += u64::from(id.is_none());
+                events.push(event(Happening::Raised, id.unwrap_or(self.last_id), condition));
+            }
+        }
+        for event in events {
+            tracing::info!("alarm {} {:?}: {:?}", event.id, event.event, event.condition.message);
+            self.unwritten.extend(line(&event));
+            self.apply(event);
+        }
+        self.write(&[])
+    }
+
+    /// When a condition that was first seen at the last look will have lasted long enough.
+    pub fn next_due_ms(&self, first_seen_ms: i64) -> Option<i64> {
+        self.pending.values().filter(|(since, _)| *since == first_seen_ms).map(|&(_, due)| due).min()
+    }
+
+    /// It counts only once it is synced. Repeating it does no harm.
+    pub fn acknowledge(&mut self, now_ms: i64, operator: &str, Acknowledge { ids, note }: &Acknowledge) -> Result<()> {
+        for &id in ids {
+            ensure!((1..=self.last_id).contains(&id), "there is no alarm {id}");
+        }
+        let ids = std::collections::BTreeSet::from_iter(ids);
+        let wanted = self.listed.values().filter(|alarm| alarm.acknowledged_by.is_none() && ids.contains(&alarm.id));
+        let event = |alarm: &Alarm| Event {
+            time_ms: now_ms,
+            event: Happening::Acknowledged,
+            id: alarm.id,
+            condition: alarm.condition.clone(),
+            operator: Some(operator.to_owned()),
+            note: note.clone(),
+        };
+        let events = wanted.map(event).collect_vec();
+        self.write(&events.iter().flat_map(line).collect_vec())?;
+        events.into_iter().for_each(|event| self.apply(event));
+        Ok(())
+    }
+
+    /// Those that nobody has acknowledged come first, then the active, then by priority, and then the newest.
+    pub fn alarms(&self) -> Vec<Alarm> {
+        let rank = |it: &Alarm| {
+            (it.acknowledged_by.is_some(), it.cleared_ms.is_some(), it.condition.priority, -it.raised_ms, it.id)
+        };
+        self.listed.values().cloned().sorted_by_key(rank).collect()
+    }
+
+    pub fn events(&self, last: usize) -> Vec<Event> {
+        self.recent.range(self.recent.len().saturating_sub(last)..).cloned().collect()
+    }
+
+    fn apply(&mut self, event: Event) {
+        let Event { time_ms, id, condition, .. } = &event;
+        self.last_id = self.last_id.max(*id);
+        match (event.event, self.listed.get_mut(&condition.key)) {
+            (Happening::Raised, known) => {
+                let times = known.map_or(1, |known| known.times + u32::from(known.cleared_ms.is_some()));
+                let (condition, raised_ms) = (condition.clone(), *time_ms);
+                let alarm = Alarm { id: *id, condition, raised_ms, times, cleared_ms: None, acknowledged_by: None };
+                self.listed.insert(alarm.condition.key.clone(), alarm);
+            }
+            (Happening::Cleared, Some(alarm)) => alarm.cleared_ms = Some(*time_ms),
+            (Happening::Acknowledged, Some(alarm)) => alarm.acknowledged_by.clone_from(&event.operator),
+            (_, None) => {}
+        }
+        if self.listed.get(&condition.key).is_some_and(|it| it.cleared_ms.is_some() && it.acknowledged_by.is_some()) {
+            self.listed.remove(&condition.key);
+        }
+        if self.recent.len() == EVENTS_IN_MEMORY {
+            self.recent.pop_front();
+        }
+        self.recent.push_back(event);
+    }
+
+    /// Writes what is waiting and then `more`. Whatever a failed write left behind is cut off first.
+    fn write(&mut self, more: &[u8]) -> Result<()> {
+        let lines = [&self.unwritten, more].concat();
+        if !lines.is_empty() {
+            let written = self.log.set_len(self.length).and_then(|()| self.log.write_all(&lines));
+            written.and_then(|()| self.log.sync_data()).context("cannot write the event log")?;
+            (self.length, self.unwritten) = (self.length + lines.len() as u64, Vec::new());
+        }
+        Ok(())
+    }
+}
+
+fn line(event: &Event) -> Vec<u8> {
+    let mut line = serde_json::to_vec(event).expect("an event always encodes");
+    line.push(b'\n');
+    line
+}

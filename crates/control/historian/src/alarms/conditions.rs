@@ -1,0 +1,170 @@
+//! What is wrong at one look, and what that look could not see.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use itertools::Itertools;
+use poletop_inspect::api::{Cell, Rows, SiteState, Sites};
+use poletop_language::{Relation, Type};
+use poletop_operator::{Role, Status};
+
+use crate::api::{Condition, Priority};
+use crate::deployed::{Deployed, FLOOR_PU};
+use crate::feeders::Figures;
+
+/// The system's own conditions must last this long, so that a failover or a lost packet raises nothing.
+const BRIEFLY_MS: i64 = 2_000;
+/// Time for an inverter to ramp, and for the program to bring a voltage down.
+const SETTLING_MS: i64 = 20_000;
+
+#[derive(Default)]
+pub struct Findings {
+    /// Each with how long it must last before it is an alarm.
+    pub present: Vec<(Condition, i64)>,
+    /// The beginnings of keys about which nothing is known. Such an alarm is not cleared. `None` matches anything.
+    pub unknown: Vec<Vec<Option<String>>>,
+}
+
+impl Findings {
+    pub fn add(&mut self, key: &[&str], priority: Priority, feeder: Option<&str>, lasting_ms: i64, message: String) {
+        let (key, feeder) =
+            (key.iter().map(|&it| it.to_owned()).collect(), feeder.filter(|it| !it.is_empty()).map(str::to_owned));
+        // An error may run over several lines.
+        let message = message.split_whitespace().join(" ");
+        self.present.push((Condition { key, priority, message, feeder }, lasting_ms));
+    }
+
+    pub fn cannot_see(&mut self, key: &[&str]) {
+        self.unknown.push(key.iter().map(|&it| Some(it.to_owned())).collect());
+    }
+
+    pub fn is_unknown(&self, key: &[String]) -> bool {
+        let begins = |start: &Vec<Option<String>>| {
+            start.iter().zip(key).all(|(it, cell)| it.as_ref().is_none_or(|it| it == cell))
+        };
+        self.unknown.iter().any(begins)
+    }
+
+    /// The historian's own trouble, which an operator must know of since the other alarms rest on it.
+    pub fn of_historian(&mut self, what: &str, message: String) {
+        self.add(&["historian", what], Priority::High, None, BRIEFLY_MS, message);
+    }
+
+    pub fn of_keepers(&mut self, status: Result<&Status, String>) {
+        let mut cannot_save =
+            |why| self.add(&["keepers"], Priority::High, None, BRIEFLY_MS, format!("The keepers cannot save: {why}"));
+        let status = match status {
+            Ok(status) => status,
+            Err(why) => {
+                cannot_save(format!("none answers, so no other alarm is up to date ({why})."));
+                return self.cannot_see(&[]);
+            }
+        };
+        if status.leader.is_none() {
+            cannot_save("none of them leads. Control goes on.".to_owned());
+        }
+        for keeper in status.keepers.iter().filter(|keeper| keeper.role == Some(Role::DiskFailed)) {
+            self.add(
+                &["keeper", &keeper.name],
+                Priority::High,
+                None,
+                0,
+                format!("Keeper {} cannot write to its disk.", keeper.name),
+            );
+        }
+        // Each keeper has its own list, which begins afresh when it starts.
+        for alarm in &status.alarms {
+            self.add(&["keeper", alarm], Priority::Low, None, 0, alarm.clone());
+        }
+    }
+
+    pub fn of_sites(&mut self, deployed: &Deployed, sites: &Sites, revoked: &[String]) {
+        let optional: BTreeSet<_> = deployed.gateways.iter().filter(|it| it.1).map(|it| &it.0).collect();
+        for site in &sites.sites {
+            let (name, is_lost) = (&site.name, matches!(site.state, SiteState::Unreachable | SiteState::Unheld));
+            if !site.home_answers && !revoked.contains(name) {
+                let (priority, outcome) = match &site.holder {
+                    Some(holder) => (Priority::Low, format!("{holder} has taken over its site")),
+                    None if site.gateways == 0 => (Priority::Low, "its site has no devices".to_owned()),
+                    None => (Priority::High, "no standby is known to serve its site".to_owned()),
+                };
+                self.add(
+                    &["controller", name],
+                    priority,
+                    None,
+                    BRIEFLY_MS,
+                    format!("Controller {name} does not answer, and {outcome}."),
+                );
+            }
+            if is_lost {
+                self.cannot_see(&["gateway", name]);
+            }
+            for gateway in site.silent_gateways.iter().filter(|gateway| !optional.contains(gateway)) {
+                let feeder =
+                    gateway.split_once('/').and_then(|(table, id)| deployed.place(table, id).feeder.as_deref());
+                let message = format!("Gateway {gateway}, at site {name}, does not answer.");
+                self.add(&["gateway", name, gateway], Priority::High, feeder, BRIEFLY_MS, message);
+            }
+        }
+    }
+
+    /// Devices in fail-safe make one alarm for each feeder, since one silent sensor may put a thousand there.
+    pub fn of_feeders(&mut self, deployed: &Deployed, feeders: &BTreeMap<Arc<str>, Figures>) {
+        for (name, figures) in feeders {
+            let (feeder, on) =
+                (Some(&**name), if name.is_empty() { String::new() } else { format!(" on feeder {name}") });
+            if let [first, rest @ ..] = &figures.failsafes[..] {
+                let who =
+                    if rest.is_empty() { format!("{first} is") } else { format!("{} devices are", rest.len() + 1) };
+                self.add(&["failsafe", name], Priority::High, feeder, BRIEFLY_MS, format!("{who} in fail-safe{on}."));
+            }
+            for (inverter, kw, limit) in &figures.ignoring {
+                let message = format!(
+                    "Inverter {inverter}{on} ignores its setpoint: it produces {kw:.2} kW under a limit of {limit:.2}."
+                );
+                self.add(&["ignoring", inverter], Priority::Low, feeder, SETTLING_MS, message);
+            }
+            figures.unmetered.iter().for_each(|inverter| self.cannot_see(&["ignoring", inverter]));
+            let ceiling = deployed.ceiling_pu(name);
+            if let Some((pu, bus)) = figures.lowest_pu.as_ref().filter(|(pu, _)| *pu < FLOOR_PU) {
+                self.add(
+                    &["voltage", name, "low"],
+                    Priority::High,
+                    feeder,
+                    BRIEFLY_MS,
+                    format!("Bus {bus}{on} is at {pu:.3} pu, under {FLOOR_PU}."),
+                );
+            }
+            match &figures.highest_pu {
+                Some((pu, bus)) if *pu > ceiling => {
+                    let message = format!("Bus {bus}{on} stays at {pu:.3} pu, over its limit of {ceiling}.");
+                    self.add(&["voltage", name, "high"], Priority::High, feeder, SETTLING_MS, message)
+                }
+                Some(_) => {}
+                None => self.cannot_see(&["voltage", name]),
+            }
+        }
+    }
+
+    /// The rows of one `alarm` view. A row that could rest on a reading that the keepers lack is not cleared.
+    pub fn of_view(&mut self, deployed: &Deployed, view: &Relation, rows: &Rows) {
+        let (relations, name) = (&deployed.prepared.program().relations, view.name.as_str());
+        let structural = || (0..view.columns.len()).filter(|&at| !view.columns[at].measured);
+        let start = || ["program", name].map(str::to_owned).into_iter();
+        for row in &rows.doubtful {
+            let cells = structural().map(|at| row.get(at)?.as_ref().map(Cell::to_string));
+            self.unknown.push(start().map(Some).chain(cells).collect());
+        }
+        for row in rows.table.rows.iter().filter(|row| row.len() == view.columns.len()) {
+            let key: Vec<_> = start().chain(structural().map(|at| row[at].to_string())).collect();
+            let feeder = view.columns.iter().zip(row).find_map(|(column, cell)| match column.ty {
+                Type::Id(table) => deployed.place(&relations[table].name, &cell.to_string()).feeder.as_deref(),
+                _ => None,
+            });
+            let cells = view.columns.iter().zip(row).map(|(column, cell)| format!("{} {cell}", column.name)).join(", ");
+            let message = if cells.is_empty() { name.to_owned() } else { format!("{name}: {cells}") };
+            self.present
+                .push((Condition { key, priority: Priority::High, message, feeder: feeder.map(str::to_owned) }, 0));
+        }
+    }
+}

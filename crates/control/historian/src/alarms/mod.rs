@@ -1,0 +1,7 @@
+//! Alarms. `conditions` says what is wrong at one look, and the `book` remembers what operators have yet to deal with.
+
+mod book;
+mod conditions;
+
+pub use book::Book;
+pub use conditions::Findings;

@@ -1,0 +1,134 @@
+//! The historian's answers, as they travel in JSON. Every time is in milliseconds since 1970.
+
+use serde::{Deserialize, Serialize};
+
+pub use crate::store::{DeviceRow, FeederRow, SetpointRow};
+
+/// From `GET /historian/alarms`, and from `POST /historian/acknowledge`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Alarms {
+    /// Those that are active, or that nobody has acknowledged. The most pressing come first.
+    pub alarms: Vec<Alarm>,
+    /// When the historian last finished looking at the grid.
+    pub looked_ms: Option<i64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Alarm {
+    /// Never used again. It is what an operator acknowledges.
+    pub id: u64,
+    #[serde(flatten)]
+    pub condition: Condition,
+    pub raised_ms: i64,
+    /// More than 1 if it has gone and come back before anybody acknowledged it.
+    pub times: u32,
+    pub cleared_ms: Option<i64>,
+    pub acknowledged_by: Option<String>,
+}
+
+/// Something that is wrong.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Condition {
+    /// Its kind, and then what it is about, as in `["controller", "p3"]` or `["program", "sagging", "f1"]`.
+    pub key: Vec<String>,
+    pub priority: Priority,
+    pub message: String,
+    pub feeder: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Priority {
+    /// Customers are affected, or operators cannot act.
+    High,
+    /// The system has made up for it, so far.
+    Low,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Acknowledge {
+    pub ids: Vec<u64>,
+    #[serde(default)]
+    pub note: Option<String>,
+}
+
+/// One line of the event log. `GET /historian/events?last=N` gives the newest, oldest first.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Event {
+    pub time_ms: i64,
+    pub event: Happening,
+    pub id: u64,
+    #[serde(flatten)]
+    pub condition: Condition,
+    /// These two are only for an acknowledgement.
+    pub operator: Option<String>,
+    pub note: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Happening {
+    Raised,
+    Cleared,
+    Acknowledged,
+}
+
+/// From `GET /historian/why/DEVICE?at=TIME`: the period that holds that time.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Past {
+    pub device: String,
+    /// The historian's, in which the time was read if it named none.
+    pub zone: String,
+    pub at_ms: i64,
+    /// One plain sentence.
+    pub summary: String,
+    /// Whether nothing was recorded of the device then.
+    pub is_gap: bool,
+    /// Two if its gateway restarted in that minute, or if two kinds of device share the id.
+    pub measured: Vec<DeviceRow>,
+    pub setpoints: Vec<SetpointRow>,
+}
+
+/// From `GET /historian/trend/FEEDER?minutes=N`. Oldest first, and a period with no record is left out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Trend {
+    pub period_s: u16,
+    pub points: Vec<FeederRow>,
+}
+
+/// For `GET /historian/report`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ReportQuery {
+    /// The first and last dates, as in `2027-01-05`. Without `to` it ends today, and without `from` it is one day.
+    pub from: Option<String>,
+    pub to: Option<String>,
+    #[serde(default)]
+    pub by_customer: bool,
+    pub feeder: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Report {
+    pub from: String,
+    pub to: String,
+    pub zone: String,
+    /// Those that lost most come first.
+    pub rows: Vec<ReportRow>,
+    pub total: ReportRow,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ReportRow {
+    pub feeder: String,
+    /// The inverter's id. `None` in a report by feeder.
+    pub customer: Option<String>,
+    pub customers: usize,
+    pub energy_kwh: f64,
+    /// `None` if no inverter says what it could have produced.
+    pub lost_kwh: Option<f64>,
+    pub failsafe_h: f64,
+    /// How much of those dates, up to now, its customers have a record for. The rest is gaps.
+    pub recorded_percent: f64,
+}

@@ -1,0 +1,159 @@
+//! Just after each minute ends, fetches from every gateway all the periods that are not yet stored, and stores them.
+//!
+//! Gateways keep an hour whether or not it has been fetched. So any failure here is mended by the next round.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use jiff::civil::Date;
+use poletop_inspect::api::{Periods, PeriodsQuery};
+use poletop_protocol::history::{PERIODS_KEPT, Page, Period};
+
+use crate::deployed::Deployed;
+use crate::minute::{self, Collected};
+use crate::store::{DeviceRow, Store, Time};
+use crate::{Shared, lock, now_ms};
+
+const CURSORS: &str = "cursors.json";
+/// It bounds what a keeper holds in memory for one question.
+const GATEWAYS_IN_A_QUESTION: usize = 2_000;
+/// After a period's end, for the gateways whose idea of the time is a little late.
+const SETTLING_MS: i64 = 1_500;
+const RETRY: Duration = Duration::from_secs(5);
+/// The totals are brought up to date, and old files removed, once in so many rounds.
+const UPKEEP_EVERY: u64 = 10;
+
+/// By gateway, the boot and number of the last period that is stored.
+pub type Cursors = BTreeMap<String, [u32; 2]>;
+/// By the start of the minute that they belong to.
+pub type Fetched = BTreeMap<Time, Vec<Collected>>;
+
+pub fn run(shared: &Shared) {
+    let period_ms = i64::from(shared.options.period_s) * 1_000;
+    let (mut cursors, mut unfolded): (Cursors, BTreeSet<Date>) = (shared.store.recall(CURSORS), BTreeSet::new());
+    // A crash may have left the last dates unfolded.
+    unfolded.extend(shared.store.dates().unwrap_or_default().into_iter().rev().take(2));
+    for round in 0.. {
+        let mut outcome = collect(shared, &mut cursors, &mut unfolded);
+        // This comes even after a failure, since it may be what frees the disk.
+        if round % UPKEEP_EVERY == 0 {
+            outcome = outcome.and(upkeep(shared, &mut unfolded));
+        }
+        let error = outcome.err().map(|error| format!("{error:#}"));
+        error.iter().for_each(|error| tracing::warn!("cannot record history: {error}"));
+        let next = Duration::from_millis((period_ms - (now_ms() - SETTLING_MS).rem_euclid(period_ms)) as u64);
+        let rest = if error.is_some() { next.min(RETRY) } else { next };
+        lock(&shared.seen).collection_error = error;
+        if !shared.rest(rest) {
+            return;
+        }
+    }
+}
+
+fn collect(shared: &Shared, cursors: &mut Cursors, unfolded: &mut BTreeSet<Date>) -> Result<()> {
+    let Shared { client, store, options, deployments, .. } = shared;
+    let (began_ms, status) = (now_ms(), client.status()?);
+    if status.program.is_none() {
+        return Ok(());
+    }
+    let newest = deployments.refresh(client, status.revision)?;
+    let ask = |query: &PeriodsQuery| Ok(client.periods(query)?);
+    let fetched = fetch(&newest, cursors, (began_ms, options.period_s), ask, |time| shared.rest(time))?;
+    for (time, collected) in fetched {
+        let in_force = deployments.at(time.0 + i64::from(options.period_s) * 1_000);
+        save(store, time, collected, (&newest, in_force.as_deref()), cursors)?;
+        unfolded.insert(store.date_of(time)?);
+    }
+    store.remember(CURSORS, cursors)
+}
+
+/// Asks again, after a rest, for as long as any gateway has more. Only periods that were over by `began_ms` are taken,
+/// so that each minute comes from all the gateways at once and can be explained.
+pub fn fetch(
+    deployed: &Deployed,
+    cursors: &Cursors,
+    (began_ms, period_s): (i64, u16),
+    ask: impl Fn(&PeriodsQuery) -> Result<Periods>,
+    rest: impl Fn(Duration) -> bool,
+) -> Result<Fetched> {
+    let (period_ms, mut fetched) = (i64::from(period_s) * 1_000, Fetched::new());
+    let cursor = |name: &String| (name.clone(), cursors.get(name).copied().unwrap_or_default());
+    let mut wanted: Vec<_> = deployed.gateways.iter().map(|(name, _)| cursor(name)).collect();
+    // A page has at least one period, so a gateway that still has more after this is lying.
+    for _ in 0..PERIODS_KEPT {
+        let mut rest_ms = 0;
+        for some in std::mem::take(&mut wanted).chunks(GATEWAYS_IN_A_QUESTION) {
+            let answer = ask(&PeriodsQuery { unix_ms: now_ms(), period_s, after: some.iter().cloned().collect() })?;
+            rest_ms = rest_ms.max(answer.rest_ms);
+            for (gateway, text) in answer.pages {
+                let page = hex::decode(text).ok().and_then(|bytes| postcard::from_bytes::<Page>(&bytes).ok());
+                let Some(mut page) = page else { continue };
+                let periods = std::mem::take(&mut page.periods);
+                let (page, name, mut last) = (Arc::new(page), Arc::<str>::from(gateway.as_str()), None);
+                for bytes in periods {
+                    let Ok(period) = postcard::from_bytes::<Period>(&bytes) else { continue };
+                    let (time, is_aligned) = place(&page, &period, period_ms);
+                    last = Some(period.number).filter(|_| time.0 > 0 && time.0 <= began_ms - period_ms);
+                    if last.is_some() {
+                        let it = Collected {
+                            gateway: name.clone(),
+                            page: page.clone(),
+                            number: period.number,
+                            bytes,
+                            is_aligned,
+                        };
+                        fetched.entry(time).or_default().push(it);
+                    }
+                }
+                wanted.extend(last.filter(|_| page.has_more).map(|number| (gateway, [page.boot, number])));
+            }
+        }
+        if wanted.is_empty() || !rest(Duration::from_millis(rest_ms.into())) {
+            break;
+        }
+    }
+    Ok(fetched)
+}
+
+/// The minute that most of a period is in, and whether it ended when that minute did. One from before the gateway was
+/// told the time did not.
+fn place(page: &Page, period: &Period, period_ms: i64) -> (Time, bool) {
+    let (began, length) = (period.began_ms.saturating_add(page.to_unix_ms).max(0), i64::from(period.length_ms));
+    let start = began.saturating_add(length.min(period_ms) / 2) / period_ms * period_ms;
+    (Time(start), (began - start + length - period_ms).abs() <= SETTLING_MS)
+}
+
+/// `newest` says where the devices are if the revision that was in force is not known.
+pub fn save(
+    store: &Store,
+    time: Time,
+    mut collected: Vec<Collected>,
+    (newest, in_force): (&Deployed, Option<&Deployed>),
+    cursors: &mut Cursors,
+) -> Result<()> {
+    let reached: Vec<_> = collected.iter().map(|it| (it.gateway.to_string(), [it.page.boot, it.number])).collect();
+    // The cursors on the disk are behind the files after a crash.
+    for name in store.names_at(time)? {
+        let stored: BTreeSet<_> =
+            store.read::<DeviceRow>(name)?.into_iter().map(|it| (it.gateway, it.boot, it.period)).collect();
+        collected.retain(|it| !stored.contains(&(it.gateway.to_string(), it.page.boot.into(), it.number.into())));
+    }
+    let batch = minute::rows(time, &collected, newest, in_force);
+    if !batch.devices.is_empty() {
+        store.append(time, &batch)?;
+    }
+    cursors.extend(reached);
+    Ok(())
+}
+
+fn upkeep(shared: &Shared, unfolded: &mut BTreeSet<Date>) -> Result<()> {
+    let ago = |time: Duration| Time((now_ms() - time.as_millis() as i64).max(0));
+    shared.store.expire(ago(shared.options.keep), ago(shared.options.keep_totals))?;
+    while let Some(&date) = unfolded.first() {
+        shared.store.fold(date)?;
+        unfolded.remove(&date);
+    }
+    Ok(())
+}

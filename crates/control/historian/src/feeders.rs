@@ -1,0 +1,106 @@
+//! Each feeder as it is now, from the live readings and setpoints. Alarms and metrics both come from these figures.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use poletop_inspect::api::{Cell, Devices, Table};
+use rustc_hash::FxHashMap;
+
+use crate::deployed::{Deployed, Place};
+use crate::store::plus;
+
+const ROUNDING_KW: f64 = 0.005;
+/// An inverter ignores its limit if it is over it by this share of its rating, and by this many kW.
+const TOLERANCE: (f64, f64) = (0.05, 0.2);
+
+#[derive(Clone, Default)]
+pub struct Figures {
+    /// Each with its bus.
+    pub lowest_pu: Option<(f64, String)>,
+    pub highest_pu: Option<(f64, String)>,
+    pub output_kw: Option<f64>,
+    /// Inverters that a rule holds under their ratings, and by how much in all.
+    pub curtailed: usize,
+    pub withheld_kw: f64,
+    /// Devices with an output that is out of the rules' control.
+    pub failsafes: Vec<String>,
+    /// Inverters that produce more than their limits: each with its output and its limit.
+    pub ignoring: Vec<(String, f64, f64)>,
+    /// Inverters with a limit, whose output is not known or whose limit is only presumed.
+    pub unmetered: Vec<String>,
+}
+
+/// Devices that are on no feeder come under an empty name.
+pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Figures> {
+    let mut feeders: BTreeMap<Arc<str>, Figures> = BTreeMap::new();
+    let feeder = |place: &Place| place.feeder.clone().unwrap_or_default();
+    for (id, place, pu) in numbers(deployed, &devices.readings, "voltage", "pu") {
+        let (figures, bus) = (feeders.entry(feeder(place)).or_default(), || place.bus.clone().unwrap_or(id.to_owned()));
+        if figures.lowest_pu.as_ref().is_none_or(|(lowest, _)| pu < *lowest) {
+            figures.lowest_pu = Some((pu, bus()));
+        }
+        if figures.highest_pu.as_ref().is_none_or(|(highest, _)| pu > *highest) {
+            figures.highest_pu = Some((pu, bus()));
+        }
+    }
+    let mut powers = FxHashMap::default();
+    for (id, place, kw) in numbers(deployed, &devices.readings, "power", "kw") {
+        let figures = feeders.entry(feeder(place)).or_default();
+        figures.output_kw = plus(figures.output_kw, Some(kw));
+        powers.insert(id, kw);
+    }
+    for table in &devices.setpoints {
+        for (id, place, row) in rows(deployed, table) {
+            let (figures, source) =
+                (feeders.entry(feeder(place)).or_default(), row.last().map(Cell::to_string).unwrap_or_default());
+            // An output that the program has dropped is where its operator chose to leave it.
+            if !["rule", "hold", "dropped"].contains(&&*source) {
+                figures.failsafes.push(id.to_owned());
+            }
+            let (Some(&Cell::Number(limit)), "limit") = (row.get(1), &*table.name) else { continue };
+            let rated = place.rated_kw.unwrap_or(0.0);
+            if source == "rule" && limit < rated - ROUNDING_KW {
+                (figures.curtailed, figures.withheld_kw) = (figures.curtailed + 1, figures.withheld_kw + rated - limit);
+            }
+            match powers.get(id).filter(|_| source != "presumed" && source != "dropped") {
+                Some(&kw) if kw > limit + (TOLERANCE.0 * rated).max(TOLERANCE.1) => {
+                    figures.ignoring.push((id.to_owned(), kw, limit))
+                }
+                Some(_) => {}
+                None => figures.unmetered.push(id.to_owned()),
+            }
+        }
+    }
+    for figures in feeders.values_mut() {
+        figures.failsafes.sort();
+        figures.failsafes.dedup();
+    }
+    feeders
+}
+
+/// Each row with its device's id and place.
+fn rows<'a>(deployed: &'a Deployed, table: &'a Table) -> impl Iterator<Item = (&'a str, &'a Place, &'a [Cell])> {
+    let program = deployed.prepared.program();
+    let of_devices = program.relation_named(&table.name).and_then(|id| program.relations[id].device_table());
+    let kind = of_devices.map_or("", |id| &program.relations[id].name);
+    table.rows.iter().filter_map(move |row| match row.first()? {
+        Cell::Text(id) => Some((id.as_str(), deployed.place(kind, id), &row[..])),
+        Cell::Number(_) => None,
+    })
+}
+
+fn numbers<'a>(
+    deployed: &'a Deployed,
+    tables: &'a [Table],
+    name: &str,
+    column: &str,
+) -> impl Iterator<Item = (&'a str, &'a Place, f64)> {
+    let table = tables.iter().find(|table| table.name == name);
+    let found = table.and_then(|table| Some((table, table.columns.iter().position(|it| it == column)?)));
+    found.into_iter().flat_map(move |(table, at)| {
+        rows(deployed, table).filter_map(move |(id, place, row)| match row.get(at)? {
+            Cell::Number(value) => Some((id, place, *value)),
+            Cell::Text(_) => None,
+        })
+    })
+}

@@ -1,0 +1,149 @@
+//! Answers from the stored history: why a device was as it was, a feeder's trend, and the energy that was lost.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail, ensure};
+use itertools::Itertools;
+use jiff::civil::{self, Date};
+use jiff::{Span, Timestamp};
+
+use crate::api::{Past, Report, ReportQuery, ReportRow};
+use crate::store::{DeviceRow, FeederRow, SetpointRow, Store, Time, TotalRow, Totals};
+
+const MINUTE_MS: i64 = 60_000;
+/// A bus this close to its feeder's limit is worth naming in the sentence.
+const NEAR_PU: f64 = 0.01;
+const ROUNDING_KW: f64 = 0.005;
+
+/// `at` is `2027-01-05 14:30`, `14:30` for today, a time with an offset such as `2027-01-05T14:30Z`, or `10m ago`.
+pub fn parse_time(store: &Store, at: &str, now: Time) -> Result<Time> {
+    let now = Timestamp::from_millisecond(now.0)?.to_zoned_datetime(store.zone.clone());
+    let time = if let Ok(exact) = at.parse::<Timestamp>() {
+        exact
+    } else if let Ok(local) = at.parse::<civil::DateTime>() {
+        local.to_zoned_datetime(store.zone.clone())?.timestamp()
+    } else if let Some(ago) = at.parse::<Span>().ok().filter(|_| at.ends_with("ago")) {
+        now.checked_add(ago)?.timestamp()
+    } else if let Ok(clock) = at.parse::<civil::Time>() {
+        now.with().time(clock).build()?.timestamp()
+    } else {
+        bail!("`{at}` is not a time; write it as `2027-01-05 14:30`, `14:30` or `10m ago`")
+    };
+    ensure!(
+        time <= now.timestamp(),
+        "{} is still to come",
+        time.to_zoned_datetime(store.zone.clone()).strftime("%F %T %Z")
+    );
+    Ok(Time(time.as_millisecond()))
+}
+
+pub fn why(store: &Store, device: &str, at: Time, period_ms: i64) -> Result<Past> {
+    let (mut measured, mut setpoints) = (Vec::<DeviceRow>::new(), Vec::<SetpointRow>::new());
+    // The periods of that day may have had another length, which only their rows can tell.
+    let names = store.names(store.date_of(at)?)?;
+    let start = names.iter().map(|name| name.time).rfind(|&time| time <= at && at.0 - time.0 < MINUTE_MS);
+    for &name in names.iter().filter(|name| Some(name.time) == start) {
+        let holds_it =
+            |row: &DeviceRow| ((at.0 - row.time.0) as f64) < (1_000.0 * row.seconds + 1_500.0).max(period_ms as f64);
+        let rows: Vec<_> =
+            store.read::<DeviceRow>(name)?.into_iter().filter(|it| it.device == device && holds_it(it)).collect();
+        if !rows.is_empty() {
+            setpoints.extend(store.read::<SetpointRow>(name)?.into_iter().filter(|row| row.device == device));
+        }
+        measured.extend(rows);
+    }
+    let worst = setpoints.iter().max_by(|a, b| {
+        (a.failsafe_s, a.output == "limit")
+            .partial_cmp(&(b.failsafe_s, b.output == "limit"))
+            .unwrap_or(std::cmp::Ordering::Equal)
+    });
+    let summary = match (worst, start) {
+        (Some(setpoint), _) => sentence(setpoint),
+        _ if !measured.is_empty() => format!("{device} had no setpoint then."),
+        (_, Some(_)) => format!("There is a gap: nothing was recorded of {device} then. Its gateway was off, restarted before it was collected, or is still cut off."),
+        (_, None) => "There is a gap: nothing at all is recorded for that time. It is too old, its minute is not yet collected, or the historian was down for over an hour.".to_owned(),
+    };
+    let (device, zone, is_gap) = (device.to_owned(), store.zone_name.clone(), measured.is_empty());
+    Ok(Past { device, zone, at_ms: at.0, summary, is_gap, measured, setpoints })
+}
+
+/// What an operator would tell the customer.
+fn sentence(row: &SetpointRow) -> String {
+    let SetpointRow { device, output, value, least, failsafe_s, .. } = row;
+    if let Some(cause) = &row.cause {
+        return format!("{device} was in fail-safe for {} s, because {cause}.", (failsafe_s * 10.0).round() / 10.0);
+    }
+    let Some(rated) = row.rated_kw.filter(|_| output == "limit") else {
+        return format!("The rules had {output} of {device} at {value}.");
+    };
+    if *least >= rated - ROUNDING_KW {
+        return format!("{device} was free to produce its whole {rated} kW.");
+    }
+    let held = match *value < rated - ROUNDING_KW {
+        true => format!("{device} was held to {value:.2} of its {rated} kW"),
+        false => format!("{device} was held for a time to as little as {least:.2} of its {rated} kW"),
+    };
+    match (&row.peak_bus, row.peak_pu.zip(row.ceiling_pu)) {
+        (Some(bus), Some((pu, ceiling))) if pu > ceiling - NEAR_PU => {
+            let how = if pu > ceiling { "over" } else { "close to" };
+            format!("{held}, while bus {bus} reached {pu:.3} pu, {how} its limit of {ceiling}.")
+        }
+        _ => {
+            format!("{held} by {}.", row.rule.as_ref().map_or("the rules".to_owned(), |it| format!("the rule at {it}")))
+        }
+    }
+}
+
+pub fn trend(store: &Store, feeder: &str, from: Time, to: Time) -> Result<Vec<FeederRow>> {
+    let mut points: BTreeMap<Time, FeederRow> = BTreeMap::new();
+    for date in store.dates()?.range(store.date_of(from)?..=store.date_of(to)?) {
+        for name in store.names(*date)?.into_iter().filter(|name| name.time >= from) {
+            for row in store.read::<FeederRow>(name)?.into_iter().filter(|row| row.feeder == feeder) {
+                points.entry(row.time).and_modify(|point| point.add(&row)).or_insert(row);
+            }
+        }
+    }
+    Ok(points.into_values().collect())
+}
+
+pub fn report(store: &Store, query: &ReportQuery, now: Time) -> Result<Report> {
+    let date = |text: &String| {
+        text.parse::<Date>().ok().with_context(|| format!("`{text}` is not a date; write it as 2027-01-05"))
+    };
+    let to = query.to.as_ref().map_or_else(|| store.date_of(now), date)?;
+    let from = query.from.as_ref().map_or(Ok(to), date)?;
+    ensure!(from <= to, "the report would begin on {from}, after its end on {to}");
+    let midnight = |date: Date| anyhow::Ok(date.to_zoned_datetime(store.zone.clone())?.timestamp().as_millisecond());
+    let span_s = (midnight(to.tomorrow()?)?.min(now.0) - midnight(from)?).max(1) as f64 / 1_000.0;
+
+    let mut totals = Totals::default();
+    store.dates()?.range(from..=to).try_for_each(|&date| store.add_totals(date, &mut totals).map(drop))?;
+    let wanted = totals.0.values().filter(|row| query.feeder.is_none() || row.feeder == query.feeder).collect_vec();
+    if let Some(feeder) = query.feeder.as_ref().filter(|_| wanted.is_empty() && !totals.0.is_empty()) {
+        bail!("nothing is recorded of a feeder `{feeder}` on those dates");
+    }
+    let sum = |feeder: Option<&String>, customer: Option<&String>, rows: &[&TotalRow]| {
+        let (mut sum, customers) = (TotalRow::default(), rows.iter().unique_by(|row| &row.device).count());
+        rows.iter().for_each(|row| sum.add(row));
+        ReportRow {
+            feeder: feeder.cloned().unwrap_or_default(),
+            customer: customer.cloned(),
+            customers,
+            energy_kwh: sum.energy_kwh,
+            lost_kwh: sum.lost_kwh,
+            failsafe_h: sum.failsafe_s / 3_600.0,
+            recorded_percent: (100.0 * sum.metered_s / span_s / customers.max(1) as f64).min(100.0),
+        }
+    };
+    let groups = wanted
+        .iter()
+        .copied()
+        .into_group_map_by(|&row| (row.feeder.as_ref(), query.by_customer.then_some(&row.device)));
+    let mut rows = groups.iter().map(|(&(feeder, customer), rows)| sum(feeder, customer, rows)).collect_vec();
+    let lost = |row: &ReportRow| row.lost_kwh.unwrap_or(-1.0);
+    rows.sort_by(|a, b| {
+        lost(b).total_cmp(&lost(a)).then_with(|| (&a.feeder, &a.customer).cmp(&(&b.feeder, &b.customer)))
+    });
+    let (from, to, zone) = (from.to_string(), to.to_string(), store.zone_name.clone());
+    Ok(Report { from, to, zone, rows, total: sum(None, None, &wanted) })
+}

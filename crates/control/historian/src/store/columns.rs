@@ -1,0 +1,187 @@
+//! Reads and writes a list of plain structs as a Parquet file, one column for each field.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use parquet::basic::{Compression, ZstdLevel};
+use parquet::column::reader::get_typed_column_reader;
+use parquet::data_type::{ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
+use parquet::file::metadata::KeyValue;
+use parquet::file::properties::WriterProperties;
+use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
+use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
+use parquet::schema::parser::parse_message_type;
+use serde::{Deserialize, Serialize};
+
+/// The key under which a file carries a note of our own.
+const NOTE: &str = "poletop";
+
+/// Milliseconds since 1970, which other readers see as a timestamp.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Time(pub i64);
+
+/// The type of a field. Every column may hold nulls.
+pub trait Field: Sized {
+    type Stored: DataType;
+    /// What comes before and after the column's name in a schema.
+    const SCHEMA: (&str, &str);
+    fn store(&self) -> Option<Raw<Self>>;
+    fn load(raw: Raw<Self>) -> Self;
+}
+
+type Raw<F> = <<F as Field>::Stored as DataType>::T;
+
+macro_rules! field {
+    ($field:ty, $stored:ty, $schema:expr, $store:expr, $load:expr) => {
+        impl Field for $field {
+            type Stored = $stored;
+            const SCHEMA: (&str, &str) = $schema;
+            fn store(&self) -> Option<Raw<Self>> {
+                Some($store(self))
+            }
+            fn load(raw: Raw<Self>) -> Self {
+                $load(raw)
+            }
+        }
+    };
+}
+
+field!(f64, DoubleType, ("double", ""), |it: &f64| *it, |raw| raw);
+field!(i64, Int64Type, ("int64", ""), |it: &i64| *it, |raw| raw);
+field!(Time, Int64Type, ("int64", "(TIMESTAMP(MILLIS,true))"), |it: &Time| it.0, Time);
+field!(String, ByteArrayType, ("binary", "(STRING)"), |it: &String| it.as_str().into(), |raw: ByteArray| {
+    String::from_utf8_lossy(raw.data()).into_owned()
+});
+
+impl<F: Field> Field for Option<F> {
+    type Stored = F::Stored;
+    const SCHEMA: (&str, &str) = F::SCHEMA;
+
+    fn store(&self) -> Option<Raw<Self>> {
+        self.as_ref()?.store()
+    }
+
+    fn load(raw: Raw<Self>) -> Self {
+        Some(F::load(raw))
+    }
+}
+
+/// Made by [`row!`].
+pub trait Row: Default + Clone {
+    /// Of the folder that holds its files.
+    const TABLE: &str;
+    fn columns() -> Vec<(&'static str, (&'static str, &'static str))>;
+    fn write(rows: &[Self], group: &mut SerializedRowGroupWriter<&File>) -> Result<()>;
+    fn read(rows: &mut [Self], group: &dyn RowGroupReader) -> Result<()>;
+}
+
+/// Declares a struct, and how it is stored.
+macro_rules! row {
+    ($(#[$note:meta])* $name:ident in $table:literal { $($(#[$field_note:meta])* $field:ident: $ty:ty,)* }) => {
+        $(#[$note])*
+        #[derive(Clone, Debug, Default, PartialEq, serde::Serialize, serde::Deserialize)]
+        pub struct $name {
+            $($(#[$field_note])* pub $field: $ty,)*
+        }
+
+        impl super::columns::Row for $name {
+            const TABLE: &str = $table;
+
+            fn columns() -> Vec<(&'static str, (&'static str, &'static str))> {
+                vec![$((stringify!($field), <$ty as super::columns::Field>::SCHEMA)),*]
+            }
+
+            fn write(
+                rows: &[Self],
+                group: &mut parquet::file::writer::SerializedRowGroupWriter<&std::fs::File>,
+            ) -> anyhow::Result<()> {
+                $(super::columns::write_column(group, rows.iter().map(|row| &row.$field))?;)*
+                Ok(())
+            }
+
+            fn read(rows: &mut [Self], group: &dyn parquet::file::reader::RowGroupReader) -> anyhow::Result<()> {
+                $(super::columns::read_column(group, stringify!($field), rows.iter_mut().map(|row| &mut row.$field))?;)*
+                Ok(())
+            }
+        }
+    };
+}
+pub(super) use row;
+
+pub fn write_column<'a, F: Field + 'a>(
+    group: &mut SerializedRowGroupWriter<&File>,
+    fields: impl Iterator<Item = &'a F>,
+) -> Result<()> {
+    let stored: Vec<_> = fields.map(F::store).collect();
+    let is_present: Vec<i16> = stored.iter().map(|it| it.is_some().into()).collect();
+    let values: Vec<_> = stored.into_iter().flatten().collect();
+    let mut column = group.next_column()?.context("the schema lacks a column")?;
+    column.typed::<F::Stored>().write_batch(&values, Some(&is_present), None)?;
+    Ok(column.close()?)
+}
+
+/// A column that the file lacks is left at its default, so a later version can add columns.
+pub fn read_column<'a, F: Field + 'a>(
+    group: &dyn RowGroupReader,
+    name: &str,
+    fields: impl ExactSizeIterator<Item = &'a mut F>,
+) -> Result<()> {
+    let columns = group.metadata().columns();
+    let Some(at) = columns.iter().position(|column| column.column_descr().name() == name) else { return Ok(()) };
+    ensure!(columns[at].column_type() == F::Stored::get_physical_type(), "the column {name} has another type");
+    let (mut is_present, mut values) = (Vec::new(), Vec::new());
+    let mut reader = get_typed_column_reader::<F::Stored>(group.get_column_reader(at)?);
+    reader.read_records(fields.len(), Some(&mut is_present), None, &mut values)?;
+    let present = fields.zip(is_present).filter(|&(_, level)| level == 1);
+    present.zip(values).for_each(|((field, _), raw)| *field = F::load(raw));
+    Ok(())
+}
+
+/// The file appears whole and synced, or not at all.
+pub fn write<R: Row>(path: &Path, rows: &[R], note: String) -> Result<()> {
+    let column = |(name, (before, after))| format!("optional {before} {name} {after};");
+    let schema = format!("message {} {{ {} }}", R::TABLE, R::columns().into_iter().map(column).collect::<String>());
+    let properties = WriterProperties::builder()
+        .set_compression(Compression::ZSTD(ZstdLevel::default()))
+        .set_key_value_metadata(Some(vec![KeyValue::new(NOTE.to_owned(), note)]));
+    replace(path, |file| {
+        let mut writer =
+            SerializedFileWriter::new(file, Arc::new(parse_message_type(&schema)?), Arc::new(properties.build()))?;
+        let mut group = writer.next_row_group()?;
+        R::write(rows, &mut group)?;
+        group.close()?;
+        Ok(writer.close().map(drop)?)
+    })
+}
+
+/// With the note that was written with them.
+pub fn read<R: Row>(path: &Path) -> Result<(Vec<R>, String)> {
+    let read = || -> Result<_> {
+        let (reader, mut rows) = (SerializedFileReader::new(File::open(path)?)?, Vec::new());
+        for group in 0..reader.num_row_groups() {
+            let (group, first) = (reader.get_row_group(group)?, rows.len());
+            rows.resize(first + usize::try_from(group.metadata().num_rows())?, R::default());
+            R::read(&mut rows[first..], &*group)?;
+        }
+        let mut notes = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
+        Ok((rows, notes.find(|it| it.key == NOTE).and_then(|it| it.value.clone()).unwrap_or_default()))
+    };
+    read().with_context(|| format!("cannot read {}", path.display()))
+}
+
+/// Writes a file under another name, syncs it, and then gives it this one.
+pub fn replace(path: &Path, fill: impl FnOnce(&File) -> Result<()>) -> Result<()> {
+    let (folder, draft) = (path.parent().context("a file has a folder")?, path.with_extension("draft"));
+    let write = || -> Result<()> {
+        fs::create_dir_all(folder)?;
+        let file = File::create(&draft)?;
+        fill(&file)?;
+        file.sync_all()?;
+        fs::rename(&draft, path)?;
+        // The folder may be new too.
+        folder.ancestors().take(2).filter(|it| it.is_dir()).try_for_each(|it| Ok(File::open(it)?.sync_all()?))
+    };
+    write().with_context(|| format!("cannot write {}", path.display()))
+}

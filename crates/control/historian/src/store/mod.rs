@@ -1,0 +1,193 @@
+//! The history's folder. A file is never changed once it has its name, so other programs can read at any time.
+//!
+//! ```text
+//! devices/2027-01-05/1799161200-0.parquet     one period, named for its start; `-1` has gateways that came late
+//! setpoints/..., feeders/...                  the same names
+//! totals/2027-01-05.parquet                   each customer's day, and a note of the files that it covers
+//! ```
+
+mod columns;
+mod rows;
+
+use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, anyhow};
+use columns::Row;
+pub use columns::Time;
+use itertools::Itertools;
+use jiff::Timestamp;
+use jiff::civil::Date;
+use jiff::tz::TimeZone;
+pub use rows::*;
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+pub struct Store {
+    folder: PathBuf,
+    /// It says where one date ends and the next begins, so it is chosen once.
+    pub zone: TimeZone,
+    pub zone_name: String,
+    _lock: File,
+}
+
+/// The rows of one period.
+#[derive(Default)]
+pub struct Batch {
+    pub devices: Vec<DeviceRow>,
+    pub setpoints: Vec<SetpointRow>,
+    pub feeders: Vec<FeederRow>,
+}
+
+/// The files that hold one batch, one in each table.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Name {
+    pub time: Time,
+    part: u32,
+}
+
+/// Rows of totals, by customer and feeder.
+#[derive(Default)]
+pub struct Totals(pub FxHashMap<(String, Option<String>), TotalRow>);
+
+impl Totals {
+    pub fn add(&mut self, mut row: TotalRow) {
+        let key = (std::mem::take(&mut row.device), row.feeder.take());
+        let first = |(device, feeder): &(String, Option<String>)| TotalRow {
+            device: device.clone(),
+            feeder: feeder.clone(),
+            ..TotalRow::default()
+        };
+        self.0.entry(key).or_insert_with_key(first).add(&row);
+    }
+}
+
+impl Store {
+    pub fn open(folder: &Path) -> Result<Store> {
+        fs::create_dir_all(folder)?;
+        let lock = File::create(folder.join("lock"))?;
+        lock.try_lock().map_err(|_| anyhow!("another historian is using it"))?;
+        let path = folder.join("timezone");
+        if !path.exists() {
+            let system = TimeZone::system();
+            columns::replace(&path, |mut file| Ok(writeln!(file, "{}", system.iana_name().unwrap_or("UTC"))?))?;
+        }
+        let zone_name = fs::read_to_string(&path)?.trim().to_owned();
+        let zone = if zone_name == "UTC" { TimeZone::UTC } else { TimeZone::get(&zone_name)? };
+        Ok(Store { folder: folder.to_owned(), zone, zone_name, _lock: lock })
+    }
+
+    pub fn date_of(&self, time: Time) -> Result<Date> {
+        Ok(self.zone.to_datetime(Timestamp::from_millisecond(time.0)?).date())
+    }
+
+    /// The file of devices comes last and makes the batch count. After a crash, the other two are written over.
+    pub fn append(&self, time: Time, batch: &Batch) -> Result<()> {
+        let name = Name { time, part: self.names_at(time)?.last().map_or(0, |last| last.part + 1) };
+        columns::write(&self.path::<SetpointRow>(name)?, &batch.setpoints, String::new())?;
+        columns::write(&self.path::<FeederRow>(name)?, &batch.feeders, String::new())?;
+        columns::write(&self.path::<DeviceRow>(name)?, &batch.devices, String::new())
+    }
+
+    pub fn read<R: Row>(&self, name: Name) -> Result<Vec<R>> {
+        Ok(columns::read(&self.path::<R>(name)?)?.0)
+    }
+
+    fn path<R: Row>(&self, Name { time, part }: Name) -> Result<PathBuf> {
+        Ok(self.folder.join(format!("{}/{}/{}-{part}.parquet", R::TABLE, self.date_of(time)?, time.0 / 1_000)))
+    }
+
+    /// The batches of one date, in order.
+    pub fn names(&self, date: Date) -> Result<Vec<Name>> {
+        let parse = |file: &String| {
+            let (seconds, part) = file.strip_suffix(".parquet")?.split_once('-')?;
+            Some(Name { time: Time(seconds.parse::<i64>().ok()?.checked_mul(1_000)?), part: part.parse().ok()? })
+        };
+        Ok(list(&self.folder.join(format!("{}/{date}", DeviceRow::TABLE)))?.iter().filter_map(parse).sorted().collect())
+    }
+
+    pub fn names_at(&self, time: Time) -> Result<Vec<Name>> {
+        Ok(self.names(self.date_of(time)?)?.into_iter().filter(|name| name.time == time).collect())
+    }
+
+    /// Those that have minutes, or totals.
+    pub fn dates(&self) -> Result<BTreeSet<Date>> {
+        let names = [list(&self.folder.join(DeviceRow::TABLE))?, list(&self.folder.join(TotalRow::TABLE))?].concat();
+        Ok(names.iter().filter_map(|name| name.trim_end_matches(".parquet").parse().ok()).collect())
+    }
+
+    /// Adds a whole date to `totals`: its saved totals, and the batches that they do not cover. Gives all that it added.
+    pub fn add_totals(&self, date: Date, totals: &mut Totals) -> Result<BTreeSet<String>> {
+        let (path, mut covered) = (self.totals_path(date), BTreeSet::new());
+        if path.exists() {
+            let (rows, note) = columns::read::<TotalRow>(&path)?;
+            rows.into_iter().for_each(|row| totals.add(row));
+            covered.extend(note.split_whitespace().map(str::to_owned));
+        }
+        for name in
+            self.names(date)?.into_iter().filter(|name| covered.insert(format!("{}-{}", name.time.0, name.part)))
+        {
+            for DeviceRow { device, feeder, metered_s, energy_kwh, lost_kwh, failsafe_s, .. } in self.read(name)? {
+                let row = |energy_kwh| TotalRow { device, feeder, metered_s, energy_kwh, lost_kwh, failsafe_s };
+                energy_kwh.map(row).into_iter().for_each(|row| totals.add(row));
+            }
+        }
+        Ok(covered)
+    }
+
+    /// Brings a date's saved totals up to date, so that a report need not read its minutes.
+    pub fn fold(&self, date: Date) -> Result<()> {
+        let mut totals = Totals::default();
+        let covered = self.add_totals(date, &mut totals)?;
+        self.save_totals(date, totals, &covered)
+    }
+
+    pub fn save_totals(&self, date: Date, totals: Totals, covered: &BTreeSet<String>) -> Result<()> {
+        let rows: Vec<_> =
+            totals.0.into_values().sorted_by(|a, b| (&a.feeder, &a.device).cmp(&(&b.feeder, &b.device))).collect();
+        columns::write(&self.totals_path(date), &rows, covered.iter().join(" "))
+    }
+
+    fn totals_path(&self, date: Date) -> PathBuf {
+        self.folder.join(format!("{}/{date}.parquet", TotalRow::TABLE))
+    }
+
+    /// Removes the minutes of the dates before one time, once they are in the totals, and the totals before another.
+    pub fn expire(&self, minutes_before: Time, totals_before: Time) -> Result<()> {
+        let (first_minutes, first_totals) = (self.date_of(minutes_before)?, self.date_of(totals_before)?);
+        for date in self.dates()?.into_iter().filter(|&date| date < first_minutes) {
+            let folders = [SetpointRow::TABLE, FeederRow::TABLE, DeviceRow::TABLE]
+                .map(|it| self.folder.join(format!("{it}/{date}")));
+            if folders[2].exists() {
+                self.fold(date)?;
+                folders.iter().filter(|folder| folder.exists()).try_for_each(fs::remove_dir_all)?;
+            }
+            if date < first_totals {
+                fs::remove_file(self.totals_path(date))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A small file that only saves work, so a missing or damaged one is as good as an empty one.
+    pub fn recall<T: DeserializeOwned + Default>(&self, name: &str) -> T {
+        fs::read(self.folder.join(name)).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default()
+    }
+
+    pub fn remember(&self, name: &str, value: &impl Serialize) -> Result<()> {
+        columns::replace(&self.folder.join(name), |mut file| Ok(file.write_all(&serde_json::to_vec(value)?)?))
+    }
+}
+
+/// The names in a folder, which need not exist.
+fn list(folder: &Path) -> Result<Vec<String>> {
+    match fs::read_dir(folder) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        entries => entries
+            .and_then(|entries| entries.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect())
+            .with_context(|| format!("cannot list {}", folder.display())),
+    }
+}

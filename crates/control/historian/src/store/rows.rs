@@ -1,0 +1,118 @@
+//! The four tables of the history. `docs/history.md` describes them for those who read the files with other tools.
+
+use super::columns::{Time, row};
+
+row! {
+    /// What one device measured in one period.
+    DeviceRow in "devices" {
+        /// When the period began.
+        time: Time,
+        /// How long it lasted, by the gateway's clock.
+        seconds: f64,
+        /// The table of the grid model that has the device, such as `inverter`.
+        kind: String,
+        device: String,
+        feeder: Option<String>,
+        /// For how long its power was known. The energies cover that time and no more.
+        metered_s: f64,
+        energy_kwh: Option<f64>,
+        /// What it could have produced, less what it did.
+        lost_kwh: Option<f64>,
+        lowest_pu: Option<f64>,
+        highest_pu: Option<f64>,
+        /// Out of the rules' control for any reason. With several outputs, the longest.
+        failsafe_s: f64,
+        /// These three name the period, so that none is stored twice. `boot` changes when the gateway restarts.
+        gateway: String,
+        boot: i64,
+        period: i64,
+    }
+}
+
+row! {
+    /// One output of one device in one period.
+    SetpointRow in "setpoints" {
+        time: Time,
+        device: String,
+        feeder: Option<String>,
+        output: String,
+        /// As the period ended: the value, and `rule`, `hold`, `failsafe`, `lapsed` or `unwritten`.
+        value: f64,
+        source: String,
+        least: f64,
+        mean: f64,
+        most: f64,
+        failsafe_s: f64,
+        /// Why it was out of the rules' control, if it was for any of the period.
+        cause: Option<String>,
+        /// The keepers' revision whose program and facts were in force, if the historian knows it.
+        revision: Option<i64>,
+        /// The rule that wins on the readings at the end of the period, as `FILE:LINE`, and its text.
+        rule: Option<String>,
+        rule_text: Option<String>,
+        /// What that rule gives on those readings. `value` came from readings a moment older, so it may differ a little.
+        rule_value: Option<f64>,
+        /// The rule's variables, as a JSON list of names and values.
+        variables: Option<String>,
+        /// The bus of its feeder whose voltage went highest in the period, that voltage, and the feeder's limit.
+        peak_bus: Option<String>,
+        peak_pu: Option<f64>,
+        ceiling_pu: Option<f64>,
+        rated_kw: Option<f64>,
+    }
+}
+
+row! {
+    /// One feeder in one period. Gateways that are collected late add another row.
+    FeederRow in "feeders" {
+        time: Time,
+        feeder: String,
+        lowest_pu: Option<f64>,
+        highest_pu: Option<f64>,
+        ceiling_pu: Option<f64>,
+        /// The sums of its inverters' means.
+        output_kw: Option<f64>,
+        available_kw: Option<f64>,
+        limit_kw: Option<f64>,
+    }
+}
+
+row! {
+    /// One customer's day on one feeder.
+    TotalRow in "totals" {
+        device: String,
+        feeder: Option<String>,
+        metered_s: f64,
+        energy_kwh: f64,
+        lost_kwh: Option<f64>,
+        failsafe_s: f64,
+    }
+}
+
+/// Joins two values, either of which may not be known.
+pub fn join(one: Option<f64>, other: Option<f64>, how: fn(f64, f64) -> f64) -> Option<f64> {
+    one.into_iter().chain(other).reduce(how)
+}
+
+pub fn plus(one: Option<f64>, other: Option<f64>) -> Option<f64> {
+    join(one, other, |one, other| one + other)
+}
+
+impl FeederRow {
+    pub fn add(&mut self, other: &FeederRow) {
+        self.lowest_pu = join(self.lowest_pu, other.lowest_pu, f64::min);
+        self.highest_pu = join(self.highest_pu, other.highest_pu, f64::max);
+        self.output_kw = plus(self.output_kw, other.output_kw);
+        self.available_kw = plus(self.available_kw, other.available_kw);
+        self.limit_kw = plus(self.limit_kw, other.limit_kw);
+    }
+}
+
+impl TotalRow {
+    pub fn add(&mut self, other: &TotalRow) {
+        self.metered_s += other.metered_s;
+        self.energy_kwh += other.energy_kwh;
+        self.lost_kwh = plus(self.lost_kwh, other.lost_kwh);
+        self.failsafe_s += other.failsafe_s;
+    }
+}

@@ -1,0 +1,89 @@
+//! Looks at the live cluster every few seconds, and brings the alarms and the metrics up to date.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use poletop_language::Role;
+use poletop_operator::{Client, Status};
+
+use crate::alarms::Findings;
+use crate::feeders::{self, Figures};
+use crate::{Shared, lock, now_ms};
+
+/// A look that hangs would hold up the news that the keepers have gone.
+const PATIENCE: Duration = Duration::from_secs(6);
+
+pub fn run(shared: &Shared) {
+    let client = shared.client.another().with_patience(PATIENCE);
+    let (mut log_error, mut was_early) = (None, false);
+    loop {
+        let mut findings = Findings::default();
+        let status = client.status();
+        findings.of_keepers(status.as_ref().map_err(ToString::to_string));
+        let deployed = status.as_ref().ok().filter(|status| status.program.is_some());
+        let feeders =
+            deployed.map(|status| look(shared, &client, status, &mut findings)).transpose().unwrap_or_else(|error| {
+                findings.of_historian(
+                    "look",
+                    format!("The grid cannot be seen, so no other alarm is up to date: {error:#}"),
+                );
+                ["controller", "gateway", "failsafe", "ignoring", "voltage", "program"]
+                    .iter()
+                    .for_each(|it| findings.cannot_see(&[it]));
+                None
+            });
+        let (now, mut seen) = (now_ms(), lock(&shared.seen));
+        (seen.feeders, seen.looked_ms) = (feeders.unwrap_or_default(), Some(now));
+        if let Ok(status) = status {
+            seen.revoked_operators = status.revoked_operators;
+            // With no keeper there is no collection either, and one alarm says enough.
+            if let Some(error) = &seen.collection_error {
+                findings.of_historian(
+                    "collect",
+                    format!("History is not being recorded, and gateways keep only an hour: {error}"),
+                );
+            }
+        }
+        drop(seen);
+        log_error
+            .into_iter()
+            .for_each(|error| findings.of_historian("log", format!("Alarms are not being logged: {error:#}")));
+
+        let mut book = lock(&shared.book);
+        log_error = book.review(now, &findings).err();
+        // Something new is looked at again as soon as it could be an alarm. That at most doubles the looks.
+        let early = book.next_due_ms(now).map(|due| Duration::from_millis((due - now) as u64));
+        let early = early.filter(|&early| !was_early && early < shared.options.look_every);
+        drop(book);
+        was_early = early.is_some();
+        if !shared.rest(early.unwrap_or(shared.options.look_every)) {
+            return;
+        }
+    }
+}
+
+/// The questions are asked together, so that the keeper answers them all from one survey of the gateways.
+fn look(
+    shared: &Shared,
+    client: &Client,
+    status: &Status,
+    findings: &mut Findings,
+) -> Result<BTreeMap<Arc<str>, Figures>> {
+    let deployed = shared.deployments.refresh(&shared.client, status.revision)?;
+    let views = deployed.prepared.program().relations.iter().filter(|relation| relation.role == Role::Alarm);
+    let (sites, devices, views) = std::thread::scope(|threads| {
+        let (sites, devices) = (threads.spawn(|| client.sites()), threads.spawn(|| client.devices(None)));
+        let views: Vec<_> = views.map(|view| threads.spawn(move || (view, client.rows(&view.name, &[])))).collect();
+        let views: Vec<_> = views.into_iter().map(|view| view.join().expect("a call does not panic")).collect();
+        (sites.join().expect("a call does not panic"), devices.join().expect("a call does not panic"), views)
+    });
+    findings.of_sites(&deployed, &sites?, &status.revoked);
+    let feeders = feeders::figures(&deployed, &devices?);
+    findings.of_feeders(&deployed, &feeders);
+    for (view, rows) in views {
+        findings.of_view(&deployed, view, &rows?);
+    }
+    Ok(feeders)
+}

@@ -1,0 +1,25 @@
+//! What the historian collects from the gateways.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PeriodsQuery {
+    /// The caller's clock. The keeper's own is used as far as it agrees.
+    pub unix_ms: i64,
+    /// How long the gateways are to make their periods from now on.
+    pub period_s: u16,
+    /// By gateway, the boot and number of the last period that the caller has. `[0, 0]` asks for all.
+    pub after: BTreeMap<String, [u32; 2]>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Periods {
+    /// By gateway, its page as it sent it, in hexadecimal. A gateway that is not here was not heard.
+    pub pages: BTreeMap<String, String>,
+    /// How long to leave these gateways alone, so that their controllers' links are free for control.
+    pub rest_ms: u32,
+}

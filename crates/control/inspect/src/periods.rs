@@ -1,0 +1,67 @@
+//! Fetches the gateways' summaries of past minutes for the historian. The keeper passes them on unopened.
+
+use std::collections::BTreeMap;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use poletop_controller::inspect::Question;
+use poletop_keeper::Snapshot;
+use poletop_plan::ControllerId;
+use poletop_protocol::history::{Cursor, Pace};
+use poletop_protocol::message::encode;
+use rustc_hash::FxHashMap;
+
+use crate::api::{Periods, PeriodsQuery};
+use crate::survey::POLE_BYTES_PER_S;
+use crate::{Error, Inspector};
+
+/// A question may wait this long at the keeper, which then knows the time better than the question does.
+const LONGEST_WAIT_MS: i64 = 10_000;
+
+impl Inspector {
+    /// Each gateway is asked through its site's first host, and if that brings nothing, through all the others.
+    pub fn periods(&self, snapshot: &Snapshot, query: &PeriodsQuery) -> Result<Periods, Error> {
+        let world = self.world(snapshot)?;
+        let mut wanted = FxHashMap::default();
+        for (site, gateway) in world.sites.iter().flat_map(|site| site.gateways.iter().map(move |it| (site, it))) {
+            if let Some(&[boot, number]) = query.after.get(&*gateway.name) {
+                wanted.insert(gateway.id, (&gateway.name, &site.label.hosts, Cursor { boot, number }));
+            }
+        }
+        let mut periods = Periods { pages: BTreeMap::new(), rest_ms: 0 };
+        let (began, unix_ms) = (std::time::Instant::now(), time_now(query.unix_ms));
+        for ranks in [0..1, 1..usize::MAX] {
+            let mut by_host: BTreeMap<ControllerId, Vec<_>> = BTreeMap::new();
+            for (&gateway, (_, hosts, after)) in &wanted {
+                hosts
+                    .iter()
+                    .take(ranks.end)
+                    .skip(ranks.start)
+                    .for_each(|&host| by_host.entry(host).or_default().push((gateway, *after)));
+            }
+            let unix_ms = unix_ms.saturating_add(began.elapsed().as_millis() as i64);
+            let pace = Pace { unix_ms, period_s: query.period_s };
+            let ask =
+                |(host, gateways)| self.post.ask(host, Question::History(pace, gateways), self.surveys.patience(host));
+            let inquiries: Vec<_> = by_host.into_iter().map(ask).collect();
+            self.post.wait(&world, || !inquiries.iter().any(|inquiry| inquiry.is_awaited()));
+            for inquiry in inquiries {
+                periods.rest_ms = periods.rest_ms.max((1e3 * inquiry.reply_bytes() as f64 / POLE_BYTES_PER_S) as u32);
+                for (gateway, report) in inquiry.survey().into_iter().flat_map(|survey| &survey.reports) {
+                    let is_its_host = wanted.get(gateway).is_some_and(|it| it.1.contains(&inquiry.controller));
+                    if let Some(page) = report.as_ref().and_then(|it| it.history.as_ref()).filter(|_| is_its_host)
+                        && let Some((name, ..)) = wanted.remove(gateway)
+                    {
+                        periods.pages.insert(name.to_string(), hex::encode(encode(page)));
+                    }
+                }
+            }
+        }
+        Ok(periods)
+    }
+}
+
+/// A board's calendar may be far out, so it is believed only about how long the question has waited.
+fn time_now(asked_ms: i64) -> i64 {
+    let own = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as i64;
+    if (0..LONGEST_WAIT_MS).contains(&own.saturating_sub(asked_ms)) { own } else { asked_ms }
+}
