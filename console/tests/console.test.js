@@ -118,6 +118,52 @@ test("a curtailed inverter says why", async () => {
   await photograph(page, "grid");
 });
 
+test("a feeder opens with its history, and an inverter says why it was curtailed then", async () => {
+  await follow("f1", row("f1"));
+  await page.locator(".diagram .inverter.curtailed").last().click();
+  const why = panel(/^Why f1i\d+\?/);
+  await see(/^f1i\d+ is held to [\d.]+ of its [\d.]+ kW, while bus f1b\d+ is at 1\.0\d\d pu/, why);
+  const then = await page.evaluate(() => new Date().toLocaleString("sv").replace(" ", "T").replace(/:00$/, ""));
+  await why.getByLabel("Past time").fill(then);
+  await see(/^f1i\d+ was held .* while bus f1b\d+ reached 1\.0\d\d pu/, why);
+  await page.reload();
+  await see(/^On the last readings, curtail\.rules:(39|44) of revision 1 gives/, why);
+  await page.locator('.plot[data-past]:not([data-past="0"])').first().waitFor();
+
+  await press("Map");
+  assert.equal(await page.locator(".map .bus").count(), 20);
+  await see(/^f1b0 1\.0\d\d$/, page.locator(".map"));
+  await photograph(page, "past-why");
+
+  await why.getByLabel("Past time").fill("2020-01-01T12:00");
+  await see("There is a gap", why);
+  await page.locator(".plot .u-over").first().click();
+  await see("From the history", why);
+  await press("Now", why);
+  await see("Line 36 also offered", why);
+  await follow("Grid");
+});
+
+test("a dead controller raises an alarm, which stays listed until it is acknowledged and over", async () => {
+  await follow("Controllers");
+  await press("Kill for 20 s", row("p2"));
+  await follow("Grid");
+  await see("p2", page.getByRole("group", { name: "Controllers down" }));
+  const alarm = row("controller p2", panel("Alarms"));
+  await see("Controller p2 does not answer", alarm);
+  await photograph(page, "alarm-raised");
+
+  await page.getByRole("link", { name: /^Alarms/ }).click();
+  await page.getByPlaceholder("Note for the log").fill("A crew is on its way");
+  await press("Acknowledge", alarm);
+  await see("acknowledged by administer", alarm);
+  await see("A crew is on its way", panel("Event log"));
+  await photograph(page, "alarms");
+  await alarm.waitFor({ state: "detached" });
+  await panel("Event log").locator("tr", { hasText: "cleared" }).filter({ hasText: "Controller p2" }).waitFor();
+  await follow("Grid");
+});
+
 test("a hidden tab asks for nothing", async () => {
   const hide = (value) => {
     Object.defineProperty(document, "hidden", { value, configurable: true });
@@ -329,6 +375,20 @@ test("a feeder of thousands of buses is drawn as stretches, with every inverter 
   assert.equal(await page.locator(".diagram .inverter").count(), 600);
   assert.deepEqual(await page.locator(".diagram text.over").allTextContents(), ["1.061"]);
   await see("pu at b1234");
+});
+
+test("a feeder at 0.88 pu is not normal", async (t) => {
+  const table = (name, columns, ...rows) => ({ name, columns, rows });
+  const buses = table("bus", ["id", "feeder", "controller"], ["b0", "f1", "p1"], ["b1", "f1", "p1"]);
+  const tables = [table("feeder", ["id", "controller"], ["f1", "s1a"]), buses];
+  const readings = [table("voltage", ["bus", "pu"], ["b0", 1.01], ["b1", 0.88])];
+  await pretend(t, { tables }, { readings, setpoints: [], freshness: { oldest_ms: 1, unheard: [], refresh_ms: 2000 } });
+  await follow("Grid");
+  await page.reload();
+  await see("low voltage", row("f1"));
+  assert.equal(await figure("Lowest voltage"), 0.88);
+  await follow("f1", row("f1"));
+  await see("0.880", page.locator(".diagram text.under").locator(".."));
 });
 
 async function killAPoleAndTheLeader() {

@@ -146,3 +146,29 @@ export type Account = {
   disagreement: string | null;
 };
 export type Why = { program: string; outputs: Account[] };
+
+// The historian's answers. Every time is in milliseconds since 1970.
+
+type Condition = { id: number; key: string[]; priority: "high" | "low"; message: string; feeder: string | null };
+export type Alarm = Condition & {
+  raised_ms: number;
+  times: number;
+  cleared_ms: number | null;
+  acknowledged_by: string | null;
+};
+export type Alarms = { alarms: Alarm[]; looked_ms: number | null };
+export type AlarmEvent = Condition & { time_ms: number; event: string; operator: string | null; note: string | null };
+
+export type TrendPoint = Record<"highest_pu" | "lowest_pu" | "ceiling_pu" | "output_kw" | "limit_kw", number | null>;
+export type Trend = { period_s: number; points: (TrendPoint & { time: number })[] };
+
+export type PastSetpoint = Record<"value" | "least" | "most", number> &
+  Record<"rule" | "rule_text" | "variables", string | null> &
+  Record<"rule_value" | "revision", number | null> & { output: string; source: string };
+export type Past = {
+  summary: string;
+  is_gap: boolean;
+  measured: (Record<"time" | "seconds", number> &
+    Record<"energy_kwh" | "lost_kwh" | "lowest_pu" | "highest_pu", number | null>)[];
+  setpoints: PastSetpoint[];
+};

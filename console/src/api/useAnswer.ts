@@ -25,7 +25,7 @@ export function useAnswer<T>(path: string, { every, since }: Options<T> = {}): A
     const keepAsking = async () => {
       for (await visible(); isWanted; await visible()) {
         try {
-          const late = every && setTimeout(fail, LATE_MS, "the keepers are slow to answer.");
+          const late = every && setTimeout(fail, LATE_MS, "the answer is slow to come.");
           const value = await call<T>("GET", path).finally(() => clearTimeout(late));
           if (isWanted) setKnown({ path, value });
           if (!every) return;

@@ -1,8 +1,9 @@
 import { useMemo, useState } from "preact/hooks";
-import { INVERTER_STATES, inverterState, type Live } from "../grid/live";
+import { FLOOR_PU, INVERTER_STATES, inverterState, type Live } from "../grid/live";
 import type { Feeder } from "../grid/topology";
 import { Panel } from "../parts/basics";
 import { number } from "../parts/format";
+import { FeederMap, hasCoordinates } from "./FeederMap";
 import { layOut, type Place } from "./layout";
 import { stretchesOf } from "./stretches";
 
@@ -20,6 +21,8 @@ type Props = { feeder: Feeder; live: Live; ceilingPu: number; selected?: string;
 export function Diagram({ feeder, ...props }: Props) {
   const { places, laneTops } = useMemo(() => measure(feeder), [feeder]);
   const [isZoomed, zoom] = useState(false);
+  const [isMap, showMap] = useState(false);
+  const canMap = useMemo(() => hasCoordinates(feeder), [feeder]);
   const x = (place: Place) => MARGIN + place.column * COLUMN;
   const y = (place: Place) => laneTops[place.lane];
   const line = (to: Place) =>
@@ -28,16 +31,32 @@ export function Diagram({ feeder, ...props }: Props) {
   const actions = (
     <span class="legend">
       <Legend hasVoltage={!!props.live.pu} />
-      {width > MOST_LEGIBLE * COLUMN && (
+      {canMap && (
+        <span class="choice">
+          <button aria-pressed={!isMap} onClick={() => showMap(false)}>
+            One-line
+          </button>
+          <button aria-pressed={isMap} onClick={() => showMap(true)}>
+            Map
+          </button>
+        </span>
+      )}
+      {!isMap && width > MOST_LEGIBLE * COLUMN && (
         <button onClick={() => zoom(!isZoomed)}>{isZoomed ? "Show it all" : "Zoom in"}</button>
       )}
     </span>
   );
+  if (isMap && canMap)
+    return (
+      <Panel title="Diagram" aside={actions}>
+        <FeederMap feeder={feeder} {...props} />
+      </Panel>
+    );
   return (
     <Panel title="Diagram" aside={actions}>
       {places.some((place) => place.stretch.buses.length > 1) && (
         <p class="quiet padded">
-          Its {number(feeder.buses.length)} buses are drawn as {places.length} stretches, each with its highest voltage.
+          Its {number(feeder.buses.length)} buses are drawn as {places.length} stretches, each with its worst voltage.
         </p>
       )}
       <div class="diagram scrolls">
@@ -65,7 +84,7 @@ function Legend({ hasVoltage }: { hasVoltage: boolean }) {
   );
   return (
     <>
-      {hasVoltage && [key("bus", "normal", "bus"), key("bus", "over", "over limit")]}
+      {hasVoltage && [key("bus", "normal", "bus"), key("bus", "over", "over or under")]}
       {Object.entries(INVERTER_STATES).map(([state, { word }]) =>
         key("inverter", state, state === "normal" ? "inverter" : word),
       )}
@@ -76,9 +95,11 @@ function Legend({ hasVoltage }: { hasVoltage: boolean }) {
 function StretchMark({ place, live, ceilingPu, selected, select }: Omit<Props, "feeder"> & { place: Place }) {
   const { stretch, upstream } = place;
   const heard = stretch.buses.flatMap((bus) => live.pu?.get(bus.id) ?? []);
-  const pu = heard.length > 0 ? Math.max(...heard) : undefined;
+  const [lowest, highest] = [Math.min(...heard), Math.max(...heard)];
+  const isUnder = highest <= ceilingPu && lowest < FLOOR_PU;
+  const pu = heard.length === 0 ? undefined : isUnder ? lowest : highest;
   const isWhole = !live.pu || heard.length === stretch.buses.length;
-  const band = pu !== undefined && pu > ceilingPu ? "over" : isWhole ? "normal" : "unheard";
+  const band = highest > ceilingPu ? "over" : isUnder ? "under" : isWhole ? "normal" : "unheard";
   const others = stretch.buses.length > 1 ? `, and ${stretch.buses.length - 1} beyond it` : "";
   const abreast = Math.min(ABREAST, stretch.inverters.length);
   return (

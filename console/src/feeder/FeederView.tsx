@@ -1,4 +1,5 @@
 import { useMemo, useState } from "preact/hooks";
+import { PressingAlarms } from "../alarms/AlarmsView";
 import type { Devices, Relation } from "../api/types";
 import { useAnswer } from "../api/useAnswer";
 import { Figures } from "../grid/Figures";
@@ -11,19 +12,21 @@ import {
   type State,
   summarize,
   type Summary,
-  total,
 } from "../grid/live";
 import { type Feeder, feederLink, type Inverter, type Topology } from "../grid/topology";
 import { Answered, Notice, Panel, Search, Tag } from "../parts/basics";
 import { DataTable, numberColumn, textColumn } from "../parts/DataTable";
 import { useRelations } from "../shell/context";
 import { Diagram } from "./Diagram";
-import { Plot, type Trace } from "./Plot";
+import { Trends } from "./Trends";
 import { WhyPanel } from "./WhyPanel";
 
 const every = ({ freshness }: Devices) => freshness.refresh_ms;
 
-export function FeederView({ name, ...props }: { name: string; topology: Topology; selected?: string }) {
+/** The inverter whose "why" is open, and the past time that it is about. */
+type Chosen = { selected?: string; atMs?: number };
+
+export function FeederView({ name, ...props }: { name: string; topology: Topology } & Chosen) {
   const relations = useRelations();
   const feeder = props.topology.feeders.get(name);
   if (!feeder) return <Notice tone="warning">The grid model has no feeder {name}.</Notice>;
@@ -39,21 +42,22 @@ function namesFeeders({ name, columns }: Relation) {
   return name === "bus" && columns.some((column) => column.type === "feeder");
 }
 
-function Watcher(props: { feeder: Feeder; topology: Topology; isNamed: boolean; selected?: string }) {
-  const { feeder, topology, isNamed, selected } = props;
+function Watcher(props: { feeder: Feeder; topology: Topology; isNamed: boolean } & Chosen) {
+  const { feeder, topology, isNamed, ...chosen } = props;
   const query = isNamed ? `?of=${encodeURIComponent(`feeder:${feeder.id}`)}` : "";
   const devices = useAnswer<Devices>(`/v1/devices${query}`, { every });
   const live = useMemo(() => devices.value && liveOf(devices.value), [devices.value]);
   return (
     <Answered answer={{ value: live, error: devices.error }}>
-      {(live) => <LiveFeeder summary={summarize(feeder, topology, live)} live={live} selected={selected} />}
+      {(live) => <LiveFeeder summary={summarize(feeder, topology, live)} live={live} {...chosen} />}
     </Answered>
   );
 }
 
-function LiveFeeder({ summary, live, selected }: { summary: Summary; live: Live; selected?: string }) {
+function LiveFeeder({ summary, live, selected, atMs }: { summary: Summary; live: Live } & Chosen) {
   const { feeder, ceilingPu } = summary;
-  const select = (inverter: string) => location.replace(feederLink(feeder.id, inverter));
+  const select = (inverter: string) => location.replace(feederLink(feeder.id, inverter, atMs));
+  const pick = (atMs?: number) => location.replace(feederLink(feeder.id, selected, atMs));
   const state = feederState(summary);
   return (
     <>
@@ -69,44 +73,14 @@ function LiveFeeder({ summary, live, selected }: { summary: Summary; live: Live;
       <div class="beside">
         <div class="stack">
           <Figures summaries={[summary]} live={live} />
-          <Plots summary={summary} live={live} />
+          <PressingAlarms feeder={feeder.id} />
+          <Trends {...{ summary, live, atMs }} pick={selected ? pick : undefined} />
           <Diagram {...{ feeder, live, ceilingPu, selected, select }} />
           <Inverters {...{ feeder, live, selected, select }} />
         </div>
-        <WhyPanel device={selected} />
+        <WhyPanel device={selected} {...{ feeder, ceilingPu, atMs, pick }} />
       </div>
     </>
-  );
-}
-
-function Plots({ summary, live }: { summary: Summary; live: Live }) {
-  const voltages: Trace[] = [
-    { label: "highest", colour: "ink", value: summary.highestPu },
-    { label: "lowest", colour: "dim", value: summary.lowestPu },
-    { label: "limit", colour: "alarm", dashed: true, value: summary.ceilingPu },
-  ];
-  const setpoints = live.outputs.map(({ name, unit, values }) => {
-    const value = total(summary.feeder.inverters.map(({ id }) => values.get(id)));
-    return { label: `sum of ${name}, ${unit}`, colour: "held", dashed: true, value };
-  });
-  const powers = [...(live.kw ? [{ label: "output, kW", colour: "ink", value: summary.outputKw }] : []), ...setpoints];
-  return (
-    <div class="abreast">
-      {live.pu && (
-        <Panel title="Voltage, per unit">
-          <Plot traces={voltages} sample={live} places={3} range={(least, most) => [least - 0.004, most + 0.004]} />
-        </Panel>
-      )}
-      <Panel title="Output and setpoints">
-        <Plot
-          key={powers.map((trace) => trace.label).join()}
-          traces={powers}
-          sample={live}
-          places={0}
-          range={(least, most) => [Math.min(0, 1.1 * least), Math.max(1, 1.1 * most)]}
-        />
-      </Panel>
-    </div>
   );
 }
 

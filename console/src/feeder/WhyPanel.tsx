@@ -1,9 +1,13 @@
 import { useMemo, useState } from "preact/hooks";
 import type { Account, Candidate, Reason, Rule, Variable, Why } from "../api/types";
 import { useAnswer } from "../api/useAnswer";
+import type { Feeder } from "../grid/topology";
 import { Answered, Notice, Panel, Tag } from "../parts/basics";
 import { DataTable, numberColumn, textColumn } from "../parts/DataTable";
-import { cell, count, number, some } from "../parts/format";
+import { cell, count, moment, number, some } from "../parts/format";
+import { Derivation } from "./Derivation";
+import { headline } from "./headline";
+import { PastWhy } from "./PastWhy";
 
 const SOURCES = {
   rule: "by rule",
@@ -15,42 +19,60 @@ const SOURCES = {
   dropped: "dropped: fail-safe",
 };
 
-export function WhyPanel({ device }: { device?: string }) {
-  if (device) return <WhyDevice key={device} device={device} />;
+type Place = { feeder: Feeder; ceilingPu: number };
+type Props = Place & { atMs?: number; pick: (atMs?: number) => void };
+
+export function WhyPanel({ device, ...props }: Props & { device?: string }) {
+  if (device) return <WhyDevice key={device} device={device} {...props} />;
   return (
     <Panel title="Why?">
       <p class="quiet padded">
         Choose an inverter, in the diagram or the table, to see the rule behind its setpoint and the readings that it
-        came from.
+        came from, now or at any past time.
       </p>
     </Panel>
   );
 }
 
-/** One setpoint is explained, and the account stays still to be read. */
-function WhyDevice({ device }: { device: string }) {
+function WhyDevice({ device, atMs, pick, ...place }: Props & { device: string }) {
   const [times, setTimes] = useState(0);
-  const why = useAnswer<Why>(`/v1/why/${encodeURIComponent(device)}`, { since: times });
-  const at = useMemo(() => new Date().toLocaleTimeString("en-GB"), [why.value]);
-  const again = (
-    <span class="quiet">
-      {why.value && `at ${at}`} <button onClick={() => setTimes(times + 1)}>Ask again</button>
+  const when = (
+    <span class="actions">
+      <input
+        type="datetime-local"
+        aria-label="Past time"
+        step={1}
+        value={atMs ? new Date(atMs).toLocaleString("sv").replace(" ", "T") : ""}
+        onChange={(it) => it.currentTarget.value && pick(new Date(it.currentTarget.value).getTime())}
+      />
+      <button onClick={() => (atMs ? pick(undefined) : setTimes(times + 1))}>{atMs ? "Now" : "Ask again"}</button>
     </span>
   );
   return (
-    <Panel title={`Why ${device}?`} aside={again}>
-      <Answered answer={why}>{({ outputs }) => outputs.map((account) => <Explanation account={account} />)}</Answered>
+    <Panel title={`Why ${device}?`} aside={when}>
+      {atMs ? <PastWhy device={device} atMs={atMs} /> : <LiveWhy {...{ device, times, ...place }} />}
     </Panel>
   );
 }
 
-function Explanation({ account }: { account: Account }) {
+/** One setpoint is explained, and the account stays still to be read. */
+function LiveWhy({ device, times, feeder, ceilingPu }: Place & { device: string; times: number }) {
+  const why = useAnswer<Why>(`/v1/why/${encodeURIComponent(device)}`, { since: times });
+  const at = useMemo(() => moment(Date.now()), [why.value]);
+  const explain = (account: Account) => (
+    <Explanation account={account} at={at} sentence={headline(device, account, feeder, ceilingPu)} />
+  );
+  return <Answered answer={why}>{({ outputs }) => outputs.map(explain)}</Answered>;
+}
+
+function Explanation({ account, sentence, at }: { account: Account; sentence: string; at: string }) {
   const { setpoint, site, holder, gateway, readings, missing, disagreement } = account;
   return (
     <div class="why">
+      <p class="headline">{sentence}</p>
       <Standing account={account} />
       <p class="quiet" hidden={account.reason.kind === "dropped" || account.reason.kind === "unwritable"}>
-        Gateway {gateway}, at site {site}, served by {holder ?? "nobody"}
+        At {at}. Gateway {gateway}, at site {site}, served by {holder ?? "nobody"}
         {setpoint && `, on the plan of revision ${setpoint.revision}`}
       </p>
       {disagreement && <Notice tone="alarm">The central reference disagrees, which is a bug: {disagreement}</Notice>}
@@ -86,7 +108,7 @@ function Standing({ account: { output, setpoint, holds, state, command, reason }
 
 function Because({ reason }: { reason: Reason }) {
   const offer = ({ rule, value, variables }: Candidate, verb: string) => (
-    <Derivation rule={rule} variables={variables} verdict={`${verb} ${number(value, 3, 0)}`} />
+    <Verdict rule={rule} variables={variables} verdict={`${verb} ${number(value, 3, 0)}`} />
   );
   switch (reason.kind) {
     case "rule":
@@ -98,7 +120,7 @@ function Because({ reason }: { reason: Reason }) {
         </>
       );
     case "fault":
-      return <Derivation rule={reason.rule} variables={reason.variables} verdict={`failed: ${reason.fault}`} />;
+      return <Verdict rule={reason.rule} variables={reason.variables} verdict={`failed: ${reason.fault}`} />;
     case "missing_reading": {
       const { input, device, site, site_silent, gateway, gateway_silent } = reason.missing;
       const where = site_silent
@@ -131,23 +153,9 @@ function Because({ reason }: { reason: Reason }) {
   }
 }
 
-function Derivation({ rule, variables, verdict }: { rule: Rule; variables: Variable[]; verdict: string }) {
-  return (
-    <div class="derivation">
-      <h3>
-        Line {rule.file ? `${rule.line} of ${rule.file}` : rule.line} {verdict}
-      </h3>
-      <pre>{rule.text}</pre>
-      <dl>
-        {variables.map(({ name, value }) => (
-          <div>
-            <dt>{name} =</dt>
-            <dd>{cell(value)}</dd>
-          </div>
-        ))}
-      </dl>
-    </div>
-  );
+function Verdict({ rule, variables, verdict }: { rule: Rule; variables: Variable[]; verdict: string }) {
+  const title = `Line ${rule.file ? `${rule.line} of ${rule.file}` : rule.line} ${verdict}`;
+  return <Derivation title={title} text={rule.text} variables={variables} />;
 }
 
 function Readings({ readings }: Pick<Account, "readings">) {

@@ -1,12 +1,16 @@
+import type { ComponentChildren } from "preact";
 import type { Freshness } from "../api/types";
 import { Figure } from "../parts/basics";
 import { count, number, some } from "../parts/format";
-import { type Live, type Summary, total, voltageBand } from "./live";
+import { FLOOR_PU, type Live, type Summary, total, voltageBand } from "./live";
 
 /** The totals of one feeder, or of many. */
-export function Figures({ summaries, live }: { summaries: Summary[]; live: Live }) {
+export function Figures(props: { summaries: Summary[]; live: Live; children?: ComponentChildren }) {
+  const { summaries, live } = props;
   const sum = (of: (summary: Summary) => number | undefined) => total(summaries.map(of));
   const [highest] = summaries.toSorted((a, b) => (b.highestPu ?? 0) - (a.highestPu ?? 0));
+  const [lowest] = summaries.toSorted((a, b) => (a.lowestPu ?? 9) - (b.lowestPu ?? 9));
+  const lowPlace = summaries.length === 1 ? `at ${lowest.lowestBus}` : `on ${lowest.feeder.id}`;
   const over = summaries.filter((it) => voltageBand(it.highestPu, it.ceilingPu) === "over").length;
   const [curtailed, failsafes] = [sum((it) => it.curtailed), sum((it) => it.failsafes)];
   const ofInverters = `of ${count(sum((it) => it.feeder.inverters.length) ?? 0, "inverter")}`;
@@ -23,6 +27,15 @@ export function Figures({ summaries, live }: { summaries: Summary[]; live: Live 
           {number(highest.highestPu, 3)}
         </Figure>
       )}
+      {live.pu && (
+        <Figure
+          label="Lowest voltage"
+          unit={lowest.lowestPu ? `pu ${lowPlace}` : "pu"}
+          tone={lowest.lowestPu! < FLOOR_PU && "alarm"}
+        >
+          {number(lowest.lowestPu, 3)}
+        </Figure>
+      )}
       {live.kw && (
         <Figure label="Solar output" unit={`of ${number(sum((it) => it.ratedKw))} kW`}>
           {number(sum((it) => it.outputKw))}
@@ -36,6 +49,7 @@ export function Figures({ summaries, live }: { summaries: Summary[]; live: Live 
       <Figure label="In fail-safe" unit={ofInverters} tone={!!failsafes && "warning"}>
         {number(failsafes)}
       </Figure>
+      {props.children}
       <Age freshness={live.freshness} />
     </div>
   );

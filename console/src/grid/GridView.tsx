@@ -1,16 +1,18 @@
 import { useMemo, useState } from "preact/hooks";
+import { PressingAlarms } from "../alarms/AlarmsView";
 import type { Devices } from "../api/types";
 import { useAnswer } from "../api/useAnswer";
 import { Answered, Notice, Panel, Search, Tag } from "../parts/basics";
 import { type Column, DataTable, numberColumn, textColumn } from "../parts/DataTable";
 import { number } from "../parts/format";
+import { ControllerFigure } from "./ControllerFigure";
 import { Figures } from "./Figures";
-import { FEEDER_STATES, feederState, type Live, liveOf, summarize, type Summary } from "./live";
+import { FEEDER_STATES, feederState, FLOOR_PU, type Live, liveOf, summarize, type Summary } from "./live";
 import { type Feeder, feederLink, type Topology } from "./topology";
 
 /** The whole grid is the dearest thing to ask for, so it is asked for less often than the keepers would allow. */
 const every = ({ freshness }: Devices) => Math.max(1000, 2.5 * freshness.refresh_ms);
-const GAUGE_PU = { from: 0.98, to: 1.08 };
+const GAUGE_PU = { from: 0.92, to: 1.08 };
 const MOST_LARGE_TILES = 24;
 
 export function GridView({ topology }: { topology: Topology }) {
@@ -34,7 +36,10 @@ function Feeders({ topology, devices }: { topology: Topology; devices: Devices }
   const isLarge = all.length <= MOST_LARGE_TILES;
   return (
     <>
-      <Figures summaries={all} live={live} />
+      <Figures summaries={all} live={live}>
+        <ControllerFigure />
+      </Figures>
+      <PressingAlarms />
       <Panel title="Every feeder" aside={<Legend hasLimits={!!live.limitKw} />}>
         <div class={isLarge ? "tiles large" : "tiles"}>
           {all.map((summary) => (
@@ -59,7 +64,7 @@ function Feeders({ topology, devices }: { topology: Topology; devices: Devices }
 function Legend({ hasLimits }: { hasLimits: boolean }) {
   return (
     <span class="legend">
-      {hasLimits && "Each shows its highest voltage, over a bar for the share of its rating that is withheld."}
+      {hasLimits && "Each shows its worst voltage, over a bar for the share of its rating that is withheld."}
       {FEEDER_STATES.map((state) => (
         <Tag tone={state.tone}>{state.word}</Tag>
       ))}
@@ -76,7 +81,7 @@ function Tile({ summary, isLarge }: { summary: Summary; isLarge: boolean }) {
       title={`${summary.feeder.id}: ${word}, ${number(100 * summary.withheld)}% withheld`}
     >
       <span>{summary.feeder.id}</span>
-      <b>{number(summary.highestPu, 3)}</b>
+      <b>{number(word === "low voltage" ? summary.lowestPu : summary.highestPu, 3)}</b>
       {isLarge && <span>{word}</span>}
       <i style={{ width: `${100 * summary.withheld}%` }} />
     </a>
@@ -93,6 +98,7 @@ function columns(live: Live): (Column<Summary> | false)[] {
     { title: "State", show: (it) => <Tag tone={feederState(it).tone}>{feederState(it).word}</Tag>, sort: severity },
     textColumn("Controller", (it) => it.feeder.controller),
     !!live.pu && { title: `Voltage, ${GAUGE_PU.from} to ${GAUGE_PU.to} pu`, show: (it) => <Gauge summary={it} /> },
+    !!live.pu && numberColumn("Lowest pu", (it) => it.lowestPu, 3),
     !!live.pu && numberColumn("Highest pu", (it) => it.highestPu, 3),
     !!live.pu && numberColumn("Limit pu", (it) => it.ceilingPu, 3),
     !!live.kw && numberColumn("Output kW", (it) => it.outputKw),
@@ -105,14 +111,20 @@ function columns(live: Live): (Column<Summary> | false)[] {
   ];
 }
 
-/** A bar from the feeder's lowest voltage to its highest, and a mark at its limit. */
+/** A bar from the feeder's lowest voltage to its highest, and a mark at each limit. */
 function Gauge({ summary: { lowestPu, highestPu, ceilingPu } }: { summary: Summary }) {
   const x = (pu: number) => 200 * Math.min(1, Math.max(0, (pu - GAUGE_PU.from) / (GAUGE_PU.to - GAUGE_PU.from)));
   if (lowestPu === undefined || highestPu === undefined) return null;
   return (
-    <svg class={highestPu > ceilingPu ? "gauge over" : "gauge"} width={200} height={14} aria-hidden>
+    <svg
+      class={highestPu > ceilingPu || lowestPu < FLOOR_PU ? "gauge over" : "gauge"}
+      width={200}
+      height={14}
+      aria-hidden
+    >
       <rect class="track" y={6} width={200} height={2} />
       <rect class="range" x={x(lowestPu) - 1} y={3} width={x(highestPu) - x(lowestPu) + 1} height={8} />
+      <rect x={x(FLOOR_PU)} width={1.5} height={14} />
       <rect x={x(ceilingPu)} width={1.5} height={14} />
     </svg>
   );

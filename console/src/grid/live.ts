@@ -6,6 +6,8 @@ import type { Tone } from "../parts/basics";
 import type { Feeder, Inverter, Topology } from "./topology";
 
 const ROUNDING_KW = 0.005;
+/** The bottom of ANSI C84.1 range A. */
+export const FLOOR_PU = 0.95;
 
 export type Output = { name: string; unit: string; values: Map<string, number>; sources: Map<string, Source> };
 export type Live = {
@@ -23,6 +25,7 @@ export type Summary = {
   highestPu?: number;
   highestBus?: string;
   lowestPu?: number;
+  lowestBus?: string;
   outputKw?: number;
   allowedKw?: number;
   ratedKw?: number;
@@ -79,7 +82,7 @@ export function inverterState({ id, ratedKw }: Inverter, live: Live): keyof type
 
 export function voltageBand(pu: number | undefined, ceilingPu: number) {
   if (pu === undefined) return "unheard";
-  return pu > ceilingPu ? "over" : "normal";
+  return pu > ceilingPu ? "over" : pu < FLOOR_PU ? "under" : "normal";
 }
 
 export function summarize(feeder: Feeder, topology: Topology, live: Live): Summary {
@@ -88,6 +91,7 @@ export function summarize(feeder: Feeder, topology: Topology, live: Live): Summa
   const inState = (wanted: string) => states.filter((state) => state === wanted).length;
   const sum = (of: (inverter: Inverter) => number | undefined) => total(feeder.inverters.map(of));
   const highestPu = volts.length > 0 ? Math.max(...volts) : undefined;
+  const lowestPu = volts.length > 0 ? Math.min(...volts) : undefined;
   const ratedKw = sum(({ ratedKw }) => ratedKw);
   const withheldKw = sum(({ id, ratedKw = 0 }) => Math.max(0, ratedKw - (live.limitKw?.get(id) ?? ratedKw)));
   return {
@@ -95,7 +99,8 @@ export function summarize(feeder: Feeder, topology: Topology, live: Live): Summa
     ceilingPu: topology.ceilingPu(feeder.id),
     highestPu,
     highestBus: feeder.buses.find((bus) => live.pu?.get(bus.id) === highestPu)?.id,
-    lowestPu: volts.length > 0 ? Math.min(...volts) : undefined,
+    lowestPu,
+    lowestBus: feeder.buses.find((bus) => live.pu?.get(bus.id) === lowestPu)?.id,
     outputKw: sum(({ id }) => live.kw?.get(id)),
     allowedKw: sum(({ id }) => live.limitKw?.get(id)),
     ratedKw,
@@ -109,6 +114,7 @@ export function summarize(feeder: Feeder, topology: Topology, live: Live): Summa
 /** Worst first. */
 export const FEEDER_STATES: (State & { holds: (summary: Summary) => boolean })[] = [
   { word: "over limit", tone: "alarm", holds: (it) => voltageBand(it.highestPu, it.ceilingPu) === "over" },
+  { word: "low voltage", tone: "alarm", holds: (it) => voltageBand(it.lowestPu, it.ceilingPu) === "under" },
   { word: "fail-safe", tone: "warning", holds: (it) => it.failsafes > 0 },
   { word: "partly unheard", tone: "warning", holds: (it) => it.unheard > 0 },
   { word: "curtailing", tone: "held", holds: (it) => it.curtailed > 0 },

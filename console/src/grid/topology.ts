@@ -6,7 +6,13 @@ import type { Cell, Facts, GridModel, Table } from "../api/types";
 const USUAL_CEILING_PU = 1.05;
 
 export type Inverter = { id: string; bus: string; ratedKw?: number };
-export type Bus = { id: string; controller: string; upstream?: string; inverters: Inverter[] };
+export type Bus = {
+  id: string;
+  controller: string;
+  upstream?: string;
+  at?: { x: number; y: number };
+  inverters: Inverter[];
+};
 export type Feeder = { id: string; controller: string; baseKv?: string; buses: Bus[]; inverters: Inverter[] };
 export type Topology = { feeders: Map<string, Feeder>; ceilingPu: (feeder: string) => number };
 
@@ -18,8 +24,9 @@ export function feedersOf(model: GridModel): Map<string, Feeder> {
   }
   const upstream = new Map(file("line").map((line) => [line.to_bus, line.from_bus]));
   const buses = new Map<string, Bus>();
-  for (const { id, feeder, controller } of file("bus")) {
-    buses.set(id, { id, controller, upstream: upstream.get(id), inverters: [] });
+  for (const { id, feeder, controller, x, y } of file("bus")) {
+    const at = x && y && isFinite(+x + +y) ? { x: +x, y: +y } : undefined;
+    buses.set(id, { id, controller, upstream: upstream.get(id), at, inverters: [] });
     feeders.get(feeder)?.buses.push(buses.get(id)!);
   }
   for (const { id, bus, rated_kw } of file("inverter")) {
@@ -35,9 +42,10 @@ export function ceilingsOf(facts: Facts | undefined): Topology["ceilingPu"] {
   return (feeder) => ceilings.get(feeder) || USUAL_CEILING_PU;
 }
 
-/** With an inverter, the page opens on its "why". */
-export function feederLink(feeder: string, inverter?: string) {
-  return `#/grid/${[feeder, inverter ?? []].flat().map(encodeURIComponent).join("/")}`;
+/** With an inverter, the page opens on its "why", now or at a past time. */
+export function feederLink(feeder: string, inverter?: string, atMs?: number) {
+  const at = inverter && atMs ? new Date(atMs).toISOString() : [];
+  return `#/grid/${[feeder, inverter ?? [], at].flat().map(encodeURIComponent).join("/")}`;
 }
 
 function records<T extends Cell>(table: Table | undefined): Record<string, T>[] {

@@ -38,3 +38,10 @@ export function span(seconds: number) {
   if (seconds < 120) return `${seconds} s`;
   return seconds < 7200 ? `${Math.round(seconds / 60)} min` : `${Math.round(seconds / 3600)} h`;
 }
+
+/** The time, with the date unless it is today's. */
+export function moment(unixMs: number) {
+  const time = new Date(unixMs);
+  const isToday = time.toDateString() === new Date().toDateString();
+  return isToday ? time.toLocaleTimeString("en-GB") : time.toLocaleString("sv");
+}

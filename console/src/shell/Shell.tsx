@@ -1,4 +1,5 @@
 import { useState } from "preact/hooks";
+import { AlarmBadge, AlarmsView, useAlarms } from "../alarms/AlarmsView";
 import { call, logOut } from "../api/call";
 import type { Change, Operator, Outcome, Status } from "../api/types";
 import { useAnswer } from "../api/useAnswer";
@@ -9,17 +10,18 @@ import { GridView } from "../grid/GridView";
 import { WithTopology } from "../grid/WithTopology";
 import { Notice, Tag } from "../parts/basics";
 import { ProgramView } from "../program/ProgramView";
-import { ClusterContext, useHash } from "./context";
+import { ClusterContext, may, useHash } from "./context";
 import { DemoBar } from "./DemoBar";
 import { type Receipt, ReceiptNotice } from "./ReceiptNotice";
 
 const STATUS_EVERY_MS = 2000;
-const TABS = ["Grid", "Controllers", "Program", "Facts"];
+const TABS = ["Grid", "Alarms", "Controllers", "Program", "Facts"];
 
 export function Shell({ operator }: { operator: Operator }) {
   const [, view = "grid", ...path] = useHash().split("/");
   const [receipt, setReceipt] = useState<Receipt>();
   const status = useAnswer<Status>("/v1/status", { every: () => STATUS_EVERY_MS, since: receipt?.outcome });
+  const alarms = useAlarms();
 
   const save = async (change: Change, what: string, id?: string) => {
     setReceipt({ what });
@@ -37,6 +39,7 @@ export function Shell({ operator }: { operator: Operator }) {
           {TABS.map((tab) => (
             <a href={`#/${tab.toLowerCase()}`} aria-current={view === tab.toLowerCase() ? "page" : undefined}>
               {tab}
+              {tab === "Alarms" && <AlarmBadge list={alarms} />}
             </a>
           ))}
         </nav>
@@ -52,8 +55,9 @@ export function Shell({ operator }: { operator: Operator }) {
         {status.value?.alarms.map((alarm) => (
           <Notice tone="alarm">{alarm}</Notice>
         ))}
-        {status.value && (
-          <ClusterContext.Provider value={{ operator, status: status.value, save }}>
+        {view === "alarms" && <AlarmsView list={alarms} mayAcknowledge={may(operator, "operate")} />}
+        {status.value && view !== "alarms" && (
+          <ClusterContext.Provider value={{ operator, status: status.value, alarms, save }}>
             <View view={view} path={path} isDeployed={status.value.program !== null} />
           </ClusterContext.Provider>
         )}
@@ -74,12 +78,18 @@ function View({ view, path, isDeployed }: { view: string; path: string[]; isDepl
   if (view === "controllers") return <ControllersView />;
   if (view === "program") return <ProgramView />;
   if (view === "facts") return <FactsView />;
-  const [feeder, inverter] = path.map(decodeURIComponent);
+  const [feeder, inverter, at] = path.map(decodeURIComponent);
   return (
     <WithTopology>
       {(topology) =>
         feeder ? (
-          <FeederView key={feeder} name={feeder} selected={inverter} topology={topology} />
+          <FeederView
+            key={feeder}
+            name={feeder}
+            selected={inverter}
+            atMs={Date.parse(at) || undefined}
+            topology={topology}
+          />
         ) : (
           <GridView topology={topology} />
         )

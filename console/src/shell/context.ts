@@ -1,5 +1,6 @@
 import { createContext } from "preact";
 import { useContext, useEffect, useState } from "preact/hooks";
+import type { AlarmList } from "../alarms/AlarmsView";
 import type { Change, Operator, Relation, Role, Status } from "../api/types";
 import { useAnswer } from "../api/useAnswer";
 
@@ -8,6 +9,7 @@ const ROLES: Role[] = ["view", "operate", "administer"];
 export type Cluster = {
   operator: Operator;
   status: Status;
+  alarms: AlarmList;
   /** Has the change signed and sent, and shows its outcome. */
   save: (change: Change, what: string) => Promise<void>;
 };

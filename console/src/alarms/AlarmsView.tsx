@@ -1,0 +1,169 @@
+import { useState } from "preact/hooks";
+import { call } from "../api/call";
+import type { Alarm, AlarmEvent, Alarms } from "../api/types";
+import { type Answer, useAnswer } from "../api/useAnswer";
+import { feederLink } from "../grid/topology";
+import { Answered, Notice, Panel, Tag } from "../parts/basics";
+import { DataTable } from "../parts/DataTable";
+import { count, moment } from "../parts/format";
+import { may, useCluster } from "../shell/context";
+
+const EVERY_MS = 2000;
+const EVENTS_SHOWN = 200;
+/** The first page has room for no more. */
+const MOST_ON_FIRST_PAGE = 4;
+
+export type AlarmList = Answer<Alarms> & { refresh: () => void };
+
+/** The shell keeps the one list that every view shows. It comes from the historian, so it outlives the keepers. */
+export function useAlarms(): AlarmList {
+  const [changes, setChanges] = useState(0);
+  const answer = useAnswer<Alarms>("/historian/alarms", { every: () => EVERY_MS, since: changes });
+  return { ...answer, refresh: () => setChanges(changes + 1) };
+}
+
+/** Beside the tab's name. With no historian it must not look as if all were well. */
+export function AlarmBadge({ list: { value, error } }: { list: AlarmList }) {
+  if (error) return <span class="badge" title={error} children="?" />;
+  const waiting = value?.alarms.filter((alarm) => !alarm.acknowledged_by) ?? [];
+  if (!value?.alarms.length) return null;
+  const tone = waiting.some((alarm) => alarm.priority === "high") ? "alarm" : waiting.length > 0 ? "warning" : "";
+  return (
+    <span class={`badge ${tone}`} data-testid="alarm-count" title={`${waiting.length} not acknowledged`}>
+      {waiting.length || value.alarms.length}
+    </span>
+  );
+}
+
+export function AlarmsView({ list, mayAcknowledge }: { list: AlarmList; mayAcknowledge: boolean }) {
+  const [note, setNote] = useState("");
+  const { acknowledge, failure } = useAcknowledge(list);
+  const log = useAnswer<AlarmEvent[]>(`/historian/events?last=${EVENTS_SHOWN}`, {
+    every: () => 2 * EVERY_MS,
+    since: list.value?.alarms.map((alarm) => `${alarm.id} ${alarm.acknowledged_by} ${alarm.cleared_ms}`).join(),
+  });
+  const waiting = list.value?.alarms.filter((alarm) => !alarm.acknowledged_by).map((alarm) => alarm.id) ?? [];
+  const withNote = (ids: number[]) => acknowledge(ids, note).then((isSaved) => isSaved && setNote(""));
+  const actions = mayAcknowledge && (
+    <span class="actions">
+      <input
+        class="note"
+        placeholder="Note for the log"
+        maxLength={120}
+        value={note}
+        onInput={(it) => setNote(it.currentTarget.value)}
+      />
+      <button disabled={waiting.length === 0} onClick={() => withNote(waiting)}>
+        Acknowledge all
+      </button>
+    </span>
+  );
+  return (
+    <>
+      {failure}
+      <Panel title="Alarms" aside={actions}>
+        <Answered answer={list}>
+          {({ alarms, looked_ms }) => (
+            <AlarmTable
+              alarms={alarms}
+              acknowledge={mayAcknowledge ? withNote : undefined}
+              empty={looked_ms ? `No alarms, as of ${moment(looked_ms)}.` : "The historian has not yet looked."}
+            />
+          )}
+        </Answered>
+      </Panel>
+      {log.value && (
+        <Panel title="Event log">
+          <DataTable<AlarmEvent>
+            rows={log.value.toReversed()}
+            id={(it) => `${it.time_ms} ${it.id} ${it.event}`}
+            empty="Nothing has happened yet."
+            columns={[
+              { title: "Time", show: (it) => moment(it.time_ms) },
+              { title: "Alarm", show: (it) => it.id, isNumber: true },
+              { title: "Event", show: (it) => (it.operator ? `${it.event} by ${it.operator}` : it.event) },
+              { title: "What", show: (it) => <Message of={it} /> },
+              { title: "Note", show: (it) => it.note },
+            ]}
+          />
+        </Panel>
+      )}
+    </>
+  );
+}
+
+/** The most pressing alarms of the grid or of one feeder, and nothing if there are none. */
+export function PressingAlarms({ feeder }: { feeder?: string }) {
+  const { alarms: list, operator } = useCluster();
+  const { acknowledge, failure } = useAcknowledge(list);
+  const alarms = list.value?.alarms.filter((alarm) => !feeder || alarm.feeder === feeder) ?? [];
+  if (alarms.length === 0) return null;
+  const all = (
+    <a href="#/alarms">{alarms.length > MOST_ON_FIRST_PAGE ? `All ${count(alarms.length, "alarm")}` : "Event log"}</a>
+  );
+  return (
+    <Panel title="Alarms" aside={all}>
+      {failure}
+      <Answered answer={list}>
+        {() => (
+          <AlarmTable
+            alarms={alarms.slice(0, MOST_ON_FIRST_PAGE)}
+            acknowledge={may(operator, "operate") ? acknowledge : undefined}
+          />
+        )}
+      </Answered>
+    </Panel>
+  );
+}
+
+function useAcknowledge(list: AlarmList) {
+  const [error, setError] = useState<string>();
+  const acknowledge = async (ids: number[], note?: string) => {
+    const answer = await call("POST", "/historian/acknowledge", { ids, note: note || null }).catch((it: Error) => it);
+    setError(answer instanceof Error ? answer.message : undefined);
+    list.refresh();
+    return !(answer instanceof Error);
+  };
+  return { acknowledge, failure: error && <Notice tone="alarm">It was not acknowledged: {error}</Notice> };
+}
+
+function AlarmTable(props: { alarms: Alarm[]; acknowledge?: (ids: number[]) => void; empty?: string }) {
+  const { alarms, acknowledge, empty } = props;
+  const state = ({ cleared_ms, priority }: Alarm) =>
+    cleared_ms ? (
+      <Tag>cleared {moment(cleared_ms)}</Tag>
+    ) : (
+      <Tag tone={priority === "high" ? "alarm" : "warning"}>active, {priority} priority</Tag>
+    );
+  const action = ({ id, acknowledged_by }: Alarm) =>
+    acknowledged_by ? (
+      <span class="quiet">acknowledged by {acknowledged_by}</span>
+    ) : (
+      <button disabled={!acknowledge} onClick={() => acknowledge!([id])}>
+        Acknowledge
+      </button>
+    );
+  return (
+    <DataTable<Alarm>
+      rows={alarms}
+      id={(it) => it.key.join(" ")}
+      empty={empty}
+      columns={[
+        { title: "State", show: state },
+        { title: "Raised", show: (it) => moment(it.raised_ms) + (it.times > 1 ? `, ${it.times} times` : "") },
+        { title: "What", show: (it) => <Message of={it} isNew={!it.acknowledged_by} /> },
+        { title: "", show: action, isNumber: true },
+      ]}
+    />
+  );
+}
+
+/** It leads to the page that shows more. */
+function Message({ of: { message, feeder, key }, isNew }: { of: Alarm | AlarmEvent; isNew?: boolean }) {
+  const href = feeder ? feederLink(feeder) : /^(controller|keeper|gateway)/.test(key[0]) ? "#/controllers" : undefined;
+  return (
+    <a class={isNew ? "message new" : "message"} href={href}>
+      {message}
+    </a>
+  );
+}
