@@ -86,12 +86,12 @@ def field_curtailing(scenario):
 
 
 def take_sums_over(scenario, is_drift):
-    """Power is played back under thermal.rules. Every 12 s each feeder's solar goes over its rating, which is 60% of it.
+    """Power is played back under trip.rules. Every 12 s each feeder's solar goes over its rating, which is 60% of it.
 
     In a drift every inverter creeps up by a little at each reading. In a jump a single inverter reads high enough to do it.
     """
     scenario.put_in_the_field()
-    scenario.program, feeders = "thermal.rules", scenario.grid.feeders
+    scenario.program, feeders = "trip.rules", scenario.grid.feeders
     scenario.add_sheet("rating", "bus,kw", [(min(it.ohms, key=it.ohms.get), round(0.6 * it.fleet_kw, 3)) for it in feeders])
 
     def play(at, share, extra={}):

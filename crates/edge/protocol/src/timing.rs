@@ -19,6 +19,8 @@ pub const READING_LIFE: Duration = ms(1_050);
 
 /// A gain in freshness that is worth passing on, or changing hosts for.
 pub const FRESHER: Duration = ms(300);
+/// An edge whose values have not moved for this long is calm.
+pub const CALM: Duration = ms(1_000);
 /// The least gap between repeats of a message that must be acknowledged: just over a standard round trip.
 pub const REPEAT: Duration = ms(70);
 /// The greatest, which is how often a neighbour is called once it has been given up.

@@ -54,6 +54,12 @@ pub enum Facing {
 }
 
 impl Facing {
+    /// On a slow link an ask is repeated while its reply may still be on the way, since a lease cannot wait. Edges to
+    /// gateways are ten times as many, and each has less at stake, so they repeat less and cannot swamp a slow board.
+    fn tries_in_a_timeout(self) -> u32 {
+        if matches!(self, Facing::Parent | Facing::Child) { 6 } else { 2 }
+    }
+
     fn is_up(self) -> bool {
         matches!(self, Facing::Site | Facing::Parent)
     }
@@ -77,6 +83,8 @@ pub struct Edge {
     /// The latest of those that have been sent, newest last. Bands come back as distances from one of them.
     sent: VecDeque<Arc<Frame>>,
     urgency: Urgency,
+    /// When a frame of ours last had values that had moved.
+    moved: Instant,
     /// The bands that we have put on the believed host's rows.
     wish: Wish,
     budgets: Budgets,
@@ -110,6 +118,7 @@ impl Edge {
             offered: None,
             sent: VecDeque::new(),
             urgency: Urgency::Loud,
+            moved: Instant::LONG_AGO,
             wish: Wish::default(),
             budgets: Budgets::FULL,
             asked: Instant::LONG_AGO,
@@ -195,6 +204,7 @@ impl Edge {
             && let Some(frame) = self.sent.iter().find(|frame| frame.id == base)
         {
             host.allowed = Banded::decode(&frame.rows, &bytes);
+            self.check_unsent_rows();
         }
         self.consider(rank, now);
 

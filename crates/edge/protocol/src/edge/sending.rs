@@ -5,20 +5,17 @@
 
 use std::sync::Arc;
 
-use poletop_plan::{Band, Word};
+use poletop_plan::{Band, Interval, Word};
 
 use super::hedge::Stage;
 use super::{Edge, Facing, Post};
 use crate::budget::Budget;
 use crate::message::{Flags, Note};
-use crate::timing::{AWAKE, FRESHER, LEASE, REPEAT, RETRY, TICK};
+use crate::timing::{AWAKE, CALM, FRESHER, LEASE, REPEAT, RETRY, TICK};
 use crate::{Frame, Instant};
 
 /// Bands come back within a round trip, which on the slowest links is this many frames.
 const FRAMES_REMEMBERED: usize = 8;
-
-/// On a slow link an ask is repeated while its reply may still be on the way, since a lease cannot wait for a second try.
-const REPEATS_IN_A_TIMEOUT: u32 = 6;
 
 /// How soon our frame should be sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,6 +24,8 @@ pub enum Urgency {
     None,
     /// Once, now, but no more often than once a tick for long. Values have moved, or the frame is much fresher.
     Regular,
+    /// The same, but twice. Values have moved after a calm, so no next frame may come to make good a loss.
+    Stirring,
     /// As [`Urgency::News`], for readings that go on to a higher part. It has its own budget, so local news never waits.
     FarNews,
     /// Twice, and until it is acknowledged. Rows have come or gone, or a reading has crossed a threshold.
@@ -38,7 +37,7 @@ pub enum Urgency {
 #[derive(Clone, Copy)]
 pub struct Budgets {
     regular: Budget<3, 200>,
-    news: Budget<4, 1_500>,
+    news: Budget<8, 1_500>,
     far_news: Budget<4, 1_500>,
     /// For [`Urgency::Loud`]. It has enough to try every host, and then little.
     trouble: Budget<6, 500>,
@@ -79,7 +78,8 @@ impl Timer {
 impl Edge {
     /// Gives the edge our newest frame, for the host that is believed. Going up it is for every host.
     pub fn offer(&mut self, now: Instant, frame: Arc<Frame>) {
-        self.press(self.urgency_of(&frame, now));
+        let urgency = self.urgency_of(&frame, now);
+        self.press(urgency);
         let believed = self.believed.as_ref().map(|heard| heard.rank);
         for (rank, host) in self.hosts.iter_mut().enumerate() {
             if self.facing != Facing::Child || Some(rank) == believed {
@@ -115,19 +115,36 @@ impl Edge {
         self.urgency = self.urgency.max(urgency);
     }
 
-    fn urgency_of(&self, new: &Frame, now: Instant) -> Urgency {
+    fn urgency_of(&mut self, new: &Frame, now: Instant) -> Urgency {
         let Some(old) = self.sent.back() else { return Urgency::Loud };
-        let has_moved = !self.facing.is_up() && self.has_left_bands(old, new);
+        // Going up, the gateways have judged already whether their readings moved.
+        let has_moved = match self.facing.is_up() {
+            true => new.stirs != old.stirs,
+            false => self.has_left_bands(old, new, |band| band.calm),
+        };
+        let was_calm = now - self.moved > CALM;
+        self.moved = if has_moved { now } else { self.moved };
         // A gateway always has something fresher, and keeps it until the lease needs it.
         let is_fresher = new.oldest - old.oldest >= FRESHER && self.facing != Facing::Site;
         let news = |frame: &Frame| frame.stirs.iter().fold(0, |sum: u8, stir| sum.wrapping_add(stir.news));
         let nearest = |frame: &Frame| frame.stirs.last().map(|stir| stir.news);
+        let is_far = self.facing.is_up() && new.stirs.len() > 1 && nearest(new) == nearest(old);
+        // A reading that leaves its share of a sum's slack is news to its site, but often goes no further.
+        let is_news = match self.facing {
+            Facing::Parent if !self.allowed_for(&new.rows).is_empty() => {
+                self.has_left_bands(old, new, |band| band.firm)
+            }
+            Facing::Parent | Facing::Site => news(new) != news(old),
+            Facing::Child | Facing::Gateway => has_moved && new.news != old.news,
+        };
         if is_fresher && now - old.oldest > self.renewal.max(LEASE / 2) + FRESHER {
             Urgency::Loud
-        } else if new.rows.shape != old.rows.shape || has_moved && new.news != old.news {
+        } else if new.rows.shape != old.rows.shape || is_news && !is_far {
             Urgency::News
-        } else if news(new) != news(old) {
-            if nearest(new) != nearest(old) { Urgency::News } else { Urgency::FarNews }
+        } else if is_news {
+            Urgency::FarNews
+        } else if has_moved && was_calm {
+            Urgency::Stirring
         } else if has_moved || is_fresher || new.stirs != old.stirs || new.missing < old.missing {
             Urgency::Regular
         } else {
@@ -135,12 +152,20 @@ impl Edge {
         }
     }
 
-    /// Whether an answer has moved by more than the neighbour can bear. Going up, the gateways have judged that already.
-    fn has_left_bands(&self, old: &Frame, new: &Frame) -> bool {
+    /// New bands are worked out from what the neighbour has been sent, so what has been kept back may be outside them.
+    pub(super) fn check_unsent_rows(&mut self) {
+        let frames = self.sent.back().zip(self.offered.as_ref()).filter(|_| self.facing.is_up());
+        if frames.is_some_and(|(sent, offered)| self.has_left_bands(sent, offered, |band| band.firm)) {
+            self.press(Urgency::News);
+        }
+    }
+
+    /// Whether any word has moved, and is outside one kind of band that the neighbour has put on it.
+    fn has_left_bands(&self, old: &Frame, new: &Frame, kind: fn(Band) -> Interval) -> bool {
         let allowed = self.allowed_for(&new.rows);
         let otherwise = if self.facing == Facing::Gateway { Band::of_setpoint } else { Band::busy };
         let has_left = |(at, (&was, &is)): (usize, (&Word, &Word))| {
-            is != was && !allowed.get(at).copied().unwrap_or(otherwise(was)).calm.contains(is)
+            is != was && !kind(allowed.get(at).copied().unwrap_or(otherwise(was))).contains(is)
         };
         let (old, new) = (&old.rows.words, &new.rows.words);
         old.len() != new.len() || old.iter().zip(new).enumerate().any(has_left)
@@ -180,7 +205,7 @@ impl Edge {
             Urgency::Loud => self.budgets.trouble.take(now),
             Urgency::News => self.budgets.news.take(now),
             Urgency::FarNews => self.budgets.far_news.take(now),
-            Urgency::Regular | Urgency::None => false,
+            Urgency::Stirring | Urgency::Regular | Urgency::None => false,
         };
         if is_loud {
             self.broadcast(Some(Stage::Loud), stance, post);
@@ -206,7 +231,7 @@ impl Edge {
 
     /// A part asks with each frame that it sends up, since it needs the answer. A busy gateway is sent answers anyway.
     fn asks_in_turn(&self, now: Instant) -> bool {
-        self.urgency > Urgency::Regular
+        self.urgency == Urgency::Loud
             || match self.facing {
                 Facing::Parent => true,
                 Facing::Site => self.hosts.iter().all(|host| now - host.heard > FRESHER),
@@ -218,17 +243,18 @@ impl Edge {
     /// Those others are not asked for a reply, and get no repeats: they ask for themselves.
     fn broadcast(&mut self, ask: Option<Stage>, stance: Stance, post: &mut impl Post) {
         let (now, number) = (post.now(), post.next_number());
+        let twice = ask == Some(Stage::Loud) || self.urgency == Urgency::Stirring;
         let is_repeat = ask == Some(Stage::Quiet) && self.hedge.stage().is_some() && self.urgency == Urgency::None;
         for rank in 0..self.hosts.len() {
             let is_within_reach = rank <= self.hedge.reach;
             if is_within_reach || !is_repeat && now - self.hosts[rank].heard < AWAKE {
                 let flags = if ask.is_some() && is_within_reach { Flags::ASK } else { Flags::empty() };
-                self.write(rank, number, flags, ask == Some(Stage::Loud), stance, post);
+                self.write(rank, number, flags, twice, stance, post);
             }
         }
         if let Some(stage) = ask {
             let timeout = self.timeout(post);
-            let gap = if self.is_vain() { self.repeat_gap * 2 } else { timeout / REPEATS_IN_A_TIMEOUT };
+            let gap = if self.is_vain() { self.repeat_gap * 2 } else { timeout / self.facing.tries_in_a_timeout() };
             (self.asked, self.repeat_gap) = (now, gap.clamp(REPEAT, RETRY));
             self.hedge.note_ask(number, stage, now + timeout);
         }
