@@ -7,7 +7,7 @@ use poletop_language::{Grid, Model, Program, Readings, check};
 use poletop_reference::Reference;
 
 use crate::wired::Wired;
-use crate::{case_grid, example, lakeshore, plan, suite, with_sheet};
+use crate::{case_grid, example, lakeshore, plan, repository, suite, with_sheet};
 
 /// A file with a row for each row of a table, which is given its number and id.
 fn file(grid: &Grid, table: &str, header: &str, row: impl Fn(usize, &str) -> String) -> String {
