@@ -367,7 +367,8 @@ counted from the first reading that would move `oldest` by over 1%. The old test
 | `a_retired_inverter_whose_plan_has_died…` | a fail-safe write, not a lapse, by 3.6 s | The fail-safe value by 3.6 s. A lapse is now a write by the gateway. |
 | `links_that_are_too_slow_do_not_multiply_traffic` | under 2.5 times the packets of standard links | Under the same number of packets as that came to on 88b231a, 9,952. Standard links are now calm, and send half as many. **As a ratio it is looser.** |
 | `a_crowded_parent_gets_fewer_frames…` | under 4.7 frames a child | Under 4.7 when calm, and under 400 / 64 when busy. **Looser when busy**: the easy pace is gone, and a busy edge sends 5. |
-| `a_reserve_starts_its_stand_in_once…` | one stand-in | One waking. |
+| `a_reserve_starts_its_stand_in_once…` | no fail-safe, and one start of a stand-in, since a restart left a gap in the readings | Undisturbed, which measures the gap itself. A first draft asked for one waking, and failed: a part that nobody wants now sleeps, by design. |
+| `each_level_of_a_tree` | found a site's controller by its row | Takes its first host. There are now more sites than controllers. |
 | `hosts_that_can_do_no_better…` | at most 5 moves of a site | At most 5 wakings of each of its parts, from the cut on. |
 | `two_substation_controllers_that_hear…` | who holds their sites, and that they take few | No fail-safe, and a third host computes each. **What they take is not counted**: computing a site takes it from nobody. |
 | `f4_goes_on_without`, `unwitnessed.rs` | ran also with a link for each device, or with no witnesses | Neither option exists. The cases remain. |

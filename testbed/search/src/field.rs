@@ -1,8 +1,9 @@
 //! Random conditions and faults in the field: of gateways, of their links, and of what boards tell them.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use poletop_scenario::{Conditions, Disk, Fault, Happening, PlantEvent, Scenario, WrongBands, cells};
+use poletop_scenario::{Conditions, Disk, Fault, Happening, PlantEvent, Scenario, Who, WrongBands, cells};
 
 use crate::Temper;
 use crate::dice::Dice;
@@ -27,8 +28,9 @@ pub fn set_conditions(scenario: &mut Scenario, temper: Temper, dice: &mut Dice) 
 pub fn add_fault(at: Duration, scenario: &mut Scenario, dice: &mut Dice) {
     let ids = |table| Vec::from_iter(cells(&scenario.grid, table, ["id"]).into_iter().map(|[id]| id.to_owned()));
     let (all_buses, all_controllers) = (ids("bus"), ids("controller"));
+    let disk = dice.pick(&[Disk::Keep, Disk::Keep, Disk::Empty, Disk::Old, Disk::Corrupt]);
     let fault = match dice.0.u32(..100) {
-        0..35 => Fault::Kill { disk: dice.pick(&[Disk::Keep, Disk::Keep, Disk::Empty, Disk::Old, Disk::Corrupt]) },
+        0..35 => Fault::Kill { disk: if loses_several_disks(scenario) { Disk::Keep } else { disk } },
         35..50 => Fault::Pause,
         50..70 => Fault::Cut { one_way: dice.percent(50), devices: false },
         70..75 => Fault::FullDisk,
@@ -45,4 +47,15 @@ pub fn add_fault(at: Duration, scenario: &mut Scenario, dice: &mut Dice) {
         let (buses, controllers) = (buses.clone(), controllers.clone());
         scenario.add(at, Happening::Plant(PlantEvent::Field { buses, controllers, fault, lasting: Some(lasting) }));
     }
+}
+
+/// Promise 4 assumes that one copy of a gateway's boot record survives, on its own disk or on a host's.
+fn loses_several_disks(scenario: &Scenario) -> bool {
+    let victims = scenario.events.iter().filter_map(|event| match &event.happening {
+        Happening::Fault { who: Who::Named(names), fault: Fault::Kill { disk }, .. } if *disk != Disk::Keep => {
+            Some(names)
+        }
+        _ => None,
+    });
+    victims.flatten().collect::<BTreeSet<_>>().len() > 1
 }

@@ -15,6 +15,8 @@ const FIRST_RETRY: Duration = Duration::from_millis(200);
 const ROUTINE: Duration = Duration::from_secs(20);
 /// The longest between tries while the gateway lacks the newest assignment, or may not write yet.
 const CATCHING_UP: Duration = Duration::from_millis(1_500);
+/// The same, if the last try was not even answered. Several exchanges must fit in the few seconds after a fault.
+const UNANSWERED: Duration = Duration::from_millis(400);
 
 /// The hosts of the assignment, and the contacts of the configuration.
 #[derive(Clone, Debug, Default)]
@@ -37,6 +39,7 @@ struct Peer {
     /// The highest revision that it has spoken of.
     newest: Revision,
     asked: Instant,
+    is_answered: bool,
     /// How long after that to ask again, if things are not settled.
     retry: Duration,
 }
@@ -64,8 +67,8 @@ impl Hosts {
         }
         let at = known.unwrap_or_else(|| {
             let (contact, asked, retry) = (contact.clone(), Instant::LONG_AGO, FIRST_RETRY / 2);
-            let (is_host, is_configured, receipt, newest) = Default::default();
-            self.peers.push(Peer { contact, id, is_host, is_configured, receipt, newest, asked, retry });
+            let (is_host, is_configured, receipt, newest, is_answered) = Default::default();
+            self.peers.push(Peer { contact, id, is_host, is_configured, receipt, newest, asked, is_answered, retry });
             self.peers.len() - 1
         });
         self.peers[at].contact = contact.clone();
@@ -98,7 +101,7 @@ impl Hosts {
     pub fn hear_receipt(&mut self, from: ControllerId, receipt: &Receipt, own: Option<&Assignment>) -> bool {
         self.hear_of(from, receipt.revision, own);
         let peer = self.peers.iter_mut().find(|peer| peer.id == from);
-        peer.map(|peer| peer.receipt = Some(receipt.clone())).is_some()
+        peer.map(|peer| (peer.receipt, peer.is_answered) = (Some(receipt.clone()), true)).is_some()
     }
 
     /// Word of a newer slice is only a hint, and makes the gateway ask everyone.
@@ -128,14 +131,18 @@ impl Hosts {
             self.peers.iter_mut().for_each(|peer| peer.retry = FIRST_RETRY / 2);
         }
         let (revision, is_behind) = (revision_of(own), self.is_behind(own));
-        let longest = if is_behind || !is_in_use { CATCHING_UP } else { ROUTINE };
+        let longest = |peer: &Peer| match (is_behind || !is_in_use, peer.is_answered) {
+            (true, false) => UNANSWERED,
+            (true, true) => CATCHING_UP,
+            (false, _) => ROUTINE,
+        };
         for peer in &mut self.peers {
             // A host's record is replaced only once it has been seen.
             let boot = record.filter(|_| peer.is_host && peer.receipt.is_some());
             let is_settled = !is_behind && peer.receipt.as_ref().is_some_and(|it| boot.is_none() || it.boot == boot);
-            let due = |peer: &Peer| peer.asked + if is_settled { ROUTINE } else { peer.retry.min(longest) };
+            let due = |peer: &Peer| peer.asked + if is_settled { ROUTINE } else { peer.retry.min(longest(peer)) };
             if due(peer) <= out.now {
-                (peer.asked, peer.retry) = (out.now, (peer.retry * 2).min(longest));
+                (peer.asked, peer.retry, peer.is_answered) = (out.now, (peer.retry * 2).min(ROUTINE), false);
                 let (site, revocations) = (own.map(|own| own.site), out.disk.saved().revocations.len() as u32);
                 out.links.send(peer.id, Message::CheckIn(CheckIn { site, revision, revocations, boot }));
             }

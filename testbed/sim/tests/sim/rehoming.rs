@@ -5,7 +5,7 @@ use poletop_plan::{ControllerId, Part};
 use poletop_record::{Source, Write};
 use poletop_scenario::{Disk, Fault, Roster};
 
-use crate::stage::{CUT, KILL, SILENCE, Stage, example, named};
+use crate::stage::{CUT, KILL, SILENCE, Stage, example, name_of, named};
 
 const ONE_WAY_CUT: Fault = Fault::Cut { one_way: true, devices: false };
 
@@ -104,8 +104,8 @@ fn each_level_of_a_tree() {
         |leaf| leaf.parent.is_some() && leaf.children.is_empty(),
     ];
     for (turn, is_level) in levels.into_iter().enumerate() {
-        let site = slices.iter().position(|slice| slice.parts.iter().any(|part| is_level(part))).unwrap();
-        stage = stage.fault(1.0 + 6.0 * turn as f64, SILENCE, named(&[&roster.0[site].name]), 3.0);
+        let site = slices.iter().find(|slice| slice.parts.iter().any(|part| is_level(part))).unwrap();
+        stage = stage.fault(1.0 + 6.0 * turn as f64, SILENCE, named(&[name_of(&roster, site.label.hosts[0])]), 3.0);
     }
     stage.play().assert_no_failsafe();
 }

@@ -108,16 +108,14 @@ fn a_host_that_is_cut_off_gives_up_a_site_that_follows_its_own() {
     }
 }
 
-/// A part that sleeps and wakes again leaves a gap in its tree's readings, which only now and then costs a lease.
+/// A part that sleeps and wakes again must leave no gap in its tree's readings.
 #[test]
-fn a_reserve_wakes_once_for_the_whole_of_a_cut() {
+fn a_site_whose_hosts_are_all_cut_off_from_its_reserve_is_undisturbed() {
     for seed in 1..=12 {
         let mut stage = Stage::village("probe", 10.0);
         stage.0.seed = seed;
         let hosts = stage.hosts("p4");
-        let (outcome, log) = stage.fault(1.0, CUT, named(&hosts[..3]), 9.0).play_and_log();
-        outcome.assert_no_failsafe();
-        assert_eq!(log.matches(&format!("{}: computing site p4 ", hosts[3])).count(), 1, "seed {seed}");
+        stage.fault(1.0, CUT, named(&hosts[..3]), 9.0).play().assert_undisturbed();
     }
 }
 

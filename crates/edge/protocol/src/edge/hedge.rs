@@ -1,8 +1,8 @@
 //! Hedging: whom an edge asks, and how silence widens that.
 //!
 //! An edge asks the neighbour's hosts from the first up to its *reach*. After a round trip of silence a quiet ask goes
-//! loud, and a loud one widens the reach. A reply from a host within reach narrows it to that host again. That is all
-//! there is to failing over and failing back.
+//! loud, and a loud one widens the reach. A reply from a host within reach narrows it to that host again, once that
+//! host has as much to offer as the others. That is all there is to failing over and failing back.
 
 use crate::Instant;
 
@@ -114,11 +114,11 @@ impl Hedge {
 
     /// A host that is not stuck has echoed one of our numbers. Any later ask keeps its own deadline, or a reply that was
     /// held back would hide that the link has died since.
-    pub fn note_echo(&mut self, rank: usize, echo: u64) {
+    pub fn note_echo(&mut self, rank: usize, echo: u64, can_serve: bool) {
         if rank > self.reach {
             return;
         }
-        if echo > self.widened_at {
+        if echo > self.widened_at && can_serve {
             self.reach = rank;
         }
         self.unanswered = match self.unanswered {

@@ -209,7 +209,7 @@ impl Edge {
         self.consider(rank, now);
 
         if !note.flags.contains(Flags::STUCK) {
-            self.hedge.note_echo(rank, note.echo);
+            self.hedge.note_echo(rank, note.echo, self.can_serve(rank, now));
         } else if self.hedge.reach == 0 && self.hosts.len() > 1 {
             self.hedge.widen(post.next_number());
             self.press(Urgency::Loud);
@@ -226,6 +226,12 @@ impl Edge {
             self.press(Urgency::Loud);
         }
         was_waiting
+    }
+
+    /// Whether nothing would be lost by relying on this host. One that has just restarted replies before it has a frame.
+    fn can_serve(&self, rank: usize, now: Instant) -> bool {
+        let theirs = self.hosts[rank].theirs.as_ref().filter(|theirs| now - theirs.frame.oldest < self.stale);
+        self.fresh(now).is_none_or(|held| theirs.is_some_and(|theirs| theirs.frame.missing <= held.frame.missing))
     }
 
     fn consider(&mut self, rank: usize, now: Instant) {

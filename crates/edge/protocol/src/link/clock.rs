@@ -9,10 +9,12 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::Instant;
-use crate::timing::SHORTEST_TIMEOUT;
+use crate::timing::{LEASE, SHORTEST_TIMEOUT};
 
 /// Two clocks are taken to run within one part in this many of each other. Crystals do ten times better.
 const DRIFT: i64 = 1_000;
+/// So many late samples in a row show that the link has become slower. Until that is believed, every reply is missed.
+const LATE_IN_A_ROW: u8 = 5;
 /// Until it has been measured.
 pub const USUAL_ROUND_TRIP: Duration = Duration::from_millis(60);
 
@@ -36,12 +38,20 @@ pub struct PeerClock {
     is_lag_told: bool,
     /// The mean round trip and its mean deviation, once there is a sample.
     round_trip: Option<(Duration, Duration)>,
+    /// How many samples in a row have been far above the mean, and the least of them.
+    late: (u8, Duration),
 }
 
 impl PeerClock {
     /// When our clock read `now`, the peer's had already read `theirs`.
     pub fn new(now: Instant, theirs: Instant) -> PeerClock {
-        PeerClock { best: (now.0, theirs.0), latest: (now.0, theirs.0), is_lag_told: false, round_trip: None }
+        PeerClock {
+            best: (now.0, theirs.0),
+            latest: (now.0, theirs.0),
+            is_lag_told: false,
+            round_trip: None,
+            late: (0, Duration::MAX),
+        }
     }
 
     fn floor(&self, now: Instant) -> i64 {
@@ -79,7 +89,13 @@ impl PeerClock {
             let first = sample.min(USUAL_ROUND_TRIP * 6);
             return self.round_trip = Some((first, first / 8));
         };
-        let sample = sample.min(mean * 2 + USUAL_ROUND_TRIP);
+        let most = mean * 2 + USUAL_ROUND_TRIP;
+        self.late = if sample > most { (self.late.0 + 1, self.late.1.min(sample)) } else { (0, Duration::MAX) };
+        if let (LATE_IN_A_ROW, least) = self.late {
+            self.late = (0, Duration::MAX);
+            return self.round_trip = Some((least.min(LEASE), deviation.max(least.min(LEASE) / 8)));
+        }
+        let sample = sample.min(most);
         let mean = if sample < mean / 2 { (mean + sample) / 2 } else { (mean * 7 + sample) / 8 };
         self.round_trip = Some((mean, (deviation * 7 + sample.abs_diff(mean)) / 8));
     }

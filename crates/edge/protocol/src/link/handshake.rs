@@ -14,7 +14,7 @@ use crate::{Instant, Message};
 
 /// A `HELLO` is repeated after this long, and then less and less often.
 const FIRST_REDIAL: Duration = Duration::from_millis(150);
-const LONGEST_REDIAL: Duration = Duration::from_millis(2_400);
+const LONGEST_REDIAL: Duration = Duration::from_millis(800);
 /// Callers that have not yet used their keys. With more, the oldest makes way.
 const MOST_UNPROVEN: usize = 512;
 /// The two ends may call each other at once, and then each sends on a different session.
