@@ -1,0 +1,67 @@
+"""One bus's meter and output, attached to its gateway as docs/driver-socket.md says. It filters nothing."""
+
+import json
+import select
+import socket
+import threading
+import time
+from decimal import Decimal
+
+from record import Write, now
+
+SAMPLE_PERIOD_S = 0.2
+
+
+class Equipment(threading.Thread):
+    def __init__(self, bus, socket_path, record):
+        super().__init__(daemon=True)
+        self.device, self.socket_path = f"bus/{bus}", str(socket_path)
+        self.samples, self.writes = record.samples[bus], record.writes[bus]
+        self.number, self.is_still, self.is_done = 0, False, False
+        self.errors = []
+
+    def run(self):
+        while not self.is_done:
+            try:
+                with socket.socket(socket.AF_UNIX) as connection:
+                    connection.connect(self.socket_path)
+                    self.serve(connection)
+            except OSError:
+                pass  # The gateway is down. It will be back.
+            time.sleep(0.05)
+
+    def serve(self, connection):
+        def send(**message):
+            connection.sendall(json.dumps(message).encode() + b"\n")
+
+        send(type="offer", devices=[self.device])
+        unread, next_sample = b"", now()
+        while not self.is_done:
+            if select.select([connection], [], [], max(0, next_sample - now()))[0]:
+                if not (data := connection.recv(65536)):
+                    return
+                *lines, unread = (unread + data).split(b"\n")
+                for line in lines:
+                    self.hear(json.loads(line, parse_float=Decimal))
+            if (taken := now()) >= next_sample:
+                next_sample = taken + SAMPLE_PERIOD_S
+                if not self.is_still:
+                    self.number = (self.number + 1) % 1000
+                self.samples.append((taken, self.number))
+                reading = {"device": self.device, "input": "meter", "values": {"sample": self.number}}
+                send(type="readings", taken=taken, readings=[reading])
+
+    def hear(self, message):
+        kind, last = message["type"], self.writes[-1] if self.writes else None
+        if kind == "write":
+            lease = (now(), float(message["expires"]))
+            # A write that is not new tells a client that has just connected what is in force.
+            if not message["new"] and last and (last.version, last.source) == (message["version"], message["source"]):
+                last.leases.append(lease)
+            else:
+                fields = {key: message[key] for key in ("value", "source", "revision", "version", "failsafe")}
+                self.writes.append(Write(at=now(), leases=[lease], **fields))
+        elif kind == "renew" and last and last.version == message["version"]:
+            last.leases.append((now(), float(message["expires"])))
+        elif kind != "hello":
+            self.errors.append(f"{self.device} was sent {message}")

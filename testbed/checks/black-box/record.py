@@ -1,0 +1,50 @@
+"""What the equipment and the operator saw. Times are seconds on the clock that the gateways' socket uses."""
+
+import time
+from dataclasses import dataclass, field
+from decimal import Decimal
+
+# Each feeder's buses, from the lowest place in the code of witness.rules to the highest.
+FEEDERS = {"f1": ["b1", "b2", "b3"], "f2": ["b4", "b5", "b6"]}
+FEEDER_OF = {bus: feeder for feeder, buses in FEEDERS.items() for bus in buses}
+
+
+def now():
+    return time.clock_gettime(getattr(time, "CLOCK_BOOTTIME", time.CLOCK_MONOTONIC))
+
+
+@dataclass
+class Write:
+    at: float
+    value: Decimal
+    source: str
+    revision: int
+    version: int
+    failsafe: Decimal
+    # When each grant of its lease came, and when it was to end: the first, and then each renewal.
+    leases: list
+
+
+@dataclass
+class Save:
+    """A change that the keepers called saved, and what the operator meant to be in force after it."""
+    id: str
+    revision: int
+    edition: int
+    marks: dict
+
+
+@dataclass
+class Record:
+    # For each bus: when each sample was taken, with its number; and what was written to it.
+    samples: dict = field(default_factory=lambda: {bus: [] for bus in FEEDER_OF})
+    writes: dict = field(default_factory=lambda: {bus: [] for bus in FEEDER_OF})
+    # For each bus, the spells in which its gateway was dead or paused.
+    outages: dict = field(default_factory=lambda: {bus: [] for bus in FEEDER_OF})
+    # The start and end of each spell of still readings with every process running, and the last save before it.
+    lulls: list = field(default_factory=list)
+    saves: list = field(default_factory=list)
+    # The keepers' word at the end: each request's id with its revision, and each feeder's mark.
+    history: list = field(default_factory=list)
+    marks: dict = field(default_factory=dict)
+    end: float = 0.0

@@ -1,0 +1,79 @@
+"""What is done to the cluster. Readings change five times a second, except in a lull."""
+
+from time import sleep
+
+from cluster import GATEWAYS, KEEPERS, POLES
+
+EVERYONE = KEEPERS + POLES + GATEWAYS
+
+
+def controllers_fail(cluster, desk):
+    """Poles and a feeder head die and hang, sleep through a deploy, and come back with bad disks."""
+    cluster.back_up_disks("p3", "b2", *KEEPERS)
+    desk.mark("f1")
+    cluster.kill("p1")
+    cluster.pause("p2")
+    sleep(1)
+    desk.deploy()
+    sleep(1.5)
+    cluster.empty_disks("p1")
+    cluster.start("p1")
+    cluster.resume("p2")
+    cluster.kill("p3", "s1")
+    sleep(2.5)
+    cluster.restore_disks("p3")
+    cluster.start("p3", "s1")
+    desk.mark("f2")
+    # With every controller gone for longer than a lease, only the gateways can write the fail-safe.
+    cluster.pause(*KEEPERS, *POLES)
+    sleep(3.5)
+    cluster.resume(*KEEPERS, *POLES)
+
+
+def gateways_fail(cluster, desk):
+    """Gateways restart with their own disk, an old one and an empty one, and one hangs through a deploy."""
+    cluster.kill("b1", "b2")
+    cluster.start("b1", "b2")
+    sleep(3.5)
+    cluster.kill("b2", "b4")
+    cluster.pause("b5")
+    desk.deploy()
+    sleep(2.5)
+    cluster.restore_disks("b2")
+    cluster.empty_disks("b4")
+    cluster.start("b2", "b4")
+    cluster.resume("b5")
+
+
+def keepers_fail(cluster, desk):
+    """The leader hangs, and the next one dies just after a save and comes back with an old disk."""
+    cluster.pause(leader := desk.leader())
+    desk.mark("f1")
+    cluster.resume(leader)
+    desk.mark("f2")
+    leader = desk.leader()
+    desk.deploy()
+    cluster.kill(leader)
+    desk.mark("f1")
+    cluster.restore_disks(leader)
+    cluster.start(leader)
+
+
+def power_fails(cluster, desk):
+    """Every process dies the moment that a change has been saved."""
+    desk.mark("f2")
+    cluster.kill(*EVERYONE)
+    cluster.start(*EVERYONE)
+
+
+def every_disk_fails(cluster, desk):
+    """This is more than the promises cover, so the checker must fail: saves are lost, and versions start again."""
+    desk.mark("f1")
+    cluster.kill(*EVERYONE)
+    cluster.empty_disks(*EVERYONE)
+    cluster.start(*EVERYONE)
+    desk.deploy()
+
+
+WITHIN_THE_PROMISES = [controllers_fail, gateways_fail, keepers_fail, power_fails]
+BEYOND_THE_PROMISES = [every_disk_fails]
