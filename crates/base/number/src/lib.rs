@@ -12,6 +12,8 @@ use serde::{Deserialize, Serialize};
 
 const SCALE: i64 = 1_000_000;
 const LIMIT: i64 = 1_000_000_000_000 * SCALE;
+/// Scaling more millionths than this in an `f64` would change the last digits, so those are converted through text.
+const EXACT_IN_F64: i64 = 1 << 50;
 
 /// A count of millionths, always below 10^12 in size.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -45,11 +47,16 @@ impl Number {
 
     /// The nearest number to a physical quantity. For devices and plants, never for rules.
     pub fn from_f64(value: f64) -> Number {
-        Number(((value * SCALE as f64).round() as i64).clamp(1 - LIMIT, LIMIT - 1))
+        let scaled = Number(((value * SCALE as f64).round() as i64).clamp(1 - LIMIT, LIMIT - 1));
+        if scaled.0.abs() < EXACT_IN_F64 { scaled } else { value.to_string().parse().unwrap_or(scaled) }
     }
 
+    /// The nearest `f64`, so a number of up to 15 significant digits comes back the same from [`Number::from_f64`].
     pub fn to_f64(self) -> f64 {
-        self.0 as f64 / SCALE as f64
+        match self.0.abs() < EXACT_IN_F64 {
+            true => self.0 as f64 / SCALE as f64,
+            false => self.to_string().parse().expect("a number prints as a decimal"),
+        }
     }
 
     pub fn millionths(self) -> i64 {

@@ -68,3 +68,13 @@ fn only_plain_decimals_are_numbers() {
         assert_eq!(text.parse::<Number>().unwrap().to_string(), shown);
     }
 }
+
+proptest! {
+    #[test]
+    fn fifteen_digits_survive_a_float(digits in -999_999_999_999_999..=999_999_999_999_999i64, places in 3..=6) {
+        let text = format!("{digits}e-{places}");
+        let (number, float) = (text.parse::<Number>().unwrap(), text.parse::<f64>().unwrap());
+        prop_assert_eq!(number.to_f64(), float);
+        prop_assert_eq!(Number::from_f64(float), number);
+    }
+}
