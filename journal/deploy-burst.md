@@ -3,7 +3,7 @@
 With 1,000 controllers on one machine, a deploy to the whole grid left no idle CPU for about a second. Reactions in that second took up
 to 1.4 s, and the plant lagged enough to make a run void.
 
-The runs here are the case `changes` of the [fourth check](../checks/independent/fourth), in a copy set to 900 controllers, with
+The runs here are the case `changes` of the [fourth check](independent-checks.md#the-fourth), in a copy set to 900 controllers, with
 `/proc/stat` read every 100 ms. It has three deploys, each as 3% of the controllers fail. **The machine was shared, and often busy**
 with searches and builds that outrank the controllers, so each run is given with its median idle time. Alone, that is about 62%.
 The build had no LTO. Nothing was measured at 1,000.

@@ -72,3 +72,5 @@ and well ordered by a second, simpler check; every cell's span must hold that ce
 Finding nothing proves little, so I planted a bug for each target. With the quoting check removed, `grid` failed after 35 inputs. With
 `-B` allowed on an id, `program` **did not notice** in 162,198 inputs (three minutes): changing bytes mostly breaks names, and such rules
 never reach the type check. With a mutator that swaps and wraps whole words, it failed after 18,515.
+
+The example `load_time` has since been deleted. It is at commit `88b231a`.

@@ -4,7 +4,7 @@ It follows [takeovers.md](takeovers.md#false-takeovers). All figures are simulat
 
 ## The problem
 
-The [fourth independent check](../checks/independent/fourth/result.md) kept missing the 1 s deadline in one way. A quarter of all packets are held back for up to
+The [fourth independent check](independent-checks.md#the-fourth) kept missing the 1 s deadline in one way. A quarter of all packets are held back for up to
 400 ms, a pole is cut off, and its sensor goes over the limit at that moment. We had listed it as a limit, and blamed the standby's *doubt*, the wait of up to 350 ms that keeps
 false takeovers down.
 
@@ -55,7 +55,7 @@ frames are heartbeats in packets of their own. Letting a crowded parent's childr
 
 ## Again: the estimates themselves
 
-The [fifth check](../checks/independent/fifth/result.md#on-1d95ec0) then had a reaction of 1,156 ms and a takeover of 1.7 s, both half a second after the start. The first round trips of a session had been
+The [fifth check](independent-checks.md#the-fifth) then had a reaction of 1,156 ms and a takeover of 1.7 s, both half a second after the start. The first round trips of a session had been
 measured while 1,000 processes were starting, and every wait that rests on them was long.
 
 - **R:** of a session's first five samples the least counts, and any quick answer to a ping lowers the estimate. In that first storm, played four times each on real processes, takeovers of over 1 s fell from 5 to 1 in 44. The worst was still 1.3 s.
@@ -74,3 +74,5 @@ A, B, Q and T were *off*: two held-back packets in a row had looked like links t
 
 The first 320 seeds alone gave 0, 2, 4 and 0 for these rows, so the counts are rough. We kept both, since only R helps a real start. It costs false takeovers, which cost time and no more.
 Those were already four times as common in the first row as in the table above, and we have not found which change did that.
+
+`benches/held-back` has since been deleted. It is at commit `88b231a`.

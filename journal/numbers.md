@@ -36,3 +36,5 @@ of `0e32767` cost 32,767 steps. I noticed on rereading; it now stops at nineteen
 
 `crates/language/tests/numbers.rs` compares every operation, and the reading of text, with `num-bigint` on 20,000 cases each.
 Uniformly random operands would nearly all overflow, so they are drawn from every order of magnitude, plus the edges.
+
+The example `number_options` has since been deleted. It is at commit `88b231a`.

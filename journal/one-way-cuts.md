@@ -4,7 +4,7 @@ It follows [takeovers.md](takeovers.md) and [held-back-packets.md](held-back-pac
 
 ## The problem
 
-The [fifth check](../checks/independent/fifth/result.md) saw takeovers of up to 1.5 s, and substation controllers that were cut off taking sites from sound poles. In the worst cases
+The [fifth check](independent-checks.md#the-fifth) saw takeovers of up to 1.5 s, and substation controllers that were cut off taking sites from sound poles. In the worst cases
 two of an area's three were *mute* together: they heard everybody, and only each other heard them. We had called that a split, working as designed, and a rarity.
 
 `benches/held-back BINARY 1 100 pairs` plays only that, 400 times. **It moved 30 sound sites at every cut.** The pair were most of the area's depots, so they were "the side" that poles
@@ -44,3 +44,5 @@ nobody now asks after two round trips, and none does. And a holder that hears no
 - With one packet in four held back, 4 of 9,115 reactions that began with a cut took over 1 s, and 1 of 10,831 takeovers; the worst was 1,058 ms (seeds 2001 to 3000). That is no better than before.
 - A pair that goes mute again and again still takes sound sites each time, with no fail-safe. So do two that are deaf together.
 - Two deaf hosts of one site, or two mute ones with the third dead, can still cost a fail-safe of up to 2 s. On harsh links complaints are not sent, and a deaf substation controller cost 1 to 14 s.
+
+`benches/held-back` has since been deleted. It is at commit `88b231a`.

@@ -93,3 +93,5 @@ check called 900,000 setpoints phantoms. The runner does not yet notice this.
   keeper's compiler thread when it ends.
 - **Wall clocks** are stepped by a preloaded library of 30 lines, only in controllers that a `clock` event may hit. Drift
   of the monotonic clock is simulated only, since the kernel's timers would not follow it.
+
+The example `relay_load` has since been deleted. It is at commit `88b231a`.

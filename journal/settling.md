@@ -35,3 +35,5 @@ knows only `curtail.rules`.) The table has the widest swing of one setpoint with
 Nothing was changed. For a reaction time use the open loop, [`thermal-readings` and `backstop-readings`](timing-steps.md). A program for
 very quick inverters should start from the limit that it reads back, and move by part of the error, as `curtail.rules` does under its limit;
 we did not try that on these two.
+
+`benches/loops` has since been deleted. It is at commit `88b231a`.

@@ -36,6 +36,6 @@ Two things were not obvious.
 
 ## A takeover restarted an old plan's time
 
-The [sixth check](../checks/independent/sixth/result.md) found an output that a deploy had dropped still being driven 4.5 s later. A standby that takes a site also runs the plan that it has just
+The [sixth check](independent-checks.md#the-sixth) found an output that a deploy had dropped still being driven 4.5 s later. A standby that takes a site also runs the plan that it has just
 replaced, and dated that from the takeover. It now dates it from when the new slice came. Our first test retired an inverter, and passed without the fix: a new holder never claims a device that is leaving. It takes an output that
 leaves a device that stays.

@@ -104,7 +104,7 @@ feeder failed safe again 10 s after; we kept no log.) But there were three loops
 
 ## What the third independent check left open
 
-Its [result](../checks/independent/third/result.md) on `6ceee7e` keeps the four promises and misses the deadline 27 times.
+Its [result](independent-checks.md#the-third) on `6ceee7e` keeps the four promises and misses the deadline 27 times.
 
 - **A holder that alone has the newest slice.** In `sim:keepers:twigs:528` the leading keeper switched its own site's devices to a new revision, and was
   cut off before the slice had left it. A standby took the site and could write nothing. Now each host tells the others when it has a slice, and the holder keeps

@@ -293,7 +293,7 @@ The two tests of `80d5634` fail on the code before it. They and the last two of 
 ## The sixth check's `let_go`
 
 Its author corrected it after seeing results. A reviewer agreed that the old rule was wrong, and **refused the new one as less strict** in two cases. The second replacement closes both, and another reader
-found it at least as strict as the first. It has judged only simulations so far. [Its result](../checks/independent/sixth/result.md) has the details.
+found it at least as strict as the first. It has judged only simulations so far. [Its result](independent-checks.md#the-sixth) has the details.
 
 ## Idle connections
 
@@ -386,3 +386,10 @@ allowed to leave: the killed gateway has 4% of the village's rating, and the sun
 times, the seed and the 1% are unchanged. That one gateway's energy is now taken to be in proportion to the rest of its
 feeder, and the test also demands that **every other gateway has every period, exactly once**, which it did not before.
 Before that failure, the two faults that must raise alarms had been lengthened from about 10 s to about 15 s, to suit a slow machine.
+
+## The six independent checkers
+
+Not reviewed yet. `checks/independent` is deleted: it judged holders, fences and a device link that no longer exist, and no test ran it. So are `benches/held-back`, which timed
+takeovers under faults, and `benches/trade-offs`. All are at `88b231a`. In their place `scripts/test` runs `testbed/checks/black-box` on real processes, and sixteen scenarios in simulation.
+[independent-checks.md](independent-checks.md) says which schedule went where. **These are not as strict.** They are smaller, their victims are fixed, they time no deadline, and
+nothing black-box now checks roles, revocation, timed facts or that a save is on two disks. The project's own tests still check those four.

@@ -74,3 +74,5 @@ noisier still, and the builds differed in it by up to 60%.
 
 We take the 2,533 for noise. Tracking gains nothing on the large board. At the root it gains 4 to 15%, more than the "under 10%" of the
 first run, but that is 0.02% of a core.
+
+`benches/trade-offs` has since been deleted. It is at commit `88b231a`.
