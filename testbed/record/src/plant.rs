@@ -119,7 +119,7 @@ pub enum Outcome {
     Expired,
 }
 
-/// From an over-limit reading on a calm feeder until the last of its sharing inverters has accepted a cut.
+/// From an over-limit reading on a calm feeder until the last of its sharing inverters has been curtailed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Episode {
     pub feeder: String,

@@ -37,7 +37,7 @@ pub enum Action {
     Network(NetworkChange),
     /// It has become part of a cut, or is no longer part of any. Only to be recorded: `Network` does the cutting.
     CutOff(usize, bool),
-    /// Its device links fall silent both ways, without closing; or work again.
+    /// Its device links fall silent both ways, or work again.
     DevicesCut(usize, bool),
     /// Its disk is full, or has room again.
     DiskFull(usize, bool),

@@ -89,8 +89,8 @@ impl Watch {
         self.close(now);
     }
 
-    /// An inverter that joins was owed no cut when an open episode began, so it is only counted. One that leaves is
-    /// let off only while it could still have been in time: a new model must not excuse a cut that is already late.
+    /// An inverter that joins was owed no curtailment when an open episode began, so it is only counted. One that leaves is
+    /// let off only while it could still have been in time: a new model must not excuse a curtailment that is already late.
     pub fn remodel(&mut self, now: Time, members: Vec<Place>) {
         let before = std::mem::replace(&mut self.members, members);
         if self.open.is_empty() {
