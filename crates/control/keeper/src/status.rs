@@ -60,7 +60,8 @@ pub enum Role {
     Leader,
     Follower,
     Electing,
-    /// It has restarted, and neither votes nor serves until it has caught up.
+    /// It has restarted, and neither votes nor serves until it has caught up. A seat also shows this while its keeper
+    /// copies its archive back.
     Recovering,
     DiskFailed,
     /// Not a keeper.

@@ -77,7 +77,10 @@ fn ten_times_the_history_limit_in_puts_leaves_memory_and_disk_flat_and_the_histo
     println!("kB of the largest archive = {:?}", KEEPERS.map(archive_kb).into_iter().max());
 
     let last = 3 + 10 * HISTORY_RECORDS as u64;
-    assert!(client.history(None).unwrap().records.iter().map(|record| record.revision).eq(1..=last));
+    let revisions = Vec::from_iter(client.history(None).unwrap().records.iter().map(|record| record.revision));
+    let breaks = Vec::from_iter(revisions.windows(2).filter(|pair| pair[1] != pair[0] + 1));
+    let (first, end) = (revisions.first(), revisions.last());
+    assert!(revisions.iter().copied().eq(1..=last), "it runs from {first:?} to {end:?}, with breaks at {breaks:?}");
     assert_eq!(client.history(Some(2_500)).unwrap().records[0].revision, last - 2_499);
     assert_eq!(client.change_as("first".into(), put(0, 0)), first_put, "one id is applied once");
     assert!(cluster.says("rollback").ends_with(": first.rules\n"));

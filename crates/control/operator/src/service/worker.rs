@@ -8,7 +8,9 @@ use std::{io, thread};
 
 use poletop_controller::Instant;
 use poletop_controller::inspect::{Errand, Letter};
-use poletop_keeper::{Action, Answer, Compiled, Config, Job, Keeper, Request, Snapshot, Status, Ticket, Unavailable};
+use poletop_keeper::{
+    Action, Answer, Compiled, Config, Job, Keeper, Request, Role, Snapshot, Status, Ticket, Unavailable,
+};
 use poletop_plan::{ControllerId, Revision};
 use poletop_trust::Purpose;
 use tokio::sync::oneshot;
@@ -162,7 +164,7 @@ impl Worker {
         match input {
             Input::Message { from, bytes } if Copying::is_for_it(&bytes) => {
                 if other_keepers(&self.keeper).contains(&from)
-                    && let Some(bytes) = self.copying.receive(&mut self.archive, &bytes)
+                    && let Some(bytes) = self.copying.receive(&mut self.archive, from, &bytes)
                 {
                     (self.output)(Output::Send { to: from, bytes });
                 }
@@ -185,7 +187,7 @@ impl Worker {
                 self.keeper.read(ticket);
             }
             Input::Bars(operator, reply) => drop(reply.send(self.keeper.bars(&operator))),
-            Input::Status(reply) => drop(reply.send(self.keeper.status())),
+            Input::Status(reply) => drop(reply.send(self.status())),
             Input::Snapshot(reply) => drop(reply.send(self.keeper.snapshot())),
             Input::Errands(errands) => errands.into_iter().map(Output::Inquire).for_each(&self.output),
             Input::Replies { relay, replies } => self.inspectors.deliver(relay, &replies),
@@ -240,12 +242,31 @@ impl Worker {
     }
 
     fn fill_archive(&mut self) {
+        if self.keeper.is_dormant() {
+            return;
+        }
         let gaps = self.archive.gaps(self.keeper.history_begins().0);
-        if !self.keeper.is_dormant()
-            && let Some((to, bytes)) = self.copying.ask(gaps, || other_keepers(&self.keeper))
-        {
+        if let Some((to, bytes)) = self.copying.ask(gaps, || other_keepers(&self.keeper)) {
             (self.output)(Output::Send { to, bytes });
         }
+        if let Some(bytes) = self.copying.tell(self.keeper.role() == Role::Recovering) {
+            other_keepers(&self.keeper)
+                .into_iter()
+                .for_each(|to| (self.output)(Output::Send { to, bytes: bytes.clone() }));
+        }
+    }
+
+    /// A keeper has not recovered until it has its archive back, since another disk cannot safely be lost before then.
+    fn status(&self) -> Status {
+        let mut status = self.keeper.status();
+        for seat in status.keepers.iter_mut().filter(|seat| matches!(seat.role, Some(Role::Leader | Role::Follower))) {
+            let is_copying = match seat.name == status.name {
+                true => self.copying.is_under_way(),
+                false => self.copying.is_under_way_at(ControllerId::of(&seat.name)),
+            };
+            seat.role = if is_copying { Some(Role::Recovering) } else { seat.role };
+        }
+        status
     }
 
     /// A shadow program gets a process of its own, which ends with the job.
