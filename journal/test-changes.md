@@ -393,3 +393,52 @@ Not reviewed yet. `checks/independent` is deleted: it judged holders, fences and
 takeovers under faults, and `benches/trade-offs`. All are at `88b231a`. In their place `scripts/test` runs `testbed/checks/black-box` on real processes, and sixteen scenarios in simulation.
 [independent-checks.md](independent-checks.md) says which schedule went where. **These are not as strict.** They are smaller, their victims are fixed, they time no deadline, and
 nothing black-box now checks roles, revocation, timed facts or that a save is on two disks. The project's own tests still check those four.
+
+## The tests of the old controller, the device link, the plant and the checks
+
+Not yet reviewed. The old tests are at 88b231a. `rules` is `crates/edge/gateway/tests/rules`, `models` is `crates/edge/gateway/src/models`,
+and `edge` and `link` are the tests of those modules in `crates/edge/protocol`.
+
+### Deleted with the old controller
+
+| old test | why it went | what covers the property now |
+| --- | --- | --- |
+| The model of site ownership, with its seven flaws | There are no claims or epochs. One writer is now so by construction. | `models`: order, no second actuation and leases, with six flaws. `edge::tests::model` has "it settles". |
+| `devices/tests.rs`: three tests of claims and bids | There are no claims. | Nothing needs to. |
+| `a_heartbeat_for_anothers_site…` | There are no heartbeats. | `readings_for_another_gateway_are_refused_and_counted` is the new way to speak for a site. |
+| `a_holder_keeps_a_slice_back_until_its_standbys_have_it…` | No slice is kept back. The old plan goes on serving instead. | `rules`: `a_new_plan_takes_over_for_good…` and `a_new_plan_that_covers_less…`. **No unit test has a first host die in mid-rollout while its standby lacks the slice.** |
+| `a_frame_for_anothers_child…`, `an_answer_for_anothers_parent…` | Ported under the same names. | They now also try a gateway, and a part that is asleep. "Heard" is a reply, where it was a count. |
+| `a_slice_that_a_pole_sealed…`, `a_sealed_slice_that_cannot_be_run…`, `a_host_that_asks_again_and_again…` | Ported under the same names, with the same times. | The slice is broken at a gateway's output. Two datagrams of one small slice count as one copy. |
+| `a_resend_fills_the_gaps…`, `endless_demand…`, the two tests of `time.rs` | Moved with their code. | `link::fragments`, `budget`, `link::clock`, and `a_message_that_was_held_up_is_dated…` |
+| `a_first_round_trip_that_was_held_up…`, `links_have_slowed_after…` | There is one estimator, and no state of having slowed. | `a_round_trip_that_was_held_up_is_soon_forgotten…`. It keeps the bound after four quick trips, but not the exact value after one. |
+| `steps_stand_out_from_noise…` | Bands replaced the step detector. | `endless_news_costs_each_host_a_few_packets…` bounds oscillation. |
+
+### Deleted with the device link
+
+| old test | what covers the property now |
+| --- | --- |
+| The three of `codec.rs`, and `the_worked_example…` | There is no stream. `link`: `no_altered_shortened_or_reflected_datagram…` and `a_long_message_goes_in_pieces…` |
+| `only_a_higher_epoch…`, `a_holder_may_claim_again…` | `an_answer_from_a_controller_that_is_no_host…`, `a_host_that_is_cut_off_from_the_tree_does_not_fight…` |
+| `the_fence_and_the_lease_outlive_their_channel` | `a_failover_and_a_failback_write_nothing`, `a_lease_runs_from_the_oldest_reading…` |
+| `repeated_and_backward_writes_are_not_hidden` | The gateway makes the versions, and the plant records all that it writes. `versions_and_revisions_never_go_down` shows that the checks would see it. |
+| `a_renewal_only_lengthens…`, `a_write_may_end_sooner…` | `a_new_value_may_end_sooner…but_a_renewal_never_shortens_a_lease` |
+| `a_late_write_is_the_last_write_and_ends_the_running_lease` | **The rule changed.** It kept a controller from writing one value twice. A late answer is now never written, and the lease runs on: `an_answer_that_comes_too_late…`, and `models`. |
+| `the_holder_gets_the_columns_that_it_asked_for` | `a_sample_is_missing_once_it_is_old…` reads the second of two columns. |
+| `what_no_controller_would_say_is_a_violation` | `a_command_that_is_no_setpoint…`, and the fuzz target `datagrams` |
+| `what_a_revoked_controller_wrote_lapses…` | `the_highest_claims_of_a_stolen_host_end_with_its_revocation`. **It is weaker:** the thief's last value stays until it is replaced or its lease ends, at most 2 s, and is not ended at once. |
+| `revoking_a_dead_controller_leaves_alone…` | `revoking_a_dead_host_leaves_alone_what_its_standby_has_renewed` |
+| The fuzz target `device_link` | `datagrams`, which is the old `controller` with gateways added; `edge`; and `assignment` |
+
+### The plant and the checks
+
+The plant's rig now writes by hand. No figure or tolerance in a test of the physics or of episodes changed.
+
+| test | change |
+| --- | --- |
+| `each_device_reports_on_its_own_phase…` | A phase is now a gateway's. It asked for 150 distinct phases among all inverters, and now asks for 85% of what chance gives for the buses, and that a bus's devices share one. |
+| `the_record_has_writes_and_lapses…`, `a_cut_holds_both_directions…` | One test, with a real gateway and controller. Times are bounded, where they were exact, but a lapse must still be at its lease's end exactly. A cut now loses datagrams, so nothing arrives late. The same is asked after a kill with each disk, a pause and a cut of the gateway. |
+| `a_violation_closes_its_connection` | Deleted. There are no connections. |
+| `a_feeder_through_two_areas…` | That a controller reaches only its own area is now `a_controller_of_another_area_reaches_no_gateway`. |
+| Two comparisons of `clock_offsets` | Deleted. The record has none. |
+| `verify`'s honest record | Rebuilt with two gateways. Every doctored case is kept, and breaks the same checks. |
+| `only_a_kill_excuses_the_lost_tail_of_a_trace` | It counts 46 unchecked commands, not 1, since the gateway's trace of them survives. A gap in a gateway's trace is never excused. |
