@@ -5,10 +5,10 @@
 /// A busy edge of a tree carries one frame each way this often. So does the link to a gateway.
 pub const FRAMES_PER_S: f64 = 5.0;
 pub const FRAME_PERIOD_MS: f64 = 1000.0 / FRAMES_PER_S;
-/// The packets on a calm edge, both ways together.
-pub const CALM_PACKETS_PER_S: f64 = 3.0;
+/// The packets on a calm edge, both ways together: three for each renewal, which comes about every 0.8 s.
+pub const CALM_PACKETS_PER_S: f64 = 3.8;
 /// What a packet costs on the wire beyond its rows: the headers of IP, UDP and the frame, and its authentication.
-pub const PACKET_OVERHEAD_BYTES: f64 = 65.0;
+pub const PACKET_OVERHEAD_BYTES: f64 = 88.0;
 /// A frame with more rows than fit in this is sent as several packets, and is lost if any of them is.
 pub const PACKET_PAYLOAD_BYTES: f64 = 1_100.0;
 /// How long a lost frame waits to be sent again.

@@ -22,6 +22,8 @@ pub struct Load {
     pub calm_bytes_per_s: f64,
     /// In and out.
     pub gateway_bytes_per_s: f64,
+    /// Its traffic as a data plan counts it: in and out, over 30 days.
+    pub mb_per_month: Month,
     /// The most rows in one frame from each neighbour.
     pub rows_in: f64,
     /// To run all its parts once.
@@ -32,6 +34,14 @@ pub struct Load {
     /// Before compression.
     pub slice_bytes: f64,
     pub memory_mb: f64,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Month {
+    pub calm: f64,
+    pub busy: f64,
+    pub gateways_calm: f64,
+    pub gateways_busy: f64,
 }
 
 impl Load {
@@ -91,6 +101,13 @@ pub fn predict(layout: &Layout) -> Vec<Load> {
         let packets = 2.0 * controller.buses.max(1).min(values) as f64;
         load.gateway_bytes_per_s = FRAMES_PER_S * (packets * PACKET_OVERHEAD_BYTES + values as f64 * VALUE_BYTES);
         load.add_packets(FRAMES_PER_S * packets);
+        let month = |bytes_per_s: f64| bytes_per_s * 30.0 * 86_400.0 / 1e6;
+        load.mb_per_month = Month {
+            calm: month(load.calm_bytes_per_s),
+            busy: month(load.bytes_per_s()),
+            gateways_calm: month(load.gateway_bytes_per_s * CALM_PACKETS_PER_S / (2.0 * FRAMES_PER_S)),
+            gateways_busy: month(load.gateway_bytes_per_s),
+        };
         load.memory_mb = (IDLE_MEMORY_BYTES + MEMORY_PER_SLICE_BYTE * load.slice_bytes) / 1e6;
     }
     loads

@@ -5,6 +5,7 @@ use std::fmt::{self, Display, Formatter};
 use poletop_language::counted;
 
 use super::{DEADLINE_MS, Links, LocalRule, Origin, Peak, Report, Role, Slowest, Verdict};
+use crate::cost::load::Month;
 
 const OVERLOADS_SHOWN: usize = 5;
 
@@ -50,6 +51,13 @@ impl Report {
             let figures = traffic.into_iter().chain([it.rows_in, it.operations, it.slice_bytes]);
             let figures: String = figures.map(|it| format!("{it:13.0}")).collect();
             writeln!(f, "  {:width$}{figures}{:7.1}%", it.site, 100.0 * it.cpu_share)?;
+        }
+        writeln!(f, "  In megabytes a month, with other controllers and then with gateways:")?;
+        writeln!(f, "  {:width$}{}", "site", ["calm", "busy", "calm", "busy"].map(|it| format!("{it:>13}")).concat())?;
+        for it in &self.busiest {
+            let Month { calm, busy, gateways_calm, gateways_busy } = it.mb_per_month;
+            let figures = [calm, busy, gateways_calm, gateways_busy].map(|it| format!("{it:13.0}"));
+            writeln!(f, "  {:width$}{}", it.site, figures.concat())?;
         }
         if let Some(bytes) = self.median_pole_bytes_per_s {
             writeln!(f, "  The median pole: {bytes:.0} bytes a second, in and out.")?;
