@@ -1,5 +1,7 @@
 """The scenarios of the second round: gateways at the far end of field links, calm grids, and harsh poles."""
 
+import math
+
 import catalogue
 import storms
 from catalogue import every, listed
@@ -158,3 +160,35 @@ def harsh_poles_backstop(scenario):
     """As `backstop`, on the same links."""
     make_poles_harsh(scenario)
     catalogue.backstop(scenario)
+
+
+def pass_a_whole_day(scenario):
+    """From midnight to midnight. The sun is up from 6 to 18, and a cloud comes or goes every few minutes."""
+    scenario.sun, scenario.seconds, scenario.traces = 0.0, 24 * 3600.0, False
+    at, is_clear = 6 * 3600.0, True
+    while at < 18 * 3600:
+        over, lasting = scenario.random.uniform(5, 20), scenario.random.uniform(30, 400)
+        height = math.sin(math.pi * (at - 6 * 3600) / (12 * 3600))
+        scenario.add(at, "sun", to=height * (1.0 if is_clear else scenario.random.uniform(0.2, 0.6)), over=over)
+        at, is_clear = at + lasting, not is_clear
+    scenario.add(at, "sun", to=0.0, over=10.0)
+
+
+@listed
+def day_curtail(scenario):
+    """A whole day of sun and cloud, for a small grid in simulation."""
+    pass_a_whole_day(scenario)
+
+
+@listed
+def day_vars_first(scenario):
+    """The same day under vars-first.rules."""
+    scenario.program = "vars-first.rules"
+    pass_a_whole_day(scenario)
+
+
+@listed
+def day_two_teams(scenario):
+    """The same day under two-teams.rules."""
+    add_a_second_team(scenario)
+    pass_a_whole_day(scenario)
