@@ -88,6 +88,8 @@ pub struct Running {
     stale: Stale,
     rested: Rested,
     bands_due: Instant,
+    /// The commands for each gateway, and when any last changed.
+    commands: (Vec<poletop_plan::Rows>, Instant),
 }
 
 /// A child, or a gateway.
@@ -154,6 +156,7 @@ impl Running {
             stale: Stale::default(),
             rested: Rested { for_news: out.now, fully: out.now },
             bands_due: out.now,
+            commands: (Vec::new(), out.now),
         }
     }
 
