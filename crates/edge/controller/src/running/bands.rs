@@ -4,7 +4,7 @@
 use poletop_engine::Allowances;
 use poletop_plan::Band;
 use poletop_protocol::edge::{Edge, Heard};
-use poletop_protocol::timing::{AWAKE, TICK};
+use poletop_protocol::timing::TICK;
 
 use super::Running;
 use super::circuit::readings;
@@ -17,12 +17,6 @@ impl Running {
     pub(super) fn share_bands(&mut self, view: &View, out: &mut Outside) {
         (self.stale.bands, self.bands_due) = (false, out.now + TICK);
         self.circuit.load(&self.below, |_| view, &mut out.counters);
-        let gateways = self.part.children.len()..self.below.len();
-        let commands = Vec::from_iter(gateways.map(|place| self.circuit.rows_down(place)));
-        if commands != self.commands.0 {
-            self.commands = (commands, out.now);
-        }
-        let is_busy = out.now - self.commands.1 < AWAKE;
         let children = &self.below[..self.part.children.len()];
         let allowed = Allowances {
             parent: self.parent.as_ref().map_or(&[], Edge::allowed),
@@ -33,7 +27,7 @@ impl Running {
         for (place, (below, heard)) in self.below.iter_mut().zip(&view.frames).enumerate() {
             let Some(Heard { frame, .. }) = heard else { continue };
             let Some(gateway) = place.checked_sub(self.part.children.len()) else {
-                tell(&mut below.edge, &bands.of_child(place), false, out);
+                tell(&mut below.edge, &bands.of_child(place), out);
                 continue;
             };
             let mut wish = Vec::with_capacity(frame.rows.words.len());
@@ -42,20 +36,15 @@ impl Running {
                 let mut own = bands.of_reading(input);
                 wish.extend(words.into_iter().flatten().map(|&word| own.next().unwrap_or(Band::busy(word))));
             }
-            tell(&mut below.edge, &wish, is_busy, out);
+            tell(&mut below.edge, &wish, out);
         }
         if let Some(parent) = self.parent.as_mut().filter(|_| self.answered.parent.is_some()) {
-            tell(parent, &bands.of_parent(), is_busy, out);
+            tell(parent, &bands.of_parent(), out);
         }
     }
 }
 
-/// The simple rule: while setpoints change every move is sent, and otherwise only the crossing of a threshold.
-fn tell(edge: &mut Edge, bands: &[Band], is_busy: bool, out: &Outside) {
-    let words = edge.believed().map_or(&[][..], |heard| &heard.frame.rows.words);
-    let simple =
-        |(&word, band): (_, &Band)| Band { calm: if is_busy { Band::busy(word).calm } else { band.firm }, ..*band };
-    let bands = &Vec::from_iter(words.iter().zip(bands).map(simple));
+fn tell(edge: &mut Edge, bands: &[Band], out: &Outside) {
     let Some((distort, heard)) = out.distortion.zip(edge.believed()) else { return edge.wish(bands) };
     edge.wish(&Vec::from_iter(heard.frame.rows.words.iter().zip(bands).map(|(&word, &band)| distort(word, band))));
 }

@@ -88,8 +88,6 @@ pub struct Running {
     stale: Stale,
     rested: Rested,
     bands_due: Instant,
-    /// The commands for each gateway, and when any last changed.
-    commands: (Vec<poletop_plan::Rows>, Instant),
 }
 
 /// A child, or a gateway.
@@ -156,7 +154,6 @@ impl Running {
             stale: Stale::default(),
             rested: Rested { for_news: out.now, fully: out.now },
             bands_due: out.now,
-            commands: (Vec::new(), out.now),
         }
     }
 
