@@ -1,6 +1,6 @@
 //! A share of the search, and seeds that once failed. `journal/fault-search.md` tells what each found, and which still fail.
 
-use poletop_scenario::Scenario;
+use poletop_scenario::{Conditions, Fault, PlantEvent, Scenario};
 use poletop_search::{Trial, search};
 
 fn pass(seeds: &[u64]) {
@@ -22,9 +22,18 @@ fn pass_in_draws(seed: u64, draws: u64) {
 
 #[test]
 fn the_first_hundred_seeds_pass() {
+    all_pass(0..100);
+}
+
+#[test]
+fn the_first_seeds_with_faults_in_the_field_pass() {
+    all_pass(2_000_000..2_000_030);
+}
+
+fn all_pass(seeds: std::ops::Range<u64>) {
     let mut outcomes = Vec::new();
-    search(0..100, 2, |outcome| outcomes.push(outcome));
-    assert_eq!(outcomes.len(), 100);
+    search(seeds.clone(), 2, |outcome| outcomes.push(outcome));
+    assert_eq!(outcomes.len(), seeds.count());
     for outcome in outcomes {
         assert!(outcome.failures.is_empty(), "seed {}: {}", outcome.seed, outcome.failures.join("\n"));
     }
@@ -32,7 +41,7 @@ fn the_first_hundred_seeds_pass() {
 
 #[test]
 fn a_trial_that_is_written_out_replays_the_same() {
-    for seed in 0..12 {
+    for seed in (0..12).chain(2_000_010..2_000_016) {
         let (trial, folder) = (Trial::new(seed), tempfile::tempdir().unwrap());
         let loaded = Scenario::load(&trial.scenario.save(folder.path()).unwrap()).unwrap();
         let play = |scenario| poletop_sim::simulate(scenario, Default::default()).unwrap();
@@ -180,4 +189,25 @@ fn a_reading_that_ends_a_gap_is_passed_on_at_once() {
 #[test]
 fn slow_links_keep_resends_for_a_burst_of_loss_and_try_another_source() {
     pass(&[16_281, 1_020_925, 1_030_358]);
+}
+
+/// Each moves the bus of a gateway that has no work, and then gives it some.
+#[test]
+fn an_idle_gateway_learns_of_its_first_assignment_in_time() {
+    pass(&[2_000_127, 2_001_075]);
+}
+
+#[test]
+fn shrinking_leaves_only_what_a_failure_needs() {
+    let fails = |trial: &Trial| {
+        let is_pause = |(_, event): (_, &_)| matches!(event, &PlantEvent::Field { fault: Fault::Pause, .. });
+        trial.scenario.wrong_bands.is_some() && trial.scenario.plant_events().any(is_pause)
+    };
+    let small = (2_000_000..).map(Trial::new).find(fails).unwrap().shrink_while(fails);
+    assert!(fails(&small));
+    assert_eq!((small.scenario.device_links, small.scenario.board_cores), (Conditions::default(), 1.0));
+    let left = Vec::from_iter(small.scenario.plant_events().map(|(_, event)| event));
+    let [PlantEvent::Field { buses, .. }, freezes @ ..] = &left[..] else { panic!("{left:?}") };
+    assert!(buses.len() <= 1 && left.len() == small.scenario.events.len(), "{:?}", small.scenario.events);
+    assert!(freezes.iter().all(|event| matches!(event, PlantEvent::Freeze { .. })), "{left:?}");
 }

@@ -5,6 +5,7 @@ mod cases;
 mod changes;
 mod dead_link;
 mod false_alarms;
+mod field;
 mod keepers;
 mod outcome;
 mod pace;

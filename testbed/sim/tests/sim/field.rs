@@ -1,0 +1,53 @@
+//! Faults of gateways and of their links. The fault search found the first three.
+
+use poletop_scenario::{Conditions, Disk, Fault, Happening, PlantEvent, WrongBands};
+
+use crate::stage::{CUT, Stage, second_probe, seconds};
+
+/// It befalls the gateway of the inverter f1i1.
+fn with_fault(mut stage: Stage, at: f64, fault: Fault, lasting: f64) -> Stage {
+    let (buses, lasting) = (vec!["f1b5".to_owned()], Some(seconds(lasting)));
+    stage.0.add(seconds(at), Happening::Plant(PlantEvent::Field { buses, controllers: Vec::new(), fault, lasting }));
+    stage
+}
+
+#[test]
+fn a_gateway_that_misses_a_deploy_catches_up_in_time() {
+    for fault in [CUT, Fault::Pause] {
+        let stage = Stage::village("probe", 8.0).deploy(3.0, second_probe());
+        let outcome = with_fault(stage, 1.0, fault, 6.0).play();
+        let switched = outcome.writes("edition", "f1i1").find(|write| write.revision.0 == 2).unwrap();
+        assert!(outcome.seconds(switched.at) < 9.0, "{fault:?}: {switched:?}");
+    }
+}
+
+#[test]
+fn a_gateway_that_comes_back_with_a_bad_disk_goes_back_to_no_earlier_revision() {
+    for disk in [Disk::Old, Disk::Empty] {
+        let stage = Stage::village("probe", 8.0).deploy(1.0, second_probe());
+        with_fault(stage, 4.0, Fault::Kill { disk }, 0.5).play();
+    }
+}
+
+#[test]
+fn gateways_take_up_a_deploy_in_time_over_harsh_links() {
+    for seed in 1..=6 {
+        let mut stage = Stage::village("probe", 1.5).deploy(1.0, second_probe());
+        (stage.0.seed, stage.0.device_links) = (seed, Conditions::HARSH);
+        stage.play();
+    }
+}
+
+#[test]
+fn wrong_bands_cost_traffic_or_time_and_no_promise() {
+    let packets = |wrong_bands| {
+        let mut stage = Stage::village("curtail", 10.0);
+        (stage.0.wrong_bands, stage.0.devices.noise_pu) = (wrong_bands, 0.0002);
+        let outcome = stage.play();
+        outcome.assert_no_failsafe();
+        outcome.record.run.usage.values().map(|usage| usage.traffic.packets_out).sum::<u64>()
+    };
+    let [wide, right, narrow, _] =
+        [Some(WrongBands::Wide), None, Some(WrongBands::Narrow), Some(WrongBands::Erratic)].map(packets);
+    assert!(wide < right && right < narrow, "{wide}, {right} and {narrow} packets");
+}
