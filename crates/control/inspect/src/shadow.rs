@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use poletop_keeper::{ProgramText, Snapshot};
-use poletop_language::{CONTROLLER, Role};
+use poletop_language::{CONTROLLER, Gateways, Role};
+use poletop_plan::ControllerId;
 use poletop_reference::{Command, Setpoint, Source};
 
 use crate::api::{self, Comparison, Computed, Difference, Freshness, OutputChange, OutputTotals};
@@ -43,7 +44,7 @@ impl Inspector {
     /// Runs the program in force and another on the same live readings. The other may have a grid model of its own.
     pub(crate) fn compare(&self, world: &World, other: &Prepared) -> Compared {
         let (picture, programs) = (self.survey(world, 0..world.sites.len()), [&world.in_force, other]);
-        let live = programs.map(|prepared| self.read(&picture, prepared, &devices_at_sites_of(world, prepared)));
+        let live = programs.map(|prepared| self.read(&picture, prepared, &devices_as_placed_now(world, prepared)));
         let mut pairs = Pairs::new();
         for (side, prepared) in programs.into_iter().enumerate() {
             prepared.with_reference(|reference| {
@@ -66,13 +67,22 @@ impl Inspector {
     }
 }
 
-/// Another grid model may order its controllers differently. A device at one that is not yet in the grid is left out.
-fn devices_at_sites_of<'p>(world: &World, prepared: &'p Prepared) -> Vec<Device<'p>> {
-    let site_now = |site: usize| {
-        let controller = prepared.model().rows[CONTROLLER][site][0].as_text()?;
-        world.in_force.model().row_of(CONTROLLER, controller)
+/// Another grid model may move a device to another controller or gateway, but until it is in force the device can only
+/// be read where it is now. A new device is looked for where it would be, unless that controller is new too.
+fn devices_as_placed_now<'p>(world: &World, prepared: &'p Prepared) -> Vec<Device<'p>> {
+    let (now, gateways) = (&world.in_force, Gateways::of(&world.grid));
+    let present_place = |device: Device<'p>| {
+        let relations = &prepared.program().relations;
+        let table = &relations[relations[device.relation].device_table()?].name;
+        let site = now.model().controller_row(now.program(), now.program().relation_named(table)?, device.id)?;
+        Some(Device { site, gateway: ControllerId::of(&gateways.name(table, device.id)), ..device })
     };
-    prepared.all_devices().filter_map(|device| Some(Device { site: site_now(device.site)?, ..device })).collect()
+    // The two models may order their controllers differently.
+    let future_place = |device: Device<'p>| {
+        let controller = prepared.model().rows[CONTROLLER][device.site][0].as_text()?;
+        Some(Device { site: now.model().row_of(CONTROLLER, controller)?, ..device })
+    };
+    prepared.all_devices().filter_map(|device| present_place(device).or_else(|| future_place(device))).collect()
 }
 
 fn totals(pairs: &Pairs) -> Vec<OutputChange> {

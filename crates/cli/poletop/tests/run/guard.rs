@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use serde_json::Value;
 
 use crate::processes::Running;
-use crate::trial::Trial;
+use crate::trial::{Trial, repository};
 
 /// It gives each of the village's 150 inverters a limit of KW.
 const PROGRAM: &str = "table bus(id; controller) at controller.
@@ -62,4 +62,26 @@ fn a_change_of_program_shows_its_effect_and_a_large_one_needs_yes() {
     // Repeating a request is no new change, so it is not judged as one.
     assert_eq!(said("rollback --id once", 0), "");
     settle_at("less.rules", 3.9);
+}
+
+#[test]
+fn moving_a_bus_to_another_controller_is_shown_to_move_no_setpoint() {
+    let trial = Trial::village("curtail.rules", "seconds = 600\nsun = 0.1");
+    let _running = Running::start(&trial, &["--live", "--profile", "profile.toml"]);
+    fs::create_dir(trial.path("moved")).unwrap();
+    for file in fs::read_dir(repository("examples/grids/village")).unwrap().map(Result::unwrap) {
+        let text = fs::read_to_string(file.path()).unwrap().replace("f1b5,f1,p2", "f1b5,f1,p5");
+        fs::write(trial.path("moved").join(file.file_name()), text).unwrap();
+    }
+    let run = |words: &[&str]| trial.command(words).env("POLETOP_PROFILE", "profile.toml").output().unwrap();
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while String::from_utf8(run(&["watch", "limit", "--once"]).stdout).unwrap().matches(" rule").count() < 150 {
+        assert!(Instant::now() < deadline, "the village is not under control");
+    }
+
+    let program = repository("examples/programs/curtail.rules");
+    let deploy = run(&["deploy", program.to_str().unwrap(), "--grid", "moved"]);
+    let said = String::from_utf8(deploy.stderr).unwrap();
+    assert!(deploy.status.success() && said.contains("limit: 0 of 150 setpoints would move."), "{said}");
+    assert!(said.contains("bus.csv") && !said.contains("could not be had"), "{said}");
 }
