@@ -32,11 +32,13 @@ fn story() -> Story {
     let wear = OutputKind::State(Arc::new(StateSpec { columns: vec![column], kept: false }));
     let mut story = Story::begin(PROGRAM, inputs, vec![lamps("tap", OutputKind::Hold), lamps("wear", wear)]);
     let mut dial = InputRecord { key: "lamp".into(), columns: vec!["x".into()], ..Default::default() };
+    let mut worn = dial.clone();
     for round in 1..=ROUNDS {
         let (taken, choice, answer) = (ms(200 * round), 2 * round, 2 * round + 1);
         story.series("a").push(taken, &[number(0), number(round.min(5))]);
         story.series("b").push(taken, &[number(0), number(10)]);
         dial.devices.entry("l".into()).or_default().push(taken, &[number(100 * round.min(5))]);
+        worn.devices.entry("l".into()).or_default().push(taken, &[number(7)]);
         let wear = Some(Reading { taken: instant(taken), own: Some([number(7)][..].into()) });
         story.a.push(Trace::Read { part: 0, choice, readings: vec![sampled(taken), sampled(taken), wear] });
         story.b.push(Trace::Read { part: 0, choice, readings: vec![sampled(taken)] });
@@ -49,7 +51,9 @@ fn story() -> Story {
             serve(&mut story, round);
         }
     }
-    story.record.plant.readings.insert("dial".into(), dial);
+    story.record.plant.readings.extend([("dial".into(), dial), ("wear".into(), worn)]);
+    let last = |name: &str, value, source: &str| (name.into(), "l".into(), Some(number(value)), source.into());
+    story.record.plant.commands = vec![last("tap", 515, "rule"), last("wear.x", 522, "rate")];
     story
 }
 
@@ -106,7 +110,7 @@ fn an_honest_record_is_checked_in_full() {
     let verdict = story_breaks(story(), &[], |_| ());
     let (stale, phantom) = (5 + ROUNDS - 1, 2 * (ROUNDS - 1));
     let checked =
-        Promises { convergence: 1, stale, mixed_revision: stale, phantom, lost_save: 1, order: 5, duplicate: 5 };
+        Promises { convergence: 3, stale, mixed_revision: stale, phantom, lost_save: 1, order: 5, duplicate: 5 };
     assert_eq!((verdict.checked, verdict.unchecked), (checked, Promises::default()));
 }
 
@@ -155,6 +159,13 @@ fn a_command_to_a_state_must_be_the_references_on_the_row_that_was_sent() {
         let Trace::Read { readings, .. } = &mut story.a[4] else { panic!("not a reading") };
         readings[2].as_mut().unwrap().own = Some([number(8)][..].into());
     });
+}
+
+#[test]
+fn a_state_must_end_a_lull_with_the_references_command() {
+    breaks(&["convergence"], |story| story.record.plant.commands[1].2 = Some(number(521)));
+    breaks(&["convergence"], |story| story.record.plant.commands[1].3 = "next".into());
+    breaks(&["convergence"], |story| _ = story.record.plant.commands.pop());
 }
 
 #[test]

@@ -3,16 +3,20 @@
 //! A case is one output of one device in one lull, and it must be right from the deadline until the lull ends. The
 //! promise can be read as 3 s or as 5 s from the last change. After a change of readings this takes 3 s; after a fault
 //! or a save, 5 s. In one machine's share of a run, the other machines' devices are unchecked.
+//!
+//! The commands of states, and of outputs that are declared `hold`, are recorded only at the end of a run. So they are
+//! cases of a lull that lasts until then.
 
 mod unrest;
 
 use std::time::Duration;
 
-use poletop_language::Readings;
+use poletop_language::{Number, Readings};
 use poletop_plan::Revision;
 use poletop_record::{Record, Source, Time, Write};
 use poletop_reference::Setpoint;
 use rayon::prelude::*;
+use rustc_hash::FxHashMap;
 
 use super::MAX_AGE;
 use crate::history::History;
@@ -22,6 +26,9 @@ use unrest::{Links, Period, Unrest};
 
 const STILL: Duration = Duration::from_secs(2);
 const WITHIN: Duration = Duration::from_secs(3);
+
+/// A line of the reference's run: an output or a column of a state, a device, a value and its source.
+type Line<'a> = (String, &'a str, Option<Number>, &'static str);
 
 pub struct Lulls<'a> {
     record: &'a Record,
@@ -115,7 +122,34 @@ impl<'a> Lulls<'a> {
                 tally.violated(at, || describe(at, lull, held, &expected));
             }
         }
+        if lull.end.0 + 1 >= self.record.run.end.0 {
+            let commands = lines.iter().filter(|(name, device, ..)| run.setpoint(name, device).is_none());
+            self.judge_last_commands(commands, links, &mut tally);
+        }
         tally
+    }
+
+    fn judge_last_commands<'l>(&self, expected: impl Iterator<Item = &'l Line<'l>>, links: Links, tally: &mut Tally) {
+        let commands = self.record.plant.commands.iter();
+        let in_force: FxHashMap<_, _> =
+            commands.map(|(name, device, value, source)| ((&**name, &**device), (*value, &**source))).collect();
+        let words = |(value, source): (Option<Number>, &str)| match value {
+            Some(value) => format!("{source} {value}"),
+            None => source.to_owned(),
+        };
+        for (name, device, value, source) in expected {
+            let (held, expected) = (in_force.get(&(&**name, *device)).copied(), (*value, *source));
+            // On worse links a command may have lapsed at just that moment.
+            if links != Links::Good || held.is_none() && self.record.run.share.is_some() {
+                tally.unchecked += 1;
+                continue;
+            }
+            let wrong = (held != Some(expected)).then(|| {
+                let held = held.map_or("nothing".to_owned(), words);
+                format!("ended with the command {held}, but the reference gives {}", words(expected))
+            });
+            tally.case(&History::of(self.record, name, device), self.record.run.end, wrong);
+        }
     }
 }
 
