@@ -170,7 +170,9 @@ fn all_writes(record: &Record) -> impl Iterator<Item = &Vec<Write>> {
 fn startup(record: &Record) -> Option<Time> {
     let is_computed = |write: &&Write| write.source == Source::Rule && write.outcome == Outcome::Applied;
     let firsts = all_writes(record).filter_map(|writes| Some(writes.iter().find(is_computed)?.at));
-    firsts.filter(|at| *at <= record.run.zero).max().filter(|_| record.run.all_controlled)
+    // A program whose outputs all hold may have had nothing to write by then.
+    let last = firsts.filter(|at| *at <= record.run.zero).max().unwrap_or(record.run.zero);
+    record.run.all_controlled.then_some(last)
 }
 
 fn void_reasons(record: &Record, violations: Promises) -> Vec<String> {

@@ -1,6 +1,7 @@
 //! Whole clusters in the simulator. Every run here is also held to every promise.
 
 mod areas;
+mod capacitor;
 mod cases;
 mod changes;
 mod dead_link;
