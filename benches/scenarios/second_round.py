@@ -87,6 +87,20 @@ def field_curtailing(scenario):
     keep_over_the_limit(scenario)
 
 
+@listed
+def vars_first(scenario):
+    """As `field-curtailing`, under vars-first.rules, whose states move at every reading."""
+    scenario.program = "vars-first.rules"
+    field_curtailing(scenario)
+
+
+@listed
+def prices(scenario):
+    """The same under prices.rules, which sweeps each feeder up and down."""
+    scenario.program = "prices.rules"
+    field_curtailing(scenario)
+
+
 def take_sums_over(scenario, is_drift):
     """Power is played back under trip.rules. Every 12 s each feeder's solar goes over its rating, which is 60% of it.
 
