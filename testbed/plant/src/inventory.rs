@@ -21,7 +21,7 @@ pub struct Inventory {
     pub crossings: Crossings,
     pub first_model: Arc<GridModel>,
     pub inputs: Vec<Input>,
-    /// Whether a program reads voltages and sets limits. Reaction times mean nothing otherwise.
+    /// Whether a program reads the voltages of buses and sets limits. Reaction times mean nothing otherwise.
     pub times_reactions: bool,
 }
 
@@ -245,8 +245,9 @@ impl Found {
                 return Err(Diagnostic::error(format!("{name} is at `{controller}`, which is not in controller.csv")));
             }
         }
-        let times_reactions =
-            self.sets_limits && inputs.iter().any(|input| input.key.is_some() && input.measures(Meter::Voltage));
+        let watches_buses =
+            |input: &Input| input.key.is_some() && input.table == "bus" && input.measures(Meter::Voltage);
+        let times_reactions = self.sets_limits && inputs.iter().any(watches_buses);
         Ok(Inventory {
             areas: self.areas.into_values().collect(),
             crossings: crossings(&feeders, &grids[1..], &self.devices),
