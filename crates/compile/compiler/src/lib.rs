@@ -164,7 +164,7 @@ impl Passes<'_> {
 
         let outline = |scope| {
             let sizes = Sizes::of(&ground, scope);
-            (Outline::new(&ground, scope, sizes.widest_root(&ground, scope), links), sizes)
+            (Outline::new(&ground, scope, sizes.is_heavy(&ground, scope), links), sizes)
         };
         let (outlines, sizes): (Vec<Outline>, Vec<Sizes>) = scopes.par_iter().map(outline).unzip();
         let (trees, disturbed) = grow_trees(Forest::new(roster, fan_in), &outlines, kept);

@@ -99,8 +99,8 @@ struct Member {
 pub struct Needs {
     pub sites: Weights,
     pub clusters: Vec<Weights>,
-    /// The most children that its root can bear, if that is a hub.
-    pub width: usize,
+    /// Whether one cell alone could overload its root, so that the root should have as few children as its height allows.
+    pub is_heavy: bool,
 }
 
 impl<'a> Forest<'a> {
@@ -114,7 +114,7 @@ impl<'a> Forest<'a> {
         let (bundles, mut members) = self.bundle(needs);
         members.sort_by_key(|it| (self.roster.at(it.site).area, it.bundle));
         let mut tree = Tree { bundles, ..Tree::default() };
-        self.branch(&mut tree, 0, &members, needs.width, &mut needs.sites.keys().copied().collect());
+        self.branch(&mut tree, 0, &members, needs.is_heavy, &mut needs.sites.keys().copied().collect());
         tree
     }
 
@@ -155,7 +155,14 @@ impl<'a> Forest<'a> {
     }
 
     /// `taken` are the sites that have a node in this tree, or will have.
-    fn branch(&mut self, tree: &mut Tree, parent: Node, members: &[Member], width: usize, taken: &mut BTreeSet<Site>) {
+    fn branch(
+        &mut self,
+        tree: &mut Tree,
+        parent: Node,
+        members: &[Member],
+        is_heavy: bool,
+        taken: &mut BTreeSet<Site>,
+    ) {
         let bundles: Vec<&[Member]> = members.chunk_by(|a, b| a.bundle == b.bundle).collect();
         let is_hub = bundles.len() > 1 || self.by_area(members).count() > 1;
         let head = if is_hub { self.hub(members) } else { self.head(members, tree, taken) };
@@ -166,10 +173,9 @@ impl<'a> Forest<'a> {
         tree.parents.push(parent);
         let (own, rest): (Vec<Member>, Vec<Member>) = members.iter().partition(|it| it.site == head && !is_hub);
         tree.seats.extend(own.iter().map(|it| ((it.site, it.bundle), node)));
-        let groups = if bundles.len() > 1 { bundles } else { self.groups(&rest) };
-        let groups = runs(&rest, groups, if is_hub { width.min(self.fan_in) } else { self.fan_in });
+        let groups = if bundles.len() > 1 { runs(members, bundles, self.fan_in) } else { self.groups(&rest, is_heavy) };
         self.children[head as usize] += groups.len();
-        groups.into_iter().for_each(|group| self.branch(tree, node, group, self.fan_in, taken));
+        groups.into_iter().for_each(|group| self.branch(tree, node, group, false, taken));
     }
 
     /// The first host of a hub: a controller in one of the members' areas, with room and with least else to do.
@@ -218,13 +224,13 @@ impl<'a> Forest<'a> {
         capacity
     }
 
-    /// At most `fan_in` groups, each as shallow as can be: areas if there are few enough, or else runs of whole areas,
+    /// At most `fan_in` groups, each as shallow as can be: areas if there are few enough and light enough, or else runs of whole areas,
     /// or else equal runs of sites.
-    fn groups<'m>(&self, members: &'m [Member]) -> Vec<&'m [Member]> {
+    fn groups<'m>(&self, members: &'m [Member], is_heavy: bool) -> Vec<&'m [Member]> {
         let capacity = self.capacity(members.len());
         let evenly = |run: &'m [Member]| run.chunks(run.len().div_ceil(run.len().div_ceil(capacity)));
         let areas: Vec<&[Member]> = self.by_area(members).flat_map(evenly).collect();
-        if areas.len() <= self.fan_in {
+        if areas.len() <= self.fan_in && !is_heavy {
             return areas;
         }
         let mut sizes: Vec<usize> = Vec::new();

@@ -16,9 +16,6 @@ use crate::scope::Scope;
 /// Far more than any board could bear. It keeps products of products finite.
 const MOST_ROWS: f64 = 1e15;
 
-/// Fewer would only move the load to the root's children.
-const NARROW_ROOT: usize = 4;
-
 pub struct Sizes {
     /// By cell: the most rows that it can have.
     pub rows: Vec<f64>,
@@ -62,12 +59,12 @@ impl Sizes {
         sizes
     }
 
-    /// The most children that a root above several areas should have. If one cell alone could overload it, few children
-    /// are better, since rows that are equal in their groups then merge on the way. Whether they do is up to the readings.
-    pub fn widest_root(&self, ground: &Ground, scope: &Scope) -> usize {
+    /// Whether one cell alone could overload a root. Then few children are better, since rows that are equal in their
+    /// groups merge on the way. Whether any are is up to the readings.
+    pub fn is_heavy(&self, ground: &Ground, scope: &Scope) -> bool {
         let values = |cell: usize| self.rows[cell] * ground.family(scope.cells[cell].id).folds.len() as f64;
         let most = (scope.constants.len()..scope.cells.len()).map(values).fold(0.0, f64::max);
-        if most * VALUE_BYTES * FRAMES_PER_S > BUDGET_BYTES_PER_S { NARROW_ROOT } else { usize::MAX }
+        most * VALUE_BYTES * FRAMES_PER_S > BUDGET_BYTES_PER_S
     }
 
     /// Follows the engine's join, one atom after another.

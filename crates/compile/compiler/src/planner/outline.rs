@@ -27,7 +27,7 @@ pub struct Outline {
 }
 
 impl Outline {
-    pub fn new(ground: &Ground, scope: &Scope, width: usize, links: Option<&Links>) -> Outline {
+    pub fn new(ground: &Ground, scope: &Scope, is_heavy: bool, links: Option<&Links>) -> Outline {
         let last = scope.last_wanted();
         let relation = ground.relation(last);
         let key = structural(relation, &relation.columns).zip(ground.key(last));
@@ -45,7 +45,7 @@ impl Outline {
             cells.take(if scope.is_packed { usize::MAX } else { 1 }).filter_map(anchor).collect();
         Outline {
             name: (ground.family(last).relation, key.collect()),
-            needs: Needs { sites: scope.sites.clone(), clusters: scope.clusters.sites.clone(), width },
+            needs: Needs { sites: scope.sites.clone(), clusters: scope.clusters.sites.clone(), is_heavy },
             is_packed: scope.is_packed,
             anchors: anchors.into_iter().collect(),
         }

@@ -75,8 +75,12 @@ fn a_program_that_stays_within_areas_has_no_hubs() {
 }
 
 #[test]
-fn a_root_that_one_cell_could_overload_has_few_children() {
+fn a_root_that_one_cell_could_overload_has_fewer_children_and_no_more_levels() {
     let grid = with_sheet(capped(200), "dispatch", "kw\n1000\n");
-    let width = |program| nodes(&plan(&program, &grid))[0].1.children.len();
-    assert!(width(suite("vpp")) <= 4 && width(example("backstop")) >= 10);
+    let width = |program| {
+        let plan = plan(&program, &grid);
+        assert!(nodes(&plan).iter().all(|(_, part)| part.depth <= 2));
+        nodes(&plan)[0].1.children.len()
+    };
+    assert!(2 * width(suite("vpp")) <= width(example("backstop")));
 }
