@@ -211,3 +211,8 @@ fn shrinking_leaves_only_what_a_failure_needs() {
     assert!(buses.len() <= 1 && left.len() == small.scenario.events.len(), "{:?}", small.scenario.events);
     assert!(freezes.iter().all(|event| matches!(event, PlantEvent::Freeze { .. })), "{left:?}");
 }
+
+#[test]
+fn a_new_inverter_waits_for_an_answer_that_covers_its_feeder() {
+    pass_in_draws(3_000_201, 3);
+}

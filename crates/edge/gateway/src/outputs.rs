@@ -35,11 +35,10 @@ pub struct Port {
     pub name: Arc<str>,
     /// The revision of the newest assignment's duty for it, with any fail-safe. `None` if that has dropped it.
     assigned: Option<(Revision, Option<Number>)>,
-    /// When it was first assigned. It is given its fail-safe if nobody speaks for it within a lease of that.
-    added: Instant,
     /// No answer under a lower revision is taken.
     pub floor: Revision,
-    /// Of the last answer that was taken: how many gateways it lacked, and when it expires.
+    /// Of the last answer that was taken: how many gateways it lacked, and when it expires. A new output starts as if it
+    /// had just had a whole answer, so that a plan which is still rolling out does not give it a needless fail-safe.
     pub basis: (u32, Instant),
     pub last: Option<Write>,
     /// The last command that was carried out, for an operator who asks.
@@ -92,9 +91,9 @@ impl Outputs {
 
     pub fn find_or_add(&mut self, Output { device, name, .. }: &Output, added: Instant) -> usize {
         self.ports.iter().position(|port| port.device == *device && port.name == *name).unwrap_or_else(|| {
-            let (device, name, basis) = (device.clone(), name.clone(), (u32::MAX, Instant::LONG_AGO));
+            let (device, name, basis) = (device.clone(), name.clone(), (0, added + LEASE));
             let (assigned, floor, last, obeyed, is_asked, count) = Default::default();
-            self.ports.push(Port { device, name, assigned, added, floor, basis, last, obeyed, is_asked, count });
+            self.ports.push(Port { device, name, assigned, floor, basis, last, obeyed, is_asked, count });
             self.ports.len() - 1
         })
     }
@@ -190,7 +189,7 @@ impl Port {
     /// From when the gateway itself must write this fail-safe, because no lease of its last write will.
     fn unspoken_from(&self, failsafe: Number) -> Instant {
         match &self.last {
-            None => self.added + LEASE,
+            None => self.basis.1,
             // It was written while the output was declared `hold`.
             Some(Write { lease: None, .. }) => self.basis.1,
             // The assignment now has another fail-safe. A thief may have sealed the old one.
