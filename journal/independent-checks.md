@@ -55,8 +55,9 @@ This one brings its own equipment, so it trusts less, and it is the only check t
 Its first run failed. A setpoint of 110309531093.013 reached the equipment as 110309531093.01299, because the count of millionths was rounded to a float and then divided.
 No test had sent so large a number through a driver. We corrected the conversion and left the checker as it was.
 
-With `--lose-every-disk`, on real processes, it reports wrong cases of `lost_save`, `order`, `convergence`, `mixed_revision` and `failsafe`. The other two, `stale` and
-`duplicate`, have been seen to fail only on forged records.
+Each of its seven checks has failed on real processes. With `--lose-every-disk` it reports wrong cases of `lost_save`, `order`, `convergence`, `mixed_revision` and `failsafe`.
+For the other two we built a binary with a `LEASE` of 2,100 ms, whose gateways write again where they should renew. It had 1,287 wrong cases of `stale` and 183 of `duplicate`, and no others.
+The sound binary passes in 55 s, and did so when pinned to two cores of a busy machine.
 
 The old schedules were about sixty functions, many of them alike. They are now sixteen files in `testbed/checks/scenarios`:
 

@@ -58,17 +58,9 @@ impl Layout {
         self.gateway(name).join(CREDENTIALS)
     }
 
-    pub fn gateway_data(&self, name: &str) -> PathBuf {
-        self.gateway(name).join(DATA)
-    }
-
     /// Where a gateway that lists no equipment listens for it.
     pub fn gateway_socket(&self, name: &str) -> PathBuf {
         self.gateway(name).join(SOCKET)
-    }
-
-    pub fn gateway_counters(&self, name: &str) -> PathBuf {
-        self.gateway(name).join(COUNTERS)
     }
 
     /// All that goes on one board.
