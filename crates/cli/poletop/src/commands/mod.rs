@@ -100,7 +100,7 @@ commands! {
         Status(status::Status),
         /// List the alarms, acknowledge them, or show their log
         Alarms(alarms::Alarms),
-        /// Show who holds each site, and what is stale or unreachable
+        /// Show which host serves each site, and what is stale or unreachable
         Sites(sites::Sites),
         /// Show the live rows of any relation, as if the grid were one database
         Watch(watch::Watch),

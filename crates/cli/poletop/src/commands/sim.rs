@@ -20,7 +20,7 @@ pub struct Sim {
     /// Report this machine's time on each controller as its CPU. Those figures alone differ between runs of one seed
     #[arg(long)]
     cpu: bool,
-    /// Print what the controllers would log, such as each new slice
+    /// Print what the controllers would log, such as each failover
     #[arg(long)]
     log: bool,
     /// Run this many parts of the grid side by side. Each count draws other chances from the seed [default: by its size]
