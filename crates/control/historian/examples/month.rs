@@ -10,7 +10,7 @@ use poletop_historian::api::ReportQuery;
 use poletop_historian::store::{Store, Time, TotalRow, Totals};
 
 const FEEDERS: usize = 520;
-const CUSTOMERS: usize = 48_000;
+const CUSTOMERS: usize = 38_000;
 
 fn main() -> anyhow::Result<()> {
     let (folder, mut random) = (tempfile::tempdir()?, fastrand::Rng::with_seed(1));
