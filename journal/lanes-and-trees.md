@@ -47,7 +47,7 @@ rest it was 149. With no budget on news it was 53, at six times the traffic. So 
   this took the frames from 11.0 to 8.9 a second, and left the p99.
 
 With an area cut off, 776 inverters on one pole of another area lapsed for a moment. The answer that gives an area up comes with leases
-nearly over, and that pole was resting. Such an answer now counts as news.
+nearly over, and that pole was resting. Such an answer now counts as news, which ended those lapses.
 
 ## A narrower root
 
@@ -64,14 +64,15 @@ needs finding, since a grid of more than 64 areas with clusters has six hops too
 
 ## Where it stands, on 1,000 controllers
 
-The figures for 88b231a are those published for that commit, from `measure.py`, whose scenarios differ from the benchmark's.
+For 88b231a, the first row was measured again on the same scenario files. The others are as published for that commit. The rows
+about an area that is cut off are from the last build, and the rest are from before the earlier renewal that is described below.
 
 | | 88b231a | now | target |
 | --- | --- | --- | --- |
-| p99 of `two-teams`; `one-team`, ms | 294; 56 | 55; 54 | within 1.25 times |
-| the root's area cut off, inverter-seconds of fail-safe in all: `two-teams` | 191,000 | 129 | |
-| the same: `islanding`; `switched-zones` | as many; 75,000 | 526; 47 | |
-| inverters outside that area that failed safe: the three in turn | nearly all | **97; 13,497;** 0 | none |
+| p99 of `two-teams`; `one-team`, ms | 295; 56 | 55; 54 | within 1.25 times |
+| the root's area cut off, inverter-seconds of fail-safe in all: `two-teams` | 191,000 | 26 | |
+| the same: `islanding`; `switched-zones` | as many; 75,000 | 201; 12 | |
+| inverters outside that area that failed safe: the three in turn | nearly all | 0; **158**; 0 | none |
 | harsh poles, time in fail-safe: `two-teams`; `backstop` | 15% | 0.17%; 0.05%, promise 1 kept | 0.5% |
 | `backstop`, most frames a second | | 221 | 400 |
 | busiest board, kB/s, with `explain`'s figure: `two-teams` | 58 | **102 (48)** | 120; within 1.5 times |
@@ -80,9 +81,10 @@ The figures for 88b231a are those published for that commit, from `measure.py`, 
 
 The misses:
 
-- **When the root's first host goes with its area,** the standby must try every host of that area in vain before it answers. That seems
-  to take a little more than the leases have left: the lapses add up to at most 40 ms for each inverter under `islanding`. On 200
-  controllers no inverter outside lapsed, under any of the three programs, for the root's area or the largest.
+- **When the root's first host goes with its area,** the standby must try every host of that area in vain before it answers. At first that
+  lapsed 97 inverters elsewhere under `two-teams` and 13,497 under `islanding`, for at most 40 ms on average. A part with parts below
+  it now asks its parent 200 ms sooner. The 158 that are left are not explained. Only some areas were tried: the root's, `s8` under
+  `two-teams`, and on 200 controllers the root's and the largest. The others now harm nothing outside.
 - On 200 controllers, harsh `backstop` was in fail-safe for 0.7% of the time, nearly all in two bursts.
 - `explain` counts five frames a second on an edge. News is sent twice and renewals come on top, so a run can have twice the bytes.
 - `prices.rules` still finishes `push` at the root and sends it back. It would have to be computed twice, which the placer cannot do.

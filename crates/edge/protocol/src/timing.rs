@@ -36,6 +36,9 @@ pub const SHORTEST_TIMEOUT: Duration = ms(25);
 const MARGIN: Duration = ms(200);
 /// How long before it would give a neighbour up a node asks it for something fresher. A failover must fit in this.
 const NOTICE: Duration = ms(300);
+/// A part with parts below it asks its parent this much sooner still. Its parent may be lost together with a whole area,
+/// and then the standby must try each host of that area in vain before it can answer.
+pub const RELAY_NOTICE: Duration = ms(200);
 /// The bounds on [`Patience`].
 const MOST_PATIENCE: Duration = ms(1_700);
 const LEAST_PATIENCE: Duration = ms(1_150);

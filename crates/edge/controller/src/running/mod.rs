@@ -19,7 +19,7 @@ use poletop_plan::{ControllerId, Lane, Part, SiteId, Slice};
 use poletop_protocol::edge::{Edge, Facing, Post, Stance};
 use poletop_protocol::link::Sender;
 use poletop_protocol::message::{Channel, Flags, Note};
-use poletop_protocol::timing::{AWAKE, Patience, answer_life};
+use poletop_protocol::timing::{AWAKE, Patience, RELAY_NOTICE, answer_life};
 use report::Choice;
 use view::View;
 
@@ -264,7 +264,8 @@ impl Running {
         let is_stuck_above = self.parent.as_ref().map_or(is_stuck_below, Edge::is_stuck);
         if let Some(parent) = &mut self.parent {
             let depth = self.view.as_ref().map_or(Duration::ZERO, |view| view.depth);
-            parent.set_ages(patience.renewal(), answer_life(depth));
+            let notice = if self.part.children.is_empty() { Duration::ZERO } else { RELAY_NOTICE };
+            parent.set_ages(patience.renewal().saturating_sub(notice), answer_life(depth));
             let stance = Stance { wants: now < self.followed_until, is_stuck: self.is_first_host && is_stuck_below };
             parent.send(stance, &mut out.links);
         }
