@@ -21,7 +21,9 @@ pub fn unmet(trial: &Trial, record: &Record, verdict: &Verdict) -> Vec<String> {
     if verdict.checked.convergence == 0 && has_leases {
         unmet.push("convergence was never checked".to_owned());
     }
-    if let Some(refused) = record.operator.iter().find(|operation| operation.answer == Answer::Refused) {
+    if let Some(refused) =
+        record.operator.iter().find(|operation| operation.answer == Answer::Refused && !trial.may_be_refused)
+    {
         unmet.push(format!("`{} {}` is valid, and was refused at {}", refused.verb, refused.what, refused.answered));
     }
     unmet.extend(first_double_jump(trial, record));

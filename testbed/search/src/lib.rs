@@ -60,7 +60,7 @@ impl Trial {
         let too_deep = demands::too_deep_for_their_links(self, &record);
         if !too_deep.is_empty() {
             let scenario = Scenario { links: Conditions::STANDARD, ..self.scenario.clone() };
-            let again = Trial { scenario, temper: self.temper }.judge().failures;
+            let again = Trial { scenario, ..*self }.judge().failures;
             failures.extend(again.into_iter().map(|failure| format!("on standard links, {failure}")));
         }
         let is_excused = verdict.unconverged.is_subset(&too_deep);

@@ -13,6 +13,7 @@ pub struct Subject {
     pub grid: Grid,
     kind: Kind,
     editions: u32,
+    pub is_second_edition: bool,
 }
 
 enum Kind {
@@ -38,7 +39,12 @@ impl Subject {
     pub fn random(dice: &mut Dice) -> Subject {
         let shape = Shape::small(dice.seed());
         let world = World::with_shape(dice.seed(), Shape { poles: shape.poles + dice.0.usize(..4), ..shape });
-        Subject { grid: world.grid().clone(), kind: Kind::Random(world, World::program), editions: 0 }
+        Subject {
+            grid: world.grid().clone(),
+            kind: Kind::Random(world, World::program),
+            editions: 0,
+            is_second_edition: false,
+        }
     }
 
     /// Now and then on so many poles that a tree has a second level.
@@ -53,14 +59,16 @@ impl Subject {
         let grid = poletop_lakeshore::generate(size, dice.seed()).expect("these sizes can be built");
         let example =
             dice.pick(&[Example::Curtail, Example::Curtail, Example::Thermal, Example::Backstop, Example::Probe]);
-        Subject { grid, kind: Kind::Example(example), editions: 0 }
+        Subject { grid, kind: Kind::Example(example), editions: 0, is_second_edition: false }
     }
 
     /// May turn to programs that have lanes, states, timers, ranges or sweeps.
     pub fn vary(&mut self, dice: &mut Dice) {
         match &mut self.kind {
             Kind::Random(_, write) => {
-                *write = dice.pick(&[World::program as Writer, World::mixed_program, World::second_edition_program]);
+                let writers = [World::program as Writer, World::mixed_program, World::second_edition_program];
+                let chosen = dice.pick(&[0, 1, 2]);
+                (*write, self.is_second_edition) = (writers[chosen], chosen == 2);
             }
             Kind::Example(example) => *example = if dice.percent(20) { Example::Jumps } else { *example },
         }

@@ -25,6 +25,8 @@ fn is_frantic(seed: u64) -> bool {
 pub struct Trial {
     pub scenario: Scenario,
     pub temper: Temper,
+    /// A program of the second edition is known to be valid only with the first facts, so a request may be refused.
+    pub may_be_refused: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -85,7 +87,7 @@ impl Trial {
             (Temper::Rough, 8) => add_save_and_power_cut(&mut scenario, &mut subject, &faults, dice),
             _ => {}
         }
-        Trial { scenario, temper }
+        Trial { scenario, temper, may_be_refused: subject.is_second_edition }
     }
 }
 

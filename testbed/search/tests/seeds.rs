@@ -216,3 +216,8 @@ fn shrinking_leaves_only_what_a_failure_needs() {
 fn a_new_inverter_waits_for_an_answer_that_covers_its_feeder() {
     pass_in_draws(3_000_201, 3);
 }
+
+#[test]
+fn a_host_stores_a_boot_record_before_it_says_that_it_has() {
+    pass(&[3_000_871, 3_001_081]);
+}

@@ -14,17 +14,21 @@ use crate::{Action, BootRecords, Instant};
 const REMINDER_GAP: Duration = Duration::from_millis(250);
 /// A gateway that was paused or cut off has no other way to know that it missed a change, so reminders are repeated.
 const REMINDER_PERIOD: Duration = Duration::from_secs(1);
+/// The records of all the gateways that check in within this time share one write to the disk.
+const STORE_GAP: Duration = Duration::from_millis(50);
 
 pub struct Gateways {
     boots: BootRecords,
-    has_unsaved_boots: bool,
+    /// Receipts that tell of a record which has yet to be stored, with their revisions. A gateway counts each as a copy.
+    held_back: BTreeMap<ControllerId, Revision>,
+    next_store: Instant,
     /// The revision that each gateway has yet to note, and when to remind it.
     reminders: BTreeMap<ControllerId, (Revision, Instant)>,
 }
 
 impl Gateways {
     pub fn new(boots: BootRecords) -> Gateways {
-        Gateways { boots, has_unsaved_boots: false, reminders: BTreeMap::new() }
+        Gateways { boots, held_back: BTreeMap::new(), next_store: Instant::LONG_AGO, reminders: BTreeMap::new() }
     }
 
     /// Tells a site's gateways of its new slice. So it does those that the slice before had, which may have moved.
@@ -53,9 +57,7 @@ impl Gateways {
 
     /// A gateway sends its record only once it has seen ours, so ours is never needed again.
     pub fn hear_check_in(&mut self, gateway: ControllerId, check_in: &CheckIn, stock: &Stock, out: &mut Outside) {
-        if let Some(record) = check_in.boot {
-            self.has_unsaved_boots |= self.boots.insert(gateway, record) != Some(record);
-        }
+        let is_new = check_in.boot.is_some_and(|record| self.boots.insert(gateway, record) != Some(record));
         let current =
             stock.kept().filter(|sealed| sealed.gateways.contains(&gateway)).max_by_key(|it| it.label.revision);
         if let Some(sealed) = current.filter(|sealed| sealed.label.revision > check_in.revision)
@@ -69,6 +71,14 @@ impl Gateways {
         }
         let former = stock.kept().find(|sealed| Some(sealed.label.site) == check_in.site);
         let revision = current.or(former).map_or(Revision(0), |sealed| sealed.label.revision);
+        if is_new || self.held_back.contains_key(&gateway) {
+            self.held_back.insert(gateway, revision);
+        } else {
+            self.send_receipt(gateway, revision, out);
+        }
+    }
+
+    fn send_receipt(&self, gateway: ControllerId, revision: Revision, out: &mut Outside) {
         out.links.send(gateway, Message::Receipt(Receipt { revision, boot: self.boots.get(&gateway).copied() }));
     }
 
@@ -85,8 +95,16 @@ impl Gateways {
             out.wake_by(*due);
             true
         });
-        if out.round.is_some() && std::mem::take(&mut self.has_unsaved_boots) {
-            out.actions.push_back(Action::StoreBoots(self.boots.clone()));
+        if self.held_back.is_empty() {
+            return;
+        }
+        if out.now < self.next_store {
+            return out.wake_by(self.next_store);
+        }
+        self.next_store = out.now + STORE_GAP;
+        out.actions.push_back(Action::StoreBoots(self.boots.clone()));
+        for (gateway, revision) in std::mem::take(&mut self.held_back) {
+            self.send_receipt(gateway, revision, out);
         }
     }
 }
