@@ -59,8 +59,8 @@ impl Belief<'_> {
     pub fn yields_to(&self, new: &Heard, now: Instant) -> bool {
         let (old, frame) = (&*self.held.frame, &*new.frame);
         if new.is_from_same_start(self.held) {
-            // That host has already applied this rule to what it hears.
-            return frame.id > old.id;
+            // That host has applied this rule to what it hears, but its part may have slept and forgotten better frames.
+            return frame.id > old.id && (frame.missing <= old.missing || now - old.oldest >= self.stale);
         }
         if now - old.oldest.min(frame.oldest) >= self.stale {
             return frame.oldest > old.oldest;

@@ -83,7 +83,8 @@ impl PeerClock {
         Instant((now.0.div_euclid(1_000) - age_ms) * 1_000)
     }
 
-    /// A pause makes one sample huge, so each counts for only so much, and the estimate falls faster than it rises.
+    /// A pause makes one sample huge, and so does a packet that is held back. Those are left out, and
+    /// the estimate falls faster than it rises.
     fn measure(&mut self, sample: Duration) {
         let Some((mean, deviation)) = self.round_trip else {
             let first = sample.min(USUAL_ROUND_TRIP * 6);
@@ -95,7 +96,9 @@ impl PeerClock {
             self.late = (0, Duration::MAX);
             return self.round_trip = Some((least.min(LEASE), deviation.max(least.min(LEASE) / 8)));
         }
-        let sample = sample.min(most);
+        if sample > most {
+            return;
+        }
         let mean = if sample < mean / 2 { (mean + sample) / 2 } else { (mean * 7 + sample) / 8 };
         self.round_trip = Some((mean, (deviation * 7 + sample.abs_diff(mean)) / 8));
     }
