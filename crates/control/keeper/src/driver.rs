@@ -26,7 +26,7 @@ pub struct Config {
 pub struct Ticket(pub u64);
 
 pub enum Action {
-    /// A bulk message for the keeper on another board, of at most some 16 kB. It may be lost, repeated or overtaken.
+    /// A bulk message for the keeper on another board, of at most some 256 kB. It may be lost, repeated or overtaken.
     Send { to: ControllerId, bytes: Vec<u8> },
     /// Where a keeper is. Comes before the first message to it, unless it called first.
     Contact(Contact),

@@ -71,6 +71,8 @@ bitflags::bitflags! {
         const WANT = 4;
         /// The sender has tried every host of another neighbour in vain, so ask my standby as well.
         const STUCK = 8;
+        /// The sender has been overloaded lately, so its silence is slowness, and repeats would only add to that.
+        const STRAINED = 16;
     }
 }
 

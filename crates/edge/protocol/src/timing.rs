@@ -29,6 +29,8 @@ pub const RETRY: Duration = ms(500);
 pub const AWAKE: Duration = ms(2_000);
 /// A node that is this late for its own timers blames nobody for silence, and takes on no standby's work.
 pub const OVERLOADED: Duration = ms(20);
+/// For this long afterwards it is *strained*: it and its neighbours send each other as little as they can.
+pub const STRAIN: Duration = ms(1_000);
 /// No reply is expected sooner than this, however short the link.
 pub const SHORTEST_TIMEOUT: Duration = ms(25);
 

@@ -17,9 +17,12 @@ use serde::{Deserialize, Serialize};
 use super::RaftMessage;
 use crate::ledger::Incarnation;
 
-const PIECE_BYTES: usize = 16 * 1024;
+/// Each piece costs a round trip, so they double in size for as long as their receipts come within [`PROMPT`].
+const FIRST_PIECE_BYTES: usize = 16 * 1024;
+const LARGEST_PIECE_BYTES: usize = 256 * 1024;
+const PROMPT: Duration = Duration::from_secs(2);
 /// The transport drops what it holds when a connection breaks. So a piece is sent again if it has had no receipt for
-/// this long, plus the time that it would take on the slowest link.
+/// this long, plus the time that a first piece would take on the slowest link. It then starts small again.
 const PATIENCE: Duration = Duration::from_secs(1);
 const SLOWEST_BYTES_PER_MS: usize = 3;
 /// A parcel of which no piece has come for this long is forgotten.
@@ -57,6 +60,9 @@ struct Outgoing {
     received: usize,
     /// When to send the piece that begins at `received`.
     due: Instant,
+    piece_bytes: usize,
+    /// When that piece was sent, while it has had no receipt.
+    sent: Option<Instant>,
 }
 
 struct Incoming {
@@ -73,13 +79,22 @@ impl Parcels {
     pub fn send(&mut self, now: Instant, to: ControllerId, parcel: u64, message: &RaftMessage, last_index: u64) {
         let plain = postcard::to_stdvec(message).expect("a message always encodes");
         let bytes = compress_to_vec(&plain, FASTEST_COMPRESSION);
-        self.outgoing.insert(to, Outgoing { parcel, receiver: message.to, last_index, bytes, received: 0, due: now });
+        let (receiver, piece_bytes) = (message.to, FIRST_PIECE_BYTES);
+        self.outgoing.insert(
+            to,
+            Outgoing { parcel, receiver, last_index, bytes, received: 0, due: now, piece_bytes, sent: None },
+        );
     }
 
     pub fn poll_piece(&mut self, now: Instant) -> Option<(ControllerId, Piece)> {
         self.outgoing.iter_mut().filter(|(_, out)| out.due <= now).find_map(|(&to, out)| {
-            let bytes = out.bytes[out.received..].chunks(PIECE_BYTES).next()?.to_vec();
-            out.due = now + PATIENCE + Duration::from_millis((bytes.len() / SLOWEST_BYTES_PER_MS) as u64);
+            if out.sent.replace(now).is_some() {
+                out.piece_bytes = FIRST_PIECE_BYTES;
+            }
+            let bytes = out.bytes[out.received..].chunks(out.piece_bytes).next()?.to_vec();
+            out.due = now
+                + PATIENCE
+                + Duration::from_millis((bytes.len().min(FIRST_PIECE_BYTES) / SLOWEST_BYTES_PER_MS) as u64);
             Some((to, Piece { parcel: out.parcel, offset: out.received, total: out.bytes.len(), bytes }))
         })
     }
@@ -89,6 +104,9 @@ impl Parcels {
         // Zero means that the receiver has forgotten the parcel. Any other step back is a late copy of a receipt.
         if (out.received < received || received == 0) && received <= out.bytes.len() {
             out.received = received;
+            if out.sent.take().is_some_and(|sent| now - sent < PROMPT) {
+                out.piece_bytes = LARGEST_PIECE_BYTES.min(out.piece_bytes * 2);
+            }
             // A delivered parcel stays a little longer, while its receiver writes it down.
             out.due = if received == out.bytes.len() { now + PATIENCE } else { now };
         }

@@ -27,13 +27,28 @@ pub struct Host {
     pub bands_sent: Carried,
     /// How many of its asks are waiting for a reply.
     pub asks: u8,
+    /// As its last note said.
+    pub is_strained: bool,
 }
 
 impl Host {
     pub fn new(id: ControllerId) -> Host {
         let (theirs, allowed, ours, frame_sent, bands_sent) = Default::default();
         let (boot, heard, number, echoed, asks) = (0, Instant::LONG_AGO, 0, 0, 0);
-        Host { id, boot, heard, number, echoed, theirs, allowed, ours, frame_sent, bands_sent, asks }
+        Host {
+            id,
+            boot,
+            heard,
+            number,
+            echoed,
+            theirs,
+            allowed,
+            ours,
+            frame_sent,
+            bands_sent,
+            asks,
+            is_strained: false,
+        }
     }
 }
 

@@ -36,6 +36,10 @@ use crate::{Frame, Instant};
 pub trait Post {
     fn now(&self) -> Instant;
     fn is_overloaded(&self) -> bool;
+    /// Whether it has been overloaded lately.
+    fn is_strained(&self) -> bool {
+        self.is_overloaded()
+    }
     /// One counter serves a whole start of the node, so a part that sleeps and wakes never repeats a number.
     fn next_number(&mut self) -> u64;
     /// How long a reply from this host may take.
@@ -92,6 +96,8 @@ pub struct Edge {
     /// How long after that to ask again. Once every host has been tried in vain it doubles each time.
     repeat_gap: Duration,
     says_stuck: bool,
+    /// Whether either end is strained. Nothing then goes twice, and asks are few, so that overload cannot feed itself.
+    is_thrifty: bool,
 }
 
 #[derive(Default)]
@@ -124,6 +130,7 @@ impl Edge {
             asked: Instant::LONG_AGO,
             repeat_gap: REPEAT,
             says_stuck: false,
+            is_thrifty: false,
         }
     }
 
@@ -169,7 +176,7 @@ impl Edge {
 
     /// Whether the fault is probably at this end: two of the neighbour's hosts have been silent, or all that it has.
     pub fn is_stuck(&self) -> bool {
-        self.is_vain() || self.hedge.unanswered.is_some_and(|asks| asks.widenings >= 2)
+        !self.is_thrifty && (self.is_vain() || self.hedge.unanswered.is_some_and(|asks| asks.widenings >= 2))
     }
 
     /// Whether the neighbour has yet to send a frame, or to be given up.
@@ -191,6 +198,7 @@ impl Edge {
             return true;
         }
         (host.heard, host.number, host.echoed) = (now, note.number, note.echo);
+        host.is_strained = note.flags.contains(Flags::STRAINED);
         if let Some((age_ms, frame)) =
             note.frame.filter(|(_, new)| host.theirs.as_ref().is_none_or(|old| old.frame.id < new.id))
         {

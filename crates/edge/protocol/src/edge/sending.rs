@@ -8,6 +8,7 @@ use std::sync::Arc;
 use poletop_plan::{Band, Interval, Word};
 
 use super::hedge::Stage;
+use super::host::Host;
 use super::{Edge, Facing, Post};
 use crate::budget::Budget;
 use crate::message::{Flags, Note};
@@ -174,13 +175,16 @@ impl Edge {
     /// When a timer rings. That may be in the past, or [`Instant::NEVER`].
     pub fn time_of(&self, timer: Timer, now: Instant) -> Instant {
         let oldest = self.believed.as_ref().map_or(Instant::LONG_AGO, |heard| heard.frame.oldest);
+        let least_gap = |usual| if self.is_thrifty { RETRY } else { usual };
         let time = match timer {
             Timer::Silence => Some(self.hedge.deadline()),
             Timer::Stale => Some(oldest + self.stale).filter(|&time| time > now),
-            Timer::Renew => self.hedge.stage().is_none().then(|| (self.asked + TICK).max(oldest + self.renewal)),
+            Timer::Renew => {
+                self.hedge.stage().is_none().then(|| (self.asked + least_gap(TICK)).max(oldest + self.renewal))
+            }
             Timer::Repeat => self.hedge.stage().map(|stage| {
                 let matters_from = if stage == Stage::Quiet { oldest + self.renewal } else { Instant::LONG_AGO };
-                (self.asked + self.repeat_gap).max(matters_from)
+                (self.asked + least_gap(self.repeat_gap)).max(matters_from)
             }),
             Timer::Turn => (self.urgency > Urgency::None).then(|| self.budgets.regular.ready_at()),
         };
@@ -199,6 +203,8 @@ impl Edge {
             self.press(Urgency::Loud);
         }
         self.says_stuck = stance.is_stuck;
+        let is_strained = |host: &Host| host.is_strained && now - host.heard < AWAKE;
+        self.is_thrifty = post.is_strained() || self.hosts.iter().take(self.hedge.reach + 1).all(is_strained);
 
         let is_due = |edge: &Edge, timer| edge.time_of(timer, now) <= now;
         let is_loud = match self.urgency {
@@ -279,6 +285,7 @@ impl Edge {
         flags.set(Flags::UP, self.facing.is_up());
         flags.set(Flags::WANT, stance.wants && rank <= self.hedge.reach);
         flags.set(Flags::STUCK, stance.is_stuck);
+        flags.set(Flags::STRAINED, post.is_strained());
         let (now, host) = (post.now(), &mut self.hosts[rank]);
         let frame = host.ours.clone().filter(|frame| now - frame.oldest < LEASE);
         let frame = frame.filter(|frame| host.frame_sent.is_needed(frame.id, number, host.echoed));
@@ -293,6 +300,6 @@ impl Edge {
             bands: bands.filter(|_| host.bands_sent.is_needed(self.wish.edition, number, host.echoed)),
         };
         host.asks = 0;
-        post.post(host.id, note, twice);
+        post.post(host.id, note, twice && !self.is_thrifty);
     }
 }

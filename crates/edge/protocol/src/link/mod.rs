@@ -28,7 +28,7 @@ use session::{DATA, HEADER_BYTES, HELLO, Index, RESET, Refusal, Session, WELCOME
 use crate::budget::Budget;
 use crate::edge::Post;
 use crate::message::{Note, encode};
-use crate::timing::{OVERLOADED, SHORTEST_TIMEOUT};
+use crate::timing::{OVERLOADED, SHORTEST_TIMEOUT, STRAIN};
 use crate::{Instant, Message};
 
 /// No datagram is longer. With UDP and IPv6 that fits an MTU of 1,280.
@@ -106,6 +106,8 @@ pub struct Links {
     now: Instant,
     /// How late the node was for its own timer, this time round.
     lateness: Duration,
+    /// When it was last overloaded.
+    strained: Instant,
     security: Box<dyn Security>,
     random: fastrand::Rng,
     peers: BTreeMap<ControllerId, Peer>,
@@ -170,6 +172,7 @@ impl Links {
             boot,
             now,
             lateness,
+            strained: Instant::LONG_AGO,
             security,
             random,
             peers,
@@ -188,6 +191,7 @@ impl Links {
     /// `due` is when the node had asked to be woken.
     pub fn set_time(&mut self, now: Instant, due: Instant) {
         (self.now, self.lateness) = (now, now - due);
+        self.strained = if self.is_overloaded() { now } else { self.strained };
     }
 
     pub fn boot(&self) -> u64 {
@@ -387,6 +391,10 @@ impl Post for Links {
 
     fn is_overloaded(&self) -> bool {
         self.lateness > OVERLOADED
+    }
+
+    fn is_strained(&self) -> bool {
+        self.now - self.strained < STRAIN
     }
 
     fn next_number(&mut self) -> u64 {
