@@ -17,7 +17,7 @@ use crate::Instant;
 use crate::hosts::Hosts;
 use crate::outside::Outside;
 
-/// How long to wait for the remaining hosts, once one has replied.
+/// How long to wait for the remaining hosts, once half have replied. One host alone may have lost its own copy.
 const WAIT_FOR_ALL: Duration = Duration::from_millis(1_500);
 
 #[derive(Clone, Debug)]
@@ -73,8 +73,8 @@ impl Boots {
             None => {
                 let deadline = hosts.known_since? + WAIT_FOR_ALL;
                 out.wake_by(if out.now < deadline { deadline } else { Instant::NEVER });
-                let mut replies = hosts.receipts().map(|receipt| receipt.is_some());
-                replies.clone().any(|it| it) && (out.now >= deadline || replies.all(|it| it))
+                let (all, replied) = (hosts.receipts().count(), hosts.receipts().flatten().count());
+                replied == all || out.now >= deadline && 2 * replied >= all
             }
         };
         if must_choose {

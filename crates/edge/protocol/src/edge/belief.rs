@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use poletop_plan::ControllerId;
 
-use crate::timing::FRESHER;
+use crate::timing::{FRESHER, READING_LIFE};
 use crate::{Frame, Instant, Remote};
 
 /// A frame, and the start of the host that sent it.
@@ -60,7 +60,9 @@ impl Belief<'_> {
         let (old, frame) = (&*self.held.frame, &*new.frame);
         if new.is_from_same_start(self.held) {
             // That host has applied this rule to what it hears, but its part may have slept and forgotten better frames.
-            return frame.id > old.id && (frame.missing <= old.missing || now - old.oldest >= self.stale);
+            // No host gives a child up sooner than a gateway gives up a reading, so from then on it is believed.
+            let could_have_given_up = now - old.oldest >= READING_LIFE.min(self.stale);
+            return frame.id > old.id && (frame.missing <= old.missing || could_have_given_up);
         }
         if now - old.oldest.min(frame.oldest) >= self.stale {
             return frame.oldest > old.oldest;
