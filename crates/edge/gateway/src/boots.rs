@@ -17,7 +17,7 @@ use crate::Instant;
 use crate::hosts::Hosts;
 use crate::outside::Outside;
 
-/// How long to wait for the remaining hosts, once half have replied. One host alone may have lost its own copy.
+/// How long to wait for the remaining hosts, once enough have replied.
 const WAIT_FOR_ALL: Duration = Duration::from_millis(1_500);
 
 #[derive(Clone, Debug)]
@@ -74,7 +74,9 @@ impl Boots {
                 let deadline = hosts.known_since? + WAIT_FOR_ALL;
                 out.wake_by(if out.now < deadline { deadline } else { Instant::NEVER });
                 let (all, replied) = (hosts.receipts().count(), hosts.receipts().flatten().count());
-                replied == all || out.now >= deadline && 2 * replied >= all
+                // A host with no record may have lost it, so one alone does not show that this is the first start.
+                let is_enough = if self.earlier > 0 { replied > 0 } else { 2 * replied >= all };
+                replied == all || out.now >= deadline && is_enough
             }
         };
         if must_choose {
