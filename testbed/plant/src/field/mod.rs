@@ -175,12 +175,7 @@ impl Field {
     /// A controller has sent a datagram to a gateway.
     pub fn hear(&mut self, now: Time, gateway: usize, row: usize, bytes: Vec<u8>) {
         let packet = Packet { from: row, to: self.controllers.len() + gateway, bytes };
-        if self.has_a_link_to(row) { self.send(now, packet) } else { self.deliver(now, packet) }
-    }
-
-    /// Only the controllers that the scenario began with are at the end of a link that the plant plays.
-    pub fn has_a_link_to(&self, row: usize) -> bool {
-        row < self.roster.0.len()
+        if row < self.roster.0.len() { self.send(now, packet) } else { self.deliver(now, packet) }
     }
 
     /// Gateways reach only the controllers of their own area.

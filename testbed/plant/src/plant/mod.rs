@@ -90,21 +90,11 @@ impl Plant {
         self.field.start_in_turn(self.next_tick, gap, configure);
     }
 
-    /// As [`advance`](Plant::advance), for a driver with a real clock, but no further than `until`. Each thing is
-    /// still done at the time when it was due, but gateways are told how late that is, and hold back as overloaded
-    /// ones do.
-    pub(crate) fn catch_up(&mut self, now: Time, until: Time) {
+    /// As [`advance`](Plant::advance), for a driver with a real clock. Each thing is still done at the time when it was
+    /// due, but gateways are told how late that is, and hold back as overloaded ones do.
+    pub(crate) fn catch_up(&mut self, now: Time) {
         self.field.real_time = now;
-        self.advance(until.min(now));
-    }
-
-    /// As [`handle_datagram`](Plant::handle_datagram), for a plant that may be behind. The datagram waits on its link
-    /// until the plant has come to `now`. A controller that was added later has no link, so its datagram cannot wait.
-    pub(crate) fn queue_datagram(&mut self, now: Time, gateway: usize, controller: usize, bytes: Vec<u8>) {
-        if !self.field.has_a_link_to(controller) {
-            self.catch_up(now, now);
-        }
-        self.field.hear(now, gateway, controller, bytes);
+        self.advance(now);
     }
 
     /// The controllers that have been added to the grid since the plant started, each with the row that stands for it.

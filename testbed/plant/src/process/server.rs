@@ -15,9 +15,6 @@ use super::sockets::Sockets;
 use crate::{Plant, Progress};
 
 const PROGRESS_PERIOD: Duration = Duration::from_millis(100);
-/// A plant that is behind catches up by this much at a time, and serves its sockets in between. Otherwise its gateways
-/// would send nothing for as long as it took, and the calls that they missed would put it further behind.
-const LONGEST_STRIDE: Duration = Duration::from_millis(2);
 
 pub struct Server {
     plant: Plant,
@@ -107,7 +104,7 @@ impl Server {
 
     fn obey(&mut self, command: Command) -> Result<()> {
         let now = self.clock.now();
-        self.plant.catch_up(now, now);
+        self.plant.catch_up(now);
         match command {
             Command::Start { .. } => bail!("the plant has already started"),
             Command::Begin { zero } => self.plant.begin(zero),
@@ -128,12 +125,14 @@ impl Server {
         let Server { plant, sockets, clock, .. } = self;
         // The clock is read after the bytes, so that an answer is never taken to have come sooner than it did.
         sockets.receive(plant.next_time() - clock.now(), |gateway, controller, bytes| {
-            plant.queue_datagram(clock.now(), gateway, controller, bytes.to_vec());
+            let now = clock.now();
+            plant.catch_up(now);
+            plant.handle_datagram(now, gateway, controller, bytes.to_vec());
         })
     }
 
     fn send(&mut self) -> Result<()> {
-        self.plant.catch_up(self.clock.now(), self.sent_until + LONGEST_STRIDE);
+        self.plant.catch_up(self.clock.now());
         let next_tick = self.plant.next_tick();
         for (row, contact) in &self.plant.newcomers()[self.newcomers..] {
             self.sockets.add_controller(*row, &contact.address);
