@@ -1,5 +1,106 @@
 # Control quality, steps, and what `explain` predicts
 
+The first part is of programs with states, in closed loop through gateways. The part from "Before there were gateways" on is older.
+
+## Programs with states, against the inverters' own curves
+
+The targets for `fair`, `vars-first` and `prices` came from a central model with a fixed delay. We feared that a real tree would spoil
+them: a `rate` state moves all the time, while a tree holds back small changes and goes calm. **It did not.** Every target for
+energy and voltage is met. One settling time is missed, by 2 s.
+
+    benches/control-quality --european Master.dss
+    benches/control-quality --j1 Master_withPV.dss --few-gateways --controllers 16
+    benches/control-quality --collect --inverters slow --plot docs/images/control-quality.png
+
+Real processes, field links and OpenDSS; one run each, on a shared machine of 32 cores at a load of 17 to 280. J1's ran at
+`nice -n -5`. None of these was void. A cell has slow inverters (0.3 s, then a lag of 5 s), and then quick ones (a lag of 0.3 s).
+
+| J1 | delivered, % | highest pu | target | settles in, s | peak on the way | after a mute, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| no control | 100 | 1.1055 | | | | |
+| local curves | 98.7 | 1.0630 | | 17 | 1.067 | |
+| `curtail` | 42.5, 35.5 | 1.0527, 1.0484 | | not in 120; 44 | 1.055, 1.064 | -5.1, -13.8 |
+| `fair` | 33.1, 33.2 | 1.0469, 1.0471 | | 27, 7 | 1.047, 1.047 | +0.8, +1.0 |
+| `vars-first` | 95.4, 95.4 | 1.0475, 1.0476 | 92; 1.050 | 31, 7 | 1.063, 1.068 | 0, 0 |
+| `prices` | 97.4, 97.4 | 1.0520, 1.0520 | 94; 1.053 | 19, 1 | 1.070, 1.086 | 0, 0 |
+
+| European | delivered, % | highest pu | target | settles in, s | peak on the way | after a mute, % |
+| --- | --- | --- | --- | --- | --- | --- |
+| no control | 100 | 1.1353 | | | | |
+| local curves | 67.4 | 1.0816 | | 6 | 1.092 | |
+| `curtail` | 55.6, 53.8 | 1.0963, 1.0962 | | 13, 1 | 1.103, 1.110 | -28.0, -36.1 |
+| `fair` | 58.0, 58.1 | 1.0973, 1.0977 | | 23, 5 | 1.097, 1.098 | -1.0, -0.7 |
+| `vars-first` | 69.3, 69.5 | 1.0978, 1.0981 | 68; 1.100 | **42**, 8 | 1.100, 1.101 | +0.8, -0.9 |
+| `prices` | 81.1, 81.1 | 1.0980, 1.0982 | 80; 1.100 | 25, 8 | 1.123, 1.133 | -0.2, -0.7 |
+
+A program has *settled* when its output stays within 3% of the sun of where it ends. That flatters `curtail` on J1, which creeps down
+for the whole run and which the script calls settled after 8 s. *After a mute* is how far one inverter's limit has moved, as a share
+of its rating, 30 s after it was silent for 3 s. The target is 3%. On J1 that says little of `vars-first` and `prices`, which
+hardly lower any limit there.
+
+- **The 42 s is the program's own.** With `--no-delay` it is 42 s too. The voltage is held from 20 s on, and the output then
+  creeps from 61% to 69% as the vars come in.
+- **`prices` overshoots**, nearly as far as no control when inverters are quick, since its prices start at 0. It also ends 0.002 over
+  J1's limit. The targets judge only the last 20 s, and allow that.
+- `fair` delivers 33% on J1, where the central model has 22%, and `curtail` 35 to 42% against 27%. We have not found why.
+  The rooftops are placed at random, and ours are not the model's.
+
+### J1 with a gateway for each bus needs a quiet machine
+
+The benchmark asks for one on each bus. That is some 860 gateways on the plant's one thread, so the table above gives each
+controller one. These are all the runs that were completed with the full number, 46 controllers and slow inverters:
+
+| program | machine's load | delivered, %; highest pu | settles in, s | plant's lag at p99, ms | fail-safe, inverter-seconds |
+| --- | --- | --- | --- | --- | --- |
+| `prices` | 85 to 324 | 41.5; 1.0516 | never | 3,396, void | 32,408 |
+| `prices` | 159 to 177 | 72.8; 1.0527 | never | 3,836, void | 24,831 |
+| `vars-first` | 150 | 88.1; 1.0504 | never | 4,900, void | 59,712 |
+| `prices` | 75 | 97.2; 1.0518 | never | 6,450, void | 10,095 |
+| `prices` † | 49 to 26 | 91.3; 1.0522 | never | 2,702, void | 3,097 |
+| `prices` | 26 to 16 | **97.4; 1.0519** | 19 | 11 | 0 |
+| `prices` † | 16 | 97.4; 1.0519 | 19 | 47, void | 0 |
+| `vars-first` † | 11 to 26 | 95.4; 1.0476 | 31 | 31, void | 0 |
+| `vars-first`, twice: once † | 12 to 7 | **95.4; 1.0475** | 31 | 4 | 0 |
+| `fair` † | 16 | 33.0; 1.0468 | 21 | 5 | 0 |
+| `curtail` † | 26 to 12 | 40.3; 1.0514 | not in 120 | 5 | 2 |
+
+So sharing gateways hardly changes the programs with states. No run broke a promise. In the bad ones the plant fell behind, and traffic
+rose from 10,000 packets a second to 100,000 and stayed there for up to a minute. Even on a quiet machine `prices` has bursts of 89,000.
+
+**A guess that was wrong:** that the storm lasts because a late plant sends nothing until it has caught up. The runs marked † have a plant
+that catches up 2 ms at a time and serves its sockets in between (6b532a3). It looked like a cure, but the machine had grown quiet
+meanwhile. So both were run side by side under `prices`, and stopped for 1 s with `kill -STOP`. The old plant cost 334
+inverter-seconds of fail-safe and the new one 5,519, and it was taken out again. That was one run of each.
+
+## On all of Lakeshore
+
+    benches/run --sim --seed 7 --seconds 20 vars-first prices
+
+1,000 controllers, field links, and every feeder pushed over its limit under moving cloud, at 2fa9feb. Both keep every promise, with
+no fail-safe; the checker looks at a sample of the cuts. A report's mean includes the closing freeze, which hides a fifth of the traffic.
+So each was also run with `seconds = 20`, and those figures come first. The budget is 120 kB/s and a quarter of a core.
+
+| | busiest board, kB/s | its frames a second | median pole, kB/s | most to gateways, kB/s | most CPU (`--cpu`) |
+| --- | --- | --- | --- | --- | --- |
+| `vars-first` | 119.7; 97 | 395 | 1.9 | 390 | **33%** |
+| `prices` | **201**; 159 | **454** | 5.3 | 335 | **29%** |
+
+`vars-first` only just fits the bytes, and **`prices` misses**. `explain` predicts 143 kB/s and 275 frames, and
+[second-edition.md](second-edition.md) says which rule costs the most. The CPU, timed on a busy machine, and the traffic to gateways are both those of the board that has 196
+buses of its own.
+
+## The capacitor
+
+`examples/scenarios/capacitor.toml` has a bank close and open twice, through two kills of its controller, two partitions, links so bad
+that two hosts answer at once, and a power cut at its gateway. On seed 1 it closes 30.4 s after its voltage falls.
+`testbed/sim/tests/sim/capacitor.rs` plays it on eight seeds, and then starts each of four faults at every 20 ms around one operation. The
+count was exact every time. A power cut starts the 30 s again, since a timer is not `kept`.
+
+It found no bug in the gateway, and one hole in the checker: a program with only states and held outputs gave `convergence` no case at
+all. The commands in force at the end of a run are now compared with the reference's.
+
+## Before there were gateways
+
 All figures are simulated, on Lakeshore at 100 controllers. Three figures in a cell are seeds 7, 8 and 9. The options
 that lost were throwaway patches, and are not in the repository. Bytes are from just before heartbeats began to go on
 every tick, unless stated.
