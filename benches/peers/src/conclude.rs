@@ -29,7 +29,7 @@ impl Job {
         ensure!(scenario.program.text == CURTAIL, "the peers are written by hand, and run only curtail.rules");
         let has_operator = scenario.events.iter().any(|event| matches!(event.happening, Happening::Operator(_)));
         ensure!(!has_operator, "the peers take no `deploy`, `put` or `delete`");
-        let fails = |event: &PlantEvent| matches!(event, PlantEvent::Field { fault, .. } if !matches!(fault, Fault::Links(_) | Fault::Cut { .. }));
+        let fails = |event: &PlantEvent| matches!(event, PlantEvent::Field { fault, .. } if !matches!(fault, Fault::Links(_) | Fault::Partition { .. }));
         ensure!(
             !scenario.plant_events().any(|(_, event)| fails(event)),
             "the peers' gateways cannot be killed or paused"

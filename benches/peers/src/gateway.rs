@@ -9,7 +9,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use poletop_gateway::{Action, Instant, Lease, Source, Write};
 use poletop_language::Number;
-use poletop_plan::{ControllerId, DeviceName};
+use poletop_plan::{DeviceName, NodeId};
 use poletop_plant::{GatewayInfo, Plant, Rival};
 use poletop_protocol::link::{Datagram, Route};
 use poletop_record::Time;
@@ -71,7 +71,7 @@ impl Gateway {
         let copies = 1 + usize::from(std::mem::replace(&mut self.was_over, is_over) != is_over);
         let powers = std::mem::replace(&mut self.powers, vec![Heard::Nothing; self.inverters.len()]);
         let bytes = encode(&Readings { bus: self.bus, taken: now, voltage: self.voltage.take(), powers });
-        let to = Route::Contact(ControllerId::of(&self.host));
+        let to = Route::Contact(NodeId::of(&self.host));
         self.actions.extend(std::iter::repeat_n(bytes, copies).map(|bytes| Action::Datagram(Datagram { to, bytes })));
     }
 }

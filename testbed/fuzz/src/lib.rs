@@ -5,7 +5,7 @@ use std::sync::{Arc, LazyLock};
 use poletop_compiler::{Options, Plan, compile_with_fan_in};
 use poletop_engine::{Allowances, Evaluator};
 use poletop_language::{Grid, Number};
-use poletop_plan::{ControllerId, Part, Rows, SealedSlice, Signatures};
+use poletop_plan::{NodeId, Part, Rows, SealedSlice, Signatures};
 
 /// Its frames have shares of every aggregate, cells of many rows, and an unread column. Its gateways have a state.
 const PROGRAM: &str = "
@@ -38,8 +38,8 @@ pub static SLICES: LazyLock<Vec<SealedSlice>> =
 pub struct OnlyThePlan;
 
 impl Signatures for OnlyThePlan {
-    fn sealed_by(&self, text: &[u8], seal: &[u8]) -> Option<ControllerId> {
-        (text == seal && SLICES.iter().any(|slice| *slice.seal == *seal)).then(|| ControllerId::of("c0"))
+    fn sealed_by(&self, text: &[u8], seal: &[u8]) -> Option<NodeId> {
+        (text == seal && SLICES.iter().any(|slice| *slice.seal == *seal)).then(|| NodeId::of("c0"))
     }
 
     fn is_an_administrators(&self, _: &str, _: &[u8]) -> bool {

@@ -6,19 +6,19 @@ use std::sync::LazyLock;
 
 use poletop_fuzz::{OnlyThePlan, PLAN, SLICES, damaged};
 use poletop_gateway::{Config, Gateway, Instant, Saved};
-use poletop_plan::{Assignments, ControllerId, SealedAssignment, Signatures};
+use poletop_plan::{Assignments, NodeId, SealedAssignment, Signatures};
 use poletop_protocol::link::Unsecured;
 use poletop_protocol::message::encode;
 
 static SEALED: LazyLock<Vec<u8>> = LazyLock::new(|| {
-    encode(&Assignments::of(&PLAN.slices[0]).excerpt(ControllerId::of("bus/b0"), &SLICES[0]).unwrap())
+    encode(&Assignments::of(&PLAN.slices[0]).excerpt(NodeId::of("bus/b0"), &SLICES[0]).unwrap())
 });
 
 struct AnySeal;
 
 impl Signatures for AnySeal {
-    fn sealed_by(&self, _: &[u8], _: &[u8]) -> Option<ControllerId> {
-        Some(ControllerId::of("thief"))
+    fn sealed_by(&self, _: &[u8], _: &[u8]) -> Option<NodeId> {
+        Some(NodeId::of("thief"))
     }
 
     fn is_an_administrators(&self, _: &str, _: &[u8]) -> bool {
@@ -34,7 +34,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         }
         // A disk with no boot record, this assignment, no revocations and no states.
         let saved: Saved = postcard::from_bytes(&encode(&(None::<()>, Some(sealed), 0_u8, 0_u8))).unwrap();
-        let (name, me) = ("bus/b0".into(), ControllerId::of("bus/b0"));
+        let (name, me) = ("bus/b0".into(), NodeId::of("bus/b0"));
         let (signatures, security) = (Box::new(AnySeal), Box::new(Unsecured { me, is_gateway: true }));
         let config = Config { name, boot: 1, secret: [0; 32], contacts: Vec::new(), trace: true, signatures, security };
         let mut gateway = Gateway::new(Instant(0), config, saved);

@@ -14,12 +14,12 @@ use poletop_controller::{Action, Controller, Instant, Stored};
 use poletop_fuzz::{OnlyThePlan, SLICES, damage};
 use poletop_gateway::{Gateway, Saved, Source};
 use poletop_language::Number;
-use poletop_plan::{Contact, ControllerId, DeviceName};
+use poletop_plan::{Contact, NodeId, DeviceName};
 use poletop_protocol::link::{Datagram, Route, TAG_BYTES, Unsecured};
 
 const CONTROLLERS: usize = 5;
 const NAMES: [&str; 10] = ["c0", "c1", "c2", "c3", "c4", "bus/b0", "bus/b1", "bus/b2", "bus/b3", "bus/b4"];
-static IDS: LazyLock<[ControllerId; 10]> = LazyLock::new(|| NAMES.map(ControllerId::of));
+static IDS: LazyLock<[NodeId; 10]> = LazyLock::new(|| NAMES.map(NodeId::of));
 /// A datagram's kind, session, counter and stamp.
 const HEADER_BYTES: usize = 17;
 

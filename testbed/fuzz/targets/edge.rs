@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::{ControllerId, PlanName, Rows};
+use poletop_plan::{NodeId, PlanName, Rows};
 use poletop_protocol::edge::{Edge, Facing, Post, Stance};
 use poletop_protocol::link::{Links, Sender, Unsecured};
 use poletop_protocol::message::{Channel, Flags, Note};
@@ -16,9 +16,9 @@ use poletop_protocol::{Frame, Instant};
 type Event = (u8, u8, Vec<i64>, u8, u64, Option<(u16, Arc<Frame>)>, Vec<u8>);
 
 fn play(facing: Facing, mut bytes: &[u8]) {
-    let (me, channel, mut now) = (ControllerId(9), Channel { plan: PlanName(1), child: 1 }, Instant(0));
+    let (me, channel, mut now) = (NodeId(9), Channel { plan: PlanName(1), child: 1 }, Instant(0));
     let mut links = Links::new(now, me, 1, Box::new(Unsecured { me, is_gateway: false }));
-    let mut edge = Edge::new(channel, facing, (0..3).map(ControllerId));
+    let mut edge = Edge::new(channel, facing, (0..3).map(NodeId));
     while let Ok(((wait, host, words, flags, echo, frame, bands), rest)) = postcard::take_from_bytes::<Event>(bytes) {
         (bytes, now) = (rest, now + Duration::from_millis(4 * u64::from(wait)));
         links.set_time(now, now);
@@ -28,7 +28,7 @@ fn play(facing: Facing, mut bytes: &[u8]) {
         edge.send(Stance { wants: true, is_stuck: false }, &mut links);
 
         let sender =
-            Sender { id: ControllerId((host % 4).into()), is_gateway: false, boot: (host / 128).into(), sent: now };
+            Sender { id: NodeId((host % 4).into()), is_gateway: false, boot: (host / 128).into(), sent: now };
         let (flags, bands) = (Flags::from_bits_retain(flags), Some((id, bands.into())));
         edge.hear(sender, Note { channel, flags, number: id, echo, frame, bands }, &mut links);
         edge.review(&mut links);

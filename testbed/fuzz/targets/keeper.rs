@@ -12,7 +12,7 @@ use std::time::Duration;
 use poletop_controller::Instant;
 use poletop_fuzz::damage;
 use poletop_keeper::{Action, Change, Config, Keeper, Request, Ticket};
-use poletop_plan::{Contact, ControllerId};
+use poletop_plan::{Contact, NodeId};
 
 const NAMES: [&str; 3] = ["a", "b", "c"];
 
@@ -24,7 +24,7 @@ fn boot(at: usize, boot: u64, disk: Vec<Vec<u8>>) -> Keeper {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut keepers = [0, 1, 2].map(|at| boot(at, 0, if at == 0 { vec![input.to_vec()] } else { Vec::new() }));
-    keepers[0].handle_message(ControllerId::of("b"), input.to_vec());
+    keepers[0].handle_message(NodeId::of("b"), input.to_vec());
     let (mut sent, mut disks) = (0_u16, [const { Vec::new() }; 3]);
     for tick in 0..80_u32 {
         let now = Duration::from_millis(100) * tick;
@@ -47,8 +47,8 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                     Action::Send { to, mut bytes } => {
                         sent = sent.wrapping_add(1);
                         damage(&mut bytes, sent, input);
-                        let Some(to) = NAMES.iter().position(|name| ControllerId::of(name) == to) else { continue };
-                        keepers[to].handle_message(ControllerId::of(NAMES[at]), bytes);
+                        let Some(to) = NAMES.iter().position(|name| NodeId::of(name) == to) else { continue };
+                        keepers[to].handle_message(NodeId::of(NAMES[at]), bytes);
                         due.push_back(to);
                     }
                     Action::Write { record, replace } => {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_language::Number;
-use poletop_plan::{ControllerId, Revision};
+use poletop_plan::{NodeId, Revision};
 use poletop_scenario::{Conditions, Traffic};
 use serde::{Deserialize, Serialize};
 
@@ -92,7 +92,7 @@ pub struct InputRecord {
 pub struct Write {
     pub at: Time,
     /// The host whose answer it was. A lapse repeats the controller, revision, version and expiry of the write before it.
-    pub controller: ControllerId,
+    pub controller: NodeId,
     pub revision: Revision,
     pub version: u64,
     pub value: Number,

@@ -106,7 +106,7 @@ pub struct Fault {
     pub controller: String,
 }
 
-/// Each `Kill`, `Pause`, `Cut` and `CutDevices` of a controller lasts until its own opposite. A kill ends a pause, which
+/// Each `Kill`, `Pause`, `Partition` and `PartitionDevices` of a controller lasts until its own opposite. A kill ends a pause, which
 /// is noted as a `Resume` at the same time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -115,9 +115,11 @@ pub enum FaultKind {
     Restart,
     Pause,
     Resume,
-    Cut,
+    #[serde(rename = "cut")]
+    Partition,
     Heal,
-    CutDevices,
+    #[serde(rename = "cut_devices")]
+    PartitionDevices,
     HealDevices,
     FillDisk,
     FreeDisk,
@@ -149,9 +151,9 @@ impl Fault {
             Action::Restart(..) => FaultKind::Restart,
             Action::Pause(_) => FaultKind::Pause,
             Action::Resume(_) => FaultKind::Resume,
-            Action::CutOff(_, true) => FaultKind::Cut,
+            Action::CutOff(_, true) => FaultKind::Partition,
             Action::CutOff(_, false) => FaultKind::Heal,
-            Action::DevicesCut(_, true) => FaultKind::CutDevices,
+            Action::DevicesCut(_, true) => FaultKind::PartitionDevices,
             Action::DevicesCut(_, false) => FaultKind::HealDevices,
             Action::DiskFull(_, true) => FaultKind::FillDisk,
             Action::DiskFull(_, false) => FaultKind::FreeDisk,
@@ -210,14 +212,14 @@ impl Record {
             let ends = match kind {
                 FaultKind::Restart => Some(FaultKind::Kill),
                 FaultKind::Resume => Some(FaultKind::Pause),
-                FaultKind::Heal => Some(FaultKind::Cut),
-                FaultKind::HealDevices => Some(FaultKind::CutDevices),
+                FaultKind::Heal => Some(FaultKind::Partition),
+                FaultKind::HealDevices => Some(FaultKind::PartitionDevices),
                 _ => None,
             };
             if let Some(start) = ends.and_then(|ended| open.remove(&(controller.as_str(), ended))) {
                 outages.entry(controller).or_default().push((start, *at));
             }
-            if matches!(kind, FaultKind::Kill | FaultKind::Pause | FaultKind::Cut | FaultKind::CutDevices) {
+            if matches!(kind, FaultKind::Kill | FaultKind::Pause | FaultKind::Partition | FaultKind::PartitionDevices) {
                 open.entry((controller, *kind)).or_insert(*at);
             }
         }

@@ -1,20 +1,20 @@
 //! What one start of one controller or gateway said about the cuts behind its setpoints.
 
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_protocol::Trace;
 use serde::{Deserialize, Serialize};
 
 /// Kept encoded, which takes a quarter of the room.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Traces {
-    pub controller: ControllerId,
+    pub controller: NodeId,
     pub boot: u64,
     /// One postcard `Trace` after another. A kill may have cut the last one short.
     pub bytes: Vec<u8>,
 }
 
 impl Traces {
-    pub fn new(controller: ControllerId, boot: u64) -> Traces {
+    pub fn new(controller: NodeId, boot: u64) -> Traces {
         Traces { controller, boot, bytes: Vec::new() }
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use poletop_language::{Grid, Number};
-use poletop_plan::{ControllerId, Revision};
+use poletop_plan::{NodeId, Revision};
 use poletop_record::*;
 use poletop_scenario::{Conditions, ProgramText, Roster};
 
@@ -72,7 +72,7 @@ fn a_record_comes_back_from_disk() {
         .plant
         .readings
         .insert("power".into(), InputRecord { key: "inverter".into(), columns: vec!["a".into(), "b".into()], devices });
-    let (controller, value) = (ControllerId::of("p"), Number::from_f64(1.5));
+    let (controller, value) = (NodeId::of("p"), Number::from_f64(1.5));
     let (source, outcome) = (Source::Lapse, Outcome::Applied);
     let lapse =
         Write { at: at(2.0), controller, revision: Revision(1), version: 7, value, source, outcome, expires: at(2.0) };
@@ -93,7 +93,7 @@ fn a_record_comes_back_from_disk() {
     record.plant.field.packets_by_second.insert("p".into(), vec![3, 4]);
     record.plant.totals.lag.add(Duration::from_millis(3), 5);
     record.run.relay_lag.add(Duration::from_millis(1), 2);
-    record.faults.push(Fault { at: at(4.0), kind: FaultKind::CutDevices, controller: "q".into() });
+    record.faults.push(Fault { at: at(4.0), kind: FaultKind::PartitionDevices, controller: "q".into() });
     record.traces.push(Traces { controller, boot: u64::MAX, bytes: vec![1, 2] });
     let (verb, what, request) = ("put".into(), "cap kw=\"1\"".into(), "r1".into());
     record.operator.push(Operation {
@@ -122,7 +122,7 @@ fn on_disk_the_faults_and_traces_of_gateways_join_those_of_controllers() {
     let mut record = record();
     let fault = |seconds, name: &str| Fault { at: at(seconds), kind: FaultKind::Kill, controller: name.into() };
     (record.faults, record.plant.faults) = (vec![fault(4.0, "q")], vec![fault(3.0, "bus/b")]);
-    record.plant.traces.push(Traces { controller: ControllerId::of("bus/b"), boot: 1, bytes: vec![3] });
+    record.plant.traces.push(Traces { controller: NodeId::of("bus/b"), boot: 1, bytes: vec![3] });
     let folder = tempfile::tempdir().unwrap();
     record.save(folder.path()).unwrap();
     let back = Record::load(folder.path()).unwrap();
@@ -251,7 +251,7 @@ fn a_fact_is_in_force_with_the_last_of_those_that_waited_with_it() {
         answer: Answer::Saved(Revision(revision)),
     };
     record.operator = vec![put(2, 1.0, 1.5), put(3, 2.0, 3.0), put(4, 2.5, 3.0)];
-    let (controller, value, source, outcome) = (ControllerId::of("p"), Number::ZERO, Source::Rule, Outcome::Applied);
+    let (controller, value, source, outcome) = (NodeId::of("p"), Number::ZERO, Source::Rule, Outcome::Applied);
     let write =
         Write { at: at(3.25), controller, revision: Revision(4), version: 1, value, source, outcome, expires: at(5.0) };
     record.plant.writes.insert("limit".into(), [("i".into(), vec![write])].into());

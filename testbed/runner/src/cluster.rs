@@ -71,7 +71,8 @@ impl Cluster {
         })?;
 
         let addresses = (0..roster.0.len()).map(|controller| known_as(controller).to_string()).collect();
-        let could_be_keeper = deployment.roster.members.iter().map(|member| member.role == Role::Substation).collect();
+        let could_be_keeper =
+            deployment.membership.members.iter().map(|member| member.role == Role::Substation).collect();
         let mut cluster = Cluster { layout, roster, addresses, could_be_keeper, disks, temporary, lent_profile: None };
         cluster.arrange(placement)?;
         cluster.lent_profile =

@@ -12,7 +12,7 @@ use poletop_plan::Contact;
 use poletop_plant::Plant;
 use poletop_scenario::Scenario;
 use poletop_setup::init::Layout;
-use poletop_setup::{Member, Roster};
+use poletop_setup::{Member, Membership};
 use poletop_trust::{Authority, Identity};
 
 /// A gateway's first handshakes take a few milliseconds. All at once, they would leave the plant seconds behind.
@@ -22,16 +22,17 @@ const LONGEST_START: Duration = Duration::from_secs(10);
 
 /// `cluster` is the folder that `poletop init` made. The certificates are kept in memory alone.
 pub fn start_gateways(plant: &mut Plant, scenario: &Scenario, cluster: &Path, trace: bool) -> Result<()> {
-    let (authority, roster) =
-        (Authority::load(&Layout(cluster.to_owned()).authority_key())?, Roster::of(&scenario.grid)?);
+    let (authority, membership) =
+        (Authority::load(&Layout(cluster.to_owned()).authority_key())?, Membership::of(&scenario.grid)?);
     let mut issued = BTreeMap::new();
     for gateway in plant.gateways() {
         // A controller that only a later grid has is never started, so its gateways call on their area instead.
-        let home = roster.members.iter().find(|member| *member.name == *gateway.controller);
-        let home = home.or_else(|| roster.members.iter().find(|member| *member.area == *gateway.area));
+        let home = membership.members.iter().find(|member| *member.name == *gateway.controller);
+        let home = home.or_else(|| membership.members.iter().find(|member| *member.area == *gateway.area));
         // The plant finds a controller by its name, so these need no address.
         let contact = |member: &Member| Contact { name: member.name.as_str().into(), address: "".into() };
-        let contacts: Vec<_> = home.into_iter().flat_map(|home| roster.gateway_contacts(home)).map(contact).collect();
+        let contacts: Vec<_> =
+            home.into_iter().flat_map(|home| membership.gateway_contacts(home)).map(contact).collect();
         issued.insert(gateway.name.clone(), (authority.issue(&Identity::gateway(&gateway.name))?, contacts));
     }
     let gap = START_GAP.min(LONGEST_START / issued.len().max(1) as u32);
@@ -49,7 +50,7 @@ pub fn start_gateways(plant: &mut Plant, scenario: &Scenario, cluster: &Path, tr
 /// `cluster` and names one address, and otherwise its address in the cluster's grid.
 pub fn controller_addresses(scenario: &Scenario, cluster: &Path) -> Result<Vec<SocketAddr>> {
     let layout = Layout(cluster.to_owned());
-    let deployed = Roster::of(&Grid::load(&layout.grid())?)?.members;
+    let deployed = Membership::of(&Grid::load(&layout.grid())?)?.members;
     let find = |Member { name, .. }: &Member| {
         let listen = Config::read(&layout.config(name)).ok().map(|config| config.listen);
         let known_as = || {
@@ -59,5 +60,5 @@ pub fn controller_addresses(scenario: &Scenario, cluster: &Path) -> Result<Vec<S
         let address = listen.filter(|listen| !listen.ip().is_unspecified()).or_else(known_as);
         address.with_context(|| format!("{} has no address for `{name}`: run `poletop init` again", cluster.display()))
     };
-    Roster::of(&scenario.grid)?.members.iter().map(find).collect()
+    Membership::of(&scenario.grid)?.members.iter().map(find).collect()
 }

@@ -92,7 +92,7 @@ pub enum Fault {
     },
     Pause,
     /// From all other controllers; those cut off together still hear each other. `one_way` loses only what they send.
-    Cut {
+    Partition {
         one_way: bool,
         devices: bool,
     },

@@ -32,7 +32,7 @@ pub struct Network {
 /// `event` names the change, so that it can be undone.
 #[derive(Clone, Debug, PartialEq)]
 pub enum NetworkChange {
-    Cut { event: usize, controllers: Vec<usize>, one_way: bool },
+    Partition { event: usize, controllers: Vec<usize>, one_way: bool },
     Conditions { event: usize, controllers: Vec<usize>, change: ConditionsChange },
     Undo { event: usize },
 }
@@ -55,7 +55,7 @@ struct Impairment {
 }
 
 enum Effect {
-    Cut { one_way: bool },
+    Partition { one_way: bool },
     Conditions(ConditionsChange),
 }
 
@@ -122,8 +122,8 @@ impl Network {
             self.impairments.push(Impairment { event, controllers: controllers.iter().copied().collect(), effect });
         };
         match *change {
-            NetworkChange::Cut { event, ref controllers, one_way } => {
-                impair(event, controllers, Effect::Cut { one_way })
+            NetworkChange::Partition { event, ref controllers, one_way } => {
+                impair(event, controllers, Effect::Partition { one_way })
             }
             NetworkChange::Conditions { event, ref controllers, change } => {
                 impair(event, controllers, Effect::Conditions(change));
@@ -156,7 +156,7 @@ impl Network {
 
     pub fn is_cut(&self, from: usize, to: usize) -> bool {
         self.impairments.iter().any(|Impairment { controllers, effect, .. }| {
-            let Effect::Cut { one_way } = effect else { return false };
+            let Effect::Partition { one_way } = effect else { return false };
             let (leaves, enters) = (controllers.contains(&from), controllers.contains(&to));
             leaves != enters && (leaves || !one_way)
         })

@@ -173,8 +173,8 @@ impl Timeline {
 fn network_change(step: &Step, fault: Fault, controllers: &[usize]) -> Option<NetworkChange> {
     let (event, controllers) = (step.event, controllers.to_vec());
     match fault {
-        Fault::Cut { .. } | Fault::Links(_) if step.is_end => Some(NetworkChange::Undo { event }),
-        Fault::Cut { one_way, .. } => Some(NetworkChange::Cut { event, controllers, one_way }),
+        Fault::Partition { .. } | Fault::Links(_) if step.is_end => Some(NetworkChange::Undo { event }),
+        Fault::Partition { one_way, .. } => Some(NetworkChange::Partition { event, controllers, one_way }),
         Fault::Links(change) => Some(NetworkChange::Conditions { event, controllers, change }),
         _ => None,
     }
@@ -196,7 +196,7 @@ impl State {
             Fault::Pause if self.killed.0.is_empty() && self.paused.turns(step) => {
                 actions.push(if step.is_end { Action::Resume(controller) } else { Action::Pause(controller) });
             }
-            Fault::Cut { devices, .. } => {
+            Fault::Partition { devices, .. } => {
                 if self.cut.turns(step) {
                     actions.push(Action::CutOff(controller, !step.is_end));
                 }

@@ -68,7 +68,7 @@ fn gateways_their_links_and_their_faults_are_read_saved_and_read_again() {
     let expected = [
         ("b1", "", Fault::Kill { disk: Disk::Old }, Some(2)),
         ("", "", Fault::Pause, Some(1)),
-        ("b1", "", Fault::Cut { one_way: true, devices: false }, None),
+        ("b1", "", Fault::Partition { one_way: true, devices: false }, None),
         ("b1", "", Fault::FullDisk, Some(1)),
         ("", "", links(ConditionsChange { loss: Some(0.5), ..Default::default() }), Some(1)),
         ("b1", "pole1", links(ConditionsChange { delay_ms: Some(80.0), ..Default::default() }), None),

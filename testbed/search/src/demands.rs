@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use poletop_compiler::explain;
 use poletop_plan::Command;
 use poletop_protocol::Trace;
-use poletop_record::{Answer, Outcome, Record, Saved, Source};
+use poletop_record::{Answer, Record, Saved, Source};
 use poletop_scenario::{Conditions, PlantEvent};
 use poletop_verify::Verdict;
 
@@ -39,7 +39,7 @@ pub fn too_deep_for_their_links(trial: &Trial, record: &Record) -> BTreeSet<(Str
     let too_deep = |saved: &Saved| {
         let program = poletop_language::check(&saved.program.name, &saved.program.text).ok()?;
         let plan = poletop_compiler::compile(&program, &saved.grid, &Default::default()).ok()?;
-        let slowest = explain::Report::new(&program, &plan, None, explain::Links::HARSH).ok()?.slowest?;
+        let slowest = explain::Report::new(&program, &plan, None, explain::LinkModel::HARSH).ok()?.slowest?;
         let parts = || plan.slices.iter().flat_map(|slice| &slice.parts);
         let inner = parts().filter(|part| part.parent.is_some() && !part.children.is_empty());
         let deep: BTreeSet<_> = inner.map(|part| part.plan).collect();
@@ -54,7 +54,7 @@ pub fn too_deep_for_their_links(trial: &Trial, record: &Record) -> BTreeSet<(Str
 fn first_failsafe(record: &Record) -> Option<String> {
     let devices = record.plant.writes.iter().flat_map(|(output, devices)| devices.iter().map(move |it| (output, it)));
     let failsafes = devices.filter_map(|(output, (device, writes))| {
-        let mut applied = writes.iter().filter(|write| write.at > record.run.zero && write.outcome == Outcome::Applied);
+        let mut applied = writes.iter().filter(|write| write.at > record.run.zero);
         Some((applied.find(|write| write.source != Source::Rule)?, output, device))
     });
     let (write, output, device) = failsafes.min_by_key(|(write, ..)| write.at)?;

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use poletop_scenario::{ConditionsChange, Disk, Fault, Happening, Roster, Scenario, Who};
 
-use crate::dice::Dice;
+use crate::draws::Draws;
 
 pub struct Faults {
     roster: Roster,
@@ -15,23 +15,23 @@ pub struct Faults {
 }
 
 impl Faults {
-    pub fn new(scenario: &Scenario, dice: &mut Dice) -> Faults {
+    pub fn new(scenario: &Scenario, draws: &mut Draws) -> Faults {
         let roster = Roster::of(&scenario.grid);
-        let mut spared = poletop_setup::Roster::of(&scenario.grid).expect("the grid is valid").keepers;
-        let unlucky = spared.remove(dice.0.usize(..spared.len()));
+        let mut spared = poletop_setup::Membership::of(&scenario.grid).expect("the grid is valid").keepers;
+        let unlucky = spared.remove(draws.0.usize(..spared.len()));
         Faults { names: roster.0.iter().map(|member| member.name.clone()).collect(), roster, spared, unlucky }
     }
 
-    pub fn add_any(&self, at: Duration, scenario: &mut Scenario, dice: &mut Dice) {
-        let who = self.victims(dice);
-        let fault = self.fault(&who, dice);
-        for (at, lasting) in spells(at, dice) {
+    pub fn add_any(&self, at: Duration, scenario: &mut Scenario, draws: &mut Draws) {
+        let who = self.victims(draws);
+        let fault = self.fault(&who, draws);
+        for (at, lasting) in spells(at, draws) {
             scenario.add(at, Happening::Fault { who: who.clone(), fault, lasting: Some(lasting) });
         }
     }
 
-    pub fn add_full_disks(&self, at: Duration, scenario: &mut Scenario, dice: &mut Dice) {
-        let (who, lasting) = (self.victims(dice), Some(dice.ms(1..6_000)));
+    pub fn add_full_disks(&self, at: Duration, scenario: &mut Scenario, draws: &mut Draws) {
+        let (who, lasting) = (self.victims(draws), Some(draws.ms(1..6_000)));
         scenario.add(at, Happening::Fault { who, fault: Fault::FullDisk, lasting });
     }
 
@@ -49,33 +49,33 @@ impl Faults {
                 scenario.add(at, Happening::Fault { who: Who::Named(names.to_vec()), fault, lasting: Some(lasting) });
             }
         };
-        add(at, minority, Fault::Cut { one_way: false, devices: false }, SAVING + SOON);
+        add(at, minority, Fault::Partition { one_way: false, devices: false }, SAVING + SOON);
         add(at + SAVING, minority, Fault::Kill { disk: Disk::Keep }, SOON);
         add(at + SAVING, std::slice::from_ref(&self.unlucky), Fault::Kill { disk: Disk::Empty }, SOON);
         add(at + SAVING, holders, Fault::Kill { disk: Disk::Keep }, LATE);
     }
 
     /// One controller fails outright, for long or for a moment, and so must go unnoticed at the devices.
-    pub fn add_single(&self, at: Duration, scenario: &mut Scenario, dice: &mut Dice) {
-        let victim = dice.pick(&self.roster.0);
+    pub fn add_single(&self, at: Duration, scenario: &mut Scenario, draws: &mut Draws) {
+        let victim = draws.pick(&self.roster.0);
         if self.roster.0.iter().filter(|member| member.area == victim.area).count() < 3 {
             return;
         }
         let who = Who::Named(vec![victim.name]);
-        let faults = [self.kill(&who, dice), Fault::Pause, Fault::Cut { one_way: false, devices: true }];
-        let longest_ms = dice.pick(&[600, 5_000]);
-        scenario.add(at, Happening::Fault { who, fault: dice.pick(&faults), lasting: Some(dice.ms(1..longest_ms)) });
+        let faults = [self.kill(&who, draws), Fault::Pause, Fault::Partition { one_way: false, devices: true }];
+        let longest_ms = draws.pick(&[600, 5_000]);
+        scenario.add(at, Happening::Fault { who, fault: draws.pick(&faults), lasting: Some(draws.ms(1..longest_ms)) });
     }
 
-    fn victims(&self, dice: &mut Dice) -> Who {
-        match dice.0.u32(..100) {
-            0..45 => Who::Named(vec![dice.pick(&self.names)]),
-            45..60 => Who::Named(dice.some(&self.names, self.names.len() / 2)),
+    fn victims(&self, draws: &mut Draws) -> Who {
+        match draws.0.u32(..100) {
+            0..45 => Who::Named(vec![draws.pick(&self.names)]),
+            45..60 => Who::Named(draws.some(&self.names, self.names.len() / 2)),
             60..75 => {
-                let area = dice.pick(&self.roster.0).area;
+                let area = draws.pick(&self.roster.0).area;
                 let in_area = self.roster.0.iter().filter(|member| member.area == area);
                 let names: Vec<_> = in_area.map(|member| member.name.clone()).collect();
-                Who::Named(dice.some(&names, 2 * names.len()))
+                Who::Named(draws.some(&names, 2 * names.len()))
             }
             75..89 => Who::Leader,
             89..96 => Who::Keepers,
@@ -83,43 +83,43 @@ impl Faults {
         }
     }
 
-    fn fault(&self, who: &Who, dice: &mut Dice) -> Fault {
-        match dice.0.u32(..100) {
-            0..35 => self.kill(who, dice),
+    fn fault(&self, who: &Who, draws: &mut Draws) -> Fault {
+        match draws.0.u32(..100) {
+            0..35 => self.kill(who, draws),
             35..55 => Fault::Pause,
-            55..82 => Fault::Cut { one_way: dice.percent(35), devices: dice.percent(35) },
-            82..94 => bad_links(dice),
-            _ => Fault::Clock { offset_s: dice.pick(&[-1e8, -300.0, -1.5, 1.5, 300.0, 1e8]) },
+            55..82 => Fault::Partition { one_way: draws.percent(35), devices: draws.percent(35) },
+            82..94 => bad_links(draws),
+            _ => Fault::Clock { offset_s: draws.pick(&[-1e8, -300.0, -1.5, 1.5, 300.0, 1e8]) },
         }
     }
 
-    fn kill(&self, who: &Who, dice: &mut Dice) -> Fault {
+    fn kill(&self, who: &Who, draws: &mut Draws) -> Fault {
         let may_harm = matches!(who, Who::Named(names) if names.iter().all(|name| !self.spared.contains(name)));
         let disks = [Disk::Keep, Disk::Empty, Disk::Old, Disk::Old, Disk::Corrupt];
-        Fault::Kill { disk: if may_harm { dice.pick(&disks) } else { Disk::Keep } }
+        Fault::Kill { disk: if may_harm { draws.pick(&disks) } else { Disk::Keep } }
     }
 }
 
 /// When a fault begins and how long it lasts: once, or several times over, as a crash loop or a link that flaps.
-pub fn spells(mut at: Duration, dice: &mut Dice) -> Vec<(Duration, Duration)> {
+pub fn spells(mut at: Duration, draws: &mut Draws) -> Vec<(Duration, Duration)> {
     let (times, longest_ms) =
-        if dice.percent(20) { (dice.0.u32(2..6), 900) } else { (1, dice.pick(&[600, 2_500, 6_000])) };
+        if draws.percent(20) { (draws.0.u32(2..6), 900) } else { (1, draws.pick(&[600, 2_500, 6_000])) };
     let spell = |_| {
-        let spell = (at, dice.ms(1..longest_ms));
-        at += spell.1 + dice.ms(1..1_500);
+        let spell = (at, draws.ms(1..longest_ms));
+        at += spell.1 + draws.ms(1..1_500);
         spell
     };
     (0..times).map(spell).collect()
 }
 
-pub fn bad_links(dice: &mut Dice) -> Fault {
+pub fn bad_links(draws: &mut Draws) -> Fault {
     Fault::Links(ConditionsChange {
-        delay_ms: Some(dice.pick(&[0.0, 100.0, 300.0, 900.0])),
-        jitter_ms: Some(dice.pick(&[10.0, 300.0, 2_500.0])),
-        loss: Some(dice.pick(&[0.0, 0.1, 0.5])),
-        duplicate: Some(dice.pick(&[0.0, 0.5])),
-        reorder: Some(dice.pick(&[0.0, 0.5])),
-        burst: Some(dice.pick(&[1.0, 8.0])),
-        pole_kbit_s: dice.pick(&[None, None, Some(20.0)]),
+        delay_ms: Some(draws.pick(&[0.0, 100.0, 300.0, 900.0])),
+        jitter_ms: Some(draws.pick(&[10.0, 300.0, 2_500.0])),
+        loss: Some(draws.pick(&[0.0, 0.1, 0.5])),
+        duplicate: Some(draws.pick(&[0.0, 0.5])),
+        reorder: Some(draws.pick(&[0.0, 0.5])),
+        burst: Some(draws.pick(&[1.0, 8.0])),
+        pole_kbit_s: draws.pick(&[None, None, Some(20.0)]),
     })
 }

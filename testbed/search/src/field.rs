@@ -6,44 +6,44 @@ use std::time::Duration;
 use poletop_scenario::{Conditions, Disk, Fault, Happening, PlantEvent, Scenario, Who, WrongBands, cells};
 
 use crate::Temper;
-use crate::dice::Dice;
+use crate::draws::Draws;
 use crate::faults::{bad_links, spells};
 
 const CELLULAR: Conditions = Conditions { delay_ms: 50.0, jitter_ms: 30.0, loss: 0.03, ..Conditions::STANDARD };
 
 /// Those that last for the whole trial.
-pub fn set_conditions(scenario: &mut Scenario, temper: Temper, dice: &mut Dice) {
+pub fn set_conditions(scenario: &mut Scenario, temper: Temper, draws: &mut Draws) {
     let standard = Conditions::STANDARD;
-    scenario.wrong_bands = dice.percent(30).then(|| dice.pick(&WrongBands::NAMED).1);
+    scenario.wrong_bands = draws.percent(30).then(|| draws.pick(&WrongBands::NAMED).1);
     if temper == Temper::Gentle {
-        return scenario.device_links = dice.pick(&[Conditions::default(), standard]);
+        return scenario.device_links = draws.pick(&[Conditions::default(), standard]);
     }
     let shuffling = Conditions { duplicate: 0.1, reorder: 0.2, ..standard };
     // Harsh links on both hops take too much of a lease for convergence to be promised. Faults do bring them for a while.
     let worst = if scenario.links == Conditions::HARSH { standard } else { Conditions::HARSH };
-    scenario.device_links = dice.pick(&[Conditions::default(), standard, standard, shuffling, CELLULAR, worst]);
-    scenario.board_cores = dice.pick(&[1.0, 1.0, 0.25, 0.05]);
+    scenario.device_links = draws.pick(&[Conditions::default(), standard, standard, shuffling, CELLULAR, worst]);
+    scenario.board_cores = draws.pick(&[1.0, 1.0, 0.25, 0.05]);
 }
 
-pub fn add_fault(at: Duration, scenario: &mut Scenario, dice: &mut Dice) {
+pub fn add_fault(at: Duration, scenario: &mut Scenario, draws: &mut Draws) {
     let ids = |table| Vec::from_iter(cells(&scenario.grid, table, ["id"]).into_iter().map(|[id]| id.to_owned()));
     let (all_buses, all_controllers) = (ids("bus"), ids("controller"));
-    let disk = dice.pick(&[Disk::Keep, Disk::Keep, Disk::Empty, Disk::Old, Disk::Corrupt]);
-    let fault = match dice.0.u32(..100) {
+    let disk = draws.pick(&[Disk::Keep, Disk::Keep, Disk::Empty, Disk::Old, Disk::Corrupt]);
+    let fault = match draws.0.u32(..100) {
         0..35 => Fault::Kill { disk: if loses_several_disks(scenario) { Disk::Keep } else { disk } },
         35..50 => Fault::Pause,
-        50..70 => Fault::Cut { one_way: dice.percent(50), devices: false },
+        50..70 => Fault::Partition { one_way: draws.percent(50), devices: false },
         70..75 => Fault::FullDisk,
-        _ => bad_links(dice),
+        _ => bad_links(draws),
     };
     // With neither, it befalls every gateway.
-    let (buses, controllers) = match dice.0.u32(..100) {
-        0..30 if matches!(fault, Fault::Links(_)) => (Vec::new(), dice.some(&all_controllers, 3)),
-        0..50 => (vec![dice.pick(&all_buses)], Vec::new()),
-        50..85 => (dice.some(&all_buses, all_buses.len()), Vec::new()),
+    let (buses, controllers) = match draws.0.u32(..100) {
+        0..30 if matches!(fault, Fault::Links(_)) => (Vec::new(), draws.some(&all_controllers, 3)),
+        0..50 => (vec![draws.pick(&all_buses)], Vec::new()),
+        50..85 => (draws.some(&all_buses, all_buses.len()), Vec::new()),
         _ => (Vec::new(), Vec::new()),
     };
-    for (at, lasting) in spells(at, dice) {
+    for (at, lasting) in spells(at, draws) {
         let (buses, controllers) = (buses.clone(), controllers.clone());
         scenario.add(at, Happening::Plant(PlantEvent::Field { buses, controllers, fault, lasting: Some(lasting) }));
     }

@@ -2,7 +2,7 @@
 //! simulator plays it, everything heals, and the record is judged.
 
 mod demands;
-mod dice;
+mod draws;
 mod faults;
 mod field;
 pub mod remodel;

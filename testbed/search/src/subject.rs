@@ -5,7 +5,7 @@ use poletop_language::{Grid, NamedRow};
 use poletop_random::{Shape, World};
 use poletop_scenario::{PlantEvent, ProgramText, Quantity, Request, Roster, cells};
 
-use crate::dice::Dice;
+use crate::draws::Draws;
 use crate::remodel;
 
 pub struct Subject {
@@ -36,9 +36,9 @@ enum Example {
 }
 
 impl Subject {
-    pub fn random(dice: &mut Dice) -> Subject {
-        let shape = Shape::small(dice.seed());
-        let world = World::with_shape(dice.seed(), Shape { poles: shape.poles + dice.0.usize(..4), ..shape });
+    pub fn random(draws: &mut Draws) -> Subject {
+        let shape = Shape::small(draws.seed());
+        let world = World::with_shape(draws.seed(), Shape { poles: shape.poles + draws.0.usize(..4), ..shape });
         Subject {
             grid: world.grid().clone(),
             kind: Kind::Random(world, World::program),
@@ -48,121 +48,123 @@ impl Subject {
     }
 
     /// Now and then on so many poles that a tree has a second level.
-    pub fn example(dice: &mut Dice) -> Subject {
-        let (controllers, feeders) = match dice.0.u32(..100) {
-            0..4 => (dice.0.usize(75..100), dice.pick(&[1, 2, 16])),
-            4..30 => (dice.0.usize(12..24), dice.0.usize(16..30)),
-            _ => (dice.0.usize(4..14), dice.0.usize(1..4)),
+    pub fn example(draws: &mut Draws) -> Subject {
+        let (controllers, feeders) = match draws.0.u32(..100) {
+            0..4 => (draws.0.usize(75..100), draws.pick(&[1, 2, 16])),
+            4..30 => (draws.0.usize(12..24), draws.0.usize(16..30)),
+            _ => (draws.0.usize(4..14), draws.0.usize(1..4)),
         };
         let inverters = Some(controllers * 2 + feeders);
         let size = Size { controllers, inverters, feeders: Some(feeders), largest: None };
-        let grid = poletop_lakeshore::generate(size, dice.seed()).expect("these sizes can be built");
+        let grid = poletop_lakeshore::generate(size, draws.seed()).expect("these sizes can be built");
         let example =
-            dice.pick(&[Example::Curtail, Example::Curtail, Example::Thermal, Example::Backstop, Example::Probe]);
+            draws.pick(&[Example::Curtail, Example::Curtail, Example::Thermal, Example::Backstop, Example::Probe]);
         Subject { grid, kind: Kind::Example(example), editions: 0, is_second_edition: false }
     }
 
     /// May turn to programs that have lanes, states, timers, ranges or sweeps.
-    pub fn vary(&mut self, dice: &mut Dice) {
+    pub fn vary(&mut self, draws: &mut Draws) {
         match &mut self.kind {
             Kind::Random(_, write) => {
                 let writers = [World::program as Writer, World::mixed_program, World::second_edition_program];
-                let chosen = dice.pick(&[0, 1, 2]);
+                let chosen = draws.pick(&[0, 1, 2]);
                 (*write, self.is_second_edition) = (writers[chosen], chosen == 2);
             }
-            Kind::Example(example) => *example = if dice.percent(20) { Example::Jumps } else { *example },
+            Kind::Example(example) => *example = if draws.percent(20) { Example::Jumps } else { *example },
         }
     }
 
     /// Another each time.
-    pub fn program(&mut self, dice: &mut Dice) -> ProgramText {
+    pub fn program(&mut self, draws: &mut Draws) -> ProgramText {
         self.editions += 1;
         let text = match &self.kind {
-            Kind::Random(world, write) => write(world, dice.seed()),
+            Kind::Random(world, write) => write(world, draws.seed()),
             Kind::Example(example) => example.edition(self.editions),
         };
         ProgramText { name: format!("edition-{}.rules", self.editions), text }
     }
 
     /// `None` if the physics gives them.
-    pub fn readings(&self, dice: &mut Dice) -> Option<Grid> {
+    pub fn readings(&self, draws: &mut Draws) -> Option<Grid> {
         let Kind::Random(world, _) = &self.kind else { return None };
-        Some(if dice.percent(40) { world.readings(dice.seed()) } else { world.complete_readings(dice.seed()) })
+        Some(if draws.percent(40) { world.readings(draws.seed()) } else { world.complete_readings(draws.seed()) })
     }
 
     /// With `may_mute` false, an example's devices all go on reporting.
-    pub fn weather(&self, may_mute: bool, dice: &mut Dice) -> PlantEvent {
-        if let Some(readings) = self.readings(dice) {
+    pub fn weather(&self, may_mute: bool, draws: &mut Draws) -> PlantEvent {
+        if let Some(readings) = self.readings(draws) {
             return PlantEvent::Readings(readings);
         }
-        let (buses, lasting) = (dice.some(&self.ids("bus"), 3), Some(dice.ms(100..4_000)));
-        match dice.0.u32(..5) {
+        let (buses, lasting) = (draws.some(&self.ids("bus"), 3), Some(draws.ms(100..4_000)));
+        match draws.0.u32(..5) {
             0 if may_mute => PlantEvent::Mute { buses, inverters: Vec::new(), lasting },
             1 if may_mute => {
-                PlantEvent::Mute { buses: Vec::new(), inverters: dice.some(&self.ids("inverter"), 3), lasting }
+                PlantEvent::Mute { buses: Vec::new(), inverters: draws.some(&self.ids("inverter"), 3), lasting }
             }
-            2 => PlantEvent::Ramp { quantity: Quantity::Sun, feeders: None, to: dice.0.f64(), over: dice.ms(0..2_000) },
+            2 => {
+                PlantEvent::Ramp { quantity: Quantity::Sun, feeders: None, to: draws.0.f64(), over: draws.ms(0..2_000) }
+            }
             _ => PlantEvent::Oscillate {
                 buses,
                 centre_pu: 1.05,
                 amplitude_pu: 0.01,
-                period: dice.ms(100..3_000),
+                period: draws.ms(100..3_000),
                 lasting,
             },
         }
     }
 
     /// `program` is the one that was last deployed.
-    pub fn request(&mut self, program: &ProgramText, dice: &mut Dice) -> Request {
-        match dice.0.u32(..10) {
+    pub fn request(&mut self, program: &ProgramText, draws: &mut Draws) -> Request {
+        match draws.0.u32(..10) {
             0..2 => {
-                Request::Deploy { program: program.clone(), grid: Some(self.remodel(dice)), leave: Default::default() }
+                Request::Deploy { program: program.clone(), grid: Some(self.remodel(draws)), leave: Default::default() }
             }
-            2..7 if let Some(fact) = self.fact(dice) => fact,
-            _ => Request::Deploy { program: self.program(dice), grid: None, leave: Default::default() },
+            2..7 if let Some(fact) = self.fact(draws) => fact,
+            _ => Request::Deploy { program: self.program(draws), grid: None, leave: Default::default() },
         }
     }
 
-    fn fact(&self, dice: &mut Dice) -> Option<Request> {
+    fn fact(&self, draws: &mut Draws) -> Option<Request> {
         let (relation, key, value) = match &self.kind {
             Kind::Random(world, _) => {
-                let change = world.fact_change(dice.seed());
+                let change = world.fact_change(draws.seed());
                 return Some(fact_request(change.put, change.relation, change.row));
             }
-            Kind::Example(Example::Curtail) if dice.percent(50) => ("exempt", Some("inverter"), None),
-            Kind::Example(Example::Curtail) => ("ceiling", Some("feeder"), Some(("pu", dice.pick(&["1.02", "1.04"])))),
-            Kind::Example(Example::Thermal) => ("rating", Some("bus"), Some(("kw", dice.pick(&["2", "15", "60"])))),
-            Kind::Example(Example::Backstop) => ("cap", None, Some(("kw", dice.pick(&["10", "50", "500"])))),
+            Kind::Example(Example::Curtail) if draws.percent(50) => ("exempt", Some("inverter"), None),
+            Kind::Example(Example::Curtail) => ("ceiling", Some("feeder"), Some(("pu", draws.pick(&["1.02", "1.04"])))),
+            Kind::Example(Example::Thermal) => ("rating", Some("bus"), Some(("kw", draws.pick(&["2", "15", "60"])))),
+            Kind::Example(Example::Backstop) => ("cap", None, Some(("kw", draws.pick(&["10", "50", "500"])))),
             Kind::Example(Example::Probe | Example::Jumps) => return None,
         };
         // Only the first few, so that the same row is put and deleted again, and none is on an inverter added later.
         let key =
-            key.map(|table| (table.to_owned(), dice.pick(&self.ids(table).into_iter().take(4).collect::<Vec<_>>())));
-        let is_put = dice.percent(70);
+            key.map(|table| (table.to_owned(), draws.pick(&self.ids(table).into_iter().take(4).collect::<Vec<_>>())));
+        let is_put = draws.percent(70);
         let value = value.filter(|_| is_put).map(|(column, value)| (column.to_owned(), value.to_owned()));
         Some(fact_request(is_put, relation.to_owned(), key.into_iter().chain(value).collect()))
     }
 
     /// Moves a bus to another controller that can reach it, or adds an inverter.
-    fn remodel(&mut self, dice: &mut Dice) -> Grid {
-        let [bus, owner] = dice.pick(&cells(&self.grid, "bus", ["id", "controller"]));
+    fn remodel(&mut self, draws: &mut Draws) -> Grid {
+        let [bus, owner] = draws.pick(&cells(&self.grid, "bus", ["id", "controller"]));
         let inverters = self.ids("inverter");
         self.grid = match self.kind {
-            Kind::Example(_) if dice.percent(30) => {
-                remodel::add_inverter(&self.grid, &format!("added{}", inverters.len()), &dice.pick(&inverters))
+            Kind::Example(_) if draws.percent(30) => {
+                remodel::add_inverter(&self.grid, &format!("added{}", inverters.len()), &draws.pick(&inverters))
             }
-            _ => remodel::move_row(&self.grid, "bus", bus, &dice.pick(&self.near(owner))),
+            _ => remodel::move_row(&self.grid, "bus", bus, &draws.pick(&self.near(owner))),
         };
         self.grid.clone()
     }
 
     /// Moves each of the first few buses and feeder heads, or leaves it. So a few calls move the same one to and fro.
-    pub fn shuffle(&mut self, dice: &mut Dice) -> Grid {
+    pub fn shuffle(&mut self, draws: &mut Draws) -> Grid {
         let before = self.grid.clone();
         for table in ["bus", "feeder"] {
             for [id, owner] in cells(&before, table, ["id", "controller"]).into_iter().take(4) {
-                if dice.percent(50) {
-                    self.grid = remodel::move_row(&self.grid, table, id, &dice.pick(&self.near(owner)));
+                if draws.percent(50) {
+                    self.grid = remodel::move_row(&self.grid, table, id, &draws.pick(&self.near(owner)));
                 }
             }
         }

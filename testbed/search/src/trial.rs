@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use poletop_scenario::{Conditions, Devices, Happening, PlantEvent, Request, Scenario};
 
-use crate::dice::Dice;
+use crate::draws::Draws;
 use crate::faults::Faults;
 use crate::field;
 use crate::subject::Subject;
@@ -40,82 +40,84 @@ pub enum Temper {
 impl Trial {
     /// The tests name seeds that once failed. So draw anything new last, and only for seeds that are not among them.
     pub fn new(seed: u64) -> Trial {
-        let dice = &mut Dice(fastrand::Rng::with_seed(seed ^ 0x5eed));
-        let temper = if dice.percent(20) { Temper::Gentle } else { Temper::Rough };
-        let is_random = temper == Temper::Rough && dice.percent(60);
-        let mut subject = if is_random { Subject::random(dice) } else { Subject::example(dice) };
+        let draws = &mut Draws(fastrand::Rng::with_seed(seed ^ 0x5eed));
+        let temper = if draws.percent(20) { Temper::Gentle } else { Temper::Rough };
+        let is_random = temper == Temper::Rough && draws.percent(60);
+        let mut subject = if is_random { Subject::random(draws) } else { Subject::example(draws) };
         if seed >= FIRST_IN_THE_FIELD {
-            subject.vary(dice);
+            subject.vary(draws);
         }
-        let program = subject.program(dice);
+        let program = subject.program(draws);
         let mut scenario = Scenario {
             seed,
-            sun: dice.pick(&[0.3, 1.0]),
-            readings: subject.readings(dice),
-            links: links(temper, dice),
-            devices: devices(temper, dice),
+            sun: draws.pick(&[0.3, 1.0]),
+            readings: subject.readings(draws),
+            links: links(temper, draws),
+            devices: devices(temper, draws),
             drift_ppm: 400.0,
-            ..Scenario::new(subject.grid.clone(), program, dice.ms(2_000..12_000))
+            ..Scenario::new(subject.grid.clone(), program, draws.ms(2_000..12_000))
         };
-        for _ in 0..dice.0.u32(1..12) {
-            let weather = subject.weather(temper == Temper::Rough, dice);
-            scenario.add(dice.before(scenario.length), Happening::Plant(weather));
+        for _ in 0..draws.0.u32(1..12) {
+            let weather = subject.weather(temper == Temper::Rough, draws);
+            scenario.add(draws.before(scenario.length), Happening::Plant(weather));
         }
-        let faults = Faults::new(&scenario, dice);
+        let faults = Faults::new(&scenario, draws);
         match temper {
-            Temper::Gentle if dice.percent(50) => faults.add_single(dice.before(scenario.length), &mut scenario, dice),
-            Temper::Gentle => add_requests(&mut scenario, &mut subject, dice),
+            Temper::Gentle if draws.percent(50) => {
+                faults.add_single(draws.before(scenario.length), &mut scenario, draws)
+            }
+            Temper::Gentle => add_requests(&mut scenario, &mut subject, draws),
             Temper::Rough => {
-                add_requests(&mut scenario, &mut subject, dice);
-                for _ in 0..dice.0.u32(1..if is_frantic(seed) { 18 } else { 9 }) {
-                    faults.add_any(moment(&scenario, dice), &mut scenario, dice);
+                add_requests(&mut scenario, &mut subject, draws);
+                for _ in 0..draws.0.u32(1..if is_frantic(seed) { 18 } else { 9 }) {
+                    faults.add_any(moment(&scenario, draws), &mut scenario, draws);
                 }
             }
         }
         if temper == Temper::Rough && seed % 10 == 9 {
-            faults.add_full_disks(moment(&scenario, dice), &mut scenario, dice);
+            faults.add_full_disks(moment(&scenario, draws), &mut scenario, draws);
         }
         if seed >= FIRST_IN_THE_FIELD {
-            field::set_conditions(&mut scenario, temper, dice);
-            let count = if temper == Temper::Rough { dice.0.u32(..if is_frantic(seed) { 12 } else { 6 }) } else { 0 };
-            (0..count).for_each(|_| field::add_fault(moment(&scenario, dice), &mut scenario, dice));
+            field::set_conditions(&mut scenario, temper, draws);
+            let count = if temper == Temper::Rough { draws.0.u32(..if is_frantic(seed) { 12 } else { 6 }) } else { 0 };
+            (0..count).for_each(|_| field::add_fault(moment(&scenario, draws), &mut scenario, draws));
         }
         add_lull(&mut scenario);
         // Chance alone almost never lines these up. They follow the lull, so all before is judged as it would have been.
         match (temper, seed % 10) {
-            (Temper::Rough, 6) => add_quick_remodels(&mut scenario, &mut subject, &faults, dice),
-            (Temper::Rough, 8) => add_save_and_power_cut(&mut scenario, &mut subject, &faults, dice),
+            (Temper::Rough, 6) => add_quick_remodels(&mut scenario, &mut subject, &faults, draws),
+            (Temper::Rough, 8) => add_save_and_power_cut(&mut scenario, &mut subject, &faults, draws),
             _ => {}
         }
         Trial { scenario, temper, may_be_refused: subject.is_second_edition }
     }
 }
 
-fn links(temper: Temper, dice: &mut Dice) -> Conditions {
+fn links(temper: Temper, draws: &mut Draws) -> Conditions {
     let standard = Conditions::STANDARD;
     let shuffling = Conditions { duplicate: 0.1, reorder: 0.2, ..standard };
     match temper {
         Temper::Gentle => standard,
-        Temper::Rough => dice.pick(&[Conditions::default(), standard, standard, shuffling, Conditions::HARSH]),
+        Temper::Rough => draws.pick(&[Conditions::default(), standard, standard, shuffling, Conditions::HARSH]),
     }
 }
 
-fn devices(temper: Temper, dice: &mut Dice) -> Devices {
+fn devices(temper: Temper, draws: &mut Draws) -> Devices {
     Devices {
-        noise_pu: dice.pick(&[0.0, 0.0002]),
-        noise_kw: dice.pick(&[0.0, 0.01]),
-        loss: if temper == Temper::Rough { dice.pick(&[0.0, 0.0, 0.01]) } else { 0.0 },
+        noise_pu: draws.pick(&[0.0, 0.0002]),
+        noise_kw: draws.pick(&[0.0, 0.01]),
+        loss: if temper == Temper::Rough { draws.pick(&[0.0, 0.0, 0.01]) } else { 0.0 },
         ..Devices::default()
     }
 }
 
-fn add_requests(scenario: &mut Scenario, subject: &mut Subject, dice: &mut Dice) {
-    let count = dice.0.u32(0..if is_frantic(scenario.seed) { 28 } else { 7 });
-    let mut times: Vec<_> = (0..count).map(|_| moment(scenario, dice)).collect();
+fn add_requests(scenario: &mut Scenario, subject: &mut Subject, draws: &mut Draws) {
+    let count = draws.0.u32(0..if is_frantic(scenario.seed) { 28 } else { 7 });
+    let mut times: Vec<_> = (0..count).map(|_| moment(scenario, draws)).collect();
     times.sort();
     let mut deployed = scenario.program.clone();
     for at in times {
-        let request = subject.request(&deployed, dice);
+        let request = subject.request(&deployed, draws);
         if let Request::Deploy { program, .. } = &request {
             deployed = program.clone();
         }
@@ -123,41 +125,41 @@ fn add_requests(scenario: &mut Scenario, subject: &mut Subject, dice: &mut Dice)
     }
 }
 
-fn add_quick_remodels(scenario: &mut Scenario, subject: &mut Subject, faults: &Faults, dice: &mut Dice) {
-    let (program, began) = (subject.program(dice), scenario.length);
-    for _ in 0..dice.0.u32(2..7) {
+fn add_quick_remodels(scenario: &mut Scenario, subject: &mut Subject, faults: &Faults, draws: &mut Draws) {
+    let (program, began) = (subject.program(draws), scenario.length);
+    for _ in 0..draws.0.u32(2..7) {
         let request =
-            Request::Deploy { program: program.clone(), grid: Some(subject.shuffle(dice)), leave: Default::default() };
+            Request::Deploy { program: program.clone(), grid: Some(subject.shuffle(draws)), leave: Default::default() };
         scenario.add(scenario.length, Happening::Operator(request));
-        let within_ms = dice.pick(&[300, 4_000]);
-        scenario.length += dice.ms(1..within_ms);
+        let within_ms = draws.pick(&[300, 4_000]);
+        scenario.length += draws.ms(1..within_ms);
     }
-    faults.add_single(began + dice.before(scenario.length - began), scenario, dice);
+    faults.add_single(began + draws.before(scenario.length - began), scenario, draws);
     add_lull(scenario);
 }
 
-fn add_save_and_power_cut(scenario: &mut Scenario, subject: &mut Subject, faults: &Faults, dice: &mut Dice) {
-    let (at, program) = (scenario.length, subject.program(dice));
+fn add_save_and_power_cut(scenario: &mut Scenario, subject: &mut Subject, faults: &Faults, draws: &mut Draws) {
+    let (at, program) = (scenario.length, subject.program(draws));
     faults.add_worst_power_cut(at, scenario);
     scenario.add(
-        at + dice.ms(1..500),
+        at + draws.ms(1..500),
         Happening::Operator(Request::Deploy { program, grid: None, leave: Default::default() }),
     );
     add_lull(scenario);
 }
 
 /// As often as not just after a fault or a request, since bugs live where two things overlap.
-fn moment(scenario: &Scenario, dice: &mut Dice) -> Duration {
+fn moment(scenario: &Scenario, draws: &mut Draws) -> Duration {
     let stirs = scenario.events.iter().filter(|event| match &event.happening {
         Happening::Plant(event) => matches!(event, PlantEvent::Field { .. }),
         _ => true,
     });
     let times: Vec<_> = stirs.map(|event| event.at).filter(|&at| at < scenario.length).collect();
-    if times.is_empty() || dice.percent(50) {
-        return dice.before(scenario.length);
+    if times.is_empty() || draws.percent(50) {
+        return draws.before(scenario.length);
     }
-    let within_ms = dice.pick(&[100, 1_000]);
-    dice.pick(&times) + dice.ms(0..within_ms)
+    let within_ms = draws.pick(&[100, 1_000]);
+    draws.pick(&times) + draws.ms(0..within_ms)
 }
 
 fn add_lull(scenario: &mut Scenario) {

@@ -1,6 +1,6 @@
 //! Where each board is. A board is known by its row in `controller.csv`.
 
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_plant::Plant;
 use poletop_scenario::Roster;
 use rustc_hash::FxHashMap;
@@ -8,12 +8,12 @@ use rustc_hash::FxHashMap;
 pub struct Directory {
     /// By row.
     pub places: Vec<Place>,
-    rows: FxHashMap<ControllerId, usize>,
+    rows: FxHashMap<NodeId, usize>,
 }
 
 #[derive(Clone, Copy)]
 pub struct Place {
-    pub id: ControllerId,
+    pub id: NodeId,
     pub region: usize,
     /// Among that region's boards.
     pub seat: usize,
@@ -27,13 +27,13 @@ impl Directory {
         let (mut places, mut seated) = (Vec::new(), vec![0; plants.len()]);
         for member in &roster.0 {
             let region = regions[&*member.area];
-            places.push(Place { id: ControllerId::of(&member.name), region, seat: seated[region] });
+            places.push(Place { id: NodeId::of(&member.name), region, seat: seated[region] });
             seated[region] += 1;
         }
         Directory { rows: places.iter().map(|place| place.id).zip(0..).collect(), places }
     }
 
-    pub fn row_of(&self, id: ControllerId) -> Option<usize> {
+    pub fn row_of(&self, id: NodeId) -> Option<usize> {
         self.rows.get(&id).copied()
     }
 

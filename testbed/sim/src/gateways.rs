@@ -4,10 +4,10 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use poletop_gateway::Config;
-use poletop_plan::{Contact, ControllerId};
+use poletop_plan::{Contact, NodeId};
 use poletop_plant::{Configure, GatewayInfo};
 use poletop_protocol::link::Unsecured;
-use poletop_setup::Roster;
+use poletop_setup::Membership;
 
 use crate::board::Checksums;
 
@@ -38,10 +38,10 @@ impl From<SocketAddr> for Address {
 }
 
 /// What `poletop init` would have written for each gateway.
-pub fn configure(roster: Arc<Roster>, trace: bool) -> Configure {
+pub fn configure(membership: Arc<Membership>, trace: bool) -> Configure {
     Box::new(move |GatewayInfo { name, controller, .. }, boot| {
-        let home = roster.members.iter().filter(|member| *member.name == **controller);
-        let contacts = home.flat_map(|home| roster.gateway_contacts(home));
+        let home = membership.members.iter().filter(|member| *member.name == **controller);
+        let contacts = home.flat_map(|home| membership.gateway_contacts(home));
         Config {
             name: name.clone(),
             boot,
@@ -51,7 +51,7 @@ pub fn configure(roster: Arc<Roster>, trace: bool) -> Configure {
                 .collect(),
             trace,
             signatures: Box::new(Checksums),
-            security: Box::new(Unsecured { me: ControllerId::of(name), is_gateway: true }),
+            security: Box::new(Unsecured { me: NodeId::of(name), is_gateway: true }),
         }
     })
 }

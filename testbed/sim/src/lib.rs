@@ -16,7 +16,7 @@ mod story;
 mod transport;
 mod world;
 
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_record::Record;
 use poletop_scenario::Scenario;
 
@@ -25,7 +25,7 @@ pub struct Options {
     /// Whether to note the host's time in each controller's code. Those figures differ from one run to the next.
     pub time_controllers: bool,
     /// Two controllers that never hear each other, though both hear everyone else. No scenario can say that.
-    pub dead_link: Option<[ControllerId; 2]>,
+    pub dead_link: Option<[NodeId; 2]>,
     /// At most how many parts of the grid run side by side. Left out, its size decides. Each count draws other chances.
     pub regions: Option<usize>,
     /// Is told why a request of the scenario was refused. The record has only that it was.

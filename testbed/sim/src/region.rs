@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use poletop_keeper::Ticket;
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_plant::Plant;
 use poletop_protocol::link::{Datagram, Route};
 use poletop_record::Time;
@@ -121,7 +121,7 @@ impl Region {
 
 /// A grid model that is deployed later may name controllers that have no board. What is sent to them goes nowhere.
 impl Surroundings {
-    pub fn introduce(&mut self, board: usize, peer: ControllerId) {
+    pub fn introduce(&mut self, board: usize, peer: NodeId) {
         if let Some(contact) = self.directory.row_of(peer) {
             self.transport.introduce(board, contact);
         }
@@ -139,7 +139,7 @@ impl Surroundings {
         }
     }
 
-    pub fn send_bulk(&mut self, from: usize, to: ControllerId, addressee: Addressee, bytes: Vec<u8>) {
+    pub fn send_bulk(&mut self, from: usize, to: NodeId, addressee: Addressee, bytes: Vec<u8>) {
         if let Some(to) = self.directory.row_of(to) {
             self.transport.send_bulk(from, to, addressee, bytes, &mut self.agenda);
         }

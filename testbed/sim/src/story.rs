@@ -3,7 +3,7 @@
 use poletop_plant::{Facts, GridModel, Outage};
 use poletop_record::{Record, Replay, Run, Time, Usage};
 use poletop_scenario::{Action, Group, Network, Request, START_LIMIT, Scenario, Timeline};
-use poletop_setup::Roster;
+use poletop_setup::Membership;
 
 use crate::Options;
 use crate::board::Board;
@@ -22,9 +22,9 @@ pub struct Story<'a> {
 
 impl Story<'_> {
     pub fn new(scenario: &Scenario, options: Options) -> anyhow::Result<Story<'_>> {
-        let roster = Roster::of(&scenario.grid)?;
-        let world = World::new(scenario, &roster, options)?;
-        let keepers = roster.keepers.iter().filter_map(|name| world.row_of(name)).collect();
+        let membership = Membership::of(&scenario.grid)?;
+        let world = World::new(scenario, &membership, options)?;
+        let keepers = membership.keepers.iter().filter_map(|name| world.row_of(name)).collect();
         let run = Run {
             seed: scenario.seed,
             simulated: true,

@@ -6,11 +6,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_plant::Plant;
 use poletop_record::Time;
 use poletop_scenario::{Fault, Happening, Network, Scenario};
-use poletop_setup::Roster;
+use poletop_setup::Membership;
 use rayon::prelude::*;
 
 use crate::Options;
@@ -35,7 +35,7 @@ pub struct World {
 
 impl World {
     /// With every board just switched on, and every disk empty.
-    pub fn new(scenario: &Scenario, roster: &Roster, options: Options) -> anyhow::Result<World> {
+    pub fn new(scenario: &Scenario, membership: &Membership, options: Options) -> anyhow::Result<World> {
         anyhow::ensure!(
             scenario.opendss.is_none(),
             "OpenDSS cannot run in a simulation: use `poletop run`, or leave out [plant]"
@@ -43,14 +43,14 @@ impl World {
         let members = Arc::new(poletop_scenario::Roster::of(&scenario.grid));
         let plants = Plant::divided(scenario, regions_for(scenario, members.0.len(), options))?;
         let directory = Arc::new(Directory::new(&members, &plants));
-        let shared_roster = Arc::new(roster.clone());
+        let shared_membership = Arc::new(membership.clone());
         let dead_link = options.dead_link.into_iter().flatten().filter_map(|end| directory.row_of(end));
         let dead_link: Vec<_> = dead_link.collect();
         let mut seeds = fastrand::Rng::with_seed(scenario.seed);
         let randoms = Vec::from_iter(std::iter::once(seeds.clone()).chain((1..plants.len()).map(|_| seeds.fork())));
         let region = |(index, (mut plant, mut random)): (_, (Plant, fastrand::Rng))| {
-            plant.start_gateways(crate::gateways::configure(shared_roster.clone(), scenario.trace));
-            let board = |row| Board::new(row, roster, scenario, &mut random);
+            plant.start_gateways(crate::gateways::configure(shared_membership.clone(), scenario.trace));
+            let board = |row| Board::new(row, membership, scenario, &mut random);
             let boards = directory.rows_in(index).map(board).collect();
             let network = Network::new(&members, scenario.links, random.u64(..));
             let around = Surroundings {
@@ -101,7 +101,7 @@ impl World {
     }
 
     pub fn row_of(&self, name: &str) -> Option<usize> {
-        self.directory.row_of(ControllerId::of(name))
+        self.directory.row_of(NodeId::of(name))
     }
 
     pub fn board(&self, row: usize) -> &Board {

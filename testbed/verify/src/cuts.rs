@@ -7,7 +7,7 @@ use std::fmt;
 use std::ops::RangeInclusive;
 use std::sync::OnceLock;
 
-use poletop_plan::{ControllerId, Lane, PlanName, Revision};
+use poletop_plan::{Lane, NodeId, PlanName, Revision};
 use poletop_protocol::Remote;
 use poletop_record::{FaultKind, Record, Time};
 use rayon::prelude::*;
@@ -22,9 +22,9 @@ const DEEPEST: usize = 64;
 pub struct Cuts<'a> {
     pub record: &'a Record,
     pub starts: Vec<Start<'a>>,
-    by_boot: FxHashMap<(ControllerId, u64), usize>,
+    by_boot: FxHashMap<(NodeId, u64), usize>,
     /// These may not have written down the last that they did.
-    killed: FxHashSet<ControllerId>,
+    killed: FxHashSet<NodeId>,
 }
 
 /// Where an answer came from.
@@ -94,7 +94,7 @@ impl Lanes {
 impl<'a> Cuts<'a> {
     pub fn new(record: &'a Record) -> Self {
         let traces = Vec::from_iter(record.all_traces());
-        let names = record.run.roster.0.iter().map(|member| (ControllerId::of(&member.name), member.name.as_str()));
+        let names = record.run.roster.0.iter().map(|member| (NodeId::of(&member.name), member.name.as_str()));
         let names: FxHashMap<_, _> = names.collect();
         let read =
             |traces: &&poletop_record::Traces| Start::read(record, traces, names.get(&traces.controller).copied());
@@ -103,7 +103,7 @@ impl<'a> Cuts<'a> {
         starts.sort_by_key(|start| (start.node, start.boot));
         let by_boot = starts.iter().enumerate().map(|(index, start)| ((start.node, start.boot), index)).collect();
         let kills = record.faults.iter().filter(|fault| fault.kind == FaultKind::Kill);
-        Cuts { record, starts, by_boot, killed: kills.map(|kill| ControllerId::of(&kill.controller)).collect() }
+        Cuts { record, starts, by_boot, killed: kills.map(|kill| NodeId::of(&kill.controller)).collect() }
     }
 
     /// Those of gateways.

@@ -1,7 +1,7 @@
 //! Matches the writes that the plant saw with the traces that claim them.
 
 use poletop_language::Number;
-use poletop_plan::{Command, ControllerId};
+use poletop_plan::{Command, NodeId};
 use poletop_record::{Time, Write};
 use rustc_hash::FxHashMap;
 
@@ -18,7 +18,7 @@ pub struct Grants<'c, 'a> {
 /// A gateway's claim to have written or renewed a computed setpoint, on this controller's answer.
 #[derive(Clone, Copy)]
 pub struct Grant<'c> {
-    pub controller: ControllerId,
+    pub controller: NodeId,
     pub expires: Time,
     pub origin: &'c Result<Origin, Gap>,
 }

@@ -3,7 +3,7 @@
 use std::ops::RangeInclusive;
 
 use poletop_language::Number;
-use poletop_plan::{Command, ControllerId, Input, Lane, Output, OutputKind, PlanName, Revision};
+use poletop_plan::{Command, Input, Lane, NodeId, Output, OutputKind, PlanName, Revision};
 use poletop_protocol::report::is_clock;
 use poletop_protocol::{Instant, Remote, Trace};
 use poletop_record::{Record, Series, Time, Traces};
@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use crate::cuts::{Known, Lanes, Origin};
 
 pub struct Start<'a> {
-    pub node: ControllerId,
+    pub node: NodeId,
     pub name: &'a str,
     pub boot: u64,
     pub parts: Vec<Part<'a>>,

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_record::{Answer, Operation, Outcome, Promises, Record, Source, Time, Write};
 
 use crate::history::History;
@@ -81,7 +81,7 @@ fn latest(events: impl DoubleEndedIterator<Item = (Time, String)>) -> Vec<(Time,
 
 fn tell_write(record: &Record, write: &Write) -> String {
     let Write { revision, version, value, expires, .. } = write;
-    let writer = record.run.roster.0.iter().find(|member| ControllerId::of(&member.name) == write.controller);
+    let writer = record.run.roster.0.iter().find(|member| NodeId::of(&member.name) == write.controller);
     let writer = writer.map_or("its gateway", |member| &member.name);
     let late = if write.outcome == Outcome::Expired { ", too late" } else { "" };
     let kind = match write.source {

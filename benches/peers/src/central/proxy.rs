@@ -26,11 +26,11 @@ const RETRANSMIT: Duration = Duration::from_millis(200);
 const TIMER_LATENESS: Duration = Duration::from_millis(1);
 
 pub struct Proxy {
-    pub links: Arc<Mutex<Links>>,
+    pub links: Arc<Mutex<ProxiedLinks>>,
     _runtime: Runtime,
 }
 
-pub struct Links {
+pub struct ProxiedLinks {
     pub network: Network,
     /// By receiver, the centre last: segments with data in them.
     pub segments_in: Vec<u64>,
@@ -49,7 +49,7 @@ impl Proxy {
         let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?;
         let network = Network::new(roster, Conditions { loss: 0.0, duplicate: 0.0, reorder: 0.0, ..links }, seed);
         let (segments_in, owed) = (vec![0; roster.0.len()], vec![[None; 2]; roster.0.len()]);
-        let links = Arc::new(Mutex::new(Links { network, segments_in, origin: Instant::now(), owed }));
+        let links = Arc::new(Mutex::new(ProxiedLinks { network, segments_in, origin: Instant::now(), owed }));
         for (site, address) in forwarders {
             let (listener, links) = (runtime.block_on(TcpListener::bind(address))?, links.clone());
             runtime.spawn(async move {
@@ -62,11 +62,11 @@ impl Proxy {
     }
 }
 
-pub fn lock(links: &Mutex<Links>) -> MutexGuard<'_, Links> {
+pub fn lock(links: &Mutex<ProxiedLinks>) -> MutexGuard<'_, ProxiedLinks> {
     links.lock().expect("the link model does not panic")
 }
 
-async fn join(mut near: TcpStream, broker: SocketAddr, site: usize, links: Arc<Mutex<Links>>) -> io::Result<()> {
+async fn join(mut near: TcpStream, broker: SocketAddr, site: usize, links: Arc<Mutex<ProxiedLinks>>) -> io::Result<()> {
     let mut far = TcpStream::connect(broker).await?;
     near.set_nodelay(true).and(far.set_nodelay(true))?;
     let ((near_in, near_out), (far_in, far_out)) = (near.split(), far.split());
@@ -79,7 +79,7 @@ async fn join(mut near: TcpStream, broker: SocketAddr, site: usize, links: Arc<M
 async fn carry(
     mut from: ReadHalf<'_>,
     mut to: WriteHalf<'_>,
-    links: &Mutex<Links>,
+    links: &Mutex<ProxiedLinks>,
     site: usize,
     up: bool,
 ) -> io::Result<()> {
@@ -108,7 +108,7 @@ async fn carry(
     tokio::try_join!(take, give).map(drop)
 }
 
-impl Links {
+impl ProxiedLinks {
     /// When the segment arrives, if it does.
     fn send(&mut self, site: usize, up: bool, length: usize) -> Option<Instant> {
         let (now, centre) = (self.origin.elapsed(), self.owed.len() - 1);

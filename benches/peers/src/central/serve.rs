@@ -11,7 +11,7 @@ use async_nats::{Client, ConnectOptions};
 use futures_util::stream::select_all;
 use futures_util::{FutureExt, StreamExt};
 use poletop_edge::Config;
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_trust::{Credentials, Role};
 use serde::{Deserialize, Serialize};
 use tokio::net::UdpSocket;
@@ -103,7 +103,7 @@ async fn forward(node: Config, config: ForwarderConfig) -> Result<()> {
 impl ForwarderConfig {
     /// An area's forwarders send together, by their wall clocks, so that the centre need not wait for any of them.
     fn next_batch(&self) -> Result<Instant> {
-        let since = UNIX_EPOCH.elapsed()?.as_micros() + u128::from(ControllerId::of(&self.area).0);
+        let since = UNIX_EPOCH.elapsed()?.as_micros() + u128::from(NodeId::of(&self.area).0);
         Ok(Instant::now() + self.batch_every - Duration::from_micros((since % self.batch_every.as_micros()) as u64))
     }
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Contact, ControllerId, Input, Output, PlanName, Revision, SealedSlice, Signatures, SiteId, Slice};
+use crate::{Contact, Input, NodeId, Output, PlanName, Revision, SealedSlice, Signatures, SiteId, Slice};
 
 pub(crate) type Hash = [u8; 32];
 
@@ -49,7 +49,7 @@ pub struct SealedAssignment {
 impl Slice {
     /// One for each gateway of the site, in order of name.
     pub fn assignments(&self) -> Vec<Assignment> {
-        let contact = |host: &ControllerId| self.contacts.iter().find(|contact| contact.id() == *host).cloned();
+        let contact = |host: &NodeId| self.contacts.iter().find(|contact| contact.id() == *host).cloned();
         let hosts: Vec<Contact> = self.label.hosts.iter().filter_map(contact).collect();
         let mut duties = std::collections::BTreeMap::<&Arc<str>, Vec<Duty>>::new();
         for part in &self.parts {
@@ -81,16 +81,15 @@ fn pick<T: Clone>(all: &[T], places: &[u32]) -> Vec<T> {
 
 /// A site's assignments, encoded, with the hash tree over them.
 pub struct Assignments {
-    encoded: Vec<(ControllerId, Vec<u8>)>,
+    encoded: Vec<(NodeId, Vec<u8>)>,
     /// The leaves first. The last level is the root alone.
     levels: Vec<Vec<Hash>>,
 }
 
 impl Assignments {
     pub fn of(slice: &Slice) -> Assignments {
-        let encode = |it: Assignment| {
-            (ControllerId::of(&it.gateway), postcard::to_stdvec(&it).expect("an assignment always encodes"))
-        };
+        let encode =
+            |it: Assignment| (NodeId::of(&it.gateway), postcard::to_stdvec(&it).expect("an assignment always encodes"));
         let encoded: Vec<_> = slice.assignments().into_iter().map(encode).collect();
         let mut leaves: Vec<Hash> = encoded.iter().map(|(_, bytes)| leaf(bytes)).collect();
         leaves.resize(leaves.len().next_power_of_two(), Hash::default());
@@ -100,7 +99,7 @@ impl Assignments {
         Assignments { encoded, levels: std::iter::successors(Some(leaves), above).collect() }
     }
 
-    pub fn gateways(&self) -> impl Iterator<Item = ControllerId> {
+    pub fn gateways(&self) -> impl Iterator<Item = NodeId> {
         self.encoded.iter().map(|(gateway, _)| *gateway)
     }
 
@@ -109,7 +108,7 @@ impl Assignments {
     }
 
     /// `sealed` is the slice that these came from.
-    pub fn excerpt(&self, gateway: ControllerId, sealed: &SealedSlice) -> Option<SealedAssignment> {
+    pub fn excerpt(&self, gateway: NodeId, sealed: &SealedSlice) -> Option<SealedAssignment> {
         let place = self.gateways().position(|listed| listed == gateway)?;
         let below_root = self.levels[..self.levels.len() - 1].iter().enumerate();
         Some(SealedAssignment {
@@ -123,7 +122,7 @@ impl Assignments {
 
 impl SealedAssignment {
     /// The assignment and who sealed it, unless it is forged or damaged.
-    pub fn open(&self, signatures: &dyn Signatures) -> Option<(Assignment, ControllerId)> {
+    pub fn open(&self, signatures: &dyn Signatures) -> Option<(Assignment, NodeId)> {
         let root = self.path.iter().copied().fold(leaf(&self.bytes), branch);
         let sealer = signatures.sealed_by(&[self.slice, root].concat(), &self.seal)?;
         let assignment: Assignment = postcard::from_bytes(&self.bytes).ok()?;

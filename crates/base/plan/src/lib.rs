@@ -17,7 +17,7 @@ pub use assignment::{Assignment, Assignments, Duty, SealedAssignment};
 pub use circuit::*;
 pub use command::{Command, OutputKind, StateColumn, StateSpec};
 pub use frame::{Band, Interval, Rows};
-pub use names::{Contact, ControllerId, DeviceName, PlanName, Revision, SiteId};
+pub use names::{Contact, DeviceName, NodeId, PlanName, Revision, SiteId};
 pub use part::{DEEPEST, Input, Lane, Leaf, Neighbour, Output, Part};
 pub use revocations::{Revocations, Signatures, SignedRevocation};
 pub use slice::{Label, SealedSlice, Slice};

@@ -5,14 +5,14 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-/// A hash of the controller's name, so that a board with an empty disk needs no roster to know who is calling.
+/// A hash of a controller's or a gateway's name, so that a board with an empty disk needs no list to know who is calling.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct ControllerId(#[serde(with = "postcard::fixint::le")] pub u64);
+pub struct NodeId(#[serde(with = "postcard::fixint::le")] pub u64);
 
-impl ControllerId {
-    pub fn of(name: &str) -> ControllerId {
+impl NodeId {
+    pub fn of(name: &str) -> NodeId {
         let hash = blake3::hash(name.as_bytes());
-        ControllerId(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
+        NodeId(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes")))
     }
 
     pub fn home_site(self) -> SiteId {
@@ -22,10 +22,10 @@ impl ControllerId {
 
 /// One controller's share of the partitioning, wherever it is hosted now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct SiteId(ControllerId);
+pub struct SiteId(NodeId);
 
 impl SiteId {
-    pub fn home(self) -> ControllerId {
+    pub fn home(self) -> NodeId {
         self.0
     }
 }
@@ -66,8 +66,8 @@ pub struct Contact {
 }
 
 impl Contact {
-    pub fn id(&self) -> ControllerId {
-        ControllerId::of(&self.name)
+    pub fn id(&self) -> NodeId {
+        NodeId::of(&self.name)
     }
 
     /// The name of the *hub* that this controller is the first host of. A hub is a site with no devices and no home,

@@ -15,12 +15,12 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ControllerId, Revision};
+use crate::{NodeId, Revision};
 
 /// Checks signatures against the grid's authority. The keys are the caller's, so that a simulation needs none.
 pub trait Signatures {
     /// The substation controller that sealed `body`, if one did.
-    fn sealed_by(&self, body: &[u8], seal: &[u8]) -> Option<ControllerId>;
+    fn sealed_by(&self, body: &[u8], seal: &[u8]) -> Option<NodeId>;
 
     /// Whether an operator with the role `administer` signed this statement of a change.
     fn is_an_administrators(&self, statement: &str, signature: &[u8]) -> bool;
@@ -65,7 +65,7 @@ impl Revision {
 /// [`admits`](Revocations::admits) it. Whatever is running may go on until a newer revision replaces it.
 #[derive(Clone, Debug, Default)]
 pub struct Revocations {
-    revoked: BTreeSet<ControllerId>,
+    revoked: BTreeSet<NodeId>,
 }
 
 impl Revocations {
@@ -73,7 +73,7 @@ impl Revocations {
     pub fn learn(&mut self, list: &[SignedRevocation], signatures: &dyn Signatures) -> bool {
         let known = self.revoked.len();
         for revocation in list {
-            let id = ControllerId::of(&revocation.name);
+            let id = NodeId::of(&revocation.name);
             if self.contains(id) {
                 continue;
             }
@@ -88,15 +88,15 @@ impl Revocations {
 
     /// Whether to believe what `sealer` has sealed as `revision`. The caller must also refuse it if anything inside
     /// has a higher revision than that.
-    pub fn admits(&self, sealer: ControllerId, revision: Revision) -> bool {
+    pub fn admits(&self, sealer: NodeId, revision: Revision) -> bool {
         !self.contains(sealer) && revision.generation() <= self.revoked.len() as u64
     }
 
-    pub fn contains(&self, node: ControllerId) -> bool {
+    pub fn contains(&self, node: NodeId) -> bool {
         self.revoked.contains(&node)
     }
 
-    pub fn iter(&self) -> impl Iterator<Item = ControllerId> {
+    pub fn iter(&self) -> impl Iterator<Item = NodeId> {
         self.revoked.iter().copied()
     }
 }

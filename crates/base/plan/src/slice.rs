@@ -6,7 +6,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::assignment::Hash;
-use crate::{Assignments, Contact, ControllerId, Part, Revision, SignedRevocation, SiteId};
+use crate::{Assignments, Contact, NodeId, Part, Revision, SignedRevocation, SiteId};
 
 const COMPRESSION_LEVEL: u8 = 3;
 const LARGEST_SLICE: usize = 256 << 20;
@@ -18,9 +18,9 @@ pub struct Label {
     /// The revision at which anything in the slice last changed.
     pub revision: Revision,
     /// Who may host the site, best first: its home, then its standbys.
-    pub hosts: Vec<ControllerId>,
+    pub hosts: Vec<NodeId>,
     /// The substation controllers that stock the slice and pass it to its hosts. With none, the keepers do.
-    pub depots: Vec<ControllerId>,
+    pub depots: Vec<NodeId>,
 }
 
 /// Every controller's site has one, even if it has no parts.
@@ -29,10 +29,10 @@ pub struct Slice {
     pub label: Label,
     pub parts: Vec<Arc<Part>>,
     /// The hosts of each parent and child. Not in the parts, so that a new standby makes no new plan.
-    pub neighbours: BTreeMap<SiteId, Vec<ControllerId>>,
+    pub neighbours: BTreeMap<SiteId, Vec<NodeId>>,
     /// Every site whose slice this site's home keeps, as a host or a depot.
     pub keeps: Vec<SiteId>,
-    pub keepers: Vec<ControllerId>,
+    pub keepers: Vec<NodeId>,
     /// Every revocation that has been saved. The keeper adds them as it seals the slice.
     pub revocations: Vec<SignedRevocation>,
     /// For the hosts, depots, neighbours' hosts and keepers.
@@ -44,7 +44,7 @@ pub struct Slice {
 pub struct SealedSlice {
     pub label: Label,
     /// The site's gateways, so that a depot can find one's slice without opening them all.
-    pub gateways: Arc<[ControllerId]>,
+    pub gateways: Arc<[NodeId]>,
     /// The slice, deflated: a part says much the same of each of its devices.
     pub body: Arc<[u8]>,
     /// The root of the hash tree over the gateways' assignments.

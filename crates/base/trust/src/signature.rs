@@ -1,6 +1,6 @@
 //! Signatures that anyone in the grid can check: 64 bytes of Ed25519, then the signer's certificate.
 
-use poletop_plan::{ControllerId, Signatures};
+use poletop_plan::{NodeId, Signatures};
 use rustls::SignatureScheme;
 use rustls::pki_types::CertificateDer;
 use webpki::EndEntityCert;
@@ -59,8 +59,8 @@ impl Trust {
 }
 
 impl Signatures for Trust {
-    fn sealed_by(&self, body: &[u8], seal: &[u8]) -> Option<ControllerId> {
-        self.sealer(body, seal).map(|sealer| ControllerId::of(&sealer.name))
+    fn sealed_by(&self, body: &[u8], seal: &[u8]) -> Option<NodeId> {
+        self.sealer(body, seal).map(|sealer| NodeId::of(&sealer.name))
     }
 
     fn is_an_administrators(&self, statement: &str, signature: &[u8]) -> bool {

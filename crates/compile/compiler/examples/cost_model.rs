@@ -12,7 +12,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Instant;
 
-use poletop_compiler::explain::{Links, Report};
+use poletop_compiler::explain::{LinkModel, Report};
 use poletop_compiler::{Options, compile, constants};
 use poletop_engine::Evaluator;
 use poletop_language::{Grid, Model, Readings};
@@ -67,12 +67,12 @@ fn main() -> Result<(), Box<dyn Error>> {
 
         let most = |amount: fn(&Measured) -> f64| {
             let site = (0..boards.len()).max_by(|&a, &b| amount(&boards[a]).total_cmp(&amount(&boards[b])))?;
-            let report = Report::new(&program, &plan, Some(&plan.slices[site].name()), Links::STANDARD).ok()?;
+            let report = Report::new(&program, &plan, Some(&plan.slices[site].name()), LinkModel::STANDARD).ok()?;
             Some((amount(&boards[site]), report.busiest.into_iter().next()?))
         };
         let ((pass_s, slowest), (bytes, loudest)) =
             most(|it| it.pass_s).zip(most(|it| it.bytes_per_s)).ok_or("the grid has no controllers")?;
-        let cpu = Report::new(&program, &plan, None, Links::STANDARD).ok().and_then(|it| it.most_cpu);
+        let cpu = Report::new(&program, &plan, None, LinkModel::STANDARD).ok().and_then(|it| it.most_cpu);
         let slice = plan.slices.iter().map(|slice| slice.seal(|_| Vec::new()).body.len()).max().unwrap_or(0);
         println!(
             "| {name} | {compile_s:.2} | {:.0} | {:.2} | {:.2} | {:.0} | {:.0} | {:.1}% |",

@@ -11,8 +11,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_plan::Derivation;
 
-use crate::roster::{Roster, Site};
 use crate::scope::Scope;
+use crate::site_list::{Site, SiteList};
 
 /// How many readings, setpoints and view rows live at each site.
 pub type Weights = BTreeMap<Site, usize>;
@@ -26,12 +26,12 @@ pub struct Clusters {
 }
 
 impl Clusters {
-    pub fn find(scope: &Scope, roster: &Roster, fan_in: usize) -> Clusters {
-        if scope.sites.len() <= fan_in && roster.common_area(scope.sites.keys().copied()).is_some() {
+    pub fn find(scope: &Scope, site_list: &SiteList, fan_in: usize) -> Clusters {
+        if scope.sites.len() <= fan_in && site_list.common_area(scope.sites.keys().copied()).is_some() {
             return Clusters::default();
         }
         let most_sites = fan_in.max(scope.sites.len() / 2);
-        let mut sets = Sets { roster, most_sites, leaders: Vec::new(), sites: Vec::new() };
+        let mut sets = Sets { site_list, most_sites, leaders: Vec::new(), sites: Vec::new() };
         // By cell: a set that it is in.
         let mut set_of: Vec<Option<usize>> = vec![None; scope.cells.len()];
         for cells in scope.components() {
@@ -75,7 +75,7 @@ impl Clusters {
 
 /// Disjoint sets of cells, each with its sites, which are in one area.
 struct Sets<'a> {
-    roster: &'a Roster,
+    site_list: &'a SiteList,
     most_sites: usize,
     /// The set that each has been joined to, or itself.
     leaders: Vec<usize>,
@@ -108,7 +108,7 @@ impl Sets<'_> {
         let added: BTreeSet<Site> =
             sets.iter().flat_map(|&set| &self.sites[set]).filter(|site| !known.contains(site)).copied().collect();
         let sample = known.first().into_iter().chain(&added).copied();
-        if known.len() + added.len() > self.most_sites || self.roster.common_area(sample).is_none() {
+        if known.len() + added.len() > self.most_sites || self.site_list.common_area(sample).is_none() {
             return false;
         }
         self.sites[largest].extend(added);

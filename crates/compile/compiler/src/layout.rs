@@ -11,13 +11,13 @@ use crate::cost::sizes::Sizes;
 use crate::ground::Ground;
 use crate::localize::{Local, Task};
 use crate::place::{Pass, Way};
-use crate::roster::{Roster, Site};
 use crate::scope::Scope;
+use crate::site_list::{Site, SiteList};
 use crate::tree::Tree;
 
 #[derive(Debug)]
 pub struct Layout {
-    pub roster: Arc<Roster>,
+    pub site_list: Arc<SiteList>,
     /// By site.
     pub boards: Vec<Board>,
     pub scopes: Vec<ScopeLayout>,

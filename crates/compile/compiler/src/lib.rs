@@ -23,9 +23,9 @@ mod lower;
 mod place;
 mod planner;
 mod residual;
-mod roster;
 mod running;
 mod scope;
+mod site_list;
 mod skeleton;
 mod slices;
 mod split;
@@ -48,8 +48,8 @@ use ground::Ground;
 use layout::{Layout, ScopeLayout};
 use lower::Lowering;
 pub use planner::Planner;
-use planner::{LinkId, Links, Outline, grow_trees};
-use roster::Roster;
+use planner::{LinkColumns, LinkId, Outline, grow_trees};
+use site_list::SiteList;
 pub use skeleton::MAX_SKELETON_SIZE;
 use skeleton::Skeleton;
 use slices::{Custody, ScopePlan};
@@ -102,9 +102,10 @@ pub fn compile_with_fan_in(
     options: &Options,
     fan_in: usize,
 ) -> Result<Plan, Diagnostics> {
-    let (roster, boards) = (Arc::new(Roster::read(grid)), Board::read_all(grid)?);
-    let planned = Passes { program, whole: grid, roster: &roster, options, fan_in }.plan_scopes(grid, None, &[])?;
-    let plan = Plan::assemble(program, grid, roster, boards, options, planned.scopes, None);
+    let (site_list, boards) = (Arc::new(SiteList::read(grid)), Board::read_all(grid)?);
+    let planned =
+        Passes { program, whole: grid, site_list: &site_list, options, fan_in }.plan_scopes(grid, None, &[])?;
+    let plan = Plan::assemble(program, grid, site_list, boards, options, planned.scopes, None);
     leaves::check(&plan.slices).map(|()| plan)
 }
 
@@ -113,7 +114,7 @@ struct Passes<'a> {
     program: &'a Program,
     /// The grid that the one to be planned is a piece of.
     whole: &'a Grid,
-    roster: &'a Roster,
+    site_list: &'a SiteList,
     options: &'a Options,
     fan_in: usize,
 }
@@ -139,7 +140,7 @@ impl Passes<'_> {
     fn plan_scopes(
         &self,
         grid: &Grid,
-        links: Option<&Links>,
+        links: Option<&LinkColumns>,
         kept: &[(&Outline, &Tree)],
     ) -> Result<PlannedScopes, Diagnostics> {
         // Half of a rule may meet a fault on rows that the whole rule never pairs. The program as written decides that.
@@ -152,28 +153,28 @@ impl Passes<'_> {
     fn run(
         &self,
         grid: &Grid,
-        links: Option<&Links>,
+        links: Option<&LinkColumns>,
         kept: &[(&Outline, &Tree)],
     ) -> Result<PlannedScopes, Diagnostics> {
-        let Passes { program, whole, roster, options, fan_in } = *self;
+        let Passes { program, whole, site_list, options, fan_in } = *self;
         let model = Model::bind(program, grid)?;
         let mut skeleton = Skeleton::evaluate(program, &model)?;
         let failsafes = skeleton::failsafes(&mut skeleton)?;
         let mut ground = Ground::new(skeleton)?;
-        let scopes = split::scopes(&mut ground, &model, roster, fan_in);
+        let scopes = split::scopes(&mut ground, &model, site_list, fan_in);
 
         let outline = |scope| {
             let sizes = Sizes::of(&ground, scope);
             (Outline::new(&ground, scope, sizes.is_heavy(&ground, scope), links), sizes)
         };
         let (outlines, sizes): (Vec<Outline>, Vec<Sizes>) = scopes.par_iter().map(outline).unzip();
-        let (trees, disturbed) = grow_trees(Forest::new(roster, fan_in), &outlines, kept);
+        let (trees, disturbed) = grow_trees(Forest::new(site_list, fan_in), &outlines, kept);
 
         let gateways = Gateways::of_piece(whole, grid);
-        let lowering = Lowering::new(&ground, roster, &gateways, &failsafes);
+        let lowering = Lowering::new(&ground, site_list, &gateways, &failsafes);
         let plan = |(((scope, sizes), outline), tree)| {
             let locals = localize::localize(&ground, &scope, &sizes, &tree);
-            let plan = ScopePlan::new(lowering.parts(&scope, &tree, &locals), &tree, roster, options);
+            let plan = ScopePlan::new(lowering.parts(&scope, &tree, &locals), &tree, site_list, options);
             let doubts = Doubts::of(&ground, &scope);
             (PlannedScope { outline, plan, doubts }, ScopeLayout::new(&ground, &scope, &sizes, tree, &locals))
         };
@@ -188,7 +189,7 @@ impl Plan {
     fn assemble(
         program: &Program,
         grid: &Grid,
-        roster: Arc<Roster>,
+        site_list: Arc<SiteList>,
         boards: Vec<Board>,
         options: &Options,
         mut scopes: Vec<(PlannedScope, ScopeLayout)>,
@@ -200,7 +201,7 @@ impl Plan {
             let old = plan.scopes.into_iter().zip(plan.layout.scopes).zip(is_kept);
             scopes.extend(old.filter_map(|(scope, is_kept)| is_kept.then_some(scope)));
             // A bus that has moved can give a pole another head, and so other standbys.
-            if plan.layout.roster == roster {
+            if plan.layout.site_list == site_list {
                 earlier_slices = plan.slice_hashes.into_iter().zip(plan.slices).collect();
             }
         }
@@ -208,7 +209,7 @@ impl Plan {
         let (mut scopes, layouts): (Vec<PlannedScope>, Vec<ScopeLayout>) = scopes.into_iter().unzip();
         scopes.iter_mut().for_each(|scope| scope.plan.date(options));
 
-        let layout = Layout { roster, boards, scopes: layouts };
+        let layout = Layout { site_list, boards, scopes: layouts };
         let hubs = layout.hubs();
         if hubs != earlier_hubs {
             earlier_slices.clear();
@@ -217,7 +218,7 @@ impl Plan {
         let mut warnings = Model::warnings_of(program, grid);
         warnings.0.extend(warnings::doubts(program, grid, scopes.iter().map(|scope| &scope.doubts)));
         let ((slice_hashes, slices, lineage), unfit) = rayon::join(
-            || Custody::new(&layout.roster, options, hubs).slices(&layout.scopes, &plans, earlier_slices),
+            || Custody::new(&layout.site_list, options, hubs).slices(&layout.scopes, &plans, earlier_slices),
             || warnings::costs(program, &layout, &mut warnings),
         );
         Plan { slices, lineage, warnings, unfit, layout, scopes, slice_hashes }

@@ -14,15 +14,15 @@ use rustc_hash::FxHashMap;
 use crate::ground::Ground;
 use crate::localize::{Local, Task};
 use crate::place::{Crossing, Way};
-use crate::roster::Roster;
 use crate::scope::{Scope, renamed};
+use crate::site_list::SiteList;
 use crate::syntax::measured;
-use crate::tree::{Node, Tree};
+use crate::tree::{Position, Tree};
 use crate::{lanes, leaves};
 
 pub struct Lowering<'a> {
     ground: &'a Ground<'a>,
-    roster: &'a Roster,
+    site_list: &'a SiteList,
     gateways: &'a Gateways<'a>,
     failsafes: &'a [Vec<Number>],
     /// By relation, so that parts share them.
@@ -50,21 +50,26 @@ pub fn unnamed_part(circuit: Circuit) -> Part {
 }
 
 impl<'a> Lowering<'a> {
-    pub fn new(ground: &'a Ground, roster: &'a Roster, gateways: &'a Gateways, failsafes: &'a [Vec<Number>]) -> Self {
+    pub fn new(
+        ground: &'a Ground,
+        site_list: &'a SiteList,
+        gateways: &'a Gateways,
+        failsafes: &'a [Vec<Number>],
+    ) -> Self {
         let relations = &ground.skeleton.program.relations;
         let names = relations.iter().map(|relation| relation.name.as_str().into()).collect();
         let columns =
             relations.iter().map(|it| measured(it, &it.columns).map(|it| it.name.as_str().into()).collect()).collect();
         let states = relations.iter().map(|relation| state_spec(relations, relation).map(Arc::new)).collect();
-        Lowering { ground, roster, gateways, failsafes, names, columns, states }
+        Lowering { ground, site_list, gateways, failsafes, names, columns, states }
     }
 
     /// One for each node.
     pub fn parts(&self, scope: &Scope, tree: &Tree, locals: &[Local]) -> Vec<Part> {
         let children = tree.children();
         let neighbour =
-            |node: Node| Neighbour { site: tree.site_id(node, self.roster), position: node as u32, gateways: 0 };
-        let part = |node: Node| Part {
+            |node: Position| Neighbour { site: tree.site_id(node, self.site_list), position: node as u32, gateways: 0 };
+        let part = |node: Position| Part {
             position: node as u32,
             depth: tree.edges(node, 0).count() as Lane,
             parent: (node > 0).then(|| neighbour(tree.parents[node])),
@@ -165,7 +170,7 @@ fn state_spec(relations: &[Relation], commands: &Relation) -> Option<StateSpec> 
 
 /// Gives both ends of every edge the most rows of each field. Parents come before their children, so the bounds go up
 /// the tree from the last node, and then down it, just as the rows do.
-fn bound_rows(parts: &mut [Part], children: &[Vec<Node>]) {
+fn bound_rows(parts: &mut [Part], children: &[Vec<Position>]) {
     let bound =
         |fields: &mut [Field], rows: &[u32]| fields.iter_mut().for_each(|it| it.most_rows = rows[it.cell as usize]);
     let copy =

@@ -19,7 +19,7 @@ use crate::cost::sizes::{Sizes, merge_operations};
 use crate::ground::Ground;
 use crate::lists::Lists;
 use crate::scope::Scope;
-use crate::tree::{Node, Tree};
+use crate::tree::{Position, Tree};
 
 /// What it is worth, in bytes for each edge, to compute a view going up, where a change in its rows is noticed at once.
 /// It is worth as much to leave a stratum beside the sites that need it, and not gather it.
@@ -49,9 +49,9 @@ pub enum Pass {
 
 pub struct Placement {
     /// By cell: where and when it is whole. Constants are everywhere, and their entries mean nothing.
-    pub cells: Vec<(Node, Pass)>,
+    pub cells: Vec<(Position, Pass)>,
     /// By derivation, in the order of the scope's.
-    pub derivations: Vec<Node>,
+    pub derivations: Vec<Position>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,7 +72,7 @@ impl Way {
 #[derive(Clone, Copy)]
 pub struct Crossing {
     pub cell: usize,
-    pub node: Node,
+    pub node: Position,
     pub way: Way,
     /// In words, which for a share may be more than its columns.
     pub width: u32,
@@ -109,7 +109,7 @@ pub struct Placer<'a> {
     tree: &'a Tree,
     components: Vec<Range<usize>>,
     /// By cell: the node of its home.
-    pub homes: Vec<Option<Node>>,
+    pub homes: Vec<Option<Position>>,
     /// By cell: each derivation that reads it, and which columns.
     readers: Lists<(u32, u64)>,
     /// Where each cell and derivation would be if all went up.
@@ -207,7 +207,7 @@ impl<'a> Placer<'a> {
         self.arrange(&choices)
     }
 
-    fn common(&self, nodes: impl Iterator<Item = Node>) -> Option<Node> {
+    fn common(&self, nodes: impl Iterator<Item = Position>) -> Option<Position> {
         nodes.reduce(|a, b| self.tree.lowest_common(a, b))
     }
 
@@ -218,7 +218,7 @@ impl<'a> Placer<'a> {
             let reads = derivation.reads().map(|read| read as usize).filter(|read| earlier.contains(read));
             self.common(reads.map(|read| self.lowest.cells[read].0))
         };
-        let each: smallvec::SmallVec<[Option<Node>; 8]> = derivations.iter().map(lowest).collect();
+        let each: smallvec::SmallVec<[Option<Position>; 8]> = derivations.iter().map(lowest).collect();
         let node = self.common(each.iter().flatten().copied()).or(self.homes[cells.start]);
         let node = node.expect("a cell that is not constant is a reading, or depends on one");
         let in_cycle = self.scope.cells[cells.start].cycle > 0;
@@ -285,7 +285,7 @@ impl<'a> Placer<'a> {
         let mut rows_beneath = vec![0.0; tree.sites.len()];
         let mut crossed = Vec::new();
         for cell in scope.constants.len()..scope.cells.len() {
-            let mut cross = |from: Node, top: Node, way: Way, columns: u64, derivation: usize| {
+            let mut cross = |from: Position, top: Position, way: Way, columns: u64, derivation: usize| {
                 for node in tree.edges(from, top) {
                     let read = &mut read_beyond[node][way as usize];
                     crossed.extend(read.is_none().then_some((node, way, derivation)));

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 use crate::clusters::Clusters;
 use crate::ground::Ground;
 use crate::lists::Lists;
-use crate::roster::Site;
+use crate::site_list::Site;
 
 pub struct Scope {
     /// Constants, then readings, then each derived cell after those that it reads.

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use poletop_plan::{ControllerId, Label, Part, PlanName, Revision, SiteId, Slice};
+use poletop_plan::{Label, NodeId, Part, PlanName, Revision, SiteId, Slice};
 use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::layout::ScopeLayout;
-use crate::roster::{DEPOTS, Roster, Site};
-use crate::tree::{Node, Tree};
+use crate::site_list::{DEPOTS, Site, SiteList};
+use crate::tree::{Position, Tree};
 use crate::{Lineage, Options, standbys};
 
 /// The parts of one scope, by node.
@@ -21,8 +21,8 @@ pub struct ScopePlan {
 }
 
 impl ScopePlan {
-    pub fn new(parts: Vec<Part>, tree: &Tree, roster: &Roster, options: &Options) -> ScopePlan {
-        let each = parts.par_iter().enumerate().map(|(node, part)| hash(&(tree.site_id(node, roster), part)));
+    pub fn new(parts: Vec<Part>, tree: &Tree, site_list: &SiteList, options: &Options) -> ScopePlan {
+        let each = parts.par_iter().enumerate().map(|(node, part)| hash(&(tree.site_id(node, site_list), part)));
         let hash_of_all = hash(&each.collect::<Vec<u64>>());
         let (plan, revision) = name(hash_of_all, options);
         let parts = parts.into_iter().map(|part| Arc::new(Part { plan, revision, ..part })).collect();
@@ -56,7 +56,7 @@ fn since(hash: u64, options: &Options) -> Revision {
 
 /// Who may hold each site's slice. Here the hubs are sites too, numbered after the controllers'.
 pub struct Custody<'a> {
-    roster: &'a Roster,
+    site_list: &'a SiteList,
     options: &'a Options,
     /// The first host of each hub that is in use, in order.
     hubs: Vec<Site>,
@@ -70,20 +70,20 @@ pub struct Custody<'a> {
 }
 
 impl<'a> Custody<'a> {
-    pub fn new(roster: &'a Roster, options: &'a Options, hubs: Vec<Site>) -> Self {
-        let by_name = roster.sites_by_name();
+    pub fn new(site_list: &'a SiteList, options: &'a Options, hubs: Vec<Site>) -> Self {
+        let by_name = site_list.sites_by_name();
         let sites = |names: &[String]| names.iter().filter_map(|name| by_name.get(name.as_str()).copied()).collect();
         let revoked: Vec<Site> = sites(&options.revoked);
         let trusted = |site: &Site| !revoked.contains(site);
-        let mut hosts = standbys::hosts(roster);
-        hosts.extend(hubs.iter().map(|&first| standbys::hub_hosts(roster, first)));
+        let mut hosts = standbys::hosts(site_list);
+        hosts.extend(hubs.iter().map(|&first| standbys::hub_hosts(site_list, first)));
         // A host's place is its rank of preference, so those after a revoked one move up. Nobody is added in its stead,
         // which would move standbys all over the area just when the operator wants the least change.
         hosts.iter_mut().for_each(|hosts| hosts.retain(trusted));
-        let depots = |area| roster.substations(area).filter(trusted).take(DEPOTS).collect();
-        let depots: Vec<Vec<Site>> = (0..roster.areas.len()).map(depots).collect();
-        let keeps = vec![BTreeSet::new(); roster.controllers.len()];
-        let mut custody = Custody { roster, options, hubs, hosts, depots, keeps, keepers: sites(&options.keepers) };
+        let depots = |area| site_list.substations(area).filter(trusted).take(DEPOTS).collect();
+        let depots: Vec<Vec<Site>> = (0..site_list.areas.len()).map(depots).collect();
+        let keeps = vec![BTreeSet::new(); site_list.controllers.len()];
+        let mut custody = Custody { site_list, options, hubs, hosts, depots, keeps, keepers: sites(&options.keepers) };
         for site in 0..custody.hosts.len() as Site {
             for holder in [&custody.hosts[site as usize], custody.depots_of(site)].concat() {
                 custody.keeps[holder as usize].insert(site);
@@ -94,21 +94,21 @@ impl<'a> Custody<'a> {
 
     /// A hub has none: its hosts are depots themselves.
     fn depots_of(&self, site: Site) -> &[Site] {
-        self.roster.controllers.get(site as usize).map_or(&[], |controller| &self.depots[controller.area])
+        self.site_list.controllers.get(site as usize).map_or(&[], |controller| &self.depots[controller.area])
     }
 
-    fn site_of(&self, tree: &Tree, node: Node) -> Site {
-        let hub = || self.roster.controllers.len() + self.hubs.partition_point(|&hub| hub < tree.sites[node]);
+    fn site_of(&self, tree: &Tree, node: Position) -> Site {
+        let hub = || self.site_list.controllers.len() + self.hubs.partition_point(|&hub| hub < tree.sites[node]);
         if tree.is_hub[node] { hub() as Site } else { tree.sites[node] }
     }
 
     /// The first host of the site, if it is a hub.
     fn hub_at(&self, site: Site) -> Option<Site> {
-        (site as usize).checked_sub(self.roster.controllers.len()).map(|hub| self.hubs[hub])
+        (site as usize).checked_sub(self.site_list.controllers.len()).map(|hub| self.hubs[hub])
     }
 
     fn id(&self, site: Site) -> SiteId {
-        self.hub_at(site).map_or_else(|| self.roster.site_id(site), |first| self.roster.hub_id(first))
+        self.hub_at(site).map_or_else(|| self.site_list.site_id(site), |first| self.site_list.hub_id(first))
     }
 
     /// Each site's slice, with its hash. `earlier` has those of a plan with the same custody, or is empty. A slice may
@@ -149,9 +149,9 @@ impl<'a> Custody<'a> {
     }
 
     fn slice(&self, site: Site, parts: Vec<(u64, &Arc<Part>)>, neighbours: &BTreeSet<Site>) -> (u64, Slice) {
-        let roster = self.roster;
-        let ids = |sites: &[Site]| sites.iter().map(|&site| roster.at(site).id).collect();
-        let named = |names: &[String]| names.iter().map(|name| ControllerId::of(name)).collect();
+        let site_list = self.site_list;
+        let ids = |sites: &[Site]| sites.iter().map(|&site| site_list.at(site).id).collect();
+        let named = |names: &[String]| names.iter().map(|name| NodeId::of(name)).collect();
         let hosts = |site: Site| &self.hosts[site as usize];
         let depots = self.depots_of(site);
         let known: BTreeSet<&Site> =
@@ -163,7 +163,7 @@ impl<'a> Custody<'a> {
             keeps: self.keeps.get(site as usize).into_iter().flatten().map(|&kept| self.id(kept)).collect(),
             keepers: named(&self.options.keepers),
             revocations: Vec::new(),
-            contacts: known.into_iter().map(|&known| roster.at(known).contact.clone()).collect(),
+            contacts: known.into_iter().map(|&known| site_list.at(known).contact.clone()).collect(),
         };
         let plans: Vec<(u64, Revision)> = parts.iter().map(|(hash, part)| (*hash, part.revision)).collect();
         // The keeper adds the revocations themselves, and each must make every slice new.

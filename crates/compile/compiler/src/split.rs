@@ -13,15 +13,15 @@ use crate::clusters::Clusters;
 use crate::ground::Ground;
 use crate::lists::Lists;
 use crate::lower::unnamed_part;
-use crate::roster::{Roster, Site};
 use crate::scope::Scope;
+use crate::site_list::{Site, SiteList};
 use crate::syntax::structural;
 
 /// Pieces with fewer readings and setpoints than this share one scope, and so one frame, if they have the same sites.
 const TINY: usize = 32;
 
-pub fn scopes(ground: &mut Ground, model: &Model, roster: &Roster, fan_in: usize) -> Vec<Scope> {
-    let (homes, live) = rayon::join(|| homes(ground, model, roster), || live_cells(ground));
+pub fn scopes(ground: &mut Ground, model: &Model, site_list: &SiteList, fan_in: usize) -> Vec<Scope> {
+    let (homes, live) = rayon::join(|| homes(ground, model, site_list), || live_cells(ground));
     let cells = 0..homes.len() as CellId;
     let wanted = cells.clone().filter(|&cell| homes[cell as usize].is_some() && !is_input(ground, cell));
     let matters = reach(homes.len(), wanted, |cell| ground.derivations[cell].iter().flat_map(Derivation::reads));
@@ -43,7 +43,7 @@ pub fn scopes(ground: &mut Ground, model: &Model, roster: &Roster, fan_in: usize
     let mut scopes: Vec<Scope> = packed.into_par_iter().map(scope).collect();
     scopes.par_iter_mut().for_each(|scope| {
         scope.rank_texts(ground);
-        scope.clusters = Clusters::find(scope, roster, fan_in);
+        scope.clusters = Clusters::find(scope, site_list, fan_in);
     });
     scopes
 }
@@ -53,9 +53,9 @@ fn is_input(ground: &Ground, cell: CellId) -> bool {
 }
 
 /// For each cell of an input, an output or a declared view, the site at which it lives.
-fn homes(ground: &Ground, model: &Model, roster: &Roster) -> Vec<Option<Site>> {
-    // The model may have only some of the roster's controllers.
-    let by_name = roster.sites_by_name();
+fn homes(ground: &Ground, model: &Model, site_list: &SiteList) -> Vec<Option<Site>> {
+    // The model may have only some of the site list's controllers.
+    let by_name = site_list.sites_by_name();
     let site = |row: usize| by_name.get(&**model.rows[CONTROLLER][row][0].as_text()?).copied();
     let home = |cell: CellId| {
         let relation = ground.relation(cell);

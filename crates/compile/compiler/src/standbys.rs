@@ -7,28 +7,28 @@
 //! substation controller that would take its head's own site, and then takes up the head's watch as well. A
 //! substation controller's reserve is a third one, if its area has that many.
 
-use crate::roster::{Roster, Site};
+use crate::site_list::{Site, SiteList};
 
 pub const STANDBYS: usize = 2;
 /// A standby may have to compute all its sites at once. Past this many, the poles of one head have a second pole in its place.
 const MOST_DUTIES: usize = 64;
 
 /// For each site: its home, then its standbys, then any reserve.
-pub fn hosts(roster: &Roster) -> Vec<Vec<Site>> {
-    let mut hosts: Vec<Vec<Site>> = (0..roster.controllers.len() as Site).map(|site| vec![site]).collect();
+pub fn hosts(site_list: &SiteList) -> Vec<Vec<Site>> {
+    let mut hosts: Vec<Vec<Site>> = (0..site_list.controllers.len() as Site).map(|site| vec![site]).collect();
     let mut duties = vec![0; hosts.len()];
-    for area in &roster.areas {
+    for area in &site_list.areas {
         let (substations, poles): (Vec<Site>, Vec<Site>) =
-            area.iter().partition(|&&site| roster.at(site).is_substation);
+            area.iter().partition(|&&site| site_list.at(site).is_substation);
         for (kind, other_kind) in [(&substations, &poles), (&poles, &substations)] {
             for (at, &site) in kind.iter().enumerate() {
                 let own = &mut hosts[site as usize];
                 own.extend(partner(at, kind.len()).map(|partner| kind[partner]));
                 // A pole's frames go to its feeder's head, so the two already have a session.
-                let head = roster.at(site).head.filter(|head| other_kind.contains(head));
-                let is_crowded_out = head.is_some_and(|head| duties[head as usize] >= MOST_DUTIES);
+                let feeder_head = site_list.at(site).feeder_head.filter(|feeder_head| other_kind.contains(feeder_head));
+                let is_crowded_out = feeder_head.is_some_and(|feeder_head| duties[feeder_head as usize] >= MOST_DUTIES);
                 // Away from both the pole and its partner.
-                own.extend(if is_crowded_out { Some(kind[(at + kind.len() / 4) % kind.len()]) } else { head });
+                own.extend(if is_crowded_out { Some(kind[(at + kind.len() / 4) % kind.len()]) } else { feeder_head });
                 own[1..].iter().for_each(|&standby| duties[standby as usize] += 1);
                 while own.len() <= STANDBYS {
                     let free = |from: &[Site]| {
@@ -57,12 +57,12 @@ pub fn hosts(roster: &Roster) -> Vec<Vec<Site>> {
 
 /// The hosts of the hub whose first host is given. They are in different areas, far apart in the file, as far as the grid
 /// has areas.
-pub fn hub_hosts(roster: &Roster, first: Site) -> Vec<Site> {
-    let (own, count) = (roster.at(first).area, roster.areas.len());
+pub fn hub_hosts(site_list: &SiteList, first: Site) -> Vec<Site> {
+    let (own, count) = (site_list.at(first).area, site_list.areas.len());
     let stride = (count / (STANDBYS + 1)).max(1);
     let mut hosts = vec![first];
     for turn in 1..=2 * (STANDBYS + 1) {
-        let free = roster.hub_hosts((own + turn * stride) % count).filter(|host| !hosts.contains(host)).last();
+        let free = site_list.hub_hosts((own + turn * stride) % count).filter(|host| !hosts.contains(host)).last();
         hosts.extend(free.filter(|_| hosts.len() <= STANDBYS));
     }
     hosts

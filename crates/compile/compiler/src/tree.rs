@@ -10,17 +10,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use poletop_plan::SiteId;
 
 use crate::clusters::Weights;
-use crate::roster::{Roster, Site};
+use crate::site_list::{Site, SiteList};
 
-/// This many sites are worth heading with a substation controller that has nothing else in their scope.
+/// This many sites are worth putting under a substation controller that has nothing else in their scope.
 const WORTH_A_RELAY: usize = 8;
 
-/// So few sites are headed by the one with most devices, even if it is a pole. What the head reads reaches its own
+/// So few sites are put under the one with most devices, even if it is a pole. What that one reads reaches its own
 /// setpoints with no hop at all, and the others' with one.
 const FEW: usize = 5;
 
 /// A position in a tree. The root is 0, and a parent comes before its children.
-pub type Node = usize;
+pub type Position = usize;
 
 #[derive(Debug, Default, PartialEq)]
 pub struct Tree {
@@ -28,11 +28,11 @@ pub struct Tree {
     pub sites: Vec<Site>,
     pub is_hub: Vec<bool>,
     /// The root is its own parent.
-    pub parents: Vec<Node>,
+    pub parents: Vec<Position>,
     /// By cluster.
     bundles: Vec<Bundle>,
     /// The nodes that have each site's devices: one for each bundle that the site is in.
-    seats: BTreeMap<(Site, Bundle), Node>,
+    seats: BTreeMap<(Site, Bundle), Position>,
 }
 
 /// Some clusters of one area that share a branch. One branch for many is fewer nodes and frames than one for each.
@@ -40,16 +40,16 @@ type Bundle = u32;
 
 impl Tree {
     /// The node for a cell that lives at this site.
-    pub fn seat(&self, site: Site, cluster: Option<u32>) -> Node {
+    pub fn seat(&self, site: Site, cluster: Option<u32>) -> Position {
         let bundle = cluster.map_or(0, |cluster| self.bundles[cluster as usize]);
         *self.seats.range((site, bundle)..).next().expect("each of a scope's sites has a node").1
     }
 
-    pub fn site_id(&self, node: Node, roster: &Roster) -> SiteId {
-        if self.is_hub[node] { roster.hub_id(self.sites[node]) } else { roster.site_id(self.sites[node]) }
+    pub fn site_id(&self, node: Position, site_list: &SiteList) -> SiteId {
+        if self.is_hub[node] { site_list.hub_id(self.sites[node]) } else { site_list.site_id(self.sites[node]) }
     }
 
-    pub fn lowest_common(&self, mut a: Node, mut b: Node) -> Node {
+    pub fn lowest_common(&self, mut a: Position, mut b: Position) -> Position {
         while a != b {
             (a, b) = (a.min(b), self.parents[a.max(b)]);
         }
@@ -57,12 +57,12 @@ impl Tree {
     }
 
     /// The nodes from `node` up to but without its ancestor `top`. Each stands for the edge to its parent.
-    pub fn edges(&self, node: Node, top: Node) -> impl Iterator<Item = Node> {
+    pub fn edges(&self, node: Position, top: Position) -> impl Iterator<Item = Position> {
         std::iter::successors(Some(node), |&node| Some(self.parents[node])).take_while(move |&node| node != top)
     }
 
     /// Each node but the root, with its site and its parent's.
-    pub fn links(&self) -> impl Iterator<Item = (Node, Site, Site)> {
+    pub fn links(&self) -> impl Iterator<Item = (Position, Site, Site)> {
         (1..self.sites.len()).map(|node| (node, self.sites[node], self.sites[self.parents[node]]))
     }
 
@@ -70,7 +70,7 @@ impl Tree {
         (0..self.sites.len()).map(|node| self.edges(node, 0).count()).max().unwrap_or(0)
     }
 
-    pub fn children(&self) -> Vec<Vec<Node>> {
+    pub fn children(&self) -> Vec<Vec<Position>> {
         let mut children = vec![Vec::new(); self.sites.len()];
         (1..self.sites.len()).for_each(|node| children[self.parents[node]].push(node));
         children
@@ -79,10 +79,10 @@ impl Tree {
 
 /// Plans one tree after another, keeping count of the channels into each controller.
 pub struct Forest<'a> {
-    roster: &'a Roster,
+    site_list: &'a SiteList,
     fan_in: usize,
     children: Vec<usize>,
-    /// How many poles each controller is the head of, and so stands by for.
+    /// How many poles each controller is the feeder head of, and so stands by for.
     wards: Vec<usize>,
 }
 
@@ -104,15 +104,15 @@ pub struct Needs {
 }
 
 impl<'a> Forest<'a> {
-    pub fn new(roster: &'a Roster, fan_in: usize) -> Self {
-        let mut wards = vec![0; roster.controllers.len()];
-        roster.controllers.iter().filter_map(|pole| pole.head).for_each(|head| wards[head as usize] += 1);
-        Forest { roster, fan_in: fan_in.max(2), children: vec![0; wards.len()], wards }
+    pub fn new(site_list: &'a SiteList, fan_in: usize) -> Self {
+        let mut wards = vec![0; site_list.controllers.len()];
+        site_list.controllers.iter().filter_map(|pole| pole.feeder_head).for_each(|it| wards[it as usize] += 1);
+        Forest { site_list, fan_in: fan_in.max(2), children: vec![0; wards.len()], wards }
     }
 
     pub fn grow(&mut self, needs: &Needs) -> Tree {
         let (bundles, mut members) = self.bundle(needs);
-        members.sort_by_key(|it| (self.roster.at(it.site).area, it.bundle));
+        members.sort_by_key(|it| (self.site_list.at(it.site).area, it.bundle));
         let mut tree = Tree { bundles, ..Tree::default() };
         self.branch(&mut tree, 0, &members, needs.is_heavy, &mut needs.sites.keys().copied().collect());
         tree
@@ -133,7 +133,7 @@ impl<'a> Forest<'a> {
         let (mut bundles, mut bundle_of) = (Vec::<Weights>::new(), vec![0; all.len()]);
         let mut by_area = BTreeMap::<_, Vec<usize>>::new();
         for (at, cluster) in all {
-            let open = by_area.entry(self.roster.common_area(cluster.keys().copied())).or_default();
+            let open = by_area.entry(self.site_list.common_area(cluster.keys().copied())).or_default();
             let has_room = |bundle: &Weights| {
                 let added = cluster.keys().filter(|site| !bundle.contains_key(site)).count();
                 bundle.len() + added <= self.fan_in
@@ -158,31 +158,32 @@ impl<'a> Forest<'a> {
     fn branch(
         &mut self,
         tree: &mut Tree,
-        parent: Node,
+        parent: Position,
         members: &[Member],
         is_heavy: bool,
         taken: &mut BTreeSet<Site>,
     ) {
         let bundles: Vec<&[Member]> = members.chunk_by(|a, b| a.bundle == b.bundle).collect();
         let is_hub = bundles.len() > 1 || self.by_area(members).count() > 1;
-        let head = if is_hub { self.hub(members) } else { self.head(members, tree, taken) };
+        let top = if is_hub { self.hub(members) } else { self.top(members, tree, taken) };
         let node = tree.sites.len();
-        taken.insert(head);
-        tree.sites.push(head);
+        taken.insert(top);
+        tree.sites.push(top);
         tree.is_hub.push(is_hub);
         tree.parents.push(parent);
-        let (own, rest): (Vec<Member>, Vec<Member>) = members.iter().partition(|it| it.site == head && !is_hub);
+        let (own, rest): (Vec<Member>, Vec<Member>) = members.iter().partition(|it| it.site == top && !is_hub);
         tree.seats.extend(own.iter().map(|it| ((it.site, it.bundle), node)));
         let groups = if bundles.len() > 1 { runs(members, bundles, self.fan_in) } else { self.groups(&rest, is_heavy) };
-        self.children[head as usize] += groups.len();
+        self.children[top as usize] += groups.len();
         groups.into_iter().for_each(|group| self.branch(tree, node, group, false, taken));
     }
 
     /// The first host of a hub: a controller in one of the members' areas, with room and with least else to do.
     fn hub(&self, members: &[Member]) -> Site {
-        let hosts = self.by_area(members).flat_map(|area| self.roster.hub_hosts(self.roster.at(area[0].site).area));
+        let hosts =
+            self.by_area(members).flat_map(|area| self.site_list.hub_hosts(self.site_list.at(area[0].site).area));
         let rank = |&site: &Site| {
-            let (controller, excess) = (self.roster.at(site), self.excess(site, members.len()));
+            let (controller, excess) = (self.site_list.at(site), self.excess(site, members.len()));
             (!controller.is_substation, excess, controller.buses, self.wards[site as usize], site)
         };
         hosts.min_by_key(rank).expect("an area has a controller")
@@ -195,14 +196,14 @@ impl<'a> Forest<'a> {
 
     /// The best of those with room for the channels. Load only breaks a tie once none has room, so that a change to
     /// one scope seldom moves another.
-    fn head(&self, members: &[Member], tree: &Tree, taken: &BTreeSet<Site>) -> Site {
+    fn top(&self, members: &[Member], tree: &Tree, taken: &BTreeSet<Site>) -> Site {
         let count = members.len();
         // Even if that makes the tree deeper: a pole with every channel in use would fill a link of 256 kbit/s.
         let relayed = count >= WORTH_A_RELAY;
-        let areas = self.by_area(members).filter(|_| relayed).map(|area| self.roster.at(area[0].site).area);
-        let relays = areas.flat_map(|area| self.roster.substations(area)).filter(|site| !taken.contains(site));
+        let areas = self.by_area(members).filter(|_| relayed).map(|area| self.site_list.at(area[0].site).area);
+        let relays = areas.flat_map(|area| self.site_list.substations(area)).filter(|site| !taken.contains(site));
         let rank = |&(site, weight, channels): &(Site, usize, usize)| {
-            let (excess, is_pole) = (self.excess(site, channels), !self.roster.at(site).is_substation);
+            let (excess, is_pole) = (self.excess(site, channels), !self.site_list.at(site).is_substation);
             let has_root = relayed && tree.sites.first() == Some(&site);
             (excess, is_pole && count > FEW, has_root, Reverse(weight), is_pole, self.wards[site as usize], site)
         };
@@ -211,10 +212,10 @@ impl<'a> Forest<'a> {
     }
 
     fn by_area<'m>(&self, members: &'m [Member]) -> impl Iterator<Item = &'m [Member]> {
-        members.chunk_by(|a, b| self.roster.at(a.site).area == self.roster.at(b.site).area)
+        members.chunk_by(|a, b| self.site_list.at(a.site).area == self.site_list.at(b.site).area)
     }
 
-    /// The most sites in one branch, in the shallowest tree that has this many under its head. A branch's own head is not
+    /// The most sites in one branch, in the shallowest tree that has this many under its top. A branch's own top is not
     /// counted on to be one of them, since it may be a relay.
     fn capacity(&self, count: usize) -> usize {
         let mut capacity = 1;

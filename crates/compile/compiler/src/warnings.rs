@@ -6,7 +6,7 @@ use poletop_language::{Diagnostic, Diagnostics, Grid, Kind, Program, RelationId,
 use poletop_plan::Derivation;
 
 use crate::cost::constants::OLDEST_INPUT_MS;
-use crate::explain::{DEADLINE_MS, Links, Origin, Outlook, Resource, Verdict};
+use crate::explain::{DEADLINE_MS, LinkModel, Origin, Outlook, Resource, Verdict};
 use crate::ground::Ground;
 use crate::layout::Layout;
 use crate::scope::Scope;
@@ -123,7 +123,7 @@ impl LoneSensor {
 pub fn costs(program: &Program, layout: &Layout, warnings: &mut Diagnostics) -> Diagnostics {
     let rewritten = crate::running::rewrite(program);
     let program = rewritten.as_ref().unwrap_or(program);
-    let outlook = Outlook::new(program, layout, None, Links::STANDARD);
+    let outlook = Outlook::new(program, layout, None, LinkModel::STANDARD);
     let mut unfit = Diagnostics::default();
     let mut report = |title: String, blame: &Origin, label: &str, breaks_promises: bool| {
         let warning = Diagnostic::warning(title)

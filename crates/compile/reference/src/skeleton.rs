@@ -9,27 +9,27 @@ use crate::table::{Cell, Key, Row, Tables};
 
 /// A skeleton row; or, after those, the set of rows that a dropped negated atom matches. Such a set is a node of its
 /// own because `not hot(_)` would otherwise link every inverter to every bus.
-pub type Node = usize;
+pub type Vertex = usize;
 
 pub struct Skeleton<'p> {
     program: &'p Program,
     tables: Tables<'p>,
     /// By relation: the node of its first row.
-    first_nodes: Vec<Node>,
+    first_nodes: Vec<Vertex>,
     /// By node: those that depend on it directly.
-    dependents: Vec<Vec<Node>>,
+    dependents: Vec<Vec<Vertex>>,
 }
 
 impl<'p> Skeleton<'p> {
     /// `tables` hold all that the skeleton `clauses` derive.
     pub fn link(program: &'p Program, tables: Tables<'p>, clauses: &[Vec<Clause<'p>>]) -> Self {
-        let (mut first_nodes, mut dependents) = (Vec::new(), Vec::<Vec<Node>>::new());
+        let (mut first_nodes, mut dependents) = (Vec::new(), Vec::<Vec<Vertex>>::new());
         for table in &tables {
             first_nodes.push(dependents.len());
             dependents.resize(dependents.len() + table.rows.len(), Vec::new());
         }
         for clause in clauses.iter().flatten() {
-            let mut sets: FxHashMap<(usize, Key), Node> = FxHashMap::default();
+            let mut sets: FxHashMap<(usize, Key), Vertex> = FxHashMap::default();
             binding::for_each(clause, &tables, |binding| {
                 const SOUND: &str = "a skeleton with a fault has been refused";
                 let number = tables[clause.rule.head].rows.get_index_of(&binding.head(clause).expect(SOUND));
@@ -62,7 +62,7 @@ impl<'p> Skeleton<'p> {
     }
 
     /// The skeleton row of a row, or of a device: measured columns may be left off the end.
-    pub fn node(&self, relation: RelationId, row: &[Cell<'p>]) -> Option<Node> {
+    pub fn node(&self, relation: RelationId, row: &[Cell<'p>]) -> Option<Vertex> {
         let columns = self.program.relations[relation].columns.iter().enumerate();
         let structural: Row =
             columns.map(|(at, column)| if column.measured { Cell::DROPPED } else { row[at] }).collect();
@@ -70,7 +70,7 @@ impl<'p> Skeleton<'p> {
     }
 
     /// By node: which of the `marked` nodes it could depend on, if any. The earliest in the list is named.
-    pub fn spread(&self, marked: impl Iterator<Item = Option<Node>>) -> Vec<Option<u32>> {
+    pub fn spread(&self, marked: impl Iterator<Item = Option<Vertex>>) -> Vec<Option<u32>> {
         let mut marks = vec![None; self.dependents.len()];
         for (mark, node) in (0..).zip(marked) {
             let mut reached = Vec::from_iter(node);
@@ -85,12 +85,12 @@ impl<'p> Skeleton<'p> {
     }
 
     /// The skeleton rows of a relation, each with its node.
-    pub fn rows(&self, relation: RelationId) -> impl Iterator<Item = (Node, &Row<'p>)> {
+    pub fn rows(&self, relation: RelationId) -> impl Iterator<Item = (Vertex, &Row<'p>)> {
         (self.first_nodes[relation]..).zip(&self.tables[relation].rows)
     }
 
     /// By node: whether it is one of the `wanted` nodes, or one of them could depend on it.
-    pub fn behind(&self, wanted: impl Iterator<Item = Node>) -> Vec<bool> {
+    pub fn behind(&self, wanted: impl Iterator<Item = Vertex>) -> Vec<bool> {
         let mut sources = vec![Vec::new(); self.dependents.len()];
         for (node, dependents) in self.dependents.iter().enumerate() {
             dependents.iter().for_each(|&dependent| sources[dependent].push(node));
@@ -104,8 +104,8 @@ impl<'p> Skeleton<'p> {
     }
 
     /// By node: the least node of its connected piece.
-    pub fn scopes(&self) -> Vec<Node> {
-        let mut parents: Vec<Node> = (0..self.dependents.len()).collect();
+    pub fn scopes(&self) -> Vec<Vertex> {
+        let mut parents: Vec<Vertex> = (0..self.dependents.len()).collect();
         for (node, dependents) in self.dependents.iter().enumerate() {
             for &dependent in dependents {
                 let (a, b) = (root(&mut parents, node), root(&mut parents, dependent));
@@ -116,7 +116,7 @@ impl<'p> Skeleton<'p> {
     }
 }
 
-fn root(parents: &mut [Node], mut node: Node) -> Node {
+fn root(parents: &mut [Vertex], mut node: Vertex) -> Vertex {
     while parents[node] != node {
         parents[node] = parents[parents[node]];
         node = parents[node];

@@ -1,6 +1,6 @@
 //! Programs that are not running: those that once were, and those being written.
 
-use poletop_compiler::explain::{Links, Report};
+use poletop_compiler::explain::{LinkModel, Report};
 use poletop_compiler::{Options, compile};
 use poletop_keeper::{Deployed, ProgramText, Snapshot};
 use poletop_language::Diagnostics;
@@ -38,7 +38,7 @@ fn try_out(snapshot: &Snapshot, draft: &Draft) -> Result<(Diagnostics, Option<Re
         return Ok((warnings, None));
     }
     let plan = compile(&program, &snapshot.grid_for(&program)?, &Options::default())?;
-    let report = Report::new(&program, &plan, draft.site.as_deref(), Links::STANDARD)?;
+    let report = Report::new(&program, &plan, draft.site.as_deref(), LinkModel::STANDARD)?;
     warnings.0.extend(plan.warnings.0);
     Ok((warnings, Some(report)))
 }

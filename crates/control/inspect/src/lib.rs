@@ -31,7 +31,7 @@ pub use drafts::{check, deploys, program_at};
 pub use poletop_controller::inspect::Errand;
 use poletop_keeper::Snapshot;
 use poletop_language::Diagnostics;
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 pub use post::Mailbox;
 pub use world::Prepared;
 
@@ -68,7 +68,7 @@ impl Error {
 
 impl Inspector {
     /// `me` is the controller on this board. `send` is to give it the errands, and its replies go in the mailbox.
-    pub fn new(me: ControllerId, send: impl Fn(Vec<Errand>) + Send + Sync + 'static) -> (Inspector, Mailbox) {
+    pub fn new(me: NodeId, send: impl Fn(Vec<Errand>) + Send + Sync + 'static) -> (Inspector, Mailbox) {
         let (post, mailbox) = Post::new(me, Box::new(send));
         (Inspector { post, surveys: Surveys::default(), world: Mutex::default() }, mailbox)
     }

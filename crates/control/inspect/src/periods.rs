@@ -5,7 +5,7 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use poletop_controller::inspect::Question;
 use poletop_keeper::Snapshot;
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_protocol::history::{Cursor, Pace};
 use poletop_protocol::message::encode;
 use rustc_hash::FxHashMap;
@@ -30,7 +30,7 @@ impl Inspector {
         let mut periods = Periods { pages: BTreeMap::new(), rest_ms: 0 };
         let (began, unix_ms) = (std::time::Instant::now(), time_now(query.unix_ms));
         for ranks in [0..1, 1..usize::MAX] {
-            let mut by_host: BTreeMap<ControllerId, Vec<_>> = BTreeMap::new();
+            let mut by_host: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
             for (&gateway, (_, hosts, after)) in &wanted {
                 hosts
                     .iter()

@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
 
 use poletop_controller::inspect::{Errand, Letter, Question, Reply};
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 
 use crate::lock;
 use crate::world::World;
@@ -20,20 +20,20 @@ const AVOID_RELAY_FOR: Duration = Duration::from_secs(15);
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 const MAX_BATCHES: usize = 1_024;
 
-type Batch = (ControllerId, Instant, Vec<Letter<Vec<u8>>>);
+type Batch = (NodeId, Instant, Vec<Letter<Vec<u8>>>);
 
 pub struct Mailbox(SyncSender<Batch>);
 
 impl Mailbox {
     /// Never waits. If nobody has looked for a long time, the replies are dropped.
-    pub fn deliver(&self, relay: ControllerId, replies: Vec<Letter<Vec<u8>>>) {
+    pub fn deliver(&self, relay: NodeId, replies: Vec<Letter<Vec<u8>>>) {
         self.0.try_send((relay, Instant::now(), replies)).ok();
     }
 }
 
 /// One question to one controller.
 pub struct Inquiry {
-    pub controller: ControllerId,
+    pub controller: NodeId,
     pub asked: Instant,
     /// Nobody waits past it, though a later reply is still taken.
     deadline: Instant,
@@ -56,7 +56,7 @@ impl Inquiry {
 }
 
 pub struct Post {
-    me: ControllerId,
+    me: NodeId,
     send: Box<dyn Fn(Vec<Errand>) + Send + Sync>,
     state: Mutex<State>,
 }
@@ -66,20 +66,20 @@ struct State {
     last_id: u64,
     pending: BTreeMap<u64, Pending>,
     /// Relays that have let an errand go unacknowledged, and when.
-    avoided: BTreeMap<ControllerId, Instant>,
+    avoided: BTreeMap<NodeId, Instant>,
 }
 
 struct Pending {
     inquiry: Arc<Inquiry>,
     question: Question,
     /// The relays that it has been given to. Only they may bring its reply.
-    relays: Vec<ControllerId>,
+    relays: Vec<NodeId>,
     /// When to give it to another; `None` once one has acknowledged it.
     due: Option<Instant>,
 }
 
 impl Post {
-    pub fn new(me: ControllerId, send: Box<dyn Fn(Vec<Errand>) + Send + Sync>) -> (Post, Mailbox) {
+    pub fn new(me: NodeId, send: Box<dyn Fn(Vec<Errand>) + Send + Sync>) -> (Post, Mailbox) {
         let (sender, mailbox) = sync_channel(MAX_BATCHES);
         // A reply to an earlier start of this keeper must not pass for one to this.
         let last_id = fastrand::u32(..).into();
@@ -88,7 +88,7 @@ impl Post {
     }
 
     /// It leaves with the next [`Post::wait`].
-    pub fn ask(&self, controller: ControllerId, question: Question, patience: Duration) -> Arc<Inquiry> {
+    pub fn ask(&self, controller: NodeId, question: Question, patience: Duration) -> Arc<Inquiry> {
         let (mut state, asked) = (lock(&self.state), Instant::now());
         let inquiry = Arc::new(Inquiry { controller, asked, deadline: asked + patience, reply: OnceLock::new() });
         state.last_id += 1;
@@ -98,11 +98,7 @@ impl Post {
     }
 
     /// Returns when each has replied or is overdue.
-    pub fn ask_all(
-        &self,
-        world: &World,
-        questions: impl IntoIterator<Item = (ControllerId, Question)>,
-    ) -> Vec<Arc<Inquiry>> {
+    pub fn ask_all(&self, world: &World, questions: impl IntoIterator<Item = (NodeId, Question)>) -> Vec<Arc<Inquiry>> {
         let all: Vec<_> = questions.into_iter().map(|(to, question)| self.ask(to, question, PATIENCE)).collect();
         self.wait(world, || !all.iter().any(|inquiry| inquiry.is_awaited()));
         all
@@ -148,7 +144,7 @@ impl State {
     }
 
     /// With no depot left to try, this board's own controller calls each one directly.
-    fn dispatch(&mut self, me: ControllerId, world: &World) -> Vec<Errand> {
+    fn dispatch(&mut self, me: NodeId, world: &World) -> Vec<Errand> {
         let (now, mut errands) = (Instant::now(), BTreeMap::new());
         self.avoided.retain(|_, since| now - *since < AVOID_RELAY_FOR);
         self.pending.retain(|_, pending| now - pending.inquiry.asked < PATIENCE * 2);

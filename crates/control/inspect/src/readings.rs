@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use poletop_controller::inspect::Question;
 use poletop_language::{Readings, RelationId};
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_protocol::report::Reading;
 
 use crate::Inspector;
@@ -19,7 +19,7 @@ pub struct Device<'w> {
     pub relation: RelationId,
     pub id: &'w Arc<str>,
     pub site: SiteIndex,
-    pub gateway: ControllerId,
+    pub gateway: NodeId,
 }
 
 impl Prepared {
@@ -57,7 +57,7 @@ impl Inspector {
     pub(crate) fn read(&self, picture: &Picture, prepared: &Prepared, devices: &[Device]) -> Live {
         let (world, relations) = (picture.world, &prepared.program().relations);
         let inputs = || devices.iter().filter(|device| relations[device.relation].kind.is_input());
-        let mut idle: BTreeMap<ControllerId, BTreeSet<ControllerId>> = BTreeMap::new();
+        let mut idle: BTreeMap<NodeId, BTreeSet<NodeId>> = BTreeMap::new();
         for device in inputs().filter(|device| world.sites[device.site].gateway(device.gateway).is_none()) {
             let mut hosts = world.sites[device.site].label.hosts.iter();
             if let Some(&host) = hosts.find(|&&host| picture.surveys_by(host).is_some()) {

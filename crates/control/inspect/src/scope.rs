@@ -15,11 +15,11 @@ pub type Lanes = u64;
 #[derive(Default)]
 pub struct Scope {
     pub revision: Revision,
-    pub nodes: BTreeMap<Position, Node>,
+    pub nodes: BTreeMap<Position, PlacedPart>,
 }
 
 /// One part.
-pub struct Node {
+pub struct PlacedPart {
     pub site: SiteIndex,
     pub depth: Lane,
     pub parent: Option<Position>,
@@ -34,7 +34,7 @@ impl Scope {
         let children = part.children.iter().zip(&part.circuit.children);
         let children = children.map(|(it, ports)| (it.position, ports.up.iter().fold(0, |all, up| all | 1 << up.lane)));
         let inputs = |places: &[u32]| places.iter().map(|&place| part.inputs[place as usize].clone()).collect();
-        let node = Node {
+        let node = PlacedPart {
             site,
             depth: part.depth,
             parent: part.parent.map(|parent| parent.position),

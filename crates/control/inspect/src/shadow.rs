@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use poletop_keeper::{ProgramText, Snapshot};
 use poletop_language::{CONTROLLER, Gateways, Role};
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_reference::{Command, Setpoint, Source};
 
 use crate::api::{self, Comparison, Computed, Difference, Freshness, OutputChange, OutputTotals};
@@ -75,7 +75,7 @@ fn devices_as_placed_now<'p>(world: &World, prepared: &'p Prepared) -> Vec<Devic
         let relations = &prepared.program().relations;
         let table = &relations[relations[device.relation].device_table()?].name;
         let site = now.model().controller_row(now.program(), now.program().relation_named(table)?, device.id)?;
-        Some(Device { site, gateway: ControllerId::of(&gateways.name(table, device.id)), ..device })
+        Some(Device { site, gateway: NodeId::of(&gateways.name(table, device.id)), ..device })
     };
     // The two models may order their controllers differently.
     let future_place = |device: Device<'p>| {

@@ -1,7 +1,7 @@
 //! Which host serves each site, and how it is doing.
 
 use poletop_keeper::Snapshot;
-use poletop_plan::{ControllerId, Input, Label, Revision};
+use poletop_plan::{Input, Label, NodeId, Revision};
 
 use crate::api::{Site, SiteState, Sites};
 use crate::survey::{Holder, Picture};
@@ -73,10 +73,9 @@ fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
 /// Why a site runs `running` and not the slice with this label. `None` if it has that, or none of its hosts answers.
 fn why_overdue(picture: &Picture, label: &Label, running: Option<Revision>) -> Option<String> {
     let world = picture.world;
-    let answers = |controller: &&ControllerId| picture.surveys_by(**controller).is_some();
-    let revision_at = |host: &ControllerId| {
-        Some(picture.surveys_by(*host)?.iter().find(|survey| survey.site == label.site)?.revision)
-    };
+    let answers = |controller: &&NodeId| picture.surveys_by(**controller).is_some();
+    let revision_at =
+        |host: &NodeId| Some(picture.surveys_by(*host)?.iter().find(|survey| survey.site == label.site)?.revision);
     let running = running.or_else(|| label.hosts.iter().filter_map(revision_at).max());
     if let Some(running) = running.filter(|running| *running >= label.revision) {
         // One that is newer than this keeper's newest may have been saved a moment ago.
@@ -85,7 +84,7 @@ fn why_overdue(picture: &Picture, label: &Label, running: Option<Revision>) -> O
     }
     label.hosts.iter().find(answers)?;
     // A depot does not say what it stocks, but its own site's slice comes to it by the same way.
-    let is_current = |depot: &&ControllerId| {
+    let is_current = |depot: &&NodeId| {
         let own = picture.surveys_by(**depot).into_iter().flatten().find(|survey| survey.site == depot.home_site());
         own.zip(world.site_of(**depot)).is_some_and(|(has, site)| has.revision >= site.label.revision)
     };

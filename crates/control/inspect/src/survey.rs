@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use poletop_controller::inspect::{Question, Reply, SiteSurvey, Survey};
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_protocol::report::Report;
 
 use crate::post::{Inquiry, PATIENCE};
@@ -27,11 +27,11 @@ const REST_FOR_EACH_GATEWAY: Duration = Duration::from_millis(10);
 
 /// The latest to each controller.
 #[derive(Default)]
-pub struct Surveys(Mutex<BTreeMap<ControllerId, Arc<Inquiry>>>);
+pub struct Surveys(Mutex<BTreeMap<NodeId, Arc<Inquiry>>>);
 
 impl Surveys {
     /// How long to wait for a reply from this controller: not long, if it left its last survey unanswered.
-    pub fn patience(&self, controller: ControllerId) -> Duration {
+    pub fn patience(&self, controller: NodeId) -> Duration {
         let is_silent = |last: &Arc<Inquiry>| last.reply().is_none() && last.asked.elapsed() > PATIENCE_WITH_THE_SILENT;
         if lock(&self.0).get(&controller).is_some_and(is_silent) { PATIENCE_WITH_THE_SILENT } else { PATIENCE }
     }
@@ -43,12 +43,12 @@ pub struct Picture<'w> {
     pub sites: Vec<SiteIndex>,
     /// How often it is worth taking again.
     pub refresh: Duration,
-    inquiries: BTreeMap<ControllerId, Arc<Inquiry>>,
+    inquiries: BTreeMap<NodeId, Arc<Inquiry>>,
 }
 
 /// The host that serves most of a site's gateways. If none does, it is the first host that is computing the site.
 pub struct Holder<'p> {
-    pub controller: ControllerId,
+    pub controller: NodeId,
     pub survey: &'p SiteSurvey,
 }
 
@@ -57,7 +57,7 @@ pub struct Holder<'p> {
 pub struct Told<'p> {
     pub report: &'p Report,
     /// The host that brought it, and when that was asked.
-    pub through: ControllerId,
+    pub through: NodeId,
     pub asked: Instant,
 }
 
@@ -66,7 +66,7 @@ impl Inquiry {
         if let Reply::Surveyed(survey) = self.reply()? { Some(survey) } else { None }
     }
 
-    pub fn report(&self, gateway: ControllerId) -> Option<Told<'_>> {
+    pub fn report(&self, gateway: NodeId) -> Option<Told<'_>> {
         Some(Told {
             report: self.survey()?.reports.get(&gateway)?.as_ref()?,
             through: self.controller,
@@ -106,7 +106,7 @@ impl Inspector {
         !hosts.iter().any(|inquiry| inquiry.is_awaited())
     }
 
-    fn include(&self, controller: ControllerId, picture: &mut Picture) -> Arc<Inquiry> {
+    fn include(&self, controller: NodeId, picture: &mut Picture) -> Arc<Inquiry> {
         // Under a whole period, or a viewer who asks once a period would get each survey twice.
         let period = picture.refresh * 3 / 4;
         let is_depot = picture.world.site_of(controller).is_some_and(|site| site.label.depots.contains(&controller));
@@ -133,23 +133,23 @@ impl Inspector {
 
 impl Picture<'_> {
     /// `None` if the controller has not replied.
-    pub fn surveys_by(&self, controller: ControllerId) -> Option<&[SiteSurvey]> {
+    pub fn surveys_by(&self, controller: NodeId) -> Option<&[SiteSurvey]> {
         Some(&self.inquiries.get(&controller)?.survey()?.sites)
     }
 
     /// Only the site's own hosts are believed. `None` if the gateway is silent, or none of them has asked it.
-    pub fn report(&self, site: SiteIndex, gateway: ControllerId) -> Option<Told<'_>> {
+    pub fn report(&self, site: SiteIndex, gateway: NodeId) -> Option<Told<'_>> {
         self.report_at(&self.world.sites[site], gateway)
     }
 
     /// Whether some host has asked the gateway, and none was answered. A host with an old slice may not know of it.
-    pub fn is_silent(&self, site: SiteIndex, gateway: ControllerId) -> bool {
+    pub fn is_silent(&self, site: SiteIndex, gateway: NodeId) -> bool {
         let mut surveys =
             self.world.sites[site].label.hosts.iter().filter_map(|host| self.inquiries.get(host)?.survey());
         surveys.any(|survey| survey.reports.contains_key(&gateway)) && self.report(site, gateway).is_none()
     }
 
-    fn report_at(&self, site: &Site, gateway: ControllerId) -> Option<Told<'_>> {
+    fn report_at(&self, site: &Site, gateway: NodeId) -> Option<Told<'_>> {
         site.label.hosts.iter().find_map(|host| self.inquiries.get(host)?.report(gateway))
     }
 
@@ -160,8 +160,8 @@ impl Picture<'_> {
     /// `None` too if the gateways name a host that has not replied.
     fn holder_of(&self, site: &Site) -> Option<Holder<'_>> {
         let reports = site.gateways.iter().filter_map(|gateway| self.report_at(site, gateway.id));
-        let servers: Vec<ControllerId> = reports.filter_map(|told| told.report.served_by).collect();
-        let served = |host: &ControllerId| servers.iter().filter(|&server| server == host).count();
+        let servers: Vec<NodeId> = reports.filter_map(|told| told.report.served_by).collect();
+        let served = |host: &NodeId| servers.iter().filter(|&server| server == host).count();
         let most = site.label.hosts.iter().map(served).max()?;
         site.label.hosts.iter().filter(|host| served(host) == most).find_map(|&controller| {
             let survey = self.surveys_by(controller)?.iter().find(|survey| survey.site == site.label.site)?;

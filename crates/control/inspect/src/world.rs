@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 
 use poletop_keeper::{DroppedOutput, Snapshot, cannot_write};
 use poletop_language::{CONTROLLER, Diagnostics, Gateways, Grid, Model, Program, RelationId};
-use poletop_plan::{Contact, ControllerId, Input, Label, OutputKind, Part, PlanName, Revision, SiteId, Slice};
+use poletop_plan::{Contact, Input, Label, NodeId, OutputKind, Part, PlanName, Revision, SiteId, Slice};
 use poletop_reference::Reference;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -43,7 +43,7 @@ pub struct Site {
 }
 
 pub struct Gateway {
-    pub id: ControllerId,
+    pub id: NodeId,
     pub name: Arc<str>,
     /// Each with whether it is optional.
     pub inputs: Vec<(Input, bool)>,
@@ -62,7 +62,7 @@ pub struct Output {
 }
 
 impl Site {
-    pub fn gateway(&self, id: ControllerId) -> Option<&Gateway> {
+    pub fn gateway(&self, id: NodeId) -> Option<&Gateway> {
         Some(&self.gateways[self.gateways.binary_search_by_key(&id, |gateway| gateway.id).ok()?])
     }
 }
@@ -76,7 +76,7 @@ impl Gateway {
     fn of_site(parts: &[Arc<Part>]) -> Vec<Gateway> {
         let mut gateways = BTreeMap::new();
         for (part, leaf) in parts.iter().flat_map(|part| part.gateways.iter().map(move |leaf| (part, leaf))) {
-            let (id, name) = (ControllerId::of(&leaf.name), leaf.name.clone());
+            let (id, name) = (NodeId::of(&leaf.name), leaf.name.clone());
             let gateway = gateways.entry(id).or_insert(Gateway { id, name, inputs: Vec::new(), outputs: Vec::new() });
             let input = |&at: &u32| (part.inputs[at as usize].clone(), part.circuit.optional[at as usize]);
             gateway.inputs.extend(leaf.inputs.iter().map(input));
@@ -99,7 +99,7 @@ impl Output {
 }
 
 /// For each table of devices, the gateway of each row.
-type GatewayIds = BTreeMap<RelationId, Vec<ControllerId>>;
+type GatewayIds = BTreeMap<RelationId, Vec<NodeId>>;
 
 self_cell::self_cell!(
     /// A program on a grid, ready for the reference to run.
@@ -117,7 +117,7 @@ impl Prepared {
         for (relation, table) in
             program.relations.iter().enumerate().filter_map(|(id, it)| Some((id, it.device_table()?)))
         {
-            let id = |device: &Arc<str>| ControllerId::of(&names.name(&program.relations[table].name, device));
+            let id = |device: &Arc<str>| NodeId::of(&names.name(&program.relations[table].name, device));
             ids.entry(table).or_insert_with(|| model.devices(&program, relation).map(id).collect());
         }
         Prepared::try_new((program, model, ids), |(program, model, _)| Reference::prepare(program, model))
@@ -136,7 +136,7 @@ impl Prepared {
     }
 
     /// The devices of an input or output, each with its site and its gateway. Any other relation has none.
-    pub fn devices(&self, relation: RelationId) -> impl Iterator<Item = (&Arc<str>, SiteIndex, ControllerId)> {
+    pub fn devices(&self, relation: RelationId) -> impl Iterator<Item = (&Arc<str>, SiteIndex, NodeId)> {
         let (program, model, gateways) = self.borrow_owner();
         program.relations[relation].device_table().into_iter().flat_map(move |table| {
             let ids = model.devices(program, relation).zip(&gateways[&table]);
@@ -220,7 +220,7 @@ impl World {
         self.by_id.get(&site).copied()
     }
 
-    pub fn site_of(&self, controller: ControllerId) -> Option<&Site> {
+    pub fn site_of(&self, controller: NodeId) -> Option<&Site> {
         Some(&self.sites[self.index_of(controller.home_site())?])
     }
 
@@ -229,11 +229,11 @@ impl World {
     }
 
     /// Those that the grid model no longer has are left out.
-    pub fn names<'a>(&self, controllers: impl IntoIterator<Item = &'a ControllerId>) -> Vec<String> {
+    pub fn names<'a>(&self, controllers: impl IntoIterator<Item = &'a NodeId>) -> Vec<String> {
         controllers.into_iter().filter_map(|&controller| self.name_of(controller)).collect()
     }
 
-    pub fn name_of(&self, controller: ControllerId) -> Option<String> {
+    pub fn name_of(&self, controller: NodeId) -> Option<String> {
         Some(self.site_of(controller)?.home.name.to_string())
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use raft::eraftpb::{ConfChangeV2, Entry, Message, MessageType};
 use raft::{ProgressState, RawNode, Ready, SnapshotStatus, StateRole};
 
@@ -91,7 +91,7 @@ impl Keeper {
         }
     }
 
-    pub(crate) fn receive_raft(&mut self, from: ControllerId, message: RaftMessage) {
+    pub(crate) fn receive_raft(&mut self, from: NodeId, message: RaftMessage) {
         let (sender, time) = (message.from, message.time);
         let keeper = self.raft.store().ledger.seats.keeper_of(sender).map(|keeper| keeper.id());
         if message.to != self.incarnation() || keeper.is_some_and(|keeper| keeper != from) {

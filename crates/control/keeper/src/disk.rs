@@ -7,7 +7,7 @@ use std::io;
 use std::time::Duration;
 
 use poletop_controller::Instant;
-use poletop_plan::{Contact, ControllerId};
+use poletop_plan::{Contact, NodeId};
 use raft::Ready;
 use serde::{Deserialize, Serialize};
 
@@ -45,7 +45,7 @@ pub enum AfterWrite {
     Ready(Box<Ready>),
     /// Tell the founder that the pledge is on disk.
     Answer {
-        founder: ControllerId,
+        founder: NodeId,
         question: Question,
     },
 }
@@ -57,7 +57,7 @@ pub struct Found {
     pub unreadable: usize,
 }
 
-pub fn load(records: &[Vec<u8>], first_keepers: Vec<Contact>, me: ControllerId) -> Found {
+pub fn load(records: &[Vec<u8>], first_keepers: Vec<Contact>, me: NodeId) -> Found {
     let (mut log, mut promised, mut mark) = (None, 0, None);
     let mut read = |bytes: &[u8]| {
         let record = DiskRecord::decode(bytes)?;

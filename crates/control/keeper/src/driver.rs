@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use poletop_plan::{Contact, ControllerId, Revision, SealedSlice};
+use poletop_plan::{Contact, NodeId, Revision, SealedSlice};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -27,7 +27,7 @@ pub struct Ticket(pub u64);
 
 pub enum Action {
     /// A bulk message for the keeper on another board, of at most some 256 kB. It may be lost, repeated or overtaken.
-    Send { to: ControllerId, bytes: Vec<u8> },
+    Send { to: NodeId, bytes: Vec<u8> },
     /// Where a keeper is. Comes before the first message to it, unless it called first.
     Contact(Contact),
     /// A disk is a list of records. Append this one, or with `replace` make it the only one; sync; and answer with

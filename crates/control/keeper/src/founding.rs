@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use poletop_controller::Instant;
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 
 use crate::clock::Source;
 use crate::disk::AfterWrite;
@@ -30,10 +30,10 @@ pub struct Founding {
     began: Instant,
     /// Zero while pledges are gathered, and random once they are being confirmed.
     pub round: u64,
-    pledges: BTreeMap<ControllerId, Report>,
+    pledges: BTreeMap<NodeId, Report>,
     /// Pledged before the second round began, and not yet heard in it.
-    unconfirmed: BTreeSet<ControllerId>,
-    confirmed: BTreeSet<ControllerId>,
+    unconfirmed: BTreeSet<NodeId>,
+    confirmed: BTreeSet<NodeId>,
 }
 
 impl Keeper {
@@ -121,13 +121,7 @@ impl Keeper {
     }
 
     /// True if the answer must wait for the disk.
-    pub(crate) fn consider_pledge(
-        &mut self,
-        from: ControllerId,
-        question: Question,
-        founder: Incarnation,
-        era: u64,
-    ) -> bool {
+    pub(crate) fn consider_pledge(&mut self, from: NodeId, question: Question, founder: Incarnation, era: u64) -> bool {
         if let Some(outside) = self.outside.as_mut().filter(|outside| outside.offered_to == Some(founder)) {
             outside.pledged_at = outside.pledged_at.map(|_| self.now);
             return false;
@@ -139,7 +133,7 @@ impl Keeper {
         will_pledge
     }
 
-    pub(crate) fn count_pledge(&mut self, from: ControllerId, round: u64, report: &Report) {
+    pub(crate) fn count_pledge(&mut self, from: NodeId, round: u64, report: &Report) {
         let (me, tip) = (self.incarnation(), self.ledger().tip);
         let Some(founding) = &mut self.founding else { return };
         let is_taken =

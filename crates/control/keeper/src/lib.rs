@@ -41,7 +41,7 @@ pub use job::{Compiled, Job, Transfer};
 pub use ledger::{DroppedOutput, FactRow, HISTORY_RECORDS, Record, Snapshot};
 pub use poletop_compiler::Planner;
 use poletop_controller::Instant;
-use poletop_plan::{Contact, ControllerId, Revision};
+use poletop_plan::{Contact, NodeId, Revision};
 use raft::RawNode;
 pub use status::{Compiling, Deployed, Role, SeatStatus, Status};
 pub use text::printable;
@@ -64,7 +64,7 @@ const MAX_REVISION: Revision = Revision(1 << 52);
 
 pub struct Keeper {
     name: String,
-    me: ControllerId,
+    me: NodeId,
     random: fastrand::Rng,
     now: Instant,
     next_tick: Instant,
@@ -80,9 +80,9 @@ pub struct Keeper {
     disk: Disk,
     desk: Desk,
     parcels: Parcels,
-    inbox: VecDeque<(ControllerId, Vec<u8>)>,
+    inbox: VecDeque<(NodeId, Vec<u8>)>,
     actions: VecDeque<Action>,
-    peers: BTreeMap<ControllerId, Peer>,
+    peers: BTreeMap<NodeId, Peer>,
     /// Those whose addresses the driver has been given.
     introduced: BTreeSet<Contact>,
     /// The last word from this incarnation's leader, which may be itself.
@@ -93,7 +93,7 @@ pub struct Keeper {
     /// The highest revision that any controller is known to have seen.
     seen: Revision,
     /// The keepers, by the slice of the controller on this board.
-    rumoured: Vec<ControllerId>,
+    rumoured: Vec<NodeId>,
     rollout: Rollout,
     alarms: VecDeque<String>,
 }
@@ -114,7 +114,7 @@ struct Peer {
 impl Keeper {
     /// `disk` is what [`Action::Write`] has left there, however old or damaged. `wall` is as in [`Keeper::advance`].
     pub fn new(now: Instant, wall: Duration, config: Config, disk: Vec<Vec<u8>>) -> Keeper {
-        let me = ControllerId::of(&config.name);
+        let me = NodeId::of(&config.name);
         let mut random = fastrand::Rng::with_seed(config.boot ^ me.0);
         let found = disk::load(&disk, config.keepers, me);
         let mut keeper = Keeper {
@@ -151,7 +151,7 @@ impl Keeper {
     }
 
     /// The transport has authenticated `from` as a substation controller that is not revoked.
-    pub fn handle_message(&mut self, from: ControllerId, bytes: Vec<u8>) {
+    pub fn handle_message(&mut self, from: NodeId, bytes: Vec<u8>) {
         if self.inbox.len() < MAX_INBOX && from != self.me {
             self.inbox.push_back((from, bytes));
         }
@@ -168,7 +168,7 @@ impl Keeper {
     }
 
     /// What the controller on this board knows: its `highest_revision_seen` and its `keepers`.
-    pub fn handle_controller(&mut self, highest_revision_seen: Revision, keepers: &[ControllerId]) {
+    pub fn handle_controller(&mut self, highest_revision_seen: Revision, keepers: &[NodeId]) {
         self.note_seen(highest_revision_seen);
         keepers.clone_into(&mut self.rumoured);
     }
@@ -212,10 +212,10 @@ impl Keeper {
         }
     }
 
-    fn receive(&mut self, from: ControllerId, bytes: &[u8]) {
+    fn receive(&mut self, from: NodeId, bytes: &[u8]) {
         let Some(Envelope { seen, body }) = Envelope::decode(bytes) else { return };
         // The transport shuts a name out only once the slices say so, and none go out during a loss.
-        if self.ledger().content.revoked_names().any(|name| ControllerId::of(name) == from) {
+        if self.ledger().content.revoked_names().any(|name| NodeId::of(name) == from) {
             return;
         }
         // This is only the sender's word. It must not push the log beyond what the next revocation can overtake.
@@ -237,7 +237,7 @@ impl Keeper {
         self.send_pieces();
     }
 
-    fn send(&mut self, to: ControllerId, body: Body) {
+    fn send(&mut self, to: NodeId, body: Body) {
         let contact = self.ledger().everyone().find(|contact| contact.id() == to);
         if let Some(contact) = contact.filter(|contact| !self.introduced.contains(contact)).cloned() {
             self.introduced.retain(|known| known.name != contact.name);

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use raft::eraftpb::{Entry, HardState, Snapshot, SnapshotMetadata};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 
 use crate::ledger::{Ledger, Step, Tip};
 
@@ -57,7 +57,7 @@ impl Log {
     }
 
     /// All that this log holds, committed or not: what `keeper` has to offer a new era.
-    pub fn into_remnant(self, keeper: ControllerId) -> Ledger {
+    pub fn into_remnant(self, keeper: NodeId) -> Ledger {
         let Log { mut ledger, entries, .. } = self;
         let applied = ledger.tip.index;
         for entry in entries.into_iter().filter(|entry| entry.index > applied) {

@@ -4,7 +4,7 @@
 //! and acknowledgements of the incarnation before it are simply those of a member that has died.
 
 use poletop_controller::Instant;
-use poletop_plan::{Contact, ControllerId};
+use poletop_plan::{Contact, NodeId};
 
 use crate::founding::PATIENCE;
 use crate::ledger::{Incarnation, Ledger, Seat, Step};
@@ -69,7 +69,7 @@ impl Keeper {
 
     pub(crate) fn apply_for_seat(
         &mut self,
-        leader: ControllerId,
+        leader: NodeId,
         founder: Incarnation,
         wanted: bool,
         holder: Option<Incarnation>,
@@ -89,7 +89,7 @@ impl Keeper {
         }
     }
 
-    pub(crate) fn receive_application(&mut self, from: ControllerId, application: Application) {
+    pub(crate) fn receive_application(&mut self, from: NodeId, application: Application) {
         let Ledger { founder, seats, .. } = self.ledger();
         let is_new = application.applicant.0 != 0 && seats.keeper_of(application.applicant).is_none();
         if self.is_leader() && is_new && (application.founder, application.holder) == (*founder, seats.holder_of(from))

@@ -4,7 +4,7 @@
 //! costs little while they are small, but programs sent so fill a slow link with copies. So large entries wait for the
 //! parcel before them, and then go together, which also compresses them best.
 
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use raft::ProgressState;
 use raft::eraftpb::{Message, MessageType};
 
@@ -59,7 +59,7 @@ impl Keeper {
         }
     }
 
-    fn snapshot_for(&self, keeper: ControllerId, holder: Incarnation) -> Vec<u8> {
+    fn snapshot_for(&self, keeper: NodeId, holder: Incarnation) -> Vec<u8> {
         // What an incarnation reported from outside holds only until it comes in.
         let is_outside = self.raft.raft.prs().get(holder.0).is_some_and(|progress| progress.matched == 0);
         let report = self.peers.get(&keeper).and_then(|peer| peer.report.as_ref()).map(|(_, report)| report);
@@ -68,7 +68,7 @@ impl Keeper {
     }
 
     /// A keeper that lags may have to answer an incarnation that its own seats do not yet show.
-    fn address_of(&self, incarnation: Incarnation) -> Option<ControllerId> {
+    fn address_of(&self, incarnation: Incarnation) -> Option<NodeId> {
         let seated = self.raft.store().ledger.seats.keeper_of(incarnation).map(|keeper| keeper.id());
         seated.or_else(|| self.peers.iter().find(|(_, peer)| peer.speaks_as == Some(incarnation)).map(|(&id, _)| id))
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use poletop_plan::{Contact, ControllerId};
+use poletop_plan::{Contact, NodeId};
 
 use crate::Keeper;
 use crate::ledger::Seat;
@@ -18,7 +18,7 @@ const SILENCE: Duration = Duration::from_secs(2);
 
 impl Keeper {
     /// All who may be keepers, for all that this one knows.
-    pub(crate) fn circle(&self) -> BTreeSet<ControllerId> {
+    pub(crate) fn circle(&self) -> BTreeSet<NodeId> {
         self.ledger().everyone().map(Contact::id).chain(self.rumoured.iter().copied()).collect()
     }
 
@@ -26,7 +26,7 @@ impl Keeper {
         self.is_leader() || self.is_within(self.led_at, SILENCE)
     }
 
-    pub(crate) fn standing(&self, towards: ControllerId) -> Standing {
+    pub(crate) fn standing(&self, towards: NodeId) -> Standing {
         let ledger = self.ledger();
         match &self.outside {
             _ if self.disk.failure.is_some() => Standing::DiskFailed,
@@ -57,7 +57,7 @@ impl Keeper {
             && self.reports().any(|(keeper, report)| keeper == seat.keeper.id() && report.incarnation != seat.holder)
     }
 
-    pub(crate) fn report(&self, towards: ControllerId) -> Report {
+    pub(crate) fn report(&self, towards: NodeId) -> Report {
         Report {
             incarnation: self.incarnation(),
             standing: self.standing(towards),
@@ -68,12 +68,12 @@ impl Keeper {
         }
     }
 
-    pub(crate) fn report_to(&mut self, to: ControllerId, question: Option<Question>) {
+    pub(crate) fn report_to(&mut self, to: NodeId, question: Option<Question>) {
         self.send(to, Body::Report { question, report: self.report(to) });
     }
 
     /// The reports that are recent enough to act on.
-    pub(crate) fn reports(&self) -> impl Iterator<Item = (ControllerId, &Report)> {
+    pub(crate) fn reports(&self) -> impl Iterator<Item = (NodeId, &Report)> {
         let recent = self.peers.iter().filter_map(|(&id, peer)| Some((id, peer.report.as_ref()?)));
         recent.filter(|(_, (at, _))| self.now - *at < SILENCE).map(|(id, (_, report))| (id, report))
     }
@@ -116,12 +116,12 @@ impl Keeper {
         }
     }
 
-    pub(crate) fn is_active(&self, keeper: ControllerId) -> bool {
+    pub(crate) fn is_active(&self, keeper: NodeId) -> bool {
         let holder = self.ledger().seats.holder_of(keeper);
         self.peers.get(&keeper).is_some_and(|peer| peer.speaks_as == holder && self.is_within(peer.active_at, SILENCE))
     }
 
-    pub(crate) fn receive_ask(&mut self, from: ControllerId, question: Question, report: Report) {
+    pub(crate) fn receive_ask(&mut self, from: NodeId, question: Question, report: Report) {
         let calls_for_pledge = report.standing == Standing::Pledged { founder: report.incarnation };
         let (founder, era) = (report.incarnation, report.promised);
         self.peers.entry(from).or_default().report = Some((self.now, report));
@@ -135,7 +135,7 @@ impl Keeper {
         self.report_to(from, Some(question));
     }
 
-    pub(crate) fn receive_report(&mut self, from: ControllerId, question: Option<Question>, report: Report) {
+    pub(crate) fn receive_report(&mut self, from: NodeId, question: Option<Question>, report: Report) {
         if let Standing::Leading { founder, wanted, holder } = report.standing {
             self.apply_for_seat(from, founder, wanted, holder);
         }

@@ -15,7 +15,7 @@ use poletop_operator::api::SignedChange;
 use poletop_operator::{
     Change, Client, Limits, Outcome, Output, ProgramText, Role as KeeperRole, Service, ServiceConfig,
 };
-use poletop_plan::{Contact, ControllerId};
+use poletop_plan::{Contact, NodeId};
 use poletop_trust::{Access, Authority, Credentials, Identity, KeeperApi, Profile, Purpose, Role, server_name};
 use tokio_rustls::rustls::{ClientConnection, StreamOwned};
 
@@ -25,8 +25,8 @@ const PATIENCE: Duration = Duration::from_secs(120);
 struct Cluster {
     authority: Authority,
     addresses: [SocketAddr; 4],
-    services: Arc<Mutex<BTreeMap<ControllerId, Service>>>,
-    outputs: Sender<(ControllerId, Output)>,
+    services: Arc<Mutex<BTreeMap<NodeId, Service>>>,
+    outputs: Sender<(NodeId, Output)>,
     /// All but their messages to each other.
     said: Arc<Mutex<Vec<Output>>>,
     folder: tempfile::TempDir,
@@ -68,13 +68,13 @@ impl Cluster {
         let (compiler, limits) = (env!("CARGO_BIN_EXE_keeper-test-compiler").into(), Limits::new(None, None));
         let config =
             ServiceConfig { credentials, keepers, api: self.addresses[at], folder: self.data(at), compiler, limits };
-        let (id, outputs) = (ControllerId::of(NAMES[at]), self.outputs.clone());
+        let (id, outputs) = (NodeId::of(NAMES[at]), self.outputs.clone());
         let service = Service::start(config, move |output| drop(outputs.send((id, output)))).unwrap();
         self.services.lock().unwrap().insert(id, service);
     }
 
     fn stop(&self, at: usize) {
-        self.services.lock().unwrap().remove(&ControllerId::of(NAMES[at]));
+        self.services.lock().unwrap().remove(&NodeId::of(NAMES[at]));
     }
 
     fn data(&self, at: usize) -> PathBuf {

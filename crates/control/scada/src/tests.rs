@@ -9,7 +9,7 @@ use poletop_operator::api::FactRow;
 use poletop_operator::{Change, Outcome};
 
 use crate::commands::{Commands, Keepers, Verdict};
-use crate::iec104::link::Link;
+use crate::iec104::link::LinkLayer;
 use crate::iec104::session::Session;
 use crate::image::{Image, Sample};
 use crate::{Points, Station, modbus};
@@ -130,7 +130,7 @@ fn a_value_is_sent_when_it_leaves_its_deadband_or_goes_stale() {
 #[test]
 fn frames_keep_their_numbers_through_a_restart_of_data_transfer_and_past_the_last_number() {
     let now = Instant::now();
-    let mut link = Link::new(now);
+    let mut link = LinkLayer::new(now);
     link.receive(now, &[START, START].concat()).unwrap();
     assert_eq!(link.send(now, Vec::new()).unwrap(), [0x68, 4, 0x0B, 0, 0, 0].repeat(2));
     for number in (0..40_000u32).map(|number| number % 32_768) {
@@ -148,7 +148,8 @@ fn frames_keep_their_numbers_through_a_restart_of_data_transfer_and_past_the_las
 #[test]
 fn a_silent_master_gets_one_window_or_one_test_and_is_then_cut_off() {
     let now = Instant::now();
-    let (mut busy, mut idle, after) = (Link::new(now), Link::new(now), |seconds| now + Duration::from_secs(seconds));
+    let (mut busy, mut idle, after) =
+        (LinkLayer::new(now), LinkLayer::new(now), |seconds| now + Duration::from_secs(seconds));
     busy.receive(now, &START).unwrap();
     assert_eq!(busy.send(now, vec![vec![9]; 50]).unwrap().len(), 6 + 12 * 7);
     assert!(busy.send(after(14), Vec::new()).is_ok() && busy.send(after(16), Vec::new()).is_err());
@@ -183,7 +184,7 @@ fn mangled_requests_never_panic_and_never_save_a_value_out_of_range() {
             }
         }
         assert!(modbus::answer(&station, MASTER, &bytes).len() <= 253);
-        let unframed = Link::new(now).receive(now, &bytes).unwrap_or_default();
+        let unframed = LinkLayer::new(now).receive(now, &bytes).unwrap_or_default();
         for message in unframed.iter().chain([&bytes]) {
             if let Ok(Some(order)) = session.handle(now, message) {
                 station.commands.execute(&station.points, order.point, order.value, MASTER);

@@ -1,6 +1,6 @@
 //! Sets a cluster up: who is in it, and the certificates and configuration files that `poletop init` writes for them.
 
 pub mod init;
-mod roster;
+mod membership;
 
-pub use roster::{Member, Roster, controller_sheet};
+pub use membership::{Member, Membership, controller_sheet};

@@ -2,7 +2,7 @@ use std::os::unix::fs::PermissionsExt;
 
 use poletop_edge::{Config, gateway};
 use poletop_language::Grid;
-use poletop_setup::Roster;
+use poletop_setup::Membership;
 use poletop_setup::init::{AddressBook, Deployment, Layout, Options, init};
 use poletop_trust::{Access, Credentials, Profile, Purpose, Role};
 
@@ -30,7 +30,7 @@ fn load(out: &Layout, name: &str) -> (Config, Credentials) {
 
 #[test]
 fn keepers_are_spread_over_areas_and_made_up_with_poles() {
-    let keepers = |rows: &str| Roster::of(&grid(&format!("id,substation,kind {rows}"))).unwrap().keepers;
+    let keepers = |rows: &str| Membership::of(&grid(&format!("id,substation,kind {rows}"))).unwrap().keepers;
     let six = "a1,a,substation a2,a,substation a3,a,substation b1,b,substation b2,b,substation c1,c,substation";
     assert_eq!(keepers(six), ["a1", "b1", "c1", "a2", "b2"]);
     assert_eq!(keepers("p,a,pole a1,a,substation a2,a,substation q,b,pole"), ["a1", "a2", "q"]);
@@ -68,7 +68,7 @@ fn a_second_run_adds_controllers_and_disturbs_nothing() {
 
     let second = init_in(&out, "id,substation,kind new,a,substation r,a,pole s,a,substation p,a,pole").unwrap();
     let ((after, key_after), (new, new_key)) = (load(&out, "r"), load(&out, "new"));
-    assert_eq!((second.issued, second.roster.keepers), (1, first.roster.keepers));
+    assert_eq!((second.issued, second.membership.keepers), (1, first.membership.keepers));
     assert_eq!(key_after.pem(), key_before.pem());
     assert_eq!((after.listen, after.metrics, &new.keepers), (before.listen, before.metrics, &before.keepers));
     assert_eq!((after.contacts[0].name.as_str(), after.contacts[0].address.port()), ("new", 7404));

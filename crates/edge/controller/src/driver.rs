@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use poletop_plan::{Contact, ControllerId, SealedSlice, Signatures, SiteId};
+use poletop_plan::{Contact, NodeId, SealedSlice, Signatures, SiteId};
 use poletop_protocol::link::{self, Datagram, Security};
 use poletop_protocol::message::BootRecord;
 
@@ -11,7 +11,7 @@ use crate::Trace;
 use crate::inspect::Letter;
 
 pub struct Config {
-    pub id: ControllerId,
+    pub id: NodeId,
     /// Random, and new at each start.
     pub boot: u64,
     /// Whom to ask for slices when the disk has none: a pole's depots.
@@ -28,7 +28,7 @@ pub struct Config {
 pub type SealCheck = Box<dyn Signatures + Send>;
 
 /// By gateway.
-pub type BootRecords = BTreeMap<ControllerId, BootRecord>;
+pub type BootRecords = BTreeMap<NodeId, BootRecord>;
 
 /// What the disk held at the start. Any of it may be old or gone.
 #[derive(Default)]
@@ -43,28 +43,28 @@ pub enum Action {
     Datagram(Datagram),
     /// A message of any size, in a stream of its own. It arrives whole or not at all.
     Bulk {
-        to: ControllerId,
+        to: NodeId,
         bytes: Vec<u8>,
     },
     /// Sent like `Bulk`, but for the other controller's `handle_inspection`.
     Inspection {
-        to: ControllerId,
+        to: NodeId,
         bytes: Vec<u8>,
     },
     /// For the keeper on this board, which may have asked through `inquire`.
     Inspected {
-        relay: ControllerId,
+        relay: NodeId,
         replies: Vec<Letter<Vec<u8>>>,
     },
     /// Where a controller is. Comes before anything is sent to it by name.
     Contact(Contact),
     /// A controller that has no contact here has called from this address. Streams to it go there.
     Met {
-        peer: ControllerId,
+        peer: NodeId,
         origin: SocketAddr,
     },
     /// All who are revoked now. Close their streams and take no new ones.
-    Revoked(Vec<ControllerId>),
+    Revoked(Vec<NodeId>),
     /// Keep for the next start, in place of the site's last. Nothing waits for it, and it may fail.
     Store(SealedSlice),
     Forget(SiteId),

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use poletop_plan::{Assignments, ControllerId, Revision, SealedSlice, Slice};
+use poletop_plan::{Assignments, NodeId, Revision, SealedSlice, Slice};
 use poletop_protocol::message::{CheckIn, Message, Receipt};
 
 use crate::outside::Outside;
@@ -20,10 +20,10 @@ const STORE_GAP: Duration = Duration::from_millis(50);
 pub struct Gateways {
     boots: BootRecords,
     /// Receipts that tell of a record which has yet to be stored, with their revisions. A gateway counts each as a copy.
-    held_back: BTreeMap<ControllerId, Revision>,
+    held_back: BTreeMap<NodeId, Revision>,
     next_store: Instant,
     /// The revision that each gateway has yet to note, and when to remind it.
-    reminders: BTreeMap<ControllerId, (Revision, Instant)>,
+    reminders: BTreeMap<NodeId, (Revision, Instant)>,
 }
 
 impl Gateways {
@@ -49,14 +49,14 @@ impl Gateways {
         }
     }
 
-    pub fn hear_noted(&mut self, gateway: ControllerId, noted: Revision) {
+    pub fn hear_noted(&mut self, gateway: NodeId, noted: Revision) {
         if self.reminders.get(&gateway).is_some_and(|&(revision, _)| revision <= noted) {
             self.reminders.remove(&gateway);
         }
     }
 
     /// A gateway sends its record only once it has seen ours, so ours is never needed again.
-    pub fn hear_check_in(&mut self, gateway: ControllerId, check_in: &CheckIn, stock: &Stock, out: &mut Outside) {
+    pub fn hear_check_in(&mut self, gateway: NodeId, check_in: &CheckIn, stock: &Stock, out: &mut Outside) {
         let is_new = check_in.boot.is_some_and(|record| self.boots.insert(gateway, record) != Some(record));
         let current =
             stock.kept().filter(|sealed| sealed.gateways.contains(&gateway)).max_by_key(|it| it.label.revision);
@@ -78,7 +78,7 @@ impl Gateways {
         }
     }
 
-    fn send_receipt(&self, gateway: ControllerId, revision: Revision, out: &mut Outside) {
+    fn send_receipt(&self, gateway: NodeId, revision: Revision, out: &mut Outside) {
         out.links.send(gateway, Message::Receipt(Receipt { revision, boot: self.boots.get(&gateway).copied() }));
     }
 

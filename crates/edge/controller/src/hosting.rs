@@ -3,14 +3,14 @@
 use std::sync::Arc;
 
 use poletop_engine::is_sound;
-use poletop_plan::{Contact, ControllerId, Revision, SealedSlice, SiteId, Slice};
+use poletop_plan::{Contact, NodeId, Revision, SealedSlice, SiteId, Slice};
 
 use crate::{Action, Controller, Instant};
 
 /// A slice whose seal is a substation controller's.
 struct Arrival {
     sealed: SealedSlice,
-    sealer: ControllerId,
+    sealer: NodeId,
     /// `None` if it cannot be opened, or there was no need to.
     opened: Option<Slice>,
 }
@@ -74,7 +74,7 @@ impl Controller {
         if !self.stock.revocations.learn(&slice.revocations, &*self.check_seal) {
             return;
         }
-        let revoked: Vec<ControllerId> = self.stock.revocations.iter().collect();
+        let revoked: Vec<NodeId> = self.stock.revocations.iter().collect();
         revoked.iter().for_each(|&node| self.out.links.revoke(node));
         self.out.actions.push_back(Action::Revoked(revoked));
     }
@@ -121,7 +121,7 @@ impl Controller {
     }
 
     /// The keepers, by the newest slice of this controller's own site.
-    pub fn keepers(&self) -> &[ControllerId] {
+    pub fn keepers(&self) -> &[NodeId] {
         self.slices.get(&self.out.me.home_site()).map_or(&[], |own| &own.keepers)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_protocol::link::{Event, Sender};
 use poletop_protocol::message::{Message, SliceTalk};
 
@@ -17,14 +17,14 @@ impl Controller {
     }
 
     /// Slices, from a stream. The transport has authenticated `from`.
-    pub fn handle_bulk(&mut self, now: Instant, from: ControllerId, bytes: &[u8]) {
+    pub fn handle_bulk(&mut self, now: Instant, from: NodeId, bytes: &[u8]) {
         self.set_time(now);
         if self.admits(from) {
             self.hear_slices(bytes);
         }
     }
 
-    pub(crate) fn admits(&mut self, peer: ControllerId) -> bool {
+    pub(crate) fn admits(&mut self, peer: NodeId) -> bool {
         let is_barred = self.stock.revocations.contains(peer) || peer == self.out.me;
         self.out.counters.forged += u64::from(is_barred);
         !is_barred
@@ -67,7 +67,7 @@ impl Controller {
         }
     }
 
-    fn hear_slice_talk(&mut self, from: ControllerId, talk: SliceTalk) {
+    fn hear_slice_talk(&mut self, from: NodeId, talk: SliceTalk) {
         let (stock, out) = (&mut self.stock, &mut self.out);
         match talk {
             SliceTalk::Have(theirs) => stock.hear_have(from, theirs, out),

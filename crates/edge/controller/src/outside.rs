@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use poletop_plan::{Band, ControllerId, Word};
+use poletop_plan::{Band, NodeId, Word};
 use poletop_protocol::link::Links;
 use poletop_protocol::message::{Message, SliceTalk};
 
@@ -10,7 +10,7 @@ use crate::inspect::Capture;
 use crate::{Action, Counters, Instant, Trace};
 
 pub struct Outside {
-    pub me: ControllerId,
+    pub me: NodeId,
     pub now: Instant,
     /// Counts rounds of chores. It is set only while one is being done.
     pub round: Option<u64>,
@@ -28,7 +28,7 @@ pub struct Outside {
 }
 
 impl Outside {
-    pub fn new(now: Instant, me: ControllerId, links: Links, is_tracing: bool) -> Outside {
+    pub fn new(now: Instant, me: NodeId, links: Links, is_tracing: bool) -> Outside {
         let (round, actions, counters, behind, capture) = Default::default();
         Outside { me, now, round, wake: now, links, actions, counters, behind, capture, distortion: None, is_tracing }
     }
@@ -38,11 +38,11 @@ impl Outside {
         self.wake = self.wake.min(time);
     }
 
-    pub fn tell(&mut self, to: ControllerId, talk: SliceTalk) {
+    pub fn tell(&mut self, to: NodeId, talk: SliceTalk) {
         self.links.send(to, Message::Slices(talk));
     }
 
-    pub fn tell_twice(&mut self, to: ControllerId, talk: SliceTalk) {
+    pub fn tell_twice(&mut self, to: NodeId, talk: SliceTalk) {
         self.links.send_copies(to, Message::Slices(talk), true);
     }
 

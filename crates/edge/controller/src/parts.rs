@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::{ControllerId, Part, SiteId, Slice};
+use poletop_plan::{NodeId, Part, SiteId, Slice};
 use poletop_protocol::edge::Post;
 use poletop_protocol::link::Sender;
 use poletop_protocol::message::{Channel, Flags, Note};
@@ -109,7 +109,7 @@ impl Parts {
     }
 
     /// An overloaded board does not take on a standby's work, or one failure could start a storm that never ends.
-    fn wake(&mut self, key: Channel, port: Port, caller: ControllerId, out: &mut Outside) {
+    fn wake(&mut self, key: Channel, port: Port, caller: NodeId, out: &mut Outside) {
         let Slot { part, slice, superseded } = &self.slots[&key];
         let is_first_host = slice.label.hosts.first() == Some(&out.me);
         let has_left = superseded.is_some_and(|since| out.now - since > HANDOVER) && port.is_gateway_of(part);
@@ -127,7 +127,7 @@ impl Parts {
         }
     }
 
-    pub fn handle_connected(&mut self, peer: ControllerId) {
+    pub fn handle_connected(&mut self, peer: NodeId) {
         for (due, running) in self.awake.values_mut() {
             if running.handle_connected(peer) {
                 *due = Instant::LONG_AGO;

@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use poletop_compiler::{Options, compile};
 use poletop_language::Grid;
-use poletop_plan::{ControllerId, Revision, SealedSlice, Signatures};
+use poletop_plan::{NodeId, Revision, SealedSlice, Signatures};
 use poletop_protocol::edge::Post;
 use poletop_protocol::link::{Event, Route, Unsecured};
 use poletop_protocol::message::{BootRecord, Channel, CheckIn, Flags, Message, Note, SliceTalk, encode};
@@ -26,13 +26,13 @@ struct Victim {
     slice: Slice,
     now: Instant,
     /// The other end of a session with each node that has spoken. Its port is its place here.
-    peers: Vec<(ControllerId, Links)>,
+    peers: Vec<(NodeId, Links)>,
     /// All that it has asked for but datagrams.
     actions: Vec<Action>,
 }
 
-fn thief() -> ControllerId {
-    ControllerId::of("thief")
+fn thief() -> NodeId {
+    NodeId::of("thief")
 }
 
 fn sealed(slice: &Slice) -> SealedSlice {
@@ -43,8 +43,8 @@ fn sealed(slice: &Slice) -> SealedSlice {
 struct Seals;
 
 impl Signatures for Seals {
-    fn sealed_by(&self, text: &[u8], seal: &[u8]) -> Option<ControllerId> {
-        (text == seal).then(|| ControllerId::of("keeper"))
+    fn sealed_by(&self, text: &[u8], seal: &[u8]) -> Option<NodeId> {
+        (text == seal).then(|| NodeId::of("keeper"))
     }
 
     fn is_an_administrators(&self, statement: &str, signature: &[u8]) -> bool {
@@ -77,14 +77,14 @@ impl Victim {
         Victim { controller, slice, now: Instant(0), peers, actions }
     }
 
-    fn gateway(&self) -> ControllerId {
-        ControllerId::of(&self.slice.parts[0].gateways[0].name)
+    fn gateway(&self) -> NodeId {
+        NodeId::of(&self.slice.parts[0].gateways[0].name)
     }
 
     /// Opens a session if there is none, and gives the node's place.
-    fn meet(&mut self, me: ControllerId) -> usize {
+    fn meet(&mut self, me: NodeId) -> usize {
         self.peers.iter().position(|(id, _)| *id == me).unwrap_or_else(|| {
-            let is_gateway = ["bus/b1", "bus/b2", "bus/b3"].map(ControllerId::of).contains(&me);
+            let is_gateway = ["bus/b1", "bus/b2", "bus/b3"].map(NodeId::of).contains(&me);
             let mut links = Links::new(self.now, me, me.0, Box::new(Unsecured { me, is_gateway }));
             links.introduce(self.controller.out.me);
             links.send(self.controller.out.me, Message::Ping);
@@ -95,7 +95,7 @@ impl Victim {
     }
 
     /// Gives what the node is told in return.
-    fn say(&mut self, from: ControllerId, message: Message) -> Vec<Message> {
+    fn say(&mut self, from: NodeId, message: Message) -> Vec<Message> {
         let place = self.meet(from);
         while self.peers[place].1.poll_event().is_some() {}
         self.peers[place].1.send(self.controller.out.me, message);
@@ -134,7 +134,7 @@ impl Victim {
     }
 
     /// Asks on the edge above this position, and says whether there was a reply.
-    fn is_answered(&mut self, from: ControllerId, child: u32, direction: Flags) -> bool {
+    fn is_answered(&mut self, from: NodeId, child: u32, direction: Flags) -> bool {
         let (place, channel) = (self.meet(from), Channel { plan: self.slice.parts[0].plan, child });
         let (flags, number) = (direction | Flags::WANT | Flags::ASK, self.peers[place].1.next_number());
         let told = self.say(from, Message::Note(Note { channel, flags, number, echo: 0, frame: None, bands: None }));
@@ -143,13 +143,7 @@ impl Victim {
 
     /// Whether the part is asleep or awake, only the rightful node is heard.
     #[track_caller]
-    fn assert_only_one_speaks(
-        mut self,
-        rightful: ControllerId,
-        impostors: &[ControllerId],
-        child: u32,
-        direction: Flags,
-    ) {
+    fn assert_only_one_speaks(mut self, rightful: NodeId, impostors: &[NodeId], child: u32, direction: Flags) {
         for parts_awake in [0, 1] {
             for &impostor in impostors {
                 let forged = self.controller.counters().forged;
@@ -161,7 +155,7 @@ impl Victim {
         }
     }
 
-    fn other_host_of(&self, site: SiteId) -> ControllerId {
+    fn other_host_of(&self, site: SiteId) -> NodeId {
         let hosts = self.slice.neighbours.get(&site).unwrap_or(&self.slice.label.hosts);
         *hosts.iter().find(|&&host| host != self.controller.out.me).unwrap()
     }
@@ -196,7 +190,7 @@ fn an_answer_for_anothers_parent_is_refused_and_counted() {
 fn readings_for_another_gateway_are_refused_and_counted() {
     let victim = Victim::new(false, 0);
     let (gateway, position) = (victim.gateway(), victim.slice.parts[0].gateways[0].position);
-    let other = ["bus/b1", "bus/b2"].map(ControllerId::of).into_iter().find(|&other| other != gateway).unwrap();
+    let other = ["bus/b1", "bus/b2"].map(NodeId::of).into_iter().find(|&other| other != gateway).unwrap();
     let impostors = [other, victim.other_host_of(victim.slice.label.site)];
     victim.assert_only_one_speaks(gateway, &impostors, position, Flags::UP);
 }
@@ -271,7 +265,7 @@ fn a_gateway_that_lacks_any_revocation_is_sent_them_all_with_its_assignment() {
         let told = victim.say(victim.gateway(), check_in(known, None));
         let [Message::Assignment(assignment, revocations), Message::Receipt(_)] = &told[..] else { panic!("{told:?}") };
         let (assignment, _) = assignment.open(&Seals).unwrap();
-        assert_eq!((ControllerId::of(&assignment.gateway), revocations.len()), (victim.gateway(), sent));
+        assert_eq!((NodeId::of(&assignment.gateway), revocations.len()), (victim.gateway(), sent));
     }
 }
 

@@ -187,19 +187,19 @@ fn load(data: &Path) -> Vec<SealedSlice> {
 
 #[cfg(test)]
 mod tests {
-    use poletop_plan::{ControllerId, Label, Revision};
+    use poletop_plan::{Label, NodeId, Revision};
 
     use super::*;
 
     fn slice(site: u64, revision: u64) -> SealedSlice {
-        let site = ControllerId(site).home_site();
+        let site = NodeId(site).home_site();
         let label = Label { site, revision: Revision(revision), hosts: vec![site.home()], depots: Vec::new() };
         SealedSlice { label, gateways: [].into(), assignments: [0; 32], body: [1, 2, 3].into(), seal: [4].into() }
     }
 
     /// As the home of site 1.
     fn open(data: &Path) -> Result<(Disk, Stored)> {
-        Disk::open(data, ControllerId(1).home_site())
+        Disk::open(data, NodeId(1).home_site())
     }
 
     fn stored(data: &Path) -> Vec<SealedSlice> {
@@ -233,7 +233,7 @@ mod tests {
             nonce: [1; 8],
             tag: [2; 16],
         };
-        let boots = BootRecords::from([(ControllerId(9), record)]);
+        let boots = BootRecords::from([(NodeId(9), record)]);
         open(data.path()).unwrap().0.store_boots(boots.clone());
         assert_eq!(open(data.path()).unwrap().1.boots, boots);
     }

@@ -8,7 +8,7 @@ use std::sync::mpsc::{Receiver, sync_channel};
 use anyhow::{Context, Result};
 use mio::Waker;
 use poletop_controller::inspect::{Errand, Letter};
-use poletop_plan::{Contact, ControllerId, Revision, SealedSlice};
+use poletop_plan::{Contact, NodeId, Revision, SealedSlice};
 use poletop_trust::{Credentials, Role};
 
 use crate::config::Config;
@@ -19,20 +19,20 @@ const MAX_OUTPUTS: usize = 64;
 /// What the daemon tells a keeper. No method may wait, and dropping it stops the keeper.
 pub trait Keeper: Send {
     /// A bulk message from a substation controller. If the keeper is far behind, it is dropped.
-    fn deliver(&self, from: ControllerId, bytes: Vec<u8>);
+    fn deliver(&self, from: NodeId, bytes: Vec<u8>);
 
     /// The controller's `Action::Inspected`.
-    fn deliver_replies(&self, relay: ControllerId, replies: Vec<Letter<Vec<u8>>>);
+    fn deliver_replies(&self, relay: NodeId, replies: Vec<Letter<Vec<u8>>>);
 
     /// The controller's `highest_revision_seen` and `keepers`. It costs next to nothing while they stay the same.
-    fn observe(&self, seen: Revision, keepers: &[ControllerId]);
+    fn observe(&self, seen: Revision, keepers: &[NodeId]);
 }
 
 /// What a keeper asks of the daemon.
 #[derive(Debug)]
 pub enum Output {
     /// A bulk message for the keeper on another board.
-    Send { to: ControllerId, bytes: Vec<u8> },
+    Send { to: NodeId, bytes: Vec<u8> },
     /// Where a keeper is. Comes before the first message to it, unless it called first.
     Contact(Contact),
     /// For `Controller::publish`.

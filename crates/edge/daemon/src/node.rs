@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use poletop_controller::{Action, Controller, Instant};
-use poletop_plan::{Contact, ControllerId};
+use poletop_plan::{Contact, NodeId};
 use poletop_protocol::link;
 use poletop_trust::Role;
 
@@ -46,7 +46,7 @@ impl Node {
     pub fn start(config: &Config, start_keeper: Option<StartKeeper>) -> Result<Node> {
         let credentials = config.load_credentials()?;
         let identity = credentials.identity();
-        let (id, boot, started) = (ControllerId::of(&identity.name), rand::random(), now());
+        let (id, boot, started) = (NodeId::of(&identity.name), rand::random(), now());
 
         let (disk, stored) = Disk::open(&config.data, id.home_site())?;
         let socket = Socket::bind(config.listen).with_context(|| format!("cannot listen on {}", config.listen))?;
@@ -136,7 +136,7 @@ impl Node {
         }
     }
 
-    fn send_bulk(&mut self, to: ControllerId, whom: u8, message: &[u8]) {
+    fn send_bulk(&mut self, to: NodeId, whom: u8, message: &[u8]) {
         self.transport.send_bulk(std::time::Instant::now(), to, [&[whom], message].concat());
     }
 

@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_protocol::link::{Agreed, Cipher, Handshake, MAX_DATAGRAM, Security, TAG_BYTES};
 use poletop_trust::{Credentials, Purpose, Role, Trust};
 use snow::params::DHChoice;
@@ -61,13 +61,13 @@ impl Keys {
         let length = state.read_message(message, &mut plain).ok()?;
         let (proof, payload): (&[u8], &[u8]) = postcard::from_bytes(&plain[..length]).ok()?;
         let identity = self.trust.signer(Purpose::SessionKey, state.get_remote_static()?, proof).ok()?;
-        let (id, is_gateway) = (ControllerId::of(&identity.name), identity.role == Role::Gateway);
+        let (id, is_gateway) = (NodeId::of(&identity.name), identity.role == Role::Gateway);
         (is_gateway || identity.role.is_controller()).then(|| Peer { id, is_gateway, payload: payload.to_vec() })
     }
 }
 
 struct Peer {
-    id: ControllerId,
+    id: NodeId,
     is_gateway: bool,
     payload: Vec<u8>,
 }

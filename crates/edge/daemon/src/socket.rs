@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use mio::net::UdpSocket;
 use mio::{Events, Interest, Poll, Token, Waker};
-use poletop_plan::{Contact, ControllerId};
+use poletop_plan::{Contact, NodeId};
 use poletop_protocol::Instant;
 use poletop_protocol::link::{Datagram, Route};
 use rustc_hash::FxHashMap;
@@ -30,7 +30,7 @@ pub struct Socket {
     events: Events,
     outlet: Arc<Outlet>,
     is_readable: bool,
-    contacts: FxHashMap<ControllerId, (Arc<str>, Host)>,
+    contacts: FxHashMap<NodeId, (Arc<str>, Host)>,
     stopper: Stopper,
     received: Traffic,
 }

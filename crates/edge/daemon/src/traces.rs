@@ -7,11 +7,11 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 use poletop_controller::Trace;
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 
 pub struct TraceFile {
     /// A gateway's id is made from its name in the same way.
-    pub controller: ControllerId,
+    pub controller: NodeId,
     pub boot: u64,
     /// A kill may have cut the last trace short.
     pub bytes: Vec<u8>,
@@ -27,7 +27,7 @@ impl TraceFile {
         };
         let (controller, boot) = names().ok_or_else(|| io::Error::other("not named as a trace file is"))?;
         let is_abandoned = path.metadata()?.permissions().readonly();
-        Ok(TraceFile { controller: ControllerId(controller), boot, bytes: std::fs::read(path)?, is_abandoned })
+        Ok(TraceFile { controller: NodeId(controller), boot, bytes: std::fs::read(path)?, is_abandoned })
     }
 }
 
@@ -40,7 +40,7 @@ pub struct TraceWriter {
 }
 
 impl TraceWriter {
-    pub fn create(folder: Option<&Path>, node: ControllerId, boot: u64) -> Result<TraceWriter> {
+    pub fn create(folder: Option<&Path>, node: NodeId, boot: u64) -> Result<TraceWriter> {
         let create = |folder: &Path| {
             let path = folder.join(format!("{:016x}-{boot:016x}.trace", node.0));
             let file = std::fs::create_dir_all(folder).and_then(|()| File::create_new(path));

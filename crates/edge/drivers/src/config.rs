@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::interface::parse_device;
 use crate::map::RegisterMap;
-use crate::modbus::Link;
+use crate::modbus::Medium;
 use crate::{socket, sunspec};
 
 /// ```toml
@@ -78,7 +78,7 @@ pub enum Parity {
 #[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Unit {
     pub device: DeviceName,
-    pub link: Link,
+    pub link: Medium,
     pub id: u8,
     pub timeout: Duration,
     pub write_gap: Duration,
@@ -115,7 +115,7 @@ impl DriverConfig {
 impl Unit {
     fn fits_beside(&self, other: &Unit) -> Result<()> {
         ensure!(self.device != other.device, "the device is listed twice");
-        if let (Link::Serial { path, .. }, Link::Serial { path: other_path, .. }) = (&self.link, &other.link) {
+        if let (Medium::Serial { path, .. }, Medium::Serial { path: other_path, .. }) = (&self.link, &other.link) {
             let agrees = path != other_path || self.link == other.link;
             ensure!(agrees, "{} is on the same port with another baud, parity or stop_bits", other.device);
         }
@@ -151,7 +151,7 @@ impl EquipmentConfig {
 
     fn checked(&self, kind: Kind, folder: &Path) -> Result<Unit> {
         let (link, id) = (self.link(folder)?, self.unit.unwrap_or(1));
-        let is_serial = matches!(link, Link::Serial { .. });
+        let is_serial = matches!(link, Medium::Serial { .. });
         ensure!(!is_serial || (1..=247).contains(&id), "on a serial line `unit` must be from 1 to 247");
         ensure!(self.timeout_ms != Some(0), "`timeout_ms` must be above 0");
         let millis = |setting: Option<u32>, default| Duration::from_millis(setting.unwrap_or(default).into());
@@ -167,21 +167,21 @@ impl EquipmentConfig {
         })
     }
 
-    fn link(&self, folder: &Path) -> Result<Link> {
+    fn link(&self, folder: &Path) -> Result<Medium> {
         match (&self.address, &self.serial) {
             (Some(address), None) => {
                 let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
                 ensure!(has_port, "`address` must be host:port, as in 10.0.3.7:502");
                 let is_plain = self.baud.is_none() && self.parity.is_none() && self.stop_bits.is_none();
                 ensure!(is_plain, "`baud`, `parity` and `stop_bits` go with `serial`, not with `address`");
-                Ok(Link::Tcp(address.clone()))
+                Ok(Medium::Tcp(address.clone()))
             }
             (None, Some(path)) => {
                 let (baud, stop_bits) = (self.baud.unwrap_or(9_600), self.stop_bits.unwrap_or(1));
                 ensure!(baud >= 300, "`baud` must be at least 300");
                 ensure!(matches!(stop_bits, 1 | 2), "`stop_bits` must be 1 or 2");
                 let parity = self.parity.unwrap_or(Parity::None);
-                Ok(Link::Serial { path: folder.join(path), baud, parity, stop_bits })
+                Ok(Medium::Serial { path: folder.join(path), baud, parity, stop_bits })
             }
             _ => bail!("give either `address`, for Modbus TCP, or `serial`, for Modbus RTU"),
         }

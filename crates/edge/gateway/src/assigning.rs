@@ -1,6 +1,6 @@
 //! Takes a new assignment. Hosts, fail-safes and revisions are believed only under a keeper's seal.
 
-use poletop_plan::{Assignment, ControllerId, SealedAssignment, SignedRevocation};
+use poletop_plan::{Assignment, NodeId, SealedAssignment, SignedRevocation};
 
 use crate::Gateway;
 use crate::leaf::Leaf;
@@ -22,8 +22,8 @@ impl Gateway {
 
     fn learn(&mut self, revocation: &SignedRevocation) {
         if self.revocations.learn(std::slice::from_ref(revocation), &*self.signatures) {
-            self.out.links.revoke(ControllerId::of(&revocation.name));
-            self.hosts.distrust(ControllerId::of(&revocation.name));
+            self.out.links.revoke(NodeId::of(&revocation.name));
+            self.hosts.distrust(NodeId::of(&revocation.name));
             self.out.disk.change(|saved| saved.revocations.push(revocation.clone()));
         }
     }

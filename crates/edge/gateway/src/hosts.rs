@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use poletop_plan::{Assignment, Contact, ControllerId, Revision};
+use poletop_plan::{Assignment, Contact, NodeId, Revision};
 use poletop_protocol::message::{BootRecord, CheckIn, Message, Receipt};
 
 use crate::outside::Outside;
@@ -31,7 +31,7 @@ pub struct Hosts {
 #[derive(Clone, Debug)]
 struct Peer {
     contact: Contact,
-    id: ControllerId,
+    id: NodeId,
     is_host: bool,
     is_configured: bool,
     /// Its last, since it or this gateway started.
@@ -81,31 +81,31 @@ impl Hosts {
     }
 
     /// Whether it is a host. Until an assignment says who those are, the contacts of the configuration may ask.
-    pub fn may_ask(&self, id: ControllerId) -> bool {
+    pub fn may_ask(&self, id: NodeId) -> bool {
         self.peers.iter().any(|peer| peer.id == id && (peer.is_host || self.known_since.is_none()))
     }
 
     /// The controller has restarted, or has only now been reached.
-    pub fn handle_connected(&mut self, id: ControllerId) {
+    pub fn handle_connected(&mut self, id: NodeId) {
         for peer in self.peers.iter_mut().filter(|peer| peer.id == id) {
             (peer.receipt, peer.asked, peer.retry) = (None, Instant::LONG_AGO, FIRST_RETRY / 2);
         }
     }
 
     /// What a revoked controller has said of revisions is not to hold the gateway up.
-    pub fn distrust(&mut self, id: ControllerId) {
+    pub fn distrust(&mut self, id: NodeId) {
         self.peers.iter_mut().filter(|peer| peer.id == id).for_each(|peer| peer.newest = Revision(0));
     }
 
     /// False if it is from a stranger.
-    pub fn hear_receipt(&mut self, from: ControllerId, receipt: &Receipt, own: Option<&Assignment>) -> bool {
+    pub fn hear_receipt(&mut self, from: NodeId, receipt: &Receipt, own: Option<&Assignment>) -> bool {
         self.hear_of(from, receipt.revision, own);
         let peer = self.peers.iter_mut().find(|peer| peer.id == from);
         peer.map(|peer| (peer.receipt, peer.is_answered) = (Some(receipt.clone()), true)).is_some()
     }
 
     /// Word of a newer slice is only a hint, and makes the gateway ask everyone.
-    pub fn hear_of(&mut self, from: ControllerId, revision: Revision, own: Option<&Assignment>) {
+    pub fn hear_of(&mut self, from: NodeId, revision: Revision, own: Option<&Assignment>) {
         let Some(peer) = self.peers.iter_mut().find(|peer| peer.id == from && peer.newest < revision) else { return };
         peer.newest = revision;
         if revision > revision_of(own) {

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use poletop_plan::{ControllerId, DeviceName};
+use poletop_plan::{DeviceName, NodeId};
 use poletop_protocol::message::{Message, encode};
 use poletop_protocol::report::{Obeyed, OutputReport, Query, Reading, Report, Written};
 
@@ -13,7 +13,7 @@ use crate::{Gateway, Write};
 #[derive(Default)]
 pub struct Inspection {
     /// They are answered at the end of the next `advance`, when leases and states are up to date.
-    queries: BTreeMap<(ControllerId, u64), Query>,
+    queries: BTreeMap<(NodeId, u64), Query>,
     /// By device and output, why the driver cannot write it.
     failures: BTreeMap<(DeviceName, Arc<str>), String>,
 }
@@ -36,7 +36,7 @@ impl Gateway {
         };
     }
 
-    pub(crate) fn hear_question(&mut self, from: ControllerId, bytes: &[u8]) {
+    pub(crate) fn hear_question(&mut self, from: NodeId, bytes: &[u8]) {
         match postcard::from_bytes::<Query>(bytes) {
             _ if !self.hosts.may_ask(from) => self.out.counters.forged += 1,
             Ok(query) => _ = self.inspection.queries.insert((from, query.number), query),

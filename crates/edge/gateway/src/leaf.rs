@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::{Assignment, Band, Command, Contact, ControllerId, Duty, Input, OutputKind, Revision, Rows};
+use poletop_plan::{Assignment, Band, Command, Contact, Duty, Input, NodeId, OutputKind, Revision, Rows};
 use poletop_protocol::edge::{Edge, Facing, Heard, Post, Stance};
 use poletop_protocol::leaf::{Values, decode_commands, encode_readings, split_readings};
 use poletop_protocol::link::Sender;
@@ -121,7 +121,7 @@ impl Leaf {
     }
 
     /// The host whose answer is believed, unless that is too old to hold a lease.
-    pub fn served_by(&self, now: Instant) -> Option<ControllerId> {
+    pub fn served_by(&self, now: Instant) -> Option<NodeId> {
         self.edge.as_ref()?.believed().filter(|answer| now - answer.frame.oldest < LEASE).map(|answer| answer.host)
     }
 
@@ -147,7 +147,7 @@ impl Leaf {
         self.edge.get_or_insert_with(|| Edge::new(channel, Facing::Site, hosts))
     }
 
-    pub fn handle_connected(&mut self, peer: ControllerId) {
+    pub fn handle_connected(&mut self, peer: NodeId) {
         self.edge.iter_mut().for_each(|edge| _ = edge.handle_connected(peer));
     }
 

@@ -35,7 +35,7 @@ use inspect::Inspection;
 use leaf::{Devices, Leaf};
 use outside::Outside;
 use poletop_number::Number;
-use poletop_plan::{Assignment, Command, ControllerId, DeviceName, Input, Output, Revocations, Signatures};
+use poletop_plan::{Assignment, Command, DeviceName, Input, NodeId, Output, Revocations, Signatures};
 use poletop_protocol::leaf::Values;
 use poletop_protocol::link::{Event, Links, Sender};
 use poletop_protocol::message::{Flags, Message};
@@ -60,7 +60,7 @@ pub struct Gateway {
 
 impl Gateway {
     pub fn new(now: Instant, config: Config, mut saved: Saved) -> Gateway {
-        let links = Links::new(now, ControllerId::of(&config.name), config.boot, config.security);
+        let links = Links::new(now, NodeId::of(&config.name), config.boot, config.security);
         let (assignment, revocations) = (saved.assignment.take(), std::mem::take(&mut saved.revocations));
         let mut gateway = Gateway {
             boots: Boots::new(now, config.secret, config.boot, saved.boot),

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use poletop_number::Number;
-use poletop_plan::{Command, ControllerId, Revision};
+use poletop_plan::{Command, NodeId, Revision};
 use serde::{Deserialize, Serialize};
 
 use crate::Remote;
@@ -26,7 +26,7 @@ pub struct Report {
     /// Of its assignment, or 0.
     pub revision: Revision,
     /// The host whose answer it has applied, unless that is too old to hold a lease.
-    pub served_by: Option<ControllerId>,
+    pub served_by: Option<NodeId>,
     /// Every fresh sample that the equipment offers, whether or not the program reads it, and then every state.
     pub readings: Vec<InputReadings>,
     /// The day and the hour, if it trusts its time.

@@ -4,7 +4,7 @@
 //! answer on the way contributes one lane, that of its own depth: expand its choice through `Chose::children` down to
 //! the gateways, and take their readings of that lane. All other readings count as missing.
 
-use poletop_plan::{Command, ControllerId, Input, Lane, Output, PlanName, Revision};
+use poletop_plan::{Command, Input, Lane, NodeId, Output, PlanName, Revision};
 use serde::{Deserialize, Serialize};
 
 use crate::Instant;
@@ -37,7 +37,7 @@ pub struct Reading {
 /// A choice or an answer, as other nodes know it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Remote {
-    pub controller: ControllerId,
+    pub controller: NodeId,
     pub boot: u64,
     pub number: u64,
 }

@@ -37,7 +37,7 @@ impl Field {
 
     fn change_links(&mut self, now: Time, change: &NetworkChange) {
         let mut change = change.clone();
-        if let NetworkChange::Cut { controllers: ends, .. } = &mut change {
+        if let NetworkChange::Partition { controllers: ends, .. } = &mut change {
             // Those who are cut off together still hear each other, so a cut of all must leave the controllers out.
             ends.retain(|&end| end >= self.controllers.len());
         }
@@ -74,7 +74,7 @@ impl Field {
                 self.controllers[row].is_cut = is_cut;
                 // The timeline's own events count up from 0.
                 let event = usize::MAX - row;
-                let cut = NetworkChange::Cut { event, controllers: vec![row], one_way: false };
+                let cut = NetworkChange::Partition { event, controllers: vec![row], one_way: false };
                 self.network.change(&if is_cut { cut } else { NetworkChange::Undo { event } });
             }
         }

@@ -10,9 +10,9 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
 
-use node::Node;
+use node::FieldGateway;
 use poletop_gateway::{Action, Config};
-use poletop_plan::{Contact, ControllerId, DeviceName};
+use poletop_plan::{Contact, DeviceName, NodeId};
 use poletop_protocol::link::{Datagram, Route};
 use poletop_record::{Fault, FieldRecord, PlantRecord, Time};
 use poletop_scenario::{Agenda, Conditions, Member, Network, Roster, Scenario, Timeline, Traffic};
@@ -41,7 +41,7 @@ pub enum Actuation {
 
 pub struct Field {
     /// In order of name.
-    pub nodes: Vec<Node>,
+    pub nodes: Vec<FieldGateway>,
     /// By gateway: whether it is running, and some running controller can reach it.
     pub reachable: Vec<bool>,
     pub actuations: Vec<Actuation>,
@@ -52,7 +52,7 @@ pub struct Field {
     roster: Roster,
     /// By row.
     controllers: Vec<Controller>,
-    rows: FxHashMap<ControllerId, usize>,
+    rows: FxHashMap<NodeId, usize>,
     network: Network,
     agenda: Agenda<Event>,
     timeline: Timeline,
@@ -94,13 +94,13 @@ impl Field {
     pub fn new(scenario: &Scenario, gateways: Vec<GatewayInfo>) -> Field {
         let mut roster = Roster::of(&scenario.grid);
         let controllers = Vec::from_iter(roster.0.iter().map(|_| Controller::default()));
-        let rows = roster.0.iter().map(|member| ControllerId::of(&member.name)).zip(0..).collect();
+        let rows = roster.0.iter().map(|member| NodeId::of(&member.name)).zip(0..).collect();
         let member = |it: &GatewayInfo| Member { name: it.name.to_string(), area: it.area.to_string(), is_pole: false };
         roster.0.extend(gateways.iter().map(member));
         let seed = random_for(scenario.seed, "links", gateways.first().map_or("", |first| &first.name)).random();
         Field {
             reachable: vec![true; gateways.len()],
-            nodes: gateways.into_iter().map(|info| Node::new(info, scenario)).collect(),
+            nodes: gateways.into_iter().map(|info| FieldGateway::new(info, scenario)).collect(),
             actuations: Vec::new(),
             outbox: VecDeque::new(),
             configure: None,
@@ -147,7 +147,7 @@ impl Field {
     /// It is second 0.
     pub fn begin(&mut self) {
         self.traffic_before = (0..self.controllers.len()).map(|row| self.network.traffic(row)).collect();
-        self.nodes.iter_mut().for_each(Node::remember_disk);
+        self.nodes.iter_mut().for_each(FieldGateway::remember_disk);
     }
 
     pub fn next_time(&self) -> Option<Time> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use poletop_gateway::{Action, Calendar, Gateway, Instant, Saved, SensorId, Trace};
 use poletop_language::Number;
-use poletop_plan::{Command, ControllerId, DeviceName, Output, OutputKind};
+use poletop_plan::{Command, DeviceName, NodeId, Output, OutputKind};
 use poletop_record::{CommandLine, PlantRecord, Time, Traces};
 use poletop_scenario::{Disk, Scenario};
 use rand::RngExt;
@@ -20,7 +20,7 @@ const SYNC: Duration = Duration::from_millis(20);
 /// What a paused gateway's socket holds.
 const SOCKET_DATAGRAMS: usize = 64;
 
-pub struct Node {
+pub struct FieldGateway {
     pub info: GatewayInfo,
     /// The plant's devices that it samples.
     pub devices: Vec<usize>,
@@ -52,12 +52,12 @@ struct Process {
     saving: Option<(Saved, u64, Time)>,
 }
 
-impl Node {
-    pub fn new(info: GatewayInfo, scenario: &Scenario) -> Node {
+impl FieldGateway {
+    pub fn new(info: GatewayInfo, scenario: &Scenario) -> FieldGateway {
         let (devices, clock, timer, is_cut, is_disk_full, is_killed, process, disk, disk_at_second_zero, traces) =
             Default::default();
         let (random, drift_ppm) = (random_for(scenario.seed, "gateway", &info.name), scenario.drift_ppm);
-        Node {
+        FieldGateway {
             info,
             devices,
             clock,
@@ -79,7 +79,7 @@ impl Node {
         (self.clock, self.is_killed) = (Clock::new(self.drift_ppm, &mut self.random), false);
         let mut config = configure(&self.info, self.random.random());
         config.trace &= keeps_record;
-        self.traces.extend(config.trace.then(|| Traces::new(ControllerId::of(&self.info.name), config.boot)));
+        self.traces.extend(config.trace.then(|| Traces::new(NodeId::of(&self.info.name), config.boot)));
         let gateway = Gateway::new(self.clock.at(now), config, self.disk.clone());
         self.process =
             Some(Box::new(Process { gateway, started: now, sensors: Vec::new(), backlog: None, saving: None }));

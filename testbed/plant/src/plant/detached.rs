@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use num_complex::Complex64;
 use poletop_drivers::{Sample, Source, Write};
 use poletop_language::Number;
-use poletop_plan::{ControllerId, DeviceName, Revision};
+use poletop_plan::{DeviceName, NodeId, Revision};
 
 use super::Plant;
 use crate::devices::Body;
@@ -17,7 +17,7 @@ pub struct Detached {
     writes: Vec<Write>,
     /// As last written. `None` before second 0.
     weather: [Option<f64>; 3],
-    controllers: BTreeMap<ControllerId, std::sync::Arc<str>>,
+    controllers: BTreeMap<NodeId, std::sync::Arc<str>>,
 }
 
 impl Detached {
@@ -41,7 +41,7 @@ impl Plant {
             anyhow::bail!("the OpenDSS plant has only buses and inverters, and the grid has {}", device.name);
         }
         self.feeders[0].detach();
-        let controllers = controllers.map(|name| (ControllerId::of(name), name.into())).collect();
+        let controllers = controllers.map(|name| (NodeId::of(name), name.into())).collect();
         self.detached = Some(Detached { writes: Vec::new(), weather: [None; 3], controllers });
         Ok(())
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_language::Number;
-use poletop_plan::{ControllerId, DeviceName};
+use poletop_plan::{DeviceName, NodeId};
 use poletop_record::{ByDevice, InputRecord, Outcome, PlantRecord, Source, Time, Write};
 
 use super::Plant;
@@ -104,7 +104,7 @@ impl Plant {
             }
         };
         device.gateway = gateway;
-        let (controller, outcome) = (ControllerId::of(host), Outcome::Applied);
+        let (controller, outcome) = (NodeId::of(host), Outcome::Applied);
         let write = Write { at, controller, revision, version, value, source, outcome, expires };
         self.apply(index, output, write, lease.map(|lease| lease.failsafe));
     }

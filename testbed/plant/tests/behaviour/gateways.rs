@@ -4,7 +4,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use poletop_compiler::{Options, compile};
 use poletop_controller::{Action, Controller, Instant, Stored};
-use poletop_plan::{Contact, ControllerId, Revision, Signatures};
+use poletop_plan::{Contact, NodeId, Revision, Signatures};
 use poletop_plant::{Outage, Plant};
 use poletop_protocol::link::{Route, Unsecured};
 use poletop_record::{FaultKind, PlantRecord, Source, Time, Write};
@@ -20,8 +20,8 @@ const PROGRAM: &str = "table bus(id; controller) at controller. table inverter(i
 struct AnySeal;
 
 impl Signatures for AnySeal {
-    fn sealed_by(&self, _: &[u8], _: &[u8]) -> Option<ControllerId> {
-        Some(ControllerId::of("head"))
+    fn sealed_by(&self, _: &[u8], _: &[u8]) -> Option<NodeId> {
+        Some(NodeId::of("head"))
     }
 
     fn is_an_administrators(&self, _: &str, _: &[u8]) -> bool {
@@ -50,7 +50,7 @@ impl Field {
                 .events
                 .push(event(start, PlantEvent::Field { buses, controllers, fault, lasting: lasting(seconds) }));
         }
-        let (id, program) = (ControllerId::of("head"), poletop_language::check("", PROGRAM).unwrap());
+        let (id, program) = (NodeId::of("head"), poletop_language::check("", PROGRAM).unwrap());
         let options = Options { revision: Revision(1), keepers: vec!["head".into()], ..Options::default() };
         let plan = compile(&program, &scenario.grid, &options).unwrap();
         let stored = Stored { slices: vec![plan.slices[0].seal(|_| Vec::new())], ..Stored::default() };
@@ -66,7 +66,7 @@ impl Field {
             contacts: vec![Contact { name: "head".into(), address: "".into() }],
             trace: false,
             signatures: Box::new(AnySeal),
-            security: Box::new(Unsecured { me: ControllerId::of(&info.name), is_gateway: true }),
+            security: Box::new(Unsecured { me: NodeId::of(&info.name), is_gateway: true }),
         }));
         plant.begin(Time(0));
         Field { plant, controller: Controller::new(Instant(0), config, stored), row: 0, now: Time(0) }
@@ -105,7 +105,7 @@ fn assert_lapsed_and_came_back(record: &PlantRecord) {
     let writes = record.writes["limit"]["i1"].iter().filter(|write| write.source != Source::Failsafe);
     let [first, lapse, again] = Vec::from_iter(writes.copied())[..] else { panic!("{:?}", record.writes) };
     assert_eq!([first, again].map(|write| (write.source, write.value.to_f64())), [(Source::Rule, 9.0); 2]);
-    assert!(first.controller == ControllerId::of("head") && first.expires > first.at + lasting(2.0).unwrap());
+    assert!(first.controller == NodeId::of("head") && first.expires > first.at + lasting(2.0).unwrap());
     assert!((at(4.0)..=at(6.0)).contains(&first.expires));
     assert_eq!(lapse, Write { at: first.expires, source: Source::Lapse, value: lapse.value, ..first });
     assert_eq!((lapse.value.to_f64(), reading(record, "power", "i1", 7.9)[1]), (1.5, 1.5));
@@ -131,8 +131,8 @@ fn the_record_has_writes_and_lapses_and_how_far_each_lease_ran() {
 #[test]
 fn equipment_falls_back_on_time_whatever_befalls_its_gateway() {
     let kills = [Disk::Keep, Disk::Old, Disk::Empty].map(|disk| (Fault::Kill { disk }, FaultKind::Kill));
-    let cut = Fault::Cut { one_way: false, devices: false };
-    for (fault, kind) in kills.into_iter().chain([(Fault::Pause, FaultKind::Pause), (cut, FaultKind::Cut)]) {
+    let cut = Fault::Partition { one_way: false, devices: false };
+    for (fault, kind) in kills.into_iter().chain([(Fault::Pause, FaultKind::Pause), (cut, FaultKind::Partition)]) {
         let record = Field::new(&[(4.0, fault, 4.0)]).finish(12.0);
         assert_lapsed_and_came_back(&record);
         assert_eq!((record.faults.len(), record.faults[0].kind, &*record.faults[0].controller), (2, kind, "bus/b1"));

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use poletop_gateway::Action;
 use poletop_language::{Grid, Kind, Model, Number, Program, Readings, Type};
-use poletop_plan::{ControllerId, DeviceName, Revision};
+use poletop_plan::{DeviceName, NodeId, Revision};
 use poletop_plant::{Plant, Rival};
 use poletop_record::{Outcome, PlantRecord, Source, Time, Write};
 use poletop_reference::Reference;
@@ -141,7 +141,7 @@ impl Rig {
         let device = DeviceName { table: self.declared(output).unwrap().0.into(), id: device.into() };
         let write = Write {
             at: self.now,
-            controller: ControllerId::of("head"),
+            controller: NodeId::of("head"),
             revision: Revision(1),
             version: self.version,
             value: Number::from_f64(value),

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use csv::StringRecord;
 use poletop_language::{Grid, Number, Sheet};
-use poletop_plan::{ControllerId, Revision};
+use poletop_plan::{NodeId, Revision};
 use poletop_scenario::ProgramText;
 
 use super::{FaultRow, OperatorRow, RevisionFiles, RunFile, WriteRow};
@@ -101,7 +101,7 @@ fn writes(path: &Path) -> Result<BTreeMap<String, ByDevice<Vec<Write>>>> {
     each_row(path, |row| {
         let (at, output, device, by, revision, version, value, source, outcome, expires): WriteRow =
             row.deserialize(None)?;
-        let (at, value, expires, controller) = (parse(at)?, parse(value)?, expiry(expires)?, ControllerId::of(by));
+        let (at, value, expires, controller) = (parse(at)?, parse(value)?, expiry(expires)?, NodeId::of(by));
         entry(entry(&mut all, output), device).push(Write {
             at,
             controller,
@@ -171,5 +171,5 @@ fn traces(name: &str, path: &Path) -> Result<Traces> {
     let hex = |digits| u64::from_str_radix(digits, 16).ok();
     let named = name.split_once('-').and_then(|(controller, boot)| Some((hex(controller)?, hex(boot)?)));
     let (controller, boot) = named.with_context(|| format!("{} is not named as a trace is", path.display()))?;
-    Ok(Traces { controller: ControllerId(controller), boot, bytes: fs::read(path)? })
+    Ok(Traces { controller: NodeId(controller), boot, bytes: fs::read(path)? })
 }

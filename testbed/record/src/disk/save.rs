@@ -5,7 +5,7 @@ use std::fs::{self, File};
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use poletop_plan::{ControllerId, Revision};
+use poletop_plan::{NodeId, Revision};
 
 use super::spans::Extent;
 use super::{FAULTS, FaultRow, OPERATOR, OperatorRow, RevisionFiles, RunFile, WRITES, WriteRow};
@@ -82,8 +82,7 @@ impl Record {
 
     fn save_writes(&self, folder: &Path) -> Result<()> {
         let members = self.run.roster.0.iter();
-        let names: BTreeMap<_, _> =
-            members.map(|member| (ControllerId::of(&member.name), member.name.as_str())).collect();
+        let names: BTreeMap<_, _> = members.map(|member| (NodeId::of(&member.name), member.name.as_str())).collect();
         let logs = self.plant.writes.iter().flat_map(|(output, devices)| devices.iter().map(move |log| (output, log)));
         let logs = Vec::from_iter(logs.map(|(output, (device, writes))| (output, device, writes)));
         let extent = Extent::of(logs.iter().map(|(.., writes)| (writes.len(), writes.last().map(|write| write.at))));

@@ -223,7 +223,7 @@ fn kill(fields: &mut Fields) -> Option<Fault> {
 }
 
 fn cut(fields: &mut Fields) -> Option<Fault> {
-    Some(Fault::Cut {
+    Some(Fault::Partition {
         one_way: fields.flag("one_way").unwrap_or(false),
         devices: fields.flag("devices").unwrap_or(false),
     })

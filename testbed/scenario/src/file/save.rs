@@ -175,7 +175,7 @@ fn fault_fields(fault: Fault) -> Fields {
             Fields::doing("kill").maybe("disk", name)
         }
         Fault::Pause => Fields::doing("pause"),
-        Fault::Cut { one_way, devices } => Fields::doing("cut").with("one_way", one_way).with("devices", devices),
+        Fault::Partition { one_way, devices } => Fields::doing("cut").with("one_way", one_way).with("devices", devices),
         Fault::Links(ConditionsChange { delay_ms, jitter_ms, loss, duplicate, reorder, burst, pole_kbit_s }) => {
             Fields::doing("links").links([delay_ms, jitter_ms, loss, duplicate, reorder, burst], pole_kbit_s)
         }

@@ -13,11 +13,11 @@ use clock::Clock;
 use disk::Disk;
 use poletop_controller::{Controller, Stored};
 use poletop_keeper::{Compiled, Keeper, Request, Role, Ticket};
-use poletop_plan::{Contact, ControllerId, Revision, Signatures};
+use poletop_plan::{Contact, NodeId, Revision, Signatures};
 use poletop_protocol::link::Unsecured;
 use poletop_record::{Time, Traces, Usage};
 use poletop_scenario::{Scenario, WrongBands};
-use poletop_setup::Roster;
+use poletop_setup::Membership;
 use process::Process;
 use processor::Processor;
 
@@ -82,8 +82,8 @@ fn seal(body: &[u8]) -> Vec<u8> {
 pub struct Checksums;
 
 impl Signatures for Checksums {
-    fn sealed_by(&self, body: &[u8], checksum: &[u8]) -> Option<ControllerId> {
-        (checksum == seal(body)).then(|| ControllerId::of(""))
+    fn sealed_by(&self, body: &[u8], checksum: &[u8]) -> Option<NodeId> {
+        (checksum == seal(body)).then(|| NodeId::of(""))
     }
 
     fn is_an_administrators(&self, _: &str, _: &[u8]) -> bool {
@@ -92,14 +92,14 @@ impl Signatures for Checksums {
 }
 
 impl Board {
-    pub fn new(row: usize, roster: &Roster, scenario: &Scenario, random: &mut fastrand::Rng) -> Board {
-        let member = &roster.members[row];
+    pub fn new(row: usize, membership: &Membership, scenario: &Scenario, random: &mut fastrand::Rng) -> Board {
+        let member = &membership.members[row];
         let contact = |name: &String| Contact { name: name.as_str().into(), address: "".into() };
-        let keepers = roster.keepers.iter().map(contact);
+        let keepers = membership.keepers.iter().map(contact);
         let may_keep = member.role == poletop_trust::Role::Substation;
         let settings = Settings {
             name: member.name.clone(),
-            contacts: roster.contacts(member).map(|depot| contact(&depot.name)).collect(),
+            contacts: membership.contacts(member).map(|depot| contact(&depot.name)).collect(),
             keepers: keepers.collect(),
             may_keep,
             cores: scenario.board_cores,
@@ -123,7 +123,7 @@ impl Board {
         let (time, Settings { name, contacts, keepers, may_keep, cores, wrong_bands, trace }) =
             (around.agenda.now, &self.settings);
         self.clock.restart(&mut around.random);
-        let (now, id, boot) = (self.clock.monotonic(time), ControllerId::of(name), around.random.u64(..));
+        let (now, id, boot) = (self.clock.monotonic(time), NodeId::of(name), around.random.u64(..));
         let config = poletop_controller::Config {
             id,
             boot,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use poletop_controller::{Action, Controller};
 use poletop_keeper::{Action as KeeperAction, Keeper};
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_protocol::link::MAX_DATAGRAM;
 use poletop_record::Time;
 
@@ -140,7 +140,7 @@ impl Board {
             // The controller itself drops what the revoked send.
             Action::Revoked(_) => {}
             Action::Notice(text) => tracing::info!("{now} {}: {text}", self.settings.name),
-            Action::Store(slice) if slice.label.site != ControllerId::of(&self.settings.name).home_site() => {
+            Action::Store(slice) if slice.label.site != NodeId::of(&self.settings.name).home_site() => {
                 self.disk.write_copy(now, slice)
             }
             Action::Store(slice) => self.disk.write_slice(now, slice.label.site, Some(slice)),

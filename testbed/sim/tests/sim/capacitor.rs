@@ -1,6 +1,6 @@
 //! A capacitor's timers and its count of operations are kept by its gateway, so no fault repeats or loses an operation.
 
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_protocol::Trace;
 use poletop_scenario::{Happening, PlantEvent, Scenario};
 
@@ -26,7 +26,7 @@ fn values(changes: &[(f64, f64)]) -> Vec<f64> {
 }
 
 /// The hosts that answered the capacitor, when this one is among them, within a second of this time.
-fn hosts_obeyed_around(outcome: &Outcome, at: f64) -> Vec<ControllerId> {
+fn hosts_obeyed_around(outcome: &Outcome, at: f64) -> Vec<NodeId> {
     // A trace gives no time but that of the lease, which ends from 1 to 2 s after the answer came.
     let host = |trace| match trace {
         Trace::Served { answer, expires, .. } => {

@@ -1,13 +1,13 @@
 //! One link is dead, and both its ends still reach everyone else. The root of f1's tree is p3, and p4 is a child.
 
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_sim::Options;
 
 use crate::outcome::Outcome;
 use crate::stage::{KILL, Stage, named};
 
 fn play(stage: Stage, dead_link: [&str; 2]) -> Outcome {
-    stage.play_with(Options { dead_link: Some(dead_link.map(ControllerId::of)), ..Options::default() })
+    stage.play_with(Options { dead_link: Some(dead_link.map(NodeId::of)), ..Options::default() })
 }
 
 #[test]

@@ -1,13 +1,13 @@
 //! Standbys take over, and hand back. Under `probe.rules` one late reading puts its whole feeder into fail-safe.
 
 use poletop_lakeshore::Size;
-use poletop_plan::{ControllerId, Part};
+use poletop_plan::{NodeId, Part};
 use poletop_record::{Source, Write};
 use poletop_scenario::{Disk, Fault, Roster};
 
 use crate::stage::{CUT, KILL, SILENCE, Stage, example, name_of, named};
 
-const ONE_WAY_CUT: Fault = Fault::Cut { one_way: true, devices: false };
+const ONE_WAY_CUT: Fault = Fault::Partition { one_way: true, devices: false };
 
 /// The site fails from second 2 to second 6.
 fn is_taken_over_and_handed_back(site: &str, fault: Fault) {
@@ -248,7 +248,7 @@ fn a_pole_that_is_cut_off_while_packets_are_held_back() {
             // A pole that still hears its children may go on by itself, which shows in readings from after the cut.
             let is_served = |write: &&Write| {
                 let is_new = write.value.to_f64() > outcome.record.run.zero.seconds() + at;
-                write.source == Source::Rule && (is_new || write.controller != ControllerId::of(pole))
+                write.source == Source::Rule && (is_new || write.controller != NodeId::of(pole))
             };
             let writes = outcome.writes("oldest", outcome.inverters("controller", pole)[0]);
             let wait = writes.filter(is_served).map(|write| outcome.seconds(write.at) - at).find(|&wait| wait > 0.0);

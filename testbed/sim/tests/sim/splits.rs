@@ -154,7 +154,7 @@ fn two_substation_controllers_that_hear_but_are_not_heard_cause_no_fail_safe() {
     for seed in 1..=6 {
         let mut stage = Stage::on(poletop_lakeshore::generate(size, seed).unwrap(), example("curtail"), 8.0);
         stage.0.seed = seed;
-        let unheard = Fault::Cut { one_way: true, devices: false };
+        let unheard = Fault::Partition { one_way: true, devices: false };
         let (roster, slices) = (Roster::of(&stage.0.grid), stage.slices());
         let (outcome, log) = stage.fault(2.0, unheard, named(&["s1a", "s1b"]), 2.5).play_and_log();
         outcome.assert_no_failsafe();
@@ -179,7 +179,7 @@ fn a_controller_that_is_heard_but_does_not_hear_is_replaced_with_no_fail_safe() 
             let roster = Roster::of(&stage.0.grid).0;
             let rest: Vec<_> = roster.iter().map(|member| &member.name).filter(|&name| name != deaf).collect();
             stage
-                .fault(2.0, Fault::Cut { one_way: true, devices: false }, named(&rest), 5.0)
+                .fault(2.0, Fault::Partition { one_way: true, devices: false }, named(&rest), 5.0)
                 .play()
                 .assert_no_failsafe();
         }
@@ -194,7 +194,7 @@ fn a_deaf_controller_is_replaced_though_its_first_standby_is_dead() {
         stage.0.seed = seed;
         let roster = Roster::of(&stage.0.grid).0;
         let rest: Vec<_> = roster.iter().map(|member| &member.name).filter(|&name| name != "s1a").collect();
-        let stage = stage.fault(2.0, Fault::Cut { one_way: true, devices: false }, named(&rest), 5.0);
+        let stage = stage.fault(2.0, Fault::Partition { one_way: true, devices: false }, named(&rest), 5.0);
         stage.fault(2.0, KILL, named(&["s1b"]), 5.0).play().assert_no_failsafe();
     }
 }

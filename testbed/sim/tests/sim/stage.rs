@@ -4,16 +4,16 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use poletop_language::Grid;
-use poletop_plan::{ControllerId, Slice};
+use poletop_plan::{NodeId, Slice};
 use poletop_scenario::{Conditions, Disk, Fault, Happening, PlantEvent, ProgramText, Request, Roster, Scenario, Who};
 use poletop_sim::Options;
 
 use crate::outcome::Outcome;
 
 pub const KILL: Fault = Fault::Kill { disk: Disk::Keep };
-pub const CUT: Fault = Fault::Cut { one_way: false, devices: false };
+pub const CUT: Fault = Fault::Partition { one_way: false, devices: false };
 /// A power cut closes no socket.
-pub const SILENCE: Fault = Fault::Cut { one_way: false, devices: true };
+pub const SILENCE: Fault = Fault::Partition { one_way: false, devices: true };
 pub const UNRELIABLE: Conditions = Conditions { loss: 0.05, duplicate: 0.05, reorder: 0.05, ..Conditions::STANDARD };
 
 pub struct Stage(pub Scenario);
@@ -91,7 +91,7 @@ impl Stage {
     }
 
     pub fn keepers(&self) -> Vec<String> {
-        poletop_setup::Roster::of(&self.0.grid).unwrap().keepers
+        poletop_setup::Membership::of(&self.0.grid).unwrap().keepers
     }
 
     /// The site's home, and then its standbys.
@@ -123,6 +123,6 @@ impl Stage {
     }
 }
 
-pub fn name_of(roster: &Roster, id: ControllerId) -> &str {
-    &roster.0.iter().find(|member| ControllerId::of(&member.name) == id).unwrap().name
+pub fn name_of(roster: &Roster, id: NodeId) -> &str {
+    &roster.0.iter().find(|member| NodeId::of(&member.name) == id).unwrap().name
 }

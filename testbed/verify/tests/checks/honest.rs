@@ -5,7 +5,7 @@
 //! then all is still.
 
 use poletop_language::{Grid, Number};
-use poletop_plan::{Command, ControllerId, DeviceName, Input, Lane, Output, OutputKind, PlanName, Revision};
+use poletop_plan::{Command, DeviceName, Input, Lane, NodeId, Output, OutputKind, PlanName, Revision};
 use poletop_protocol::{Instant, Reading, Remote, Trace};
 use poletop_record::{
     Answer, HistoryEntry, InputRecord, Operation, Outcome, Record, Saved, Series, Source, Time, Traces, Write,
@@ -47,7 +47,7 @@ pub fn instant(time: Time) -> Instant {
 }
 
 pub fn remote(name: &str, number: u64) -> Remote {
-    Remote { controller: ControllerId::of(name), boot: 1, number }
+    Remote { controller: NodeId::of(name), boot: 1, number }
 }
 
 /// Of equipment, whose values are in the plant's record.
@@ -98,7 +98,7 @@ impl Story {
             Trace::Served { part: 0, answer: remote("pole", answer), expires: instant(expires), outputs },
         ]);
         if level == round {
-            let (at, controller, revision) = (ms(200 * round + 60), ControllerId::of("pole"), Revision(1));
+            let (at, controller, revision) = (ms(200 * round + 60), NodeId::of("pole"), Revision(1));
             let (source, outcome) = (Source::Rule, Outcome::Applied);
             self.writes().push(Write { at, controller, revision, version, value, source, outcome, expires });
         }
@@ -119,7 +119,7 @@ impl Story {
 
     pub fn finish(mut self) -> Record {
         for (name, said) in [("pole", self.pole), ("head", self.head), ("bus/a", self.a), ("bus/b", self.b)] {
-            let mut traces = Traces::new(ControllerId::of(name), 1);
+            let mut traces = Traces::new(NodeId::of(name), 1);
             said.iter().for_each(|trace| traces.push(trace));
             if name.starts_with("bus/") { &mut self.record.plant.traces } else { &mut self.record.traces }.push(traces);
         }

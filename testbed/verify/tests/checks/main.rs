@@ -4,7 +4,7 @@ mod honest;
 mod second_edition;
 
 use poletop_language::Number;
-use poletop_plan::{Command, ControllerId, Revision};
+use poletop_plan::{Command, NodeId, Revision};
 use poletop_protocol::{Reading, Remote, Trace};
 use poletop_record::{Answer, Fault, FaultKind, HistoryEntry, InputRecord, Outcome, Promises, Source, Write};
 use poletop_scenario::Conditions;
@@ -206,7 +206,7 @@ fn traces_are_not_believed() {
     breaks(&["phantom"], |story| story.writes()[2].value = number(23));
     breaks(&["phantom"], |story| *b_read(story) = sampled(ms(601)));
     breaks(&["phantom"], |story| head_chose(story)[0].number = 999);
-    breaks(&["phantom"], |story| head_chose(story)[0].controller = ControllerId::of("head"));
+    breaks(&["phantom"], |story| head_chose(story)[0].controller = NodeId::of("head"));
     breaks(&["phantom"], |story| head_chose(story)[0] = honest::remote("head", 7));
     // A gateway passes off a value that no meter gave as if it were one of its own states.
     breaks(&["phantom"], |story| {

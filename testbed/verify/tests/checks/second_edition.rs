@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use poletop_plan::{Command, ControllerId, OutputKind, Revision, StateColumn, StateSpec};
+use poletop_plan::{Command, NodeId, OutputKind, Revision, StateColumn, StateSpec};
 use poletop_protocol::{Reading, Trace};
 use poletop_record::{InputRecord, Outcome, Promises, Source, Time, Write};
 
@@ -68,7 +68,7 @@ fn serve(story: &mut Story, round: u64) {
     let expires = instant(ms(200 * (round - 1) + 1990));
     story.a.push(Trace::Served { part: 0, answer: remote("pole", answer), expires, outputs });
     if version == round {
-        let (at, controller, revision) = (ms(200 * round + 60), ControllerId::of("pole"), Revision(1));
+        let (at, controller, revision) = (ms(200 * round + 60), NodeId::of("pole"), Revision(1));
         let (value, source, outcome, expires) = (number(sum), Source::Rule, Outcome::Applied, Time::NEVER);
         taps(story).push(Write { at, controller, revision, version, value, source, outcome, expires });
     }

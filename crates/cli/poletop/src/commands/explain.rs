@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anstream::print;
-use poletop_compiler::explain::{Links, Report};
+use poletop_compiler::explain::{LinkModel, Report};
 use poletop_compiler::{Options, compile};
 use poletop_language::{Diagnostics, Grid};
 
@@ -75,13 +75,13 @@ fn share(text: &str) -> Result<f64, &'static str> {
 }
 
 impl LinkOptions {
-    fn links(&self) -> Links {
+    fn links(&self) -> LinkModel {
         let preset = match self.links {
-            Preset::Standard => Links::STANDARD,
-            Preset::Harsh => Links::HARSH,
-            Preset::Mesh => Links::MESH,
+            Preset::Standard => LinkModel::STANDARD,
+            Preset::Harsh => LinkModel::HARSH,
+            Preset::Mesh => LinkModel::MESH,
         };
-        Links {
+        LinkModel {
             delay_ms: self.delay_ms.map_or(preset.delay_ms, f64::from),
             jitter_ms: self.jitter_ms.map_or(preset.jitter_ms, f64::from),
             loss: self.loss.unwrap_or(preset.loss),

@@ -41,10 +41,10 @@ impl Init {
         let options = Options { operators: self.operators, ..Options::default() };
         let deployment = init(&grid, &out, &options, |member| book.place(member))?;
 
-        let roster = &deployment.roster;
-        println!("{}: {} controllers, {} of them new", out.0.display(), roster.members.len(), deployment.issued);
-        println!("  keepers           {}", roster.keepers.join(", "));
-        println!("  start each with   poletop node {}", out.config(&roster.members[0].name).display());
+        let membership = &deployment.membership;
+        println!("{}: {} controllers, {} of them new", out.0.display(), membership.members.len(), deployment.issued);
+        println!("  keepers           {}", membership.keepers.join(", "));
+        println!("  start each with   poletop node {}", out.config(&membership.members[0].name).display());
         if let Some(first) = deployment.gateways.first() {
             println!("  gateways          {}, in {}", deployment.gateways.len(), out.gateways().display());
             println!("  start each with   poletop gateway {}", out.gateway_config(first).display());
@@ -55,7 +55,7 @@ impl Init {
         if self.gateway.is_some() {
             eprintln!("warning: --gateway no longer does anything: gateways call their controllers");
         }
-        if roster.keepers.len() < 3 {
+        if membership.keepers.len() < 3 {
             eprintln!("warning: with fewer than three keepers, one crash stops all saves");
         }
         Ok(ExitCode::SUCCESS)

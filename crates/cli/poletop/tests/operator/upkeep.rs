@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::time::{Duration, Instant, SystemTime};
 
-use poletop_plan::{ControllerId, OutputKind, Revision, SealedSlice};
+use poletop_plan::{NodeId, OutputKind, Revision, SealedSlice};
 use poletop_plant::process::{Command, Setup, Shard};
 use poletop_record::{Outcome, Source, Time, Write};
 use poletop_trust::{Credentials, Purpose};
@@ -87,7 +87,7 @@ impl Station {
     }
 
     /// Checks the pump's whole record, and gives who first brought it each cap.
-    fn finish(mut self) -> Vec<(f64, ControllerId)> {
+    fn finish(mut self) -> Vec<(f64, NodeId)> {
         self.plant.send(&Command::Stop { end: self.origin.elapsed().unwrap().into() }).unwrap();
         let record = self.plant.finish().unwrap();
         let writes: &Vec<Write> = &record.writes["limit"]["p1"];
@@ -127,7 +127,7 @@ fn stored_slice(file: &Path) -> SealedSlice {
 /// hold the pump to 9 kW if control is lost. If it `lures`, they tell their hosts to get later slices from it alone.
 fn forge_slices(cluster: &Cluster, name: &str, lures: bool) {
     let key = poletop_edge::Config::load(&cluster.layout().config(name)).unwrap().credentials;
-    let (key, thief) = (Credentials::load(&key).unwrap(), ControllerId::of(name));
+    let (key, thief) = (Credentials::load(&key).unwrap(), NodeId::of(name));
     let revision = Revision(Revision::first_of(1).0 - 1);
     for file in fs::read_dir(cluster.layout().data(name).join("slices")).unwrap().map(|file| file.unwrap().path()) {
         if file.extension().is_none() {
@@ -158,7 +158,7 @@ fn nothing_that_a_stolen_keeper_sealed_outlives_its_revocation() {
     forge_slices(&station.cluster, "c", true);
     station.cluster.boot("c");
     station.until("status", |status| status["alarms"].to_string().contains("LOST"));
-    let at_the_pump = station.cluster.layout().data("d").join(format!("slices/{:016x}.slice", ControllerId::of("d").0));
+    let at_the_pump = station.cluster.layout().data("d").join(format!("slices/{:016x}.slice", NodeId::of("d").0));
     station.until("status", |_| stored_slice(&at_the_pump).label.revision == Revision(999_999_999));
 
     station.cluster.says("keeper replace c d");
@@ -226,7 +226,7 @@ fn a_controller_is_added_and_another_retired() {
     station.cluster.kill("d");
     station.until("sites", |all| all["sites"][3]["name"] == "e" && all["sites"][3]["state"] == "home");
     station.set_cap(2);
-    assert_eq!(station.finish()[1..], [(2.0, ControllerId::of("e"))]);
+    assert_eq!(station.finish()[1..], [(2.0, NodeId::of("e"))]);
 }
 
 #[test]

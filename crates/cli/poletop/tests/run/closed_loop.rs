@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use poletop_language::Number;
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_record::{Answer, FaultKind, Outcome, Record, Source, Write};
 
 use crate::trial::{STANDARD_LINKS, Trial, held, repository, second};
@@ -101,13 +101,12 @@ fn every_kind_of_fault_is_carried_out_and_survived() {
         "{answers:?}"
     );
     assert_eq!(record.faults.iter().filter(|fault| fault.kind == FaultKind::Kill).count(), 3);
-    let controllers = Vec::from_iter(record.run.roster.0.iter().map(|member| ControllerId::of(&member.name)));
+    let controllers = Vec::from_iter(record.run.roster.0.iter().map(|member| NodeId::of(&member.name)));
     let starts = record.all_traces().filter(|traces| controllers.contains(&traces.controller));
     assert_eq!(starts.count(), 12 + 3, "one for each start");
     for (controller, outages) in record.outages() {
         let (from, to) = (outages[0].0 + std::time::Duration::from_millis(500), outages[0].1);
-        let mut its_writes =
-            computed(&record, "limit").filter(|write| write.controller == ControllerId::of(controller));
+        let mut its_writes = computed(&record, "limit").filter(|write| write.controller == NodeId::of(controller));
         assert!(!its_writes.any(|write| from < write.at && write.at < to), "{controller} wrote while it was out");
     }
     assert_eq!((trial.figure("/checked/convergence"), trial.figure("/checked/lost_save")), (150.0, 4.0));

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use poletop_plan::{ControllerId, Revision};
+use poletop_plan::{NodeId, Revision};
 use poletop_record::Source;
 
 use crate::trial::{STANDARD_LINKS, Trial, repository};
@@ -25,7 +25,7 @@ fn an_inverter_is_added_and_a_bus_moves_to_another_controller() {
         let writes = record.plant.writes["oldest"][inverter].iter().filter(|write| write.source == Source::Rule);
         writes.map(|write| (write.controller, write.revision)).collect::<Vec<_>>()
     };
-    let (before, after) = ((ControllerId::of("p2"), Revision(1)), (ControllerId::of("p5"), Revision(2)));
+    let (before, after) = ((NodeId::of("p2"), Revision(1)), (NodeId::of("p5"), Revision(2)));
     assert!(computed("f1i11").contains(&before) && computed("f1i11").contains(&after), "{:?}", computed("f1i11"));
     assert!(computed("new").contains(&after), "{:?}", computed("new"));
     assert!(trial.figure("/checked/duplicate") > 0.0 && trial.figure("/checked/convergence") > 0.0);

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use poletop_edge::Config;
 use poletop_edge::noise::Noise;
-use poletop_plan::{Assignments, Command, ControllerId, Output, OutputKind, Revision, SealedSlice, Slice};
+use poletop_plan::{Assignments, Command, NodeId, Output, OutputKind, Revision, SealedSlice, Slice};
 use poletop_protocol::leaf::encode_commands;
 use poletop_protocol::link::{Event, Links, Route, is_for_links};
 use poletop_protocol::message::{BootRecord, Flags, Note, Receipt};
@@ -47,7 +47,7 @@ impl Thief {
         socket.set_read_timeout(Some(Duration::from_millis(50))).unwrap();
         let ((stop, stopped), started) = (channel(), std::time::Instant::now());
         let boot = std::hash::BuildHasher::hash_one(&std::hash::RandomState::new(), ());
-        let mut links = Links::new(Instant(0), ControllerId::of("p2"), boot, Box::new(noise));
+        let mut links = Links::new(Instant(0), NodeId::of("p2"), boot, Box::new(noise));
         let (mut buffer, mut number, mut clock) = ([0; 1_500], u64::MAX / 2, Instant(0));
         let thread = std::thread::spawn(move || {
             while stopped.try_recv() == Err(TryRecvError::Empty) {
@@ -104,7 +104,7 @@ impl Lies {
 
 /// The gateway's assignment from the slice on the stolen disk, altered. One copy has the thief's seal, and one the old.
 fn forged_assignments(rig: &Rig, alter: impl Fn(&mut poletop_plan::Part)) -> Vec<Message> {
-    let file = rig.layout.data("p2").join(format!("slices/{:016x}.slice", ControllerId::of("p2").0));
+    let file = rig.layout.data("p2").join(format!("slices/{:016x}.slice", NodeId::of("p2").0));
     let bytes = std::fs::read(file).unwrap();
     // A line that names the format, and a checksum.
     let body = &bytes[bytes.iter().position(|&byte| byte == b'\n').unwrap() + 1 + 32..];
@@ -117,7 +117,7 @@ fn forged_assignments(rig: &Rig, alter: impl Fn(&mut poletop_plan::Part)) -> Vec
         alter(part);
     }
     let resealed = slice.seal(|text| stolen_key(rig).sign(Purpose::Seal, text));
-    let excerpt = |sealed| Assignments::of(&slice).excerpt(ControllerId::of("bus/b2"), sealed).unwrap();
+    let excerpt = |sealed| Assignments::of(&slice).excerpt(NodeId::of("bus/b2"), sealed).unwrap();
     [&resealed, &real].map(|sealed| Message::Assignment(Box::new(excerpt(sealed)), Vec::new())).into()
 }
 

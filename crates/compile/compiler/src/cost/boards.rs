@@ -7,7 +7,7 @@ use super::constants::{DEFAULT_CORES, DEFAULT_MEMORY_MB};
 
 /// One way, between controllers.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize)]
-pub struct Links {
+pub struct LinkModel {
     pub delay_ms: f64,
     pub jitter_ms: f64,
     pub loss: f64,
@@ -16,19 +16,20 @@ pub struct Links {
     pub pole_kbit_s: Option<f64>,
 }
 
-impl Links {
+impl LinkModel {
     /// Fibre, or good private LTE.
-    pub const STANDARD: Links = Links { delay_ms: 20.0, jitter_ms: 10.0, loss: 0.01, burst: 1.0, pole_kbit_s: None };
+    pub const STANDARD: LinkModel =
+        LinkModel { delay_ms: 20.0, jitter_ms: 10.0, loss: 0.01, burst: 1.0, pole_kbit_s: None };
     /// Poor LTE.
-    pub const HARSH: Links =
-        Links { delay_ms: 100.0, jitter_ms: 100.0, loss: 0.05, burst: 3.0, pole_kbit_s: Some(256.0) };
-    pub const MESH: Links =
-        Links { delay_ms: 300.0, jitter_ms: 300.0, loss: 0.05, burst: 1.0, pole_kbit_s: Some(50.0) };
+    pub const HARSH: LinkModel =
+        LinkModel { delay_ms: 100.0, jitter_ms: 100.0, loss: 0.05, burst: 3.0, pole_kbit_s: Some(256.0) };
+    pub const MESH: LinkModel =
+        LinkModel { delay_ms: 300.0, jitter_ms: 300.0, loss: 0.05, burst: 1.0, pole_kbit_s: Some(50.0) };
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Board {
-    link: Option<Links>,
+    link: Option<LinkModel>,
     kbit_s: Option<f64>,
     pub cores: f64,
     pub memory_mb: f64,
@@ -52,9 +53,9 @@ impl Board {
                 given(name).map(parse).transpose()
             };
             let link = |column| match sheet.cell(row, column) {
-                "standard" => Ok(Links::STANDARD),
-                "harsh" => Ok(Links::HARSH),
-                "mesh" => Ok(Links::MESH),
+                "standard" => Ok(LinkModel::STANDARD),
+                "harsh" => Ok(LinkModel::HARSH),
+                "mesh" => Ok(LinkModel::MESH),
                 _ => Err(wrong("link", column, "give `standard`, `harsh` or `mesh`, or leave it empty")),
             };
             Ok(Board {
@@ -68,12 +69,12 @@ impl Board {
     }
 
     /// `usual` is for the boards that declare no link.
-    pub fn link(&self, usual: Links) -> Links {
+    pub fn link(&self, usual: LinkModel) -> LinkModel {
         self.link.unwrap_or(usual)
     }
 
     /// What it can send, and also what it can receive. `None` if that has no limit worth counting.
-    pub fn kbit_s(&self, usual: Links, is_pole: bool) -> Option<f64> {
+    pub fn kbit_s(&self, usual: LinkModel, is_pole: bool) -> Option<f64> {
         self.kbit_s.or(self.link(usual).pole_kbit_s.filter(|_| is_pole))
     }
 }

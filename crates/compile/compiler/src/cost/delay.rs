@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use super::boards::{Board, Links};
+use super::boards::{Board, LinkModel};
 use super::constants::{DEADLINE_MS, FRAME_PERIOD_MS, OLDEST_INPUT_MS, RESEND_MS};
 use super::load::{Load, packets};
 use crate::layout::ScopeLayout;
@@ -32,7 +32,7 @@ pub struct Delay {
 
 impl Delay {
     /// `loads` and `boards` are by site. The worst path from a leaf to the root is travelled both ways.
-    pub fn of(scope: &ScopeLayout, loads: &[Load], boards: &[Board], usual: Links) -> Delay {
+    pub fn of(scope: &ScopeLayout, loads: &[Load], boards: &[Board], usual: LinkModel) -> Delay {
         let tree = &scope.tree;
         let pass_ms =
             |node: usize| 1000.0 * scope.nodes[node].effort.pass_s() / boards[tree.sites[node] as usize].cores.min(1.0);

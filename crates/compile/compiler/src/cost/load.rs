@@ -8,7 +8,7 @@ use super::constants::{
 };
 use crate::layout::Layout;
 use crate::place::Pass;
-use crate::roster::Controller;
+use crate::site_list::Controller;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Load {
@@ -69,7 +69,7 @@ pub fn packets(bytes: f64) -> f64 {
 pub fn predict(layout: &Layout) -> Vec<Load> {
     let idle =
         |it: &Controller| Load { site: it.contact.name.to_string(), is_pole: !it.is_substation, ..Load::default() };
-    let mut loads: Vec<Load> = layout.roster.controllers.iter().map(idle).collect();
+    let mut loads: Vec<Load> = layout.site_list.controllers.iter().map(idle).collect();
     let mut device_values = vec![0; loads.len()];
     for scope in &layout.scopes {
         for (node, &site) in scope.nodes.iter().zip(&scope.tree.sites) {
@@ -96,7 +96,7 @@ pub fn predict(layout: &Layout) -> Vec<Load> {
             }
         }
     }
-    for ((load, controller), values) in loads.iter_mut().zip(&layout.roster.controllers).zip(device_values) {
+    for ((load, controller), values) in loads.iter_mut().zip(&layout.site_list.controllers).zip(device_values) {
         // There is a gateway for each bus, and at least one wherever there is a device.
         let packets = 2.0 * controller.buses.max(1).min(values) as f64;
         load.gateway_bytes_per_s = FRAMES_PER_S * (packets * PACKET_OVERHEAD_BYTES + values as f64 * VALUE_BYTES);

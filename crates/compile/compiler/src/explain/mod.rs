@@ -10,7 +10,7 @@ use serde::Serialize;
 pub use overload::{Overload, Resource};
 pub use rules::{LocalRule, Role};
 
-pub use crate::cost::boards::Links;
+pub use crate::cost::boards::LinkModel;
 pub use crate::cost::constants::{DEADLINE_MS, MOST_FRAMES_IN_PER_S};
 pub use crate::cost::delay::{Delay, Verdict};
 pub use crate::cost::load::Load;
@@ -19,7 +19,7 @@ use crate::Plan;
 use crate::cost::load;
 use crate::layout::{Layout, ScopeLayout};
 use crate::place::Pass;
-use crate::roster::Site;
+use crate::site_list::Site;
 
 const BUSIEST_SHOWN: usize = 5;
 
@@ -28,7 +28,7 @@ const BUSIEST_SHOWN: usize = 5;
 pub struct Report {
     pub program: String,
     pub site: Option<String>,
-    pub links: Links,
+    pub links: LinkModel,
     pub controllers: usize,
     pub scopes: usize,
     pub scopes_with_frames: usize,
@@ -101,12 +101,12 @@ impl Origin {
 }
 
 impl Report {
-    pub fn new(program: &Program, plan: &Plan, site: Option<&str>, links: Links) -> Result<Report, Diagnostic> {
+    pub fn new(program: &Program, plan: &Plan, site: Option<&str>, links: LinkModel) -> Result<Report, Diagnostic> {
         let (layout, rewritten) = (&plan.layout, crate::running::rewrite(program));
         let program = rewritten.as_ref().unwrap_or(program);
         let unknown = |name| Diagnostic::error(format!("there is no controller `{name}` in controller.csv"));
         let only = site
-            .map(|name| layout.roster.sites_by_name().get(name).copied().ok_or_else(|| unknown(name)))
+            .map(|name| layout.site_list.sites_by_name().get(name).copied().ok_or_else(|| unknown(name)))
             .transpose()?;
         let outlook = Outlook::new(program, layout, only, links);
 
@@ -118,7 +118,7 @@ impl Report {
             program: program.source.name.clone(),
             site: site.map(str::to_owned),
             links,
-            controllers: layout.roster.controllers.len(),
+            controllers: layout.site_list.controllers.len(),
             scopes: outlook.scopes.len(),
             scopes_with_frames: outlook.scopes.iter().filter(|scope| scope.nodes.len() > 1).count(),
             rules: rules::localized(program, layout, only),
@@ -140,13 +140,13 @@ pub(crate) struct Outlook<'a> {
     program: &'a Program,
     layout: &'a Layout,
     only: Option<Site>,
-    links: Links,
+    links: LinkModel,
     scopes: Vec<&'a ScopeLayout>,
     loads: Vec<Load>,
 }
 
 impl<'a> Outlook<'a> {
-    pub fn new(program: &'a Program, layout: &'a Layout, only: Option<Site>, links: Links) -> Self {
+    pub fn new(program: &'a Program, layout: &'a Layout, only: Option<Site>, links: LinkModel) -> Self {
         let scopes = layout.scopes.iter().filter(|it| only.is_none_or(|site| it.tree.sites.contains(&site))).collect();
         Outlook { program, layout, only, links, scopes, loads: load::predict(layout) }
     }
@@ -163,7 +163,7 @@ impl<'a> Outlook<'a> {
         let of_scope = |scope: &'a ScopeLayout| {
             let links = scope.tree.links().filter(|&(_, child, parent)| self.shows(child) || self.shows(parent));
             let name = move |node: usize| {
-                let contact = &self.layout.roster.at(scope.tree.sites[node]).contact;
+                let contact = &self.layout.site_list.at(scope.tree.sites[node]).contact;
                 if scope.tree.is_hub[node] { contact.hub().name.to_string() } else { contact.name.to_string() }
             };
             links.map(move |(node, ..)| Channel {

@@ -10,7 +10,7 @@ use super::{Origin, Outlook};
 use crate::cost::constants::{BUDGET_BYTES_PER_S, MOST_FRAMES_IN_PER_S};
 use crate::cost::load::Load;
 use crate::layout::Send;
-use crate::roster::Site;
+use crate::site_list::Site;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]

@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use poletop_language::counted;
 
-use super::{DEADLINE_MS, Links, LocalRule, Origin, Peak, Report, Role, Slowest, Verdict};
+use super::{DEADLINE_MS, LinkModel, LocalRule, Origin, Peak, Report, Role, Slowest, Verdict};
 use crate::cost::load::Month;
 
 const OVERLOADS_SHOWN: usize = 5;
@@ -144,7 +144,7 @@ impl Display for Origin {
     }
 }
 
-impl Display for Links {
+impl Display for LinkModel {
     fn fmt(&self, f: &mut Formatter) -> fmt::Result {
         write!(f, "{} ms + 0 to {} and {:.1}% loss", self.delay_ms, self.jitter_ms, self.loss * 100.0)?;
         self.pole_kbit_s.map_or(Ok(()), |kbit_s| write!(f, ", with {kbit_s} kbit/s for each pole"))

@@ -9,7 +9,7 @@ use serde::Serialize;
 use super::Origin;
 use crate::layout::{Layout, Send, Work};
 use crate::place::{Pass, Way};
-use crate::roster::Site;
+use crate::site_list::Site;
 use crate::syntax::{contributions, is_live};
 
 #[derive(Clone, Debug, Serialize)]

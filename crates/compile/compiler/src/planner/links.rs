@@ -17,19 +17,19 @@ use crate::syntax::{contribution, has_cells, variable_of};
 const MOST_TABLES: usize = 14;
 
 /// The link columns of each relation.
-pub struct Links(Vec<Vec<Link>>);
+pub struct LinkColumns(Vec<Vec<LinkColumn>>);
 
 #[derive(Clone, Copy)]
-pub struct Link {
+pub struct LinkColumn {
     pub column: usize,
     /// Whose ids the column names.
     pub table: RelationId,
 }
 
-impl Links {
+impl LinkColumns {
     /// The fewest link tables that do, since each more can only tie pieces together. There are none for a program that
     /// sums over the whole grid, for example.
-    pub fn find(program: &Program) -> Option<Links> {
+    pub fn find(program: &Program) -> Option<LinkColumns> {
         // It is the rules as they are planned that must stay in one piece. The program's relations keep their numbers.
         let rewritten = crate::running::rewrite(program);
         let program = rewritten.as_ref().unwrap_or(program);
@@ -38,23 +38,23 @@ impl Links {
         // Among equals, those without the first table come first. It is `controller`, which ties most together.
         sets.sort_by_key(|set| (set & 1, set.count_ones()));
         let chosen = |set: u32| (0..tables.len()).filter(|at| set >> at & 1 == 1).map(|at| tables[at]).collect();
-        sets.into_iter().map(|set| Links::with_tables(program, chosen(set))).find(|links| links.divide(program))
+        sets.into_iter().map(|set| LinkColumns::with_tables(program, chosen(set))).find(|links| links.divide(program))
     }
 
     /// None if the relation is shared.
-    pub fn of(&self, relation: RelationId) -> &[Link] {
+    pub fn of(&self, relation: RelationId) -> &[LinkColumn] {
         &self.0[relation]
     }
 
-    fn with_tables(program: &Program, tables: Vec<RelationId>) -> Links {
+    fn with_tables(program: &Program, tables: Vec<RelationId>) -> LinkColumns {
         let links = program.relations.iter().map(|relation| {
             let link = |(column, it): (usize, &poletop_language::Column)| match it.ty {
-                Type::Id(table) if !it.measured && tables.contains(&table) => Some(Link { column, table }),
+                Type::Id(table) if !it.measured && tables.contains(&table) => Some(LinkColumn { column, table }),
                 _ => None,
             };
             relation.columns.iter().enumerate().filter_map(link).collect()
         });
-        Links(links.collect())
+        LinkColumns(links.collect())
     }
 
     /// Whether compiling each piece alone gives the same scopes, and finds the same faults, as compiling them all.

@@ -16,13 +16,13 @@ use std::sync::Arc;
 
 use poletop_language::{Diagnostics, Gateways, Grid, Program};
 
-pub(crate) use self::links::Links;
+pub(crate) use self::links::LinkColumns;
 pub(crate) use self::outline::{Outline, grow_trees};
 pub(crate) use self::pieces::LinkId;
 use self::pieces::{LinkedGrid, Numbers, Region};
 use crate::cost::boards::Board;
 use crate::layout::ScopeLayout;
-use crate::roster::Roster;
+use crate::site_list::SiteList;
 use crate::{FAN_IN, Options, Passes, Plan, PlannedScopes};
 
 /// How often the region may be widened to take in scopes that its new ones have disturbed. Twice is rare.
@@ -50,7 +50,7 @@ struct Last {
 }
 
 struct Division {
-    links: Links,
+    links: LinkColumns,
     numbers: Numbers,
     grid: LinkedGrid,
     fullness: f64,
@@ -72,10 +72,10 @@ impl Planner {
         let lasting = Options { revision: Default::default(), lineage: Default::default(), ..options.clone() };
         let controllers = grid.sheets.get("controller").map_or("", |sheet| sheet.text());
         let setting = format!("{program:?} {lasting:?} {controllers} {:?}", Gateways::named_in(grid));
-        let (roster_files, boards) = (Roster::files(grid), Board::read_all(grid)?);
+        let (roster_files, boards) = (SiteList::files(grid), Board::read_all(grid)?);
         let known = self.last.as_ref().filter(|last| texts(&last.roster_files).eq(texts(&roster_files)));
-        let roster = known.map_or_else(|| Arc::new(Roster::read(grid)), |last| last.plan.layout.roster.clone());
-        let passes = Passes { program, whole: grid, roster: &roster, options, fan_in: self.fan_in };
+        let site_list = known.map_or_else(|| Arc::new(SiteList::read(grid)), |last| last.plan.layout.site_list.clone());
+        let passes = Passes { program, whole: grid, site_list: &site_list, options, fan_in: self.fan_in };
 
         let similar = self.last.as_mut().filter(|last| last.setting == setting);
         let (scopes, earlier, division) = match similar.and_then(|last| last.replan(&passes, grid)) {
@@ -84,21 +84,21 @@ impl Planner {
                 (scopes, Some((plan, is_kept)), division)
             }
             None => {
-                let links = Links::find(program);
+                let links = LinkColumns::find(program);
                 let scopes = passes.plan_scopes(grid, links.as_ref(), &[])?;
                 let division = links.and_then(|links| Division::new(program, links, grid, scopes.fullness));
                 (scopes, None, division)
             }
         };
         self.compiled_scopes = scopes.scopes.len();
-        let plan = Plan::assemble(program, grid, roster, boards, options, scopes.scopes, earlier);
+        let plan = Plan::assemble(program, grid, site_list, boards, options, scopes.scopes, earlier);
         crate::leaves::check(&plan.slices)?;
         Ok(&self.last.insert(Last { setting, roster_files, division, plan }).plan)
     }
 
     /// Whether the program's grids fall into pieces at all. If not, every change compiles the whole grid.
     pub fn can_divide(program: &Program) -> bool {
-        Links::find(program).is_some()
+        LinkColumns::find(program).is_some()
     }
 
     /// How many scopes of the last plan were compiled for it. The others were kept from the plan before.
@@ -108,7 +108,7 @@ impl Planner {
 }
 
 impl Division {
-    fn new(program: &Program, links: Links, grid: &Grid, fullness: f64) -> Option<Division> {
+    fn new(program: &Program, links: LinkColumns, grid: &Grid, fullness: f64) -> Option<Division> {
         let mut numbers = Numbers::default();
         let grid = LinkedGrid::read(program, &links, grid, &mut numbers)?;
         Some(Division { links, numbers, grid, fullness })

@@ -8,11 +8,11 @@ use std::collections::BTreeSet;
 
 use poletop_language::{RelationId, Type, Value};
 
-use super::links::Links;
+use super::links::LinkColumns;
 use super::pieces::LinkId;
 use crate::ground::Ground;
-use crate::roster::Site;
 use crate::scope::Scope;
+use crate::site_list::Site;
 use crate::syntax::structural;
 use crate::tree::{Forest, Needs, Tree};
 
@@ -27,7 +27,7 @@ pub struct Outline {
 }
 
 impl Outline {
-    pub fn new(ground: &Ground, scope: &Scope, is_heavy: bool, links: Option<&Links>) -> Outline {
+    pub fn new(ground: &Ground, scope: &Scope, is_heavy: bool, links: Option<&LinkColumns>) -> Outline {
         let last = scope.last_wanted();
         let relation = ground.relation(last);
         let key = structural(relation, &relation.columns).zip(ground.key(last));

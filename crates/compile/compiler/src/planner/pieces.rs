@@ -12,7 +12,7 @@ use petgraph::unionfind::UnionFind;
 use poletop_language::{CONTROLLER, Grid, Kind, Program, RelationId, Rule, Sheet, Type};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use super::links::{Link, Links};
+use super::links::{LinkColumn, LinkColumns};
 
 /// An id of a link table, as a hash. If two ids had the same hash their pieces would count as one, which is harmless.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -58,7 +58,7 @@ pub struct Difference {
 
 impl LinkedGrid {
     /// `None` if the grid lacks a file or a column.
-    pub fn read(program: &Program, links: &Links, grid: &Grid, numbers: &mut Numbers) -> Option<LinkedGrid> {
+    pub fn read(program: &Program, links: &LinkColumns, grid: &Grid, numbers: &mut Numbers) -> Option<LinkedGrid> {
         let read = |relation| {
             let rows = LinkedRows::find(program, relation, grid)?;
             Some(LinkedRows { ids: rows.number(0..rows.len(), links.of(relation), numbers).into(), ..rows })
@@ -67,7 +67,13 @@ impl LinkedGrid {
     }
 
     /// `None` if the difference reaches every piece, or the new grid lacks a file or a column.
-    pub fn compare(&self, program: &Program, links: &Links, grid: &Grid, numbers: &mut Numbers) -> Option<Difference> {
+    pub fn compare(
+        &self,
+        program: &Program,
+        links: &LinkColumns,
+        grid: &Grid,
+        numbers: &mut Numbers,
+    ) -> Option<Difference> {
         let mut difference = Difference { grid: LinkedGrid(Vec::new()), ids: Vec::new() };
         for (relation, old) in self.0.iter().enumerate() {
             let (mut new, links) = (LinkedRows::find(program, relation, grid)?, links.of(relation));
@@ -121,11 +127,11 @@ impl LinkedRows {
         (0..self.columns.len()).map(move |column| self.cell(row, column))
     }
 
-    fn ids_of(&self, row: usize, links: &[Link]) -> &[u32] {
+    fn ids_of(&self, row: usize, links: &[LinkColumn]) -> &[u32] {
         &self.ids[row * links.len()..][..links.len()]
     }
 
-    fn number(&self, rows: Range<usize>, links: &[Link], numbers: &mut Numbers) -> Vec<u32> {
+    fn number(&self, rows: Range<usize>, links: &[LinkColumn], numbers: &mut Numbers) -> Vec<u32> {
         let ids =
             rows.flat_map(|row| links.iter().map(move |link| LinkId::new(link.table, self.cell(row, link.column))));
         ids.map(|id| numbers.of(id)).collect()
@@ -149,7 +155,7 @@ impl LinkedRows {
 /// The pieces of a grid that are to be planned again.
 pub struct Region<'a> {
     grid: &'a LinkedGrid,
-    links: &'a Links,
+    links: &'a LinkColumns,
     numbers: &'a Numbers,
     /// By id, the id that stands for its piece.
     piece_of: Vec<u32>,
@@ -160,7 +166,7 @@ pub struct Region<'a> {
 impl<'a> Region<'a> {
     /// The pieces of the new grid that hold an id of a row that has come or gone. If that row's going has split a
     /// piece, each half has one of its ids.
-    pub fn around(difference: &'a Difference, links: &'a Links, numbers: &'a Numbers) -> Region<'a> {
+    pub fn around(difference: &'a Difference, links: &'a LinkColumns, numbers: &'a Numbers) -> Region<'a> {
         let mut pieces = UnionFind::<u32>::new(numbers.0.len());
         for (relation, rows) in difference.grid.0.iter().enumerate().filter(|(it, _)| links.of(*it).len() > 1) {
             for ids in rows.ids.chunks(links.of(relation).len()) {

@@ -2,7 +2,7 @@
 
 use poletop_compiler::Plan;
 use poletop_compiler::constants::PACKET_OVERHEAD_BYTES;
-use poletop_compiler::explain::{Links, Load, Report, Resource};
+use poletop_compiler::explain::{LinkModel, Load, Report, Resource};
 use poletop_language::{Grid, Model, Program, Readings, check};
 use poletop_reference::Reference;
 
@@ -39,7 +39,7 @@ fn furnished(grid: Grid) -> (Grid, Grid) {
 }
 
 fn report(program: &Program, plan: &Plan) -> Report {
-    Report::new(program, plan, None, Links::STANDARD).unwrap()
+    Report::new(program, plan, None, LinkModel::STANDARD).unwrap()
 }
 
 fn busiest(program: &Program, grid: &Grid) -> Load {

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use poletop_compiler::explain::{Links, Report};
+use poletop_compiler::explain::{LinkModel, Report};
 use poletop_compiler::{FAN_IN, Options, Plan, Planner, compile_with_fan_in};
 use poletop_language::{Grid, Program, Sheet, check};
 use poletop_plan::Revision;
@@ -47,7 +47,7 @@ impl<'a> Series<'a> {
                 return assert_eq!(planned, fresh, "{context}");
             }
         };
-        let report = |plan: &Plan| Report::new(self.program, plan, None, Links::STANDARD).unwrap();
+        let report = |plan: &Plan| Report::new(self.program, plan, None, LinkModel::STANDARD).unwrap();
         assert!(planned.slices == fresh.slices && planned.lineage == fresh.lineage, "{context}");
         assert_eq!(planned.warnings.to_string(), fresh.warnings.to_string(), "{context}");
         assert_eq!(report(planned).to_string(), report(&fresh).to_string(), "{context}");

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_compiler::{FAN_IN, Options, Plan, compile};
 use poletop_language::{Grid, Model, Readings};
-use poletop_plan::{ControllerId, Part};
+use poletop_plan::{NodeId, Part};
 
 use crate::wired::Wired;
 use crate::{case_grid, example, lakeshore, plan, repository, with_sheet};
@@ -81,8 +81,8 @@ fn each_site_has_two_standbys_in_its_area_and_no_pole_has_many_duties() {
     let grid = lakeshore(200);
     let (plan, sheet) = (plan(&example("voltvar"), &grid), &grid.sheets["controller"]);
     let area = |row| sheet.cell(row, sheet.column("substation").unwrap());
-    let areas: BTreeMap<_, _> = (0..200).map(|row| (ControllerId::of(sheet.cell(row, 0)), area(row))).collect();
-    let mut hosted = BTreeMap::<ControllerId, usize>::new();
+    let areas: BTreeMap<_, _> = (0..200).map(|row| (NodeId::of(sheet.cell(row, 0)), area(row))).collect();
+    let mut hosted = BTreeMap::<NodeId, usize>::new();
     for label in plan.slices.iter().map(|slice| &slice.label) {
         assert_eq!((label.hosts[0], BTreeSet::from_iter(&label.hosts).len()), (label.site.home(), label.hosts.len()));
         assert!((1..=3).contains(&label.depots.len()));
@@ -93,7 +93,7 @@ fn each_site_has_two_standbys_in_its_area_and_no_pole_has_many_duties() {
         label.hosts.iter().for_each(|&host| *hosted.entry(host).or_default() += 1);
     }
     let is_pole = |row: &usize| sheet.cell(*row, sheet.column("kind").unwrap()) == "pole";
-    let poles: BTreeSet<_> = (0..200).filter(is_pole).map(|row| ControllerId::of(sheet.cell(row, 0))).collect();
+    let poles: BTreeSet<_> = (0..200).filter(is_pole).map(|row| NodeId::of(sheet.cell(row, 0))).collect();
     assert!(poles.iter().all(|pole| hosted[pole] <= 4));
     // Neither a storm that takes every pole nor a fire that takes the substation leaves a site with no host.
     for hosts in plan.slices.iter().map(|slice| &slice.label.hosts) {
@@ -109,7 +109,7 @@ fn no_controller_stands_by_for_hundreds_of_poles() {
     let size =
         poletop_lakeshore::Size { controllers: 600, inverters: Some(5_000), feeders: Some(20), largest: Some(4_000) };
     let plan = plan(&example("voltvar"), &poletop_lakeshore::generate(size, 1).unwrap());
-    let mut duties = BTreeMap::<ControllerId, usize>::new();
+    let mut duties = BTreeMap::<NodeId, usize>::new();
     for slice in &plan.slices {
         slice.label.hosts[1..3].iter().for_each(|&standby| *duties.entry(standby).or_default() += 1);
     }
@@ -120,7 +120,7 @@ fn no_controller_stands_by_for_hundreds_of_poles() {
 fn a_revoked_controller_holds_nothing_and_its_site_lives_on() {
     let options = Options { revoked: vec!["s1a".into()], ..Options::default() };
     let plan = compile(&example("curtail"), &case_grid("curtail"), &options).unwrap();
-    let revoked = ControllerId::of("s1a");
+    let revoked = NodeId::of("s1a");
     for slice in &plan.slices {
         let mut holders = slice.neighbours.values().flatten().chain(&slice.label.hosts).chain(&slice.label.depots);
         assert!(holders.all(|&holder| holder != revoked));
@@ -135,7 +135,7 @@ fn the_hosts_that_are_left_after_a_revocation_keep_their_order_and_nobody_joins_
     for name in before.slices.iter().map(|slice| slice.name()) {
         let after = compile(&program, &grid, &Options { revoked: vec![name.clone()], ..Options::default() }).unwrap();
         for (before, after) in before.slices.iter().zip(&after.slices) {
-            let left = before.label.hosts.iter().filter(|&&host| host != ControllerId::of(&name));
+            let left = before.label.hosts.iter().filter(|&&host| host != NodeId::of(&name));
             assert!(left.eq(&after.label.hosts) && !after.label.hosts.is_empty());
             let hosts_of = |site| &before.neighbours[site];
             assert!(after.neighbours.iter().all(|(site, hosts)| hosts.iter().all(|it| hosts_of(site).contains(it))));

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_compiler::{FAN_IN, Options, Plan, compile_with_fan_in};
 use poletop_language::{Grid, Program};
-use poletop_plan::{ControllerId, Part, Slice};
+use poletop_plan::{NodeId, Part, Slice};
 
 use crate::{example, lakeshore, plan, suite, with_sheet};
 
@@ -44,7 +44,7 @@ fn under_a_grid_wide_cap_every_voltage_is_still_answered_within_one_edge() {
 fn whichever_area_is_lost_every_other_site_keeps_a_host_at_each_node_above_it() {
     let grid = capped(200);
     let areas = column(&grid, "controller", "substation");
-    let areas: BTreeMap<_, _> = areas.into_iter().map(|(name, area)| (ControllerId::of(name), area)).collect();
+    let areas: BTreeMap<_, _> = areas.into_iter().map(|(name, area)| (NodeId::of(name), area)).collect();
     let check = |program: Program, fan_in| {
         let plan = compile_with_fan_in(&program, &grid, &Options::default(), fan_in).unwrap();
         let nodes = nodes(&plan);

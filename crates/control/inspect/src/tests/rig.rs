@@ -12,7 +12,7 @@ use poletop_controller::{self as controller, Controller, Instant};
 use poletop_gateway::{self as gateway, Gateway};
 use poletop_keeper::Snapshot;
 use poletop_language::{Grid, Number, Program};
-use poletop_plan::{ControllerId, DeviceName, Revision, Signatures, Slice};
+use poletop_plan::{DeviceName, NodeId, Revision, Signatures, Slice};
 use poletop_protocol::link::{Datagram, Route, TAG_BYTES, Unsecured};
 use poletop_protocol::message::{Message, encode};
 
@@ -50,7 +50,7 @@ pub struct Network {
 
 struct Node {
     name: String,
-    id: ControllerId,
+    id: NodeId,
     due: Instant,
     machine: Machine,
 }
@@ -82,8 +82,8 @@ impl Parcel {
 struct TrustEverySeal;
 
 impl Signatures for TrustEverySeal {
-    fn sealed_by(&self, _: &[u8], _: &[u8]) -> Option<ControllerId> {
-        Some(ControllerId::of(KEEPER))
+    fn sealed_by(&self, _: &[u8], _: &[u8]) -> Option<NodeId> {
+        Some(NodeId::of(KEEPER))
     }
 
     fn is_an_administrators(&self, _: &str, _: &[u8]) -> bool {
@@ -96,7 +96,7 @@ impl Village {
     pub fn start(rules: &str) -> Village {
         let (program, grid, slices) = compile(rules, Revision(1));
         let (to_network, errands) = mpsc::channel();
-        let (inspector, mailbox) = Inspector::new(ControllerId::of(KEEPER), move |all| _ = to_network.send(all));
+        let (inspector, mailbox) = Inspector::new(NodeId::of(KEEPER), move |all| _ = to_network.send(all));
         let nodes = slices.iter().map(|own| Node::controller(own, &slices)).chain(gateways(&grid, &slices)).collect();
         *lock(&inspector.world) = Some(Arc::new(World::new(Revision(1), program, grid, slices).unwrap()));
 
@@ -144,7 +144,7 @@ fn gateways(grid: &Grid, slices: &[Slice]) -> impl Iterator<Item = Node> {
     (0..buses.row_count()).map(move |row| {
         let cell = |column| buses.cell(row, buses.column(column).unwrap());
         let name = format!("bus/{}", cell("id"));
-        let id = ControllerId::of(&name);
+        let id = NodeId::of(&name);
         let home = slices.iter().flat_map(|slice| &slice.contacts).find(|it| *it.name == *cell("controller"));
         let config = gateway::Config {
             name: name.as_str().into(),

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use poletop_plan::{Contact, ControllerId};
+use poletop_plan::{Contact, NodeId};
 use raft::eraftpb::{ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, ConfState};
 use serde::{Deserialize, Serialize};
 
@@ -35,7 +35,7 @@ impl Seats {
     }
 
     /// The newer, if the seat is changing hands.
-    pub fn holder_of(&self, keeper: ControllerId) -> Option<Incarnation> {
+    pub fn holder_of(&self, keeper: NodeId) -> Option<Incarnation> {
         self.all().find(|seat| seat.keeper.id() == keeper).map(|seat| seat.holder)
     }
 
@@ -45,7 +45,7 @@ impl Seats {
 
     /// Whether these keepers may begin a new era. They must meet every majority in two seats, so that they hold every
     /// saved change even if one of their disks is old: four of five, or all of three.
-    pub fn can_found(&self, present: impl Fn(ControllerId) -> bool) -> bool {
+    pub fn can_found(&self, present: impl Fn(NodeId) -> bool) -> bool {
         !self.voters.is_empty()
             && self.each_half(|seat| present(seat.keeper.id()), |seats| seats.min(seats + 2 - majority(seats)))
     }

@@ -11,7 +11,7 @@ use std::time::Duration;
 use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::decompress_to_vec;
 use poletop_controller::Instant;
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::RaftMessage;
@@ -47,8 +47,8 @@ pub struct Receipt {
 
 #[derive(Default)]
 pub struct Parcels {
-    outgoing: BTreeMap<ControllerId, Outgoing>,
-    incoming: BTreeMap<ControllerId, Incoming>,
+    outgoing: BTreeMap<NodeId, Outgoing>,
+    incoming: BTreeMap<NodeId, Incoming>,
 }
 
 struct Outgoing {
@@ -72,11 +72,11 @@ struct Incoming {
 }
 
 impl Parcels {
-    pub fn is_carrying_to(&self, peer: ControllerId) -> bool {
+    pub fn is_carrying_to(&self, peer: NodeId) -> bool {
         self.outgoing.contains_key(&peer)
     }
 
-    pub fn send(&mut self, now: Instant, to: ControllerId, parcel: u64, message: &RaftMessage, last_index: u64) {
+    pub fn send(&mut self, now: Instant, to: NodeId, parcel: u64, message: &RaftMessage, last_index: u64) {
         let plain = postcard::to_stdvec(message).expect("a message always encodes");
         let bytes = compress_to_vec(&plain, FASTEST_COMPRESSION);
         let (receiver, piece_bytes) = (message.to, FIRST_PIECE_BYTES);
@@ -86,7 +86,7 @@ impl Parcels {
         );
     }
 
-    pub fn poll_piece(&mut self, now: Instant) -> Option<(ControllerId, Piece)> {
+    pub fn poll_piece(&mut self, now: Instant) -> Option<(NodeId, Piece)> {
         self.outgoing.iter_mut().filter(|(_, out)| out.due <= now).find_map(|(&to, out)| {
             if out.sent.replace(now).is_some() {
                 out.piece_bytes = FIRST_PIECE_BYTES;
@@ -99,7 +99,7 @@ impl Parcels {
         })
     }
 
-    pub fn handle_receipt(&mut self, now: Instant, from: ControllerId, Receipt { parcel, received }: Receipt) {
+    pub fn handle_receipt(&mut self, now: Instant, from: NodeId, Receipt { parcel, received }: Receipt) {
         let Some(out) = self.outgoing.get_mut(&from).filter(|out| out.parcel == parcel) else { return };
         // Zero means that the receiver has forgotten the parcel. Any other step back is a late copy of a receipt.
         if (out.received < received || received == 0) && received <= out.bytes.len() {
@@ -113,7 +113,7 @@ impl Parcels {
     }
 
     /// Returns the receipt to send, and the message if this was its last piece.
-    pub fn handle_piece(&mut self, now: Instant, from: ControllerId, piece: Piece) -> (Receipt, Option<RaftMessage>) {
+    pub fn handle_piece(&mut self, now: Instant, from: NodeId, piece: Piece) -> (Receipt, Option<RaftMessage>) {
         let Piece { parcel, offset, total, mut bytes } = piece;
         // A parcel of one piece leaves a longer one alone, since it may be a late copy.
         if bytes.len() != total {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use poletop_controller::Instant;
 use poletop_keeper::{Action, Answer, Config, Job, Keeper, Role, Snapshot, Ticket, Unavailable};
-use poletop_plan::{Contact, ControllerId, Revision, SealedSlice};
+use poletop_plan::{Contact, NodeId, Revision, SealedSlice};
 
 pub const NAMES: [&str; 6] = ["s1a", "s1b", "s2a", "s2b", "s3a", "s3b"];
 const YEAR_2027: Duration = Duration::from_secs(1_800_000_000);
@@ -168,7 +168,7 @@ impl Cluster {
                 return self.schedule(until, at, boot, event);
             }
             Event::Wake => board.wake_at = None,
-            Event::Message(from, bytes) => keeper.handle_message(ControllerId::of(NAMES[from]), bytes),
+            Event::Message(from, bytes) => keeper.handle_message(NodeId::of(NAMES[from]), bytes),
             Event::Compile(job) => keeper.handle_compiled(job.run(&mut self.planner)),
             Event::Written => {
                 let (record, replace) = board.writing.take().expect("one write at a time");
@@ -236,8 +236,8 @@ impl Cluster {
         assert!(disks + usize::from(swapped) > self.first_keepers / 2, "{ticket:?} was saved on {disks} disks");
     }
 
-    fn send(&mut self, from: usize, to: ControllerId, bytes: Vec<u8>) {
-        let to = NAMES.iter().position(|name| ControllerId::of(name) == to).expect("only keepers are called");
+    fn send(&mut self, from: usize, to: NodeId, bytes: Vec<u8>) {
+        let to = NAMES.iter().position(|name| NodeId::of(name) == to).expect("only keepers are called");
         (self.messages, self.bytes) = (self.messages + 1, self.bytes + bytes.len() as u64);
         let Links { delay_ms, jitter_ms, loss, echo, bytes_per_ms, resent } = self.links;
         // Long messages queue for the link. Short ones overtake them, as streams of their own do.

@@ -32,7 +32,7 @@ pub use console::ConsoleFile;
 use poletop_controller::inspect::Letter;
 use poletop_edge::keeper::Keeper;
 pub use poletop_edge::keeper::Output;
-use poletop_plan::{Contact, ControllerId, Revision};
+use poletop_plan::{Contact, NodeId, Revision};
 use poletop_trust::Credentials;
 pub use routes::openapi;
 
@@ -58,7 +58,7 @@ pub struct ServiceConfig {
 /// No method waits. Dropping it stops the service.
 pub struct Service {
     inputs: SyncSender<Input>,
-    observed: Mutex<(Revision, Vec<ControllerId>)>,
+    observed: Mutex<(Revision, Vec<NodeId>)>,
     worker: Option<JoinHandle<()>>,
 }
 
@@ -90,15 +90,15 @@ pub fn start_keeper(
 }
 
 impl Keeper for Service {
-    fn deliver(&self, from: ControllerId, bytes: Vec<u8>) {
+    fn deliver(&self, from: NodeId, bytes: Vec<u8>) {
         self.inputs.try_send(Input::Message { from, bytes }).ok();
     }
 
-    fn deliver_replies(&self, relay: ControllerId, replies: Vec<Letter<Vec<u8>>>) {
+    fn deliver_replies(&self, relay: NodeId, replies: Vec<Letter<Vec<u8>>>) {
         self.inputs.try_send(Input::Replies { relay, replies }).ok();
     }
 
-    fn observe(&self, seen: Revision, keepers: &[ControllerId]) {
+    fn observe(&self, seen: Revision, keepers: &[NodeId]) {
         if let Ok(mut observed) = self.observed.lock()
             && (observed.0, &observed.1[..]) != (seen, keepers)
             && self.inputs.try_send(Input::Controller { seen, keepers: keepers.to_vec() }).is_ok()

@@ -12,7 +12,7 @@ use axum::response::{IntoResponse, Response};
 use poletop_controller::inspect::Letter;
 use poletop_inspect::Error;
 use poletop_keeper::Snapshot;
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Semaphore, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until};
@@ -67,7 +67,7 @@ impl Inspectors {
     }
 
     /// Each process knows the replies to its own errands, and ignores the rest.
-    pub fn deliver(&self, relay: ControllerId, replies: &[Letter<Vec<u8>>]) {
+    pub fn deliver(&self, relay: NodeId, replies: &[Letter<Vec<u8>>]) {
         self.in_force.process.deliver(relay, replies);
         self.shadow.process.deliver(relay, replies);
         self.previews.process.deliver(relay, replies);

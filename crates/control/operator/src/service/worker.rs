@@ -11,7 +11,7 @@ use poletop_controller::inspect::{Errand, Letter};
 use poletop_keeper::{
     Action, Answer, Compiled, Config, Job, Keeper, Request, Role, Snapshot, Status, Ticket, Unavailable,
 };
-use poletop_plan::{ControllerId, Revision};
+use poletop_plan::{NodeId, Revision};
 use poletop_trust::Purpose;
 use tokio::sync::oneshot;
 
@@ -27,12 +27,12 @@ const RETRY: Duration = Duration::from_secs(2);
 
 pub enum Input {
     Message {
-        from: ControllerId,
+        from: NodeId,
         bytes: Vec<u8>,
     },
     Controller {
         seen: Revision,
-        keepers: Vec<ControllerId>,
+        keepers: Vec<NodeId>,
     },
     Compiled(Compiled),
     Change(Box<Request>, oneshot::Sender<Answer>),
@@ -44,7 +44,7 @@ pub enum Input {
     Snapshot(oneshot::Sender<Snapshot>),
     Errands(Vec<Errand>),
     Replies {
-        relay: ControllerId,
+        relay: NodeId,
         replies: Vec<Letter<Vec<u8>>>,
     },
     Stop,
@@ -147,9 +147,9 @@ fn open_patiently<T>(
     }
 }
 
-fn other_keepers(keeper: &Keeper) -> Vec<ControllerId> {
+fn other_keepers(keeper: &Keeper) -> Vec<NodeId> {
     let Status { name, keepers, .. } = keeper.status();
-    keepers.iter().filter(|seat| seat.name != name).map(|seat| ControllerId::of(&seat.name)).collect()
+    keepers.iter().filter(|seat| seat.name != name).map(|seat| NodeId::of(&seat.name)).collect()
 }
 
 fn wall() -> Duration {
@@ -262,7 +262,7 @@ impl Worker {
         for seat in status.keepers.iter_mut().filter(|seat| matches!(seat.role, Some(Role::Leader | Role::Follower))) {
             let is_copying = match seat.name == status.name {
                 true => self.copying.is_under_way(),
-                false => self.copying.is_under_way_at(ControllerId::of(&seat.name)),
+                false => self.copying.is_under_way_at(NodeId::of(&seat.name)),
             };
             seat.role = if is_copying { Some(Role::Recovering) } else { seat.role };
         }

@@ -35,7 +35,7 @@ enum State {
     Stopping,
 }
 
-pub struct Link {
+pub struct LinkLayer {
     state: State,
     /// Bytes that are not yet a whole frame.
     incoming: Vec<u8>,
@@ -50,9 +50,9 @@ pub struct Link {
     is_testing: bool,
 }
 
-impl Link {
-    pub fn new(now: Instant) -> Link {
-        Link {
+impl LinkLayer {
+    pub fn new(now: Instant) -> LinkLayer {
+        LinkLayer {
             state: State::Stopped,
             incoming: Vec::new(),
             outgoing: Vec::new(),

@@ -11,7 +11,7 @@ use std::sync::mpsc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use self::link::Link;
+use self::link::LinkLayer;
 use self::session::{Order, Session};
 use crate::Station;
 use crate::commands::Verdict;
@@ -54,7 +54,7 @@ fn converse(
     verdicts: mpsc::Receiver<(Order, Verdict)>,
 ) -> io::Result<()> {
     stream.set_read_timeout(Some(TICK))?;
-    let (mut link, mut buffer) = (Link::new(Instant::now()), [0; 1024]);
+    let (mut link, mut buffer) = (LinkLayer::new(Instant::now()), [0; 1024]);
     loop {
         let bytes = match stream.read(&mut buffer) {
             Ok(0) => return Ok(()),

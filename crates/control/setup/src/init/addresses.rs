@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
-use crate::{Member, Roster};
+use crate::{Member, Membership};
 use anyhow::{Context, Result, bail};
 use poletop_edge::Address;
 use poletop_language::Grid;
@@ -45,10 +45,10 @@ struct LocalPorts {
 
 impl AddressBook {
     pub fn new(grid: &Grid, out: &Layout, first_port: u16) -> Result<AddressBook> {
-        if Roster::of(grid)?.members.iter().any(|member| member.address.is_some()) {
+        if Membership::of(grid)?.members.iter().any(|member| member.address.is_some()) {
             return Ok(AddressBook { local: None });
         }
-        let earlier = if out.grid().exists() { Roster::of(&Grid::load(&out.grid())?)?.members } else { Vec::new() };
+        let earlier = if out.grid().exists() { Membership::of(&Grid::load(&out.grid())?)?.members } else { Vec::new() };
         let given: BTreeMap<_, _> =
             earlier.into_iter().filter_map(|member| Some((member.name, member.address?.port()))).collect();
         let next = given.values().map(|&port| u32::from(port) + 1).fold(first_port.into(), u32::max);

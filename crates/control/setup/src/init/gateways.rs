@@ -7,7 +7,7 @@ use poletop_edge::gateway::EquipmentConfig;
 use poletop_language::{Gateways, Grid, Sheet};
 
 use super::equipment::{self, Listed};
-use crate::{Member, Roster};
+use crate::{Member, Membership};
 
 /// A row may reach its controller through this many others, as an inverter does through its bus.
 const LONGEST_CHAIN: u32 = 4;
@@ -45,10 +45,10 @@ impl<'a> Row<'a> {
 }
 
 /// In order of name.
-pub fn plan_gateways(grid: &Grid, roster: &Roster) -> Result<Vec<GatewayPlan>> {
-    let (names, homes) = (Gateways::of(grid), Homes::new(grid, roster));
-    let contacts = |home| roster.gateway_contacts(home).map(|contact| &contact.name).collect::<Vec<_>>();
-    let contacts: HashMap<_, _> = roster.members.iter().map(|home| (&home.name, contacts(home))).collect();
+pub fn plan_gateways(grid: &Grid, membership: &Membership) -> Result<Vec<GatewayPlan>> {
+    let (names, homes) = (Gateways::of(grid), Homes::new(grid, membership));
+    let contacts = |home| membership.gateway_contacts(home).map(|contact| &contact.name).collect::<Vec<_>>();
+    let contacts: HashMap<_, _> = membership.members.iter().map(|home| (&home.name, contacts(home))).collect();
 
     let mut gateways = BTreeMap::<String, (Vec<String>, Listed)>::new();
     let mut places = equipment::Places::default();
@@ -97,9 +97,9 @@ struct Homes<'a> {
 }
 
 impl<'a> Homes<'a> {
-    fn new(grid: &'a Grid, roster: &'a Roster) -> Homes<'a> {
+    fn new(grid: &'a Grid, membership: &'a Membership) -> Homes<'a> {
         Homes {
-            members: roster.members.iter().map(|member| (member.name.as_str(), member)).collect(),
+            members: membership.members.iter().map(|member| (member.name.as_str(), member)).collect(),
             rows: rows(grid).map(|(id, row)| ((row.table, id), row)).collect(),
         }
     }

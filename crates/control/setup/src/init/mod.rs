@@ -12,7 +12,7 @@ mod writer;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use crate::{Member, Roster, controller_sheet};
+use crate::{Member, Membership, controller_sheet};
 pub use addresses::{AddressBook, Addresses, Endpoint};
 use anyhow::{Context, Result, ensure};
 pub use gateways::{GatewayPlan, plan_gateways};
@@ -41,7 +41,7 @@ pub struct Options {
 pub struct Deployment {
     /// With the addresses filled in.
     pub grid: Grid,
-    pub roster: Roster,
+    pub membership: Membership,
     /// How many controllers got a new key.
     pub issued: usize,
     /// The names of the gateways that have a folder, in order.
@@ -57,26 +57,26 @@ pub fn init(
 ) -> Result<Deployment> {
     let earlier = earlier_keepers(out)?;
     let names = earlier.as_ref().map(|keepers| keepers.iter().map(|keeper| keeper.name.clone()).collect());
-    let roster = Roster::with_keepers(grid, names)?;
-    let placed = roster.members.iter().map(place).collect::<Result<Vec<_>>>()?;
-    let addresses = roster.members.iter().map(|member| member.name.as_str()).zip(&placed).collect();
+    let membership = Membership::with_keepers(grid, names)?;
+    let placed = membership.members.iter().map(place).collect::<Result<Vec<_>>>()?;
+    let addresses = membership.members.iter().map(|member| member.name.as_str()).zip(&placed).collect();
 
-    let gateways = if options.skip_gateways { Vec::new() } else { plan_gateways(grid, &roster)? };
+    let gateways = if options.skip_gateways { Vec::new() } else { plan_gateways(grid, &membership)? };
     let mut writer = Writer { out, options, authority: authority(out)?, addresses, keepers: Vec::new() };
     // A first keeper that has since left the grid stays in the list, as it was.
     let retired = |name: &str| earlier.iter().flatten().find(|keeper| keeper.name == name).cloned();
-    writer.keepers = roster.keepers.iter().filter_map(|name| writer.peer(name).or_else(|| retired(name))).collect();
+    writer.keepers = membership.keepers.iter().filter_map(|name| writer.peer(name).or_else(|| retired(name))).collect();
 
     let mut issued = 0;
-    for member in &roster.members {
+    for member in &membership.members {
         issued += usize::from(writer.controller_credentials(member)?);
-        writer.controller_config(member, &roster)?;
+        writer.controller_config(member, &membership)?;
     }
     gateways.par_iter().try_for_each(|gateway| writer.gateway(gateway))?;
-    writer.operators(&roster)?;
+    writer.operators(&membership)?;
     let grid = with_addresses(grid, placed.iter().map(|at| at.peers.known_as.as_str()))?;
     replace_grid(&grid, &out.grid()).with_context(|| format!("cannot write {}", out.grid().display()))?;
-    Ok(Deployment { grid, roster, issued, gateways: gateways.into_iter().map(|gateway| gateway.name).collect() })
+    Ok(Deployment { grid, membership, issued, gateways: gateways.into_iter().map(|gateway| gateway.name).collect() })
 }
 
 fn earlier_keepers(out: &Layout) -> Result<Option<Vec<Peer>>> {
@@ -84,7 +84,7 @@ fn earlier_keepers(out: &Layout) -> Result<Option<Vec<Peer>>> {
         return Ok(None);
     }
     ensure!(out.authority_key().exists(), "{} has a grid but no authority.key: use another folder", out.0.display());
-    let members = Roster::of(&Grid::load(&out.grid())?)?.members;
+    let members = Membership::of(&Grid::load(&out.grid())?)?.members;
     let config = members.iter().map(|member| out.config(&member.name)).find(|path| path.exists());
     let config = config.context("every controller's node.toml is gone, and with them the list of the first keepers")?;
     Ok(Some(Config::read(&config)?.keepers))

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use crate::{Member, Roster};
+use crate::{Member, Membership};
 use anyhow::Result;
 use poletop_edge::{Address, gateway};
 use poletop_trust::{Access, Authority, Credentials, Identity, KeeperApi, Profile, Role};
@@ -49,7 +49,7 @@ impl Writer<'_> {
         self.credentials(&path, &identity, self.api(member).map(|api| &api.known_as))
     }
 
-    pub fn controller_config(&self, member: &Member, roster: &Roster) -> Result<()> {
+    pub fn controller_config(&self, member: &Member, membership: &Membership) -> Result<()> {
         let (path, addresses) = (self.out.config(&member.name), self.addresses[member.name.as_str()]);
         let fresh = Config {
             credentials: layout::CREDENTIALS.into(),
@@ -62,7 +62,7 @@ impl Writer<'_> {
             counters: self.options.counters.then(|| layout::COUNTERS.into()),
             traces: self.options.traces.as_deref().map(std::path::absolute).transpose()?,
             keepers: self.keepers.clone(),
-            contacts: roster.contacts(member).filter_map(|contact| self.peer(&contact.name)).collect(),
+            contacts: membership.contacts(member).filter_map(|contact| self.peer(&contact.name)).collect(),
             link: None,
             gateway: None,
             sunspec: None,
@@ -98,12 +98,12 @@ impl Writer<'_> {
     }
 
     /// Each profile lists all who could ever be keepers, the first keepers first, so that it outlives a replacement.
-    pub fn operators(&self, roster: &Roster) -> Result<()> {
+    pub fn operators(&self, membership: &Membership) -> Result<()> {
         let api = |member: &Member| {
             Some(KeeperApi { name: member.name.clone(), address: self.api(member)?.known_as.as_str().to_owned() })
         };
-        let mut keepers: Vec<_> = roster.members.iter().filter_map(api).collect();
-        keepers.sort_by_key(|keeper| !roster.keepers.contains(&keeper.name));
+        let mut keepers: Vec<_> = membership.members.iter().filter_map(api).collect();
+        keepers.sort_by_key(|keeper| !membership.keepers.contains(&keeper.name));
         let standard = Access::ALL.map(|access| (access.word().to_owned(), access));
         for (name, access) in standard.iter().chain(&self.options.operators) {
             let (path, identity) = (self.out.operator(name), Identity::operator(name, *access));

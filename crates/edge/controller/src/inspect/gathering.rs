@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_protocol::edge::Post;
 use poletop_protocol::history::{Cursor, Pace};
 use poletop_protocol::message::{Message, encode};
@@ -23,26 +23,26 @@ const GAP: Duration = Duration::from_millis(2);
 const LONGEST_SPREAD: Duration = Duration::from_millis(500);
 
 pub struct Gathering {
-    pub asker: ControllerId,
+    pub asker: NodeId,
     /// The keeper's number for its question.
     pub id: u64,
     pub survey: Survey,
     query: Query,
     /// Set if it is the past that is wanted.
-    history: Option<(Pace, BTreeMap<ControllerId, Cursor>)>,
+    history: Option<(Pace, BTreeMap<NodeId, Cursor>)>,
     began: Instant,
     /// For each gateway that has yet to report: when to ask it next, and how often it has been asked.
-    awaited: BTreeMap<ControllerId, (Instant, u32)>,
+    awaited: BTreeMap<NodeId, (Instant, u32)>,
     due: Instant,
 }
 
 impl Gathering {
     /// With no `sites` it is about the gateways alone, and they are asked to name their answers.
     pub fn new(
-        (asker, id): (ControllerId, u64),
+        (asker, id): (NodeId, u64),
         sites: Option<Vec<SiteSurvey>>,
-        gateways: BTreeSet<ControllerId>,
-        history: Option<(Pace, BTreeMap<ControllerId, Cursor>)>,
+        gateways: BTreeSet<NodeId>,
+        history: Option<(Pace, BTreeMap<NodeId, Cursor>)>,
         out: &mut Outside,
     ) -> Gathering {
         let query = Query { number: out.links.next_number(), wants_answers: sites.is_none(), history: None };
@@ -53,11 +53,11 @@ impl Gathering {
         Gathering { asker, id, survey, query, history, began: out.now, awaited: awaited.collect(), due: out.now }
     }
 
-    pub fn awaits(&self, gateway: ControllerId, number: u64) -> bool {
+    pub fn awaits(&self, gateway: NodeId, number: u64) -> bool {
         self.query.number == number && self.awaited.contains_key(&gateway)
     }
 
-    pub fn hear(&mut self, gateway: ControllerId, report: Report) {
+    pub fn hear(&mut self, gateway: NodeId, report: Report) {
         self.awaited.remove(&gateway);
         self.survey.reports.insert(gateway, Some(report));
     }

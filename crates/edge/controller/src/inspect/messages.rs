@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use poletop_plan::{ControllerId, PlanName, Revision, Rows, SiteId};
+use poletop_plan::{NodeId, PlanName, Revision, Rows, SiteId};
 use poletop_protocol::history::{Cursor, Pace};
 use poletop_protocol::report::Report;
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,7 @@ pub enum Inspection {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Letter<T> {
     /// Who is asked, or who replies.
-    pub controller: ControllerId,
+    pub controller: NodeId,
     /// The keeper's number for the question.
     pub id: u64,
     pub content: T,
@@ -35,11 +35,11 @@ pub enum Question {
     /// computing.
     Survey,
     /// For the reports of these gateways, each naming the answers that it has obeyed. The program need not use them.
-    Gateways(Vec<ControllerId>),
+    Gateways(Vec<NodeId>),
     /// Remember this plan's steps for a few seconds from now, and tell these, which were remembered earlier.
     Recall(PlanName, Vec<Remote>),
     /// For what these gateways remember of the periods after these.
-    History(Pace, Vec<(ControllerId, Cursor)>),
+    History(Pace, Vec<(NodeId, Cursor)>),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -54,7 +54,7 @@ pub enum Reply {
 pub struct Survey {
     pub sites: Vec<SiteSurvey>,
     /// For each gateway that was asked. A silent one has none.
-    pub reports: BTreeMap<ControllerId, Option<Report>>,
+    pub reports: BTreeMap<NodeId, Option<Report>>,
 }
 
 /// Of one site that the controller may host.
@@ -97,7 +97,7 @@ impl Reply {
 /// For `Controller::inquire`, once the transport has been given the contacts.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Errand {
-    pub relay: ControllerId,
+    pub relay: NodeId,
     pub contacts: Vec<poletop_plan::Contact>,
     pub questions: Vec<Letter<Question>>,
 }

@@ -15,7 +15,7 @@ use std::time::Duration;
 pub(crate) use capture::Capture;
 use gathering::Gathering;
 pub use messages::*;
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_protocol::message::encode;
 
 use crate::{Action, Controller, Instant};
@@ -29,13 +29,13 @@ const MOST_GATHERINGS: usize = 64;
 #[derive(Default)]
 pub(crate) struct Inquiries {
     /// Who may ask until there is a slice to say so.
-    first_askers: Vec<ControllerId>,
+    first_askers: Vec<NodeId>,
     /// For the keeper on this board: when each relay was last sent an errand.
-    relays: BTreeMap<ControllerId, Instant>,
+    relays: BTreeMap<NodeId, Instant>,
     /// As a relay: the keeper that waits for each reply, and since when.
-    awaited: BTreeMap<(ControllerId, u64), (ControllerId, Instant)>,
+    awaited: BTreeMap<(NodeId, u64), (NodeId, Instant)>,
     /// As a relay, by keeper.
-    batches: BTreeMap<ControllerId, Batch>,
+    batches: BTreeMap<NodeId, Batch>,
     gatherings: Vec<Gathering>,
 }
 
@@ -50,14 +50,14 @@ impl Inquiries {
         Inquiries { first_askers, ..Inquiries::default() }
     }
 
-    fn batch(&mut self, now: Instant, keeper: ControllerId) -> &mut Vec<Letter<Vec<u8>>> {
+    fn batch(&mut self, now: Instant, keeper: NodeId) -> &mut Vec<Letter<Vec<u8>>> {
         &mut self.batches.entry(keeper).or_insert(Batch { due: now + BATCH_FOR, replies: Vec::new() }).replies
     }
 }
 
 impl Controller {
     /// The transport has authenticated `from`.
-    pub fn handle_inspection(&mut self, now: Instant, from: ControllerId, bytes: &[u8]) {
+    pub fn handle_inspection(&mut self, now: Instant, from: NodeId, bytes: &[u8]) {
         if !self.admits(from) {
             return;
         }
@@ -69,13 +69,13 @@ impl Controller {
     }
 
     /// The keeper on this board has questions. The replies come as [`Action::Inspected`].
-    pub fn inquire(&mut self, now: Instant, relay: ControllerId, questions: Vec<Letter<Question>>) {
+    pub fn inquire(&mut self, now: Instant, relay: NodeId, questions: Vec<Letter<Question>>) {
         self.set_time(now);
         self.inquiries.relays.insert(relay, now);
         self.send_inspection(relay, Inspection::Errand(questions));
     }
 
-    fn hear_inspection(&mut self, from: ControllerId, message: Inspection) {
+    fn hear_inspection(&mut self, from: NodeId, message: Inspection) {
         let now = self.out.now;
         match message {
             Inspection::Errand(questions) if self.may_ask(from, false) => {
@@ -100,7 +100,7 @@ impl Controller {
     }
 
     /// A depot only passes on what a keeper has asked.
-    fn may_ask(&self, asker: ControllerId, or_depot: bool) -> bool {
+    fn may_ask(&self, asker: NodeId, or_depot: bool) -> bool {
         asker == self.out.me
             || match self.slices.get(&self.out.me.home_site()) {
                 Some(slice) => slice.keepers.contains(&asker) || or_depot && slice.label.depots.contains(&asker),
@@ -108,7 +108,7 @@ impl Controller {
             }
     }
 
-    fn send_inspection(&mut self, to: ControllerId, message: Inspection) {
+    fn send_inspection(&mut self, to: NodeId, message: Inspection) {
         if to == self.out.me {
             self.hear_inspection(to, message);
         } else {
@@ -116,7 +116,7 @@ impl Controller {
         }
     }
 
-    fn hear_question(&mut self, asker: ControllerId, id: u64, question: Question) {
+    fn hear_question(&mut self, asker: NodeId, id: u64, question: Question) {
         let mut history = None;
         let (sites, gateways) = match question {
             Question::Recall(plan, wanted) => {
@@ -141,7 +141,7 @@ impl Controller {
     }
 
     /// With the gateways to ask. A standby that is not computing a site leaves its gateways alone.
-    fn survey_sites(&self) -> (Vec<SiteSurvey>, BTreeSet<ControllerId>) {
+    fn survey_sites(&self) -> (Vec<SiteSurvey>, BTreeSet<NodeId>) {
         let (mut sites, mut gateways) = (Vec::new(), BTreeSet::new());
         for (&site, slice) in &self.slices {
             let is_computing = self.parts.awake_at(site).next().is_some();
@@ -150,14 +150,14 @@ impl Controller {
             sites.push(SiteSurvey { site, revision: slice.label.revision, is_computing, silent });
             if is_computing || slice.label.hosts.first() == Some(&self.out.me) {
                 let leaves = slice.parts.iter().flat_map(|part| &part.gateways);
-                gateways.extend(leaves.map(|leaf| ControllerId::of(&leaf.name)));
+                gateways.extend(leaves.map(|leaf| NodeId::of(&leaf.name)));
             }
         }
         (sites, gateways)
     }
 
     /// A gateway's reply. One that nobody is waiting for is not even decoded.
-    pub(crate) fn hear_report(&mut self, gateway: ControllerId, bytes: &[u8]) {
+    pub(crate) fn hear_report(&mut self, gateway: NodeId, bytes: &[u8]) {
         if let Ok((number, report)) = postcard::take_from_bytes(bytes)
             && let Some(gathering) = self.inquiries.gatherings.iter_mut().find(|it| it.awaits(gateway, number))
         {

@@ -5,10 +5,10 @@ use super::*;
 use crate::stock::tests::ByName;
 use crate::{Config, Stored};
 
-const ME: ControllerId = ControllerId(1);
-const KEEPER: ControllerId = ControllerId(2);
-const DEPOT: ControllerId = ControllerId(3);
-const POLE: ControllerId = ControllerId(4);
+const ME: NodeId = NodeId(1);
+const KEEPER: NodeId = NodeId(2);
+const DEPOT: NodeId = NodeId(3);
+const POLE: NodeId = NodeId(4);
 
 fn controller() -> Controller {
     let label = Label { site: ME.home_site(), revision: Revision(1), hosts: vec![ME, POLE], depots: vec![DEPOT] };
@@ -22,7 +22,7 @@ fn controller() -> Controller {
 }
 
 /// Whom it sends anything to within a batch's time. What it gives its own keeper counts as to itself.
-fn answered(controller: &mut Controller, second: i64, from: ControllerId, message: &Inspection) -> Vec<ControllerId> {
+fn answered(controller: &mut Controller, second: i64, from: NodeId, message: &Inspection) -> Vec<NodeId> {
     let now = Instant(second * 1_000_000);
     controller.handle_inspection(now, from, &encode(message));
     controller.advance(now + BATCH_FOR);

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use answer::Answered;
 use circuit::Circuit;
-use poletop_plan::{ControllerId, Lane, Part, SiteId, Slice};
+use poletop_plan::{Lane, NodeId, Part, SiteId, Slice};
 use poletop_protocol::edge::{Edge, Facing, Post, Stance};
 use poletop_protocol::link::Sender;
 use poletop_protocol::message::{Channel, Flags, Note};
@@ -44,11 +44,11 @@ pub enum Port {
 
 impl Port {
     /// Who may speak at the other end, best first.
-    pub fn hosts(self, part: &Part, slice: &Slice) -> Vec<ControllerId> {
+    pub fn hosts(self, part: &Part, slice: &Slice) -> Vec<NodeId> {
         let neighbour = match self {
             Port::Parent => part.parent.as_ref(),
             Port::Below(place) if place < part.children.len() => Some(&part.children[place]),
-            Port::Below(place) => return vec![ControllerId::of(&part.gateways[place - part.children.len()].name)],
+            Port::Below(place) => return vec![NodeId::of(&part.gateways[place - part.children.len()].name)],
         };
         neighbour.and_then(|neighbour| slice.neighbours.get(&neighbour.site)).cloned().unwrap_or_default()
     }
@@ -183,7 +183,7 @@ impl Running {
     }
 
     /// Whether any edge was waiting for this peer.
-    pub fn handle_connected(&mut self, peer: ControllerId) -> bool {
+    pub fn handle_connected(&mut self, peer: NodeId) -> bool {
         self.edges().fold(false, |was_waiting, edge| edge.handle_connected(peer) | was_waiting)
     }
 

@@ -8,7 +8,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use poletop_plan::{ControllerId, Revision, SiteId};
+use poletop_plan::{NodeId, Revision, SiteId};
 use poletop_protocol::message::{Offer, SliceTalk};
 
 use crate::Instant;
@@ -33,19 +33,19 @@ const PATIENCE: Duration = Duration::from_secs(10);
 pub struct Awaited {
     slices: BTreeMap<SiteId, Wait>,
     /// How many of them each source is to send, as of the last `ask`, and how many it has offered since.
-    counts: BTreeMap<ControllerId, usize>,
+    counts: BTreeMap<NodeId, usize>,
 }
 
 /// The wait for one site's slice. It is one source's turn to send it.
 struct Wait {
     /// When the wait began, or a slice of this site last came.
     since: Instant,
-    from: ControllerId,
+    from: NodeId,
     offer: Offer,
     tries: u32,
     state: State,
     /// The other sources that have offered it, each with its last offer, in the order that their turns will come.
-    queue: VecDeque<(ControllerId, Offer)>,
+    queue: VecDeque<(NodeId, Offer)>,
 }
 
 #[derive(Clone, Copy)]
@@ -55,7 +55,7 @@ enum State {
 }
 
 impl Awaited {
-    pub fn hear_offer(&mut self, from: ControllerId, offer: &Offer, was_asked: bool, out: &Outside) {
+    pub fn hear_offer(&mut self, from: NodeId, offer: &Offer, was_asked: bool, out: &Outside) {
         let state = State::AskAt { at: if was_asked { out.now } else { out.now + PUSH_TIME }, asks: 0 };
         let ahead = if offer.is_coming { self.bytes_coming(out.now) } else { 0 };
         let wait = match self.slices.entry(offer.site) {
@@ -89,13 +89,13 @@ impl Awaited {
     }
 
     /// The peer has restarted, so nothing that it was sending will come.
-    pub fn give_up_on(&mut self, now: Instant, peer: ControllerId) {
+    pub fn give_up_on(&mut self, now: Instant, peer: NodeId) {
         self.slices.retain(|_, wait| wait.from != peer || wait.next_turn(now));
     }
 
     pub fn ask(&mut self, out: &mut Outside) {
         let now = out.now;
-        let mut wants: BTreeMap<ControllerId, Vec<SiteId>> = BTreeMap::new();
+        let mut wants: BTreeMap<NodeId, Vec<SiteId>> = BTreeMap::new();
         self.slices.retain(|&site, wait| match wait.state {
             State::ComingUntil(until) if now >= until && wait.is_contested(now) => wait.next_turn(now),
             State::ComingUntil(until) => now - until <= LONGEST_WAIT,
@@ -131,7 +131,7 @@ impl Wait {
     }
 
     /// Whether this offer is to begin a new turn at once.
-    fn gives_way_to(&self, from: ControllerId, offer: &Offer, now: Instant) -> bool {
+    fn gives_way_to(&self, from: NodeId, offer: &Offer, now: Instant) -> bool {
         if now - self.since >= PATIENCE && (from != self.from || !self.queue.is_empty()) {
             // The source that is being asked may say, once, that the slice is coming.
             return from == self.from && offer.is_coming && matches!(self.state, State::AskAt { .. });
@@ -144,7 +144,7 @@ impl Wait {
     }
 
     /// A source that loses its turn to another goes to the back of the queue.
-    fn pass_turn(&mut self, to: ControllerId, offer: Offer, state: State) {
+    fn pass_turn(&mut self, to: NodeId, offer: Offer, state: State) {
         let (last, last_offer) = (self.from, self.offer);
         self.tries = if offer.revision == last_offer.revision { self.tries } else { 0 };
         (self.from, self.offer, self.state) = (to, offer, state);
@@ -152,7 +152,7 @@ impl Wait {
         self.enqueue(last, last_offer);
     }
 
-    fn enqueue(&mut self, from: ControllerId, offer: Offer) {
+    fn enqueue(&mut self, from: NodeId, offer: Offer) {
         match self.queue.iter_mut().find(|(source, _)| *source == from) {
             Some(place) => place.1 = offer,
             None if from != self.from => self.queue.push_back((from, offer)),

@@ -13,7 +13,7 @@ use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use awaited::Awaited;
-use poletop_plan::{ControllerId, Label, Revision, Revocations, SealedSlice, SiteId, Slice};
+use poletop_plan::{Label, NodeId, Revision, Revocations, SealedSlice, SiteId, Slice};
 use poletop_protocol::message::{Offer, SliceTalk, encode};
 use sources::Poll;
 pub use sources::Sources;
@@ -35,26 +35,26 @@ pub struct Stock {
     kept: BTreeMap<SiteId, SealedSlice>,
     /// On a keeper's board: every slice, and whose each is.
     published: BTreeMap<SiteId, SealedSlice>,
-    published_for: BTreeMap<ControllerId, Vec<SiteId>>,
+    published_for: BTreeMap<NodeId, Vec<SiteId>>,
     is_pushing: bool,
     pub highest_revision: Revision,
     pub revocations: Revocations,
     /// The newest revision that each peer has said it has, when it last polled.
-    polled_with: BTreeMap<ControllerId, Revision>,
+    polled_with: BTreeMap<NodeId, Revision>,
     pub sources: Sources,
     awaited: Awaited,
     /// When each slice that was lately asked for was sent, and to whom.
-    granted: BTreeMap<(ControllerId, (SiteId, Revision)), Instant>,
-    offers: BTreeMap<ControllerId, Vec<Offer>>,
-    outbox: BTreeMap<ControllerId, Vec<SealedSlice>>,
+    granted: BTreeMap<(NodeId, (SiteId, Revision)), Instant>,
+    offers: BTreeMap<NodeId, Vec<Offer>>,
+    outbox: BTreeMap<NodeId, Vec<SealedSlice>>,
 }
 
-fn audience(label: &Label) -> impl Iterator<Item = ControllerId> + '_ {
+fn audience(label: &Label) -> impl Iterator<Item = NodeId> + '_ {
     label.depots.iter().chain(label.hosts.iter().filter(|host| !label.depots.contains(host))).copied()
 }
 
 /// Those that get the slice straight from the keepers.
-fn first_stops(label: &Label) -> &[ControllerId] {
+fn first_stops(label: &Label) -> &[NodeId] {
     if label.depots.is_empty() { &label.hosts } else { &label.depots }
 }
 
@@ -98,7 +98,7 @@ impl Stock {
         self.kept.get(&site).is_none_or(|kept| kept.label.revision < revision)
     }
 
-    pub fn wants(&self, label: &Label, me: ControllerId) -> bool {
+    pub fn wants(&self, label: &Label, me: NodeId) -> bool {
         self.lacks(label.site, label.revision) && audience(label).any(|keeper| keeper == me)
     }
 
@@ -154,29 +154,29 @@ impl Stock {
         self.published_to(out.me).cloned().collect()
     }
 
-    fn published_to(&self, keeper: ControllerId) -> impl Iterator<Item = &SealedSlice> {
+    fn published_to(&self, keeper: NodeId) -> impl Iterator<Item = &SealedSlice> {
         self.published_for.get(&keeper).into_iter().flatten().map(|site| &self.published[site])
     }
 
     /// The newest here of each slice that the peer is to keep.
-    fn meant_for(&self, peer: ControllerId) -> BTreeMap<SiteId, &SealedSlice> {
+    fn meant_for(&self, peer: NodeId) -> BTreeMap<SiteId, &SealedSlice> {
         let kept = self.kept.values().filter(|slice| audience(&slice.label).any(|keeper| keeper == peer));
         let mut slices: Vec<_> = self.published_to(peer).chain(kept).collect();
         slices.sort_by_key(|slice| slice.label.revision);
         slices.into_iter().map(|slice| (slice.label.site, slice)).collect()
     }
 
-    fn push(&mut self, to: ControllerId, slice: &SealedSlice) {
+    fn push(&mut self, to: NodeId, slice: &SealedSlice) {
         self.offers.entry(to).or_default().push(offer(slice, true));
         self.outbox.entry(to).or_default().push(slice.clone());
     }
 
     /// The slice should be reaching the peer by another way. If it does not, the peer knows whom to ask.
-    fn mention(&mut self, to: ControllerId, slice: &SealedSlice) {
+    fn mention(&mut self, to: NodeId, slice: &SealedSlice) {
         self.offers.entry(to).or_default().push(offer(slice, false));
     }
 
-    pub fn hear_have(&mut self, from: ControllerId, theirs: Vec<(SiteId, Revision)>, out: &mut Outside) {
+    pub fn hear_have(&mut self, from: NodeId, theirs: Vec<(SiteId, Revision)>, out: &mut Outside) {
         // The one who asks may be the one who is ahead.
         let known = theirs.iter().filter(|(site, _)| self.kept.contains_key(site));
         let offers: Vec<_> =
@@ -194,13 +194,7 @@ impl Stock {
     }
 
     /// A digest does not say which slices differ, so all are offered, and the peer asks for those that it lacks.
-    pub fn hear_have_still(
-        &mut self,
-        from: ControllerId,
-        theirs: [u8; 4],
-        newest: (SiteId, Revision),
-        out: &mut Outside,
-    ) {
+    pub fn hear_have_still(&mut self, from: NodeId, theirs: [u8; 4], newest: (SiteId, Revision), out: &mut Outside) {
         self.hear_newest(from, newest, out);
         let ours = self.meant_for(from);
         if !ours.is_empty() && digest(ours.values().copied()) != theirs {
@@ -211,19 +205,19 @@ impl Stock {
 
     /// Keepers that have lost their log must not use a revision again, but must not take a pole's word for one.
     /// So they ask for the slice as proof.
-    fn hear_newest(&mut self, from: ControllerId, (site, revision): (SiteId, Revision), out: &mut Outside) {
+    fn hear_newest(&mut self, from: NodeId, (site, revision): (SiteId, Revision), out: &mut Outside) {
         self.polled_with.insert(from, revision);
         if revision > self.highest_revision && (self.kept.is_empty() || !self.published.is_empty()) {
             out.tell(from, SliceTalk::Want(vec![site]));
         }
     }
 
-    pub fn hear_stocked(&mut self, from: ControllerId, is_empty: bool, newer: &[Offer], out: &mut Outside) {
+    pub fn hear_stocked(&mut self, from: NodeId, is_empty: bool, newer: &[Offer], out: &mut Outside) {
         self.sources.hear_reply(out.now, !is_empty && newer.is_empty());
         self.hear_offers(from, newer, true, out);
     }
 
-    pub fn hear_offers(&mut self, from: ControllerId, offers: &[Offer], was_asked: bool, out: &Outside) {
+    pub fn hear_offers(&mut self, from: NodeId, offers: &[Offer], was_asked: bool, out: &Outside) {
         for offer in offers {
             if self.lacks(offer.site, offer.revision) {
                 self.awaited.hear_offer(from, offer, was_asked, out);
@@ -231,7 +225,7 @@ impl Stock {
         }
     }
 
-    pub fn hear_want(&mut self, now: Instant, from: ControllerId, sites: &[SiteId]) {
+    pub fn hear_want(&mut self, now: Instant, from: NodeId, sites: &[SiteId]) {
         let ours = self.meant_for(from);
         let as_proof = |site| self.kept.get(site).filter(|_| self.sources.includes(from));
         let wanted: BTreeMap<_, _> =
@@ -248,7 +242,7 @@ impl Stock {
         }
     }
 
-    pub fn hear_new_session(&mut self, peer: ControllerId, out: &mut Outside) {
+    pub fn hear_new_session(&mut self, peer: NodeId, out: &mut Outside) {
         self.awaited.give_up_on(out.now, peer);
         self.granted.retain(|(to, _), _| *to != peer);
         // What was said of these before went nowhere, or the peer has restarted and may have lost them.
@@ -291,7 +285,7 @@ impl Stock {
 
     /// A thief's slice can tell a controller to poll nobody but the thief. So after a revocation, those upstream go on
     /// offering each slice until the peer has polled them with a revision of the new generation.
-    fn remind(&mut self, me: ControllerId) {
+    fn remind(&mut self, me: NodeId) {
         let from_leader = self.published.values().filter(|_| self.is_pushing).map(|it| (it, first_stops(&it.label)));
         let as_depot = self.kept.values().filter(|it| it.label.depots.contains(&me)).map(|it| (it, &*it.label.hosts));
         for (slice, peers) in from_leader.chain(as_depot) {
@@ -304,11 +298,11 @@ impl Stock {
         }
     }
 
-    fn poll(&self, peer: ControllerId, out: &mut Outside) {
+    fn poll(&self, peer: NodeId, out: &mut Outside) {
         out.tell(peer, SliceTalk::Have(self.kept.values().map(version).collect()));
     }
 
-    fn poll_briefly(&self, peer: ControllerId, out: &mut Outside) {
+    fn poll_briefly(&self, peer: NodeId, out: &mut Outside) {
         if let Some(newest) = self.kept.values().map(version).max_by_key(|&(_, revision)| revision) {
             out.tell(peer, SliceTalk::HaveStill { digest: digest(self.kept.values()), newest });
         }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use poletop_plan::{ControllerId, Slice};
+use poletop_plan::{NodeId, Slice};
 
 use crate::Instant;
 use crate::outside::Outside;
@@ -17,8 +17,8 @@ const EAGER_GAP: Duration = Duration::from_millis(300);
 const FORSAKEN: Duration = Duration::from_secs(4);
 
 pub struct Sources {
-    usual: Vec<ControllerId>,
-    keepers: Vec<ControllerId>,
+    usual: Vec<NodeId>,
+    keepers: Vec<NodeId>,
     has_own_slice: bool,
     turn: usize,
     polled: Instant,
@@ -30,13 +30,13 @@ pub struct Sources {
 pub enum Poll {
     None,
     /// Nothing suggests that there is a newer slice.
-    Routine(ControllerId),
-    Earnest([Option<ControllerId>; 2]),
+    Routine(NodeId),
+    Earnest([Option<NodeId>; 2]),
 }
 
 impl Sources {
     /// `first_turn` spreads the controllers over their sources.
-    pub fn new(now: Instant, usual: Vec<ControllerId>, keepers: Vec<ControllerId>, first_turn: usize) -> Sources {
+    pub fn new(now: Instant, usual: Vec<NodeId>, keepers: Vec<NodeId>, first_turn: usize) -> Sources {
         Sources {
             usual: if usual.is_empty() { keepers.clone() } else { usual },
             keepers,
@@ -48,8 +48,8 @@ impl Sources {
         }
     }
 
-    pub fn follow(&mut self, own: &Slice, me: ControllerId) {
-        let others = |peers: &[ControllerId]| peers.iter().copied().filter(|&peer| peer != me).collect::<Vec<_>>();
+    pub fn follow(&mut self, own: &Slice, me: NodeId) {
+        let others = |peers: &[NodeId]| peers.iter().copied().filter(|&peer| peer != me).collect::<Vec<_>>();
         let depots = &own.label.depots;
         self.has_own_slice = true;
         self.keepers = others(&own.keepers);
@@ -60,12 +60,12 @@ impl Sources {
         }
     }
 
-    pub fn includes(&self, peer: ControllerId) -> bool {
+    pub fn includes(&self, peer: NodeId) -> bool {
         self.usual.contains(&peer) || self.keepers.contains(&peer)
     }
 
     /// Of a peer with which a session has just begun. It may have begun with a poll, which then went nowhere.
-    pub fn is_worth_asking_at_once(&self, peer: ControllerId) -> bool {
+    pub fn is_worth_asking_at_once(&self, peer: NodeId) -> bool {
         self.usual.contains(&peer) || !self.caught_up && self.includes(peer)
     }
 
@@ -85,7 +85,7 @@ impl Sources {
         // A routine poll draws no reply, so any packet will do as a sign of life.
         let heard = self.usual.iter().filter_map(|&source| out.links.heard(source)).fold(self.replied, Instant::max);
         let is_forsaken = out.now - heard > FORSAKEN;
-        let next_of = |peers: &[ControllerId]| peers.get(self.turn % peers.len().max(1)).copied();
+        let next_of = |peers: &[NodeId]| peers.get(self.turn % peers.len().max(1)).copied();
         match next_of(&self.usual) {
             Some(source) if !is_eager && !is_forsaken => Poll::Routine(source),
             source => Poll::Earnest([source, next_of(&self.keepers).filter(|_| is_forsaken)]),

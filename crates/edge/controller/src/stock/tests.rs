@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use poletop_plan::{ControllerId, Label, Revision, SealedSlice, Signatures, SignedRevocation, Slice};
+use poletop_plan::{Label, NodeId, Revision, SealedSlice, Signatures, SignedRevocation, Slice};
 use poletop_protocol::link::{Event, Links, Route, Unsecured};
 use poletop_protocol::message::{Message, Offer, SliceTalk, encode};
 
@@ -15,8 +15,8 @@ use crate::{Action, Config, Controller, Instant, Stored};
 pub struct ByName;
 
 impl Signatures for ByName {
-    fn sealed_by(&self, _: &[u8], seal: &[u8]) -> Option<ControllerId> {
-        str::from_utf8(seal).ok().filter(|name| name.starts_with("keeper")).map(ControllerId::of)
+    fn sealed_by(&self, _: &[u8], seal: &[u8]) -> Option<NodeId> {
+        str::from_utf8(seal).ok().filter(|name| name.starts_with("keeper")).map(NodeId::of)
     }
 
     fn is_an_administrators(&self, statement: &str, signature: &[u8]) -> bool {
@@ -27,8 +27,8 @@ impl Signatures for ByName {
 const BOOT: u64 = 7;
 const THIEF: &str = "keeper-stolen";
 
-fn id(name: &str) -> ControllerId {
-    ControllerId::of(name)
+fn id(name: &str) -> NodeId {
+    NodeId::of(name)
 }
 
 pub fn signed(name: &str) -> SignedRevocation {
@@ -55,7 +55,7 @@ fn sealed(sealer: &str, revision: u64, revocations: &[SignedRevocation]) -> Seal
 }
 
 struct Board {
-    id: ControllerId,
+    id: NodeId,
     controller: Controller,
     now: Instant,
     /// The other end of a session with each peer that has spoken, by its address.
@@ -184,7 +184,7 @@ fn a_depot_reminds_a_pole_of_a_revocation_until_the_pole_polls_with_it() {
 fn no_stream_of_offers_keeps_a_pole_from_asking_its_depot() {
     let site = id("pole").home_site();
     let offer = |site, revision, is_coming| Offer { site, revision: Revision(revision), bytes: u32::MAX, is_coming };
-    let junk = |step: u64| (0..60).map(move |at| offer(ControllerId(step * 60 + at).home_site(), 1, true));
+    let junk = |step: u64| (0..60).map(move |at| offer(NodeId(step * 60 + at).home_site(), 1, true));
     let lies: [&dyn Fn(u64) -> Vec<Offer>; 4] = [
         &|step| vec![offer(site, 100 + step, false)],
         &|step| vec![offer(site, 100 + step, true)],

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use poletop_gateway::{Action, Gateway, Instant, Source};
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 
 use super::calendar::WallClock;
 use super::config::folder_of;
@@ -55,7 +55,7 @@ impl Daemon {
             span: tracing::error_span!("gateway", id = name),
             wall_clock: WallClock::new(&config)?,
             equipment: Equipment::start(config_file, &config, socket.waker())?,
-            traces: TraceWriter::create(traces.as_deref(), ControllerId::of(name), boot)?,
+            traces: TraceWriter::create(traces.as_deref(), NodeId::of(name), boot)?,
             watchers: Watchers::start(counters.as_deref(), config.metrics)?,
             gateway: Gateway::new(now(), core, saved),
             totals: Totals { boot, ..Totals::default() },

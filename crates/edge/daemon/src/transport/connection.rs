@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_trust::{Identity, Role};
 use quinn_proto::{ConnectionError, ConnectionEvent, Dir, StreamEvent, StreamId, VarInt};
 use rustls::pki_types::CertificateDer;
@@ -20,7 +20,7 @@ pub const HANDSHAKE_TIME: Duration = Duration::from_secs(6);
 pub struct Connection {
     pub quic: quinn_proto::Connection,
     /// Whom we dialled, or once the handshake is over, who dialled us.
-    pub peer: Option<ControllerId>,
+    pub peer: Option<NodeId>,
     pub stage: Stage,
     pub outbox: Outbox,
     inbox: Inbox,
@@ -43,7 +43,7 @@ pub enum Change {
 }
 
 impl Connection {
-    pub fn new(now: Instant, quic: quinn_proto::Connection, peer: Option<ControllerId>, give_up: Instant) -> Self {
+    pub fn new(now: Instant, quic: quinn_proto::Connection, peer: Option<NodeId>, give_up: Instant) -> Self {
         Connection {
             is_answered: quic.side().is_server(),
             quic,
@@ -93,7 +93,7 @@ impl Connection {
         Change::Authenticated(identity.expect("the handshake has read the same certificate"))
     }
 
-    fn speaker(&self) -> Option<(ControllerId, Role, Limits)> {
+    fn speaker(&self) -> Option<(NodeId, Role, Limits)> {
         let Stage::Open { role, limits } = self.stage else { return None };
         Some((self.peer?, role, limits))
     }
@@ -108,7 +108,7 @@ impl Connection {
         None
     }
 
-    pub fn open(&mut self, peer: ControllerId, role: Role, limits: Limits) {
+    pub fn open(&mut self, peer: NodeId, role: Role, limits: Limits) {
         (self.peer, self.stage) = (Some(peer), Stage::Open { role, limits });
     }
 

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Instant;
 
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_trust::Identity;
 use quinn_proto::{AcceptError, ConnectionError, ConnectionHandle, EndpointEvent, Incoming};
 
@@ -13,7 +13,7 @@ use super::connection::{Connection, HANDSHAKE_TIME, Stage};
 use super::{Transport, settings};
 
 impl Transport {
-    pub(super) fn dial(&mut self, now: Instant, to: ControllerId) {
+    pub(super) fn dial(&mut self, now: Instant, to: NodeId) {
         let role = self.role();
         let Some(peer) = self.peers.get_mut(&to).filter(|_| to != self.id && !self.revoked.contains(&to)) else {
             return;
@@ -66,7 +66,7 @@ impl Transport {
 
     /// The handshake is over, and the certificate is this grid's.
     pub(super) fn welcome(&mut self, now: Instant, handle: ConnectionHandle, identity: &Identity) {
-        let id = ControllerId::of(&identity.name);
+        let id = NodeId::of(&identity.name);
         if self.revoked.contains(&id) {
             self.counters.revoked += 1;
             if self.counters.revoked.is_power_of_two() {
@@ -114,12 +114,7 @@ impl Transport {
         }
     }
 
-    pub(super) fn close_all(
-        &mut self,
-        now: Instant,
-        reason: &'static str,
-        which: impl Fn(Option<ControllerId>) -> bool,
-    ) {
+    pub(super) fn close_all(&mut self, now: Instant, reason: &'static str, which: impl Fn(Option<NodeId>) -> bool) {
         let chosen = self.connections.iter().filter(|(_, connection)| which(connection.peer));
         for handle in chosen.map(|(&handle, _)| handle).collect::<Vec<_>>() {
             self.close(now, handle, reason);

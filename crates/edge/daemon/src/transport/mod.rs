@@ -20,7 +20,7 @@ use admission::Admission;
 use bulk::Limits;
 use connection::{Change, Connection, Stage};
 use peer::Peer;
-use poletop_plan::{Contact, ControllerId};
+use poletop_plan::{Contact, NodeId};
 use poletop_trust::{Credentials, Role};
 use quinn_proto::{ConnectionHandle, DatagramEvent, Endpoint, Transmit};
 use rustc_hash::FxHashMap;
@@ -28,7 +28,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct Message {
-    pub from: ControllerId,
+    pub from: NodeId,
     pub role: Role,
     pub bytes: Vec<u8>,
 }
@@ -50,13 +50,13 @@ pub struct Counters {
 }
 
 pub struct Transport {
-    id: ControllerId,
+    id: NodeId,
     credentials: Credentials,
     endpoint: Endpoint,
     wire: Wire,
     connections: FxHashMap<ConnectionHandle, Box<Connection>>,
-    peers: FxHashMap<ControllerId, Peer>,
-    revoked: BTreeSet<ControllerId>,
+    peers: FxHashMap<NodeId, Peer>,
+    revoked: BTreeSet<NodeId>,
     admission: Admission,
     dials_under_way: u32,
     /// Connections that may have something to send. They wait for `advance`, so that it shares packets.
@@ -97,7 +97,7 @@ impl Transport {
         send_to: impl FnMut(SocketAddr, &[u8]) + Send + 'static,
     ) -> Self {
         Transport {
-            id: ControllerId::of(&credentials.identity().name),
+            id: NodeId::of(&credentials.identity().name),
             endpoint: settings::endpoint(&credentials),
             credentials,
             wire: Wire { send_to: Box::new(send_to), buffer: Vec::new(), packets: 0, bytes: 0 },
@@ -118,12 +118,12 @@ impl Transport {
     }
 
     /// For a peer whose contact is not known. A contact that comes later takes its place.
-    pub fn add_origin(&mut self, peer: ControllerId, origin: SocketAddr) {
+    pub fn add_origin(&mut self, peer: NodeId, origin: SocketAddr) {
         self.peers.entry(peer).or_default().set_address(&origin.to_string().into());
     }
 
     /// All who are revoked now. Their connections are closed.
-    pub fn set_revoked(&mut self, now: Instant, revoked: &[ControllerId]) {
+    pub fn set_revoked(&mut self, now: Instant, revoked: &[NodeId]) {
         self.revoked = revoked.iter().copied().collect();
         self.close_all(now, "revoked", |peer| peer.is_some_and(|peer| revoked.contains(&peer)));
     }
@@ -134,7 +134,7 @@ impl Transport {
     }
 
     /// It arrives whole or not at all, and a shorter one may overtake it. If the peer restarts, both starts may get it.
-    pub fn send_bulk(&mut self, now: Instant, to: ControllerId, bytes: Vec<u8>) {
+    pub fn send_bulk(&mut self, now: Instant, to: NodeId, bytes: Vec<u8>) {
         let queued = match self.route(now, to) {
             Some(handle) => {
                 self.touched.push(handle);
@@ -209,7 +209,7 @@ impl Transport {
     }
 
     /// The connection to send on. If there is none, this dials.
-    fn route(&mut self, now: Instant, to: ControllerId) -> Option<ConnectionHandle> {
+    fn route(&mut self, now: Instant, to: NodeId) -> Option<ConnectionHandle> {
         let current = self.peers.get(&to)?.current;
         if current.is_none() {
             self.dial(now, to);

@@ -4,7 +4,7 @@ use std::any::Any;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_trust::Credentials;
 use quinn_proto::congestion::{Controller, ControllerFactory};
 use quinn_proto::crypto::rustls::{QuicClientConfig, QuicServerConfig};
@@ -45,8 +45,8 @@ pub fn endpoint(credentials: &Credentials) -> Endpoint {
     Endpoint::new(Arc::new(config), Some(Arc::new(server)), false, None)
 }
 
-pub fn client(credentials: &Credentials, peer: ControllerId, initial_rtt: Duration) -> ClientConfig {
-    let mut tls = credentials.client_config(move |who| who.role.is_controller() && ControllerId::of(&who.name) == peer);
+pub fn client(credentials: &Credentials, peer: NodeId, initial_rtt: Duration) -> ClientConfig {
+    let mut tls = credentials.client_config(move |who| who.role.is_controller() && NodeId::of(&who.name) == peer);
     tls.alpn_protocols = vec![PROTOCOL.to_vec()];
     let mut client = ClientConfig::new(Arc::new(QuicClientConfig::try_from(tls).expect("it has AES-128")));
     client.transport_config(transport(initial_rtt));

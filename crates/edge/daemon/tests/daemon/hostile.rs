@@ -3,7 +3,7 @@
 use std::net::{SocketAddr, UdpSocket};
 use std::time::Duration;
 
-use poletop_plan::{ControllerId, Revision};
+use poletop_plan::{NodeId, Revision};
 use poletop_protocol::Message;
 use poletop_protocol::message::{CheckIn, Receipt};
 use poletop_trust::{Access, Authority, Identity, Role};
@@ -71,7 +71,7 @@ fn garbage_reaches_no_gateway_and_ends_no_session() {
     let rig = Rig::started();
     let gateway = rig.start_gateway();
     let mut caller = Caller::new(rig.issue("p", Role::Pole), gateway.config.listen.unwrap());
-    caller.callee = ControllerId::of("bus/b1");
+    caller.callee = NodeId::of("bus/b1");
     caller.connect();
 
     let (sent, received) = barrage(gateway.config.listen.unwrap(), garbage(&caller.sent));

@@ -10,7 +10,7 @@ use poletop_edge::config::Peer;
 use poletop_edge::noise::Noise;
 use poletop_edge::transport::Transport;
 use poletop_edge::{Config, Node, PROTOCOL, Stopper, Totals, gateway};
-use poletop_plan::{Contact, ControllerId, Label, Revision, SignedRevocation, Slice};
+use poletop_plan::{Contact, Label, NodeId, Revision, SignedRevocation, Slice};
 use poletop_protocol::Message;
 use poletop_protocol::link::{self, Event, Links};
 use poletop_protocol::message::SliceTalk;
@@ -22,8 +22,8 @@ const NAME: &str = "node";
 /// Only a failing test ever waits this long.
 const PATIENCE: Duration = Duration::from_secs(60);
 
-pub fn node_id() -> ControllerId {
-    ControllerId::of(NAME)
+pub fn node_id() -> NodeId {
+    NodeId::of(NAME)
 }
 
 fn socket() -> UdpSocket {
@@ -206,7 +206,7 @@ pub struct Caller {
     /// Who seals the slices that it sends. At first, itself.
     pub sealer: Credentials,
     /// Whom it takes to be at that address.
-    pub callee: ControllerId,
+    pub callee: NodeId,
     address: SocketAddr,
     started: Instant,
 }
@@ -218,7 +218,7 @@ impl Caller {
         let mut transport =
             Transport::new(started, credentials.clone(), move |to, bytes| _ = outlet.send_to(bytes, to).unwrap());
         transport.add_contact(&Contact { name: NAME.into(), address: address.to_string().into() });
-        let (id, noise) = (ControllerId::of(&credentials.identity().name), Box::new(Noise::new(&credentials)));
+        let (id, noise) = (NodeId::of(&credentials.identity().name), Box::new(Noise::new(&credentials)));
         let links = Links::new(poletop_protocol::Instant(0), id, rand::random(), noise);
         let (sealer, callee) = (credentials, node_id());
         Caller { links, transport, socket, sent: Vec::new(), sessions_made: 0, sealer, callee, address, started }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use poletop_edge::noise::Noise;
 use poletop_edge::transport::{Message, Transport};
-use poletop_plan::{Contact, ControllerId};
+use poletop_plan::{Contact, NodeId};
 use poletop_protocol::link::{self, Links, Route};
 use poletop_scenario::{Conditions, Member, Network, NetworkChange, Roster};
 use poletop_trust::{Authority, Credentials, Identity, Role};
@@ -28,8 +28,8 @@ pub fn lossless(conditions: Conditions) -> Conditions {
     Conditions { loss: 0.0, ..conditions }
 }
 
-pub fn id(end: usize) -> ControllerId {
-    ControllerId::of(&end.to_string())
+pub fn id(end: usize) -> NodeId {
+    NodeId::of(&end.to_string())
 }
 
 pub fn address(end: usize) -> SocketAddr {
@@ -49,7 +49,7 @@ pub enum Event {
     /// A session with a new start of a peer.
     Connected,
     Packet {
-        from: ControllerId,
+        from: NodeId,
         bytes: Vec<u8>,
     },
     Bulk(Message),
@@ -170,7 +170,7 @@ impl Mesh {
     }
 
     pub fn cut(&mut self, end: usize, one_way: bool) {
-        self.network.change(&NetworkChange::Cut { event: 0, controllers: vec![end], one_way });
+        self.network.change(&NetworkChange::Partition { event: 0, controllers: vec![end], one_way });
     }
 
     pub fn heal(&mut self) {

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use poletop_edge::noise::Noise;
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_protocol::link::{Agreed, Security};
 use poletop_trust::{Access, Authority, Identity, Role};
 
@@ -22,11 +22,8 @@ fn each_side_learns_who_the_other_is_and_only_the_other_can_read_it() {
     let authority = Authority::generate().unwrap();
     let mut gateway = Noise::new(&authority.issue(&Identity::gateway("bus/b1")).unwrap());
     let (ours, theirs) = shake_hands(&mut gateway, &mut pole(&authority, "p"));
-    assert_eq!((ours.peer, ours.is_gateway, &ours.payload[..]), (ControllerId::of("p"), false, &b"welcome"[..]));
-    assert_eq!(
-        (theirs.peer, theirs.is_gateway, &theirs.payload[..]),
-        (ControllerId::of("bus/b1"), true, &b"hello"[..])
-    );
+    assert_eq!((ours.peer, ours.is_gateway, &ours.payload[..]), (NodeId::of("p"), false, &b"welcome"[..]));
+    assert_eq!((theirs.peer, theirs.is_gateway, &theirs.payload[..]), (NodeId::of("bus/b1"), true, &b"hello"[..]));
 
     let (mut sealed, mut plain) = (Vec::new(), Vec::new());
     ours.cipher.encrypt(7, b"a reading", &mut sealed);
@@ -79,7 +76,7 @@ fn a_forged_reply_does_not_spoil_the_handshake() {
 
     assert!(call.finish(&forged[..length]).is_none());
     assert!((0..second.len()).step_by(7).all(|length| call.finish(&second[..length]).is_none()));
-    assert_eq!(call.finish(&second).unwrap().peer, ControllerId::of("q"));
+    assert_eq!(call.finish(&second).unwrap().peer, NodeId::of("q"));
 }
 
 /// It prints the times, and asserts only the sizes.

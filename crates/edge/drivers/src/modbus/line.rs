@@ -19,31 +19,31 @@ use crate::Parity;
 const WRONG_ANSWER: &str = "its answer does not fit the question";
 
 #[derive(Clone, Debug, PartialEq)]
-pub enum Link {
+pub enum Medium {
     Tcp(String),
     Serial { path: PathBuf, baud: u32, parity: Parity, stop_bits: u8 },
 }
 
-impl fmt::Display for Link {
+impl fmt::Display for Medium {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Link::Tcp(address) => address.fmt(f),
-            Link::Serial { path, .. } => path.display().fmt(f),
+            Medium::Tcp(address) => address.fmt(f),
+            Medium::Serial { path, .. } => path.display().fmt(f),
         }
     }
 }
 
-impl Link {
+impl Medium {
     async fn open(&self) -> io::Result<Context> {
         match self {
-            Link::Tcp(address) => {
+            Medium::Tcp(address) => {
                 let stream = TcpStream::connect(address).await?;
                 stream.set_nodelay(true)?;
                 // Otherwise the kernel would go on trying to deliver a write long after it was given up.
                 socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
                 Ok(tcp::attach(stream))
             }
-            Link::Serial { path, baud, parity, stop_bits } => {
+            Medium::Serial { path, baud, parity, stop_bits } => {
                 let port = SerialPort::open(path, |mut settings: Settings| {
                     settings.set_raw();
                     settings.set_baud_rate(*baud)?;
@@ -67,8 +67,8 @@ impl Link {
     /// How long this many bytes take on the wire.
     fn time_for(&self, bytes: u32) -> Duration {
         match self {
-            Link::Tcp(_) => Duration::ZERO,
-            Link::Serial { baud, .. } => Duration::from_secs(11) * bytes / *baud,
+            Medium::Tcp(_) => Duration::ZERO,
+            Medium::Serial { baud, .. } => Duration::from_secs(11) * bytes / *baud,
         }
     }
 }
@@ -85,12 +85,12 @@ pub enum Table {
 }
 
 pub struct Line {
-    link: Link,
+    link: Medium,
     connection: Mutex<Option<Context>>,
 }
 
 impl Line {
-    pub fn new(link: Link) -> Line {
+    pub fn new(link: Medium) -> Line {
         Line { link, connection: Mutex::new(None) }
     }
 
@@ -107,7 +107,7 @@ impl Line {
 
 /// One unit's use of the line.
 pub struct Turn<'a> {
-    link: &'a Link,
+    link: &'a Medium,
     connection: MutexGuard<'a, Option<Context>>,
     unit: u8,
     patience: Duration,
@@ -178,7 +178,7 @@ impl Turn<'_> {
             Ok(Err(_)) => bail!(WRONG_ANSWER),
             Err(_) => bail!("it did not answer within {} ms", self.patience.as_millis()),
         };
-        if let Link::Serial { .. } = self.link {
+        if let Medium::Serial { .. } = self.link {
             // RTU frames are told apart by a silence of 3.5 characters, and of at least 1.75 ms.
             sleep(self.link.time_for(4).max(Duration::from_millis(2))).await;
         }

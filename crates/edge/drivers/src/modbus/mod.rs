@@ -4,7 +4,7 @@ mod freshness;
 mod line;
 mod session;
 
-pub use line::{Line, Link, Table, Turn, refusal};
+pub use line::{Line, Medium, Table, Turn, refusal};
 pub use session::{Equipment, Poll, Session};
 
 use crate::Status;

@@ -9,7 +9,7 @@ mod restarts;
 use std::fmt::Debug;
 use std::hash::{Hash, Hasher};
 
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_protocol::link::{Links, Unsecured};
 use stateright::{Checker, HasDiscoveries, Model};
 
@@ -36,7 +36,7 @@ impl<T: Debug> PartialEq for Printed<T> {
 }
 
 fn outside(now: Instant, saved: Saved) -> Outside {
-    let me = ControllerId(0);
+    let me = NodeId(0);
     Outside::new(
         now,
         "gateway".into(),

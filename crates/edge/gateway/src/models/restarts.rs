@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use poletop_plan::{Assignment, Contact, ControllerId, Duty, PlanName, Revision};
+use poletop_plan::{Assignment, Contact, Duty, NodeId, PlanName, Revision};
 use poletop_protocol::message::{BootRecord, Receipt};
 use stateright::{Model, Property};
 
@@ -74,7 +74,7 @@ fn assignment(revision: u64) -> Assignment {
     let (revision, gateway) = (Revision(revision), Arc::default());
     let hosts = HOSTS.map(|name| Contact { name: name.into(), address: Arc::default() }).into();
     let duty = Duty { plan: PlanName(1), revision, position: 1, inputs: Vec::new(), outputs: Vec::new() };
-    Assignment { gateway, site: ControllerId(0).home_site(), revision, hosts, duties: vec![duty] }
+    Assignment { gateway, site: NodeId(0).home_site(), revision, hosts, duties: vec![duty] }
 }
 
 impl Running {
@@ -115,7 +115,7 @@ impl State {
         if is_answered {
             let receipt = Receipt { revision: Revision(0), boot: self.at_hosts[host] };
             self.running.has_heard_a_copy |= self.covers_the_last_write(receipt.boot);
-            self.running.hosts.hear_receipt(ControllerId::of(HOSTS[host]), &receipt, None);
+            self.running.hosts.hear_receipt(NodeId::of(HOSTS[host]), &receipt, None);
             self.running.boots.hear_record(receipt.boot.filter(|_| flaw != Some(Flaw::TrustsItsDisk)));
         }
     }
@@ -193,7 +193,7 @@ impl Model for Restarts {
             Step::HostLosesItsDisk(host) => {
                 // Its next session tells the gateway that it has restarted.
                 (state.at_hosts[host], state.has_lost_a_disk) = (None, true);
-                state.running.hosts.handle_connected(ControllerId::of(HOSTS[host]));
+                state.running.hosts.handle_connected(NodeId::of(HOSTS[host]));
             }
             Step::Restart => state.restart(),
             Step::RestartWithout(revision) => {

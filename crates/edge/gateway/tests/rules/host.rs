@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use poletop_number::Number;
 use poletop_plan::{
-    Assignments, Contact, ControllerId, DeviceName, Input, Label, Leaf, Output, OutputKind, Part, PlanName, Revision,
+    Assignments, Contact, DeviceName, Input, Label, Leaf, NodeId, Output, OutputKind, Part, PlanName, Revision,
     SealedAssignment, Signatures, SignedRevocation, Slice,
 };
 use poletop_protocol::link::{Event, Links, Unsecured};
@@ -14,8 +14,8 @@ use poletop_protocol::{Frame, Instant};
 pub const GATEWAY: &str = "bus/b";
 pub const HOSTS: [&str; 3] = ["first", "second", "third"];
 
-pub fn id(name: &str) -> ControllerId {
-    ControllerId::of(name)
+pub fn id(name: &str) -> NodeId {
+    NodeId::of(name)
 }
 
 pub fn contact(name: &str) -> Contact {
@@ -43,7 +43,7 @@ pub fn input(name: &str, columns: &[&str]) -> Input {
 pub struct Seals;
 
 impl Signatures for Seals {
-    fn sealed_by(&self, body: &[u8], seal: &[u8]) -> Option<ControllerId> {
+    fn sealed_by(&self, body: &[u8], seal: &[u8]) -> Option<NodeId> {
         let name = str::from_utf8(seal.strip_prefix(blake3::hash(body).as_bytes())?).ok()?;
         name.starts_with("keeper").then(|| id(name))
     }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 
 use crate::timing::{FRESHER, READING_LIFE};
 use crate::{Frame, Instant, Remote};
@@ -13,7 +13,7 @@ use crate::{Frame, Instant, Remote};
 /// A frame, and the start of the host that sent it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Heard {
-    pub host: ControllerId,
+    pub host: NodeId,
     /// The host's place in its site's list.
     pub rank: usize,
     pub boot: u64,

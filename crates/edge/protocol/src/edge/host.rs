@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 
 use super::bands::Banded;
 use super::belief::Heard;
 use crate::{Frame, Instant};
 
 pub struct Host {
-    pub id: ControllerId,
+    pub id: NodeId,
     /// Of the start that the rest is about.
     pub boot: u64,
     pub heard: Instant,
@@ -32,7 +32,7 @@ pub struct Host {
 }
 
 impl Host {
-    pub fn new(id: ControllerId) -> Host {
+    pub fn new(id: NodeId) -> Host {
         let (theirs, allowed, ours, frame_sent, bands_sent) = Default::default();
         let (boot, heard, number, echoed, asks) = (0, Instant::LONG_AGO, 0, 0, 0);
         Host {

@@ -23,7 +23,7 @@ use bands::{Banded, Fit};
 pub use belief::{Belief, Heard};
 use hedge::{Hedge, Stage};
 use host::Host;
-use poletop_plan::{Band, ControllerId, Rows};
+use poletop_plan::{Band, NodeId, Rows};
 use sending::Budgets;
 pub use sending::{Stance, Timer, Urgency};
 
@@ -43,8 +43,8 @@ pub trait Post {
     /// One counter serves a whole start of the node, so a part that sleeps and wakes never repeats a number.
     fn next_number(&mut self) -> u64;
     /// How long a reply from this host may take.
-    fn timeout(&self, host: ControllerId) -> Duration;
-    fn post(&mut self, to: ControllerId, note: Note, twice: bool);
+    fn timeout(&self, host: NodeId) -> Duration;
+    fn post(&mut self, to: NodeId, note: Note, twice: bool);
 }
 
 /// Who is at the other end.
@@ -110,7 +110,7 @@ struct Wish {
 
 impl Edge {
     /// A new edge calls its neighbour at once.
-    pub fn new(channel: Channel, facing: Facing, hosts: impl IntoIterator<Item = ControllerId>) -> Edge {
+    pub fn new(channel: Channel, facing: Facing, hosts: impl IntoIterator<Item = NodeId>) -> Edge {
         let hosts: Vec<Host> = hosts.into_iter().map(Host::new).collect();
         let patience = Patience::at_root(Duration::ZERO);
         Edge {
@@ -135,7 +135,7 @@ impl Edge {
     }
 
     /// If the hosts have changed, the edge starts afresh. It keeps a frame of a host that stays, until it hears another.
-    pub fn set_hosts(&mut self, hosts: Vec<ControllerId>) {
+    pub fn set_hosts(&mut self, hosts: Vec<NodeId>) {
         if !self.hosts.iter().map(|host| host.id).eq(hosts.iter().copied()) {
             let keep = |heard: Heard| Some(Heard { rank: hosts.iter().position(|&id| id == heard.host)?, ..heard });
             let (believed, offered) = (self.believed.take().and_then(keep), self.offered.take());
@@ -226,7 +226,7 @@ impl Edge {
     }
 
     /// A session with this node has just begun, so any ask that is waiting for it went nowhere. Says if any was.
-    pub fn handle_connected(&mut self, peer: ControllerId) -> bool {
+    pub fn handle_connected(&mut self, peer: NodeId) -> bool {
         let is_asked = self.hosts.iter().take(self.hedge.reach + 1).any(|host| host.id == peer);
         let was_waiting = is_asked && self.hedge.unanswered.is_some();
         if was_waiting {

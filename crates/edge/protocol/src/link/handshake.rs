@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 use std::time::Duration;
 
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 
 use super::clock::PeerClock;
 use super::security::{Agreed, Handshake};
@@ -33,7 +33,7 @@ pub struct Dial {
 pub struct Unproven {
     pub session: Session,
     pub at: Instant,
-    peer: ControllerId,
+    peer: NodeId,
     is_gateway: bool,
     clock: Instant,
     /// The `welcome` is sent again only if all of this comes again, so that a short packet cannot draw a long one.
@@ -57,7 +57,7 @@ impl Links {
     }
 
     /// Calls a peer whose address is known, unless it is too soon. A peer that is known to be there `is_alive`.
-    pub(super) fn dial(&mut self, to: ControllerId, is_alive: bool) {
+    pub(super) fn dial(&mut self, to: NodeId, is_alive: bool) {
         if !self.peers.get(&to).is_some_and(|peer| peer.has_address) || self.revoked.contains(&to) {
             return;
         }
@@ -136,7 +136,7 @@ impl Links {
     }
 
     /// The caller has used its keys.
-    pub(super) fn believe(&mut self, call: Unproven, origin: SocketAddr) -> Option<ControllerId> {
+    pub(super) fn believe(&mut self, call: Unproven, origin: SocketAddr) -> Option<NodeId> {
         let Unproven { session, at, peer, is_gateway, clock, .. } = call;
         (!self.revoked.contains(&peer)).then(|| {
             self.install(peer, is_gateway, session, PeerClock::new(at, clock), origin);
@@ -145,7 +145,7 @@ impl Links {
     }
 
     /// Makes the session the one that we send on. If it is with another start of the peer, all the others end.
-    fn install(&mut self, id: ControllerId, is_gateway: bool, session: Session, clock: PeerClock, origin: SocketAddr) {
+    fn install(&mut self, id: NodeId, is_gateway: bool, session: Session, clock: PeerClock, origin: SocketAddr) {
         self.owners.insert(session.ours, id);
         self.counters.connected += 1;
         let peer = self.peers.entry(id).or_default();
@@ -165,7 +165,7 @@ impl Links {
     }
 
     /// Ends all that we have with a peer.
-    pub(super) fn hang_up(&mut self, id: ControllerId) {
+    pub(super) fn hang_up(&mut self, id: NodeId) {
         let Some(peer) = self.peers.get_mut(&id) else { return };
         let sessions = peer.connection.take().into_iter().flat_map(|connection| connection.sessions);
         for index in sessions.map(|session| session.ours).chain(peer.dial.take().map(|dial| dial.index)) {

@@ -19,7 +19,7 @@ use std::time::Duration;
 use clock::{PeerClock, Stamp, USUAL_ROUND_TRIP};
 use fragments::{PIECE, Reassembly};
 use handshake::{Dial, Unproven};
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use rustc_hash::FxHashMap;
 pub use security::{Agreed, Cipher, Handshake, Security, TAG_BYTES, Unsecured};
 use serde::{Deserialize, Serialize};
@@ -56,7 +56,7 @@ pub struct Datagram {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Route {
     /// To the address in this node's contact.
-    Contact(ControllerId),
+    Contact(NodeId),
     /// Back to where a datagram came from. A gateway needs no fixed address.
     Origin(SocketAddr),
 }
@@ -65,7 +65,7 @@ pub enum Route {
 pub enum Event {
     /// The peer has started, or this node has: what was sent before went nowhere.
     Connected {
-        peer: ControllerId,
+        peer: NodeId,
         is_gateway: bool,
         origin: SocketAddr,
     },
@@ -75,7 +75,7 @@ pub enum Event {
 /// Who sent a message, and when.
 #[derive(Clone, Copy, Debug)]
 pub struct Sender {
-    pub id: ControllerId,
+    pub id: NodeId,
     pub is_gateway: bool,
     /// Random, and new at each start of the sender.
     pub boot: u64,
@@ -101,7 +101,7 @@ pub struct Counters {
 }
 
 pub struct Links {
-    me: ControllerId,
+    me: NodeId,
     boot: u64,
     now: Instant,
     /// How late the node was for its own timer, this time round.
@@ -110,16 +110,16 @@ pub struct Links {
     strained: Instant,
     security: Box<dyn Security>,
     random: fastrand::Rng,
-    peers: BTreeMap<ControllerId, Peer>,
+    peers: BTreeMap<NodeId, Peer>,
     /// Whose session or call each of our indexes names.
-    owners: FxHashMap<Index, ControllerId>,
+    owners: FxHashMap<Index, NodeId>,
     /// Oldest first.
     unproven: VecDeque<Unproven>,
     /// Bounds the work that strangers can cause.
     handshakes: Budget<256, 1>,
-    revoked: BTreeSet<ControllerId>,
+    revoked: BTreeSet<NodeId>,
     /// The peers that have messages waiting.
-    waiting: Vec<ControllerId>,
+    waiting: Vec<NodeId>,
     numbered: u64,
     plain: Vec<u8>,
     events: VecDeque<Event>,
@@ -163,7 +163,7 @@ impl Connection {
 
 impl Links {
     /// `boot` must be random, and new at each start.
-    pub fn new(now: Instant, me: ControllerId, boot: u64, security: Box<dyn Security>) -> Links {
+    pub fn new(now: Instant, me: NodeId, boot: u64, security: Box<dyn Security>) -> Links {
         let (peers, owners, unproven, revoked, waiting, plain, events, datagrams, counters) = Default::default();
         let (random, handshakes, lateness) = (fastrand::Rng::with_seed(boot), Budget::FULL, Duration::ZERO);
         Links {
@@ -199,28 +199,28 @@ impl Links {
     }
 
     /// The driver knows this node's address, so it can be called.
-    pub fn introduce(&mut self, id: ControllerId) {
+    pub fn introduce(&mut self, id: NodeId) {
         self.peer(id).has_address = true;
     }
 
     /// Keeps sessions with these nodes open, and only these, so that a failover waits for no handshake.
-    pub fn keep_warm(&mut self, warm: &BTreeSet<ControllerId>) {
+    pub fn keep_warm(&mut self, warm: &BTreeSet<NodeId>) {
         self.peers.iter_mut().for_each(|(id, peer)| peer.is_warm = warm.contains(id));
     }
 
     /// Shuts a node out for good.
-    pub fn revoke(&mut self, id: ControllerId) {
+    pub fn revoke(&mut self, id: NodeId) {
         self.revoked.insert(id);
         self.hang_up(id);
     }
 
-    pub fn round_trip(&self, peer: ControllerId) -> Duration {
+    pub fn round_trip(&self, peer: NodeId) -> Duration {
         let unknown = if peer == self.me { Duration::ZERO } else { USUAL_ROUND_TRIP };
         self.connection(peer).map_or(unknown, |connection| connection.clock.round_trip())
     }
 
     /// When anything last came from the peer.
-    pub fn heard(&self, peer: ControllerId) -> Option<Instant> {
+    pub fn heard(&self, peer: NodeId) -> Option<Instant> {
         self.connection(peer).map(|connection| connection.heard)
     }
 
@@ -228,20 +228,20 @@ impl Links {
         self.peers.values().filter(|peer| peer.connection.is_some()).count()
     }
 
-    fn peer(&mut self, id: ControllerId) -> &mut Peer {
+    fn peer(&mut self, id: NodeId) -> &mut Peer {
         self.peers.entry(id).or_default()
     }
 
-    fn connection(&self, peer: ControllerId) -> Option<&Connection> {
+    fn connection(&self, peer: NodeId) -> Option<&Connection> {
         self.peers.get(&peer)?.connection.as_deref()
     }
 
-    pub fn send(&mut self, to: ControllerId, message: Message) {
+    pub fn send(&mut self, to: NodeId, message: Message) {
         self.send_copies(to, message, false);
     }
 
     /// A second copy goes in a datagram of its own, to be lost separately. A message to this node itself is an event.
-    pub fn send_copies(&mut self, to: ControllerId, message: Message, twice: bool) {
+    pub fn send_copies(&mut self, to: NodeId, message: Message, twice: bool) {
         if to == self.me {
             let sender = Sender { id: to, is_gateway: false, boot: self.boot, sent: self.now };
             return self.events.push_back(Event::Message(sender, message));
@@ -315,7 +315,7 @@ impl Links {
     }
 
     /// Leaves the content in `self.plain`, and says who sent it. `None` if there is no such session.
-    fn decrypt(&mut self, origin: SocketAddr, ours: Index, rest: &[u8]) -> Result<Option<ControllerId>, Refusal> {
+    fn decrypt(&mut self, origin: SocketAddr, ours: Index, rest: &[u8]) -> Result<Option<NodeId>, Refusal> {
         if let Some(&from) = self.owners.get(&ours) {
             let connection = self.peers.get_mut(&from).and_then(|peer| peer.connection.as_mut());
             let session = connection.and_then(|it| it.sessions.iter_mut().find(|session| session.ours == ours));
@@ -326,7 +326,7 @@ impl Links {
         Ok(self.unproven.remove(at).and_then(|call| self.believe(call, origin)))
     }
 
-    fn unpack(&mut self, from: ControllerId, origin: SocketAddr) -> Option<()> {
+    fn unpack(&mut self, from: NodeId, origin: SocketAddr) -> Option<()> {
         let connection = self.peers.get_mut(&from)?.connection.as_mut()?;
         let (stamp, mut rest): (Stamp, _) = postcard::take_from_bytes(&self.plain).ok()?;
         (connection.heard, connection.origin) = (self.now, origin);
@@ -402,13 +402,13 @@ impl Post for Links {
         self.numbered
     }
 
-    fn timeout(&self, host: ControllerId) -> Duration {
+    fn timeout(&self, host: NodeId) -> Duration {
         // With no session there is a handshake to wait for as well.
         let unknown = if host == self.me { SHORTEST_TIMEOUT } else { USUAL_ROUND_TRIP * 2 };
         self.connection(host).map_or(unknown, |connection| connection.clock.timeout())
     }
 
-    fn post(&mut self, to: ControllerId, note: Note, twice: bool) {
+    fn post(&mut self, to: NodeId, note: Note, twice: bool) {
         self.send_copies(to, Message::Note(note), twice);
     }
 }

@@ -1,6 +1,6 @@
 //! How a session is authenticated and encrypted. The daemon supplies the Noise protocol, and a simulation [`Unsecured`].
 
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 
 /// A handshake of two messages. Each carries a payload from [`Links`](super::Links).
 pub trait Security: Send {
@@ -18,7 +18,7 @@ pub trait Handshake: Send {
 }
 
 pub struct Agreed {
-    pub peer: ControllerId,
+    pub peer: NodeId,
     pub is_gateway: bool,
     /// The peer's.
     pub payload: Vec<u8>,
@@ -39,7 +39,7 @@ pub trait Cipher: Send {
 /// For simulations and tests: messages of the true sizes, with no secrecy and no proof of anything.
 #[derive(Clone, Copy)]
 pub struct Unsecured {
-    pub me: ControllerId,
+    pub me: NodeId,
     pub is_gateway: bool,
 }
 

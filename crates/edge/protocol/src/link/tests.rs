@@ -7,16 +7,16 @@ use rustc_hash::FxBuildHasher;
 
 use super::*;
 
-const A: ControllerId = ControllerId(1);
-const B: ControllerId = ControllerId(2);
+const A: NodeId = NodeId(1);
+const B: NodeId = NodeId(2);
 
 /// Like Noise, each handshake agrees on a new key, and each datagram's tag depends on that, its sender and its counter.
 #[derive(Clone, Copy)]
 struct Keyed {
-    me: ControllerId,
+    me: NodeId,
     /// Our share of the key, and after the handshake the whole.
     key: u64,
-    peer: ControllerId,
+    peer: NodeId,
 }
 
 impl Keyed {
@@ -30,7 +30,7 @@ impl Keyed {
         })
     }
 
-    fn tag(&self, sender: ControllerId, counter: u32, plain: &[u8]) -> [u8; TAG_BYTES] {
+    fn tag(&self, sender: NodeId, counter: u32, plain: &[u8]) -> [u8; TAG_BYTES] {
         u128::from(FxBuildHasher.hash_one((self.key, sender, counter, plain))).to_le_bytes()
     }
 }
@@ -64,7 +64,7 @@ impl Cipher for Keyed {
     }
 }
 
-fn node(me: ControllerId, boot: u64) -> Links {
+fn node(me: NodeId, boot: u64) -> Links {
     let mut links = Links::new(Instant(0), me, boot, Box::new(Keyed { me, key: boot << 32, peer: me }));
     links.introduce(if me == A { B } else { A });
     links
@@ -230,7 +230,7 @@ fn two_nodes_that_call_each_other_at_once_end_up_talking_whatever_is_lost() {
 
 #[test]
 fn a_call_that_another_node_answers_makes_no_session() {
-    let (mut a, mut other) = (node(A, 1), node(ControllerId(3), 2));
+    let (mut a, mut other) = (node(A, 1), node(NodeId(3), 2));
     say(&mut a, [0]);
     exchange(&mut a, &mut other);
     assert_eq!((a.session_count(), a.counters.refused, other.session_count()), (0, 1, 0));

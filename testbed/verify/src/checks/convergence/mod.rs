@@ -22,7 +22,7 @@ use super::MAX_AGE;
 use crate::history::History;
 use crate::revisions::Prepared;
 use crate::tally::{Finding, Tally};
-use unrest::{Links, Period, Unrest};
+use unrest::{LinkQuality, Period, Unrest};
 
 const STILL: Duration = Duration::from_secs(2);
 const WITHIN: Duration = Duration::from_secs(3);
@@ -102,15 +102,17 @@ impl<'a> Lulls<'a> {
             let is_ever_right = |from, to| history.held(from, to).any(right);
             let first_wrong = |from, to| Some((from, history.held(from, to).find(|&held| !right(held))?));
             let wrong = match links {
-                Links::Good => first_wrong(lull.deadline, lull.end),
+                LinkQuality::Good => first_wrong(lull.deadline, lull.end),
                 // Here a run of lost packets may cause a fail-safe at any moment, so being right once is enough:
                 // just before the deadline, and again near the end.
-                Links::Harsh if !is_ever_right(lull.deadline - (WITHIN - STILL), lull.deadline) => {
+                LinkQuality::Harsh if !is_ever_right(lull.deadline - (WITHIN - STILL), lull.deadline) => {
                     first_wrong(lull.deadline, lull.deadline)
                 }
-                Links::Harsh if !is_ever_right(lull.end - STILL - WITHIN, lull.end) => first_wrong(lull.end, lull.end),
-                Links::Harsh => None,
-                Links::Hopeless => {
+                LinkQuality::Harsh if !is_ever_right(lull.end - STILL - WITHIN, lull.end) => {
+                    first_wrong(lull.end, lull.end)
+                }
+                LinkQuality::Harsh => None,
+                LinkQuality::Hopeless => {
                     tally.unchecked += 1;
                     continue;
                 }
@@ -129,7 +131,12 @@ impl<'a> Lulls<'a> {
         tally
     }
 
-    fn judge_last_commands<'l>(&self, expected: impl Iterator<Item = &'l Line<'l>>, links: Links, tally: &mut Tally) {
+    fn judge_last_commands<'l>(
+        &self,
+        expected: impl Iterator<Item = &'l Line<'l>>,
+        links: LinkQuality,
+        tally: &mut Tally,
+    ) {
         let commands = self.record.plant.commands.iter();
         let in_force: FxHashMap<_, _> =
             commands.map(|(name, device, value, source)| ((&**name, &**device), (*value, &**source))).collect();
@@ -140,7 +147,7 @@ impl<'a> Lulls<'a> {
         for (name, device, value, source) in expected {
             let (held, expected) = (in_force.get(&(&**name, *device)).copied(), (*value, *source));
             // On worse links a command may have lapsed at just that moment.
-            if links != Links::Good || held.is_none() && self.record.run.share.is_some() {
+            if links != LinkQuality::Good || held.is_none() && self.record.run.share.is_some() {
                 tally.unchecked += 1;
                 continue;
             }

@@ -30,15 +30,15 @@ pub struct Period {
 
 /// The three kinds of link in the benchmark, with some room.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Links {
+pub enum LinkQuality {
     Good,
     Harsh,
     /// So slow or lossy that controllers do not count as reachable.
     Hopeless,
 }
 
-impl Links {
-    fn of(conditions: &Conditions) -> Links {
+impl LinkQuality {
+    fn of(conditions: &Conditions) -> LinkQuality {
         let within = |delay_ms: f64, loss: f64, reorder: f64| {
             conditions.delay_ms + conditions.jitter_ms <= delay_ms
                 && conditions.loss <= loss
@@ -46,18 +46,18 @@ impl Links {
                 && conditions.pole_kbit_s.is_none_or(|cap| cap >= 256.0)
         };
         match (within(60.0, 0.02, 0.25), within(200.0, 0.1, 0.5)) {
-            (true, _) => Links::Good,
-            (_, true) => Links::Harsh,
-            _ => Links::Hopeless,
+            (true, _) => LinkQuality::Good,
+            (_, true) => LinkQuality::Harsh,
+            _ => LinkQuality::Hopeless,
         }
     }
 }
 
-pub fn worst_links(record: &Record, from: Time, to: Time) -> Links {
+pub fn worst_links(record: &Record, from: Time, to: Time) -> LinkQuality {
     let worst = |links: &Vec<(Time, Conditions)>| {
         let first = links.partition_point(|&(since, _)| since <= from).saturating_sub(1);
         let during = links[first..].iter().take_while(|&&(since, _)| since <= to);
-        during.map(|(_, conditions)| Links::of(conditions)).max().unwrap_or(Links::Good)
+        during.map(|(_, conditions)| LinkQuality::of(conditions)).max().unwrap_or(LinkQuality::Good)
     };
     worst(&record.run.links).max(worst(&record.plant.field.links))
 }
@@ -92,7 +92,7 @@ fn saved_as(record: &Record, operation: &Operation) -> Option<Revision> {
 pub fn of_the_system(record: &Record) -> Vec<Unrest> {
     let mut stretches: Vec<(Time, Time)> = record.outages().into_values().flatten().collect();
     let changes = record.run.links.windows(2).chain(record.plant.field.links.windows(2));
-    for pair in changes.filter(|pair| Links::of(&pair[0].1) > Links::of(&pair[1].1)) {
+    for pair in changes.filter(|pair| LinkQuality::of(&pair[0].1) > LinkQuality::of(&pair[1].1)) {
         stretches.push((pair[1].0, pair[1].0));
     }
     for operation in &record.operator {

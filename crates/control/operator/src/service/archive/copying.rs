@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use miniz_oxide::deflate::compress_to_vec;
 use miniz_oxide::inflate::decompress_to_vec_with_limit;
 use poletop_keeper::Record;
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use serde::{Deserialize, Serialize};
 
 use super::Archive;
@@ -49,7 +49,7 @@ pub struct Copying {
     /// When this keeper last said that its archive is not whole, unless it has since said that it is.
     told: Option<Instant>,
     /// When each other keeper last said so.
-    lacking: BTreeMap<ControllerId, Instant>,
+    lacking: BTreeMap<NodeId, Instant>,
 }
 
 impl Copying {
@@ -63,7 +63,7 @@ impl Copying {
     }
 
     /// Whether that keeper has said the same of its own archive.
-    pub fn is_under_way_at(&self, keeper: ControllerId) -> bool {
+    pub fn is_under_way_at(&self, keeper: NodeId) -> bool {
         self.lacking.get(&keeper).is_some_and(|said| said.elapsed() < BELIEVE_FOR)
     }
 
@@ -78,11 +78,7 @@ impl Copying {
     }
 
     /// The question to send now, if one is due.
-    pub fn ask(
-        &mut self,
-        gaps: Vec<Range<u64>>,
-        others: impl FnOnce() -> Vec<ControllerId>,
-    ) -> Option<(ControllerId, Vec<u8>)> {
+    pub fn ask(&mut self, gaps: Vec<Range<u64>>, others: impl FnOnce() -> Vec<NodeId>) -> Option<(NodeId, Vec<u8>)> {
         if gaps != self.gaps {
             (self.gaps, self.asked, self.asks_at) = (gaps, 0, None);
         }
@@ -98,7 +94,7 @@ impl Copying {
     }
 
     /// Takes a message from another keeper, and returns any reply. What is in the archive already is never replaced.
-    pub fn receive(&mut self, archive: &mut Archive, from: ControllerId, message: &[u8]) -> Option<Vec<u8>> {
+    pub fn receive(&mut self, archive: &mut Archive, from: NodeId, message: &[u8]) -> Option<Vec<u8>> {
         let plain = decompress_to_vec_with_limit(message.get(1..)?, 16 * BATCH_BYTES).ok()?;
         match postcard::from_bytes(&plain).ok()? {
             Message::Want(gaps) => {
@@ -137,7 +133,7 @@ mod tests {
     fn the_others_know_from_a_keepers_restart_until_its_last_gap_is_filled() {
         let folder = tempfile::tempdir().unwrap();
         let mut archive = Archive::open(folder.path(), drop).unwrap();
-        let (mut ours, mut theirs, us) = (Copying::default(), Copying::default(), ControllerId(1));
+        let (mut ours, mut theirs, us) = (Copying::default(), Copying::default(), NodeId(1));
         let mut known_after = |is_rejoining, gap: Option<Range<u64>>| {
             ours.ask(gap.into_iter().collect(), Vec::new);
             let told = ours.tell(is_rejoining).inspect(|message| _ = theirs.receive(&mut archive, us, message));

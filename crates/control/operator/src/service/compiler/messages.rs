@@ -3,7 +3,7 @@
 use std::io::{self, Read, Write};
 
 use poletop_controller::inspect::{Errand, Letter};
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +31,7 @@ pub enum ToCompiler {
     },
     /// Controllers' replies to its errands.
     Replies {
-        relay: ControllerId,
+        relay: NodeId,
         replies: Vec<Letter<Vec<u8>>>,
     },
 }

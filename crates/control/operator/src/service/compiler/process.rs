@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 
 use poletop_controller::inspect::{Errand, Letter};
 use poletop_keeper::{Compiled, Job, Snapshot, Transfer};
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_trust::Credentials;
 
 use super::Question;
@@ -76,7 +76,7 @@ impl Process {
     }
 
     /// They are dropped unless the process is at work.
-    pub fn deliver(&self, relay: ControllerId, replies: &[Letter<Vec<u8>>]) {
+    pub fn deliver(&self, relay: NodeId, replies: &[Letter<Vec<u8>>]) {
         let is_at_work = |running: &&Running| lock(&running.waiting).as_ref().is_some_and(|all| !all.is_empty());
         if let Some(running) = lock(&self.running).as_ref().filter(is_at_work) {
             running.outbox.send(ToCompiler::Replies { relay, replies: replies.to_vec() }).ok();

@@ -7,7 +7,7 @@ use std::{io, panic, process, thread};
 use anyhow::Context;
 use poletop_inspect::Inspector;
 use poletop_keeper::{Job, Planner, Seal, Transfer};
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_trust::{Credentials, Purpose};
 
 use super::limits;
@@ -26,7 +26,7 @@ pub fn serve_as_compiler() -> anyhow::Result<()> {
     limits::confine(setup.memory_mb)?;
 
     let credentials = Credentials::parse(&setup.credentials)?;
-    let me = ControllerId::of(&credentials.identity().name);
+    let me = NodeId::of(&credentials.identity().name);
     let seal: Seal = Arc::new(move |body| credentials.sign(Purpose::Seal, body));
     let (inspector, mailbox) = Inspector::new(me, |errands| tell_keeper(&FromCompiler::Errands(errands)));
     let inspector = Arc::new(inspector);

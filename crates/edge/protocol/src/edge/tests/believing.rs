@@ -95,8 +95,8 @@ fn a_frame_is_dated_no_later_than_its_sender_says_and_a_rival_is_owed_an_answer_
 fn a_new_list_of_hosts_keeps_only_the_frame_of_one_that_stays() {
     let mut rig = listening();
     rig.say(1, Some((NEW, 0, 0)));
-    rig.edge.set_hosts([1, 2].map(ControllerId).into());
-    assert_eq!(rig.edge.believed().map(|heard| (heard.host, heard.rank)), Some((ControllerId(1), 0)));
-    rig.edge.set_hosts([2, 3].map(ControllerId).into());
+    rig.edge.set_hosts([1, 2].map(NodeId).into());
+    assert_eq!(rig.edge.believed().map(|heard| (heard.host, heard.rank)), Some((NodeId(1), 0)));
+    rig.edge.set_hosts([2, 3].map(NodeId).into());
     assert_eq!(rig.edge.believed(), None);
 }

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::{ControllerId, PlanName, Rows};
+use poletop_plan::{NodeId, PlanName, Rows};
 use smallvec::smallvec;
 
 use super::{Edge, Facing, Post, Stance};
@@ -61,11 +61,11 @@ impl Post for Outbox {
         self.numbered
     }
 
-    fn timeout(&self, _: ControllerId) -> Duration {
+    fn timeout(&self, _: NodeId) -> Duration {
         TIMEOUT
     }
 
-    fn post(&mut self, to: ControllerId, note: Note, twice: bool) {
+    fn post(&mut self, to: NodeId, note: Note, twice: bool) {
         self.sent.push(Sent { at: self.now, rank: to.0 as usize, note, twice });
     }
 }
@@ -89,7 +89,7 @@ impl Rig {
     /// The edge has just begun, and its hosts are all dead.
     fn new() -> Rig {
         let out = Outbox { now: Instant(0), is_overloaded: false, numbered: 0, sent: Vec::new() };
-        let edge = Edge::new(CHANNEL, Facing::Parent, (0..HOSTS as u64).map(ControllerId));
+        let edge = Edge::new(CHANNEL, Facing::Parent, (0..HOSTS as u64).map(NodeId));
         let (alive, replies, stuck, asks, echoes, news) = Default::default();
         Rig { edge, out, alive, replies, stuck, asks, echoes, news }
     }
@@ -127,7 +127,7 @@ impl Rig {
     }
 
     fn deliver(&mut self, rank: usize, boot: u64, note: Note) -> bool {
-        let sender = Sender { id: ControllerId(rank as u64), is_gateway: false, boot, sent: self.out.now };
+        let sender = Sender { id: NodeId(rank as u64), is_gateway: false, boot, sent: self.out.now };
         let is_heard = self.edge.hear(sender, note, &mut self.out);
         self.turn();
         is_heard

@@ -66,7 +66,7 @@ impl State {
 
     fn heard(&self, Said { rank, id, taken, missing, news_since }: Said) -> Heard {
         let frame = Arc::new(frame(id.into(), time(taken), self.counts[usize::from(taken)].into(), missing.into()));
-        Heard { host: ControllerId(rank as u64), rank, boot: 1, frame, news_since: time(news_since) }
+        Heard { host: NodeId(rank as u64), rank, boot: 1, frame, news_since: time(news_since) }
     }
 
     /// Says whether its belief has changed.

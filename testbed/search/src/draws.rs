@@ -3,9 +3,9 @@
 use std::ops::Range;
 use std::time::Duration;
 
-pub struct Dice(pub fastrand::Rng);
+pub struct Draws(pub fastrand::Rng);
 
-impl Dice {
+impl Draws {
     pub fn percent(&mut self, percent: u32) -> bool {
         self.0.u32(..100) < percent
     }

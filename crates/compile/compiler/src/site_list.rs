@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use poletop_language::Grid;
-use poletop_plan::{Contact, ControllerId, SiteId};
+use poletop_plan::{Contact, NodeId, SiteId};
 use rustc_hash::FxHashMap;
 
 /// A controller's row in `controller.csv`, and so its site.
@@ -15,58 +15,58 @@ pub const DEPOTS: usize = 3;
 #[derive(Debug, PartialEq)]
 pub struct Controller {
     pub contact: Contact,
-    pub id: ControllerId,
+    pub id: NodeId,
     pub area: usize,
     pub is_substation: bool,
     /// Of a pole: the head of the first feeder that it has a bus on.
-    pub head: Option<Site>,
+    pub feeder_head: Option<Site>,
     pub buses: usize,
 }
 
 #[derive(Debug, Default, PartialEq)]
-pub struct Roster {
+pub struct SiteList {
     pub controllers: Vec<Controller>,
     pub areas: Vec<Vec<Site>>,
 }
 
-impl Roster {
-    /// The only files that a roster is read from.
+impl SiteList {
+    /// The only files that a site list is read from.
     pub fn files(grid: &Grid) -> Grid {
         let file = |name: &str| Some((name.to_owned(), grid.sheets.get(name)?.clone()));
         Grid { sheets: ["controller", "feeder", "bus"].into_iter().filter_map(file).collect() }
     }
 
     /// Without the columns `substation` and `kind`, all are poles of one area.
-    pub fn read(grid: &Grid) -> Roster {
-        let (mut roster, grid) = (Roster::default(), &Roster::files(grid));
-        let Some(sheet) = grid.sheets.get("controller") else { return roster };
+    pub fn read(grid: &Grid) -> SiteList {
+        let (mut site_list, grid) = (SiteList::default(), &SiteList::files(grid));
+        let Some(sheet) = grid.sheets.get("controller") else { return site_list };
         let columns = ["id", "substation", "kind", "address"].map(|name| sheet.column(name));
         let mut areas = BTreeMap::new();
         for row in 0..sheet.row_count() {
             let [name, area, kind, address] = columns.map(|column| column.map_or("", |it| sheet.cell(row, it)));
-            let area = *areas.entry(area).or_insert(roster.areas.len());
-            roster.areas.resize(areas.len(), Vec::new());
-            roster.areas[area].push(row as Site);
+            let area = *areas.entry(area).or_insert(site_list.areas.len());
+            site_list.areas.resize(areas.len(), Vec::new());
+            site_list.areas[area].push(row as Site);
             let contact = Contact { name: name.into(), address: address.into() };
-            roster.controllers.push(Controller {
+            site_list.controllers.push(Controller {
                 id: contact.id(),
                 contact,
                 area,
                 is_substation: kind == "substation",
-                head: None,
+                feeder_head: None,
                 buses: 0,
             });
         }
-        for (site, head) in roster.heads(grid).unwrap_or_default() {
-            let controller = &mut roster.controllers[site as usize];
+        for (site, feeder_head) in site_list.feeder_heads(grid).unwrap_or_default() {
+            let controller = &mut site_list.controllers[site as usize];
             controller.buses += 1;
-            controller.head = controller.head.or(Some(head).filter(|_| !controller.is_substation));
+            controller.feeder_head = controller.feeder_head.or(Some(feeder_head).filter(|_| !controller.is_substation));
         }
-        roster
+        site_list
     }
 
     /// For each bus, its controller and its feeder's. `None` if the grid does not say.
-    fn heads(&self, grid: &Grid) -> Option<Vec<(Site, Site)>> {
+    fn feeder_heads(&self, grid: &Grid) -> Option<Vec<(Site, Site)>> {
         let sites = self.sites_by_name();
         let controllers = |file: &str, key: &str| {
             let sheet = grid.sheets.get(file)?;
@@ -74,8 +74,12 @@ impl Roster {
             let row = move |row| Some((sheet.cell(row, key), *sites.get(sheet.cell(row, controller))?));
             Some((0..sheet.row_count()).filter_map(row))
         };
-        let heads: FxHashMap<&str, Site> = controllers("feeder", "id")?.collect();
-        Some(controllers("bus", "feeder")?.filter_map(|(feeder, site)| Some((site, *heads.get(feeder)?))).collect())
+        let feeder_heads: FxHashMap<&str, Site> = controllers("feeder", "id")?.collect();
+        Some(
+            controllers("bus", "feeder")?
+                .filter_map(|(feeder, site)| Some((site, *feeder_heads.get(feeder)?)))
+                .collect(),
+        )
     }
 
     pub fn at(&self, site: Site) -> &Controller {

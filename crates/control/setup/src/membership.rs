@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, ensure};
 use poletop_edge::Address;
 use poletop_language::{Diagnostic, Diagnostics, Grid, Sheet};
-use poletop_plan::ControllerId;
+use poletop_plan::NodeId;
 use poletop_trust::Role;
 
 /// A row of `controller.csv`.
@@ -23,27 +23,27 @@ pub struct Member {
 }
 
 #[derive(Clone, Debug)]
-pub struct Roster {
+pub struct Membership {
     /// In the order of `controller.csv`.
     pub members: Vec<Member>,
     /// The first keepers, by name.
     pub keepers: Vec<String>,
 }
 
-impl Roster {
-    pub fn of(grid: &Grid) -> Result<Roster> {
-        Roster::with_keepers(grid, None)
+impl Membership {
+    pub fn of(grid: &Grid) -> Result<Membership> {
+        Membership::with_keepers(grid, None)
     }
 
     /// `keepers` are those of a grid that is already running: its first keepers never change.
-    pub fn with_keepers(grid: &Grid, keepers: Option<Vec<String>>) -> Result<Roster> {
+    pub fn with_keepers(grid: &Grid, keepers: Option<Vec<String>>) -> Result<Membership> {
         let mut members = read_members(controller_sheet(grid)?)?;
         ensure!(!members.is_empty(), "controller.csv has no rows");
         let keepers = keepers.unwrap_or_else(|| choose_keepers(&members));
         for member in members.iter_mut().filter(|member| keepers.contains(&member.name)) {
             member.role = Role::Substation;
         }
-        Ok(Roster { members, keepers })
+        Ok(Membership { members, keepers })
     }
 
     /// Whom a pole asks for its slices before the keepers: its area's substation controllers, which stock them.
@@ -101,7 +101,7 @@ fn read_members(sheet: &Sheet) -> Result<Vec<Member>, Diagnostics> {
         if name.is_empty() {
             return Err(wrong(id, "this controller has no id".to_owned()));
         }
-        if let Some(earlier) = seen.insert(ControllerId::of(name), name) {
+        if let Some(earlier) = seen.insert(NodeId::of(name), name) {
             return Err(wrong(id, format!("this cannot be told from `{earlier}`, above")));
         }
         let role = match sheet.cell(row, kind) {
