@@ -394,6 +394,8 @@ takeovers under faults, and `benches/trade-offs`. All are at `88b231a`. In their
 [independent-checks.md](independent-checks.md) says which schedule went where. **These are not as strict.** They are smaller, their victims are fixed, they time no deadline, and
 nothing black-box now checks roles, revocation, timed facts or that a save is on two disks. The project's own tests still check those four.
 
+No write can now arrive too late to have effect, so `Outcome::Expired` is gone. `versions_and_revisions_never_go_down` forged such a write. It now forges a fail-safe, with the same four cases and verdicts.
+
 ## The tests of the old controller, the device link, the plant and the checks
 
 Not yet reviewed. The old tests are at 88b231a. `rules` is `crates/edge/gateway/tests/rules`, `models` is `crates/edge/gateway/src/models`,

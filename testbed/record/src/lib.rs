@@ -15,9 +15,7 @@ mod time;
 mod traces;
 
 pub use merge::Share;
-pub use plant::{
-    ByDevice, CommandLine, Episode, FieldRecord, InputRecord, Lag, Outcome, PlantRecord, Source, Totals, Write,
-};
+pub use plant::{ByDevice, CommandLine, Episode, FieldRecord, InputRecord, Lag, PlantRecord, Source, Totals, Write};
 pub use quality::{Customer, Moment, Peak, Quality};
 pub use record::{Answer, Fault, FaultKind, HistoryEntry, Operation, Record, Run, Saved, Usage};
 pub use replay::Replay;

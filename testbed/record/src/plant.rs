@@ -97,7 +97,6 @@ pub struct Write {
     pub version: u64,
     pub value: Number,
     pub source: Source,
-    pub outcome: Outcome,
     /// As far as its renewals moved it. It is [`Time::NEVER`] for an output that is declared `hold`.
     pub expires: Time,
 }
@@ -109,14 +108,6 @@ pub enum Source {
     Failsafe,
     /// The device's own timer.
     Lapse,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Outcome {
-    Applied,
-    /// It arrived after its expiry, and had no effect.
-    Expired,
 }
 
 /// From an over-limit reading on a calm feeder until the last of its sharing inverters has been curtailed.
@@ -223,9 +214,7 @@ impl PlantRecord {
     /// The last applied write or lapse of each output and device that has had one, in the reference run's order.
     pub fn held_at_end(&self) -> impl Iterator<Item = (&str, &str, &Write)> {
         self.writes.iter().flat_map(|(output, devices)| {
-            devices.iter().filter_map(|(device, writes)| {
-                Some((output.as_str(), &**device, writes.iter().rfind(|write| write.outcome == Outcome::Applied)?))
-            })
+            devices.iter().filter_map(|(device, writes)| Some((output.as_str(), &**device, writes.last()?)))
         })
     }
 }

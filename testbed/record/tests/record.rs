@@ -73,18 +73,10 @@ fn a_record_comes_back_from_disk() {
         .readings
         .insert("power".into(), InputRecord { key: "inverter".into(), columns: vec!["a".into(), "b".into()], devices });
     let (controller, value) = (NodeId::of("p"), Number::from_f64(1.5));
-    let (source, outcome) = (Source::Lapse, Outcome::Applied);
-    let lapse =
-        Write { at: at(2.0), controller, revision: Revision(1), version: 7, value, source, outcome, expires: at(2.0) };
-    let late = Write {
-        at: at(3.0),
-        version: 8,
-        value: Number::ZERO,
-        source: Source::Rule,
-        outcome: Outcome::Expired,
-        ..lapse
-    };
-    record.plant.writes.insert("limit".into(), [("i".into(), vec![lapse, late])].into());
+    let source = Source::Lapse;
+    let lapse = Write { at: at(2.0), controller, revision: Revision(1), version: 7, value, source, expires: at(2.0) };
+    let computed = Write { at: at(3.0), version: 8, value: Number::ZERO, source: Source::Rule, ..lapse };
+    record.plant.writes.insert("limit".into(), [("i".into(), vec![lapse, computed])].into());
     let held = Write { at: at(2.5), source: Source::Rule, expires: Time::NEVER, ..lapse };
     record.plant.writes.insert("tap".into(), [("r".into(), vec![held])].into());
     record.plant.commands.push(("ramp.x".into(), "i".into(), Some(value), "rate".into()));
@@ -113,7 +105,7 @@ fn a_record_comes_back_from_disk() {
     assert_eq!((&back.faults, &back.operator), (&record.faults, &record.operator));
     assert_eq!(back.revisions[&Revision(2)].grid.sheets["bus"].row_count(), 2);
     let held = std::fs::read_to_string(folder.path().join("final.csv")).unwrap();
-    assert_eq!(held, "output,device,value,source\nlimit,i,1.500000,failsafe\nramp.x,i,1.500000,rate\ntap,r,,hold\n");
+    assert_eq!(held, "output,device,value,source\nlimit,i,0.000000,rule\nramp.x,i,1.500000,rate\ntap,r,,hold\n");
     assert!(record.save(&folder.path().join("readings")).is_err(), "a folder of other files was written over");
 }
 
@@ -251,9 +243,8 @@ fn a_fact_is_in_force_with_the_last_of_those_that_waited_with_it() {
         answer: Answer::Saved(Revision(revision)),
     };
     record.operator = vec![put(2, 1.0, 1.5), put(3, 2.0, 3.0), put(4, 2.5, 3.0)];
-    let (controller, value, source, outcome) = (NodeId::of("p"), Number::ZERO, Source::Rule, Outcome::Applied);
-    let write =
-        Write { at: at(3.25), controller, revision: Revision(4), version: 1, value, source, outcome, expires: at(5.0) };
+    let (controller, value, source) = (NodeId::of("p"), Number::ZERO, Source::Rule);
+    let write = Write { at: at(3.25), controller, revision: Revision(4), version: 1, value, source, expires: at(5.0) };
     record.plant.writes.insert("limit".into(), [("i".into(), vec![write])].into());
     let changes = Report::new(&record, Promises::default(), Promises::default()).changes;
     assert_eq!(Vec::from_iter(changes.iter().map(|it| it.in_force_ms)), [None, Some(1250.0), Some(750.0)]);

@@ -1,6 +1,6 @@
 //! What reached one output of one device.
 
-use poletop_record::{Outcome, Record, Source, Time, Write};
+use poletop_record::{Record, Source, Time, Write};
 
 #[derive(Clone, Copy)]
 pub struct History<'a> {
@@ -21,14 +21,14 @@ impl<'a> History<'a> {
         History { output, device, writes: writes.map_or(&[], Vec::as_slice) }
     }
 
-    /// What controllers sent: all but the lapses.
+    /// What gateways wrote: all but the lapses.
     pub fn sent(&self) -> impl Iterator<Item = &'a Write> + use<'a> {
         self.writes.iter().filter(|write| write.source != Source::Lapse)
     }
 
-    /// The computed setpoints that took effect.
+    /// The setpoints that rules gave.
     pub fn computed(&self) -> impl Iterator<Item = &'a Write> + use<'a> {
-        self.writes.iter().filter(|write| write.source == Source::Rule && write.outcome == Outcome::Applied)
+        self.writes.iter().filter(|write| write.source == Source::Rule)
     }
 
     pub fn until(&self, at: Time) -> &'a [Write] {
@@ -37,8 +37,7 @@ impl<'a> History<'a> {
 
     /// What the device held at `from`, if anything, and then all that it held up to `to`.
     pub fn held(&self, from: Time, to: Time) -> impl Iterator<Item = Option<&'a Write>> + use<'a> {
-        let applied = |write: &&Write| write.outcome == Outcome::Applied;
         let (before, during) = self.until(to.max(from)).split_at(self.until(from).len());
-        std::iter::once(before.iter().rfind(applied)).chain(during.iter().filter(applied).map(Some))
+        std::iter::once(before.last()).chain(during.iter().map(Some))
     }
 }

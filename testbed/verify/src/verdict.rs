@@ -5,7 +5,7 @@ use std::fmt;
 use std::time::Duration;
 
 use poletop_plan::NodeId;
-use poletop_record::{Answer, Operation, Outcome, Promises, Record, Source, Time, Write};
+use poletop_record::{Answer, Operation, Promises, Record, Source, Time, Write};
 
 use crate::history::History;
 use crate::tally::{Finding, Tallies, Tally};
@@ -83,13 +83,12 @@ fn tell_write(record: &Record, write: &Write) -> String {
     let Write { revision, version, value, expires, .. } = write;
     let writer = record.run.roster.0.iter().find(|member| NodeId::of(&member.name) == write.controller);
     let writer = writer.map_or("its gateway", |member| &member.name);
-    let late = if write.outcome == Outcome::Expired { ", too late" } else { "" };
     let kind = match write.source {
         Source::Lapse => return format!("version {version} lapsed to {value}"),
         Source::Rule => "computed",
         Source::Failsafe => "fail-safe",
     };
-    format!("{writer} wrote {value} ({kind}) as version {version} of revision {revision}, until {expires}{late}")
+    format!("{writer} wrote {value} ({kind}) as version {version} of revision {revision}, until {expires}")
 }
 
 fn tell_operation(Operation { verb, what, answered, answer, .. }: &Operation) -> String {

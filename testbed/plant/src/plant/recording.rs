@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use poletop_language::Number;
 use poletop_plan::{DeviceName, NodeId};
-use poletop_record::{ByDevice, InputRecord, Outcome, PlantRecord, Source, Time, Write};
+use poletop_record::{ByDevice, InputRecord, PlantRecord, Source, Time, Write};
 
 use super::Plant;
 use crate::devices::{Body, Device};
@@ -104,8 +104,8 @@ impl Plant {
             }
         };
         device.gateway = gateway;
-        let (controller, outcome) = (NodeId::of(host), Outcome::Applied);
-        let write = Write { at, controller, revision, version, value, source, outcome, expires };
+        let controller = NodeId::of(host);
+        let write = Write { at, controller, revision, version, value, source, expires };
         self.apply(index, output, write, lease.map(|lease| lease.failsafe));
     }
 

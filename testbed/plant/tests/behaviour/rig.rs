@@ -9,7 +9,7 @@ use poletop_gateway::Action;
 use poletop_language::{Grid, Kind, Model, Number, Program, Readings, Type};
 use poletop_plan::{DeviceName, NodeId, Revision};
 use poletop_plant::{Plant, Rival};
-use poletop_record::{Outcome, PlantRecord, Source, Time, Write};
+use poletop_record::{PlantRecord, Source, Time, Write};
 use poletop_reference::Reference;
 use poletop_scenario::{Event, Happening, PlantEvent, ProgramText, Quantity, Scenario};
 
@@ -146,7 +146,6 @@ impl Rig {
             version: self.version,
             value: Number::from_f64(value),
             source,
-            outcome: Outcome::Applied,
             expires: self.now + Duration::from_secs(2),
         };
         self.plant.write_by_hand(&device, output, write, Number::from_f64(1.5));

@@ -101,6 +101,11 @@ fn writes(path: &Path) -> Result<BTreeMap<String, ByDevice<Vec<Write>>>> {
     each_row(path, |row| {
         let (at, output, device, by, revision, version, value, source, outcome, expires): WriteRow =
             row.deserialize(None)?;
+        match outcome {
+            super::APPLIED => {}
+            "expired" => return Ok(()),
+            _ => bail!("a write's outcome is `applied`"),
+        }
         let (at, value, expires, controller) = (parse(at)?, parse(value)?, expiry(expires)?, NodeId::of(by));
         entry(entry(&mut all, output), device).push(Write {
             at,
@@ -109,7 +114,6 @@ fn writes(path: &Path) -> Result<BTreeMap<String, ByDevice<Vec<Write>>>> {
             version,
             value,
             source,
-            outcome,
             expires,
         });
         Ok(())

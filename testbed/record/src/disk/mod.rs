@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use poletop_plan::Revision;
 use serde::{Deserialize, Serialize};
 
-use crate::{CommandLine, Episode, FaultKind, FieldRecord, Outcome, Run, Source, Totals};
+use crate::{CommandLine, Episode, FaultKind, FieldRecord, Run, Source, Totals};
 
 /// `run.json`: all that has no file of its own.
 #[derive(Serialize, Deserialize)]
@@ -37,7 +37,9 @@ struct RevisionFiles {
 
 const WRITES: [&str; 10] =
     ["at_s", "output", "device", "controller", "revision", "version", "value", "source", "outcome", "expires_s"];
-type WriteRow<'a> = (&'a str, &'a str, &'a str, &'a str, Revision, u64, &'a str, Source, Outcome, &'a str);
+/// The column `outcome` of every write. Older builds also recorded writes that came too late to have any effect.
+const APPLIED: &str = "applied";
+type WriteRow<'a> = (&'a str, &'a str, &'a str, &'a str, Revision, u64, &'a str, Source, &'a str, &'a str);
 
 const OPERATOR: [&str; 7] = ["sent_s", "answered_s", "do", "what", "outcome", "revision", "request"];
 type OperatorRow<'a> = (&'a str, &'a str, &'a str, &'a str, &'a str, Option<Revision>, &'a str);

@@ -94,12 +94,21 @@ impl Record {
             }
             rows.sort_by_key(|(.., write)| write.at);
             rows.into_iter().try_for_each(|(output, device, write)| {
-                let Write { at, controller, revision, version, value, source, outcome, expires } = write;
+                let Write { at, controller, revision, version, value, source, expires } = write;
                 let (at, value) = (at.to_string(), value.to_string());
                 let expires = if expires == Time::NEVER { String::new() } else { expires.to_string() };
                 let by = names.get(&controller).copied().unwrap_or_default();
                 file.serialize::<WriteRow>((
-                    &at, output, device, by, revision, version, &value, source, outcome, &expires,
+                    &at,
+                    output,
+                    device,
+                    by,
+                    revision,
+                    version,
+                    &value,
+                    source,
+                    super::APPLIED,
+                    &expires,
                 ))
             })
         })

@@ -12,7 +12,7 @@ use poletop_scenario::{Traffic, cells};
 pub use reaction::{Apart, Reaction, Reactions, Slowest};
 use serde::Serialize;
 
-use crate::{Answer, Customer, Moment, Operation, Outcome, Peak, Record, Source, Time, Write};
+use crate::{Answer, Customer, Moment, Operation, Peak, Record, Source, Time, Write};
 
 /// A plant later than this with its readings was too busy to time anything.
 const MOST_LAG_MS: f64 = 20.0;
@@ -168,7 +168,7 @@ fn all_writes(record: &Record) -> impl Iterator<Item = &Vec<Write>> {
 }
 
 fn startup(record: &Record) -> Option<Time> {
-    let is_computed = |write: &&Write| write.source == Source::Rule && write.outcome == Outcome::Applied;
+    let is_computed = |write: &&Write| write.source == Source::Rule;
     let firsts = all_writes(record).filter_map(|writes| Some(writes.iter().find(is_computed)?.at));
     // A program whose outputs all hold may have had nothing to write by then.
     let last = firsts.filter(|at| *at <= record.run.zero).max().unwrap_or(record.run.zero);
@@ -191,7 +191,7 @@ fn changes(record: &Record) -> Vec<Change> {
     let mut in_force: BTreeMap<Revision, Time> = BTreeMap::new();
     for writes in all_writes(record) {
         for same_revision in writes.chunk_by(|a, b| a.revision == b.revision) {
-            if let Some(first) = same_revision.iter().find(|write| write.outcome == Outcome::Applied) {
+            if let Some(first) = same_revision.first() {
                 let last = in_force.entry(first.revision).or_default();
                 *last = first.at.max(*last);
             }

@@ -2,7 +2,7 @@
 //!
 //! A case is a write that reached a device. An output that is declared `hold` is written whenever the rules ask anew.
 
-use poletop_record::{Outcome, Source, Time, Write};
+use poletop_record::{Source, Time, Write};
 use rustc_hash::FxHashSet;
 
 use crate::history::History;
@@ -12,10 +12,9 @@ pub fn check(history: &History, tally: &mut Tally) {
     let mut versions = FxHashSet::default();
     let mut held: Option<&Write> = None;
     for write in history.writes {
-        let applied = write.outcome == Outcome::Applied;
         if write.source != Source::Lapse {
             let content = |write: &Write| (write.revision, write.value, write.source);
-            let same = held.filter(|held| applied && write.expires != Time::NEVER && content(held) == content(write));
+            let same = held.filter(|held| write.expires != Time::NEVER && content(held) == content(write));
             let wrong = match versions.insert(write.version) {
                 false => Some(format!("got version {} twice", write.version)),
                 true => {
@@ -24,8 +23,6 @@ pub fn check(history: &History, tally: &mut Tally) {
             };
             tally.case(history, write.at, wrong);
         }
-        if applied {
-            held = Some(write);
-        }
+        held = Some(write);
     }
 }

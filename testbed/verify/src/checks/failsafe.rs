@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 
 use poletop_plan::Revision;
-use poletop_record::{Outcome, Record, Source, Write};
+use poletop_record::{Record, Source, Write};
 
 use crate::history::History;
 use crate::revisions::Prepared;
@@ -17,10 +17,10 @@ impl<'a> Failsafes<'a> {
     pub fn new(record: &'a Record) -> Self {
         let mut cases: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for history in History::all(record) {
-            let mut applied = history.writes.iter().filter(|write| write.outcome == Outcome::Applied).peekable();
-            while let Some(write) = applied.next() {
+            let mut writes = history.writes.iter().peekable();
+            while let Some(write) = writes.next() {
                 // A plant that is stopped may not have come round to the last lapses.
-                let replaced = applied.peek().map_or(record.run.end - super::MAX_AGE, |next| next.at);
+                let replaced = writes.peek().map_or(record.run.end - super::MAX_AGE, |next| next.at);
                 if write.source != Source::Rule || replaced > write.expires {
                     cases.entry(write.revision).or_default().push((history, write));
                 }

@@ -1,6 +1,6 @@
 //! Each device receives setpoints in increasing order of version, and its revision never goes down.
 //!
-//! A case is a write that reached a device, in time or not. A repeated version is left to `duplicate`.
+//! A case is a write that reached a device. A repeated version is left to `duplicate`.
 
 use crate::history::History;
 use crate::tally::Tally;

@@ -8,7 +8,7 @@ use poletop_language::{Grid, Number};
 use poletop_plan::{Command, DeviceName, Input, Lane, NodeId, Output, OutputKind, PlanName, Revision};
 use poletop_protocol::{Instant, Reading, Remote, Trace};
 use poletop_record::{
-    Answer, HistoryEntry, InputRecord, Operation, Outcome, Record, Saved, Series, Source, Time, Traces, Write,
+    Answer, HistoryEntry, InputRecord, Operation, Record, Saved, Series, Source, Time, Traces, Write,
 };
 use poletop_scenario::{ProgramText, Roster};
 
@@ -99,8 +99,8 @@ impl Story {
         ]);
         if level == round {
             let (at, controller, revision) = (ms(200 * round + 60), NodeId::of("pole"), Revision(1));
-            let (source, outcome) = (Source::Rule, Outcome::Applied);
-            self.writes().push(Write { at, controller, revision, version, value, source, outcome, expires });
+            let source = Source::Rule;
+            self.writes().push(Write { at, controller, revision, version, value, source, expires });
         }
         self.last_write().expires = expires;
     }

@@ -6,7 +6,7 @@ mod second_edition;
 use poletop_language::Number;
 use poletop_plan::{Command, NodeId, Revision};
 use poletop_protocol::{Reading, Remote, Trace};
-use poletop_record::{Answer, Fault, FaultKind, HistoryEntry, InputRecord, Outcome, Promises, Source, Write};
+use poletop_record::{Answer, Fault, FaultKind, HistoryEntry, InputRecord, Promises, Source, Write};
 use poletop_scenario::Conditions;
 use poletop_verify::{Verdict, verify};
 
@@ -249,9 +249,9 @@ fn an_acknowledged_save_must_be_in_the_history_and_a_refused_one_must_not() {
 fn versions_and_revisions_never_go_down() {
     let late = |version, revision| {
         move |story: &mut Story| {
-            let write =
-                Write { version, revision: Revision(revision), outcome: Outcome::Expired, ..*story.last_write() };
-            story.writes().push(write);
+            // Just after the end, where no other check minds a fail-safe.
+            fall_back(story, story.record.run.end.0 / 1000 + 1);
+            (story.last_write().version, story.last_write().revision) = (version, Revision(revision));
         }
     };
     breaks(&[], late(6, 1));

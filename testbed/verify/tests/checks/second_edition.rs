@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use poletop_plan::{Command, NodeId, OutputKind, Revision, StateColumn, StateSpec};
 use poletop_protocol::{Reading, Trace};
-use poletop_record::{InputRecord, Outcome, Promises, Source, Time, Write};
+use poletop_record::{InputRecord, Promises, Source, Time, Write};
 
 use crate::honest::{ROUNDS, Story, device, input, instant, lamps, ms, number, remote, sampled};
 use crate::story_breaks;
@@ -69,8 +69,8 @@ fn serve(story: &mut Story, round: u64) {
     story.a.push(Trace::Served { part: 0, answer: remote("pole", answer), expires, outputs });
     if version == round {
         let (at, controller, revision) = (ms(200 * round + 60), NodeId::of("pole"), Revision(1));
-        let (value, source, outcome, expires) = (number(sum), Source::Rule, Outcome::Applied, Time::NEVER);
-        taps(story).push(Write { at, controller, revision, version, value, source, outcome, expires });
+        let (value, source, expires) = (number(sum), Source::Rule, Time::NEVER);
+        taps(story).push(Write { at, controller, revision, version, value, source, expires });
     }
 }
 

@@ -6,7 +6,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use poletop_plan::{NodeId, OutputKind, Revision, SealedSlice};
 use poletop_plant::process::{Command, Setup, Shard};
-use poletop_record::{Outcome, Source, Time, Write};
+use poletop_record::{Source, Time, Write};
 use poletop_trust::{Credentials, Purpose};
 use serde_json::{Value, json};
 
@@ -93,10 +93,9 @@ impl Station {
         let writes: &Vec<Write> = &record.writes["limit"]["p1"];
         let sent: Vec<_> = writes.iter().filter(|write| write.source != Source::Lapse).collect();
         assert!(sent.is_sorted_by(|a, b| a.version < b.version && a.revision <= b.revision), "{writes:?}");
-        let applied: Vec<_> = writes.iter().filter(|write| write.outcome == Outcome::Applied).collect();
         let content = |write: &Write| (write.revision, write.value, write.source);
-        assert!(applied.windows(2).all(|pair| content(pair[0]) != content(pair[1])), "{writes:?}");
-        let computed = applied.iter().filter(|write| write.source == Source::Rule);
+        assert!(writes.windows(2).all(|pair| content(&pair[0]) != content(&pair[1])), "{writes:?}");
+        let computed = writes.iter().filter(|write| write.source == Source::Rule);
         let mut caps: Vec<_> = computed.map(|write| (write.value.to_f64(), write.controller)).collect();
         caps.dedup_by_key(|cap| cap.0);
         caps

@@ -5,7 +5,7 @@ use std::fs;
 
 use poletop_language::Number;
 use poletop_plan::NodeId;
-use poletop_record::{Answer, FaultKind, Outcome, Record, Source, Write};
+use poletop_record::{Answer, FaultKind, Record, Source, Write};
 
 use crate::trial::{STANDARD_LINKS, Trial, held, repository, second};
 
@@ -46,7 +46,7 @@ fn a_step_in_sun_is_cleared_by_cuts_in_proportion_to_output() {
 
 fn computed<'a>(record: &'a Record, output: &str) -> impl Iterator<Item = &'a Write> {
     let writes = record.plant.writes[output].values().flatten();
-    writes.filter(|write| write.source == Source::Rule && write.outcome == Outcome::Applied)
+    writes.filter(|write| write.source == Source::Rule)
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::process::{Command, Output};
 use std::sync::{Condvar, Mutex};
 use std::time::Duration;
 
-use poletop_record::{Outcome, Record, Time, Write};
+use poletop_record::{Record, Time, Write};
 use tempfile::TempDir;
 
 pub const STANDARD_LINKS: &str = "links = { delay_ms = 20, jitter_ms = 10, loss = 0.01 }";
@@ -101,7 +101,7 @@ pub fn held(record: &Record, at: Time) -> BTreeMap<(&str, &str), &Write> {
     let mut held = BTreeMap::new();
     for (output, devices) in &record.plant.writes {
         for (device, writes) in devices {
-            let last = writes.iter().rfind(|write| write.at <= at && write.outcome == Outcome::Applied);
+            let last = writes.iter().rfind(|write| write.at <= at);
             held.extend(last.map(|write| ((output.as_str(), &**device), write)));
         }
     }
