@@ -190,6 +190,8 @@ impl Plant {
 
     fn tick(&mut self, now: Time) {
         self.play_events(now);
+        // A lease that ran out since the last tick has ended before its gateway can come back.
+        self.revert(now);
         self.unattended.extend(self.field.play_faults(now));
         self.frozen_for += if now < self.frozen_until { TICK } else { Duration::ZERO };
         let ticks = ticks_to(now);
@@ -201,7 +203,6 @@ impl Plant {
             self.sample(now, self.phases[ticks % PHASES][turn]);
         }
         self.actuate(now);
-        self.revert(now);
     }
 }
 
