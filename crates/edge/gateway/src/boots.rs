@@ -1,7 +1,7 @@
 //! Chooses this start's boot number, so that no version or revision goes back, whatever has happened to the disk.
 //!
 //! A version is a boot number and a counter. A gateway cannot tell that its disk is old, so at every start it asks its
-//! site's hosts for the records that they have saved, takes a number above them all, and writes nothing until that is
+//! hosts and contacts for the records that they have saved, takes a number above them all, and writes nothing until that is
 //! saved in two places. Versions then rise so long as one copy of the last record survives and can be reached.
 //!
 //! A host's slice may be old too. So the record also has a revision, which is saved in the same way before anything is

@@ -75,9 +75,10 @@ impl Hosts {
         &mut self.peers[at]
     }
 
-    /// For each host, its last receipt.
+    /// The last receipt of each host and contact. The contacts never change, so a gateway that has lost its disk can find
+    /// its record there, wherever its hosts have moved to.
     pub fn receipts(&self) -> impl Iterator<Item = Option<&Receipt>> + Clone {
-        self.peers.iter().filter(|peer| peer.is_host).map(|peer| peer.receipt.as_ref())
+        self.peers.iter().map(|peer| peer.receipt.as_ref())
     }
 
     /// Whether it is a host. Until an assignment says who those are, the contacts of the configuration may ask.
@@ -138,7 +139,7 @@ impl Hosts {
         };
         for peer in &mut self.peers {
             // A host's record is replaced only once it has been seen.
-            let boot = record.filter(|_| peer.is_host && peer.receipt.is_some());
+            let boot = record.filter(|_| peer.receipt.is_some());
             let is_settled = !is_behind && peer.receipt.as_ref().is_some_and(|it| boot.is_none() || it.boot == boot);
             let due = |peer: &Peer| peer.asked + if is_settled { ROUTINE } else { peer.retry.min(longest(peer)) };
             if due(peer) <= out.now {
