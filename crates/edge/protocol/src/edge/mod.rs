@@ -227,6 +227,10 @@ impl Edge {
 
     /// A session with this node has just begun, so any ask that is waiting for it went nowhere. Says if any was.
     pub fn handle_connected(&mut self, peer: NodeId) -> bool {
+        // It may be another start, whose choices have the same numbers as the last one's. It must get no answer to those.
+        for host in self.hosts.iter_mut().filter(|host| host.id == peer && self.facing == Facing::Child) {
+            *host = Host::new(peer);
+        }
         let is_asked = self.hosts.iter().take(self.hedge.reach + 1).any(|host| host.id == peer);
         let was_waiting = is_asked && self.hedge.unanswered.is_some();
         if was_waiting {

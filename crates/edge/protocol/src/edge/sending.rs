@@ -81,9 +81,9 @@ impl Edge {
     pub fn offer(&mut self, now: Instant, frame: Arc<Frame>) {
         let urgency = self.urgency_of(&frame, now);
         self.press(urgency);
-        let believed = self.believed.as_ref().map(|heard| heard.rank);
+        let believed = self.believed.as_ref().map(|heard| (heard.rank, heard.boot));
         for (rank, host) in self.hosts.iter_mut().enumerate() {
-            if self.facing != Facing::Child || Some(rank) == believed {
+            if self.facing != Facing::Child || Some((rank, host.boot)) == believed {
                 host.ours = Some(frame.clone());
             }
         }

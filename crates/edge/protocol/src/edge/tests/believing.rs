@@ -100,3 +100,24 @@ fn a_new_list_of_hosts_keeps_only_the_frame_of_one_that_stays() {
     rig.edge.set_hosts([2, 3].map(NodeId).into());
     assert_eq!(rig.edge.believed(), None);
 }
+
+/// A start numbers its choices from 1, so it would take an answer to the last start's for one to its own.
+#[test]
+fn a_child_that_has_restarted_gets_no_answer_to_the_frame_of_its_last_start() {
+    for has_spoken in [false, true] {
+        let mut rig = Rig { edge: Edge::new(CHANNEL, Facing::Child, (0..HOSTS as u64).map(NodeId)), ..Rig::new() };
+        rig.run(ms(1));
+        rig.say(0, Some((NEW, 0, 0)));
+        rig.offer();
+        rig.edge.handle_connected(NodeId(0));
+        let before = rig.out.sent.len();
+        if has_spoken {
+            let note = rig.note(0, Some((NEW, 0, 1)));
+            rig.deliver(0, 2, note);
+        }
+        rig.offer();
+        rig.run(TICK);
+        let sent = &rig.out.sent[before..];
+        assert!(!sent.is_empty() && sent.iter().all(|sent| sent.note.frame.is_none()));
+    }
+}
