@@ -51,12 +51,30 @@ fail-safe in 182,000, on `harsh` with 100 controllers and seeds 7 to 9. The targ
 | --- | --- | --- | --- | --- | --- |
 | fail-safe | 28, 46, 100 | 206, 296, 370 | 154, 359, 643 | 206, 564, 1,109 | 98, 101, 154 |
 
-What is left of the storm is the standbys themselves: a host that is slow cannot be told from one that is dead until it replies. That is written
-down as a limit. A board with a fiftieth of a core, which is too little for the largest poles, stayed at about twice its usual packets, with
-some setpoints in fail-safe.
+That was not enough on real processes. When the plant or the whole machine is the bottleneck, delay causes traffic and traffic causes delay.
+With 300 controllers on 8 cores under `field-curtailing`, the start set off 275,000 packets a second, which took 7 s to die away, with 5,365
+inverter-seconds of fail-safe. Being overloaded had lasted one turn of the loop, so a swamped node hedged whenever it happened to be on time. A node is now
+*strained* for a second after it was late, and says so in its notes. Both ends of its edges then send nothing twice, and ask twice a second at most.
+The same run peaked at 211,000, was at a fifth of that 3 s later, and had no fail-safe. (One run each.)
+
+A host that is slow still cannot be told from one that is dead until it replies. That is written down as a limit.
 
 ## What the first runs found
 
 The first simulation of the new core kept every promise on 100 controllers. On 300, a tenth of the inverters were never controlled. Large slices
 travel in QUIC streams, which used to ride on the connection that a pole had opened for its frames. Frames now have sessions of their own, and a
 depot had no address to dial. It now dials the address from which the pole called.
+
+## What the fault search found later
+
+- **A wrong answer, once in 23,000 seeds.** A child that restarts numbers its choices from 1 again. Its parent still believed the old start's frame, and
+  sent the new start the answer to that, which it joined with a choice of the same number. An answer now goes only to the start that it is for.
+- **A revision that fell,** four times. A gateway lost its disk after a new grid model had given it other hosts, and asked the old ones. It now saves its
+  boot record with its configured contacts too, which never change.
+- **A fix of ours that did harm.** Keeping a whole frame over a partial one from the same host made each level of a tree wait until its lease was almost
+  over. It is now kept only while that host could not yet have given a child up.
+
+## The keepers' pieces
+
+Sending one piece of 16 kB at a time made Lakeshore's first deploy take 28 s on harsh links, where it had taken 6. Pieces now double while their receipts
+are prompt, and it takes 10 s. (`benches/run --sim harsh`.)
