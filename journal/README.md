@@ -2,6 +2,57 @@
 
 One file for each key decision: the problem, what was tried, the numbers, and the wrong guesses.
 
+# The second round
+
+## The gateway, and failover
+
+- [Failover with no owner](hedging.md)
+- [What a gateway believes, and how its versions survive](gateway-versions.md)
+- [Control leaves QUIC for Noise sessions](noise-sessions.md)
+- [The gateway's drivers](drivers.md)
+- [Silence, derived from the rules](bands.md)
+- [Inspection when nobody holds a site](asking-gateways.md)
+- [Recovering from a stolen substation controller](stolen-sealer.md)
+
+## The compiler and the language
+
+- [Lanes, clusters and hubs](lanes-and-trees.md)
+- [A cost model, gathering, and refusing what cannot run](cost-model.md)
+- [Aggregates over inequalities, and other heavy circuits](running-totals.md)
+- [Planning only what a change touches](incremental-planning.md)
+- [The second edition of the language](second-edition.md)
+- [Control quality, steps, and what `explain` predicts](control-quality.md)
+
+## Keepers and the control room
+
+- [Compiling in processes of its own](compiler-processes.md)
+- [A keeper that does not grow with age](bounded-history.md)
+- [What `promote` names](promote.md)
+- [Outputs that nothing writes](dropped-outputs.md)
+- [Guarded deploys](guarded-deploys.md)
+- [History: summed at the gateway, explained afterwards](history.md)
+- [Alarms live in the historian](alarms.md)
+- [SCADA](scada.md)
+
+## The repository
+
+- [Folders that show the layers](layout.md)
+- [One of each idea, and one meaning for each word](one-of-each.md)
+
+## Testing and measuring
+
+- [Searching the new core](searching-the-new-core.md)
+- [Testing and model-checking the gateway and the edge](model-checks.md)
+- [Six independent checks, and the one that replaced them](independent-checks.md)
+- [Changes to tests, reviewed](test-changes.md)
+- [The plant's process, with a real gateway for each bus](plant-with-gateways.md)
+- [A plant for programs with state](plant-physics.md)
+- [The peers, and how fair they are](peers.md)
+
+# The first round
+
+These describe the code as it then was, with its old folder names.
+
 ## The compiler
 
 - [Numbers](numbers.md)
@@ -11,29 +62,29 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Localization: ground the program, then place it](localization.md)
 - [Trees and standbys](trees.md)
 - [Small feeders are headed by a pole](small-feeders.md)
-- [Compile speed, and the size of slices](compile-speed.md)
-- [Evaluating afresh, or incrementally](afresh-or-incremental.md)
+- [Compile speed, and the size of slices](compile-speed.md). *Partly superseded by [incremental-planning](incremental-planning.md).*
+- [Evaluating afresh, or incrementally](afresh-or-incremental.md). *Superseded: the engine now reruns only what a frame changed.*
 
 ## The controller
 
-- [Frames and cuts: the root answers each child at once](frames-and-cuts.md)
-- [Pacing: a wave, against sending news at once](pacing.md)
+- [Frames and cuts: the root answers each child at once](frames-and-cuts.md). *Partly superseded by [lanes-and-trees](lanes-and-trees.md).*
+- [Pacing: a wave, against sending news at once](pacing.md). *Superseded by [bands](bands.md).*
 - [Control quality, steps, and what `explain` predicts](control-quality.md)
 - [The busiest board, and half of Central's bytes](busiest-board.md)
 - [Why two programs do not settle](settling.md)
-- [What a reading costs: waking up](wake-ups.md)
-- [Rehoming: the device is the witness](rehoming.md)
-- [Takeovers, again: splits, triple failures, false alarms and overload](takeovers.md)
-- [Stand-ins: a split needs no agreement on sides](stand-ins.md)
-- [A cut, on links that hold packets back](held-back-packets.md)
-- [Heard, or hearing, but not both](one-way-cuts.md)
+- [What a reading costs: waking up](wake-ups.md). *Superseded by [bands](bands.md).*
+- [Rehoming: the device is the witness](rehoming.md). *Superseded by [hedging](hedging.md).*
+- [Takeovers, again: splits, triple failures, false alarms and overload](takeovers.md). *Superseded by [hedging](hedging.md).*
+- [Stand-ins: a split needs no agreement on sides](stand-ins.md). *Superseded by [hedging](hedging.md).*
+- [A cut, on links that hold packets back](held-back-packets.md). *Superseded by [hedging](hedging.md).*
+- [Heard, or hearing, but not both](one-way-cuts.md). *Superseded by [hedging](hedging.md).*
 - [A pole with more than its link can carry](swamped-poles.md)
 - [How slices spread, and how a plan replaces another](slices.md)
 - [The second after a deploy](deploy-burst.md)
-- [The gateway: late writes, and the cost of leases](gateway.md)
-- [The transport between controllers](transport.md)
+- [The gateway: late writes, and the cost of leases](gateway.md). *Superseded by [gateway-versions](gateway-versions.md).*
+- [The transport between controllers](transport.md). *Partly superseded by [noise-sessions](noise-sessions.md).*
 - [A dial that finished late](late-dial.md)
-- [Stock inverters](sunspec.md)
+- [Stock inverters](sunspec.md). *Superseded by [drivers](drivers.md).*
 - [ARM boards, under QEMU](arm.md)
 
 ## Keepers and operators
@@ -50,9 +101,9 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The checks: believe the plant, and make the traces prove themselves](checks.md)
 - [The simulator](simulator.md)
 - [The fault search, and what it found](fault-search.md)
-- [A site that nobody held, for ever; and frantic seeds](forgotten-claim.md)
+- [A site that nobody held, for ever; and frantic seeds](forgotten-claim.md). *Superseded by [hedging](hedging.md).*
 - [Planted bugs](planted-bugs.md)
-- [A model of site ownership and the device link](site-model.md)
+- [A model of site ownership and the device link](site-model.md). *Superseded by [model-checks](model-checks.md).*
 - [Fuzzing the remaining decoders](fuzzing.md)
 - [Changes to tests, reviewed](test-changes.md)
 
@@ -61,12 +112,11 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [Generating Lakeshore](lakeshore.md)
 - [The plant: physics, determinism and lag](plant.md)
 - [OpenDSS: importing, and a second plant](opendss.md)
-- [Running on real processes](runner.md)
+- [Running on real processes](runner.md). *Partly superseded by [plant-with-gateways](plant-with-gateways.md).*
 - [The first working version](first-working.md)
 - [The peers, and how fair they are](peers.md)
 - [Timing other programs, and the largest feeder](timing-steps.md)
 - [The trade-offs again, on three new seeds](trade-offs.md)
 - [Lakeshore on real machines](real-machines.md)
 - [Half an hour at full load](soak.md)
-
-The independent checks, with their own code and results, are in [checks/independent](../checks/independent).
+- [The limits of the first design](first-promises.md)
