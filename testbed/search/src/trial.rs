@@ -53,7 +53,7 @@ impl Trial {
             sun: draws.pick(&[0.3, 1.0]),
             readings: subject.readings(draws),
             links: links(temper, draws),
-            devices: devices(temper, draws),
+            devices: devices(seed, temper, draws),
             drift_ppm: 400.0,
             ..Scenario::new(subject.grid.clone(), program, draws.ms(2_000..12_000))
         };
@@ -102,13 +102,18 @@ fn links(temper: Temper, draws: &mut Draws) -> Conditions {
     }
 }
 
-fn devices(temper: Temper, draws: &mut Draws) -> Devices {
-    Devices {
+fn devices(seed: u64, temper: Temper, draws: &mut Draws) -> Devices {
+    let devices = Devices {
         noise_pu: draws.pick(&[0.0, 0.0002]),
         noise_kw: draws.pick(&[0.0, 0.01]),
         loss: if temper == Temper::Rough { draws.pick(&[0.0, 0.0, 0.01]) } else { 0.0 },
         ..Devices::default()
+    };
+    // This draw once chose a kind of device link. Without it, each of the older seeds would have other faults.
+    if seed < FIRST_IN_THE_FIELD {
+        draws.percent(15);
     }
+    devices
 }
 
 fn add_requests(scenario: &mut Scenario, subject: &mut Subject, draws: &mut Draws) {

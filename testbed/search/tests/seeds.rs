@@ -30,6 +30,15 @@ fn the_first_seeds_with_faults_in_the_field_pass() {
     all_pass(2_000_000..2_000_030);
 }
 
+/// The search lets a program of the second edition be refused for any reason. None of these has a reason.
+#[test]
+fn valid_requests_of_the_second_edition_are_not_refused() {
+    for trial in (2_000_000..).map(Trial::new).filter(|trial| trial.may_be_refused).take(8) {
+        let failures = Trial { may_be_refused: false, ..trial }.judge().failures;
+        assert!(failures.is_empty(), "{}", failures.join("\n"));
+    }
+}
+
 fn all_pass(seeds: std::ops::Range<u64>) {
     let mut outcomes = Vec::new();
     search(seeds.clone(), 2, |outcome| outcomes.push(outcome));

@@ -24,6 +24,12 @@ fn packets_that_are_lost_disturb_nothing() {
         let outcome = stage.play();
         outcome.assert_undisturbed();
         assert_at_home(&outcome, &POLES, 0.0);
+        // What standard links lose is no reason for a standby to compute even one setpoint.
+        if links == Conditions::STANDARD {
+            for pole in POLES {
+                assert_eq!(outcome.writers(outcome.inverters("controller", pole)[0]), [pole]);
+            }
+        }
     }
 }
 
@@ -43,9 +49,12 @@ fn controllers_that_are_all_held_up_together_go_on_as_before() {
         let pause =
             |stage: Stage, turn| stage.fault(1.0 + (lasting + 0.45) * f64::from(turn), Fault::Pause, Who::All, lasting);
         let outcome = (0..5).fold(Stage::village("probe", 22.0), pause).play();
-        assert_at_home(&outcome, &POLES, 0.55 + (lasting + 0.45) * 5.0);
         if lasting < 1.0 {
             outcome.assert_no_failsafe();
+            assert_at_home(&outcome, &POLES, 0.0);
+        } else {
+            // A pause is longer than the time allowed, so only what follows the last one can be judged.
+            assert_at_home(&outcome, &POLES, 0.55 + (lasting + 0.45) * 5.0);
         }
     }
 }

@@ -129,13 +129,14 @@ fn history_and_alarms_come_through_failures() {
     let historian = Historian::start(&trial);
     assert!(run.0.wait().unwrap().success(), "the run broke a promise");
 
-    let [produced, lost, in_the_gap, holes, twice, curtailed_at, failsafe_at, gap_at] = duckdb(
+    let [produced, lost, in_the_gap, its_share, holes, twice, curtailed_at, failsafe_at, gap_at] = duckdb(
         &trial,
         [
             "select sum(energy_kwh) from devices",
             "select sum(lost_kwh) from devices",
             // The gateway that was killed forgot some seconds. Its 37 kW of inverters did as the feeder's other 204 kW.
             "select sum(if(gateway = 'bus/f3b2', -1, 37 / 204) * energy_kwh) from devices where feeder = 'f3'",
+            "select sum(37 / 204 * energy_kwh) from devices where feeder = 'f3' and gateway != 'bus/f3b2'",
             "select count(*) from (select device from devices where gateway != 'bus/f3b2' \
              group by device having max(period) != count(*))",
             "select count(*) - count(distinct (device, boot, period)) from devices",
@@ -155,6 +156,9 @@ fn history_and_alarms_come_through_failures() {
         ((produced + in_the_gap) / true_produced - 1.0).abs() < 0.01,
         "{produced} kWh, and the plant says {true_produced}"
     );
+    // That sum would be the same whatever the killed gateway had recorded. It is back for the last 8 s of the 20 s of sun.
+    let forgotten = in_the_gap / its_share.parse::<f64>().unwrap();
+    assert!((0.0..0.75).contains(&forgotten), "the killed gateway lacks {forgotten} of its energy");
     assert!((lost / true_lost - 1.0).abs() < 0.05, "{lost} kWh lost, and the plant says {true_lost}");
     assert_eq!([holes, twice], ["0", "0"], "every other gateway has each of its periods stored once");
 
