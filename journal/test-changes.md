@@ -298,7 +298,7 @@ found it at least as strict as the first. It has judged only simulations so far.
 ## Idle connections
 
 The first form of `idle_connections_make_room_for_a_revocation` also passed on the code from before the fix, since it was content with any
-one of 256 connections being open. It now asks that an early one still be open, and fails on that code. This has not been reviewed.
+one of 256 connections being open. It now asks that an early one still be open, and fails on that code. It is reviewed [below](#review-of-the-changes-that-came-with-the-new-core).
 
 ## Guarded deploys
 
@@ -309,7 +309,7 @@ test of a dropped output sees the same refusal in the dialog, before anything is
 
 ## Inspection through gateways
 
-No limit, timing, workload or seed changed. None of this has been reviewed.
+No limit, timing, workload or seed changed. It is reviewed [below](#review-of-the-changes-that-came-with-the-new-core).
 
 - **`why_says_where_the_break_is_when_a_lease_lapses`** failed on the new core, and is now `…when_the_root_is_lost`, with the same program and fault. A part
   that has lost its parent now writes fail-safes itself, so no lease lapses. The test still demands the fail-safe's value and the name of the lost site, but as a
@@ -319,7 +319,7 @@ No limit, timing, workload or seed changed. None of this has been reviewed.
 
 ## The plant's process, with real gateways
 
-None of this has been reviewed. The TCP device link is gone, and with it the subject of three tests in `tests/plant/main.rs`.
+It is reviewed [below](#review-of-the-changes-that-came-with-the-new-core). The TCP device link is gone, and with it the subject of three tests in `tests/plant/main.rs`.
 
 - `a_caller_that_stalls_talks_nonsense_or_never_reads_holds_up_nobody` is replaced by `a_flood_of_nonsense_at_one_gateway_holds_up_nobody`.
   Datagrams cannot stall or go unread, so it floods one gateway, from a stranger and from a controller's address, while every gateway must go on calling.
@@ -333,7 +333,7 @@ asks for the device traffic of every controller.
 
 ## Gateways as the one writer, and control in Noise sessions
 
-These have not been reviewed.
+It is reviewed [below](#review-of-the-changes-that-came-with-the-new-core).
 
 | test | change, and why |
 | --- | --- |
@@ -347,7 +347,7 @@ These have not been reviewed.
 
 ## The simulator's tests on the new core
 
-Not reviewed yet. Every schedule and seed is as it was, and every run is still held to every promise. Nobody holds a site now, so a test that
+It is reviewed [below](#review-of-the-changes-that-came-with-the-new-core). Every schedule and seed is as it was, and every run is still held to every promise. Nobody holds a site now, so a test that
 named the holder cannot be kept word for word. *Undisturbed* is new: no fail-safe, and every reading reaches every setpoint of its feeder within 1 s,
 counted from the first reading that would move `oldest` by over 1%. The old tests timed only a standby's first write.
 
@@ -378,7 +378,7 @@ they need no convergence case. Their final commands must still be exactly the ex
 
 ## History through failures
 
-This has not been reviewed. `history_and_alarms_come_through_failures` was corrected before it was first committed.
+It is reviewed [below](#review-of-the-changes-that-came-with-the-new-core). `history_and_alarms_come_through_failures` was corrected before it was first committed.
 
 It first compared the recorded energy with the plant's, to 1%, and failed by 1.85%. Part of that was a fault of the system,
 which [was fixed](history.md#what-went-wrong), and it then failed by 1.03%. The rest is the gap that a gateway's restart is
@@ -389,7 +389,7 @@ Before that failure, the two faults that must raise alarms had been lengthened f
 
 ## The six independent checkers
 
-Not reviewed yet. `checks/independent` is deleted: it judged holders, fences and a device link that no longer exist, and no test ran it. So are `benches/held-back`, which timed
+It is reviewed [below](#review-of-the-changes-that-came-with-the-new-core). `checks/independent` is deleted: it judged holders, fences and a device link that no longer exist, and no test ran it. So are `benches/held-back`, which timed
 takeovers under faults, and `benches/trade-offs`. All are at `88b231a`. In their place `scripts/test` runs `testbed/checks/black-box` on real processes, and sixteen scenarios in simulation.
 [independent-checks.md](independent-checks.md) says which schedule went where. **These are not as strict.** They are smaller, their victims are fixed, they time no deadline, and
 nothing black-box now checks roles, revocation, timed facts or that a save is on two disks. The project's own tests still check those four.
@@ -398,7 +398,7 @@ No write can now arrive too late to have effect, so `Outcome::Expired` is gone. 
 
 ## The tests of the old controller, the device link, the plant and the checks
 
-Not yet reviewed. The old tests are at 88b231a. `rules` is `crates/edge/gateway/tests/rules`, `models` is `crates/edge/gateway/src/models`,
+It is reviewed [below](#review-of-the-changes-that-came-with-the-new-core). The old tests are at 88b231a. `rules` is `crates/edge/gateway/tests/rules`, `models` is `crates/edge/gateway/src/models`,
 and `edge` and `link` are the tests of those modules in `crates/edge/protocol`.
 
 ### Deleted with the old controller
@@ -444,3 +444,53 @@ The plant's rig now writes by hand. No figure or tolerance in a test of the phys
 | Two comparisons of `clock_offsets` | Deleted. The record has none. |
 | `verify`'s honest record | Rebuilt with two gateways. Every doctored case is kept, and breaks the same checks. |
 | `only_a_kill_excuses_the_lost_tail_of_a_trace` | It counts 46 unchecked commands, not 1, since the gateway's trace of them survives. A gap in a gateway's trace is never excused. |
+
+## Review of the changes that came with the new core
+
+Reviewed by someone who did not write the change: every section from "Idle connections" on, and the diff of the tests since `88b231a`.
+The old `false_alarms`, `rehoming`, `dead_link`, `changes`, `keepers` and `shared_pole` were put back and run on the new core at `92d0042`, and 17 of their tests failed.
+The figures are from that commit unless they name another. A verdict with no figure comes from reading.
+
+### Rejected: looser, and hiding a regression
+
+**The search's old seeds had become other trials.** This was not listed. The draw that chose a kind of device link was deleted, and that
+shifted every later draw. So each seed that `seeds.rs` names for an old bug had other faults and requests, and no longer tested that bug. The draw
+is restored for seeds under 2,000,000. Six of them were written out, and their events are again those of `88b231a`.
+**One test then fails, and is left failing:** `a_saved_revision_spreads_while_the_keepers_have_no_leader`. Seed 14388, on links of 100 to 200 ms with 5% loss, breaks promise 1 in
+3 of the draws 0 to 20 (5, 6 and 12). The old core passes all 21. In draw 5, hosts take turns with a value and a fail-safe, and the fail-safe still holds at the deadline.
+
+    poletop search --seeds 14388 --write out && poletop sim out/14388/scenario.toml --seed 5
+
+| change | the regression |
+| --- | --- |
+| `links_that_are_too_slow_do_not_multiply_traffic` | **Slow links do multiply traffic, by 5.4**: 9,838 packets against 1,826, where 2.5 was allowed. The new bound shows only that the total is no more than the old core was allowed, and is met by 1%. The old test was right, since it guards against overload that feeds itself. |
+| `a_crowded_parent_gets_fewer_frames…` | On the old workload **a crowded parent gets 5.17 frames a second from each child, where under 4.7 was asked**. Crowding no longer slows anyone. The bound of 4.7 was moved to a run with no sun, which gives 1.86, so it tests little. |
+| `a_message_held_up_by_a_cut…` | Its workload was changed after it failed. On the old one **the message is lost**: in partitions of 2 to 20 s it was dropped, and only one of 0.5 s let it through. A failed dial always dropped its messages, but frames used to keep neighbours connected. Now an idle connection ends, so recovery rests on the sender's own retry. No broken promise was traced to this. |
+| The search never has harsh links on both hops for a whole trial | This was not listed. With them, 2000318 and 2000377 miss promise 1, among seeds 2,000,000 to 2,000,599. The brief's promise has no such exception. Device links are new, so this is a miss that the search does not count, and not a step back. |
+| The black-box check, in place of six | It is sound in what it judges, and it is run. But it is **not as strict**: no partitions, bad links, grid deploys or deadlines on real processes. Grid deploys and one-way partitions found most of the old faults. The sixteen scenarios are judged by the project's own `verify`. It does not stand in for an independent check under load. It also allows a lapse to be 1 s late. |
+| A revoked host's last value | The old test was right, and its promise was withdrawn: **a thief's value lasts up to 2 s after the gateway learns of the revocation**, where it ended at once. `threat-model.md` says so. In the new test an honest host replaces the value at once, so it does not time that lease. |
+
+### Looser than they needed to be, and tightened
+
+| change | verdict |
+| --- | --- |
+| "No site ever moves" became "standbys serve for under 2 s" | On standard links no standby computes one setpoint in 120 s, so **that is asserted again**. On the others the old assertion fails. Standbys take over for a moment 23 times on unreliable links in 120 s, and 121 times with packets held back in 200 s, where it was never. No device fails safe, and the inverters that were timed reacted within 0.7 s. That is accepted as the price of hedging, but **no test bounds how often it happens**. |
+| `controllers_that_are_all_held_up…` | It also began to look only after the last pause, which was not listed. For the two short pauses it now looks at the whole run again. |
+| `history_and_alarms_come_through_failures` | The 1% was wrong, since `history.md` allows the gap. But the estimate cancelled the killed gateway out of the sum, so that gateway could have recorded nothing, or double. It must now have from a quarter to all of its share. The longer faults are accepted: they are harder on the history, and the test also passed with both at 10 s, in one run. |
+| The search lets a second-edition request be refused | The old demand was wrong for a program that a fact makes invalid. But the excuse covers **any refusal, for any reason**, and none of those 600 seeds needs it. `valid_requests_of_the_second_edition_are_not_refused` now plays eight without it. The search itself is still too lenient. |
+
+### Accepted
+
+| change | verdict |
+| --- | --- |
+| The search spares a gateway's disk if several controllers lose theirs | Promise 4 used to assume that the gateway never forgot, so nothing is taken back. Without the rule, 2000121 and 2000937 use a version twice. **It is wider than the assumption**: it applies to any two controllers, in any area and at any time. In 2000121 only two poles and the gateway lost their disks, while the area's substation controller was down with its disk whole. |
+| `a_flapping_cut`, `a_crash_loop` | The count was of a mechanism that is gone. The host now changes twice in each flap, with no fail-safe, and every reaction is timed, which is new. |
+| `a_standby_that_is_cut_off_with_the_old_root…` | The old assertion passed at `92d0042`, and failed at `e8447c3`, where a standby answered for a moment in seed 3. It now depends on luck, so it was not restored. The new one times the device. |
+| The rest of the simulator's table | They named a holder. The replacements time every reading, which is stricter for a user. `hosts_that_can_do_no_better…` is looser by the number of parts, and counts wakings, which write nothing. |
+| `why_says_where_the_break_is…` | As strict. It asks for the same value and the same lost site, and the lapse has its own test, though not on real processes. |
+| `sites_and_why…`, guarded deploys, the daemon's other tests | As strict, or stricter. |
+| `idle_connections_make_room_for_a_revocation` | Stricter than its first form: the oldest must be closed, and an early one open. |
+| `curtailment_drives_stock_inverters…` | Stricter. The steady time is still longer than a lease, which the gateway now enforces, a paused pole must cost nothing, and every inverter must end at its fail-safe. |
+| The tests deleted with claims, heartbeats and the device link | Those mechanisms are gone. This was judged from the tables above, and not by reading each replacement. |
+
+Seed 2000566 misses promise 1 in the search as it stands. It is in no test.
