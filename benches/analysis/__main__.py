@@ -8,6 +8,7 @@ from pathlib import Path
 sys.path[0] = str(Path(__file__).resolve().parents[1])
 
 from analysis import plots, records, results, sunrise, targets  # noqa: E402
+from analysis.lines import line  # noqa: E402
 from analysis.records import Record  # noqa: E402
 from analysis.results import Run, number, ratio  # noqa: E402
 
@@ -16,6 +17,11 @@ def table(runs):
     """The targets, from folders of `benches/run`, or from reports named CONTENDER/SCENARIO.json."""
     runs = results.load(runs)
     return "\n".join([targets.table(runs), *results.pooled(runs), results.headline(runs)])
+
+
+def lines(runs):
+    """A line of figures for each run, from the same."""
+    return "\n".join(map(line, results.load(runs)))
 
 
 def draw(out, runs):
@@ -76,7 +82,7 @@ def sun(record, png):
 def main():
     parser = argparse.ArgumentParser(prog="benches/analysis", description=__doc__)
     commands = parser.add_subparsers(required=True)
-    for command in (table, draw, steps, readings, reboot, board, churn, quality, explain, sun):
+    for command in (table, lines, draw, steps, readings, reboot, board, churn, quality, explain, sun):
         its = commands.add_parser(command.__name__, help=command.__doc__, description=command.__doc__)
         its.set_defaults(command=command)
         for name in command.__code__.co_varnames[: command.__code__.co_argcount]:

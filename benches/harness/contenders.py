@@ -39,7 +39,9 @@ class Contender:
 
 def _build(package, folder=ROOT, target=TARGET):
     environment = os.environ | {"CARGO_TARGET_DIR": str(target)}
-    subprocess.run(["cargo", "build", "--release", "--package", package], cwd=folder, env=environment, check=True)
+    # The default members include poletop-edge, which poles run if it lies beside poletop.
+    chosen = [] if package == "poletop" else ["--package", package]
+    subprocess.run(["cargo", "build", "--release", *chosen], cwd=folder, env=environment, check=True)
     return target / "release" / package
 
 
@@ -49,7 +51,7 @@ def build_commit(revision, mend=lambda folder: None):
     found = subprocess.run(["git", "rev-parse", "--verify", f"{revision}^{{commit}}"], cwd=ROOT, capture_output=True)
     if found.returncode:
         sys.exit(f"{revision} is not a commit, a file, `tree` or a peer")
-    binary, folder = BUILDS / found.stdout.decode().strip(), BUILDS / "sources"
+    binary, folder = BUILDS / found.stdout.decode().strip() / "poletop", BUILDS / "sources"
     if not binary.exists():
         archive = subprocess.run(["git", "archive", revision], cwd=ROOT, capture_output=True, check=True).stdout
         shutil.rmtree(folder, ignore_errors=True)
@@ -57,5 +59,12 @@ def build_commit(revision, mend=lambda folder: None):
         # Commits share their build of the libraries. Cargo goes by dates, so the sources must be newer than it.
         subprocess.run(["tar", "--extract", "--touch"], input=archive, cwd=folder, check=True)
         mend(folder)
-        shutil.copy(_build("poletop", folder, BUILDS / "target"), binary)
+        edge = BUILDS / "target" / "release" / "poletop-edge"
+        # Older commits have none, and must not be given another commit's.
+        edge.unlink(missing_ok=True)
+        built = _build("poletop", folder, BUILDS / "target")
+        binary.parent.mkdir(exist_ok=True)
+        if edge.exists():
+            shutil.copy(edge, binary.parent)
+        shutil.copy(built, binary)
     return binary

@@ -1,0 +1,48 @@
+"""One short line for each run, to read at a glance or to paste into the journal."""
+
+import statistics
+
+from .results import number
+
+
+def line(run):
+    """Pairs are the median and the busiest controller. Times are in ms, as count:p50/p99/max."""
+
+    def figures(prefix, keys, unit=1):
+        values = [run[f"{prefix}.{key}"] for key in keys]
+        return "/".join(number(None if value is None else value / unit) for value in values)
+
+    def costs(key, unit=1):
+        return figures(f"controller.{key}", ("median", "max"), unit)
+
+    parts = [f"{run.contender} {run.scenario} {run.size} #{run.seed}"]
+    if run.void:
+        parts.append(f"VOID ({'; '.join(run['void_reasons'])[:80]})")
+    if not run["controller"]:
+        return " ".join(parts)
+    timed = dict(healthy="reaction_ms.healthy", hit="reaction_ms.fault_hit", largest="reaction_ms.largest_feeder")
+    for label, path in (timed | dict(steps="reading_steps")).items():
+        if count := run[f"{path}.count"]:
+            late = run[f"{path}.over_1s"]
+            parts.append(f"{label} {count}:{figures(path, ('p50', 'p99', 'max'))}" + f" late {late}" * bool(late))
+    parts += [f"{check}! {count}" for check, count in run["violations"].items() if count]
+    parts += [
+        f"failsafe {number(run['failsafe_inverter_s'])}",
+        f"lag {number(run['plant_lag_p99_ms'])}",
+        f"start {number(run['startup_s'])}s",
+        f"kB/s pole {figures('controller.pole_bytes_per_s', ['median'], 1000)}",
+        f"top {figures('controller.bytes_per_s', ['max'], 1000)}",
+        f"gateways {costs('device_bytes_per_s', 1000)}",
+        f"frames {figures('controller.frames_in_per_s', ['max'])}",
+        f"cpu% {costs('cpu_share', 0.01)}",
+        f"MB {costs('rss_mb')}",
+        f"total {number(run['total_bytes'] / 1e6)}MB",
+    ]
+    if packets := run["controller.packets_by_second"]:
+        shown = (statistics.median(packets), max(packets), packets[-1])
+        parts.append("kpkt/s median/peak/last " + "/".join(str(round(count / 1000)) for count in shown))
+    if changes := (run["changes"] or [])[1:]:
+        parts.append("in force " + ",".join(number(change["in_force_ms"]) for change in changes[:12]))
+    if run["recovery"]:
+        parts.append(f"recovery {number(run['recovery'])}")
+    return " ".join(parts)
