@@ -48,6 +48,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [The plant's process, with a real gateway for each bus](plant-with-gateways.md)
 - [A plant for programs with state](plant-physics.md)
 - [The peers, and how fair they are](peers.md)
+- [Figures of the new core, and the storm at 1,000 controllers](figures-of-the-new-core.md)
 
 # The first round
 
@@ -119,4 +120,5 @@ These describe the code as it then was, with its old folder names.
 - [The trade-offs again, on three new seeds](trade-offs.md)
 - [Lakeshore on real machines](real-machines.md)
 - [Half an hour at full load](soak.md)
+- [Figures of the first round](figures-of-the-first-round.md)
 - [The limits of the first design](first-promises.md)

@@ -17,6 +17,10 @@ use crate::Instant;
 use crate::hosts::Hosts;
 use crate::outside::Outside;
 
+/// The promised silence after a start, which outlasts any lease.
+const QUIET: Duration = Duration::from_secs(2);
+const _: () = assert!(QUIET.as_millis() >= LEASE.as_millis());
+
 /// How long to wait for the remaining hosts, once enough have replied.
 const WAIT_FOR_ALL: Duration = Duration::from_millis(1_500);
 
@@ -40,7 +44,7 @@ impl Boots {
     pub fn new(now: Instant, secret: [u8; 32], boot: u64, saved: Option<BootRecord>) -> Boots {
         let nonce = boot.to_le_bytes();
         let (earlier, floor, chosen, in_use) = Default::default();
-        let mut boots = Boots { secret, nonce, quiet_until: now + LEASE, earlier, floor, chosen, in_use };
+        let mut boots = Boots { secret, nonce, quiet_until: now + QUIET, earlier, floor, chosen, in_use };
         boots.hear_record(saved);
         boots
     }

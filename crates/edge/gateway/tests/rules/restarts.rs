@@ -44,7 +44,7 @@ fn nothing_is_written_until_the_last_starts_leases_have_ended() {
     let mut rig = limited();
     control(&mut rig);
     rig.restart(rig.disk.clone());
-    let ended = rig.now + LEASE;
+    let ended = rig.now + ms(2_000);
     rig.wait(ms(1_000));
     rig.answer(0, [set(9.0)]);
     rig.wait(ms(1_100));
