@@ -3,7 +3,6 @@
 use poletop_gateway::Saved;
 use poletop_gateway::Source::{Failsafe, Rule};
 use poletop_protocol::message::BootRecord;
-use poletop_protocol::timing::LEASE;
 
 use crate::host::{Plan, leased};
 use crate::leases::limited;
