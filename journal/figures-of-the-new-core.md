@@ -1,7 +1,7 @@
 # Figures of the new core, and the storm at 1,000 controllers
 
 Lakeshore on real processes, with about 10,000 gateways at full size, on a virtual machine with 32 cores that ran nothing else.
-Its host was at times short of CPU, and was so in the first four rows of the last table. Every figure is a single run. To repeat one:
+Its host was at times short of CPU, and was so in the first four rows of the table under "With lasting overload". Every figure is a single run. To repeat one:
 
     benches/run --with COMMIT --size 1000 --seed SEED --seconds SECONDS --out DIR SCENARIO
     python3 benches/analysis lines DIR
@@ -42,7 +42,7 @@ the gateways' first handshakes were to blame, and that spreading them out would 
 ## With lasting overload
 
 **This code is not quite today's.** It is `3e18cb0` with that rule. A different remedy (`STRAIN` in `timing.rs`) reached the main line
-while these runs were made, and has not been measured at this size. Seed 2103, but 2101 for the two local rows.
+while these runs were made, and is measured in the next section. Seed 2103, but 2101 for the two local rows.
 
 | scenario, seconds | episodes: reaction | fail-safe | lag | pole, kB/s | to gateways, kB/s | % of a core | MB | busiest: frames/s, kB/s |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -64,6 +64,15 @@ Whatever stirs the whole grid at once still outruns one machine: the three void 
 - **`quarter-core` (29 s) collapsed.** It never came under control, the plant ran 31 s late, and there were 33,607 violations of convergence
   and 1,080,889 of fail-safe. The cause is not known: it may be the core, or the way that the runner holds 1,000 processes to their share.
 - `field-largest` had not finished after 110 s, and was stopped. There was no time for `harsh`, `churn` or `curtailing`.
+
+## With strain, which was kept
+
+Two runs of 16 s on `c4a9651`, on a host with CPU to spare. Neither had a storm, a fail-safe or a broken promise, and the lag was 1.4 ms.
+
+| scenario, seed | 1,040 reactions | start, s | pole, kB/s | to gateways, kB/s | % of a core | MB | busiest: frames/s, kB/s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `field`, 2103 | 69 / 109 / 284 | 10.5 | 1.32 | 9.5, 187 | 0.46, 7.3 | 8.19, 82 | 290, 79 |
+| `healthy`, 2101 | 3 / 56 / 201 | 8.2 | 1.24 | 8.0, 172 | 0.33, 5.2 | 8.18, 86 | 212, 66 |
 
 ## Hedging against the old failover, on local links
 
