@@ -77,8 +77,6 @@ pub struct Running {
     parent: Option<Edge>,
     below: Vec<Below>,
     awake_until: Instant,
-    /// Until when a child wants it. Only gateways start a chain of wanting, so no tree keeps itself awake.
-    followed_until: Instant,
 
     /// `None` until each child has replied, or has been tried in vain.
     view: Option<Arc<View>>,
@@ -147,7 +145,6 @@ impl Running {
             number,
             is_first_host,
             awake_until: out.now,
-            followed_until: out.now,
             view: None,
             choices: VecDeque::new(),
             answered: Answered::default(),
@@ -205,7 +202,6 @@ impl Running {
         self.stale.answer |= has_frame && edge.rivals(out.now).any(|rival| rival.host == sender.id);
         if wants && is_served {
             self.awake_until = out.now + AWAKE;
-            self.followed_until = if matches!(port, Port::Parent) { self.followed_until } else { self.awake_until };
         }
     }
 
@@ -262,16 +258,20 @@ impl Running {
         // A neighbour that cannot be reached from here may be reachable from a standby, so the other side is told.
         let is_stuck_below = self.below.iter().any(|below| below.edge.is_stuck() && below.edge.fresh(now).is_some());
         let is_stuck_above = self.parent.as_ref().map_or(is_stuck_below, Edge::is_stuck);
+        // Only gateways start a chain of wanting, so no tree keeps itself awake. The end of it is passed on with the next
+        // note, so that every level of an old plan's tree falls asleep at about the same time.
+        let is_followed = self.below.iter().any(|below| now < below.dismissed && below.edge.is_wanted(now));
+        let is_wanted = is_followed || self.parent.as_ref().is_some_and(|parent| parent.is_wanted(now));
         if let Some(parent) = &mut self.parent {
             let depth = self.view.as_ref().map_or(Duration::ZERO, |view| view.depth);
             let notice = if self.part.children.is_empty() { Duration::ZERO } else { RELAY_NOTICE };
             parent.set_ages(patience.renewal().saturating_sub(notice), answer_life(depth));
-            let stance = Stance { wants: now < self.followed_until, is_stuck: self.is_first_host && is_stuck_below };
+            let stance = Stance { wants: is_followed, is_stuck: self.is_first_host && is_stuck_below };
             parent.send(stance, &mut out.links);
         }
         for Below { edge, .. } in &mut self.below {
             edge.set_ages(patience.renewal(), patience.limit());
-            edge.send(Stance { wants: true, is_stuck: self.is_first_host && is_stuck_above }, &mut out.links);
+            edge.send(Stance { wants: is_wanted, is_stuck: self.is_first_host && is_stuck_above }, &mut out.links);
         }
         self.remember_choice(out);
         self.trace_answer(out);

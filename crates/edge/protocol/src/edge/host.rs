@@ -27,8 +27,9 @@ pub struct Host {
     pub bands_sent: Carried,
     /// How many of its asks are waiting for a reply.
     pub asks: u8,
-    /// As its last note said.
+    /// These two are as its last note said.
     pub is_strained: bool,
+    pub wants: bool,
 }
 
 impl Host {
@@ -48,6 +49,7 @@ impl Host {
             bands_sent,
             asks,
             is_strained: false,
+            wants: false,
         }
     }
 }

@@ -96,7 +96,8 @@ pub struct Edge {
     /// How long after that to ask again. Once every host has been tried in vain it doubles each time.
     repeat_gap: Duration,
     says_stuck: bool,
-    /// Whether either end is strained. Nothing then goes twice, and asks are few, so that overload cannot feed itself.
+    /// Whether either end is strained, or we do not want the neighbour. Nothing then goes twice, and asks are few, so
+    /// that overload cannot feed itself, and a tree that is falling asleep does not take that for a failure.
     is_thrifty: bool,
 }
 
@@ -169,6 +170,11 @@ impl Edge {
         })
     }
 
+    /// Whether any host has spoken lately, and wanted us in its last note.
+    pub fn is_wanted(&self, now: Instant) -> bool {
+        self.hosts.iter().any(|host| host.wants && now - host.heard < AWAKE)
+    }
+
     /// Whether every host has been tried, and none has replied.
     pub fn is_vain(&self) -> bool {
         self.hedge.stage() == Some(Stage::Vain)
@@ -198,6 +204,7 @@ impl Edge {
             return true;
         }
         (host.heard, host.number, host.echoed) = (now, note.number, note.echo);
+        host.wants = note.flags.contains(Flags::WANT);
         host.is_strained = note.flags.contains(Flags::STRAINED);
         if let Some((age_ms, frame)) =
             note.frame.filter(|(_, new)| host.theirs.as_ref().is_none_or(|old| old.frame.id < new.id))

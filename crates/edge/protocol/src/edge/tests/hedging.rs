@@ -176,3 +176,14 @@ fn every_ask_is_answered_at_once_and_a_stranger_is_not_heard() {
         assert!(sent.iter().all(|sent| (sent.rank, sent.note.echo) == (2, ask.number)));
     }
 }
+
+#[test]
+fn an_edge_is_wanted_until_the_host_says_otherwise_or_falls_silent() {
+    let mut rig = Rig::new();
+    for flags in [Flags::WANT, Flags::empty(), Flags::WANT] {
+        let note = Note { flags, ..rig.note(1, None) };
+        rig.deliver(1, 1, note);
+        assert_eq!(rig.edge.is_wanted(rig.out.now), flags == Flags::WANT);
+    }
+    assert!(!rig.edge.is_wanted(rig.out.now + AWAKE));
+}
