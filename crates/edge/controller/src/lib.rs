@@ -88,6 +88,7 @@ impl Controller {
             self.out.round = Some(self.rounds);
             self.out.links.upkeep();
             self.parts.retire(now);
+            self.parts.call_better_hosts(&mut self.out);
         }
         loop {
             self.out.wake = self.next_round;

@@ -3,14 +3,15 @@
 //! A new slice does not stop the old one's parts. Gateways go on wanting an old plan until the new one serves them as
 //! well, and when the last has stopped, the old tree falls asleep by itself.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_plan::{NodeId, Part, SiteId, Slice};
 use poletop_protocol::edge::Post;
 use poletop_protocol::link::Sender;
-use poletop_protocol::message::{Channel, Flags, Note};
+use poletop_protocol::message::{Channel, Flags, Message, Note};
+use poletop_protocol::timing::AWAKE;
 use rustc_hash::FxHashMap;
 
 use crate::Instant;
@@ -74,6 +75,19 @@ impl Parts {
             if let Some((due, running)) = self.awake.get_mut(&key) {
                 running.follow_hosts(slice);
                 *due = now;
+            }
+        }
+    }
+
+    /// A standby that is computing a site calls the hosts before it that it has not heard lately. One of them may be back
+    /// with an empty disk, knowing nobody who has its slice, and a new session is offered the slices that are meant for it.
+    pub fn call_better_hosts(&self, out: &mut Outside) {
+        let (me, now) = (out.me, out.now);
+        let current = self.awake.keys().map(|key| &self.slots[key]).filter(|slot| slot.superseded.is_none());
+        let better = current.flat_map(|slot| slot.slice.label.hosts.iter().copied().take_while(|&host| host != me));
+        for host in BTreeSet::from_iter(better) {
+            if out.links.heard(host).is_none_or(|heard| now - heard > AWAKE) {
+                out.links.send(host, Message::Ping);
             }
         }
     }
