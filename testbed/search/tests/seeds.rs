@@ -230,11 +230,3 @@ fn a_new_inverter_waits_for_an_answer_that_covers_its_feeder() {
 fn a_host_stores_a_boot_record_before_it_says_that_it_has() {
     pass(&[3_000_871, 3_001_081]);
 }
-
-/// Each has a burst of deploys on harsh links, which the old plans' trees used to fill.
-#[test]
-fn old_plans_fall_asleep_without_crowding_out_the_new_one() {
-    pass_in_draws(3_140_230, 3);
-    pass_in_draws(3_290_212, 1);
-    pass(&[3_016_165]);
-}

@@ -96,8 +96,7 @@ pub struct Edge {
     /// How long after that to ask again. Once every host has been tried in vain it doubles each time.
     repeat_gap: Duration,
     says_stuck: bool,
-    /// Whether either end is strained, or we do not want the neighbour. Nothing then goes twice, and asks are few, so
-    /// that overload cannot feed itself, and a tree that is falling asleep does not take that for a failure.
+    /// Whether either end is strained. Nothing then goes twice, and asks are few, so that overload cannot feed itself.
     is_thrifty: bool,
 }
 

@@ -204,8 +204,7 @@ impl Edge {
         }
         self.says_stuck = stance.is_stuck;
         let is_strained = |host: &Host| host.is_strained && now - host.heard < AWAKE;
-        self.is_thrifty =
-            !stance.wants || post.is_strained() || self.hosts.iter().take(self.hedge.reach + 1).all(is_strained);
+        self.is_thrifty = post.is_strained() || self.hosts.iter().take(self.hedge.reach + 1).all(is_strained);
 
         let is_due = |edge: &Edge, timer| edge.time_of(timer, now) <= now;
         let is_loud = match self.urgency {
