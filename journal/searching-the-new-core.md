@@ -7,7 +7,7 @@ All timings were taken on a busy machine.
 
 The aim was 100,000 new seeds with no broken promise. **2,100 were run on nearly the last code, and 3 failed**
 (`poletop search --seeds 3010000..3012100`). All three missed promise 1's deadline with a device in fail-safe: 3010365, 3010908 and 3011821.
-All are on harsh links, and the first two come just after a burst of deploys or restarts. None has been diagnosed. The last two rules in the table came after that run.
+All are on harsh links, and the first two come just after a burst of deploys or restarts. [Their causes](#the-misses-of-promise-1-by-cause) were looked for later. The last two rules in the table came after that run.
 The first 400 seeds, before most of these fixes, had 25 failures.
 
 One more kind is open. With packets held back both between controllers and to gateways, a calm scope drops a live child for a moment, in about one seed in 1,500
@@ -37,6 +37,40 @@ No failure was traced to wrong bands or to slow boards.
 
 Two limits were put on the search after it had run, because it went outside what is promised. A gateway's disk is kept if several controllers lose theirs (2000937 lost every copy
 of a boot record). And a program of the second edition may be refused, since a later fact can make it divide by zero (3000763).
+
+## The misses of promise 1, by cause
+
+A wider search gave more seeds, and a log of every note sorted them.
+
+**Old plans filled the links.** This was most of them: a burst of deploys, mostly on harsh links. In 3016165 the gateways left five old plans at 16.7 s, and those trees talked until
+about 26 s. Wanting ran out one level at a time, 2 s for each, up the tree and down again. Each level took the silence of the one that had gone to sleep for a failure, and woke standbys.
+A pole sent 1,400 messages in a second, where 150 serve, and the new plan's frames were dropped with the rest.
+
+Fourteen seeds that had failed were each played in four other draws (`poletop sim --seed`):
+
+| rule | runs of 56 that missed | inverter-seconds in fail-safe | packets dropped by full links |
+| --- | --- | --- | --- |
+| As it was. | 16 | 14,181 | 335,000 |
+| **Kept:** a part wants its neighbours only while the last note of one wanted it. | 8 | 12,865 | 225,000 |
+| That, and an edge that does not want its neighbour sends as little as a strained one. | 3 | 11,019 | 145,000 |
+| Those, and a gateway stops wanting a plan that it never used 1 s after the next comes. | 4 | 10,626 | 140,000 |
+| The same, at once. | 2 | 10,296 | 119,000 |
+
+The last two were switches in a trial build, and were not kept. They gain little, and a steady stream of deploys could keep a gateway from ever taking a new plan.
+The third row (0ecd9bb) is better here, and missed promise 1 in one of 3,500 fresh seeds (3301512, of `--seeds 3300000..3303500`). It was taken back because two tests failed with it.
+In `controllers_that_are_all_held_up_together…` standbys served a pole for 2.13 s, where 2 are allowed, and in `wrong_bands_cost…` wide bands sent 1,526 packets against 1,521.
+Limiting it to old plans failed two seeds of the search. The rule that was kept has had no fresh seeds, and it halves this cause without removing it.
+
+**A host with an empty disk got its slice by luck.** The change above shifted the timing of `with_every_keeper_down…`, and it failed. The host waited until its standby's
+routine poll happened to choose it, which took 4 to 15 s in six draws. Now a standby that is computing a site pings the hosts before it, and the same draws take under 1 s.
+
+**A long burst of loss, just after a site's only host returns** (3018358, 3010908). A gateway calls a dead host twice a second, and needs four packets in a row to get a session.
+Harsh links lose packets in runs, and one gateway's nine or ten calls came to nothing. The run of losses is inferred, since the log did not show handshakes. It is left as a limit,
+since calling faster is paid for by every gateway of every dead site.
+
+**A parent believes a standby that is falling asleep** (3160218, a fail-safe of 2 ms on standard links). This is open. The first host's renewal timer rang just before its
+gateway's frame came, so its frames were 200 ms older than the standbys', and lost to them. A rival gets no answer if its readings go above the parent, so the first host had none for 1.4 s,
+and the gateway was asking only it. Letting a better host win with a frame up to 200 ms older was tried. The model check refused it, since belief can then go back to before some news.
 
 ## Planted bugs
 
