@@ -60,6 +60,7 @@ The last two were switches in a trial build, and were not kept. They gain little
 The third row (0ecd9bb) is better here, and missed promise 1 in one of 3,500 fresh seeds (3301512, of `--seeds 3300000..3303500`). It was taken back because two tests failed with it.
 In `controllers_that_are_all_held_up_together…` standbys served a pole for 2.13 s, where 2 are allowed, and in `wrong_bands_cost…` wide bands sent 1,526 packets against 1,521.
 Limiting it to old plans failed two seeds of the search. The rule that was kept has had no fresh seeds, and it halves this cause without removing it.
+**3140230 still fails with it.** A regression test of that seed, 3290212 and 3016165 is therefore not in `seeds.rs` yet. It is in 0ecd9bb.
 
 **A host with an empty disk got its slice by luck.** The change above shifted the timing of `with_every_keeper_down…`, and it failed. The host waited until its standby's
 routine poll happened to choose it, which took 4 to 15 s in six draws. Now a standby that is computing a site pings the hosts before it, and the same draws take under 1 s.
