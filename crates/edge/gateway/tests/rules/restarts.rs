@@ -48,6 +48,7 @@ fn nothing_is_written_until_the_last_starts_leases_have_ended() {
     rig.answer(0, [set(9.0)]);
     rig.wait(ms(1_100));
     rig.assert_written_by(ended);
+    assert_eq!(rig.writes.last().unwrap().0, ended);
     assert_eq!(rig.written(), [(9.0, Rule)]);
 }
 
