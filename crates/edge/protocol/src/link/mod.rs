@@ -108,6 +108,8 @@ pub struct Links {
     lateness: Duration,
     /// When it was last overloaded.
     strained: Instant,
+    /// The round trip to the controller last heard, or the usual one if that is longer. It is the guess for a new peer.
+    likely_round_trip: Duration,
     security: Box<dyn Security>,
     random: fastrand::Rng,
     peers: BTreeMap<NodeId, Peer>,
@@ -173,6 +175,7 @@ impl Links {
             now,
             lateness,
             strained: Instant::LONG_AGO,
+            likely_round_trip: USUAL_ROUND_TRIP,
             security,
             random,
             peers,
@@ -331,6 +334,9 @@ impl Links {
         let (stamp, mut rest): (Stamp, _) = postcard::take_from_bytes(&self.plain).ok()?;
         (connection.heard, connection.origin) = (self.now, origin);
         let sent = connection.clock.hear(self.now, &stamp);
+        if !connection.is_gateway {
+            self.likely_round_trip = connection.clock.round_trip().max(USUAL_ROUND_TRIP);
+        }
         let sender = Sender { id: from, is_gateway: connection.is_gateway, boot: connection.boot(), sent };
         let mut is_pinged = false;
         while !rest.is_empty() {
@@ -404,7 +410,7 @@ impl Post for Links {
 
     fn timeout(&self, host: NodeId) -> Duration {
         // With no session there is a handshake to wait for as well.
-        let unknown = if host == self.me { SHORTEST_TIMEOUT } else { USUAL_ROUND_TRIP * 2 };
+        let unknown = if host == self.me { SHORTEST_TIMEOUT } else { self.likely_round_trip * 2 };
         self.connection(host).map_or(unknown, |connection| connection.clock.timeout())
     }
 
