@@ -25,8 +25,9 @@ pub const CALM: Duration = ms(1_000);
 pub const REPEAT: Duration = ms(70);
 /// The greatest, which is how often a neighbour is called once it has been given up.
 pub const RETRY: Duration = ms(500);
-/// How long a part stays awake after it was last wanted, and how long a host that has spoken is kept informed.
-pub const AWAKE: Duration = ms(2_000);
+/// How long a part stays awake after it was last wanted, and how long a host that has spoken is kept informed. It is
+/// under 2 s by the time that a false alarm takes to end, so that one never keeps a standby serving for longer than a lease.
+pub const AWAKE: Duration = ms(1_850);
 /// A node that is this late for its own timers blames nobody for silence, and takes on no standby's work.
 pub const OVERLOADED: Duration = ms(20);
 /// For this long afterwards it is *strained*: it and its neighbours send each other as little as they can.
