@@ -40,14 +40,19 @@ fn gateways_take_up_a_deploy_in_time_over_harsh_links() {
 
 #[test]
 fn wrong_bands_cost_traffic_or_time_and_no_promise() {
-    let packets = |wrong_bands| {
+    let packets = |wrong_bands, noise_pu, seed| {
         let mut stage = Stage::village("curtail", 10.0);
-        (stage.0.wrong_bands, stage.0.devices.noise_pu) = (wrong_bands, 0.0002);
+        (stage.0.wrong_bands, stage.0.devices.noise_pu, stage.0.seed) = (wrong_bands, noise_pu, seed);
         let outcome = stage.play();
         outcome.assert_no_failsafe();
         outcome.record.run.usage.values().map(|usage| usage.traffic.packets_out).sum::<u64>()
     };
-    let [wide, right, narrow, _] =
-        [Some(WrongBands::Wide), None, Some(WrongBands::Narrow), Some(WrongBands::Erratic)].map(packets);
-    assert!(wide < right && right < narrow, "{wide}, {right} and {narrow} packets");
+    for seed in 1..=3 {
+        let [_, right, narrow, _] = [Some(WrongBands::Wide), None, Some(WrongBands::Narrow), Some(WrongBands::Erratic)]
+            .map(|bands| packets(bands, 0.0002, seed));
+        assert!(right < narrow, "seed {seed}: {right} and {narrow} packets");
+        // Wide bands have something to save only if readings leave the right ones.
+        let [wide, right] = [Some(WrongBands::Wide), None].map(|bands| packets(bands, 0.005, seed));
+        assert!(wide < right, "seed {seed}: {wide} and {right} packets");
+    }
 }
