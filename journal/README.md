@@ -49,6 +49,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [A plant for programs with state](plant-physics.md)
 - [The peers, and how fair they are](peers.md)
 - [Figures of the new core, and the storm at 1,000 controllers](figures-of-the-new-core.md)
+- [The last search, and three changes of timing](last-search.md)
 
 # The first round
 

@@ -456,7 +456,7 @@ The figures are from that commit unless they name another. A verdict with no fig
 **The search's old seeds had become other trials.** This was not listed. The draw that chose a kind of device link was deleted, and that
 shifted every later draw. So each seed that `seeds.rs` names for an old bug had other faults and requests, and no longer tested that bug. The draw
 is restored for seeds under 2,000,000. Six of them were written out, and their events are again those of `88b231a`.
-**One test then fails, and is left failing:** `a_saved_revision_spreads_while_the_keepers_have_no_leader`. Seed 14388, on links of 100 to 200 ms with 5% loss, breaks promise 1 in
+**One test then failed,** until [a change to the system](last-search.md): `a_saved_revision_spreads_while_the_keepers_have_no_leader`. Seed 14388, on links of 100 to 200 ms with 5% loss, breaks promise 1 in
 3 of the draws 0 to 20 (5, 6 and 12). The old core passes all 21. In draw 5, hosts take turns with a value and a fail-safe, and the fail-safe still holds at the deadline.
 
     poletop search --seeds 14388 --write out && poletop sim out/14388/scenario.toml --seed 5

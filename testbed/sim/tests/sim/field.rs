@@ -48,9 +48,10 @@ fn wrong_bands_cost_traffic_or_time_and_no_promise() {
         outcome.record.run.usage.values().map(|usage| usage.traffic.packets_out).sum::<u64>()
     };
     for seed in 1..=3 {
-        let [_, right, narrow, _] = [Some(WrongBands::Wide), None, Some(WrongBands::Narrow), Some(WrongBands::Erratic)]
-            .map(|bands| packets(bands, 0.0002, seed));
-        assert!(right < narrow, "seed {seed}: {right} and {narrow} packets");
+        let [wide, right, narrow, _] =
+            [Some(WrongBands::Wide), None, Some(WrongBands::Narrow), Some(WrongBands::Erratic)]
+                .map(|bands| packets(bands, 0.0002, seed));
+        assert!(wide.max(right) < narrow, "seed {seed}: {wide}, {right} and {narrow} packets");
         // Wide bands have something to save only if readings leave the right ones.
         let [wide, right] = [Some(WrongBands::Wide), None].map(|bands| packets(bands, 0.005, seed));
         assert!(wide < right, "seed {seed}: {wide} and {right} packets");
