@@ -19,8 +19,8 @@ where a controller asked to be woken in the past. That seed passes now, but the 
 ## What is open
 
 - **Promise 4:** 3702699, 3708047, 3712903, 3714647, 3716720, 3719929, 3724482, 3726743, 3734927, 3736906, 3742002, 3742321 and 3742368.
-  In all but 3724482 a gateway comes back with a bad disk. Three that were shrunk also lose a controller's disk, and one has its links held back, so
-  the boot record may have been lost or out of reach, which the promise excludes. That was not confirmed, and the rest are not diagnosed.
+  In 3724482 a gateway's disk was full as it recorded a revision, and then five controllers' disks were emptied. In the others a gateway comes back with a bad disk. Three that were shrunk also lose a controller's disk, and one has its links held back, so
+  the boot record may have been lost or out of reach, which the promise excludes. That was not confirmed, and the rest are not diagnosed. One suspect is `Boots::advance`, which goes on after 1.5 s with one host's reply if it knows of any earlier start.
 - **Promise 1:** 3700641, 3720528, 3727045, 3730020, 3735639, 3735868, 3736927, 3738428, 3739855 and 3743299. They are not diagnosed, and 3739855 is on standard links.
 - **A count reached twice** (3700962 before, 3735366 after) seems to be the check's fault. In both, deploys add a device, remove it and add it again, so its
   state rightly starts afresh. The check does not allow for that, and has not been changed.
