@@ -1,13 +1,16 @@
 # The journal
 
-One file for each key decision: the problem, what was tried, the numbers, and the wrong guesses.
+One file for each key decision: the problem, what was tried, the numbers, and the wrong guesses. An entry describes the code as it was
+that day, and [docs/](../docs) says what is true now.
 
 # The second round
 
 ## The gateway, and failover
 
 - [Failover with no owner](hedging.md)
-- [What a gateway believes, and how its versions survive](gateway-versions.md)
+- [Making hedging cheap to start and to stop](cheap-hedging.md)
+- [What a gateway believes, and how its versions survive](gateway-versions.md). *Continued in [boot-records](boot-records.md).*
+- [Why versions went back, and what a restarted gateway now waits for](boot-records.md)
 - [Control leaves QUIC for Noise sessions](noise-sessions.md)
 - [The gateway's drivers](drivers.md)
 - [Silence, derived from the rules](bands.md)
@@ -18,6 +21,7 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 
 - [Lanes, clusters and hubs](lanes-and-trees.md)
 - [A cost model, gathering, and refusing what cannot run](cost-model.md)
+- [The suite on real processes, and what `explain` may accept](suite-on-real-processes.md)
 - [Aggregates over inequalities, and other heavy circuits](running-totals.md)
 - [Planning only what a change touches](incremental-planning.md)
 - [The second edition of the language](second-edition.md)
@@ -38,6 +42,8 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 
 - [Folders that show the layers](layout.md)
 - [One of each idea, and one meaning for each word](one-of-each.md)
+- [A second reading, as a new maintainer](second-reading.md)
+- [First use, after gateways and timers](second-first-use.md)
 
 ## Testing and measuring
 
@@ -49,11 +55,14 @@ One file for each key decision: the problem, what was tried, the numbers, and th
 - [A plant for programs with state](plant-physics.md)
 - [The peers, and how fair they are](peers.md)
 - [Figures of the new core, and the storm at 1,000 controllers](figures-of-the-new-core.md)
-- [The last search, and three changes of timing](last-search.md)
+- [The last searches](last-search.md)
+- [Why boards with a quarter of a core collapsed](quarter-core.md)
+- [Figures after the repairs](figures-after-the-repairs.md)
 
 # The first round
 
-These describe the code as it then was, with its old folder names.
+These describe the code as it then was, with its old folder names. Sites then had holders, claims and epochs, and controllers
+wrote to equipment. An entry with no note still explains today's design, though its figures may be old.
 
 ## The compiler
 
@@ -61,8 +70,8 @@ These describe the code as it then was, with its old folder names.
 - [Parsing, checking and diagnostics](diagnostics.md)
 - [The reference: plain, and checked by SQLite](reference.md)
 - [Random programs that exercise something](random-programs.md)
-- [Localization: ground the program, then place it](localization.md)
-- [Trees and standbys](trees.md)
+- [Localization: ground the program, then place it](localization.md). *Partly superseded by [cost-model](cost-model.md).*
+- [Trees and standbys](trees.md). *Partly superseded by [lanes-and-trees](lanes-and-trees.md).*
 - [Small feeders are headed by a pole](small-feeders.md)
 - [Compile speed, and the size of slices](compile-speed.md). *Partly superseded by [incremental-planning](incremental-planning.md).*
 - [Evaluating afresh, or incrementally](afresh-or-incremental.md). *Superseded: the engine now reruns only what a frame changed.*
@@ -71,8 +80,7 @@ These describe the code as it then was, with its old folder names.
 
 - [Frames and cuts: the root answers each child at once](frames-and-cuts.md). *Partly superseded by [lanes-and-trees](lanes-and-trees.md).*
 - [Pacing: a wave, against sending news at once](pacing.md). *Superseded by [bands](bands.md).*
-- [Control quality, steps, and what `explain` predicts](control-quality.md)
-- [The busiest board, and half of Central's bytes](busiest-board.md)
+- [The busiest board, and half of Central's bytes](busiest-board.md). *Superseded by [bands](bands.md): there is no easy pace.*
 - [Why two programs do not settle](settling.md)
 - [What a reading costs: waking up](wake-ups.md). *Superseded by [bands](bands.md).*
 - [Rehoming: the device is the witness](rehoming.md). *Superseded by [hedging](hedging.md).*
@@ -80,21 +88,21 @@ These describe the code as it then was, with its old folder names.
 - [Stand-ins: a split needs no agreement on sides](stand-ins.md). *Superseded by [hedging](hedging.md).*
 - [A cut, on links that hold packets back](held-back-packets.md). *Superseded by [hedging](hedging.md).*
 - [Heard, or hearing, but not both](one-way-cuts.md). *Superseded by [hedging](hedging.md).*
-- [A pole with more than its link can carry](swamped-poles.md)
-- [How slices spread, and how a plan replaces another](slices.md)
-- [The second after a deploy](deploy-burst.md)
+- [A pole with more than its link can carry](swamped-poles.md). *Partly superseded by [hedging](hedging.md).*
+- [How slices spread, and how a plan replaces another](slices.md). *Its switching is superseded: [each gateway now chooses](../crates/edge/gateway/src/leaf.rs) when to change plans.*
+- [The second after a deploy](deploy-burst.md). *Of the first core.*
 - [The gateway: late writes, and the cost of leases](gateway.md). *Superseded by [gateway-versions](gateway-versions.md).*
 - [The transport between controllers](transport.md). *Partly superseded by [noise-sessions](noise-sessions.md).*
-- [A dial that finished late](late-dial.md)
+- [A dial that finished late](late-dial.md). *Partly superseded by [noise-sessions](noise-sessions.md): control no longer waits for QUIC.*
 - [Stock inverters](sunspec.md). *Superseded by [drivers](drivers.md).*
 - [ARM boards, under QEMU](arm.md)
 
 ## Keepers and operators
 
 - [Keepers that cannot trust their disks](keeper-recovery.md)
-- [Keepers on slow links](keeper-links.md)
-- [A queue of changes, and a keeper's memory](saves.md)
-- [Looking inside a running cluster](inspecting.md)
+- [Keepers on slow links](keeper-links.md). *Partly superseded by [bounded-history](bounded-history.md).*
+- [A queue of changes, and a keeper's memory](saves.md). *Partly superseded by [incremental-planning](incremental-planning.md) and [compiler-processes](compiler-processes.md).*
+- [Looking inside a running cluster](inspecting.md). *Partly superseded by [asking-gateways](asking-gateways.md).*
 - [How a browser logs in](console-login.md)
 - [First use, and the first whole run of the tests](first-use.md)
 
@@ -102,24 +110,22 @@ These describe the code as it then was, with its old folder names.
 
 - [The checks: believe the plant, and make the traces prove themselves](checks.md)
 - [The simulator](simulator.md)
-- [The fault search, and what it found](fault-search.md)
+- [The fault search, and what it found](fault-search.md). *Continued in [searching-the-new-core](searching-the-new-core.md).*
 - [A site that nobody held, for ever; and frantic seeds](forgotten-claim.md). *Superseded by [hedging](hedging.md).*
-- [Planted bugs](planted-bugs.md)
+- [Planted bugs](planted-bugs.md). *Its bugs were those of the first core.*
 - [A model of site ownership and the device link](site-model.md). *Superseded by [model-checks](model-checks.md).*
 - [Fuzzing the remaining decoders](fuzzing.md)
-- [Changes to tests, reviewed](test-changes.md)
 
 ## Measuring
 
 - [Generating Lakeshore](lakeshore.md)
-- [The plant: physics, determinism and lag](plant.md)
+- [The plant: physics, determinism and lag](plant.md). *Partly superseded by [plant-with-gateways](plant-with-gateways.md).*
 - [OpenDSS: importing, and a second plant](opendss.md)
 - [Running on real processes](runner.md). *Partly superseded by [plant-with-gateways](plant-with-gateways.md).*
 - [The first working version](first-working.md)
-- [The peers, and how fair they are](peers.md)
-- [Timing other programs, and the largest feeder](timing-steps.md)
-- [The trade-offs again, on three new seeds](trade-offs.md)
-- [Lakeshore on real machines](real-machines.md)
-- [Half an hour at full load](soak.md)
-- [Figures of the first round](figures-of-the-first-round.md)
-- [The limits of the first design](first-promises.md)
+- [Timing other programs, and the largest feeder](timing-steps.md). *Of the first core.*
+- [The trade-offs again, on three new seeds](trade-offs.md). *Of the first core.*
+- [Lakeshore on real machines](real-machines.md). *Of the first core.*
+- [Half an hour at full load](soak.md). *Of the first core.*
+- [Figures of the first round](figures-of-the-first-round.md). *Superseded by [figures-of-the-new-core](figures-of-the-new-core.md).*
+- [The limits of the first design](first-promises.md). *Superseded by [the promises](../docs/promises.md).*

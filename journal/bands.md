@@ -66,6 +66,8 @@ We counted notes by kind and cause on 300 calm controllers.
 
 ## Misses
 
+[Later runs on real processes](figures-after-the-repairs.md) miss the same three targets: 2.8 times, 0.58 to 0.61 kB/s and 1.4 times.
+
 - **A drifting sum** is as quick as a jump at the median, and 2.6 times slower at p99, where the target is 1.25. A band is replaced only when it is
   twice too wide, so the shares can add up to more than the slack, and a crossing can then wait one sample.
 - **A calm pole** on 1,000 controllers sends 0.61 kB/s in simulation, against 0.5. A renewal comes every 0.8 s and takes three packets on each edge.

@@ -68,3 +68,5 @@ With an inequality that cannot be sorted, the same program is refused.
 - The planner weighs every board alike, whatever `controller.csv` declares, and sees one scope at a time. That keeps a scope's plan
   independent of the rest, which incremental planning needs. Slice size is reported and checked, but not weighed.
 - The memory that a byte of slice takes, 12 bytes, is a guess, and was not measured.
+
+[A later entry](suite-on-real-processes.md) has newer figures, and says which of these limits were lifted.

@@ -1,5 +1,7 @@
 # Figures of the new core, and the storm at 1,000 controllers
 
+[Later figures](figures-after-the-repairs.md) replace most of these.
+
 Lakeshore on real processes, with about 10,000 gateways at full size, on a virtual machine with 32 cores that ran nothing else.
 Its host was at times short of CPU, and was so in the first four rows of the table under "With lasting overload". Every figure is a single run. To repeat one:
 

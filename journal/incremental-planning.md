@@ -90,3 +90,5 @@ new slices. Differential dataflow would not have this limit. The plant cannot cl
 - The limit on the rows that one join looks at depends on the order of the join, which can differ between a piece and the
   whole. The margin of a quarter is a guess, not a proof.
 - The keepers hold each fact as two maps of text, and lay them all over the grid for each job. That is the last row above.
+
+[A later entry](suite-on-real-processes.md) has newer figures, and says which of these limits were lifted.

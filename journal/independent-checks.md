@@ -83,7 +83,23 @@ The old schedules were about sixty functions, many of them alike. They are now s
 Those that drew anything at any time (`mixed`, `chaos`, `medley`) are what `poletop search` does.
 
 **What was lost.** The old schedules drew their victims at random, on up to 1,000 controllers in many areas. The new ones are fixed, on the village's twelve, and are judged by the project's own
-checks. They time no deadline. For size, `benches/run` has `faults-scattered`, `deploy-amid-reboots`, `keepers-down` and others.
+checks. Only the black-box check times a deadline. For size, `benches/run` has `faults-scattered`, `deploy-amid-reboots`, `keepers-down` and others.
+
+## A check of the second round
+
+Someone without the source wrote a new check from the brief, the documents and the binaries. It has its own equipment on real gateways, its own lossy relay, programs with states, timers and
+grid-wide sums, and a stolen pole and gateway. Each of its 31 checks catches a doctored record. It is not in this repository, so these figures cannot be repeated from here. These runs are of `3e563d6`:
+
+| controllers | faults | cases of promises 1, 2, 3 and 4 | verdict |
+| --- | --- | --- | --- |
+| 100 | 113 | 49,040; 8.3 million; 171; 4.3 million | Every check passed. |
+| 300 | 201 | 147,162; 22.9 million; 162; 12.3 million | **Void:** its relay ran over 1 s late. The four promises held, but deploys caused 43,788 fail-safes. |
+| 1,000 | 556 | 491,423; 87.6 million; 100; 47.1 million | **Void:** the machine's load reached 1,445. Convergence failed in 515 cases, and lapses came up to 0.5 s late. Nothing was stale, lost or out of order. |
+
+So **there is no valid run at full load.** The rig saturated, but our traffic helps it to: in an earlier run, a starved relay carried nearly three times the packets.
+
+In both void runs a client of the socket saw lapses of versions that it had never been sent, since the value had expired first. [driver-socket.md](../docs/driver-socket.md) now says so. At 1,000 it also saw
+the value in force written again 41 times. In the one case that we read, the version between the two had been skipped. In the valid run, some curtailments took 3.2 s by the check's own measure while controllers failed. That was not traced.
 
 ## Benchmarks that answered one question
 

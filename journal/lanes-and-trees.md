@@ -97,3 +97,5 @@ The misses:
 domain of a square root and faults, and that a product's band was open on one side and a little too wide on the other. After those were
 mended they hold on all of `cases/`, but for firm bands where two measured values must be equal. In random programs fewer than one move in a
 hundred within a calm band still matters. That costs a wait for the next renewal, and never a wrong setpoint.
+
+[A later entry](suite-on-real-processes.md) has newer figures, and says which of these limits were lifted.

@@ -1,31 +1,44 @@
-# The last search, and three changes of timing
+# The last searches
 
-**The search is not clean.** Seeds 3,700,000 to 3,749,999 were tried before and after the changes below:
+**The search is not clean.** The aim is no broken promise in 100,000 new seeds. The last three runs of that size broke promise 1 in 1, 6 and 3 seeds, and no other promise.
+Each row has seeds that had never been tried, and came after repairs for the row before. [cheap-hedging.md](cheap-hedging.md) and [boot-records.md](boot-records.md) have those.
 
-    poletop search --seeds 3700000..3750000
+    poletop search --seeds 4600000..4700000
 
-| | `5230c21` | `6612e54` |
-| --- | --- | --- |
-| seeds judged | 48,000 | 50,000 |
-| promise 1, convergence | 12 | 10 |
-| promise 4, order or a duplicate | 10 | 13 |
-| a needless fail-safe in a gentle seed | 4 | 1 |
-| a count reached twice | 1 | 1 |
-| promises 2 and 3, as a seed's first failure | 0 | 0 |
+| seeds from | how many | code | promise 1 | promise 4 | needless fail-safe | other |
+| --- | --- | --- | --- | --- | --- | --- |
+| 3,700,000 | 50,000 | `6612e54` | 10 | 13 | 1 | 1 |
+| 4,000,000 | 32,000 | a draft of `24a866f` | 8 | 5 | 2 | |
+| 4,100,000 | 64,000 | `24a866f` | 3 | 10 | 5 | |
+| 4,200,000 | 80,000 | nearly `35e526c` | 3 | 2 | 2 | |
+| 4,300,000 | 100,000 | `566e95a` | 7 | 1 | 1 | |
+| 4,400,000 | 100,000 | `48efb41` | 1 | 0 | 0 | 2 |
+| 4,500,000 | 100,000 | that, with assignments sent twice | 6 | 0 | 0 | 1 |
+| 4,600,000 | 100,000 | `62e0d37` | 3 | 0 | 0 | |
 
-So the changes made no difference that this many seeds can show. In the first run, the last 2,000 seeds were lost to a panic at 3749266,
-where a controller asked to be woken in the past. That seed passes now, but the cause was not found.
+The last run checked about 4.0 million cases of convergence, 128 million of freshness, 650,000 saves and 49 million writes for order. Promises 2 and 3 were never a seed's first failure.
+The search's excuse for promise 4 changed between rows; [test-changes.md](test-changes.md) says how.
+
+All sixteen planted bugs are caught on `2d6f118`, within 255 seeds each (`testbed/checks/planted/run`).
 
 ## What is open
 
-- **Promise 4:** 3702699, 3708047, 3712903, 3714647, 3716720, 3719929, 3724482, 3726743, 3734927, 3736906, 3742002, 3742321 and 3742368.
-  In 3724482 a gateway's disk was full as it recorded a revision, and then five controllers' disks were emptied. In the others a gateway comes back with a bad disk. Three that were shrunk also lose a controller's disk, and one has its links held back, so
-  the boot record may have been lost or out of reach, which the promise excludes. That was not confirmed, and the rest are not diagnosed. One suspect is `Boots::advance`, which goes on after 1.5 s with one host's reply if it knows of any earlier start.
-- **Promise 1:** 3700641, 3720528, 3727045, 3730020, 3735639, 3735868, 3736927, 3738428, 3739855 and 3743299. They are not diagnosed, and 3739855 is on standard links.
-- **A count reached twice** (3700962 before, 3735366 after) seems to be the check's fault. In both, deploys add a device, remove it and add it again, so its
-  state rightly starts afresh. The check does not allow for that, and has not been changed.
+| seed | what happens |
+| --- | --- |
+| 4605199 | Packets to gateways are held back. A parent takes turns between a child's two hosts, and for a second each answer is to a host that no longer wants it. |
+| 4617370 | Disks are full until 1.5 s before the deadline, and a gateway has not yet written. It was not traced further. |
+| 4699477 | Packets are held back on both hops. A gateway takes itself to be strained, asks only twice a second, and lapses for 0.1 s. |
+| 4574003 | The same, but it is a controller that is strained. |
+| 4558166 | On harsh links, a slice takes 4.7 s to reach its gateway after a burst of saves. |
+| 4209280 | **Promise 4,** in 6 of the draws 1 to 8. Three disks are lost, and a deploy moves the site off the only host that has the boot record. |
+| 4390603 | **Promise 4,** in 4 draws of 9. A gateway restarts with an old disk while two controllers, which seem to have its last record, are cut off for longer than it waits. Asking for a strict majority of witnesses did not help. |
+| 4438697, 4469081 | No promise is broken, but keepers take over 15 s to save after their links heal, so there is no lull to check. 4592637 has no lull either. |
 
-## The three changes
+Three seeds in ten have bands that are wrong on purpose. They were four of the last ten misses, and none of those four was traced to a band.
+
+## Three earlier changes of timing
+
+These came before the table, and made no difference that 50,000 seeds could show. [cheap-hedging.md](cheap-hedging.md) has since changed the second.
 
 1. **A new peer's round trip is guessed from the node's other links.** It was taken to be 60 ms. On links of 300 ms, a restarted node gave up on each first host
    before its handshake was over, and woke every standby. Seed 14388 failed in 8 of 120 draws before, and 4 after, which is too few to be sure of a gain.

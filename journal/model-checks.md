@@ -61,7 +61,6 @@ and `datagrams` (4,157). That is far too short for the last, which plays a whole
 
 - Just after a gateway restarts, the frames of three awake hosts can beat each other in a circle. That ends when the old one is stale.
 - Two awake hosts that lack different gateways can still alternate, if each in turn is 300 ms fresher than the other.
-- A host acknowledges a boot record up to half a second before it starts to save it. So "two places" may briefly be two memories.
 - A new program does not count as a jump for a state whose declaration is unchanged, though the language says that it does. A gateway cannot
   tell a new program from a new fact, and a jump at each fact could starve its timers. One reading still causes at most one jump.
 - A revocation does not undo what a thief put in a state, in a `hold` output, or in an output that no honest program drives.

@@ -21,6 +21,14 @@ processes for 2 s, with `kill -STOP`, brings a burst of 228,000 packets in a sec
 1.5 times normal 4 s later. Running each gateway at the real time, and not at the time that was due, was considered and not built:
 lapses would then be dated by two clocks.
 
+## Readings are parsed before the run
+
+`sum-drifts` was void on 1,000 processes, with a lag of 33 ms at p99, although there was no storm and most of the machine was idle.
+It plays a new file of 38,000 readings every 200 ms, and every shard parsed the whole of each on the thread that runs its gateways.
+To see this on 100 controllers, each file was padded to 38,000 rows with inverters that do not exist. The lag was then 22.6 ms.
+A shard now parses its files when it is built, and keeps only its own devices' rows, and the same run had a lag of 1.3 ms.
+These are single runs, made side by side on a busy machine. The stalls were also part of every time that `sum-drifts` measured before.
+
 ## One large feeder is the limit
 
 A feeder cannot be split between shards. EPRI's J1 has 3,433 buses, and in a development build it took the whole of one thread, with

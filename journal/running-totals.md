@@ -74,3 +74,5 @@ that pass for every frame, which only an incremental engine ends.
 
 A join or a negation on an equal measured value now searches. It does so directly if the column is the cell's first, by which rows
 are sorted, and otherwise through an index built on the second search. The suite has no such join, so its gain was not measured.
+
+[A later entry](suite-on-real-processes.md) has newer figures, and says which of these limits were lifted.

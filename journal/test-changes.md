@@ -22,7 +22,7 @@ search was right, and the system does not keep promise 1 there. That is not fixe
 excuse comes from the system's own `explain`, which was changed in the same commit. And it was too wide: one deep scope excused
 every device of the grid. Now only the devices of scopes with a second level are excused.
 
-**(b)** `f5` has no inverter, and the helper refuses an empty list. `f2` to `f4` are all the other feeders that have any.
+**(b)** `f5` has no inverter, and the function that it calls refuses an empty list. `f2` to `f4` are all the other feeders that have any.
 
 **(b2)** With the new standbys, killing the hosts of `p3` also kills all those of `p10`, so `f4` is rightly touched. But `f2` and
 `f3` are in other areas, where nothing could go wrong. `f4` is the one that shares an area with the victims, as a feeder must for
@@ -340,7 +340,7 @@ It is reviewed [below](#review-of-the-changes-that-came-with-the-new-core).
 | `tests/plant/revocation.rs` | Deleted with the device link that it spoke. `tests/sunspec/thief.rs` plays a thief with a pole's real key against real gateways. Lists of the revoked under a keeper's seal are gone too; `only_an_administrators_signature_revokes` covers what replaced them. |
 | `curtailment_drives_stock_inverters_through_faults` | Now has gateways. Its faults are the same, plus a paused gateway. The feeder must now be regulated while a pole is paused, where that had to cause a fail-safe. It waits for no takeover in the log, since there are none. The timer is 3 s, not 1, and regulation must last 2.2 s, not 1.2. The nominal voltage is 100. |
 | The daemon's `links/tests.rs` | Deleted with the device link. |
-| The daemon's `tests/transport` | Frames go through `Links` and Noise, with the same limits, faults and seeds. A frame's 60 bytes now include its kind and length. `a_message_held_up_by_a_cut…` failed, because frames no longer open the connection that it assumes. It now opens one with a long message first. |
+| The daemon's `tests/transport` | Frames go through `Links` and Noise, with the same limits, faults and seeds. A frame's 60 bytes now include its kind and length. `a_message_held_up_by_a_cut…` failed, because frames no longer open the connection that it assumes. For a while it opened one first, and it has been [restored](#what-was-restored). |
 | `a_replayed_or_altered_packet…` | The altered packet has a new counter, and replays and forgeries are now counted apart, exactly. |
 | `a_revoked_controller_is_cut_off…`, `a_controller_at_anothers_address…` | Must now hold for both sessions and QUIC. |
 | `either_end_can_restart…` | Is about sessions. `a_message_for_a_peer_that_has_restarted…` covers QUIC. |
@@ -365,8 +365,8 @@ counted from the first reading that would move `oldest` by over 1%. The old test
 | `a_bus_moves_to_another_controller` | exactly p2, then p5 | Undisturbed; p2, then p5, never p2 again, and p5 at the end. |
 | `the_old_plan_outlives_a_root_or_a_leaf…` | a retired inverter is served past 4.5 s | Every inverter that stays is undisturbed. The retired one was only a witness of the old plan, and its gateway now stops taking answers for it at once. |
 | `a_retired_inverter_whose_plan_has_died…` | a fail-safe write, not a lapse, by 3.6 s | The fail-safe value by 3.6 s. A lapse is now a write by the gateway. |
-| `links_that_are_too_slow_do_not_multiply_traffic` | under 2.5 times the packets of standard links | Under the same number of packets as that came to on 88b231a, 9,952. Standard links are now calm, and send half as many. **As a ratio it is looser.** |
-| `a_crowded_parent_gets_fewer_frames…` | under 4.7 frames a child | Under 4.7 when calm, and under 400 / 64 when busy. **Looser when busy**: the easy pace is gone, and a busy edge sends 5. |
+| `links_that_are_too_slow_do_not_multiply_traffic` | under 2.5 times the packets of standard links | Under the same number of packets as that came to on 88b231a, 9,952. Standard links are now calm, and send half as many. **As a ratio it was looser**, and the old test has been restored. |
+| `a_crowded_parent_gets_fewer_frames…` | under 4.7 frames a child | Under 4.7 when calm, and under 400 / 64 when busy. **That was looser when busy**, and the old test has been restored. |
 | `a_reserve_starts_its_stand_in_once…` | no fail-safe, and one start of a stand-in, since a restart left a gap in the readings | Undisturbed, which measures the gap itself. A first draft asked for one waking, and failed: a part that nobody wants now sleeps, by design. |
 | `each_level_of_a_tree` | found a site's controller by its row | Takes its first host. There are now more sites than controllers. |
 | `hosts_that_can_do_no_better…` | at most 5 moves of a site | At most 5 wakings of each of its parts, from the cut on. |
@@ -391,7 +391,7 @@ Before that failure, the two faults that must raise alarms had been lengthened f
 
 It is reviewed [below](#review-of-the-changes-that-came-with-the-new-core). `checks/independent` is deleted: it judged holders, fences and a device link that no longer exist, and no test ran it. So are `benches/held-back`, which timed
 takeovers under faults, and `benches/trade-offs`. All are at `88b231a`. In their place `scripts/test` runs `testbed/checks/black-box` on real processes, and sixteen scenarios in simulation.
-[independent-checks.md](independent-checks.md) says which schedule went where. **These are not as strict.** They are smaller, their victims are fixed, they time no deadline, and
+[independent-checks.md](independent-checks.md) says which schedule went where. **These are not as strict.** They are smaller, their victims are mostly fixed, and
 nothing black-box now checks roles, revocation, timed facts or that a save is on two disks. The project's own tests still check those four.
 
 No write can now arrive too late to have effect, so `Outcome::Expired` is gone. `versions_and_revisions_never_go_down` forged such a write. It now forges a fail-safe, with the same four cases and verdicts.
@@ -427,7 +427,7 @@ and `edge` and `link` are the tests of those modules in `crates/edge/protocol`.
 | `a_late_write_is_the_last_write_and_ends_the_running_lease` | **The rule changed.** It kept a controller from writing one value twice. A late answer is now never written, and the lease runs on: `an_answer_that_comes_too_late…`, and `models`. |
 | `the_holder_gets_the_columns_that_it_asked_for` | `a_sample_is_missing_once_it_is_old…` reads the second of two columns. |
 | `what_no_controller_would_say_is_a_violation` | `a_command_that_is_no_setpoint…`, and the fuzz target `datagrams` |
-| `what_a_revoked_controller_wrote_lapses…` | `the_highest_claims_of_a_stolen_host_end_with_its_revocation`. **It is weaker:** the thief's last value stays until it is replaced or its lease ends, at most 2 s, and is not ended at once. |
+| `what_a_revoked_controller_wrote_lapses…` | `what_a_revoked_host_asked_for_lapses_at_once…`. For a while only a weaker test did. |
 | `revoking_a_dead_controller_leaves_alone…` | `revoking_a_dead_host_leaves_alone_what_its_standby_has_renewed` |
 | The fuzz target `device_link` | `datagrams`, which is the old `controller` with gateways added; `edge`; and `assignment` |
 
@@ -451,24 +451,27 @@ Reviewed by someone who did not write the change: every section from "Idle conne
 The old `false_alarms`, `rehoming`, `dead_link`, `changes`, `keepers` and `shared_pole` were put back and run on the new core at `92d0042`, and 17 of their tests failed.
 The figures are from that commit unless they name another. A verdict with no figure comes from reading.
 
-### Rejected: looser, and hiding a regression
+### Rejected, and since restored
+
+Each of these was looser, and hid a regression. [The last review](#review-of-all-from-88f3375-to-48efb41) checked what they are now.
 
 **The search's old seeds had become other trials.** This was not listed. The draw that chose a kind of device link was deleted, and that
 shifted every later draw. So each seed that `seeds.rs` names for an old bug had other faults and requests, and no longer tested that bug. The draw
 is restored for seeds under 2,000,000. Six of them were written out, and their events are again those of `88b231a`.
-**One test then failed,** until [a change to the system](last-search.md): `a_saved_revision_spreads_while_the_keepers_have_no_leader`. Seed 14388, on links of 100 to 200 ms with 5% loss, breaks promise 1 in
-3 of the draws 0 to 20 (5, 6 and 12). The old core passes all 21. In draw 5, hosts take turns with a value and a fail-safe, and the fail-safe still holds at the deadline.
+Seed 14388 then broke promise 1 in 3 of 21 draws, until [the system was changed](last-search.md). At `48efb41` it passes in draws 1 to 20, and in its own.
 
-    poletop search --seeds 14388 --write out && poletop sim out/14388/scenario.toml --seed 5
+| change | the regression that it hid | now |
+| --- | --- | --- |
+| `links_that_are_too_slow_do_not_multiply_traffic` | Slow links multiplied traffic by 5.4, where 2.5 was allowed. The bound had been made a fixed number of packets. | Word for word as at `88b231a`, and it passes. |
+| `a_crowded_parent_gets_fewer_frames…` | A crowded parent got 5.17 frames a second from each child, where under 4.7 was asked. The bound had been moved to a run with no sun. | The workload and bounds of `88b231a`, and it passes. |
+| `a_message_held_up_by_a_cut…` | A failed dial dropped its messages. The workload had been changed to open a connection first. | [Restored](#what-was-restored). |
+| The black-box check, in place of six | It had no partitions, bad links, grid deploys or deadlines, and allowed a lapse to be 1 s late. | [It has them](#what-was-restored). It is still small, and does not stand in for an independent check under load. |
+| A revoked host's last value | A thief's value lasted up to 2 s after the gateway learnt of the revocation. | [Restored](#what-was-restored). |
 
-| change | the regression |
-| --- | --- |
-| `links_that_are_too_slow_do_not_multiply_traffic` | **Slow links do multiply traffic, by 5.4**: 9,838 packets against 1,826, where 2.5 was allowed. The new bound shows only that the total is no more than the old core was allowed, and is met by 1%. The old test was right, since it guards against overload that feeds itself. |
-| `a_crowded_parent_gets_fewer_frames…` | On the old workload **a crowded parent gets 5.17 frames a second from each child, where under 4.7 was asked**. Crowding no longer slows anyone. The bound of 4.7 was moved to a run with no sun, which gives 1.86, so it tests little. |
-| `a_message_held_up_by_a_cut…` | Its workload was changed after it failed. On the old one **the message is lost**: in partitions of 2 to 20 s it was dropped, and only one of 0.5 s let it through. A failed dial always dropped its messages, but frames used to keep neighbours connected. Now an idle connection ends, so recovery rests on the sender's own retry. No broken promise was traced to this. |
-| The search never has harsh links on both hops for a whole trial | This was not listed. With them, 2000318 and 2000377 miss promise 1, among seeds 2,000,000 to 2,000,599. The brief's promise has no such exception. Device links are new, so this is a miss that the search does not count, and not a step back. |
-| The black-box check, in place of six | It is sound in what it judges, and it is run. But it is **not as strict**: no partitions, bad links, grid deploys or deadlines on real processes. Grid deploys and one-way partitions found most of the old faults. The sixteen scenarios are judged by the project's own `verify`. It does not stand in for an independent check under load. It also allows a lapse to be 1 s late. |
-| A revoked host's last value | The old test was right, and its promise was withdrawn: **a thief's value lasts up to 2 s after the gateway learns of the revocation**, where it ended at once. `threat-model.md` says so. In the new test an honest host replaces the value at once, so it does not time that lease. |
+### Rejected, and still so
+
+**The search never has harsh links on both hops for a whole trial.** The brief's promise 1 has no such exception, so this is a miss that the search does not count.
+With them, 2000318 and 2000377 missed it, among seeds 2,000,000 to 2,000,599. At `48efb41` the first still does.
 
 ### Looser than they needed to be, and tightened
 
@@ -477,13 +480,13 @@ is restored for seeds under 2,000,000. Six of them were written out, and their e
 | "No site ever moves" became "standbys serve for under 2 s" | On standard links no standby computes one setpoint in 120 s, so **that is asserted again**. On the others the old assertion fails. Standbys take over for a moment 23 times on unreliable links in 120 s, and 121 times with packets held back in 200 s, where it was never. No device fails safe, and the inverters that were timed reacted within 0.7 s. That is accepted as the price of hedging, but **no test bounds how often it happens**. |
 | `controllers_that_are_all_held_up…` | It also began to look only after the last pause, which was not listed. For the two short pauses it now looks at the whole run again. |
 | `history_and_alarms_come_through_failures` | The 1% was wrong, since `history.md` allows the gap. But the estimate cancelled the killed gateway out of the sum, so that gateway could have recorded nothing, or double. It must now have from a quarter to all of its share. The longer faults are accepted: they are harder on the history, and the test also passed with both at 10 s, in one run. |
-| The search lets a second-edition request be refused | The old demand was wrong for a program that a fact makes invalid. But the excuse covers **any refusal, for any reason**, and none of those 600 seeds needs it. `valid_requests_of_the_second_edition_are_not_refused` now plays eight without it. The search itself is still too lenient. |
+| The search lets a second-edition request be refused | The old demand was wrong for a program that a fact makes invalid. But the excuse covered any refusal, for any reason. [Narrowed](#what-was-restored). |
 
 ### Accepted
 
 | change | verdict |
 | --- | --- |
-| The search spares a gateway's disk if several controllers lose theirs | Promise 4 used to assume that the gateway never forgot, so nothing is taken back. Without the rule, 2000121 and 2000937 use a version twice. **It is wider than the assumption**: it applies to any two controllers, in any area and at any time. In 2000121 only two poles and the gateway lost their disks, while the area's substation controller was down with its disk whole. |
+| The search spares a gateway's disk if several controllers lose theirs | Promise 4 used to assume that the gateway never forgot, so nothing is taken back. That rule [is gone](#boot-records). Without it, 2000121 and 2000937 used a version twice. **It is wider than the assumption**: it applies to any two controllers, in any area and at any time. In 2000121 only two poles and the gateway lost their disks, while the area's substation controller was down with its disk whole. |
 | `a_flapping_cut`, `a_crash_loop` | The count was of a mechanism that is gone. The host now changes twice in each flap, with no fail-safe, and every reaction is timed, which is new. |
 | `a_standby_that_is_cut_off_with_the_old_root…` | The old assertion passed at `92d0042`, and failed at `e8447c3`, where a standby answered for a moment in seed 3. It now depends on luck, so it was not restored. The new one times the device. |
 | The rest of the simulator's table | They named a holder. The replacements time every reading, which is stricter for a user. `hosts_that_can_do_no_better…` is looser by the number of parts, and counts wakings, which write nothing. |
@@ -493,4 +496,109 @@ is restored for seeds under 2,000,000. Six of them were written out, and their e
 | `curtailment_drives_stock_inverters…` | Stricter. The steady time is still longer than a lease, which the gateway now enforces, a paused pole must cost nothing, and every inverter must end at its fail-safe. |
 | The tests deleted with claims, heartbeats and the device link | Those mechanisms are gone. This was judged from the tables above, and not by reading each replacement. |
 
-Seed 2000566 misses promise 1 in the search as it stands. It is in no test.
+Seed 2000566 then missed promise 1. At `48efb41` it passes in 21 draws of 21. It is in no test.
+
+## Boot records
+
+These are reviewed [below](#review-of-all-from-88f3375-to-48efb41), where the excuse for promise 4 is narrowed again. [The entry](boot-records.md) has the seeds.
+
+| change | why |
+| --- | --- |
+| The search no longer spares any gateway's disk. | Stricter. No other draw changes. |
+| It does not demand promise 4 if a gateway and all its hosts and contacts lose their disks, each within 2 s of the gateway's outage. | The promise assumes that a copy survives. This is **looser in an area with one controller**, where the old rule spared nothing and four seeds failed. Such a seed must keep the other promises, and all four when it is played again with one disk kept. |
+| That rule has been replaced. The simulator notes which disks have each record. A gateway is excused from promise 4 only from when it chooses a number after faults have destroyed the record that it needs on every disk that had it, and those were at least two. | **Looser** where a host never had the record, because it was down or full: the old rule counted that host as a surviving copy (4006561). **Stricter** in that it excuses one gateway and not the whole seed, and goes by the disks and not by a guess of 2 s. The seed is no longer played again with a disk kept. |
+| A count may begin again at 1, once, after its gateway takes up a device that a deploy had removed. | The language keeps a state only while its row exists. In 3700962 the inverter is in revision 5, not in 15, and in 20 again. |
+| A kill does its damage to a disk once. | The plant names most gateways twice, so the damage was repeated at the gateway's next kill, even one with `disk = "keep"`. Some seeds now lose fewer disks, as their scenarios always said. |
+| The simulator takes 15 ms to sync boot records, and a crash before then loses them. | Stricter. It took no time. The drivers of three other rigs now report the sync. |
+
+## What was restored
+
+These are reviewed [below](#review-of-all-from-88f3375-to-48efb41).
+
+| test | what it asks now | what changed in the system |
+| --- | --- | --- |
+| `a_message_held_up_by_a_cut…` | Word for word what it did at `88b231a`. Its rig now tells the transport when a session last heard the peer, as the daemon does. Two new tests try 40 lengths of partition, and a peer that never returns. | A dial to a neighbour that was heard in the last 30 s is kept up until those 30 s are over, and pinged twice a second. |
+| `what_a_revoked_host_asked_for_lapses_at_once…` (new) | A lapse at the instant of the revocation, as the old test did. Other new tests ask that a thief's renewal prolong nothing, and that a controller drop a revoked child's or parent's frame. | A gateway remembers which hosts have granted each lease. Every edge forgets a revoked host. |
+| `the_highest_claims_of_a_stolen_host…` | What it did, and the lapse as well. | The same. |
+| `revoking_a_dead_host_leaves_alone…` | The standby renews *before* the revocation, as it did at `88b231a`. It had been moved after, which passed only because the thief's lease ran on. | The same. |
+| The search's refusals | One is excused only if the reference finds the program invalid with the facts of some revision that may have been in force. A new test has a right refusal and a wrong one. | Nothing. |
+| The black-box check | A second cluster has partitions, bad links, grid deploys and a deadline. A lapse may be 50 ms late, not counting time in which the checker itself stalled. The first cluster has the same faults as before, but its packets pass a relay, its meters count from different numbers, and its program has a second output. | See below. |
+
+**The first fix for revocation broke another test.** `a_pole_that_is_revoked_does_not_fight_its_standby` failed in 10 runs of 20: the root dropped the pole's frame, and answered
+the whole feeder with its fail-safe for 120 ms. The test was left alone. A part now waits for the standby, as it does on waking, and a gateway leaves a host as soon as it sees a sealed list without it.
+The test then passed 36 runs of 36.
+
+**The simulator now holds a long message as the daemon does.** At first that made seed 14388 fail, by an old fault on other draws, and it was kept back until the system passed.
+
+**The black-box deadline was corrected once, before it was first committed.** It timed every sample, and 90 of 2,070 took over 1 s. Those moved no setpoint by 1%, and [such a change may wait for a
+renewal](../docs/calm.md). It now times steps that move a second output.
+
+**That deadline was missed in about one run in four,** by one step in some 85, which took 1.0 to 1.2 s. The check was right. A move that crosses no threshold was not acknowledged on its way
+down, so if the last one was lost, or its host failed while holding it, nothing noticed until the next renewal. Since `24a866f` the last move of a burst is asked after. A first form of that cut the misses to 2 runs
+in 15, and this page has no later count. No promise was broken in any of these runs, or in 24 rounds of `--only random`.
+
+A new SunSpec test drives active and reactive power over Modbus RTU through a real gateway. The planted bug `writing-while-the-last-start-holds` no longer applied, and was brought up to date.
+
+## Renamed, and not changed
+
+In the simulator's tests `rehoming.rs` is now `failover.rs`, and `pace.rs` is `crowded.rs`. Four tests had names from the first design. Their bodies are as they were.
+
+| was | is |
+| --- | --- |
+| `a_pole_that_wakes_from_a_pause_believing_that_it_is_in_charge` | `a_pole_that_wakes_from_a_pause` |
+| `a_reserve_takes_over_from_a_live_holder_though…` | `a_reserve_serves_a_site_whose_home_is_alive_though…` |
+| `a_root_does_not_take_its_site_back_while…` | `a_root_comes_back_while_it_cannot_reach_the_standby_of_a_dead_child` |
+| `a_host_that_is_cut_off_alone_takes_no_site_from_a_live_holder` | `a_host_that_is_cut_off_alone_disturbs_no_site_of_a_live_host` |
+
+## Review of all from `88f3375` to `48efb41`
+
+By someone who wrote none of it. Simulations and unit tests were run. The tests of real processes, the black-box check among them, were only read.
+
+### What the system does not pass
+
+**Seed 4209280 breaks promise 4, in 6 of the draws 1 to 8.** Its own draw passes, so a search no longer shows it. The site's hosts are c10, c5 and c1. The gateway, c10 and c1 lose their
+disks. c5 keeps the record, and is running, but a deploy moves the site to c4, c9 and c1. The gateway never asks c5, and uses its first number again.
+A copy survived and could have been reached, so the search rightly does not excuse it. It is not fixed and is in no test. [The promises](../docs/promises.md#limits) now list it.
+
+    poletop search --seeds 4209280 --write out && poletop sim out/4209280/scenario.toml --seed 2
+
+### The excuse for promise 4
+
+The old rule was wrong, since it spared disks that no promise spares. The new one was **not exactly the promise's assumption**. It is stricter in that a copy
+which survives out of reach excuses nothing. It was looser in four ways.
+
+| it would have hidden | now |
+| --- | --- |
+| Any later fault of order at that gateway, since all its writes from then on were left out. | Only the one step back is excused. The later writes must rise among themselves, through later restarts too. |
+| A version that fell when only the *revision* was lost, and the number survived. | The two are judged apart. |
+| A gateway that made only two copies, or never replaced a lost one. The excuse goes by the copies that were made. | The search still would. The new `the_boot_record_goes_to_every_host…` asks for every copy, and for a lost one within 21 s. It fails without routine check-ins. |
+| A gateway that ignored a copy in the memory of a controller whose disk is full. | Unchanged. Only disks are noted. |
+
+Seeds 3708047, 3716720, 3736906, 3742321, 4019249 and 4006561 were each played in nine draws. Of those 54, 44 need the excuse, and all pass its narrower form.
+
+### The rest
+
+| change | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| A count may begin again | Yes. A state lives only while its row does. | Yes. It is allowed once, only at 1, and only if a saved grid in between lacks that inverter. |
+| The black-box deadline times only steps | Yes, by [the design](../docs/calm.md). But the target said "a change", so it now states the 1%. | **It is less than every change**: one sample in eight is timed, and the rest are held only to the 2 s of promise 2. It times `echo`, and does not look at `highs`, the output that the step moves. Stalls of the checker are taken off with no cap, but are printed. |
+| `Unsecured` tags each message with its pair | Yes. It took another pair's message, as no key would. | Yes, and packets are the same size. It still cannot tell two sessions of *one* pair apart, which only the tests with real keys do. |
+| `a_frame_is_dated…`: a rival must want us | The rule changed. | Stricter. It asks for both cases. |
+| `a_worse_host_must_be_much_fresher…` sets the reach | The rule changed for a standby that is no longer asked. | Yes, with the test beside it. That allowed any margin from 10 to 310 ms, and now asks for 290 to 310. |
+| `wanted_until` | Only the method changed. | It was the same assertion. It now asks for the exact time. |
+| `a_dropped_output…` in 1 s | The rule changed. | Stricter. The lapse comes sooner, and is still timed to 30 ms. |
+| `the_frame_of_a_revoked_child…` | Its rig was: a part that nobody wants now sleeps. | **No.** It still caught a frame that was kept, but a sleeping part passed it too. A gateway now keeps the part awake, and the old assertions are back. It fails if the frame is kept. |
+| The three restored tests | No. | Yes. The two of traffic have the bodies of `88b231a`, but for a message. So has `a_message_held_up_by_a_cut…`, whose rig calls `note_silence` as the daemon does. |
+| Refusals, revocation, the sync of boot records, damage done once, long messages in the simulator, panics | Yes, or they are new. | Yes, or stricter. |
+| The planted bugs | Only their context changed. | They are the same bugs, and each patch applies. |
+
+The tightened tests and the narrower excuse are the reviewer's own, and nobody else has read them.
+
+### The independent check's changes to its own judge
+
+Two were to its rig, after runs that were void because its relay was over 1 s late, and both records of the repeated seed were kept. One added doctored records.
+The fourth moved "a lapse has the last version that was sent" from `order` to a check of its own. **That is as strict**: the two conditions together are the old one, and either fails a run.
+It is also right, since in the cases that were read the version rose.
+
+Its nine findings are **a gap in the documents, and no bug**. The socket's driver does not send a value whose lease has already ended, as promise 2 requires, and then sends that value's
+lapse. `clients_are_told_what_is_in_force…` asks for just that. But the page promised every write to a client that keeps up. [It now says what happens](../docs/driver-socket.md#slow-clients-and-dead-gateways).

@@ -7,6 +7,9 @@
     measure.py cut ...    as loop, in weak sun, with one substation's area (--area) cut off from the rest for 6 s; `none` is the control
     measure.py real ...   as loop, on real processes
 
+With --restless, what is played back in kW changes at every reading until the freeze, to six decimal places. The grid's
+controller.csv declares the --links, so `accepted` says whether a deploy would be.
+
 Run it from the project's root, or set POLETOP (the binary) and WORK (a scratch folder).
 """
 
@@ -14,6 +17,7 @@ import argparse
 import csv
 import json
 import os
+import random
 import re
 import shutil
 import subprocess
@@ -30,6 +34,9 @@ LINKS = {
     "capped": "delay_ms = 20\njitter_ms = 10\nloss = 0.01\npole_kbit_s = 256",
     "harsh": "delay_ms = 100\njitter_ms = 100\nloss = 0.05\nburst = 3\npole_kbit_s = 256",
 }
+# The columns `link` and `kbit_s`, of a substation controller and of a pole.
+DECLARED = {"standard": [",", ","], "capped": [",", ",256"], "harsh": ["harsh,", "harsh,"]}
+SUNRISE_S, FREEZE_S, TICK_S = 2, 7, 0.2
 WEAK_SUN = 0.3
 # The sensor that dies is of the first of these inputs that the program has.
 VICTIMS = ["position", "clock", "voltage", "demand", "available", "offer"]
@@ -47,7 +54,8 @@ def run(command, limit_s):
 
 
 def make_grid(options):
-    grid = WORK / f"g{options.controllers}-{options.largest}-{options.ties}-{options.price_step}{f'-{options.inverters}' * bool(options.inverters)}"
+    name = [options.controllers, options.largest, options.ties, options.price_step, options.inverters, options.links]
+    grid = WORK / ("g" + "-".join(map(str, name)))
     if not grid.exists():
         WORK.mkdir(parents=True, exist_ok=True)
         size = ["--controllers", str(options.controllers)] + ["--largest", str(options.largest)] * bool(options.largest)
@@ -55,6 +63,9 @@ def make_grid(options):
         subprocess.run([POLETOP, "generate", "lakeshore", *size, "--out", grid], check=True, stdout=sys.stderr)
         extra = ["--ties", options.ties, "--price-step", str(options.price_step)]
         subprocess.run([sys.executable, HERE / "data.py", grid, *extra], check=True)
+        header, *rows = (grid / "controller.csv").read_text().splitlines()
+        rows = [f"{row},{DECLARED[options.links][',pole' in row]}" for row in rows]
+        (grid / "controller.csv").write_text("\n".join([header + ",link,kbit_s", *rows]) + "\n")
     return grid
 
 
@@ -67,15 +78,16 @@ def plan(options, grid):
     code, _, err, cost = run([POLETOP, "check", options.program, "--grid", grid, "--insist"], options.limit)
     result = dict(code=code, compile=cost, says=re.findall(r"^(?:error|warning).*|(?<=\^ )it takes.*", err, re.M))
     if code == 0:
-        links = ["--links", "harsh"] * (options.links == "harsh")
-        report = json.loads(run([POLETOP, "explain", options.program, "--grid", grid, "--json", *links], options.limit)[1])
+        report = json.loads(run([POLETOP, "explain", options.program, "--grid", grid, "--json"], options.limit)[1])
         total = lambda site: site["bytes_in_per_s"] + site["bytes_out_per_s"]
         busiest, slowest = report["busiest"][0], report["slowest"] or {}
         result |= dict(
+            accepted=run([POLETOP, "check", options.program, "--grid", grid], options.limit)[0] == 0,
             scopes=report["scopes"],
             root=root_of(slowest.get("scope"), report["channels"]),
             slowest={key: slowest.get(key) for key in ["sites", "hops", "paced_ms", "verdict"]},
             busiest=[busiest["site"], round(busiest["frames_in_per_s"]), round(total(busiest) / 1000, 1)],
+            calm=round(busiest["calm_bytes_per_s"] / 1000, 1),
             most_cpu=(report["most_cpu"] or {}).get("cpu_share", 0),
             median_pole=round(report["median_pole_bytes_per_s"] / 1000, 1),
             largest_frame=max((max(it["up_bytes"], it["down_bytes"]) for it in report["channels"]), default=0),
@@ -102,6 +114,19 @@ def harm_outside(grid, area, record):
     return dict(inverters=len(rated), failsafe=len(failsafe), curtailed=len(curtailed))
 
 
+def restless(played):
+    """Writes two more folders of readings, each with its own noise, and gives the events that play them in turn."""
+    draw = random.Random(3)
+    for name in "ab":
+        for sheet in shutil.copytree(played, played.with_name(name)).iterdir():
+            header, *rows = (row.split(",") for row in sheet.read_text().splitlines())
+            for row in rows * ("kw" in header):
+                row[header.index("kw")] = f"{float(row[header.index('kw')]) * draw.uniform(0.9, 1):.6f}"
+            sheet.write_text("".join(",".join(row) + "\n" for row in [header, *rows]))
+    turns = range(round(FREEZE_S / TICK_S))
+    return "".join(f'[[event]]\nat = {turn * TICK_S:.1f}\ndo = "readings"\nfrom = "{"ab"[turn % 2]}"\n' for turn in turns)
+
+
 def simulate(options, grid, is_dead):
     text = options.program.read_text()
     inputs = re.findall(r"^input\s+(\w+)", text, re.M)
@@ -116,7 +141,9 @@ def simulate(options, grid, is_dead):
         rows = sheet.read_text().splitlines()
         result["silent"] = sheet.stem + " " + rows.pop(min(2, len(rows) - 1)).split(",")[0]
         sheet.write_text("\n".join(rows) + "\n")
-    sunrise = '[[event]]\nat = 2\ndo = "sun"\nto = 1.0\n[[event]]\nat = 7\ndo = "freeze"\n'
+    sunrise = f'[[event]]\nat = {SUNRISE_S}\ndo = "sun"\nto = 1.0\n[[event]]\nat = {FREEZE_S}\ndo = "freeze"\n'
+    if options.restless and any(played.iterdir()):
+        sunrise += restless(played)
     if options.what == "cut":
         rows = (row.split(",") for row in (grid / "controller.csv").read_text().splitlines())
         area = [name for name, substation, *_ in rows if substation == options.area]
@@ -160,6 +187,7 @@ def main():
     parser.add_argument("--ties", default="grid")
     parser.add_argument("--price-step", type=float, default=0.1)
     parser.add_argument("--links", default="standard", choices=LINKS)
+    parser.add_argument("--restless", action="store_true")
     parser.add_argument("--area", default="s8")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--limit", type=int, default=240, help="seconds for each command")

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Runs every program of the suite, and compares its busiest board with the targets and with `poletop explain`.
 
-    table.py [--sim] [--controllers 1000] [--seed 1] [PROGRAM...]
+    table.py [--sim] [--restless] [--controllers 1000] [--seed 1] [PROGRAM...]
 
 It exits with 1 if a promise was broken or a run failed. A missed target is only shown.
 """
@@ -22,6 +22,7 @@ MOST_BYTES_ERROR, MOST_CPU_ERROR = 1.5, 2
 def measure(what, name, options):
     command = [sys.executable, HERE / "measure.py", what, HERE / f"{name}.rules"]
     command += ["--controllers", str(options.controllers), "--seed", str(options.seed)]
+    command += ["--restless"] * options.restless
     return json.loads(subprocess.run(command, stdout=subprocess.PIPE, check=True).stdout)
 
 
@@ -37,12 +38,13 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("programs", nargs="*", default=sorted(path.stem for path in HERE.glob("*.rules")))
     parser.add_argument("--sim", action="store_true", help="in simulation, whose CPU leaves out the network's")
+    parser.add_argument("--restless", action="store_true", help="what is played back keeps changing, as `explain` supposes")
     parser.add_argument("--controllers", type=int, default=1000)
     parser.add_argument("--seed", type=int, default=1)
     options = parser.parse_args()
 
-    print("| program | compile, s | busiest board, kB/s | explain | most CPU | explain | p99, ms | broken promises |")
-    print("| --- | --- | --- | --- | --- | --- | --- | --- |")
+    print("| program | compile, s | busiest board, kB/s | explain | if calm | most CPU | explain | p99, ms | broken promises |")
+    print("| --- | --- | --- | --- | --- | --- | --- | --- | --- |")
     traffic, is_sound = {}, True
     for name in options.programs:
         plan = measure("plan", name, options)
@@ -59,6 +61,7 @@ def main():
             plan["compile"]["s"],
             cell(f"{kb:.0f}", kb <= MOST_KB_PER_S),
             cell(f"{said_kb:.0f}", error(said_kb, kb) <= MOST_BYTES_ERROR),
+            f"{plan['calm']:.0f}",
             cell(f"{cpu:.0%}", cpu <= MOST_CPU),
             cell(f"{said_cpu:.0%}", error(said_cpu, cpu) <= MOST_CPU_ERROR),
             f"{run['reaction']['p99']:.0f}" if run["reaction"]["p99"] else "",

@@ -85,7 +85,7 @@ impl<Origin: Copy> Devices<Origin> {
         self.stirred.push((part, self.parts[part].inverters[index].bus, expires));
     }
 
-    /// A datagram for each bus whose limits have changed or need renewing. The first cut is the one that must not wait
+    /// A datagram for each bus whose limits have changed or need renewing. The first curtailment is the one that must not wait
     /// for the next round, so it goes twice.
     pub fn flush(&mut self) -> Vec<(Origin, Vec<u8>)> {
         let mut datagrams = Vec::new();

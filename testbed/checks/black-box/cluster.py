@@ -1,10 +1,9 @@
 """Real controllers and gateways on loopback, set up as docs/operations.md and docs/gateway.md say."""
 
+import re
 import shutil
 import signal
-import socket
 import subprocess
-from contextlib import ExitStack
 
 from record import FEEDERS, now
 
@@ -16,45 +15,36 @@ CONTROLLER_OF = {"b1": "p1", "b2": "p1", "b3": "p2", "b4": "p2", "b5": "p3", "b6
 GATEWAYS = list(CONTROLLER_OF)
 
 
-def free_ports(count):
-    """Ports that are free for TCP and UDP. They are below those that the kernel gives to sockets that name none."""
-    ports, port = [], 20000 + int(now() * 1000) % 10000
-    while len(ports) < count:
-        port += 1
-        with ExitStack() as sockets:
-            try:
-                for kind in (socket.SOCK_STREAM, socket.SOCK_DGRAM):
-                    sockets.enter_context(socket.socket(type=kind)).bind(("127.0.0.1", port))
-                ports.append(port)
-            except OSError:
-                pass
-    return ports
-
-
-def write_grid(folder):
-    names = KEEPERS + POLES
-    tables = {
-        "controller": ["id,substation,kind,address"] + [
-            f"{name},a,{'pole' if name in POLES else 'substation'},127.0.0.1:{port}"
-            for name, port in zip(names, free_ports(len(names)))],
-        "feeder": ["id,controller"] + [f"{feeder},{head}" for feeder, head in FEEDER_HEADS.items()],
-        "bus": ["id,feeder,controller,place"] + [
-            f"{bus},{feeder},{CONTROLLER_OF[bus]},{10000 ** place}"
-            for feeder, buses in FEEDERS.items() for place, bus in enumerate(buses)],
-    }
-    folder.mkdir()
+def write_tables(folder, **tables):
+    folder.mkdir(exist_ok=True)
     for name, lines in tables.items():
         (folder / f"{name}.csv").write_text("\n".join(lines) + "\n")
+
+
+def write_feeders(folder, feeders, controller_of):
+    """`feeders` has each one's buses in order of place, and `controller_of` has every bus and feeder."""
+    write_tables(
+        folder,
+        feeder=["id,controller"] + [f"{feeder},{controller_of[feeder]}" for feeder in feeders],
+        bus=["id,feeder,controller,place"] + [
+            f"{bus},{feeder},{controller_of[bus]},{10000 ** buses.index(bus)}"
+            for feeder, buses in feeders.items() for bus in sorted(buses)],
+    )
 
 
 class Cluster:
     """A controller is known by its name, and a gateway by its bus's. All of them end if this process does."""
 
-    def __init__(self, poletop, folder, record):
-        self.poletop, self.folder, self.record = poletop, folder, record
+    def __init__(self, poletop, folder, record, network):
+        self.poletop, self.folder, self.record, self.network = poletop, folder, record, network
         self.processes, self.out_since = {}, {}
-        write_grid(folder / "grid")
+        rows = [f"{name},a,{'pole' if name in POLES else 'substation'},{network.public(name)}" for name in KEEPERS + POLES]
+        write_tables(folder / "grid", controller=["id,substation,kind,address"] + rows)
+        write_feeders(folder / "grid", FEEDERS, FEEDER_HEADS | CONTROLLER_OF)
         subprocess.run([poletop, "init", "grid", "--out", "cluster"], cwd=folder, check=True, stdout=subprocess.DEVNULL)
+        for name in network.names:
+            config = self.home(name) / ("gateway.toml" if name in GATEWAYS else "node.toml")
+            config.write_text(f'listen = "{network.private(name)}"\n' + re.sub(r"(?m)^listen = .*\n", "", config.read_text()))
 
     def home(self, name):
         return self.folder / "cluster" / ("gateways/bus" if name in GATEWAYS else "controllers") / name

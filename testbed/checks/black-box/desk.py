@@ -5,6 +5,7 @@ import subprocess
 import time
 from pathlib import Path
 
+from cluster import CONTROLLER_OF, FEEDER_HEADS, write_feeders
 from record import FEEDERS, Save, now
 
 PROGRAM = (Path(__file__).parent / "witness.rules").read_text()
@@ -16,6 +17,7 @@ class Desk:
     def __init__(self, poletop, folder, record):
         self.poletop, self.folder, self.record = poletop, folder, record
         self.edition, self.marks, self.requests = 0, dict.fromkeys(FEEDERS, 0), 0
+        self.feeders, self.controller_of = FEEDERS, FEEDER_HEADS | CONTROLLER_OF
 
     def command(self, *words):
         command = [self.poletop, *words, "--json", "--profile", "cluster/operators/administer.toml"]
@@ -39,13 +41,20 @@ class Desk:
             answer = self.command(*words, "--id", request)
             if (status := answer.returncode) == 0:
                 revision = json.loads(answer.stdout)["revision"]
-                return self.record.saves.append(Save(request, revision, self.edition, dict(self.marks)))
+                return self.record.saves.append(Save(request, revision, self.edition, dict(self.marks), self.feeders))
             time.sleep(0.2)
         raise RuntimeError(f"`poletop {' '.join(words)}` was never saved: {answer.stdout}{answer.stderr}")
 
     def deploy(self):
         self.edition += 1
         (self.folder / "witness.rules").write_text(PROGRAM.replace("EDITION", str(self.edition)))
+        self.save("deploy", "witness.rules", "--grid", "cluster/grid", "--yes")
+
+    def remodel(self, **moves):
+        """Deploys a grid model in which these buses and feeders have other controllers, and every bus another place."""
+        self.feeders = {feeder: buses[1:] + buses[:1] for feeder, buses in self.feeders.items()}
+        self.controller_of |= moves
+        write_feeders(self.folder / "cluster/grid", self.feeders, self.controller_of)
         self.save("deploy", "witness.rules", "--grid", "cluster/grid", "--yes")
 
     def mark(self, feeder):

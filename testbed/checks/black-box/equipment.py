@@ -1,4 +1,4 @@
-"""One bus's meter and output, attached to its gateway as docs/driver-socket.md says. It filters nothing."""
+"""One bus's meter and output, attached to its gateway as docs/driver-socket.md says. It notes every word about `echo`."""
 
 import json
 import select
@@ -7,7 +7,7 @@ import threading
 import time
 from decimal import Decimal
 
-from record import Write, now
+from record import SAMPLES_IN_A_STEP, Write, now
 
 SAMPLE_PERIOD_S = 0.2
 
@@ -17,7 +17,8 @@ class Equipment(threading.Thread):
         super().__init__(daemon=True)
         self.device, self.socket_path = f"bus/{bus}", str(socket_path)
         self.samples, self.writes = record.samples[bus], record.writes[bus]
-        self.number, self.is_still, self.is_done = 0, False, False
+        # Each meter counts from another number, so that one's sample cannot pass for another's.
+        self.number, self.is_still, self.is_done = 150 * int(bus[1:]), False, False
         self.errors = []
 
     def run(self):
@@ -48,11 +49,14 @@ class Equipment(threading.Thread):
                 if not self.is_still:
                     self.number = (self.number + 1) % 1000
                 self.samples.append((taken, self.number))
-                reading = {"device": self.device, "input": "meter", "values": {"sample": self.number}}
+                values = {"sample": self.number, "high": self.number // SAMPLES_IN_A_STEP % 2}
+                reading = {"device": self.device, "input": "meter", "values": values}
                 send(type="readings", taken=taken, readings=[reading])
 
     def hear(self, message):
         kind, last = message["type"], self.writes[-1] if self.writes else None
+        if message.get("output") == "highs":
+            return
         if kind == "write":
             lease = (now(), float(message["expires"]))
             # A write that is not new tells a client that has just connected what is in force.

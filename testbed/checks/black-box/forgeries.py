@@ -48,6 +48,27 @@ def lapse_never_written(record):
     record.writes["b3"] = record.writes["b3"][:computed(record)[1]]
 
 
+def lapse_written_late(record):
+    record.outages["b3"], record.stalls = [], []
+    writes, n = computed(record)
+    writes[n].at = max(expires for _, expires in writes[n - 1].leases) + judge.LAPSE_SEEN_WITHIN_S + 0.01
+
+
+def place_of_another_model(record):
+    writes, n = computed(record)
+    samples = list(judge.samples_in(record, "b3", writes[n]).values())
+    writes[n].value += judge.encode(samples[::-1], 0, 0) - judge.encode(samples, 0, 0)
+
+
+def reaction_too_slow(record):
+    start, record.stalls = next(taken for bus, _, taken, _ in judge.reactions(record) if bus == "b3"), []
+    record.writes["b3"] = [write for write in record.writes["b3"] if not start < write.at < start + judge.DEADLINE_S + 0.01]
+
+
+def needless_failsafe(record):
+    next(write for write in record.writes["b3"] if write.at > record.timed[0][0]).source = "lapse"
+
+
 def save_forgotten(record):
     del record.history[1]
 
@@ -76,18 +97,24 @@ def written_again(record):
 
 FORGERIES = {
     judge.convergence: [wrong_value_in_a_lull],
-    judge.stale: [lease_too_long, sample_never_taken],
+    judge.stale: [lease_too_long, sample_never_taken, place_of_another_model],
     judge.mixed_revision: [sample_read_by_another_edition, fact_of_another_revision],
-    judge.failsafe: [undeclared_failsafe, lapse_never_written],
+    judge.failsafe: [undeclared_failsafe, lapse_never_written, lapse_written_late],
     judge.lost_save: [save_forgotten, save_applied_twice, fact_forgotten],
     judge.order: [version_repeated, revision_falls],
     judge.duplicate: [written_again],
+    judge.deadline: [reaction_too_slow],
+    judge.undisturbed: [needless_failsafe],
 }
 
 
+def checks_for(record):
+    return judge.CHECKS + (judge.TIMED_CHECKS if record.timed else [])
+
+
 def forgeries_are_caught(record):
-    for check, forgeries in FORGERIES.items():
-        for forge in forgeries:
+    for check in checks_for(record):
+        for forge in FORGERIES[check]:
             forged = deepcopy(record)
             forge(forged)
             yield None if any(check(forged)) else f"{check.__name__} passed the forgery {forge.__name__}"

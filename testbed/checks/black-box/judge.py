@@ -2,12 +2,18 @@
 
 from decimal import Decimal
 
-from record import FEEDER_OF, FEEDERS
+from record import FEEDER_OF, FEEDERS, SAMPLES_IN_A_STEP
 
 LEASE_S = 2.0
 CONVERGENCE_S = 5.0
+DEADLINE_S = 1.0
 # A lapse is seen only after the gateway and the checker have each had a turn on the CPU.
-LAPSE_SEEN_WITHIN_S = 1.0
+LAPSE_SEEN_WITHIN_S = 0.05
+
+
+def elapsed(record, start, end):
+    """The time between, less any in which the checker itself was held up. A busy machine is no fault of the system."""
+    return end - start - sum(max(0, min(end, until) - max(start, since)) for since, until in record.stalls)
 
 
 def encode(samples, edition, mark):
@@ -16,9 +22,11 @@ def encode(samples, edition, mark):
     return digits + Decimal(mark) / 100 + Decimal(edition) / 1000
 
 
-def samples_in(bus, write):
+def samples_in(record, bus, write):
     """Each bus of the feeder, with the number of its sample that this setpoint was computed from."""
-    return {other: int(write.value) // 10000**place % 10000 // 10 for place, other in enumerate(FEEDERS[FEEDER_OF[bus]])}
+    save = save_of(record, write.revision)
+    buses = (save.feeders if save else FEEDERS)[FEEDER_OF[bus]]
+    return {other: int(write.value) // 10000**place % 10000 // 10 for place, other in enumerate(buses)}
 
 
 def computed(record):
@@ -34,7 +42,7 @@ def convergence(record):
     for start, end, save in record.lulls:
         for bus, writes in record.writes.items():
             feeder, due = FEEDER_OF[bus], start + CONVERGENCE_S
-            last = [[number for at, number in record.samples[other] if at < end][-1] for other in FEEDERS[feeder]]
+            last = [[number for at, number in record.samples[other] if at < end][-1] for other in save.feeders[feeder]]
             expected = encode(last, save.edition, save.marks[feeder])
             held = [write for write in writes if write.at <= due][-1:] + [write for write in writes if due < write.at < end]
             is_right = held and held[0].at <= due and all(write.value == expected for write in held)
@@ -46,7 +54,7 @@ def stale(record):
     """Promise 2. Every sample behind a setpoint was really taken, and no more than 2 s before its lease ends."""
     for bus, write in computed(record):
         for granted, expires in write.leases:
-            for other, number in samples_in(bus, write).items():
+            for other, number in samples_in(record, bus, write).items():
                 taken = (at for at, it in record.samples[other] if it == number and at <= granted)
                 is_fresh = any(expires - at <= LEASE_S for at in taken)
                 yield None if is_fresh else f"{bus} may hold sample {number} of {other} until {expires:.3f}"
@@ -56,7 +64,7 @@ def mixed_revision(record):
     """Promise 2. Every part of a setpoint comes from the program and the facts of the revision that it names."""
     for bus, write in computed(record):
         save = save_of(record, write.revision)
-        expected = save and encode(samples_in(bus, write).values(), save.edition, save.marks[FEEDER_OF[bus]])
+        expected = save and encode(samples_in(record, bus, write).values(), save.edition, save.marks[FEEDER_OF[bus]])
         yield None if write.value == expected else f"{bus} got {write}, where that revision gives {expected}"
 
 
@@ -69,7 +77,7 @@ def failsafe(record):
             yield None if is_declared else f"{bus} got the wrong fail-safe in {write}"
             was_down = any(start < next_at and write.at < end for start, end in record.outages[bus])
             if write.source == "rule" and not was_down:
-                is_ended = next_at <= max(expires for _, expires in write.leases) + LAPSE_SEEN_WITHIN_S
+                is_ended = elapsed(record, max(expires for _, expires in write.leases), next_at) <= LAPSE_SEEN_WITHIN_S
                 yield None if is_ended else f"{bus} was left with {write} until {next_at:.3f}"
 
 
@@ -102,4 +110,31 @@ def duplicate(record):
             yield f"{bus} got {later} while {earlier} held" if is_same and is_running else None
 
 
+def reactions(record):
+    """For each step in a timed spell and each bus of its feeder: how long until a setpoint came from that sample, or a later one."""
+    for start, end in record.timed:
+        for bus, writes in record.writes.items():
+            setpoints = [(it.at, samples_in(record, bus, it)) for it in writes if it.source == "rule" and it.at > start]
+            for meter in FEEDERS[FEEDER_OF[bus]]:
+                for taken, number in (it for it in record.samples[meter] if start <= it[0] < end and it[1] % SAMPLES_IN_A_STEP == 0):
+                    # Numbers go round at 1,000.
+                    reached = (at for at, samples in setpoints if at > taken and (samples[meter] - number) % 1000 < 100)
+                    yield bus, meter, taken, elapsed(record, taken, next(reached, float("inf")))
+
+
+def deadline(record):
+    """The target. While one controller at most has failed, every step reaches every setpoint of its feeder in 1 s."""
+    for bus, meter, taken, took in reactions(record):
+        yield None if took <= DEADLINE_S else f"{meter}'s sample of {taken:.3f} took {took:.3f} s to reach {bus}"
+
+
+def undisturbed(record):
+    """Neither one controller's failure nor a new grid model makes a device fail safe."""
+    for start, end in record.timed:
+        for bus, writes in record.writes.items():
+            for write in (write for write in writes if start <= write.at < end):
+                yield None if write.source == "rule" else f"{bus} got {write}"
+
+
 CHECKS = [convergence, stale, mixed_revision, failsafe, lost_save, order, duplicate]
+TIMED_CHECKS = [deadline, undisturbed]

@@ -4,9 +4,11 @@ import time
 from dataclasses import dataclass, field
 from decimal import Decimal
 
-# Each feeder's buses, from the lowest place in the code of witness.rules to the highest.
+# Each feeder's buses at first, from the lowest place in the code of witness.rules to the highest.
 FEEDERS = {"f1": ["b1", "b2", "b3"], "f2": ["b4", "b5", "b6"]}
 FEEDER_OF = {bus: feeder for feeder, buses in FEEDERS.items() for bus in buses}
+# A meter's column `high` steps at every eighth sample.
+SAMPLES_IN_A_STEP = 8
 
 
 def now():
@@ -32,6 +34,8 @@ class Save:
     revision: int
     edition: int
     marks: dict
+    # As FEEDERS. Each new grid model changes the places, so that a setpoint shows which model it came from.
+    feeders: dict
 
 
 @dataclass
@@ -43,6 +47,10 @@ class Record:
     outages: dict = field(default_factory=lambda: {bus: [] for bus in FEEDER_OF})
     # The start and end of each spell of still readings with every process running, and the last save before it.
     lulls: list = field(default_factory=list)
+    # The spells in which reactions are held to the deadline.
+    timed: list = field(default_factory=list)
+    # The spells in which the checker itself did not get the CPU, so that no packet moved and no write was seen.
+    stalls: list = field(default_factory=list)
     saves: list = field(default_factory=list)
     # The keepers' word at the end: each request's id with its revision, and each feeder's mark.
     history: list = field(default_factory=list)

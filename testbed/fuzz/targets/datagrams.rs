@@ -104,6 +104,10 @@ impl World<'_> {
                     self.carry(from, datagram);
                     continue;
                 }
+                Action::StoreBoots(boots) => {
+                    self.controllers[from].handle_boots_synced(now, boots);
+                    continue;
+                }
                 Action::Bulk { to, bytes } => (Controller::handle_bulk, to, bytes),
                 Action::Inspection { to, bytes } => (Controller::handle_inspection, to, bytes),
                 _ => continue,

@@ -29,7 +29,7 @@ fn load(text: &str) -> Result<(), Diagnostics> {
     let grid = Grid::parse(FILES.into_iter().map(String::from).zip(text.split('\x0c').map(String::from)))?;
     grid.sheets.values().for_each(|sheet| check_spans(sheet));
     let model = Model::bind(&PROGRAM, &grid)?;
-    std::hint::black_box(model.warnings.to_string());
+    std::hint::black_box(Model::warnings_of(&PROGRAM, &grid).to_string());
     let voltage = PROGRAM.relation_named("voltage").unwrap();
     for bus in model.devices(&PROGRAM, voltage).take(3) {
         assert!(model.controller_of_device(&PROGRAM, voltage, bus).is_some());

@@ -89,7 +89,7 @@ impl Feeder {
     }
 
     /// Rates the head, and lines along the heaviest path wherever the solar behind has halved. All bind in full sun,
-    /// since each is tighter than the one outside it, whose cut falls on the inverters behind both.
+    /// since each is tighter than the one outside it, whose curtailment falls on the inverters behind both.
     fn add_ratings(&mut self, random: &mut Random) {
         let solar_kw = self.carried(Bus::solar_kw);
         let heaviest_child = |&parent: &usize| {

@@ -10,6 +10,8 @@ use crate::apparatus::is_wired;
 use crate::wiring::rows;
 
 pub type Values = SmallVec<[Number; 2]>;
+/// The readings that one input plays back, by device. It is `None` if the input plays nothing.
+pub type Played = Option<FxHashMap<Arc<str>, Values>>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Meter {
@@ -72,7 +74,7 @@ pub struct Input {
     /// With the place of each offered column among the meter's.
     pub meter: Option<(Meter, Vec<usize>)>,
     /// By device. While there is one, it overrides the meter.
-    pub played: Option<FxHashMap<Arc<str>, Values>>,
+    pub played: Played,
     pub is_kept: bool,
     /// Whether any folder of readings has a file for it.
     is_ever_played: bool,
@@ -156,18 +158,27 @@ impl Input {
 
     /// From now on plays its sheet among these, or nothing if it has none.
     pub fn play(&mut self, files: &Grid) -> Result<(), Diagnostic> {
-        self.played = self.is_only_played.then(FxHashMap::default);
+        self.played = self.read(files, |_| true)?;
+        Ok(())
+    }
+
+    /// What it plays while it has no file.
+    pub fn silence(&self) -> Played {
+        self.is_only_played.then(FxHashMap::default)
+    }
+
+    /// What it would play from these files, for the devices that `is_wanted` picks.
+    pub fn read(&self, files: &Grid, is_wanted: impl Fn(&str) -> bool) -> Result<Played, Diagnostic> {
         let Some(key) = self.key.as_deref().filter(|_| files.sheets.contains_key(&*self.offered.name)) else {
-            return Ok(());
+            return Ok(self.silence());
         };
         let columns: Vec<&str> = [key].into_iter().chain(self.offered.columns.iter().map(|column| &**column)).collect();
         let mut played = FxHashMap::default();
-        for (device, row) in rows(&[files], &self.offered.name, &columns)? {
+        for (device, row) in rows(&[files], &self.offered.name, &columns)?.into_iter().filter(|(id, _)| is_wanted(id)) {
             played
                 .insert(device.into(), (1..columns.len()).map(|column| row.number(column)).collect::<Result<_, _>>()?);
         }
-        self.played = Some(played);
-        Ok(())
+        Ok(Some(played))
     }
 }
 

@@ -5,11 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_language::Number;
+pub use poletop_plan::write::Source;
 use poletop_plan::{NodeId, Revision};
 use poletop_scenario::{Conditions, Traffic};
 use serde::{Deserialize, Serialize};
 
-use crate::{Fault, Quality, Series, Time, Traces};
+use crate::{BootLog, Fault, Quality, Series, Time, Traces};
 
 /// By device id.
 pub type ByDevice<T> = BTreeMap<Arc<str>, T>;
@@ -27,6 +28,8 @@ pub struct PlantRecord {
     pub faults: Vec<Fault>,
     /// The gateways' own, with their times turned into the plant's. On disk they too are with the controllers'.
     pub traces: Vec<Traces>,
+    #[serde(skip)]
+    pub boots: BootLog,
     pub episodes: Vec<Episode>,
     pub totals: Totals,
 }
@@ -96,18 +99,10 @@ pub struct Write {
     pub revision: Revision,
     pub version: u64,
     pub value: Number,
+    /// A lapse may also be by the equipment's own timer.
     pub source: Source,
     /// As far as its renewals moved it. It is [`Time::NEVER`] for an output that is declared `hold`.
     pub expires: Time,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Source {
-    Rule,
-    Failsafe,
-    /// The device's own timer.
-    Lapse,
 }
 
 /// From an over-limit reading on a calm feeder until the last of its sharing inverters has been curtailed.
@@ -194,6 +189,8 @@ impl PlantRecord {
         self.faults.extend(other.faults);
         self.faults.sort_by_key(|fault| fault.at);
         self.traces.extend(other.traces);
+        self.boots.copies.extend(other.boots.copies);
+        self.boots.choices.extend(other.boots.choices);
         self.episodes.extend(other.episodes);
         self.episodes.sort_by(|a, b| (a.start, &a.feeder).cmp(&(b.start, &b.feeder)));
         self.totals.merge(other.totals);

@@ -181,6 +181,7 @@ impl Board {
             self.quota.iter().try_for_each(|quota| quota.impose(process))?;
             if self.gives_way {
                 process.give_way();
+                self.quota.iter().try_for_each(Quota::give_way)?;
             }
         }
         Ok(())

@@ -8,8 +8,7 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::Result;
-use poletop_language::leave::{ALL_OTHERS, UNWRITTEN};
-use poletop_operator::{Change, Client, Outcome, ProgramText, Status, api};
+use poletop_operator::{Change, Client, Outcome, Status, api};
 use poletop_plan::Revision;
 use poletop_plant::{Facts, GridModel};
 use poletop_record::{Answer, HistoryEntry, Operation, Replay};
@@ -137,7 +136,7 @@ fn watch(desk: Weak<Desk>, learn: fn(&Desk)) {
 impl Desk {
     fn ask(&self, id: String, request: &Request) {
         let mut operation = Operation::sent(self.clock.now(), request, id.clone());
-        let outcome = self.client.change_as(id, change(request.clone()));
+        let outcome = self.client.change_as(id, request.clone().into());
         operation.answered = self.clock.now();
         let complaint;
         (operation.answer, complaint) = match outcome {
@@ -171,23 +170,5 @@ impl Desk {
     fn tell(&self, news: News) {
         // Nobody listens once the run is over.
         let _ = self.news.send(news);
-    }
-}
-
-fn change(request: Request) -> Change {
-    match request {
-        Request::Deploy { program, grid, mut leave } => {
-            // A scenario's operator accepts that an output which it does not name is left at its fail-safe.
-            leave.insert(ALL_OTHERS.into(), UNWRITTEN.into());
-            // A scenario may mean to show what an overloaded board does.
-            Change::deploy(Some(ProgramText { name: program.name, text: program.text }), grid.as_ref())
-                .insisting(true)
-                .leaving(leave)
-        }
-        Request::Put { relation, row } => Change::Put { relation, row, for_s: None },
-        Request::PutFile { relation, file } => {
-            Change::PutFile { name: format!("{relation}.csv"), relation, text: file.text().to_owned(), for_s: None }
-        }
-        Request::Delete { relation, row } => Change::Delete { relation, row },
     }
 }

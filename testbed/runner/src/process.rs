@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-const NICENESS: i32 = 12;
+pub const NICENESS: i32 = 12;
 
 /// Dropping it kills it. If the runner itself is killed, the child sees its standard input close and must exit. A paused
 /// child cannot see that, but it is alone in its process group, which the kernel hangs up when it is orphaned.

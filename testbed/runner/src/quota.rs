@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 
-use crate::process::Process;
+use crate::process::{NICENESS, Process};
 
 /// A board that has used its share waits out the rest of this period. The kernel's default of 100 ms would make it a
 /// fast board with long stalls, and not a slow one.
@@ -36,6 +36,16 @@ impl Quota {
             Ok(quota)
         };
         make().context(REFUSAL)
+    }
+
+    /// Lowers the group's priority. A process's own niceness counts only against others in its group, so without this a
+    /// thousand groups would each weigh as much as one thread of the plant or the relay, and starve those.
+    pub fn give_way(&self) -> Result<()> {
+        match self.0.join("cpu.weight.nice").exists() {
+            true => self.set("cpu.weight.nice", NICENESS.to_string()),
+            // Each step of niceness is a factor of 1.25.
+            false => self.set("cpu.shares", (1024.0 / 1.25_f64.powi(NICENESS)).round().to_string()),
+        }
     }
 
     /// On all its threads, and on the children that it starts from now on.

@@ -2,6 +2,8 @@
 //! that says what befalls the controllers and when, and the [`Network`] that decides the fate of each packet.
 
 mod agenda;
+#[cfg(feature = "keeper")]
+mod change;
 mod conditions;
 mod event;
 mod file;

@@ -184,7 +184,7 @@ impl State {
     fn undergo(&mut self, controller: usize, step: &Step, fault: Fault, actions: &mut Vec<Action>) {
         match fault {
             Fault::Kill { disk } => {
-                self.damage = Some(disk).filter(|disk| *disk != Disk::Keep).or(self.damage);
+                self.damage = Some(disk).filter(|disk| *disk != Disk::Keep && !step.is_end).or(self.damage);
                 if self.killed.turns(step) {
                     self.paused = Holds::default();
                     actions.push(match step.is_end {

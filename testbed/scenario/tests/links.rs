@@ -101,3 +101,19 @@ fn overlapping_faults_end_with_the_last_and_follow_their_victim() {
     }
     assert_eq!(seen, ["0ns Pause(0)", "1s Kill(0)", "4s Restart(0, Empty)"]);
 }
+
+#[test]
+fn damage_to_a_disk_is_done_once_even_if_the_node_is_named_twice() {
+    let kill = |at, disk| Event {
+        at: Duration::from_secs(at),
+        happening: Happening::Fault {
+            who: Who::Named(vec!["p".into(); 2]),
+            fault: Fault::Kill { disk },
+            lasting: Some(Duration::from_secs(1)),
+        },
+    };
+    let roster = Roster(vec![Member { name: "p".into(), area: "a".into(), is_pole: true }]);
+    let mut timeline = Timeline::among(roster, vec![kill(0, Disk::Empty), kill(2, Disk::Keep)]);
+    let seen = timeline.due(Duration::from_secs(9), |_| Vec::new());
+    assert_eq!(format!("{seen:?}"), "[Kill(0), Restart(0, Empty), Kill(0), Restart(0, Keep)]");
+}

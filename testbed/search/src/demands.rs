@@ -1,15 +1,20 @@
 //! What a trial must show beyond the promises: that it healed, and that gentle treatment left no mark.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use poletop_compiler::explain;
-use poletop_plan::Command;
+use poletop_language::Number;
+use poletop_plan::{Command, Output, Revision};
 use poletop_protocol::Trace;
 use poletop_record::{Answer, Record, Saved, Source};
-use poletop_scenario::{Conditions, PlantEvent};
+use poletop_scenario::{Conditions, PlantEvent, cells};
 use poletop_verify::Verdict;
 
-use crate::{Temper, Trial};
+use crate::{Temper, Trial, refusals};
+
+/// The states of `jumps.rules`.
+const COUNTS: [&str; 2] = ["jumps", "saved_jumps"];
 
 pub fn unmet(trial: &Trial, record: &Record, verdict: &Verdict) -> Vec<String> {
     let mut unmet = Vec::new();
@@ -21,8 +26,8 @@ pub fn unmet(trial: &Trial, record: &Record, verdict: &Verdict) -> Vec<String> {
     if verdict.checked.convergence == 0 && has_leases {
         unmet.push("convergence was never checked".to_owned());
     }
-    if let Some(refused) =
-        record.operator.iter().find(|operation| operation.answer == Answer::Refused && !trial.may_be_refused)
+    let mut refused = record.operator.iter().filter(|operation| operation.answer == Answer::Refused);
+    if let Some(refused) = refused.find(|it| !(trial.may_be_refused && refusals::is_right(&trial.scenario, record, it)))
     {
         unmet.push(format!("`{} {}` is valid, and was refused at {}", refused.verb, refused.what, refused.answered));
     }
@@ -65,25 +70,35 @@ fn first_failsafe(record: &Record) -> Option<String> {
 }
 
 /// Under `jumps.rules`, the counts that one start of a gateway is told to reach must rise, until the plant freezes them.
+/// The one exception is a count that begins again at 1, because a deploy has removed its inverter and another has put it back.
 fn first_double_jump(trial: &Trial, record: &Record) -> Option<String> {
     let (frozen, _) = trial.scenario.plant_events().find(|(_, event)| matches!(event, PlantEvent::Freeze { .. }))?;
     let frozen = (record.run.zero + frozen).0 as i64;
     for traces in &record.plant.traces {
         let (mut duties, mut counts) = (BTreeMap::new(), BTreeMap::new());
+        // For each state, the revision of its newest duty; and those that have come back since they last counted.
+        let (mut newest, mut returned) = (BTreeMap::new(), BTreeSet::new());
+        let key = |state: &Output| (state.name.clone(), state.device.id.clone());
         for trace in traces.iter() {
             match trace {
-                Trace::Started { part, outputs, .. } => _ = duties.insert(part, outputs),
+                Trace::Started { part, revision, outputs, .. } => {
+                    for state in outputs.iter().filter(|output| COUNTS.contains(&&*output.name)) {
+                        let earlier = newest.insert(key(state), revision).unwrap_or(revision);
+                        returned.extend(was_removed(record, &state.device.id, earlier..revision).then(|| key(state)));
+                    }
+                    duties.insert(part, outputs);
+                }
                 Trace::Served { part, expires, outputs, .. } if expires.0 < frozen => {
                     for (place, _, command) in outputs {
                         let state = &duties[&part][place as usize];
-                        if let (Command::Next(row), "jumps" | "saved_jumps") = (command, &*state.name)
-                            && let Some(last) = counts.insert((state.name.clone(), state.device.id.clone()), row[0])
+                        let (Command::Next(row), true) = (command, COUNTS.contains(&&*state.name)) else { continue };
+                        let is_afresh = returned.remove(&key(state)) && row[0] == Number::ONE;
+                        if let Some(last) = counts.insert(key(state), row[0])
                             && last >= row[0]
+                            && !is_afresh
                         {
-                            return Some(format!(
-                                "a jump: {}({}) went to {} after {last}",
-                                state.name, state.device.id, row[0]
-                            ));
+                            let (name, device) = key(state);
+                            return Some(format!("a jump: {name}({device}) went to {} after {last}", row[0]));
                         }
                     }
                 }
@@ -92,4 +107,10 @@ fn first_double_jump(trial: &Trial, record: &Record) -> Option<String> {
         }
     }
     None
+}
+
+/// Whether the grid of any of these revisions lacks the inverter.
+fn was_removed(record: &Record, inverter: &str, revisions: Range<Revision>) -> bool {
+    let mut saved = record.revisions.iter().filter(|(revision, _)| revisions.contains(revision));
+    saved.any(|(_, saved)| !cells(&saved.grid, "inverter", ["id"]).contains(&[inverter]))
 }

@@ -1,9 +1,8 @@
 //! Random conditions and faults in the field: of gateways, of their links, and of what boards tell them.
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use poletop_scenario::{Conditions, Disk, Fault, Happening, PlantEvent, Scenario, Who, WrongBands, cells};
+use poletop_scenario::{Conditions, Disk, Fault, Happening, PlantEvent, Scenario, WrongBands, cells};
 
 use crate::Temper;
 use crate::draws::Draws;
@@ -30,7 +29,7 @@ pub fn add_fault(at: Duration, scenario: &mut Scenario, draws: &mut Draws) {
     let (all_buses, all_controllers) = (ids("bus"), ids("controller"));
     let disk = draws.pick(&[Disk::Keep, Disk::Keep, Disk::Empty, Disk::Old, Disk::Corrupt]);
     let fault = match draws.0.u32(..100) {
-        0..35 => Fault::Kill { disk: if loses_several_disks(scenario) { Disk::Keep } else { disk } },
+        0..35 => Fault::Kill { disk },
         35..50 => Fault::Pause,
         50..70 => Fault::Partition { one_way: draws.percent(50), devices: false },
         70..75 => Fault::FullDisk,
@@ -47,15 +46,4 @@ pub fn add_fault(at: Duration, scenario: &mut Scenario, draws: &mut Draws) {
         let (buses, controllers) = (buses.clone(), controllers.clone());
         scenario.add(at, Happening::Plant(PlantEvent::Field { buses, controllers, fault, lasting: Some(lasting) }));
     }
-}
-
-/// Promise 4 assumes that one copy of a gateway's boot record survives, on its own disk or on a host's.
-fn loses_several_disks(scenario: &Scenario) -> bool {
-    let victims = scenario.events.iter().filter_map(|event| match &event.happening {
-        Happening::Fault { who: Who::Named(names), fault: Fault::Kill { disk }, .. } if *disk != Disk::Keep => {
-            Some(names)
-        }
-        _ => None,
-    });
-    victims.flatten().collect::<BTreeSet<_>>().len() > 1
 }

@@ -1,10 +1,13 @@
 //! The fault search. A seed makes a [`Trial`]: a grid, programs, facts, moving readings, links and faults. The
 //! simulator plays it, everything heals, and the record is judged.
 
+mod copies;
 mod demands;
 mod draws;
 mod faults;
 mod field;
+mod panics;
+mod refusals;
 pub mod remodel;
 mod shrink;
 mod subject;
@@ -15,7 +18,7 @@ use std::sync::Mutex;
 
 use poletop_record::Promises;
 use poletop_scenario::{Conditions, Scenario};
-use poletop_verify::Effort;
+use poletop_verify::{Effort, Violation};
 pub use trial::{Temper, Trial};
 
 pub struct Outcome {
@@ -41,10 +44,10 @@ pub fn search(seeds: Range<u64>, jobs: usize, report: impl FnMut(Outcome) + Send
     });
 }
 
-/// The compiler and the checks then keep to that one thread, and a panic names the seed.
+/// A panic counts as a failure of that seed.
 fn try_on_its_own_thread(seed: u64) -> Outcome {
-    let pool = rayon::ThreadPoolBuilder::new().num_threads(1).thread_name(move |_| format!("seed {seed}"));
-    pool.build().expect("a thread can be started").install(|| Trial::new(seed).judge())
+    let outcome = panics::on_its_own_thread(format!("seed {seed}"), move || Trial::new(seed).judge());
+    outcome.unwrap_or_else(|panic| Outcome { seed, checked: Promises::default(), failures: vec![panic] })
 }
 
 impl Trial {
@@ -63,9 +66,14 @@ impl Trial {
             let again = Trial { scenario, ..*self }.judge().failures;
             failures.extend(again.into_iter().map(|failure| format!("on standard links, {failure}")));
         }
-        let is_excused = verdict.unconverged.is_subset(&too_deep);
-        let broken = verdict.examples.iter().find(|violation| !(is_excused && violation.check == "convergence"));
-        failures.extend(broken.map(ToString::to_string));
+        // A gateway that has lost every copy of its boot record may go back once, at that start.
+        let is_of_order = |violation: &&Violation| matches!(violation.check, "order" | "duplicate");
+        let within = verdict.examples.iter().find(is_of_order).and_then(|_| copies::within_promise_4(&record));
+        let again = within.map(|record| poletop_verify::verify_with(&record, Effort::Everything));
+        let out_of_order = again.as_ref().unwrap_or(&verdict).examples.iter().find(is_of_order);
+        let is_excused = |it: &&Violation| it.check == "convergence" && verdict.unconverged.is_subset(&too_deep);
+        let broken = verdict.examples.iter().find(|it| !is_of_order(it) && !is_excused(it));
+        failures.extend(broken.or(out_of_order).map(ToString::to_string));
         Outcome { seed, checked: verdict.checked, failures }
     }
 }

@@ -25,7 +25,8 @@ fn is_frantic(seed: u64) -> bool {
 pub struct Trial {
     pub scenario: Scenario,
     pub temper: Temper,
-    /// A program of the second edition is known to be valid only with the first facts, so a request may be refused.
+    /// A program of the second edition is known to be valid only with the first facts. So a request may be refused, but
+    /// only if the reference also finds that it would leave the program invalid.
     pub may_be_refused: bool,
 }
 

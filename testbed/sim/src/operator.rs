@@ -1,12 +1,11 @@
 //! The operator's client: it tries one keeper after another, under one id, until it has an answer or runs out of time.
 //!
-//! As in a real run, it reaches every keeper that is up, whatever is cut between the controllers.
+//! As in a real run, it reaches every keeper that is up, whatever partitions there are between the controllers.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use poletop_keeper::{Answer as KeeperAnswer, Change, ProgramText, Snapshot, Ticket, Unavailable};
-use poletop_language::leave::{ALL_OTHERS, UNWRITTEN};
+use poletop_keeper::{Answer as KeeperAnswer, Snapshot, Ticket, Unavailable};
 use poletop_plan::Revision;
 use poletop_record::{Answer, HistoryEntry, Operation, Time};
 use poletop_scenario::Request;
@@ -79,7 +78,7 @@ impl Operator {
     pub fn send(&mut self, now: Time, request: Request) {
         let (index, id) = (self.operations.len(), format!("request-{}", self.operations.len()));
         self.operations.push(Operation::sent(now, &request, id.clone()));
-        self.call(now, Some((index, poletop_keeper::Request::unsigned(&id, change_of(&request)))));
+        self.call(now, Some((index, poletop_keeper::Request::unsigned(&id, request.clone().into()))));
         self.requests.insert(id, request);
     }
 
@@ -184,24 +183,6 @@ impl Call {
         if board.is_up() {
             board.tell_keeper(WAY_THERE, input, around);
         }
-    }
-}
-
-fn change_of(request: &Request) -> Change {
-    match request.clone() {
-        Request::Deploy { program, grid, mut leave } => {
-            // A scenario's operator accepts that an output which it does not name is left at its fail-safe.
-            leave.insert(ALL_OTHERS.into(), UNWRITTEN.into());
-            // A scenario may mean to show what an overloaded board does.
-            Change::deploy(Some(ProgramText { name: program.name, text: program.text }), grid.as_ref())
-                .insisting(true)
-                .leaving(leave)
-        }
-        Request::Put { relation, row } => Change::Put { relation, row, for_s: None },
-        Request::PutFile { relation, file } => {
-            Change::PutFile { name: format!("{relation}.csv"), relation, text: file.text().to_owned(), for_s: None }
-        }
-        Request::Delete { relation, row } => Change::Delete { relation, row },
     }
 }
 

@@ -20,7 +20,7 @@ const SEGMENT: usize = 1_448;
 /// IPv4 and TCP with timestamps, beyond what the link model adds for UDP.
 const EXTRA_HEADER: usize = 52 - HEADER_BYTES;
 const DELAYED_ACK: Duration = Duration::from_millis(40);
-/// For a segment that met a cut or a full queue: Linux's shortest timeout, with no backing off.
+/// For a segment that met a partition or a full queue: Linux's shortest timeout, with no backing off.
 const RETRANSMIT: Duration = Duration::from_millis(200);
 /// Tokio's timers ring up to 2 ms late, and this much on average.
 const TIMER_LATENESS: Duration = Duration::from_millis(1);

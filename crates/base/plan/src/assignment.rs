@@ -109,13 +109,15 @@ impl Assignments {
 
     /// `sealed` is the slice that these came from.
     pub fn excerpt(&self, gateway: NodeId, sealed: &SealedSlice) -> Option<SealedAssignment> {
-        let place = self.gateways().position(|listed| listed == gateway)?;
-        let below_root = self.levels[..self.levels.len() - 1].iter().enumerate();
-        Some(SealedAssignment {
-            bytes: self.encoded[place].1.clone(),
-            path: below_root.map(|(height, level)| level[(place >> height) ^ 1]).collect(),
-            slice: sealed.hash_of_content(),
-            seal: sealed.seal.clone(),
+        self.excerpts(sealed).find(|(listed, _)| *listed == gateway).map(|(_, excerpt)| excerpt)
+    }
+
+    /// Every gateway's, for the price of hashing the slice once.
+    pub fn excerpts(&self, sealed: &SealedSlice) -> impl Iterator<Item = (NodeId, SealedAssignment)> {
+        let (slice, below_root) = (sealed.hash_of_content(), &self.levels[..self.levels.len() - 1]);
+        self.encoded.iter().enumerate().map(move |(place, (gateway, bytes))| {
+            let path = below_root.iter().enumerate().map(|(height, level)| level[(place >> height) ^ 1]).collect();
+            (*gateway, SealedAssignment { bytes: bytes.clone(), path, slice, seal: sealed.seal.clone() })
         })
     }
 }

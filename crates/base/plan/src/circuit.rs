@@ -23,20 +23,29 @@ pub type Register = u32;
 /// For each measured column of a relation, the range that it is declared with, if any.
 pub type Ranges = Arc<[Option<Bounds>]>;
 
+/// Everything that one part computes. It runs in two passes: up, from readings and children to the parent, and then
+/// down, from the parent's answer to children and setpoints.
+///
+/// For example, take `peak(F, max V) if on(B, F), voltage(B, V)`. A pole with three buses has three cells of readings,
+/// and one step up with three derivations. That step's cell is the pole's *share* of the peak, and is in `to_parent`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Circuit {
     /// For each input of the part: whether a missing reading leaves its cell empty, not marked.
     pub optional: Vec<bool>,
     /// For each input of the part: the ranges of its columns. A reading outside them is missing.
     pub reading_ranges: Vec<Ranges>,
+    /// The cells that depend on no reading. The compiler has worked them out.
     pub constants: Vec<Cell>,
     pub children: Vec<Child>,
+    /// The steps of the pass up, in an order in which each comes after those that it reads.
     pub up: Vec<Step>,
     pub to_parent: Vec<Field>,
     pub from_parent: Vec<Field>,
+    /// The steps of the pass down, which may also read any cell of the pass up.
     pub down: Vec<Step>,
     /// For each output of the part, the cell of its candidates.
     pub setpoints: Vec<CellId>,
+    /// The rows of declared views that live here. Only tests read them: `watch` works rows out from readings.
     pub views: Vec<View>,
     pub templates: Vec<Arc<Template>>,
     /// How each relation's rows combine: one fold for each measured column.
@@ -45,7 +54,8 @@ pub struct Circuit {
     pub merge_ranges: Vec<Ranges>,
 }
 
-/// A mark, or some rows of equal width. Whatever depends on a marked cell is marked too, so it needs no rows.
+/// The content of a cell: some rows of equal width, or a *mark*, which says that a reading behind it is missing or a
+/// rule has faulted. Whatever depends on a marked cell is marked too, so it needs no rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cell {
     pub marked: bool,
@@ -70,7 +80,7 @@ impl Cell {
     }
 }
 
-/// The two channels between a part and one of its children.
+/// What a part receives from one of its children, and what it sends back.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Child {
     pub up: Vec<Field>,
@@ -89,7 +99,7 @@ pub struct Field {
     /// A bit for each column that nobody beyond reads. It arrives as zero, and rows that then look alike stay apart,
     /// so that an aggregate still counts each.
     pub unread: u64,
-    /// Of the readings behind it, if it goes up.
+    /// For a cell that goes up, the lane of the readings behind it.
     pub lane: Lane,
 }
 

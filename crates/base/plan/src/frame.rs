@@ -7,7 +7,10 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use crate::Word;
-use crate::packing::{FEWEST_PACKED, pack, unpack};
+use crate::packing::{FEWEST_PACKED, pack, put, take, unpack};
+use crate::repeats::{lengthen, shorten};
+
+type Bytes = SmallVec<[u8; 64]>;
 
 /// The whole present content of one edge, in one direction. Both ends know the plan, so no keys travel.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -32,36 +35,43 @@ impl Rows {
         self.words.extend(words);
         self.tables.extend(Some(start..self.words.len()).filter(|run| run.len() >= FEWEST_PACKED));
     }
+
+    fn read(shape: &[u8], loose: &[u8], mut tables: &[u8]) -> Option<Rows> {
+        let (mut rows, loose) = (Rows { shape: lengthen(shape)?, ..Rows::default() }, lengthen::<Bytes>(loose)?);
+        let (mut loose, mut table) = (&loose[..], SmallVec::new());
+        while !tables.is_empty() {
+            (0..take(&mut tables)?).try_for_each(|_| take(&mut loose).map(|word| rows.words.push(word)))?;
+            let count = take(&mut tables)?.try_into().ok()?;
+            unpack(&mut tables, count, &mut table)?;
+            rows.push(table.iter().copied());
+        }
+        while !loose.is_empty() {
+            rows.words.push(take(&mut loose)?);
+        }
+        Some(rows)
+    }
 }
 
-/// The words travel as runs, each its length and then its packed words.
+/// On the wire, the words that are in no table come first, as variable-length integers. Each table follows, with its place
+/// and its length.
 impl Serialize for Rows {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let (mut bytes, mut done) = (SmallVec::<[u8; 64]>::new(), 0);
-        for table in self.tables.iter().cloned().chain(std::iter::once(self.words.len()..self.words.len())) {
-            let loose = self.words[done..table.start].chunks(FEWEST_PACKED - 1);
+        let (mut loose, mut tables, mut done) = (Bytes::new(), Bytes::new(), 0);
+        for table in &self.tables {
+            self.words[done..table.start].iter().for_each(|&word| put(&mut loose, word));
+            [table.start - done, table.len()].into_iter().for_each(|count| put(&mut tables, count as Word));
+            pack(&self.words[table.clone()], &mut tables);
             done = table.end;
-            for run in loose.chain([&self.words[table]]).filter(|run| !run.is_empty()) {
-                pack(&[run.len() as Word], &mut bytes);
-                pack(run, &mut bytes);
-            }
         }
-        (&self.shape, bytes).serialize(serializer)
+        self.words[done..].iter().for_each(|&word| put(&mut loose, word));
+        (shorten::<Bytes>(&self.shape), shorten::<Bytes>(&loose), tables).serialize(serializer)
     }
 }
 
 impl<'de> Deserialize<'de> for Rows {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Rows, D::Error> {
-        let (shape, bytes): (_, SmallVec<[u8; 64]>) = Deserialize::deserialize(deserializer)?;
-        let (mut rows, mut rest, mut run) = (Rows { shape, ..Rows::default() }, &bytes[..], SmallVec::new());
-        while !rest.is_empty() {
-            let count = unpack(&mut rest, 1, &mut run).and_then(|()| usize::try_from(run[0]).ok());
-            count
-                .and_then(|count| unpack(&mut rest, count, &mut run))
-                .ok_or_else(|| D::Error::custom("damaged rows"))?;
-            rows.push(run.iter().copied());
-        }
-        Ok(rows)
+        let (shape, loose, tables): (Bytes, Bytes, Bytes) = Deserialize::deserialize(deserializer)?;
+        Rows::read(&shape, &loose, &tables).ok_or_else(|| D::Error::custom("damaged rows"))
     }
 }
 

@@ -9,15 +9,18 @@ mod frame;
 mod names;
 mod packing;
 mod part;
+pub mod repeats;
 mod revocations;
 mod rows;
 mod slice;
+pub mod write;
 
 pub use assignment::{Assignment, Assignments, Duty, SealedAssignment};
 pub use circuit::*;
 pub use command::{Command, OutputKind, StateColumn, StateSpec};
 pub use frame::{Band, Interval, Rows};
 pub use names::{Contact, DeviceName, NodeId, PlanName, Revision, SiteId};
+pub use packing::FEWEST_PACKED;
 pub use part::{DEEPEST, Input, Lane, Leaf, Neighbour, Output, Part};
 pub use revocations::{Revocations, Signatures, SignedRevocation};
 pub use slice::{Label, SealedSlice, Slice};

@@ -1,51 +1,45 @@
-//! Writes a run of words in few bytes. A short run is plain variable-length integers.
+//! Writes a table in few bytes.
 //!
-//! A long run is usually a table: rows of equal width, sorted by their first column, whose values are multiples of some
-//! step, as prices are of 0.1. So it is cut into blocks, and each block into columns. A column is
-//! written as small whole numbers of steps, each in only as many bits as the largest needs. The width is found by trial,
-//! so the caller need not know it, and any words at all come back exactly.
+//! A table is rows of equal width, usually sorted by their first column, whose values are multiples of some step, as
+//! prices are of 0.1. So it is cut into blocks, and each block into columns. A column is written as small whole numbers
+//! of steps, in a Rice code: the smaller a number is beside the column's mean, the fewer bits it takes. The width is found
+//! by trial, so the caller need not know it, and any words at all come back exactly.
 
 use smallvec::SmallVec;
 
 use crate::Word;
 
 /// Below this many words, the columns' headers would cost more than they save.
-pub const FEWEST_PACKED: usize = 64;
-const MOST_LANES: usize = 6;
+pub const FEWEST_PACKED: usize = 18;
+const MOST_COLUMNS: usize = 6;
 /// Every number of columns divides it.
-const BLOCK: usize = 960;
+const BLOCK: usize = 2_400;
 
 pub fn pack(words: &[Word], bytes: &mut impl Extend<u8>) {
-    if words.len() < FEWEST_PACKED {
-        return words.iter().for_each(|&word| put(bytes, word));
-    }
     for block in words.chunks(BLOCK) {
-        let in_columns = |columns: usize| -> Vec<Column> {
-            (0..columns)
-                .map(|column| Column::of(&Vec::from_iter(block[column..].iter().step_by(columns).copied())))
-                .collect()
+        let in_columns = |words: &[Word], columns: usize| -> Vec<Column> {
+            let column = |at: usize| Vec::from_iter(words[at..].iter().step_by(columns).copied());
+            (0..columns).map(|at| Column::of(&column(at), at == 0)).collect()
         };
-        let tried = (1..=MOST_LANES.min(block.len())).map(in_columns);
-        let best =
-            tried.min_by_key(|columns| columns.iter().map(Column::size).sum::<usize>()).expect("a block has a word");
-        bytes.extend([best.len() as u8]);
-        best.iter().for_each(|column| column.write(bytes));
+        // The first rows are enough to show the width.
+        let sample = &block[..block.len().min(BLOCK / 20)];
+        let size = |&columns: &usize| in_columns(sample, columns).iter().map(Column::bits).sum::<usize>();
+        let columns = (1..=MOST_COLUMNS.min(block.len())).min_by_key(size).expect("a block has a word");
+        bytes.extend([columns as u8]);
+        in_columns(block, columns).iter().for_each(|column| column.write(bytes));
     }
 }
 
-/// Replaces `words` with `count` from the front of `bytes`. Each costs at least a bit, so a lie cannot cause much work.
+/// Replaces `words` with `count` from the front of `bytes`. Each row costs at least a bit, so a lie cannot cause much work.
 pub fn unpack(bytes: &mut &[u8], count: usize, words: &mut SmallVec<[Word; 8]>) -> Option<()> {
     words.clear();
-    if count < FEWEST_PACKED {
-        return (0..count).try_for_each(|_| take(bytes).map(|word| words.push(word)));
-    }
-    words.resize(Some(count).filter(|count| count / 8 <= bytes.len())?, 0);
+    words.resize(Some(count).filter(|count| count / (8 * MOST_COLUMNS) <= bytes.len())?, 0);
     for block in words.chunks_mut(BLOCK) {
         let columns = usize::from(*bytes.split_off_first()?);
-        if !(1..=MOST_LANES.min(block.len())).contains(&columns) {
+        if !(1..=MOST_COLUMNS.min(block.len())).contains(&columns) {
             return None;
         }
-        (0..columns).try_for_each(|column| read_column(bytes, block[column..].iter_mut().step_by(columns)))?;
+        (0..columns).try_for_each(|at| read_column(bytes, block[at..].iter_mut().step_by(columns), at == 0))?;
     }
     Some(())
 }
@@ -56,62 +50,82 @@ struct Column {
     is_relative: bool,
     least: Word,
     step: u64,
-    bits: u32,
+    /// So many low bits of each number are written as they are. What is above them is written as that many ones and a zero.
+    low_bits: u32,
+    /// If all are zero there are none, and the step is zero. A first column always has its numbers.
     numbers: Vec<u64>,
 }
 
-/// In the byte that holds a column's `bits`.
+/// In the byte that holds a column's `low_bits`.
 const RELATIVE: u8 = 128;
 
 impl Column {
-    fn of(words: &[Word]) -> Column {
-        let plain = Column::with(words[0], false, words[1..].to_vec());
-        let relative = Column::with(words[0], true, words.windows(2).map(|it| it[1].wrapping_sub(it[0])).collect());
-        if relative.bits < plain.bits { relative } else { plain }
+    fn of(words: &[Word], is_first: bool) -> Column {
+        let differences = words.windows(2).map(|it| it[1].wrapping_sub(it[0])).collect();
+        let plain = Column::with(words[0], false, words[1..].to_vec(), is_first);
+        let relative = Column::with(words[0], true, differences, is_first);
+        if relative.bits() < plain.bits() { relative } else { plain }
     }
 
-    fn with(first: Word, is_relative: bool, values: Vec<Word>) -> Column {
+    fn with(first: Word, is_relative: bool, values: Vec<Word>, is_first: bool) -> Column {
         let least = values.iter().copied().min().unwrap_or(0);
-        let step = values.iter().fold(0, |step, value| greatest_common_divisor(step, value.abs_diff(least))).max(1);
-        let numbers: Vec<u64> = values.iter().map(|value| value.abs_diff(least) / step).collect();
-        let bits = numbers.iter().fold(1, |all, number| all | number).ilog2() + 1;
-        Column { first, is_relative, least, step, bits, numbers }
+        let step = values.iter().fold(0, |step, value| greatest_common_divisor(step, value.abs_diff(least)));
+        let step = step.max(is_first.into());
+        let numbers: Vec<u64> = values.iter().map_while(|value| value.abs_diff(least).checked_div(step)).collect();
+        let mean = numbers.iter().map(|&number| u128::from(number)).sum::<u128>() / numbers.len().max(1) as u128;
+        Column { first, is_relative, least, step, low_bits: mean.max(1).ilog2(), numbers }
     }
 
-    /// In bytes, with a guess at the header.
-    fn size(&self) -> usize {
-        12 + (self.numbers.len() * self.bits as usize).div_ceil(8)
+    /// With a guess at the header.
+    fn bits(&self) -> usize {
+        let of_number = |number: &u64| (number >> self.low_bits) as usize + 1 + self.low_bits as usize;
+        80 + self.numbers.iter().map(of_number).sum::<usize>()
     }
 
     fn write(&self, bytes: &mut impl Extend<u8>) {
-        bytes.extend([self.bits as u8 | if self.is_relative { RELATIVE } else { 0 }]);
+        bytes.extend([self.low_bits as u8 | if self.is_relative { RELATIVE } else { 0 }]);
         [self.first, self.least, self.step.cast_signed()].into_iter().for_each(|word| put(bytes, word));
         let (mut pending, mut filled) = (0u128, 0);
-        for &number in &self.numbers {
-            pending |= u128::from(number) << filled;
-            filled += self.bits;
+        let mut add = |bits: u64, count: u32| {
+            pending |= u128::from(bits) << filled;
+            filled += count;
             while filled >= 8 {
                 bytes.extend([pending as u8]);
                 (pending, filled) = (pending >> 8, filled - 8);
             }
+        };
+        for &number in &self.numbers {
+            (0..number >> self.low_bits).for_each(|_| add(1, 1));
+            add((number & ((1 << self.low_bits) - 1)) << 1, self.low_bits + 1);
         }
-        bytes.extend((filled > 0).then_some(pending as u8));
+        add(0, 7);
     }
 }
 
-fn read_column<'a>(bytes: &mut &[u8], mut words: impl Iterator<Item = &'a mut Word>) -> Option<()> {
+fn read_column<'a>(bytes: &mut &[u8], mut words: impl Iterator<Item = &'a mut Word>, is_first: bool) -> Option<()> {
     let header = *bytes.split_off_first()?;
-    let bits = Some(header & !RELATIVE).filter(|bits| (1..=64).contains(bits))?;
+    let low_bits = Some(header & !RELATIVE).filter(|&bits| bits < 64)?;
     let (mut before, least, step) = (take(bytes)?, take(bytes)?, take(bytes)?);
     *words.next()? = before;
     let (mut pending, mut filled) = (0u128, 0);
-    for word in words {
-        while filled < bits {
+    let mut next = |count: u8| {
+        while filled < count {
             pending |= u128::from(*bytes.split_off_first()?) << filled;
             filled += 8;
         }
-        let value = least.wrapping_add(step.wrapping_mul((pending & ((1 << bits) - 1)) as Word));
-        (pending, filled) = (pending >> bits, filled - bits);
+        let bits = (pending & ((1 << count) - 1)) as Word;
+        (pending, filled) = (pending >> count, filled - count);
+        Some(bits)
+    };
+    for word in words {
+        let mut number: Word = 0;
+        if step != 0 || is_first {
+            while next(1)? == 1 {
+                number += 1;
+            }
+            number = number << low_bits | next(low_bits)?;
+        }
+        let value = least.wrapping_add(step.wrapping_mul(number));
         *word = if header & RELATIVE == 0 { value } else { before.wrapping_add(value) };
         before = *word;
     }
@@ -125,11 +139,12 @@ fn greatest_common_divisor(mut a: u64, mut b: u64) -> u64 {
     if a == 1 { 1 } else { b }
 }
 
-fn put(bytes: &mut impl Extend<u8>, word: Word) {
+/// As a variable-length integer.
+pub fn put(bytes: &mut impl Extend<u8>, word: Word) {
     bytes.extend(postcard::to_slice(&word, &mut [0; 10]).expect("ten bytes hold any word").iter().copied());
 }
 
-fn take(bytes: &mut &[u8]) -> Option<Word> {
+pub fn take(bytes: &mut &[u8]) -> Option<Word> {
     let word;
     (word, *bytes) = postcard::take_from_bytes(bytes).ok()?;
     Some(word)
@@ -155,23 +170,25 @@ mod tests {
 
     #[test]
     fn any_words_come_back_exactly() {
-        let patterns: [fn(Word) -> Word; 4] = [
+        let patterns: [fn(Word) -> Word; 6] = [
             |_| 0,
             |at| -3 * at,
             |at| (at * at).wrapping_mul(0x5851_f42d_4c95_7f2d),
             |at| [Word::MIN, Word::MAX, 0][at as usize % 7 % 3],
+            |at| if at == 500 { Word::MAX } else { at % 2 },
+            |at| if at % 6 == 0 { at } else { at % 6 * 1_000_003 },
         ];
         for (pattern, count) in
-            patterns.into_iter().flat_map(|it| [0, 1, 63, 64, 960, 961, 963, 2000].map(|count| (it, count)))
+            patterns.into_iter().flat_map(|it| [0, 1, 17, 18, 2400, 2401, 2403, 5000].map(|count| (it, count)))
         {
-            packed(&Vec::from_iter((0..count).map(pattern)));
+            assert!(packed(&Vec::from_iter((0..count).map(pattern))).len() <= 100 + 9 * count as usize);
         }
     }
 
     #[test]
-    fn a_sorted_table_of_round_numbers_takes_under_two_bytes_a_row() {
+    fn a_sorted_table_of_round_numbers_takes_under_a_byte_and_a_half_a_row() {
         let row = |at: Word| [100_000 * (3 * at + at % 2), 0, 50_000 * (at * 37 % 200)];
-        assert!(packed(&Vec::from_iter((0..600).flat_map(row))).len() < 2 * 600);
+        assert!(packed(&Vec::from_iter((0..600).flat_map(row))).len() < 900);
     }
 
     #[test]
@@ -179,7 +196,7 @@ mod tests {
         let bytes = packed(&Vec::from_iter((0..100).map(|at| at * at)));
         for at in 0..bytes.len() {
             assert_eq!(unpack(&mut &bytes[..at], 100), None);
-            for byte in [0, 64, 127, 192, 255] {
+            for byte in [0, 63, 64, 127, 192, 255] {
                 unpack(&mut &[&bytes[..at], &[byte], &bytes[at + 1..]].concat()[..], 100);
             }
         }

@@ -29,7 +29,7 @@ pub struct Part {
     pub depth: Lane,
     pub parent: Option<Neighbour>,
     pub children: Vec<Neighbour>,
-    /// Each input and output is behind exactly one of them.
+    /// The gateways that report to this part. Each input and output is behind exactly one of them.
     pub gateways: Vec<Leaf>,
     pub inputs: Vec<Input>,
     pub outputs: Vec<Output>,

@@ -40,6 +40,10 @@ impl Guard<'_> {
         if self.client.identity().role.access() != Some(Access::Administer) || self.is_saved_already() {
             return Review::default();
         }
+        // A preview reads the whole grid. A script that keeps the grid model up to date must not pay that for each edit.
+        if self.yes && matches!(change, Change::Deploy { program: None, .. }) {
+            return Review::default();
+        }
         let hurried = self.client.another().with_patience(PATIENCE_WITH_YES);
         let found = if self.yes { &hurried } else { self.client }.preview(change);
         let doubt = match &found {

@@ -19,7 +19,10 @@ pub fn show_error(error: &anyhow::Error) {
     let is_diagnostics = |cause: &(dyn std::error::Error + 'static)| cause.is::<Diagnostics>();
     let causes: Vec<_> = error.chain().take_while(|cause| !is_diagnostics(*cause)).map(ToString::to_string).collect();
     if !causes.is_empty() {
-        format!("error: {}", causes.join(": ")).lines().for_each(|line| eprintln!("{}", printable(line)));
+        // A keeper sends its diagnostics as text, with the word already there.
+        let reason = causes.join(": ");
+        let reason = reason.strip_prefix("error: ").unwrap_or(&reason);
+        format!("error: {reason}").lines().for_each(|line| eprintln!("{}", printable(line)));
     }
     error.chain().filter_map(|cause| cause.downcast_ref()).for_each(show);
 }

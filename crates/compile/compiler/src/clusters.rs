@@ -5,7 +5,7 @@
 //! its sites have a common parent, a new voltage is answered there.
 //!
 //! So each cell joins the clusters of the cells that it reads, unless the result would be *wide*: it would have sites in
-//! two areas, or be most of a scope that is too large for one parent. A wide cell is set aside, and ties nothing.
+//! two areas, make the tree deeper, or be most of a scope that is too large for one parent. A wide cell is set aside, and ties nothing.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,6 +13,7 @@ use poletop_plan::Derivation;
 
 use crate::scope::Scope;
 use crate::site_list::{Site, SiteList};
+use crate::tree::branch_capacity;
 
 /// How many readings, setpoints and view rows live at each site.
 pub type Weights = BTreeMap<Site, usize>;
@@ -30,7 +31,7 @@ impl Clusters {
         if scope.sites.len() <= fan_in && site_list.common_area(scope.sites.keys().copied()).is_some() {
             return Clusters::default();
         }
-        let most_sites = fan_in.max(scope.sites.len() / 2);
+        let most_sites = fan_in.max(branch_capacity(scope.sites.len(), fan_in).min(scope.sites.len() / 2));
         let mut sets = Sets { site_list, most_sites, leaders: Vec::new(), sites: Vec::new() };
         // By cell: a set that it is in.
         let mut set_of: Vec<Option<usize>> = vec![None; scope.cells.len()];

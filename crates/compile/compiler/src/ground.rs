@@ -1,6 +1,9 @@
 //! Grounds the live rules on the skeleton: a graph of cells, and of the derivations that lead to each.
+//!
+//! For example, take `peak(F, max V) if on(B, F), voltage(B, V)` on a feeder with three buses. There is a cell for each
+//! bus's voltage and one for the feeder's peak. The peak has three derivations, and each reads one voltage. The join with
+//! `on` is done here, so it leaves no trace in the plan.
 
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
@@ -99,12 +102,6 @@ impl<'a> Ground<'a> {
         &self.skeleton.program.relations[self.family(cell).relation]
     }
 
-    /// Of a relation that has cells.
-    pub fn cells(&self, relation: RelationId) -> Range<CellId> {
-        let first = self.families[relation].first;
-        first..first + self.skeleton.tables[relation].len() as CellId
-    }
-
     /// The cell's place in its table of the skeleton.
     pub fn row(&self, cell: CellId) -> u32 {
         cell - self.family(cell).first
@@ -114,7 +111,7 @@ impl<'a> Ground<'a> {
         self.skeleton.tables[self.family_of[cell as usize] as usize].row(self.row(cell))
     }
 
-    /// For a cell of a relation.
+    /// The key of a relation's cell, as an operator would write it.
     pub fn show_key(&self, cell: CellId) -> Vec<Arc<str>> {
         let relation = self.relation(cell);
         let key = structural(relation, &relation.columns).zip(self.key(cell));
@@ -152,6 +149,7 @@ impl<'a> Ground<'a> {
         self.families.push(family);
     }
 
+    /// Plans the join over a rule's structural atoms, and how each of its negations will be looked up.
     fn grounder(&mut self, id: RuleId, rule: &'a Rule) -> Grounder<'a> {
         let program = self.skeleton.program;
         let mut join = Join::plan(&mut self.skeleton, rule, None);
@@ -225,6 +223,7 @@ impl<'a> Ground<'a> {
         Ok(found)
     }
 
+    /// The cells and constants that one binding of a rule reads.
     fn derivation(&self, grounder: &Grounder, binding: &Binding) -> Result<Derivation, Diagnostic> {
         let (rule, residual) = (grounder.join.rule, &self.residuals[grounder.id]);
         let mut negated = Vec::new();

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use poletop_language::{RelationId, RuleId};
 
 use crate::cost::boards::Board;
+use crate::cost::constants::STATUS_BYTES;
 use crate::cost::effort::Effort;
 use crate::cost::sizes::Sizes;
 use crate::ground::Ground;
@@ -37,7 +38,18 @@ pub struct NodeLayout {
     pub work: BTreeMap<Work, usize>,
     /// What crosses the edge to the parent, either way.
     pub sends: BTreeMap<(RelationId, Way), Send>,
+    /// Of the frame to the parent, and the one from it.
+    frames: [FrameSize; 2],
     pub effort: Effort,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FrameSize {
+    /// At most.
+    pub rows: f64,
+    pub most_bytes: f64,
+    /// Less only if it has long tables. See [`Crossing::likely_bytes`](crate::place::Crossing::likely_bytes).
+    pub likely_bytes: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -97,6 +109,10 @@ impl ScopeLayout {
             for crossing in local.to_parent.iter().chain(&local.from_parent) {
                 let family = ground.family(scope.cells[crossing.cell].id);
                 let (rows, value_bytes) = (crossing.rows, crossing.value_bytes());
+                let frame = &mut node.frames[crossing.way.pass() as usize];
+                frame.rows += rows;
+                frame.most_bytes += STATUS_BYTES + value_bytes;
+                frame.likely_bytes += STATUS_BYTES + crossing.likely_bytes();
                 let send = Send { rule: crossing.rule as RuleId, cells: 1, rows, value_bytes, unread: crossing.unread };
                 node.sends.entry((family.relation, crossing.way)).and_modify(|sum| sum.add(send)).or_insert(send);
             }
@@ -109,13 +125,8 @@ impl ScopeLayout {
 }
 
 impl NodeLayout {
-    pub fn sends(&self, pass: Pass) -> impl Iterator<Item = &Send> + Clone {
-        self.sends.iter().filter(move |((_, way), _)| way.pass() == pass).map(|(_, send)| send)
-    }
-
-    /// The rows of the frame to the parent, or from it.
-    pub fn frame_bytes(&self, pass: Pass) -> usize {
-        let statuses = self.sends(pass).map(|send| send.cells).sum::<usize>().div_ceil(4);
-        statuses.saturating_add(self.sends(pass).map(|send| send.value_bytes).sum::<f64>() as usize)
+    /// The frame to the parent, or from it.
+    pub fn frame(&self, pass: Pass) -> FrameSize {
+        self.frames[pass as usize]
     }
 }

@@ -3,8 +3,12 @@
 use std::collections::BTreeMap;
 
 use poletop_language::{Diagnostic, Diagnostics, Gateways};
-use poletop_plan::{DeviceName, Leaf, Part, Slice};
+use poletop_plan::{DeviceName, Leaf, Part};
 use rustc_hash::FxHashMap;
+
+use crate::layout::Layout;
+use crate::site_list::Site;
+use crate::slices::ScopePlan;
 
 /// `parts` are those of one scope, by position.
 pub fn attach(parts: &mut [Part], gateways: &Gateways) {
@@ -32,13 +36,13 @@ pub fn attach(parts: &mut [Part], gateways: &Gateways) {
 }
 
 /// A gateway has one assignment, from one site's slice.
-pub fn check(slices: &[Slice]) -> Result<(), Diagnostics> {
-    let mut sites = FxHashMap::<&str, &Slice>::default();
-    for slice in slices {
-        for leaf in slice.parts.iter().flat_map(|part| &part.gateways) {
-            let other = *sites.entry(&leaf.name).or_insert(slice);
-            if other.label.site != slice.label.site {
-                let (one, other) = (slice.name(), other.name());
+pub fn check(layout: &Layout, plans: &[&ScopePlan]) -> Result<(), Diagnostics> {
+    let mut sites = FxHashMap::<&str, Site>::default();
+    for (part, &site) in plans.iter().zip(&layout.scopes).flat_map(|(plan, it)| plan.parts.iter().zip(&it.tree.sites)) {
+        for leaf in &part.gateways {
+            let other = *sites.entry(&leaf.name).or_insert(site);
+            if other != site {
+                let [other, one] = [site.min(other), site.max(other)].map(|it| &layout.site_list.at(it).contact.name);
                 let error =
                     Diagnostic::error(format!("gateway `{}` has devices at both `{other}` and `{one}`", leaf.name));
                 let help = "a gateway's devices must all live at one controller: put them there, or give some of them \

@@ -1,12 +1,18 @@
 //! Splits a central program into parts placed where their data lives.
 //!
-//! The passes, in order: `running` turns aggregates over inequalities into running totals;
-//! `skeleton` evaluates all that no reading can change; `ground` turns the live rules into a
-//! graph of cells; `split` cuts it into scopes; `clusters` finds what is local in each;
-//! `tree` gives each a tree of sites; `place` and `localize` give each
-//! node its work and its sends; `lower` writes them as parts, with their `lanes` and `leaves`;
-//! `slices` gathers those by site. `planner` runs them on only
-//! the piece of the grid that a change touches.
+//! `ARCHITECTURE.md` follows one rule through the passes. They run in this order:
+//!
+//! 1. `skeleton` evaluates all that no reading can change, once `running` has turned aggregates over inequalities into
+//!    running totals.
+//! 2. `ground` turns the live rules into a graph of cells.
+//! 3. `split` divides that graph into scopes, and `clusters` finds what is local in each.
+//! 4. `tree` gives each scope a tree of sites.
+//! 5. `place` and `localize` give each node its work and its sends, guided by `cost`.
+//! 6. `lower` writes those as parts, with their `lanes` and `leaves`.
+//! 7. `slices` gathers the parts by site, and gives each site the hosts that `standbys` chooses.
+//!
+//! `planner` runs the passes on only the piece of the grid that a change touches. `explain` and `warnings` tell the user
+//! what came of them.
 
 #![deny(clippy::disallowed_methods, clippy::disallowed_types)]
 
@@ -66,11 +72,11 @@ pub type Lineage = BTreeMap<u64, Revision>;
 #[derive(Clone, Debug, Default)]
 pub struct Options {
     pub revision: Revision,
-    /// Of the revision before. Given a plan's own lineage, the compiler makes that same plan again.
+    /// That of the revision before. Given a plan's own lineage, the compiler makes that same plan again.
     pub lineage: Lineage,
-    /// By name.
+    /// The names of the controllers that are keepers.
     pub keepers: Vec<String>,
-    /// By name. They host nothing; their sites live on their standbys.
+    /// The names of the revoked controllers. They host nothing, so their sites live on their standbys.
     pub revoked: Vec<String>,
 }
 
@@ -90,12 +96,13 @@ pub struct Plan {
     slice_hashes: Vec<u64>,
 }
 
-/// The same arguments give the same bytes, on any machine. For one revision after another, a [`Planner`] is quicker.
+/// Plans a program on a grid. The same arguments give the same bytes, on any machine. For one revision after another, a
+/// [`Planner`] is quicker.
 pub fn compile(program: &Program, grid: &Grid, options: &Options) -> Result<Plan, Diagnostics> {
     compile_with_fan_in(program, grid, options, FAN_IN)
 }
 
-/// For measuring and testing deeper trees.
+/// As [`compile`], with another bound than [`FAN_IN`]. A small one gives deep trees on a small grid, for tests.
 pub fn compile_with_fan_in(
     program: &Program,
     grid: &Grid,
@@ -105,8 +112,7 @@ pub fn compile_with_fan_in(
     let (site_list, boards) = (Arc::new(SiteList::read(grid)), Board::read_all(grid)?);
     let planned =
         Passes { program, whole: grid, site_list: &site_list, options, fan_in }.plan_scopes(grid, None, &[])?;
-    let plan = Plan::assemble(program, grid, site_list, boards, options, planned.scopes, None);
-    leaves::check(&plan.slices).map(|()| plan)
+    Plan::assemble(program, grid, site_list, boards, options, planned.scopes, None)
 }
 
 /// What the passes need besides a grid.
@@ -194,7 +200,7 @@ impl Plan {
         options: &Options,
         mut scopes: Vec<(PlannedScope, ScopeLayout)>,
         earlier: Option<(Plan, Vec<bool>)>,
-    ) -> Plan {
+    ) -> Result<Plan, Diagnostics> {
         let (mut earlier_slices, mut earlier_hubs) = (Vec::new(), Vec::new());
         if let Some((plan, is_kept)) = earlier {
             earlier_hubs = plan.layout.hubs();
@@ -217,10 +223,10 @@ impl Plan {
         let plans: Vec<&ScopePlan> = scopes.iter().map(|scope| &scope.plan).collect();
         let mut warnings = Model::warnings_of(program, grid);
         warnings.0.extend(warnings::doubts(program, grid, scopes.iter().map(|scope| &scope.doubts)));
-        let ((slice_hashes, slices, lineage), unfit) = rayon::join(
+        let ((slice_hashes, slices, lineage), (unfit, checked)) = rayon::join(
             || Custody::new(&layout.site_list, options, hubs).slices(&layout.scopes, &plans, earlier_slices),
-            || warnings::costs(program, &layout, &mut warnings),
+            || rayon::join(|| warnings::costs(program, &layout, &mut warnings), || leaves::check(&layout, &plans)),
         );
-        Plan { slices, lineage, warnings, unfit, layout, scopes, slice_hashes }
+        checked.map(|()| Plan { slices, lineage, warnings, unfit, layout, scopes, slice_hashes })
     }
 }

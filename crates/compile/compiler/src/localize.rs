@@ -27,6 +27,7 @@ pub struct Task {
     pub derivations: smallvec::SmallVec<[u32; 4]>,
 }
 
+/// Places a scope on its tree, and gives the result by position.
 pub fn localize(ground: &Ground, scope: &Scope, sizes: &Sizes, tree: &Tree) -> Vec<Local> {
     let placer = Placer::new(ground, scope, sizes, tree);
     let placement = placer.best();

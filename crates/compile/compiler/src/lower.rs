@@ -64,7 +64,7 @@ impl<'a> Lowering<'a> {
         Lowering { ground, site_list, gateways, failsafes, names, columns, states }
     }
 
-    /// One for each node.
+    /// The part of each node of a scope's tree, by position.
     pub fn parts(&self, scope: &Scope, tree: &Tree, locals: &[Local]) -> Vec<Part> {
         let children = tree.children();
         let neighbour =

@@ -10,10 +10,11 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use poletop_plan::{Derivation, Fold};
+use poletop_plan::{Derivation, FEWEST_PACKED, Fold};
 
 use crate::cost::constants::{
-    BUDGET_BYTES_PER_S, DEFAULT_CORES, FRAMES_PER_S, OPERATION_CPU_S, STEP_OPERATIONS, VALUE_BYTES, VALUE_OPERATIONS,
+    BUDGET_BYTES_PER_S, DEFAULT_CORES, FRAMES_PER_S, OPERATION_CPU_S, PACKED_KEY_BYTES, PACKED_VALUE_BYTES,
+    STATUS_BYTES, STEP_OPERATIONS, UNMERGED_ROWS, VALUE_BYTES, VALUE_OPERATIONS,
 };
 use crate::cost::sizes::{Sizes, merge_operations};
 use crate::ground::Ground;
@@ -26,9 +27,6 @@ use crate::tree::{Position, Tree};
 const PROMPTNESS_BYTES: f64 = 10.0;
 /// The weight of all nodes' costs together, beside that of the busiest. It decides what does not touch the busiest.
 const WEIGHT_OF_ALL: f64 = 0.01;
-
-/// The bound on a share's rows supposes that no two merge. Some usually do, and readings that are gathered never can.
-const UNMERGED_ROWS: f64 = 0.75;
 
 /// Where one stratum is computed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,11 +52,14 @@ pub struct Placement {
     pub derivations: Vec<Position>,
 }
 
+/// What crosses an edge of the tree, and in which direction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Way {
     /// A subtree's share of the cell goes up.
     Share,
+    /// The whole cell goes up, to a node that reads it.
     Up,
+    /// The whole cell comes down.
     Down,
 }
 
@@ -81,17 +82,26 @@ pub struct Crossing {
     pub unread: u64,
     /// The first rule for whose sake it crosses.
     pub rule: u32,
-    /// At most.
+    /// The most rows that the cell can have.
     pub rows: f64,
 }
 
 impl Crossing {
+    /// The most bytes that its values can take.
     pub fn value_bytes(&self) -> f64 {
         let further = self.width - self.values - self.unread.count_ones();
         self.rows * (f64::from(self.values) * VALUE_BYTES + f64::from(further))
     }
 
-    /// To encode it, or to decode it.
+    /// The bytes that its values take if some of a long table's rows merge, and the rest are round numbers.
+    pub fn likely_bytes(&self) -> f64 {
+        let packed =
+            || UNMERGED_ROWS * self.rows * (PACKED_KEY_BYTES + PACKED_VALUE_BYTES * f64::from(self.values.max(1) - 1));
+        let plain = |rows| Crossing { rows, ..*self }.value_bytes();
+        plain(self.rows).min(plain((FEWEST_PACKED as f64 / f64::from(self.width.max(1))).max(1.0)) + packed())
+    }
+
+    /// The work of encoding it, or of decoding it.
     pub fn operations(&self) -> f64 {
         VALUE_OPERATIONS * (1.0 + self.rows * f64::from(self.width))
     }
@@ -211,6 +221,7 @@ impl<'a> Placer<'a> {
         nodes.reduce(|a, b| self.tree.lowest_common(a, b))
     }
 
+    /// Puts one cell, or one cycle of cells, at the lowest node that has all that it reads beneath it.
     fn place_lowest(&mut self, cells: Range<usize>) {
         let derivations = &self.scope.derivations.items[self.scope.derivations.span(cells.clone())];
         let earlier = self.scope.constants.len()..cells.start;
@@ -226,7 +237,8 @@ impl<'a> Placer<'a> {
         self.lowest.cells.resize(cells.end, (node, Pass::Up));
     }
 
-    /// Readers are placed before what they read.
+    /// The placement that these choices give. It goes from the last cell to the first, since a cell that is computed on
+    /// the way down must be above all its readers.
     fn arrange(&self, choices: &Choices) -> Placement {
         let scope = self.scope;
         let mut placement =
@@ -267,8 +279,7 @@ impl<'a> Placer<'a> {
                 crossing.rows *= UNMERGED_ROWS;
             }
             let parent = self.tree.parents[crossing.node];
-            // Each cell has two bits of status.
-            let each_end = burden(0.25 + crossing.value_bytes(), crossing.operations());
+            let each_end = burden(STATUS_BYTES + crossing.value_bytes(), crossing.operations());
             burdens[crossing.node] += each_end;
             burdens[parent] += each_end;
             if crossing.way == Way::Share {

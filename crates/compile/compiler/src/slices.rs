@@ -17,7 +17,7 @@ use crate::{Lineage, Options, standbys};
 pub struct ScopePlan {
     hash: u64,
     revision: Revision,
-    parts: Vec<Arc<Part>>,
+    pub parts: Vec<Arc<Part>>,
 }
 
 impl ScopePlan {
@@ -50,11 +50,13 @@ fn hash(content: &impl Serialize) -> u64 {
     u64::from_le_bytes(*blake3::hash(&bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }
 
+/// The revision at which something with this hash appeared, if it has not changed since. Otherwise it is new now.
 fn since(hash: u64, options: &Options) -> Revision {
     options.lineage.get(&hash).copied().unwrap_or(options.revision)
 }
 
-/// Who may hold each site's slice. Here the hubs are sites too, numbered after the controllers'.
+/// Who keeps a copy of each site's slice: its hosts, and its area's depots. Here the hubs are sites too, numbered after
+/// the controllers'.
 pub struct Custody<'a> {
     site_list: &'a SiteList,
     options: &'a Options,
@@ -64,8 +66,8 @@ pub struct Custody<'a> {
     pub hosts: Vec<Vec<Site>>,
     /// By area.
     pub depots: Vec<Vec<Site>>,
-    /// By controller.
-    keeps: Vec<BTreeSet<Site>>,
+    /// For each controller, the sites whose slices it keeps.
+    keeps: Vec<Vec<Site>>,
     keepers: Vec<Site>,
 }
 
@@ -82,11 +84,12 @@ impl<'a> Custody<'a> {
         hosts.iter_mut().for_each(|hosts| hosts.retain(trusted));
         let depots = |area| site_list.substations(area).filter(trusted).take(DEPOTS).collect();
         let depots: Vec<Vec<Site>> = (0..site_list.areas.len()).map(depots).collect();
-        let keeps = vec![BTreeSet::new(); site_list.controllers.len()];
+        let keeps = vec![Vec::new(); site_list.controllers.len()];
         let mut custody = Custody { site_list, options, hubs, hosts, depots, keeps, keepers: sites(&options.keepers) };
         for site in 0..custody.hosts.len() as Site {
-            for holder in [&custody.hosts[site as usize], custody.depots_of(site)].concat() {
-                custody.keeps[holder as usize].insert(site);
+            for controller in [&custody.hosts[site as usize], custody.depots_of(site)].concat() {
+                let kept = &mut custody.keeps[controller as usize];
+                kept.extend((kept.last() != Some(&site)).then_some(site));
             }
         }
         custody
@@ -120,27 +123,21 @@ impl<'a> Custody<'a> {
         earlier: Vec<(u64, Slice)>,
     ) -> (Vec<u64>, Vec<Slice>, Lineage) {
         let mut parts = vec![Vec::new(); self.hosts.len()];
-        let mut neighbours = vec![BTreeSet::new(); self.hosts.len()];
         for (ScopeLayout { tree, .. }, plan) in layouts.iter().zip(plans) {
             for (node, part) in plan.parts.iter().enumerate() {
-                parts[self.site_of(tree, node) as usize].push((plan.hash, part));
-            }
-            for (node, ..) in tree.links() {
-                let [child, parent] = [node, tree.parents[node]].map(|node| self.site_of(tree, node));
-                neighbours[child as usize].insert(parent);
-                neighbours[parent as usize].insert(child);
+                parts[self.site_of(tree, node) as usize].push((plan.hash, part, tree));
             }
         }
         let mut earlier: Vec<Option<(u64, Slice)>> = earlier.into_iter().map(Some).collect();
         earlier.resize(parts.len(), None);
-        let each = parts.into_par_iter().zip(neighbours).zip(earlier).enumerate();
+        let each = parts.into_par_iter().zip(earlier).enumerate();
         let (hashes, slices): (Vec<u64>, Vec<Slice>) = each
-            .map(|(site, ((parts, neighbours), earlier))| {
+            .map(|(site, (parts, earlier))| {
                 let is_current = |(hash, slice): &(u64, Slice)| {
-                    slice.parts.iter().map(Arc::as_ptr).eq(parts.iter().map(|(_, part)| Arc::as_ptr(part)))
+                    slice.parts.iter().map(Arc::as_ptr).eq(parts.iter().map(|(_, part, _)| Arc::as_ptr(part)))
                         && slice.label.revision == since(*hash, self.options)
                 };
-                earlier.filter(is_current).unwrap_or_else(|| self.slice(site as Site, parts, &neighbours))
+                earlier.filter(is_current).unwrap_or_else(|| self.slice(site as Site, parts))
             })
             .unzip();
         let all = hashes.iter().copied().chain(plans.iter().map(|plan| plan.hash));
@@ -148,7 +145,12 @@ impl<'a> Custody<'a> {
         (hashes, slices, lineage)
     }
 
-    fn slice(&self, site: Site, parts: Vec<(u64, &Arc<Part>)>, neighbours: &BTreeSet<Site>) -> (u64, Slice) {
+    fn slice(&self, site: Site, parts: Vec<(u64, &Arc<Part>, &Tree)>) -> (u64, Slice) {
+        let mut neighbours = BTreeSet::new();
+        for (_, part, tree) in &parts {
+            neighbours
+                .extend(part.parent.iter().chain(&part.children).map(|it| self.site_of(tree, it.position as Position)));
+        }
         let site_list = self.site_list;
         let ids = |sites: &[Site]| sites.iter().map(|&site| site_list.at(site).id).collect();
         let named = |names: &[String]| names.iter().map(|name| NodeId::of(name)).collect();
@@ -165,11 +167,11 @@ impl<'a> Custody<'a> {
             revocations: Vec::new(),
             contacts: known.into_iter().map(|&known| site_list.at(known).contact.clone()).collect(),
         };
-        let plans: Vec<(u64, Revision)> = parts.iter().map(|(hash, part)| (*hash, part.revision)).collect();
+        let plans: Vec<(u64, Revision)> = parts.iter().map(|(hash, part, _)| (*hash, part.revision)).collect();
         // The keeper adds the revocations themselves, and each must make every slice new.
         let hash = hash(&(&slice, plans, &self.options.revoked));
         slice.label.revision = since(hash, self.options);
-        slice.parts = parts.into_iter().map(|(_, part)| part.clone()).collect();
+        slice.parts = parts.into_iter().map(|(_, part, _)| part.clone()).collect();
         (hash, slice)
     }
 }

@@ -3,9 +3,9 @@
 //! A storm takes a run of poles, or all of them, and a fire takes a substation. So the first standby is of the site's
 //! own kind, and can carry its traffic, and the second is of the other kind.
 //!
-//! Three failures can still take a pole, its partner and its head. So a pole has a last host, the *reserve*: the
-//! substation controller that would take its head's own site, and then takes up the head's watch as well. A
-//! substation controller's reserve is a third one, if its area has that many.
+//! Three failures can still take a pole, its partner and its feeder head. So a pole has a last host, the *reserve*: the
+//! first standby of that feeder head, which is then computing the feeder head's site too. A substation controller's
+//! reserve is a third one, if its area has that many.
 
 use crate::site_list::{Site, SiteList};
 

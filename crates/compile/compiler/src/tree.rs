@@ -215,20 +215,10 @@ impl<'a> Forest<'a> {
         members.chunk_by(|a, b| self.site_list.at(a.site).area == self.site_list.at(b.site).area)
     }
 
-    /// The most sites in one branch, in the shallowest tree that has this many under its top. A branch's own top is not
-    /// counted on to be one of them, since it may be a relay.
-    fn capacity(&self, count: usize) -> usize {
-        let mut capacity = 1;
-        while capacity * self.fan_in < count {
-            capacity *= self.fan_in;
-        }
-        capacity
-    }
-
-    /// At most `fan_in` groups, each as shallow as can be: areas if there are few enough and light enough, or else runs of whole areas,
-    /// or else equal runs of sites.
+    /// At most `fan_in` groups, each as shallow as can be: areas if there are few enough and light enough, or else runs of
+    /// whole areas, or else equal runs of sites.
     fn groups<'m>(&self, members: &'m [Member], is_heavy: bool) -> Vec<&'m [Member]> {
-        let capacity = self.capacity(members.len());
+        let capacity = branch_capacity(members.len(), self.fan_in);
         let evenly = |run: &'m [Member]| run.chunks(run.len().div_ceil(run.len().div_ceil(capacity)));
         let areas: Vec<&[Member]> = self.by_area(members).flat_map(evenly).collect();
         if areas.len() <= self.fan_in && !is_heavy {
@@ -247,6 +237,16 @@ impl<'a> Forest<'a> {
         let mut rest = members;
         sizes.into_iter().filter_map(|size| rest.split_off(..size)).collect()
     }
+}
+
+/// The most sites in one branch, in the shallowest tree that has this many under its top. A branch's own top is not
+/// counted on to be one of them, since it may be a relay.
+pub fn branch_capacity(count: usize, fan_in: usize) -> usize {
+    let mut capacity = 1;
+    while capacity * fan_in.max(2) < count {
+        capacity *= fan_in.max(2);
+    }
+    capacity
 }
 
 /// Joins neighbouring groups, which are all of `members` in order, until there are no more than `most`.

@@ -149,8 +149,8 @@ pub fn costs(program: &Program, layout: &Layout, warnings: &mut Diagnostics) -> 
         };
         report(format!("{worst}{others}"), &worst.blame, label, worst.resource.is_vital());
     }
-    // An overloaded board is slow too, and there is no need to say so twice.
-    let slowest = outlook.slowest().filter(|_| !overloaded.iter().any(|it| it.resource.is_vital()));
+    // A board with too little CPU is slow too, and there is no need to say so twice. A narrow link may also be a slow one.
+    let slowest = outlook.slowest().filter(|_| !overloaded.iter().any(|it| it.resource == Resource::Cpu));
     if let Some(slowest) = slowest.filter(|it| it.verdict != Verdict::InTime) {
         let (scope, delay, fails_safe) = (&slowest.scope, slowest.delay, slowest.verdict == Verdict::FailsSafe);
         let (hops, ms, age) = (delay.hops, delay.paced_ms, delay.oldest_reading_ms());

@@ -93,7 +93,8 @@ fn a_table_needs_its_file_but_a_fact_does_not() {
     grid.sheets.extend([("inverters".to_owned(), inverter), ("ceilings".to_owned(), ceiling)]);
     let errors = Model::bind(&program(), &grid).unwrap_err();
     grid.sheets.extend(Grid::parse([("inverter".into(), "id,bus,rated_kw".into())]).unwrap().sheets);
-    let warnings = Model::bind(&program(), &grid).unwrap().warnings;
+    Model::bind(&program(), &grid).unwrap();
+    let warnings = Model::warnings_of(&program(), &grid);
     insta::assert_snapshot!(format!("{errors}\n{warnings}"));
 }
 
@@ -179,8 +180,9 @@ fn every_case_binds_without_warnings() {
     let folders = |path: &Path| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
     for case in folders(Path::new("../../../cases")).filter(|case| case.join("grid").exists()) {
         let program = load(&case.join("program.rules")).unwrap();
-        let model = Model::bind(&program, &Grid::load(&case.join("grid")).unwrap()).unwrap();
-        assert!(model.warnings.is_empty(), "{}", model.warnings);
+        let grid = Grid::load(&case.join("grid")).unwrap();
+        let (model, warnings) = (Model::bind(&program, &grid).unwrap(), Model::warnings_of(&program, &grid));
+        assert!(warnings.is_empty(), "{warnings}");
         for readings in folders(&case.join("readings")) {
             Readings::bind(&program, &model, &Grid::load(&readings).unwrap()).unwrap();
         }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use poletop_plan::{Input, Lane, Part, Revision};
+use poletop_plan::{Input, Lane, Part};
 
 use crate::world::SiteIndex;
 
@@ -14,7 +14,6 @@ pub type Lanes = u64;
 
 #[derive(Default)]
 pub struct Scope {
-    pub revision: Revision,
     pub nodes: BTreeMap<Position, PlacedPart>,
 }
 
@@ -41,7 +40,6 @@ impl Scope {
             children: children.collect(),
             gateways: part.gateways.iter().map(|leaf| (leaf.name.clone(), inputs(&leaf.inputs))).collect(),
         };
-        self.revision = part.revision;
         self.nodes.insert(part.position, node);
     }
 

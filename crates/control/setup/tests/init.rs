@@ -184,8 +184,13 @@ fn equipment_columns_reach_their_gateways_and_bad_ones_are_explained() {
     with_inverters("i1,b1,one:502 i2,b2,").unwrap();
     assert_eq!((gateway_of(&out, "bus/b1"), listed("bus/b2")), (tuned, Vec::new()));
 
+    let buses = ("bus", "id,controller,sunspec,nominal_v b1,p,one:502, b2,q,two:502, b3,q,three:502,120 b4,q,,");
+    let unscaled = init_with(&out, &[buses, ("inverter", "id,bus,sunspec i1,b1,one:502 i3,b3,three:502")]).unwrap();
+    assert_eq!(unscaled.without_nominal_v, ["bus/b1", "bus/b2"]);
+
     for (inverters, why) in [
-        ("i1,b1,one", "is not host:port"),
+        ("i1,b1,one", "is not host:port, such as `10.0.3.7:502`"),
+        ("i1,b1,/dev/ttyUSB0", "cannot name a serial port"),
         ("i1,b1,one:502/256", "is not a unit"),
         ("i1,b9,one:502", "known `controller`"),
         ("i1,b1,one:502 i2,b1,one:502/1", "are both unit 1"),

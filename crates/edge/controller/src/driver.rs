@@ -68,7 +68,8 @@ pub enum Action {
     /// Keep for the next start, in place of the site's last. Nothing waits for it, and it may fail.
     Store(SealedSlice),
     Forget(SiteId),
-    /// Keep for the next start, in place of the last, and sync it soon. Nothing waits for it.
+    /// Keep for the next start, in place of the last, sync it, and then give it to
+    /// [`handle_boots_synced`](crate::Controller::handle_boots_synced). If that fails, say nothing: it is asked for again.
     StoreBoots(BootRecords),
     Trace(Trace),
     /// For the log: something that an operator may want to know of, such as a failover.

@@ -1,10 +1,11 @@
 //! What a controller does for gateways besides control: it hands each its assignment, and saves its boot record.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use poletop_plan::{Assignments, NodeId, Revision, SealedSlice, Slice};
-use poletop_protocol::message::{CheckIn, Message, Receipt};
+use poletop_plan::{Assignments, NodeId, Revision, SealedAssignment, SealedSlice, SignedRevocation, SiteId, Slice};
+use poletop_protocol::edge::Post;
+use poletop_protocol::message::{BootRecord, CheckIn, Message, QUIET_START, Receipt};
 
 use crate::outside::Outside;
 use crate::stock::Stock;
@@ -16,29 +17,56 @@ const REMINDER_GAP: Duration = Duration::from_millis(250);
 const REMINDER_PERIOD: Duration = Duration::from_secs(1);
 /// The records of all the gateways that check in within this time share one write to the disk.
 const STORE_GAP: Duration = Duration::from_millis(50);
+/// How long a slice's excerpts are cached after a gateway last asked for one.
+const CACHE_LIFE: Duration = Duration::from_secs(10);
+
+/// One slice, cut up for its gateways. That takes time in proportion to their number, and after a start or a deploy they
+/// all ask, again and again until they are answered. So it must be done once, and not for each check-in.
+struct Excerpts {
+    by_gateway: BTreeMap<NodeId, SealedAssignment>,
+    revocations: Vec<SignedRevocation>,
+    used: Instant,
+}
+
+impl Excerpts {
+    /// There are none if the slice cannot be opened.
+    fn of(sealed: &SealedSlice, now: Instant) -> Excerpts {
+        let cut_up = |slice: Slice| (Assignments::of(&slice).excerpts(sealed).collect(), slice.revocations);
+        let (by_gateway, revocations) = sealed.open().map(cut_up).unwrap_or_default();
+        Excerpts { by_gateway, revocations, used: now }
+    }
+}
 
 pub struct Gateways {
+    cache: BTreeMap<(SiteId, Revision), Excerpts>,
     boots: BootRecords,
-    /// Receipts that tell of a record which has yet to be stored, with their revisions. A gateway counts each as a copy.
-    held_back: BTreeMap<NodeId, Revision>,
+    /// The gateways that have sent their records since this controller started.
+    first_hand: BTreeSet<NodeId>,
+    /// What the disk is known to have.
+    synced: BootRecords,
+    /// The gateways that are to get a receipt once their records are synced, and the revision for each.
+    waiting: BTreeMap<NodeId, Revision>,
+    /// Whether one of those has checked in since the last write was asked for.
+    must_store: bool,
     next_store: Instant,
     /// The revision that each gateway has yet to note, and when to remind it.
     reminders: BTreeMap<NodeId, (Revision, Instant)>,
+    /// The revision that each gateway last checked in with. It needs no reminder of that.
+    reported: BTreeMap<NodeId, Revision>,
 }
 
 impl Gateways {
     pub fn new(boots: BootRecords) -> Gateways {
-        Gateways { boots, held_back: BTreeMap::new(), next_store: Instant::LONG_AGO, reminders: BTreeMap::new() }
+        let (cache, first_hand, waiting, must_store, reminders, reported) = Default::default();
+        let (synced, next_store) = (boots.clone(), Instant::LONG_AGO);
+        Gateways { cache, first_hand, synced, boots, waiting, must_store, next_store, reminders, reported }
     }
 
     /// Tells a site's gateways of its new slice. So it does those that the slice before had, which may have moved.
     pub fn announce(&mut self, slice: &Slice, sealed: &SealedSlice, before: Option<&SealedSlice>, out: &mut Outside) {
         let rank = slice.label.hosts.iter().position(|&host| host == out.me).unwrap_or_default();
         if rank == 0 {
-            let assignments = Assignments::of(slice);
-            for (gateway, excerpt) in
-                assignments.gateways().filter_map(|it| Some((it, assignments.excerpt(it, sealed)?)))
-            {
+            for (gateway, excerpt) in Assignments::of(slice).excerpts(sealed) {
                 out.links.send(gateway, Message::Assignment(Box::new(excerpt), Vec::new()));
             }
         }
@@ -55,38 +83,77 @@ impl Gateways {
         }
     }
 
-    /// A gateway sends its record only once it has seen ours, so ours is never needed again.
     pub fn hear_check_in(&mut self, gateway: NodeId, check_in: &CheckIn, stock: &Stock, out: &mut Outside) {
-        let is_new = check_in.boot.is_some_and(|record| self.boots.insert(gateway, record) != Some(record));
+        let has_asked_before = self.reported.insert(gateway, check_in.revision) == Some(check_in.revision);
+        let is_new = check_in.boot.is_some_and(|record| self.take_record(gateway, record));
         let current =
             stock.kept().filter(|sealed| sealed.gateways.contains(&gateway)).max_by_key(|it| it.label.revision);
-        if let Some(sealed) = current.filter(|sealed| sealed.label.revision > check_in.revision)
-            && let Some(slice) = sealed.open()
-            && let Some(excerpt) = Assignments::of(&slice).excerpt(gateway, sealed)
-        {
+        if let Some(sealed) = current.filter(|sealed| sealed.label.revision > check_in.revision) {
+            let cached = self.cache.entry((sealed.label.site, sealed.label.revision));
+            let excerpts = cached.or_insert_with(|| Excerpts::of(sealed, out.now));
+            excerpts.used = out.now;
             // Those that it knows need not be the first, since a thief may have chosen which to show it.
-            let lacks_any = (check_in.revocations as usize) < slice.revocations.len();
-            let unknown = if lacks_any { slice.revocations } else { Vec::new() };
-            out.links.send(gateway, Message::Assignment(Box::new(excerpt), unknown));
+            let lacks_any = (check_in.revocations as usize) < excerpts.revocations.len();
+            let unknown = if lacks_any { excerpts.revocations.clone() } else { Vec::new() };
+            if let Some(excerpt) = excerpts.by_gateway.get(&gateway) {
+                // The last one was probably lost. Packets are lost in runs, so it is their number that gets one through.
+                let twice = has_asked_before && !out.links.is_strained();
+                out.links.send_copies(gateway, Message::Assignment(Box::new(excerpt.clone()), unknown), twice);
+            }
         }
         let former = stock.kept().find(|sealed| Some(sealed.label.site) == check_in.site);
         let revision = current.or(former).map_or(Revision(0), |sealed| sealed.label.revision);
-        if is_new || self.held_back.contains_key(&gateway) {
-            self.held_back.insert(gateway, revision);
-        } else {
+        if !self.is_synced(gateway) {
+            // A write that failed is tried again for as long as the gateway goes on asking.
+            self.waiting.insert(gateway, revision);
+            self.must_store = true;
+        }
+        if !is_new || self.is_synced(gateway) {
             self.send_receipt(gateway, revision, out);
         }
     }
 
+    /// Says whether it is new. A start sends its record only once it has seen ours, so ours is never needed again,
+    /// unless it is a later one from the same start that overtook this on the way.
+    fn take_record(&mut self, gateway: NodeId, record: BootRecord) -> bool {
+        let is_later = |ours: &BootRecord| {
+            ours.nonce == record.nonce && (ours.number, ours.revision) >= (record.number, record.revision)
+        };
+        let is_new = !self.boots.get(&gateway).is_some_and(is_later);
+        self.first_hand.insert(gateway);
+        self.boots.extend(is_new.then_some((gateway, record)));
+        is_new
+    }
+
+    fn is_synced(&self, gateway: NodeId) -> bool {
+        self.synced.get(&gateway) == self.boots.get(&gateway)
+    }
+
+    pub fn note_synced(&mut self, boots: BootRecords, out: &mut Outside) {
+        self.synced = boots;
+        for (gateway, revision) in std::mem::take(&mut self.waiting) {
+            if self.is_synced(gateway) {
+                self.send_receipt(gateway, revision, out);
+            } else {
+                self.waiting.insert(gateway, revision);
+            }
+        }
+        self.must_store &= !self.waiting.is_empty();
+    }
+
     fn send_receipt(&self, gateway: NodeId, revision: Revision, out: &mut Outside) {
-        out.links.send(gateway, Message::Receipt(Receipt { revision, boot: self.boots.get(&gateway).copied() }));
+        let (boot, is_synced) = (self.boots.get(&gateway).copied(), self.is_synced(gateway));
+        let is_first_hand = self.first_hand.contains(&gateway);
+        let start_before = out.links.start_before(gateway, QUIET_START);
+        out.links.send(gateway, Message::Receipt(Receipt { revision, boot, is_synced, is_first_hand, start_before }));
     }
 
     pub fn advance(&mut self, out: &mut Outside) {
+        self.cache.retain(|_, excerpts| out.now - excerpts.used < CACHE_LIFE);
         self.reminders.retain(|&gateway, (revision, due)| {
             if *due <= out.now {
                 // A gateway checks in whenever a session begins, so one that has none needs no reminder.
-                if out.links.heard(gateway).is_none() {
+                if out.links.heard(gateway).is_none() || self.reported.get(&gateway) >= Some(revision) {
                     return false;
                 }
                 out.links.send(gateway, Message::Reminder(*revision));
@@ -95,16 +162,13 @@ impl Gateways {
             out.wake_by(*due);
             true
         });
-        if self.held_back.is_empty() {
+        if !self.must_store {
             return;
         }
         if out.now < self.next_store {
             return out.wake_by(self.next_store);
         }
-        self.next_store = out.now + STORE_GAP;
+        (self.must_store, self.next_store) = (false, out.now + STORE_GAP);
         out.actions.push_back(Action::StoreBoots(self.boots.clone()));
-        for (gateway, revision) in std::mem::take(&mut self.held_back) {
-            self.send_receipt(gateway, revision, out);
-        }
     }
 }

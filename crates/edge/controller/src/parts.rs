@@ -11,7 +11,7 @@ use poletop_plan::{NodeId, Part, SiteId, Slice};
 use poletop_protocol::edge::Post;
 use poletop_protocol::link::Sender;
 use poletop_protocol::message::{Channel, Flags, Message, Note};
-use poletop_protocol::timing::AWAKE;
+use poletop_protocol::timing::{AWAKE, LATE};
 use rustc_hash::FxHashMap;
 
 use crate::Instant;
@@ -104,6 +104,7 @@ impl Parts {
         }
     }
 
+    /// Gives a note to the part that it is for, and first wakes that part if the note wants it.
     pub fn hear(&mut self, sender: Sender, note: Note, out: &mut Outside) {
         let found = match note.flags.contains(Flags::UP) {
             true => self.below.get(&note.channel).map(|&(key, place)| (key, Port::Below(place as usize))),
@@ -114,7 +115,7 @@ impl Parts {
             return out.behind |= note.flags.contains(Flags::WANT);
         };
         if !self.awake.contains_key(&key) && note.flags.contains(Flags::WANT) {
-            self.wake(key, port, sender.id, out);
+            self.wake(key, port, sender, out);
         }
         if let Some((due, running)) = self.awake.get_mut(&key) {
             running.hear(port, sender, note, out);
@@ -122,14 +123,15 @@ impl Parts {
         }
     }
 
-    /// An overloaded board does not take on a standby's work, or one failure could start a storm that never ends.
-    fn wake(&mut self, key: Channel, port: Port, caller: NodeId, out: &mut Outside) {
+    /// Wakes a part for a neighbour that has the right to call it. An overloaded board does not take on a standby's
+    /// work, or one failure could start a storm that never ends.
+    fn wake(&mut self, key: Channel, port: Port, caller: Sender, out: &mut Outside) {
         let Slot { part, slice, superseded } = &self.slots[&key];
         let is_first_host = slice.label.hosts.first() == Some(&out.me);
         let has_left = superseded.is_some_and(|since| out.now - since > HANDOVER) && port.is_gateway_of(part);
-        if !port.hosts(part, slice).contains(&caller) {
+        if !port.hosts(part, slice).contains(&caller.id) {
             out.counters.forged += 1;
-        } else if !has_left && (is_first_host || !out.links.is_overloaded()) {
+        } else if !has_left && (is_first_host || !out.links.is_overloaded() && out.now - caller.sent < LATE) {
             if !is_first_host {
                 out.counters.failovers += 1;
                 out.notice(format!(
@@ -146,6 +148,14 @@ impl Parts {
             if running.handle_connected(peer) {
                 *due = Instant::LONG_AGO;
             }
+        }
+    }
+
+    /// Drops every frame that came from a revoked node, under old plans too.
+    pub fn forget(&mut self, revoked: NodeId) {
+        for (due, running) in self.awake.values_mut() {
+            running.forget(revoked);
+            *due = Instant::LONG_AGO;
         }
     }
 

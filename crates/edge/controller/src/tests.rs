@@ -5,6 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use poletop_compiler::{Options, compile};
 use poletop_language::Grid;
 use poletop_plan::{NodeId, Revision, SealedSlice, Signatures};
+use poletop_protocol::Frame;
 use poletop_protocol::edge::Post;
 use poletop_protocol::link::{Event, Route, Unsecured};
 use poletop_protocol::message::{BootRecord, Channel, CheckIn, Flags, Message, Note, SliceTalk, encode};
@@ -263,9 +264,45 @@ fn a_gateway_that_lacks_any_revocation_is_sent_them_all_with_its_assignment() {
     victim.receive(sealed(&newer));
     for (known, sent) in [(0, 2), (1, 2), (2, 0)] {
         let told = victim.say(victim.gateway(), check_in(known, None));
-        let [Message::Assignment(assignment, revocations), Message::Receipt(_)] = &told[..] else { panic!("{told:?}") };
+        let [Message::Assignment(assignment, revocations), Message::Receipt(_), ..] = &told[..] else {
+            panic!("{told:?}")
+        };
         let (assignment, _) = assignment.open(&Seals).unwrap();
         assert_eq!((NodeId::of(&assignment.gateway), revocations.len()), (victim.gateway(), sent));
+    }
+}
+
+#[test]
+fn the_frame_of_a_revoked_child_or_parent_is_dropped_at_once() {
+    for is_root in [true, false] {
+        let mut victim = Victim::new(is_root, 0);
+        let part = victim.slice.parts[0].clone();
+        let (site, child, direction) = match part.parent {
+            None => (part.children[0].site, part.children[0].position, Flags::UP),
+            Some(parent) => (parent.site, part.position, Flags::empty()),
+        };
+        // A gateway keeps the part awake, since one that has fallen asleep hears nobody, whatever it has dropped.
+        assert!(victim.is_answered(victim.gateway(), part.gateways[0].position, Flags::UP));
+        let host = victim.other_host_of(site);
+        let (place, (stirs, answers, rows)) = (victim.meet(host), Default::default());
+        let number = victim.peers[place].1.next_number();
+        let frame = Frame { id: number, oldest: victim.now, missing: 0, news: 0, timing_ms: 0, stirs, answers, rows };
+        let (channel, frame) = (Channel { plan: part.plan, child }, Some((0, Arc::new(frame))));
+        let note = Note { channel, flags: direction | Flags::WANT, number, echo: 0, frame, bands: None };
+        victim.say(host, Message::Note(note));
+        let is_silent = |it: &Victim| {
+            let part = it.controller.parts.awake().next().expect("the part is awake");
+            part.silent_neighbours(it.now).any(|silent| silent == site)
+        };
+        assert!(!is_silent(&victim));
+
+        // The slice still lists that host, as an old plan's would.
+        let name = ["a", "b", "c"].into_iter().find(|name| NodeId::of(name) == host).unwrap();
+        let mut newer = Slice { revocations: vec![signed(name)], ..victim.slice.clone() };
+        newer.label.revision = Revision::first_of(1);
+        victim.controller.handle_bulk(victim.now, thief(), &encode(&vec![sealed(&newer)]));
+        victim.exchange();
+        assert!(is_silent(&victim));
     }
 }
 
@@ -276,8 +313,42 @@ fn a_boot_record_is_kept_for_the_gateway_that_sent_it_and_for_no_controller() {
     assert!(victim.say(thief(), check_in(0, Some(record))).is_empty());
     victim.say(victim.gateway(), check_in(0, Some(record)));
     let told = victim.say(victim.gateway(), check_in(0, None));
-    assert!(matches!(told.last(), Some(Message::Receipt(receipt)) if receipt.boot == Some(record)));
+    assert!(matches!(&told[1], Message::Receipt(receipt) if receipt.boot == Some(record)));
     victim.wait(CHORES);
     let expected = BootRecords::from([(victim.gateway(), record)]);
     assert!(victim.actions.iter().any(|it| matches!(it, Action::StoreBoots(boots) if *boots == expected)));
+}
+
+fn record(number: u32, revision: u64) -> BootRecord {
+    BootRecord { number, revision: Revision(revision), nonce: [1; 8], tag: [2; 16] }
+}
+
+fn says_it_has_saved(told: &[Message], record: BootRecord) -> bool {
+    told.iter().any(|it| matches!(it, Message::Receipt(receipt) if receipt.has_saved(record)))
+}
+
+#[test]
+fn a_boot_record_is_called_saved_only_once_the_disk_has_synced_it() {
+    let mut victim = Victim::new(false, 1);
+    // The first two writes fail.
+    for _ in 0..3 {
+        victim.actions.clear();
+        let told = victim.say(victim.gateway(), check_in(0, Some(record(3, 1))));
+        assert!(!says_it_has_saved(&told, record(3, 1)));
+        victim.wait(CHORES);
+        assert!(victim.actions.iter().any(|it| matches!(it, Action::StoreBoots(_))));
+    }
+    // The sync of an earlier record says nothing of this one.
+    for (synced, is_saved) in [(record(2, 1), false), (record(3, 1), true)] {
+        victim.controller.handle_boots_synced(victim.now, BootRecords::from([(victim.gateway(), synced)]));
+        assert_eq!(says_it_has_saved(&victim.say(victim.gateway(), Message::Pong), record(3, 1)), is_saved);
+    }
+}
+
+#[test]
+fn a_boot_record_that_was_overtaken_does_not_replace_the_later_one() {
+    let mut victim = Victim::new(false, 1);
+    victim.say(victim.gateway(), check_in(0, Some(record(3, 2))));
+    let told = victim.say(victim.gateway(), check_in(0, Some(record(3, 1))));
+    assert!(matches!(&told[1], Message::Receipt(receipt) if receipt.boot == Some(record(3, 2))));
 }

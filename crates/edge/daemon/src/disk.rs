@@ -6,7 +6,7 @@ use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
@@ -39,12 +39,15 @@ pub struct Disk {
 struct Shared {
     state: Mutex<State>,
     changed: Condvar,
+    wake: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 #[derive(Default)]
 struct State {
     /// Only the newest for each file, which bounds it however slow the disk is.
     pending: BTreeMap<Name, Pending>,
+    /// The last boot records to reach the disk, until the controller has been told.
+    synced_boots: Option<BootRecords>,
     errors: u64,
     stopping: bool,
 }
@@ -113,6 +116,15 @@ impl Disk {
         self.queue(Change::Boots(boots), Duration::ZERO);
     }
 
+    /// `wake` is called whenever there is something for [`Disk::take_synced_boots`].
+    pub fn on_sync(&self, wake: impl Fn() + Send + Sync + 'static) {
+        self.shared.wake.get_or_init(|| Box::new(wake));
+    }
+
+    pub fn take_synced_boots(&self) -> Option<BootRecords> {
+        self.shared.lock().synced_boots.take()
+    }
+
     /// It keeps the turn of one that it replaces, so that a stream of changes cannot put the write off for ever.
     fn queue(&self, change: Change, wait: Duration) {
         let due = Instant::now() + wait;
@@ -146,7 +158,13 @@ impl Shared {
 
     fn write_all(&self, data: &Path) {
         while let Some(change) = self.next_due() {
-            let Err(error) = change.make(data) else { continue };
+            let Err(error) = change.make(data) else {
+                if let Change::Boots(boots) = change {
+                    self.lock().synced_boots = Some(boots);
+                    self.wake.get().inspect(|wake| wake());
+                }
+                continue;
+            };
             tracing::warn!(%error, "cannot write to the data folder; control goes on");
             let mut state = self.lock();
             state.errors += 1;
@@ -188,6 +206,7 @@ fn load(data: &Path) -> Vec<SealedSlice> {
 #[cfg(test)]
 mod tests {
     use poletop_plan::{Label, NodeId, Revision};
+    use poletop_protocol::message::BootRecord;
 
     use super::*;
 
@@ -224,18 +243,34 @@ mod tests {
         assert_eq!(stored(data.path()), [slice(1, 2)]);
     }
 
+    fn boots() -> BootRecords {
+        let record = BootRecord { number: 7, revision: Revision(0), nonce: [1; 8], tag: [2; 16] };
+        BootRecords::from([(NodeId(9), record)])
+    }
+
     #[test]
     fn the_gateways_boot_records_are_there_at_the_next_start() {
         let data = tempfile::tempdir().unwrap();
-        let record = poletop_protocol::message::BootRecord {
-            number: 7,
-            revision: Default::default(),
-            nonce: [1; 8],
-            tag: [2; 16],
-        };
-        let boots = BootRecords::from([(NodeId(9), record)]);
-        open(data.path()).unwrap().0.store_boots(boots.clone());
-        assert_eq!(open(data.path()).unwrap().1.boots, boots);
+        open(data.path()).unwrap().0.store_boots(boots());
+        assert_eq!(open(data.path()).unwrap().1.boots, boots());
+    }
+
+    #[test]
+    fn boot_records_are_called_synced_only_once_they_are_on_the_disk() {
+        let data = tempfile::tempdir().unwrap();
+        let file = data.path().join(BOOTS_FILE);
+        fs::create_dir(&file).unwrap();
+        let (wake, woken) = std::sync::mpsc::channel();
+        let (disk, _) = open(data.path()).unwrap();
+        disk.on_sync(move || _ = wake.send(()));
+        disk.store_boots(boots());
+        assert!(soon(|| disk.errors() > 0));
+        assert_eq!(disk.take_synced_boots(), None);
+        fs::remove_dir(&file).unwrap();
+        disk.store_boots(boots());
+        assert!(soon(|| woken.try_recv().is_ok()));
+        assert_eq!(disk.take_synced_boots(), Some(boots()));
+        assert_eq!(stored::read(&file, BOOTS_FORMAT), Some(boots()));
     }
 
     #[test]

@@ -23,7 +23,6 @@ const NO_DRIVER: &str = "it is not in the gateway's configuration, and no client
 pub enum Command {
     Write(Write),
     Renew(OutputName, Duration),
-    Forget(OutputName),
     Units(Vec<Unit>),
     Listen(Option<socket2::Socket>),
     /// Answered once every write has arrived or failed.
@@ -78,7 +77,6 @@ impl Hub {
                     self.ledger.renew(&name, expires);
                     self.announce(&name);
                 }
-                Command::Forget(name) => self.ledger.forget(&name),
                 Command::Units(units) => self.set_units(units),
                 Command::Listen(socket) => {
                     self.server.disconnect_all();

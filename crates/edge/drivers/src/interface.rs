@@ -6,9 +6,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use poletop_number::Number;
-use poletop_plan::{DeviceName, Revision};
+use poletop_plan::{DeviceName, write};
 use rustix::time::{ClockId, clock_gettime};
-use serde::Serialize;
 use smallvec::SmallVec;
 
 #[cfg(target_os = "linux")]
@@ -60,49 +59,8 @@ impl fmt::Display for Status {
     }
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Source {
-    /// A rule computed the value.
-    Rule,
-    /// A controller answered with the fail-safe.
-    Failsafe,
-    /// The gateway applied the fail-safe, because a lease ended.
-    Lapse,
-}
-
-/// A new value for one output.
-#[derive(Clone, Debug, PartialEq)]
-pub struct Write {
-    pub device: DeviceName,
-    pub output: Arc<str>,
-    pub value: Number,
-    pub source: Source,
-    pub revision: Revision,
-    pub version: u64,
-    /// The controller whose answer this was.
-    pub host: Arc<str>,
-    /// `None` for a `hold` output.
-    pub failsafe: Option<Number>,
-    /// The end of the lease, on the clock of [`now`]. `None` for a `hold` output.
-    pub expires: Option<Duration>,
-}
-
-impl Write {
-    /// When the value must go. Only a computed value ever has to.
-    pub(crate) fn lease(&self) -> Option<Duration> {
-        self.expires.filter(|_| self.source == Source::Rule)
-    }
-
-    pub(crate) fn has_expired(&self, now: Duration) -> bool {
-        self.lease().is_some_and(|end| end <= now)
-    }
-
-    /// What equipment may be given at `now`. Past the lease that is the fail-safe, which the gateway is about to write.
-    pub(crate) fn value_at(&self, now: Duration) -> Option<Number> {
-        if self.has_expired(now) { self.failsafe } else { Some(self.value) }
-    }
-}
+/// A new value for one output, with its lease on the clock of [`now`].
+pub type Write = write::Write<Duration>;
 
 /// A device, and one of its outputs.
 pub(crate) type OutputName = (DeviceName, Arc<str>);

@@ -38,12 +38,8 @@ impl Ledger {
 
     pub fn renew(&self, name: &OutputName, expires: Duration) {
         if let Some(entry) = self.outputs.borrow_mut().get_mut(name) {
-            entry.write.expires = Some(expires);
+            entry.write.lease.iter_mut().for_each(|lease| lease.expires = expires);
         }
-    }
-
-    pub fn forget(&self, name: &OutputName) {
-        self.outputs.borrow_mut().remove(name);
     }
 
     pub fn newest(&self, name: &OutputName) -> Option<Write> {

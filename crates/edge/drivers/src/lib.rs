@@ -34,9 +34,10 @@ use std::time::Duration;
 use anyhow::Result;
 pub use config::{DriverConfig, EquipmentConfig, Parity};
 use hub::{Command, Hub};
-pub use interface::{Event, Sample, Source, Status, Write, now};
+pub use interface::{Event, Sample, Status, Write, now};
 use ledger::Ledger;
 use poletop_plan::DeviceName;
+pub use poletop_plan::write::{Lease, Source};
 use tokio::sync::mpsc::{Receiver, UnboundedReceiver, UnboundedSender, channel, unbounded_channel};
 
 /// If the gateway falls this many polls behind, further samples are dropped. Statuses never are.
@@ -91,12 +92,6 @@ impl Drivers {
     /// Moves the end of the last write's lease.
     pub fn renew(&self, device: &DeviceName, output: &Arc<str>, expires: Duration) {
         self.send(Command::Renew((device.clone(), output.clone()), expires));
-    }
-
-    /// Stops looking after an output that no program has any longer. The equipment keeps what it has, so write the
-    /// fail-safe first, and leave it time to arrive.
-    pub fn forget(&self, device: &DeviceName, output: &Arc<str>) {
-        self.send(Command::Forget((device.clone(), output.clone())));
     }
 
     /// Waits until each output's newest write has arrived or failed. False if that takes longer than `patience`.

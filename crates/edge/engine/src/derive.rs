@@ -31,6 +31,13 @@ pub struct Scratch {
     head: Vec<Word>,
     /// For each atom, and then for each negated cell.
     indexes: Vec<Index>,
+    /// How many rows have been tried or merged, of cells that have several.
+    pub rows_read: u64,
+}
+
+/// Work is counted in cells, and each row after a cell's first counts as one more.
+pub fn further_rows(cell: &Cell) -> u64 {
+    cell.count.saturating_sub(1).into()
 }
 
 /// Calls `emit` with the head's measured columns, once for each binding. For [`Mode::LookUp`] they are a share.
@@ -87,10 +94,12 @@ impl<Emit: FnMut(&[Word])> Firing<'_, Emit> {
         let Some(patterns) = self.atoms.get(atom) else { return self.conclude() };
         let cell = self.cells.get(self.derivation.cells[atom]);
         let Some((column, register)) = (cell.count > FEW_ROWS).then(|| known_column(patterns)).flatten() else {
+            self.scratch.rows_read += further_rows(cell);
             return cell.rows().try_for_each(|row| self.try_row(atom, row));
         };
         let (word, is_ordered) = (self.scratch.registers[register as usize], self.template.ordered[atom]);
         let mut places = self.scratch.indexes[atom].find(cell, is_ordered, column, word);
+        self.scratch.rows_read += places.len() as u64;
         places.try_for_each(|place| self.try_row(atom, self.scratch.indexes[atom].row_at(cell, place)))
     }
 

@@ -8,10 +8,13 @@ use poletop_plan::{Cell, CellId, Circuit, Command, Lane, Part, Rows};
 
 use crate::bands::{self, Allowances, Bands};
 use crate::command::{command, reading_cell};
-use crate::derive::{Cells, Scratch};
+use crate::derive::{Cells, Scratch, further_rows};
 use crate::pass::Pass;
 use crate::{Malformed, frame};
 
+/// The present content of one part's cells. The `set_*` methods only note which steps are stale, and those run when a
+/// result is asked for.
+///
 /// At first every reading is missing, every child is silent, and all that would come from the parent is marked.
 pub struct Evaluator {
     part: Arc<Part>,
@@ -112,17 +115,18 @@ impl Evaluator {
     /// How far each value that comes in may move, given how far those that go out are allowed to.
     pub fn bands(&mut self, allowed: &Allowances) -> Bands<'_> {
         self.run_steps(self.is_stale.len());
-        self.work += self.cells.len() as u64 + self.readers.steps.len() as u64;
+        self.work +=
+            self.cells.iter().map(|cell| 1 + further_rows(cell)).sum::<u64>() + self.readers.steps.len() as u64;
         bands::derive(&self.part, &self.cells, allowed)
     }
 
-    /// About how many cells have been read since this was last asked. It measures work where there is no clock.
+    /// About how many cells and rows have been read since this was last asked. It measures work where there is no clock.
     pub fn take_work(&mut self) -> u64 {
-        std::mem::take(&mut self.work)
+        std::mem::take(&mut self.work) + std::mem::take(&mut self.scratch.rows_read)
     }
 
     fn set(&mut self, id: CellId, cell: Cell) {
-        self.work += 1;
+        self.work += 1 + further_rows(&cell);
         if self.cells[id as usize] != cell {
             self.cells[id as usize] = cell;
             self.disturb_readers(id as usize);

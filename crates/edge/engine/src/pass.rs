@@ -6,7 +6,7 @@ use std::ops::Range;
 use poletop_plan::{Cell, CellId, Circuit, Derivation, Mode, Step};
 
 use crate::command::is_within;
-use crate::derive::{Cells, Marked, Scratch, derive};
+use crate::derive::{Cells, Marked, Scratch, derive, further_rows};
 use crate::merge::Merger;
 
 pub struct Pass<'a> {
@@ -30,6 +30,7 @@ impl Pass<'_> {
         step + cycle.max(1)
     }
 
+    /// Runs the steps of a recursive rule until none of their cells changes.
     fn settle(&mut self, cycle: Range<usize>) {
         let first = self.own.len() - self.steps.len();
         // Each cell of a cycle depends on all the others, so one mark is a mark on all.
@@ -96,6 +97,7 @@ impl Pass<'_> {
             if share.marked {
                 return Err(Marked);
             }
+            self.scratch.rows_read += further_rows(share);
             share.rows().for_each(|row| merger.add_share(row));
         }
         for derivation in &step.derivations {

@@ -17,13 +17,19 @@ impl Gateway {
         if is_newer && self.revocations.admits(sealer, assignment.revision) {
             self.out.disk.change(|saved| saved.assignment = Some(sealed));
             self.take_up(assignment);
+        } else if is_newer && !self.revocations.contains(sealer) {
+            // Leaving a host trusts nobody new. A standby can then renew the leases before the revocation ends them.
+            self.leaves.iter_mut().for_each(|leaf| leaf.keep_only(&assignment.hosts));
         }
     }
 
     fn learn(&mut self, revocation: &SignedRevocation) {
         if self.revocations.learn(std::slice::from_ref(revocation), &*self.signatures) {
-            self.out.links.revoke(NodeId::of(&revocation.name));
-            self.hosts.distrust(NodeId::of(&revocation.name));
+            let revoked = NodeId::of(&revocation.name);
+            self.out.links.revoke(revoked);
+            self.hosts.distrust(revoked);
+            self.leaves.iter_mut().for_each(|leaf| leaf.forget(revoked));
+            self.devices.outputs.revoke(revoked, self.out.now);
             self.out.disk.change(|saved| saved.revocations.push(revocation.clone()));
         }
     }
@@ -33,6 +39,7 @@ impl Gateway {
         out.notice(format!("has its assignment of revision {}", assignment.revision));
         self.hosts.follow(&assignment.hosts, out);
         self.devices.follow(&assignment, out);
+        self.devices.outputs.shut_out_older_plans(assignment.revision);
         for leaf in &mut self.leaves {
             let is_current = assignment.duties.iter().any(|duty| leaf.is_for(duty));
             leaf.follow(now, is_current, &assignment);

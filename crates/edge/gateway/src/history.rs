@@ -16,8 +16,8 @@ use poletop_protocol::message::encode;
 use poletop_protocol::timing::LEASE;
 
 use crate::Instant;
+use crate::devices::Devices;
 use crate::inspect::Inspection;
-use crate::leaf::Devices;
 
 const PAGE_BYTES: usize = 1_000;
 /// The time in a question is late by however long the question took. Later than this, a clock has been set back.

@@ -78,7 +78,7 @@ impl Gateway {
         for port in devices.outputs.ports() {
             let written =
                 |&Write { value, source, revision, version, .. }: &Write| Written { value, source, revision, version };
-            let obeyed = port.obeyed.clone().filter(|_| now < port.basis.1);
+            let obeyed = port.obeyed.clone().filter(|_| now < port.basis.expires);
             let output = OutputReport {
                 device: port.device.id.clone(),
                 written: port.last.as_ref().map(written),

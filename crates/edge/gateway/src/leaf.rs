@@ -8,18 +8,18 @@ use std::time::Duration;
 
 use poletop_plan::{Assignment, Band, Command, Contact, Duty, Input, NodeId, OutputKind, Revision, Rows};
 use poletop_protocol::edge::{Edge, Facing, Heard, Post, Stance};
-use poletop_protocol::leaf::{Values, decode_commands, encode_readings, split_readings};
+use poletop_protocol::leaf::{decode_commands, encode_readings, split_readings};
 use poletop_protocol::link::Sender;
-use poletop_protocol::message::{Channel, Flags, Note};
+use poletop_protocol::message::{Channel, Note};
 use poletop_protocol::report::Obeyed;
-use poletop_protocol::timing::{AWAKE, LEASE, READING_LIFE, REPEAT, TICK, answer_life};
+use poletop_protocol::timing::{LEASE, READING_LIFE, REPEAT, TICK, answer_life};
 use poletop_protocol::{Frame, Reading, Remote, Stir};
 use smallvec::{SmallVec, smallvec};
 
-use crate::outputs::{Grant, Outputs};
+use crate::devices::Devices;
+use crate::outputs::{Grant, Port};
 use crate::outside::Outside;
-use crate::sensors::{SensorId, Sensors};
-use crate::states::{SavedState, States};
+use crate::sensors::SensorId;
 use crate::{Instant, Trace};
 
 /// How long a new plan that covers fewer gateways than the old is waited for. Some of them may be dead.
@@ -27,39 +27,7 @@ const ROLLOUT: Duration = Duration::from_secs(10);
 /// How long the leaf of an old plan is kept.
 const OVERLAP: Duration = Duration::from_secs(30);
 
-/// What all the leaves read and write.
-pub struct Devices {
-    pub sensors: Sensors,
-    pub outputs: Outputs,
-    pub states: States,
-}
-
-impl Devices {
-    pub fn new(restored: Vec<SavedState>) -> Devices {
-        Devices { sensors: Sensors::default(), outputs: Outputs::default(), states: States::new(restored) }
-    }
-
-    pub fn follow(&mut self, assignment: &Assignment, out: &mut Outside) {
-        let outputs = || assignment.duties.iter().flat_map(|duty| duty.outputs.iter().map(|it| (duty.revision, it)));
-        self.outputs.follow(outputs(), out.now);
-        self.states.follow(outputs().map(|(_, output)| output), out);
-    }
-
-    /// From the equipment if it offers the input, and otherwise from the gateway itself.
-    fn read(&self, input: &Input, sensor: &mut Option<SensorId>, now: Instant) -> Option<(Reading, Values)> {
-        *sensor = sensor.or_else(|| self.sensors.find(input));
-        match sensor.filter(|&sensor| self.sensors.is_offered(sensor)) {
-            Some(sensor) => self.sensors.read(sensor, input, now).map(|(taken, it)| (Reading { taken, own: None }, it)),
-            None => self.read_own(input, now).map(|it| (Reading { taken: now, own: Some(it.clone()) }, it)),
-        }
-    }
-
-    /// A state, or a clock.
-    pub fn read_own(&self, input: &Input, now: Instant) -> Option<Values> {
-        self.states.read(input).or_else(|| self.sensors.read_clock(input, now))
-    }
-}
-
+/// One duty of the gateway's assignment: the inputs and outputs that it has in one scope, under one plan.
 pub struct Leaf {
     duty: Duty,
     /// Names it in traces.
@@ -70,23 +38,22 @@ pub struct Leaf {
     started: Instant,
     /// When an assignment came that does not have it.
     superseded: Option<Instant>,
-    called_until: Instant,
-    /// For each input, once the equipment has offered it.
+    /// The sensor of each input, once the equipment has offered it.
     sensors: Vec<Option<SensorId>>,
-    /// For each output.
+    /// The port of each output.
     ports: Vec<usize>,
     /// The last answer that every output has had its chance to take.
     served: Option<Remote>,
-    report: Report,
+    offer: Offer,
 }
 
 /// The frame on offer.
 #[derive(Default)]
-struct Report {
+struct Offer {
     frame: Option<Arc<Frame>>,
     /// Where each of its readings came from. This is given up when it is traced.
     taken: Option<Vec<Option<Reading>>>,
-    /// Of the sensors and the states, as it was made.
+    /// The editions of the sensors and of the states when it was made.
     editions: (u64, u64),
     /// When it must be made again even if they have not changed.
     expires: Option<Instant>,
@@ -106,9 +73,8 @@ impl Leaf {
             edge: None,
             started: out.now,
             superseded: None,
-            called_until: out.now,
             served: None,
-            report: Report::default(),
+            offer: Offer::default(),
         }
     }
 
@@ -142,9 +108,26 @@ impl Leaf {
         }
     }
 
+    /// The edge to the site, which is opened if the leaf was asleep.
     fn wake(&mut self) -> &mut Edge {
         let (channel, hosts) = (self.channel(), self.hosts.iter().map(Contact::id));
-        self.edge.get_or_insert_with(|| Edge::new(channel, Facing::Site, hosts))
+        self.edge.get_or_insert_with(|| {
+            let mut edge = Edge::new(channel, Facing::Site, hosts);
+            edge.allow_for_rollout(self.started);
+            edge
+        })
+    }
+
+    /// Stops asking any host that is not among these, unless that would leave none.
+    pub fn keep_only(&mut self, hosts: &[Contact]) {
+        if self.hosts.iter().any(|host| hosts.contains(host)) {
+            self.hosts.retain(|host| hosts.contains(host));
+            self.edge.iter_mut().for_each(|edge| edge.set_hosts(self.hosts.iter().map(Contact::id).collect()));
+        }
+    }
+
+    pub fn forget(&mut self, revoked: NodeId) {
+        self.edge.iter_mut().for_each(|edge| edge.forget(revoked));
     }
 
     pub fn handle_connected(&mut self, peer: NodeId) {
@@ -152,12 +135,7 @@ impl Leaf {
     }
 
     pub fn hear(&mut self, sender: Sender, note: Note, out: &mut Outside) {
-        let is_call = note.flags.contains(Flags::WANT);
-        if !self.wake().hear(sender, note, &mut out.links) {
-            out.counters.forged += 1;
-        } else if is_call {
-            self.called_until = out.now + AWAKE;
-        }
+        out.counters.forged += u64::from(!self.wake().hear(sender, note, &mut out.links));
     }
 
     /// Hands the answer that is believed to each output.
@@ -180,9 +158,10 @@ impl Leaf {
 
         let mut obeyed = Vec::new();
         for (place, ((output, &port), command)) in self.duty.outputs.iter().zip(&self.ports).zip(commands).enumerate() {
-            let (floor, (missing, lease_ends)) = (devices.outputs.port(port).floor, devices.outputs.port(port).basis);
-            let wait_until = (self.started + ROLLOUT).min(lease_ends - REPEAT);
-            if floor < grant.revision && missing < frame.missing && out.now < wait_until {
+            // An output stays with an older plan that covers more gateways, for as long as its lease allows.
+            let Port { floor, basis, .. } = *devices.outputs.port(port);
+            let wait_until = (self.started + ROLLOUT).min(basis.expires - REPEAT);
+            if floor < grant.revision && basis.missing < frame.missing && out.now < wait_until {
                 self.served = None;
                 out.wake_by(wait_until);
             } else if devices.outputs.admit(port, &grant, out.now) {
@@ -202,7 +181,7 @@ impl Leaf {
         }
         let (renewal, life) =
             (frame.patience().below(out.links.round_trip(*host)).renewal(), answer_life(Duration::ZERO));
-        edge.set_ages(renewal, life);
+        edge.set_ages(out.now, renewal, life);
     }
 
     /// Sends the newest readings up, if they are worth sending.
@@ -210,27 +189,29 @@ impl Leaf {
         let (now, revision) = (out.now, self.duty.revision);
         let wants =
             self.superseded.is_none() || self.ports.iter().any(|&port| devices.outputs.port(port).takes(revision));
-        if !wants && now >= self.called_until {
-            (self.edge, self.report.expires) = (None, None);
+        if !wants && self.edge.as_ref().is_none_or(|edge| edge.wanted_until() <= now) {
+            self.edge.take().into_iter().for_each(|mut edge| edge.close(&mut out.links));
+            self.offer.expires = None;
             return;
         }
         let editions = (devices.sensors.edition, devices.states.edition);
-        let is_new = self.report.editions != editions || self.report.expires.is_none_or(|expires| expires <= now);
+        let is_new = self.offer.editions != editions || self.offer.expires.is_none_or(|expires| expires <= now);
         if is_new || self.wake().offered().is_none() {
-            self.report.editions = editions;
+            self.offer.editions = editions;
             self.make_frame(devices, out);
         }
         let edge = self.wake();
         edge.send(Stance { wants, is_stuck: false }, &mut out.links);
         out.wake_by(edge.next_timer(now));
         if edge.has_sent_offer()
-            && let Some((frame, readings)) = self.report.frame.as_ref().zip(self.report.taken.take())
+            && let Some((frame, readings)) = self.offer.frame.as_ref().zip(self.offer.taken.take())
         {
             out.trace(|| Trace::Read { part: self.number, choice: frame.id, readings });
         }
-        out.wake_by(self.report.expires.unwrap_or(Instant::NEVER));
+        out.wake_by(self.offer.expires.unwrap_or(Instant::NEVER));
     }
 
+    /// Offers the edge a frame of the newest readings, with counts of what has happened since the last one.
     fn make_frame(&mut self, devices: &Devices, out: &mut Outside) {
         let now = out.now;
         let inputs = self.duty.inputs.iter().zip(&mut self.sensors);
@@ -241,7 +222,7 @@ impl Leaf {
 
         let lanes = self.duty.inputs.iter().map(|input| usize::from(input.lane) + 1).max().unwrap_or(0);
         let (mut news, mut stirs) = (0, smallvec![Stir::default(); lanes]);
-        if let Some(last) = &self.report.frame {
+        if let Some(last) = &self.offer.frame {
             let bands = self.edge.as_ref().map_or(&[][..], |edge| edge.allowed_for(&last.rows));
             stirs.clone_from(&last.stirs);
             news = last.news.wrapping_add(count_stirs(&self.duty.inputs, &last.rows, &rows, bands, &mut stirs).into());
@@ -251,7 +232,7 @@ impl Leaf {
         self.wake().offer(now, frame.clone());
         // Samples come each tick, so this timer runs only when there are none: for states, clocks and silent equipment.
         let expires = Some((now + TICK + REPEAT).min(oldest + READING_LIFE));
-        self.report = Report { frame: Some(frame), taken: Some(taken), expires, ..self.report };
+        self.offer = Offer { frame: Some(frame), taken: Some(taken), expires, ..self.offer };
     }
 }
 

@@ -74,6 +74,12 @@ impl Outside {
         self.wake = self.wake.min(time);
     }
 
+    /// If that time has not come, the gateway is woken when it does.
+    pub fn has_come(&mut self, time: Instant) -> bool {
+        self.wake_by(if self.now < time { time } else { Instant::NEVER });
+        self.now >= time
+    }
+
     pub fn save_if_due(&mut self) {
         let disk = &mut self.disk;
         if disk.has_synced(disk.edition) {

@@ -27,6 +27,12 @@ impl<const DEPTH: u32, const REFILL_MS: u64> Budget<DEPTH, REFILL_MS> {
         }
         is_ready
     }
+
+    /// Pays for something that has gone whether there was a token or not, and that costs this long. No token is then
+    /// put off by much more than that.
+    pub fn spend(&mut self, now: Instant, cost: Duration) {
+        self.full_at = (self.full_at.max(now) + cost).min(now + Self::REFILL * (DEPTH - 1) + cost * 5 / 4);
+    }
 }
 
 #[cfg(test)]

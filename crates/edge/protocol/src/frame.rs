@@ -14,7 +14,8 @@ use crate::timing::Patience;
 pub struct Frame {
     /// Rises throughout one start of the sender.
     pub id: u64,
-    /// When the oldest reading behind it was taken, at the latest. Absence is dated like a reading. It travels as an age.
+    /// No reading behind it was taken before this. That a reading is missing is dated in the same way. Clocks differ,
+    /// so this travels as an age, in the note.
     #[serde(skip, default = "long_ago")]
     pub oldest: Instant,
     /// How many gateways it should cover and does not.
@@ -38,12 +39,12 @@ impl Frame {
         time.as_millis().try_into().unwrap_or(u16::MAX)
     }
 
-    /// Of a frame that goes up.
+    /// For a frame that goes up, the sum of the round trips from its sender to the farthest gateway.
     pub fn depth(&self) -> Duration {
         Duration::from_millis(self.timing_ms.into())
     }
 
-    /// Of a frame that comes down.
+    /// For a frame that comes down, how long its sender waits for its children.
     pub fn patience(&self) -> Patience {
         Patience(Duration::from_millis(self.timing_ms.into()))
     }

@@ -57,7 +57,28 @@ pub struct Note {
     /// The age of the sender's frame in milliseconds, and the frame. It is left out once the receiver has echoed it.
     pub frame: Option<(u16, Arc<Frame>)>,
     /// The id of one of the receiver's frames, and the sender's bands around its words. Left out in the same way.
+    #[serde(with = "shortened")]
     pub bands: Option<(u64, Arc<[u8]>)>,
+}
+
+/// Neighbouring words mostly have the same kind of band.
+mod shortened {
+    use poletop_plan::repeats::{lengthen, shorten};
+    use serde::{Deserializer, Serializer, de};
+
+    use super::{Arc, Deserialize, Serialize};
+
+    type Bands = Option<(u64, Arc<[u8]>)>;
+
+    pub fn serialize<S: Serializer>(bands: &Bands, serializer: S) -> Result<S::Ok, S::Error> {
+        bands.as_ref().map(|(id, bytes)| (id, shorten::<Vec<u8>>(bytes))).serialize(serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Bands, D::Error> {
+        let Some((id, short)) = Option::<(u64, Vec<u8>)>::deserialize(deserializer)? else { return Ok(None) };
+        let bytes: Vec<u8> = lengthen(&short).ok_or_else(|| de::Error::custom("damaged bands"))?;
+        Ok(Some((id, bytes.into())))
+    }
 }
 
 bitflags::bitflags! {
@@ -69,7 +90,7 @@ bitflags::bitflags! {
         const ASK = 2;
         /// Wake this part, and keep it awake.
         const WANT = 4;
-        /// The sender has tried every host of another neighbour in vain, so ask my standby as well.
+        /// The sender cannot hear another of its neighbours, and the fault may be its own. So ask its standby as well.
         const STUCK = 8;
         /// The sender has been overloaded lately, so its silence is slowness, and repeats would only add to that.
         const STRAINED = 16;
@@ -118,8 +139,28 @@ pub struct CheckIn {
 pub struct Receipt {
     /// Of the newest slice that has the gateway, or that has dropped it. 0 if the controller knows of none.
     pub revision: Revision,
-    /// What the controller has saved for this gateway.
+    /// The last that the controller has had from this gateway.
     pub boot: Option<BootRecord>,
+    /// Whether that is on its disk. Only then is it a copy that would survive a crash.
+    pub is_synced: bool,
+    /// Whether the controller has had that from the gateway since it started. One from its disk may be any age.
+    pub is_first_hand: bool,
+    /// The gateway's start before this one, if the controller heard it less than [`QUIET_START`] before this one.
+    pub start_before: Option<u64>,
+}
+
+/// A gateway writes nothing for this long after it starts. That outlasts any lease.
+pub const QUIET_START: std::time::Duration = std::time::Duration::from_secs(2);
+
+impl Receipt {
+    pub fn has_saved(&self, record: BootRecord) -> bool {
+        self.is_synced && self.boot == Some(record)
+    }
+
+    /// Whether its record is of the gateway's last start. Any start in between was too short to have written.
+    pub fn is_of_the_last_start(&self) -> bool {
+        self.boot.is_some_and(|record| Some(u64::from_le_bytes(record.nonce)) == self.start_before)
+    }
 }
 
 /// That a gateway has started this many times. Its versions begin with that number, so they never go back.

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use poletop_number::Number;
+pub use poletop_plan::write::Source;
 use poletop_plan::{Command, NodeId, Revision};
 use serde::{Deserialize, Serialize};
 
@@ -83,16 +84,6 @@ pub struct Obeyed {
     pub revision: Revision,
     /// Left out unless [`Query::wants_answers`].
     pub answer: Option<Remote>,
-}
-
-/// Where a written value came from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Source {
-    Rule,
-    /// The rules gave no value that can be trusted.
-    Failsafe,
-    /// The lease ran out.
-    Lapse,
 }
 
 /// Whether an input of this name is the calendar.

@@ -1,4 +1,4 @@
-//! Kills, pauses and cuts gateways, impairs their links, and works out which of them a controller could reach.
+//! Kills, pauses and partitions gateways, impairs their links, and works out which of them a controller could reach.
 
 use std::time::Duration;
 
@@ -53,7 +53,7 @@ impl Field {
         match *action {
             Action::Kill(_) => node.kill(),
             Action::Restart(_, fate) => {
-                node.suffer(fate);
+                node.suffer(now, fate);
                 self.switch_on(now, gateway);
             }
             Action::Pause(_) => node.pause(),

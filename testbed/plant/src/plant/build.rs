@@ -47,6 +47,7 @@ impl Plant {
         }
         plant.inputs = std::mem::take(&mut inventory.inputs);
         plant.add_devices(scenario.seed, &inventory, &bodies);
+        plant.prepare_playbacks();
         let facts = Facts::of(&scenario.grid);
         plant.feeders.iter_mut().for_each(|feeder| feeder.learn(&facts));
         plant.episodes.learn(&facts);
@@ -82,6 +83,7 @@ impl Plant {
             episodes: Episodes::default(),
             step_phases: vec![Vec::new(); STEP_PHASES],
             events: scenario.plant_events().map(|(at, event)| (at, event.clone())).collect(),
+            playbacks: Default::default(),
             next_tick: Time(0),
             zero: None,
             begun: false,

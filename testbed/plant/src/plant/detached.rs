@@ -23,14 +23,15 @@ pub struct Detached {
 impl Detached {
     /// It carries no lease, because the plant itself plays the timer by which equipment falls back.
     pub fn pass_on(&mut self, device: &DeviceName, output: &str, write: &poletop_record::Write) {
-        let source = match write.source {
-            poletop_record::Source::Rule => Source::Rule,
-            poletop_record::Source::Failsafe => Source::Failsafe,
-            poletop_record::Source::Lapse => Source::Lapse,
-        };
         let host = self.controllers.get(&write.controller).cloned().unwrap_or_default();
         let bare = unleased(device.clone(), output, write.value);
-        self.writes.push(Write { source, revision: write.revision, version: write.version, host, ..bare });
+        self.writes.push(Write {
+            source: write.source,
+            revision: write.revision,
+            version: write.version,
+            host,
+            ..bare
+        });
     }
 }
 
@@ -78,5 +79,5 @@ impl Plant {
 
 fn unleased(device: DeviceName, output: &str, value: Number) -> Write {
     let (output, source, revision, host) = (output.into(), Source::Rule, Revision(0), "".into());
-    Write { device, output, value, source, revision, version: 0, host, failsafe: None, expires: None }
+    Write { device, output, value, source, revision, version: 0, host, lease: None }
 }

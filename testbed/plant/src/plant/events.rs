@@ -1,7 +1,9 @@
 //! Second 0, and the scenario's events.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use poletop_language::Grid;
 use poletop_plan::DeviceName;
 use poletop_record::Time;
 use poletop_scenario::PlantEvent;
@@ -9,6 +11,7 @@ use poletop_scenario::PlantEvent;
 use super::Plant;
 use crate::devices::{Body, Wave};
 use crate::feeder::Feeder;
+use crate::inputs::{Input, Played};
 
 impl Plant {
     /// An event that is not in the scenario, such as the press of a button. Names from other shards are ignored.
@@ -25,8 +28,33 @@ impl Plant {
             self.field.begin();
         }
         while let Some((at, event)) = self.events.pop_front_if(|(at, _)| zero + *at <= now) {
-            self.happen(zero + at, &event);
+            match self.playbacks.pop_front_if(|_| matches!(event, PlantEvent::Readings(_))) {
+                Some(playback) => self.play(playback),
+                None => self.happen(zero + at, &event),
+            }
         }
+    }
+
+    pub(super) fn prepare_playbacks(&mut self) {
+        let read = |(_, event): &(Duration, PlantEvent)| match event {
+            PlantEvent::Readings(files) => Some(self.read_playback(files)),
+            _ => None,
+        };
+        self.playbacks = self.events.iter().filter_map(read).collect();
+    }
+
+    /// A scenario's files were tried when the plant was built. Any other that is bad plays nothing.
+    fn read_playback(&self, files: &Grid) -> Vec<Played> {
+        let read = |input: &Input| {
+            let table: Arc<str> = input.table.as_str().into();
+            let is_here = |id: &str| self.by_name.contains_key(&DeviceName { table: table.clone(), id: id.into() });
+            input.read(files, is_here).unwrap_or_else(|_| input.silence())
+        };
+        self.inputs.iter().map(read).collect()
+    }
+
+    fn play(&mut self, playback: Vec<Played>) {
+        self.inputs.iter_mut().zip(playback).for_each(|(input, played)| input.played = played);
     }
 
     fn happen(&mut self, start: Time, event: &PlantEvent) {
@@ -59,8 +87,7 @@ impl Plant {
                     self.devices[index].body.obey(start, "close", position, &mut self.feeders);
                 }
             }
-            // A scenario's files were tried when the plant was built. Any other that is bad plays nothing.
-            PlantEvent::Readings(files) => self.inputs.iter_mut().for_each(|input| drop(input.play(files))),
+            PlantEvent::Readings(files) => self.play(self.read_playback(files)),
             PlantEvent::Field { buses, controllers, fault, lasting } => {
                 let sensors = self.devices_named("bus", buses).into_iter().map(|bus| self.devices[bus].gateway);
                 // A bus with no sensor may still have a gateway, for its other devices.

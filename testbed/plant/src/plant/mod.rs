@@ -22,7 +22,7 @@ use crate::devices::Device;
 use crate::episodes::Episodes;
 use crate::feeder::{Feeder, STEP};
 use crate::field::Field;
-use crate::inputs::Input;
+use crate::inputs::{Input, Played};
 use crate::{Configure, Facts, GatewayInfo, GridModel, Outage, Progress, Rival};
 
 const TICK: Duration = Duration::from_millis(1);
@@ -54,6 +54,9 @@ pub struct Plant {
     step_phases: Vec<Vec<usize>>,
     /// Each with its time from second 0.
     events: VecDeque<(Duration, PlantEvent)>,
+    /// For each of `events` that plays readings, in the same order, what every input will play. Parsing a whole grid's
+    /// file when it falls due would hold up every gateway, so it is done beforehand.
+    playbacks: VecDeque<Vec<Played>>,
     next_tick: Time,
     zero: Option<Time>,
     begun: bool,

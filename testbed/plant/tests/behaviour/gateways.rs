@@ -6,7 +6,7 @@ use poletop_compiler::{Options, compile};
 use poletop_controller::{Action, Controller, Instant, Stored};
 use poletop_plan::{Contact, NodeId, Revision, Signatures};
 use poletop_plant::{Outage, Plant};
-use poletop_protocol::link::{Route, Unsecured};
+use poletop_protocol::link::{Datagram, Route, Unsecured};
 use poletop_record::{FaultKind, PlantRecord, Source, Time, Write};
 use poletop_scenario::{Disk, Fault, PlantEvent, Scenario};
 
@@ -83,10 +83,12 @@ impl Field {
             }
             self.controller.advance(now);
             while let Some(action) = self.controller.poll_action() {
-                if let Action::Datagram(datagram) = action
-                    && let Route::Origin(origin) = datagram.to
-                {
-                    self.plant.handle_datagram(self.now, origin.port().into(), self.row, datagram.bytes);
+                match action {
+                    Action::Datagram(Datagram { to: Route::Origin(origin), bytes }) => {
+                        self.plant.handle_datagram(self.now, origin.port().into(), self.row, bytes);
+                    }
+                    Action::StoreBoots(boots) => self.controller.handle_boots_synced(now, boots),
+                    _ => {}
                 }
             }
         }

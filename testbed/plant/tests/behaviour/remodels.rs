@@ -1,4 +1,4 @@
-//! An episode follows the grid model in force, and no change of model hides a late cut.
+//! An episode follows the grid model in force, and no change of model hides a late curtailment.
 
 use poletop_language::Grid;
 use poletop_plant::{GridModel, Plant, shards};
@@ -30,7 +30,7 @@ fn scenario(first: Grid, later: &Grid) -> Scenario {
     scenario
 }
 
-/// The one episode, if `later` is in force from `saved` on and each of these inverters is cut at its time.
+/// The one episode, if `later` is in force from `saved` on and each of these inverters is curtailed at its time.
 fn episode(later: &Grid, saved: f64, cuts: &[(&str, f64)]) -> Episode {
     let mut rig = Rig::new(&scenario(grid(BUSES, INVERTERS), later));
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use clock::Clock;
 use disk::Disk;
-use poletop_controller::{Controller, Stored};
+use poletop_controller::{BootRecords, Controller, Stored};
 use poletop_keeper::{Compiled, Keeper, Request, Role, Ticket};
 use poletop_plan::{Contact, NodeId, Revision, Signatures};
 use poletop_protocol::link::Unsecured;
@@ -37,6 +37,8 @@ pub enum Input {
     Whole(Arrival),
     FromGateway(usize, Vec<u8>),
     Keeper(Box<KeeperInput>),
+    /// The write of these records has had its time.
+    Boots(BootRecords),
 }
 
 pub enum KeeperInput {

@@ -20,6 +20,8 @@ use crate::transport::{Addressee, Arrival, Message};
 /// What the socket holds while its process is busy or paused.
 const SOCKET_PACKETS: usize = 256;
 const SYNC_MICROS: std::ops::Range<u64> = 1_000..30_000;
+/// It is the same for each write of boot records, so that they reach the disk in order. A crash before then loses the write.
+const BOOTS_SYNC: Duration = Duration::from_millis(15);
 
 pub struct Process {
     pub controller: Controller,
@@ -85,6 +87,11 @@ impl Board {
                 KeeperInput::Read(ticket) => keeper.read(ticket),
             },
             (Input::Keeper(_), None) => {}
+            (Input::Boots(boots), _) => {
+                if self.disk.sync_boots(around.agenda.now, &boots) {
+                    process.controller.handle_boots_synced(self.clock.monotonic(around.agenda.now), boots);
+                }
+            }
         }
     }
 
@@ -145,7 +152,7 @@ impl Board {
             }
             Action::Store(slice) => self.disk.write_slice(now, slice.label.site, Some(slice)),
             Action::Forget(site) => self.disk.write_slice(now, site, None),
-            Action::StoreBoots(boots) => self.disk.write_boots(boots),
+            Action::StoreBoots(boots) => around.agenda.after(BOOTS_SYNC, Event::Boots(self.me, boots)),
             Action::Trace(trace) if around.plant.is_some() => self.traces[self.me.start as usize].push(&trace),
             Action::Trace(_) => {}
         }

@@ -15,7 +15,11 @@ const FIRST_WINDOW: usize = 10;
 const LARGEST_WINDOW: usize = 256;
 /// Beyond the round trip, before a segment is taken to be lost.
 const ACK_DELAY: Duration = Duration::from_millis(10);
+/// How long a message waits for a peer that has not been heard lately, and for one that has.
 const GIVE_UP: Duration = Duration::from_secs(5);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How often a peer that does not answer is tried, however many messages wait for it.
+const STALL_PING: Duration = Duration::from_millis(500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct TransferId(u64);
@@ -26,7 +30,7 @@ pub struct Segment {
     index: usize,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Addressee {
     Controller,
     Keeper,
@@ -65,6 +69,11 @@ impl Transfer {
 
 impl Transport {
     pub fn send_bulk(&mut self, from: usize, to: usize, addressee: Addressee, bytes: Vec<u8>, agenda: &mut Agenda) {
+        // As in the daemon, a sender that grows impatient and repeats itself adds nothing to what waits for a dial.
+        let is_waiting = |it: &&Transfer| (it.from, it.to, it.receiver.is_none()) == (from, to, true);
+        if self.transfers.values().filter(is_waiting).any(|it| it.addressee == addressee && it.bytes == bytes) {
+            return;
+        }
         self.transfers_begun += 1;
         let (id, segments) = (TransferId(self.transfers_begun), bytes.len().div_ceil(SEGMENT_BYTES).max(1));
         let transfer = Transfer {
@@ -86,10 +95,20 @@ impl Transport {
     pub fn next_round(&mut self, id: TransferId, agenda: &mut Agenda) {
         let Some(mut transfer) = self.transfers.remove(&id) else { return };
         let (from, to, stalled) = (transfer.from, transfer.to, agenda.now - transfer.progressed);
-        if stalled > GIVE_UP {
+        let link = self.network.conditions(from, to);
+        let round = Duration::from_secs_f64((2.0 * link.delay_ms + link.jitter_ms) / 1000.0) + ACK_DELAY;
+        let peer = self.endpoints[from].peers.entry(to).or_default();
+        let is_within = |time: Option<Time>, span| time.is_some_and(|time| agenda.now - time < span);
+        if stalled > if is_within(peer.heard, IDLE_TIMEOUT) { IDLE_TIMEOUT } else { GIVE_UP } {
             return;
         }
-        if !self.endpoints[from].is_paused
+        let is_stuck = stalled > STALL_PING + round && !is_within(peer.answered, STALL_PING + round);
+        let must_wait = is_stuck && is_within(peer.probed, STALL_PING);
+        if is_stuck && !must_wait {
+            peer.probed = Some(agenda.now);
+        }
+        if !must_wait
+            && !self.endpoints[from].is_paused
             && let Some(receiver) = self.connect(from, to, agenda)
         {
             if *transfer.receiver.get_or_insert(receiver) != receiver {
@@ -99,9 +118,7 @@ impl Transport {
                 self.emit(from, receiver, length, Content::Segment(Segment { transfer: id, index }), agenda);
             }
         }
-        let link = self.network.conditions(from, to);
-        let round_trip = Duration::from_secs_f64((2.0 * link.delay_ms + link.jitter_ms) / 1000.0);
-        agenda.after((round_trip + ACK_DELAY).max(stalled / 2), Event::Round(id));
+        agenda.after(round.max(stalled.min(STALL_PING) / 2), Event::Round(id));
         self.transfers.insert(id, transfer);
     }
 

@@ -75,11 +75,13 @@ fn a_root_that_comes_back_after_a_long_absence_soon_has_its_children_back() {
 /// Links may be slow because they are overloaded, and then every reply is late and every standby is called.
 #[test]
 fn links_that_are_too_slow_do_not_multiply_traffic() {
-    // That is two and a half times what this run sent on standard links before scopes could be calm. Slow links are never calm.
-    const MOST_PACKETS: u64 = 3_981 * 5 / 2;
-    let change = ConditionsChange { delay_ms: Some(400.0), jitter_ms: Some(200.0), ..Default::default() };
-    let stage = Stage::village("curtail", 20.0).fault(1.0, Fault::Links(change), Who::All, 19.0);
-    let record = poletop_sim::simulate(&stage.0, Default::default()).unwrap();
-    let packets: u64 = record.run.usage.values().map(|usage| usage.traffic.packets_out).sum();
-    assert!(packets < MOST_PACKETS, "{packets} packets");
+    let packets = |links| {
+        let change =
+            ConditionsChange { delay_ms: links, jitter_ms: links.map(|delay| delay / 2.0), ..Default::default() };
+        let stage = Stage::village("curtail", 20.0).fault(1.0, Fault::Links(change), Who::All, 19.0);
+        let record = poletop_sim::simulate(&stage.0, Default::default()).unwrap();
+        record.run.usage.values().map(|usage| usage.traffic.packets_out).sum::<u64>()
+    };
+    let (usual, slow) = (packets(None), packets(Some(400.0)));
+    assert!(slow < usual * 5 / 2, "{slow} packets, against {usual}");
 }

@@ -5,7 +5,7 @@ use poletop_scenario::{Fault, Happening, PlantEvent, Roster, cells};
 
 use crate::stage::{CUT, KILL, Stage, example, name_of, named, seconds};
 
-/// Each side could take every site from the other.
+/// Each side has a host of every site.
 #[test]
 fn a_substation_that_is_cut_off_from_its_poles() {
     for seed in 1..=6 {
@@ -36,7 +36,7 @@ fn substations_that_are_cut_off_from_the_poles_that_head_their_small_feeders() {
     assert!(slowest < 3.0, "a reaction ended at {slowest} s");
 }
 
-/// The standby hears the old root and half the depots, and its site's holder hears neither.
+/// The standby hears the old root and half the depots, and its site's home hears neither.
 #[test]
 fn a_standby_that_is_cut_off_with_the_old_root_and_half_the_substation() {
     for seed in 1..=6 {
@@ -47,7 +47,7 @@ fn a_standby_that_is_cut_off_with_the_old_root_and_half_the_substation() {
     }
 }
 
-/// s1a heads both f1 and f4, and the cut touches no controller of f4.
+/// s1a heads both f1 and f4, and the partition touches no controller of f4.
 fn f4_goes_on_without(cut: &[&str]) {
     for seed in 1..=6 {
         let mut stage = Stage::village("curtail", 10.0);
@@ -70,7 +70,7 @@ fn a_head_stays_with_a_whole_feeder_whose_standbys_could_not_follow_it() {
     f4_goes_on_without(&["s1b", "p1", "p2", "p5", "p6"]);
 }
 
-/// s1a keeps f4 whole on its side, and so stays. f1's poles are on the other side, and need its sensor.
+/// s1a has the whole of f4 on its side. f1's poles are on the other side, and need its sensor.
 #[test]
 fn a_feeder_that_straddles_a_split_goes_on() {
     for seed in 1..=6 {
@@ -80,9 +80,9 @@ fn a_feeder_that_straddles_a_split_goes_on() {
     }
 }
 
-/// s1a is cut off, and takes the site of s1b, which has died. It must not then draw the poles of s1c's feeders to itself.
+/// s1a is cut off, and is the standby of s1b, which has died. The poles of s1c's feeders must not be disturbed by it.
 #[test]
-fn a_host_that_is_cut_off_alone_takes_no_site_from_a_live_holder() {
+fn a_host_that_is_cut_off_alone_disturbs_no_site_of_a_live_host() {
     let size = Size { controllers: 90, inverters: Some(1_500), feeders: Some(8), largest: Some(800) };
     for seed in 1..=4 {
         let mut stage = Stage::on(poletop_lakeshore::generate(size, 1199).unwrap(), example("curtail"), 5.0);
@@ -92,7 +92,7 @@ fn a_host_that_is_cut_off_alone_takes_no_site_from_a_live_holder() {
     }
 }
 
-/// p6 follows both s1b and s1c. Once s1b holds its site, half of those are always heard, even with every link down.
+/// p6 has both s1b and s1c as parents. While s1b computes p6 it hears one of those, itself, even with every link down.
 #[test]
 fn a_host_that_is_cut_off_gives_up_a_site_that_follows_its_own() {
     for seed in 1..=3 {
@@ -147,7 +147,7 @@ fn hosts_that_can_do_no_better_do_not_take_turns() {
     }
 }
 
-/// They are most of their area's depots and hear each other, so they seem to be the side that the poles should come to.
+/// They are each other's first standby, and they hear everyone, so neither sees that it has failed.
 #[test]
 fn two_substation_controllers_that_hear_but_are_not_heard_cause_no_fail_safe() {
     let size = Size { controllers: 70, inverters: Some(900), feeders: None, largest: None };
@@ -199,7 +199,7 @@ fn a_deaf_controller_is_replaced_though_its_first_standby_is_dead() {
     }
 }
 
-/// It holds three sites that hear each other, and its calls were answered just before the cut.
+/// The reserve is computing three sites that hear each other, and its calls were answered just before the partition.
 #[test]
 fn a_reserve_that_is_cut_off_gives_large_sites_back_to_their_poles() {
     let size = Size { controllers: 70, inverters: Some(900), feeders: None, largest: None };

@@ -55,8 +55,14 @@ impl Init {
         if self.gateway.is_some() {
             eprintln!("warning: --gateway no longer does anything: gateways call their controllers");
         }
-        if membership.keepers.len() < 3 {
-            eprintln!("warning: with fewer than three keepers, one crash stops all saves");
+        if let [first, others @ ..] = &deployment.without_nominal_v[..] {
+            let others = if others.is_empty() { String::new() } else { format!(" and {} more", others.len()) };
+            eprintln!("warning: with a `sunspec` device but no `nominal_v`, {first}{others} will report no voltage");
+        }
+        match membership.keepers.len() {
+            1 => eprintln!("warning: with one controller nothing can be deployed, since a save needs two disks"),
+            2 => eprintln!("warning: with fewer than three keepers, one crash stops all saves"),
+            _ => {}
         }
         Ok(ExitCode::SUCCESS)
     }

@@ -17,7 +17,7 @@ fn a_step_in_sun_is_cleared_by_cuts_in_proportion_to_output() {
         {STANDARD_LINKS}
         event = [
             {{ at = 1, do = "sun", to = 1.0 }},
-            # Then f1 is held over its limit with its outputs frozen, so that each cut can be set beside its output.
+            # Then f1 is held over its limit with its outputs frozen, so that each limit can be set beside its output.
             {{ at = 7, do = "oscillate", buses = ["f1b1"], centre_pu = 1.06 }},
             {{ at = 7.5, do = "freeze" }},
         ]"#

@@ -8,6 +8,7 @@ each device's port, and then answers each line on standard input with a line of 
     NAME well | hang | babble   sets how a device behaves
     NAME freeze                 it goes on answering, with the measurements that it last had
     NAME fragile                it hangs as soon as its reversion timer is switched off
+    NAME serial                 serves it over Modbus RTU as well, and gives the serial port
     read                        what pysunspec2's own client finds in each device
     counts                      what each device has counted since it was last asked
     log                         the time, and for each inverter every change of its limit: [time, percent, cause]
@@ -17,13 +18,15 @@ import asyncio
 import collections
 import json
 import logging
+import os
 import random
 import struct
 import sys
 import time
+import tty
 
 from pymodbus.constants import ExcCodes
-from pymodbus.server import ModbusTcpServer
+from pymodbus.server import ModbusSerialServer, ModbusTcpServer
 from pymodbus.simulator import DataType, SimData, SimDevice
 from sunspec2.device import Model
 from sunspec2.modbus.client import SunSpecModbusClientDeviceTCP
@@ -33,10 +36,12 @@ READ_REGISTERS = 3
 PU_PER_W, RESPONSE_S, STEP_S = 0.3 / 160_000, 0.3, 0.02
 
 
-def newer(watts_sf, percent_sf, reverts=True):
+def newer(watts_sf, percent_sf, reverts=True, has_vars=False):
     controls = {"WMaxLimPctEna": 0, "WMaxLimPct": 0, "WMaxLimPct_SF": percent_sf}
     if reverts:
         controls |= {"WMaxLimPctRvrt": 0, "WMaxLimPctEnaRvrt": 0, "WMaxLimPctRvrtTms": 0}
+    if has_vars:
+        controls |= dict.fromkeys("VarSetEna VarSetMod VarSet VarSetRvrt VarSetEnaRvrt VarSetRvrtTms VarSet_SF".split(), 0)
     rating = {"WMaxRtg": round(6000 / 10**watts_sf), "WMax": round(MAX_W / 10**watts_sf), "W_SF": watts_sf}
     return {701: {"W_SF": watts_sf, "V_SF": -2, "A_SF": -1}, 702: rating, 704: controls}
 
@@ -54,6 +59,7 @@ KINDS = {
     "older": OLDER,
     "timerless": newer(0, -1, reverts=False),
     "finer": newer(0, -2),
+    "reactive": newer(0, -1, has_vars=True),
 }
 # What each generation calls a point. The second name is missing where it has no such point.
 NAMES = {
@@ -63,6 +69,7 @@ NAMES = {
     "then_on": ("WMaxLimPctEnaRvrt",),
     "then_percent": ("WMaxLimPctRvrt",),
     "timer": ("WMaxLimPctRvrtTms", "WMaxLimPct_RvrtTms"),
+    "vars": ("VarSet",),
     "watts": ("W",),
     "watts_sf": ("W_SF",),
     "amps": ("A",),
@@ -159,10 +166,22 @@ class Device:
             if self.mood == "fragile" and not self["timer"]:
                 self.mood = "hang"
 
+    def simulated(self):
+        return SimDevice(1, simdata=[SimData(BASE, values=list(self.registers), datatype=DataType.REGISTERS)], action=self.access)
+
+    async def listen_on_serial_port(self):
+        """Over two pseudo-terminals, joined as by a null-modem cable."""
+        (ours, our_port), (theirs, their_port) = os.openpty(), os.openpty()
+        for source, sink, port in (ours, theirs, our_port), (theirs, ours, their_port):
+            tty.setraw(port)
+            asyncio.get_running_loop().add_reader(source, lambda a, b: os.write(b, os.read(a, 1024)), source, sink)
+        self.serial_server = ModbusSerialServer(self.simulated(), port=os.ttyname(our_port), baudrate=115200)
+        await self.serial_server.serve_forever(background=True)
+        return os.ttyname(their_port)
+
     async def listen(self):
         """Gateways come through a front that takes one connection and can misbehave. `read` goes round it."""
-        data = SimData(BASE, values=list(self.registers), datatype=DataType.REGISTERS)
-        self.server = ModbusTcpServer(SimDevice(1, simdata=[data], action=self.access), address=(HOST, 0))
+        self.server = ModbusTcpServer(self.simulated(), address=(HOST, 0))
         await self.server.serve_forever(background=True)
         self.port = self.server.transport.sockets[0].getsockname()[1]
         self.front = await asyncio.start_server(self.admit, HOST, 0)
@@ -240,6 +259,8 @@ class Feeder:
             case [name, "swell", pu]:
                 self.devices[name].swell = float(pu)
                 return time.monotonic()
+            case [name, "serial"]:
+                return await self.devices[name].listen_on_serial_port()
             case [name, mood]:
                 self.devices[name].mood = mood
 

@@ -73,10 +73,10 @@ impl Rig {
         rig
     }
 
-    /// There is also an inverter `i5`, which is not in the grid.
+    /// There are also inverters `i5` and `i6`, which are not in the grid. Only `i6` has reactive power.
     pub fn feeder_running(rules: &str) -> Rig {
         let gateways = [&GATEWAYS[..], &[SPARE_GATEWAY]].concat();
-        let mut rig = Rig::new("i1=older i2=fine i3=fine i4=fine i5=fine", &CONTROLLERS, &gateways);
+        let mut rig = Rig::new("i1=older i2=fine i3=fine i4=fine i5=fine i6=reactive", &CONTROLLERS, &gateways);
         let rows = |row: fn(u32, String) -> String| -> String {
             (1..=4).map(|k| row(k, rig.place(&format!("i{k}")))).collect()
         };

@@ -9,4 +9,5 @@ mod gateways;
 mod promises;
 mod relay;
 mod rig;
+mod serial;
 mod thief;

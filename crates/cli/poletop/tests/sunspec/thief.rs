@@ -144,7 +144,13 @@ fn false_news_a_time_in_the_future_and_a_false_boot_record_lock_nothing() {
     assert!(rig.log().last("i2").at < gone + 2.0);
 
     let boot = Some(BootRecord { number: u32::MAX - 1, revision: Default::default(), nonce: [1; 8], tag: [2; 16] });
-    let receipt = Message::Receipt(Receipt { revision: Revision(u64::MAX), boot });
+    let receipt = Message::Receipt(Receipt {
+        revision: Revision(u64::MAX),
+        boot,
+        is_synced: true,
+        is_first_hand: true,
+        start_before: None,
+    });
     let _thief = Thief::start(&rig, Lies { kw: vec!["0.5"], also: vec![receipt], ..Lies::default() });
     rig.wait_for(&["i2"], 10.0, 0.0);
     // With no disk, the gateway has only its hosts' word for how often it has started.

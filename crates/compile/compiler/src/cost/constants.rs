@@ -2,9 +2,18 @@
 //!
 //! `cargo run --release -p poletop-compiler --example cost_model` compares the engine's times with the model's.
 
-/// A busy edge of a tree carries one frame each way this often. So does the link to a gateway.
+/// A busy edge of a tree has a new frame each way this often. So has the link to a gateway.
 pub const FRAMES_PER_S: f64 = 5.0;
 pub const FRAME_PERIOD_MS: f64 = 1000.0 / FRAMES_PER_S;
+/// How often a busy edge between controllers sends, going up and going down. Renewals, replies and the second copies of
+/// news come on top of the new frames.
+pub const SENDS_UP_PER_S: f64 = 5.5;
+pub const SENDS_DOWN_PER_S: f64 = 6.0;
+/// A link must carry this many times its usual traffic. Silence makes an edge send twice and to four hosts, and a link that
+/// this fills causes more silence.
+pub const LINK_HEADROOM: f64 = 8.0;
+/// A renewal that is only a little fresher is not passed on. So each level can age a reading by this much, beyond its period.
+pub const HELD_BACK_MS: f64 = 100.0;
 /// The packets on a calm edge, both ways together: three for each renewal, which comes about every 0.8 s.
 pub const CALM_PACKETS_PER_S: f64 = 3.8;
 /// What a packet costs on the wire beyond its rows: the headers of IP, UDP and the frame, and its authentication.
@@ -14,8 +23,15 @@ pub const PACKET_PAYLOAD_BYTES: f64 = 1_100.0;
 /// How long a lost frame waits to be sent again.
 pub const RESEND_MS: f64 = 40.0;
 
+/// Each cell of a frame has two bits of status.
+pub const STATUS_BYTES: f64 = 0.25;
 /// A number from 1 to 134 takes four bytes as millionths, and most readings are of that size.
 pub const VALUE_BYTES: f64 = 4.0;
+/// A long table is packed. If its values have three digits or so, each takes this much, and its sorted key that much.
+pub const PACKED_VALUE_BYTES: f64 = 1.0;
+pub const PACKED_KEY_BYTES: f64 = 0.25;
+/// The bound on a share's rows supposes that no two merge. Some usually do, and readings that are gathered never can.
+pub const UNMERGED_ROWS: f64 = 0.75;
 /// The readings that a gateway sends in one frame, on average.
 pub const READINGS_PER_GATEWAY: usize = 5;
 

@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 use super::boards::{Board, LinkModel};
-use super::constants::{DEADLINE_MS, FRAME_PERIOD_MS, OLDEST_INPUT_MS, RESEND_MS};
+use super::constants::{DEADLINE_MS, FRAME_PERIOD_MS, HELD_BACK_MS, OLDEST_INPUT_MS, RESEND_MS};
 use super::load::{Load, packets};
 use crate::layout::ScopeLayout;
 use crate::place::Pass;
@@ -44,7 +44,7 @@ impl Delay {
             let link = if below.delay_ms >= above.delay_ms { below } else { above };
             // A frame of many packets is often lost, and then the next one must be waited for.
             let waiting = |pass| {
-                let further_packets = packets(scope.nodes[node].frame_bytes(pass) as f64) - 1.0;
+                let further_packets = packets(scope.nodes[node].frame(pass).most_bytes) - 1.0;
                 let arrives = (1.0 - link.loss / link.burst).powf(further_packets);
                 (FRAME_PERIOD_MS * (1.0 / arrives - 1.0)).min(OLDEST_INPUT_MS)
             };
@@ -55,7 +55,7 @@ impl Delay {
         }
         let link_share = |&site: &u32| {
             let load = &loads[site as usize];
-            boards[site as usize].kbit_s(usual, load.is_pole).map_or(0.0, |kbit_s| load.kbit_s() / kbit_s)
+            boards[site as usize].kbit_s(usual, load.is_pole).map_or(0.0, |kbit_s| load.most_kbit_s / kbit_s)
         };
         let link_share = tree.sites.iter().map(link_share).fold(0.0, f64::max);
         // A frame may queue behind a whole period's worth, and on an overfull link the queue has no end.
@@ -66,8 +66,11 @@ impl Delay {
     }
 
     /// A reading can be a period old when it is chosen, and its setpoint must last until the next answer.
+    /// The grid does not say where gateways are, so they are taken to be a standard link away.
     pub fn oldest_reading_ms(self) -> f64 {
-        self.paced_ms + self.doubt_ms + 2.0 * FRAME_PERIOD_MS
+        let link = LinkModel::STANDARD;
+        let to_gateways_ms = 4.0 * link.delay_ms + 2.0 * link.jitter_ms + FRAME_PERIOD_MS;
+        to_gateways_ms + self.paced_ms + self.doubt_ms + 2.0 * FRAME_PERIOD_MS + (self.hops / 2) as f64 * HELD_BACK_MS
     }
 
     pub fn verdict(self) -> Verdict {

@@ -3,8 +3,8 @@
 use serde::Serialize;
 
 use super::constants::{
-    CALM_PACKETS_PER_S, FRAMES_PER_S, IDLE_MEMORY_BYTES, MEMORY_PER_SLICE_BYTE, PACKET_CPU_S, PACKET_OVERHEAD_BYTES,
-    PACKET_PAYLOAD_BYTES, VALUE_BYTES,
+    CALM_PACKETS_PER_S, FRAMES_PER_S, IDLE_MEMORY_BYTES, LINK_HEADROOM, MEMORY_PER_SLICE_BYTE, PACKET_CPU_S,
+    PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES, SENDS_DOWN_PER_S, SENDS_UP_PER_S, VALUE_BYTES,
 };
 use crate::layout::Layout;
 use crate::place::Pass;
@@ -18,6 +18,8 @@ pub struct Load {
     pub frames_in_per_s: f64,
     pub bytes_in_per_s: f64,
     pub bytes_out_per_s: f64,
+    /// In the busier direction, if no rows merge and no value is a round number.
+    pub most_kbit_s: f64,
     /// In and out, while no reading could change a setpoint.
     pub calm_bytes_per_s: f64,
     /// In and out.
@@ -49,14 +51,14 @@ impl Load {
         self.bytes_in_per_s + self.bytes_out_per_s
     }
 
+    /// What its link must be able to carry each way, to get through a failover.
+    pub fn link_kbit_s(&self) -> f64 {
+        LINK_HEADROOM * self.most_kbit_s
+    }
+
     fn add_packets(&mut self, per_s: f64) {
         self.cpu_share += per_s * PACKET_CPU_S;
         self.least_cpu_share += per_s * PACKET_CPU_S;
-    }
-
-    /// In the busier direction.
-    pub fn kbit_s(&self) -> f64 {
-        self.bytes_in_per_s.max(self.bytes_out_per_s) * 8.0 / 1000.0
     }
 }
 
@@ -65,12 +67,18 @@ pub fn packets(bytes: f64) -> f64 {
     (bytes / PACKET_PAYLOAD_BYTES).ceil().max(1.0)
 }
 
+fn on_the_wire(bytes: f64) -> f64 {
+    bytes + packets(bytes) * PACKET_OVERHEAD_BYTES
+}
+
 /// By site.
 pub fn predict(layout: &Layout) -> Vec<Load> {
     let idle =
         |it: &Controller| Load { site: it.contact.name.to_string(), is_pole: !it.is_substation, ..Load::default() };
     let mut loads: Vec<Load> = layout.site_list.controllers.iter().map(idle).collect();
     let mut device_values = vec![0; loads.len()];
+    // Each second, out and in.
+    let mut most_bytes = vec![[0.0f64; 2]; loads.len()];
     for scope in &layout.scopes {
         for (node, &site) in scope.nodes.iter().zip(&scope.tree.sites) {
             let load = &mut loads[site as usize];
@@ -82,20 +90,22 @@ pub fn predict(layout: &Layout) -> Vec<Load> {
         }
         for (node, child, parent) in scope.tree.links() {
             for (from, to, pass) in [(child, parent, Pass::Up), (parent, child, Pass::Down)] {
-                let (from, to, node) = (from as usize, to as usize, &scope.nodes[node]);
-                let rows = node.frame_bytes(pass) as f64;
-                let bytes = rows + packets(rows) * PACKET_OVERHEAD_BYTES;
-                loads[from].bytes_out_per_s += FRAMES_PER_S * bytes;
-                loads[to].bytes_in_per_s += FRAMES_PER_S * bytes;
+                let (from, to, frame) = (from as usize, to as usize, scope.nodes[node].frame(pass));
+                let sends = if pass == Pass::Up { SENDS_UP_PER_S } else { SENDS_DOWN_PER_S };
+                let bytes = on_the_wire(frame.likely_bytes);
+                loads[from].bytes_out_per_s += sends * bytes;
+                loads[to].bytes_in_per_s += sends * bytes;
                 loads[to].frames_in_per_s += FRAMES_PER_S;
-                loads[to].rows_in += node.sends(pass).map(|send| send.rows).sum::<f64>();
-                for end in [from, to] {
+                loads[to].rows_in += frame.rows;
+                for (direction, end) in [from, to].into_iter().enumerate() {
+                    most_bytes[end][direction] += sends * on_the_wire(frame.most_bytes);
                     loads[end].calm_bytes_per_s += CALM_PACKETS_PER_S / 2.0 * bytes;
-                    loads[end].add_packets(FRAMES_PER_S * packets(rows));
+                    loads[end].add_packets(sends * packets(frame.likely_bytes));
                 }
             }
         }
     }
+    loads.iter_mut().zip(most_bytes).for_each(|(load, [out, into])| load.most_kbit_s = out.max(into) * 8.0 / 1000.0);
     for ((load, controller), values) in loads.iter_mut().zip(&layout.site_list.controllers).zip(device_values) {
         // There is a gateway for each bus, and at least one wherever there is a device.
         let packets = 2.0 * controller.buses.max(1).min(values) as f64;

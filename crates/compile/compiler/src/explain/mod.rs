@@ -5,6 +5,7 @@ mod print;
 mod rules;
 
 use poletop_language::{Diagnostic, Program, RuleId};
+use rayon::prelude::*;
 use serde::Serialize;
 
 pub use overload::{Overload, Resource};
@@ -170,15 +171,15 @@ impl<'a> Outlook<'a> {
                 scope: scope.name.clone(),
                 child: name(node),
                 parent: name(scope.tree.parents[node]),
-                up_bytes: scope.nodes[node].frame_bytes(Pass::Up),
-                down_bytes: scope.nodes[node].frame_bytes(Pass::Down),
+                up_bytes: scope.nodes[node].frame(Pass::Up).likely_bytes.ceil() as usize,
+                down_bytes: scope.nodes[node].frame(Pass::Down).likely_bytes.ceil() as usize,
             })
         };
         self.scopes.iter().copied().flat_map(of_scope).collect()
     }
 
     pub fn slowest(&self) -> Option<Slowest> {
-        let with_frames = self.scopes.iter().rev().filter(|scope| scope.nodes.len() > 1);
+        let with_frames = self.scopes.par_iter().rev().filter(|scope| scope.nodes.len() > 1);
         let delays = with_frames.map(|scope| (scope, Delay::of(scope, &self.loads, &self.layout.boards, self.links)));
         let (scope, delay) = delays.max_by(|a, b| a.1.oldest_reading_ms().total_cmp(&b.1.oldest_reading_ms()))?;
         let sends = scope.nodes.iter().flat_map(|node| node.sends.values());

@@ -53,7 +53,7 @@ impl Outlook<'_> {
             let demands = [
                 (Resource::Cpu, load.least_cpu_share, board.cores),
                 (Resource::Memory, load.memory_mb, board.memory_mb),
-                (Resource::Link, load.kbit_s(), board.kbit_s(self.links, load.is_pole).unwrap_or(f64::INFINITY)),
+                (Resource::Link, load.link_kbit_s(), board.kbit_s(self.links, load.is_pole).unwrap_or(f64::INFINITY)),
                 (Resource::Bytes, load.bytes_per_s(), BUDGET_BYTES_PER_S),
                 (Resource::Frames, load.frames_in_per_s, MOST_FRAMES_IN_PER_S),
             ];

@@ -69,9 +69,9 @@ impl Planner {
     }
 
     pub fn plan(&mut self, program: &Program, grid: &Grid, options: &Options) -> Result<&Plan, Diagnostics> {
-        let lasting = Options { revision: Default::default(), lineage: Default::default(), ..options.clone() };
+        let Options { revision: _, lineage: _, keepers, revoked } = options;
         let controllers = grid.sheets.get("controller").map_or("", |sheet| sheet.text());
-        let setting = format!("{program:?} {lasting:?} {controllers} {:?}", Gateways::named_in(grid));
+        let setting = format!("{program:?} {keepers:?} {revoked:?} {controllers} {:?}", Gateways::named_in(grid));
         let (roster_files, boards) = (SiteList::files(grid), Board::read_all(grid)?);
         let known = self.last.as_ref().filter(|last| texts(&last.roster_files).eq(texts(&roster_files)));
         let site_list = known.map_or_else(|| Arc::new(SiteList::read(grid)), |last| last.plan.layout.site_list.clone());
@@ -91,8 +91,7 @@ impl Planner {
             }
         };
         self.compiled_scopes = scopes.scopes.len();
-        let plan = Plan::assemble(program, grid, site_list, boards, options, scopes.scopes, earlier);
-        crate::leaves::check(&plan.slices)?;
+        let plan = Plan::assemble(program, grid, site_list, boards, options, scopes.scopes, earlier)?;
         Ok(&self.last.insert(Last { setting, roster_files, division, plan }).plan)
     }
 

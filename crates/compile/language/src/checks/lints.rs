@@ -10,6 +10,7 @@ use crate::{CONTROLLER, Kind, Role, Type};
 impl Checker<'_> {
     pub(super) fn lint(&mut self) {
         self.tree.rules.iter().for_each(|rule| self.lint_lone_variables(rule));
+        self.tree.rules.iter().for_each(|rule| self.lint_reading_own_head(rule));
         self.lint_idle_relations();
         self.lint_facts_with_no_key();
         self.lint_fragility();
@@ -30,6 +31,22 @@ impl Checker<'_> {
                     }
                     None => warning.fix("if any value will do, write `_`", lone.span, "_"),
                 }
+            });
+        }
+    }
+
+    /// `off(I) if off(I), not cool(I)` looks like a latch, but it gives a row only when that row is there already.
+    fn lint_reading_own_head(&mut self, rule: &tree::Rule) {
+        fn row<'a>(atom: &tree::Atom<'a>) -> Option<(&'a str, Vec<&'a str>)> {
+            let variables = atom.arguments.iter().map(|argument| Some(argument.as_variable()?.text));
+            Some((atom.name.text, variables.collect::<Option<_>>()?))
+        }
+        let Some(head) = row(&rule.head).filter(|_| rule.verb.is_none()) else { return };
+        let is_head = |atom: &&tree::Atom| atom.lasting.is_none() && row(atom).as_ref() == Some(&head);
+        if let Some(atom) = rule.positive_atoms().find(is_head) {
+            self.warn(|c| {
+                c.error("this rule can never add a row", atom.span, "it needs the very row that it gives")
+                    .help("a view does not remember earlier moments; for a latch, use a `state` and `next` rules")
             });
         }
     }

@@ -1,8 +1,10 @@
 //! The grid model: CSV files as they were given, and their rows as one program sees them.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+
+use rayon::prelude::*;
 
 use crate::{Diagnostic, Diagnostics, Source, Value};
 
@@ -34,12 +36,15 @@ impl Grid {
         let paths = std::fs::read_dir(folder)
             .and_then(|entries| entries.map(|entry| Ok(entry?.path())).collect::<std::io::Result<BTreeSet<_>>>())
             .map_err(|error| Diagnostic::error(format!("cannot read the folder {}: {error}", folder.display())))?;
-        Grid::collect(paths.iter().filter_map(|path| {
+        let files = paths.iter().filter_map(|path| {
             // Hidden files are the leavings of editors and archivers, such as `._bus.csv`.
             let name = path.file_name()?.to_str()?.strip_suffix(".csv").filter(|name| !name.starts_with('.'))?;
-            let sheet = Source::read(path, Sheet::MAX_BYTES).and_then(|file| Sheet::parse(file.name, file.text));
-            Some((name.to_owned(), sheet))
-        }))
+            Some((name, path))
+        });
+        let read = |(name, path): (&str, &PathBuf)| {
+            (name.to_owned(), Source::read(path, Sheet::MAX_BYTES).and_then(|file| Sheet::parse(file.name, file.text)))
+        };
+        Grid::collect(Vec::from_iter(files).into_par_iter().map(read).collect::<Vec<_>>().into_iter())
     }
 
     /// From each file's name (without `.csv`) and text.

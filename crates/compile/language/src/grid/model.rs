@@ -13,7 +13,6 @@ use crate::{CONTROLLER, Diagnostic, Diagnostics, Home, Kind, Program, Relation, 
 pub struct Model {
     /// By relation, in the order of each file; empty for all but tables and facts.
     pub rows: Vec<Vec<Row>>,
-    pub warnings: Diagnostics,
     /// By relation; only tables whose key is `id` have any.
     pub(super) ids: Vec<Option<Ids>>,
 }
@@ -33,10 +32,10 @@ impl Model {
             let Some((sheet, columns)) = found else { continue };
             rows[id] = cells::rows(program, id, sheet, columns, &ids, &mut errors);
         }
-        errors.or_accept(Model { rows, warnings: Model::warnings_of(program, grid), ids })
+        errors.or_accept(Model { rows, ids })
     }
 
-    /// The warnings that binding gives, without the cost of binding.
+    /// What is doubtful in a grid, though it does not stop the program from being bound to it.
     pub fn warnings_of(program: &Program, grid: &Grid) -> Diagnostics {
         let mut warnings = Diagnostics::default();
         Model::warn_of_unknown_ids(program, grid, &mut warnings);

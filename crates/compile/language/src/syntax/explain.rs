@@ -33,7 +33,9 @@ pub fn unexpected(source: &Arc<Source>, tokens: &[Spanned], at: usize, error: &E
     let error = Diagnostic::error(format!("expected {wanted}, but found `{}`", found.text())).at(source, span, "");
     let expects = |what: &str| expected.iter().any(|one| one == what);
     let keywords = expected.iter().filter_map(|one| one.strip_prefix('`')?.strip_suffix('`'));
-    if let Some((message, replacement)) = borrowed_symbol(found.text()).filter(|_| at > 0) {
+    if let Some(help) = about_time(tokens, at) {
+        error.help(help)
+    } else if let Some((message, replacement)) = borrowed_symbol(found.text()).filter(|_| at > 0) {
         error.fix(message, span, replacement)
     } else if let Some(help) = unsupported(found.text()) {
         error.help(help)
@@ -55,6 +57,21 @@ pub fn unexpected(source: &Arc<Source>, tokens: &[Spanned], at: usize, error: &E
         error.help("relations start with a small letter, and variables with a capital")
     } else {
         error
+    }
+}
+
+/// Help for a slip in or around `for 30 s`. The nearest spelling is no guide here: it would turn `500 ms` into `500 s`.
+fn about_time(tokens: &[Spanned], at: usize) -> Option<&'static str> {
+    let token = |offset| Some(tokens.get(at.checked_add_signed(offset)?)?.0);
+    match [-2, -1, 0, 1].map(token) {
+        [Some(Token::Word("for")), Some(Token::Number(_)), ..]
+        | [_, Some(Token::Word("for")), Some(Token::Variable(_)), _] => {
+            Some("a time is a fixed, whole number of seconds, written like `30 s`, `5 min` or `2 h`")
+        }
+        [.., Some(Token::Word("for" | "after")), Some(Token::Number(_))] => {
+            Some("for a delay, make a view, as in `low(C) if voltage(C, V), V < 0.99`, and test `low(C) for 30 s`")
+        }
+        _ => None,
     }
 }
 

@@ -238,6 +238,7 @@ impl Network {
                         controller::Action::Datagram(datagram) => datagrams.push(datagram),
                         controller::Action::Inspection { to, bytes } => streams.push((to, bytes)),
                         controller::Action::Inspected { relay, replies } => self.mailbox.deliver(relay, replies),
+                        controller::Action::StoreBoots(boots) => controller.handle_boots_synced(self.now, boots),
                         _ => {}
                     }
                 }

@@ -15,10 +15,10 @@ use crate::ledger::{Content, DroppedOutput, Edit, LeftDevice};
 pub(super) fn settle(before: &Content, deploy: Edit, revision: Revision, leave: &Leave) -> Result<Edit, Diagnostics> {
     let mut after = before.clone();
     after.edit(deploy.clone(), revision);
-    let ((new, new_grid), old) = (after.open()?, before.open().ok());
-    let mut refusals: Vec<Diagnostic> = unwritable(old.as_ref(), &new, &new_grid, leave).collect();
+    let ((new, new_grid), old) = (after.open()?, before.program());
+    let mut refusals: Vec<Diagnostic> = unwritable(before, old.as_ref(), &new, &new_grid, leave).collect();
     let (mut rules, mut unwritten) = (String::new(), Vec::new());
-    if let Some((old, _)) = &old {
+    if let Some(old) = &old {
         rules = leave::rules(old, &new, leave)?;
         for output in leave::dropped(old, &new) {
             if leave::is_unwritten(leave, &output.name) {
@@ -50,7 +50,8 @@ fn refuse_to_drop(old: &Program, output: &Relation) -> Diagnostic {
 
 /// Devices that the program in force already fails to write were accepted then, and are not asked about again.
 fn unwritable<'a>(
-    old: Option<&'a (Program, Grid)>,
+    before: &'a Content,
+    old: Option<&'a Program>,
     new: &'a Program,
     grid: &'a Grid,
     leave: &'a Leave,
@@ -58,10 +59,15 @@ fn unwritable<'a>(
     let outputs = new.relations.iter().filter(|it| it.has_setpoints() && !leave::is_unwritten(leave, &it.name));
     outputs.filter_map(move |output| {
         let (name, table) = (&output.name, table_of(new, output));
-        let had_it = old.filter(|(old, _)| old.relations.iter().any(|it| it.has_setpoints() && it.name == *name));
-        let accepted: BTreeSet<&str> = had_it.into_iter().flat_map(|(_, old)| cannot_write(old, table, name)).collect();
-        let devices: Vec<&str> =
-            cannot_write(grid, table, name).into_iter().filter(|id| !accepted.contains(id)).collect();
+        let mut devices = cannot_write(grid, table, name);
+        let had_it = old.is_some_and(|old| old.relations.iter().any(|it| it.has_setpoints() && it.name == *name));
+        if had_it
+            && !devices.is_empty()
+            && let Ok((_, old_grid)) = before.open()
+        {
+            let accepted: BTreeSet<&str> = cannot_write(&old_grid, table, name).into_iter().collect();
+            devices.retain(|id| !accepted.contains(id));
+        }
         let (first, all) = (devices.first()?, counted(devices.len(), "device"));
         let error = Diagnostic::error(format!("the driver of {all}, such as {first}, cannot write `{name}`"));
         let help = format!("to write it only to the devices that can take it, add `--leave {name}={UNWRITTEN}`");

@@ -118,7 +118,7 @@ impl Content {
                 self.deploy(revision, program, hash);
             }
             Edit::Remodel { program, patch } => {
-                let model = self.model().and_then(|in_force| in_force.patched(&patch)).map(Arc::new);
+                let model = self.model().and_then(|in_force| in_force.patched_once(&patch));
                 self.edit(Edit::Deploy { program, model }, revision);
             }
             Edit::Restore(old) => {

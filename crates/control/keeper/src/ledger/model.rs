@@ -14,6 +14,9 @@ use serde::{Deserialize, Serialize};
 
 pub type ModelHash = [u8; 32];
 
+/// Two files are compared this many bytes at a time.
+const STRIDE: usize = 16;
+
 #[derive(Serialize, Deserialize)]
 pub struct GridModel {
     pub hash: ModelHash,
@@ -35,11 +38,15 @@ pub struct ModelPatch {
     result: ModelHash,
     /// For every file of the result, in order, the bytes of the base's file to replace and what with.
     files: BTreeMap<String, Vec<(Range<usize>, String)>>,
+    /// A job applies it several times, and the files that it changes should be read only once.
+    #[serde(skip)]
+    made: OnceLock<Option<Arc<GridModel>>>,
 }
 
 impl GridModel {
     pub fn new(files: BTreeMap<String, String>) -> GridModel {
-        let hash = blake3::hash(&postcard::to_stdvec(&files).expect("text always encodes")).into();
+        let hashes = files.iter().map(|(name, text)| (name, *blake3::hash(text.as_bytes()).as_bytes()));
+        let hash = blake3::hash(&postcard::to_stdvec(&Vec::from_iter(hashes)).expect("text always encodes")).into();
         GridModel { hash, files: files.into_iter().map(|(name, text)| (name, File::new(text))).collect() }
     }
 
@@ -74,10 +81,15 @@ impl GridModel {
     fn patch<'a>(&self, result: ModelHash, files: impl Iterator<Item = (&'a String, &'a String)>) -> ModelPatch {
         let old = |name| self.files.get(name).map_or("", |file| &file.text);
         let files = files.map(|(name, new)| (name.clone(), splices(old(name), new))).collect();
-        ModelPatch { base: self.hash, result, files }
+        ModelPatch { base: self.hash, result, files, made: OnceLock::new() }
     }
 
     /// `None` if the patch was made for another model.
+    pub fn patched_once(&self, patch: &ModelPatch) -> Option<Arc<GridModel>> {
+        (patch.base == self.hash).then(|| patch.made.get_or_init(|| self.patched(patch).map(Arc::new)).clone())?
+    }
+
+    /// The same, as a model of its own.
     pub fn patched(&self, patch: &ModelPatch) -> Option<GridModel> {
         let of_file = |(name, splices): (&String, &Vec<(Range<usize>, String)>)| {
             let old = self.files.get(name).cloned().unwrap_or_default();
@@ -100,8 +112,11 @@ fn splices(old: &str, new: &str) -> Vec<(Range<usize>, String)> {
         return Vec::new();
     }
     // The diff hashes every line that it is given, so those with which both begin and end are set aside first.
-    let start = common_bytes(lines(old), lines(new));
-    let end = common_bytes(lines(&old[start..]).rev(), lines(&new[start..]).rev());
+    let (before, after) = (old.as_bytes(), new.as_bytes());
+    let same = common_bytes(before.chunks(STRIDE), after.chunks(STRIDE));
+    let start = before[..same].iter().rposition(|&byte| byte == b'\n').map_or(0, |at| at + 1);
+    let same = common_bytes(before[start..].rchunks(STRIDE), after[start..].rchunks(STRIDE));
+    let end = before[old.len() - same..].iter().position(|&byte| byte == b'\n').map_or(0, |at| same - at - 1);
     let (old, new) = (&old[start..old.len() - end], &new[start..new.len() - end]);
     let (old_starts, new_starts) = (line_starts(old), line_starts(new));
     let diff = Diff::compute(Algorithm::Myers, &InternedInput::new(old, new));
@@ -122,18 +137,14 @@ fn spliced(old: &str, splices: &[(Range<usize>, String)]) -> Option<String> {
     Some(parts.concat())
 }
 
-fn lines(text: &str) -> impl DoubleEndedIterator<Item = &str> {
-    text.split_inclusive('\n')
-}
-
-fn common_bytes<'a>(old: impl Iterator<Item = &'a str>, new: impl Iterator<Item = &'a str>) -> usize {
-    old.zip(new).take_while(|(old, new)| old == new).map(|(line, _)| line.len()).sum()
+fn common_bytes<'a>(old: impl Iterator<Item = &'a [u8]>, new: impl Iterator<Item = &'a [u8]>) -> usize {
+    old.zip(new).take_while(|(old, new)| old == new).map(|(chunk, _)| chunk.len()).sum()
 }
 
 /// And then where the last line ends.
 fn line_starts(text: &str) -> Vec<usize> {
     let mut starts = vec![0];
-    lines(text).for_each(|line| starts.push(starts[starts.len() - 1] + line.len()));
+    text.split_inclusive('\n').for_each(|line| starts.push(starts[starts.len() - 1] + line.len()));
     starts
 }
 
@@ -150,14 +161,22 @@ mod tests {
         let mut dice = fastrand::Rng::with_seed(1);
         let mut random = || {
             let file = |name: &str| {
-                let words = (0..dice.usize(..12)).map(|_| dice.choice(["a", "é", ",", "\n", "\r\n", "b\n"]).unwrap());
+                let words =
+                    (0..dice.usize(..12) * 3).map(|_| dice.choice(["a", "é", ",", "\n", "\r\n", "b\n"]).unwrap());
                 let text: String = words.collect::<Vec<_>>().concat();
                 (dice.u8(..5) > 0).then(|| (name.to_owned(), text))
             };
             GridModel::new(["bus", "line"].into_iter().filter_map(file).collect())
         };
         for _ in 0..2_000 {
-            let (old, new) = (random(), random());
+            let (old, mut new) = (random(), random());
+            // Half are edits of the old files, so that they begin and end alike.
+            if new.hash[0] % 2 == 0 {
+                let edit = |(name, text): (&String, &String)| {
+                    (name.clone(), format!("{text}é\n{text}").replacen("b\n", "", 1))
+                };
+                new = GridModel::new(texts(&old).into_iter().map(edit).collect());
+            }
             let patch = old.patch_to(&new);
             let patched = old.patched(&patch).unwrap();
             assert_eq!((patched.hash, texts(&patched)), (new.hash, texts(&new)));

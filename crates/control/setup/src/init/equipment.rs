@@ -19,6 +19,8 @@ pub type Places = HashMap<(Option<String>, u8), (String, String)>;
 pub struct Listed {
     sunspec: Vec<EquipmentConfig>,
     modbus: Vec<EquipmentConfig>,
+    /// The buses that name a SunSpec device, as `bus/b3`.
+    sensed: Vec<String>,
 }
 
 impl Listed {
@@ -39,6 +41,7 @@ impl Listed {
     fn add_sunspec(&mut self, row: Row, entry: EquipmentConfig, gateway: &str, places: &mut Places) -> Result<()> {
         let entry =
             EquipmentConfig { nominal_v: number(row, "nominal_v")?, revert_s: number(row, "revert_s")?, ..entry };
+        self.sensed.extend((row.table == "bus").then(|| entry.device.clone()));
         let place = |entry: &EquipmentConfig| (entry.address.clone(), entry.unit.unwrap_or(1));
         let Some((other, others)) = places.insert(place(&entry), (entry.device.clone(), gateway.to_owned())) else {
             self.sunspec.push(entry);
@@ -57,6 +60,14 @@ impl Listed {
         // Without a nominal voltage there is nothing to report for the bus.
         *known = EquipmentConfig { voltage_for: nominal_v.map(|_| bus.device), nominal_v, ..inverter };
         Ok(())
+    }
+
+    /// The buses that name a SunSpec device, and will get no voltage from it since they have no `nominal_v`.
+    pub fn without_nominal_v(&self) -> Vec<String> {
+        let measuring = || self.sunspec.iter().filter(|entry| entry.nominal_v.is_some());
+        let is_measured =
+            |bus: &String| measuring().any(|it| it.device == *bus || it.voltage_for.as_ref() == Some(bus));
+        self.sensed.iter().filter(|&bus| !is_measured(bus)).cloned().collect()
     }
 
     /// The SunSpec entries and the others. Register maps are not read, since they need only be on the gateway.
@@ -80,11 +91,14 @@ fn at(row: Row, column: &str, title: String) -> Diagnostics {
 
 /// `place` is `host:port` or `host:port/unit`.
 fn entry(row: Row, id: &str, place: &str) -> Result<EquipmentConfig> {
+    ensure!(!place.starts_with('/'), "a grid cannot name a serial port: leave this empty, and list it in gateway.toml");
     let (address, unit) = place.split_once('/').map_or((place, None), |(address, unit)| (address, Some(unit)));
+    let address = address.parse::<Address>().ok();
+    let address = address.with_context(|| format!("`{place}` is not host:port, such as `10.0.3.7:502`"))?;
     let unit = unit.map(|unit| unit.parse().with_context(|| format!("`{unit}` is not a unit from 0 to 255")));
     Ok(EquipmentConfig {
         device: format!("{}/{id}", row.table),
-        address: Some(address.parse::<Address>()?.as_str().to_owned()),
+        address: Some(address.as_str().to_owned()),
         unit: unit.transpose()?,
         write_gap_ms: number(row, "write_gap_ms")?,
         steady_ms: number(row, "steady_ms")?,
@@ -93,7 +107,8 @@ fn entry(row: Row, id: &str, place: &str) -> Result<EquipmentConfig> {
 }
 
 fn number<T: FromStr>(row: Row, column: &str) -> Result<Option<T>> {
-    row.cell(column).map(|cell| cell.parse().ok().with_context(|| format!("its `{column}` is no number"))).transpose()
+    let parse = |cell: &str| cell.parse().ok().with_context(|| format!("its `{column}`, `{cell}`, is no number"));
+    row.cell(column).map(parse).transpose()
 }
 
 /// Brings a configuration's list up to date with the grid's, if the grid has such a column. An entry keeps the

@@ -18,6 +18,8 @@ pub struct GatewayPlan {
     pub name: String,
     /// The controllers that it asks for its first assignment, by name.
     pub contacts: Vec<String>,
+    /// Its buses that name a SunSpec device and no `nominal_v`, as `bus/b3`. They will report no voltage.
+    pub without_nominal_v: Vec<String>,
     /// `None` if no table of the grid has such a column.
     pub(super) sunspec: Option<Vec<EquipmentConfig>>,
     pub(super) modbus: Option<Vec<EquipmentConfig>>,
@@ -69,10 +71,12 @@ pub fn plan_gateways(grid: &Grid, membership: &Membership) -> Result<Vec<Gateway
     let [has_sunspec, has_modbus] =
         ["sunspec", "modbus"].map(|it| grid.sheets.values().any(|sheet| sheet.column(it).is_some()));
     let plan = |(name, (contacts, listed)): (String, (_, Listed))| {
+        let without_nominal_v = listed.without_nominal_v();
         let (sunspec, modbus) = listed.finish()?;
         Ok(GatewayPlan {
             name,
             contacts,
+            without_nominal_v,
             sunspec: has_sunspec.then_some(sunspec),
             modbus: has_modbus.then_some(modbus),
         })

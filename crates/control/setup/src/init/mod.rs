@@ -46,6 +46,8 @@ pub struct Deployment {
     pub issued: usize,
     /// The names of the gateways that have a folder, in order.
     pub gateways: Vec<String>,
+    /// The buses that name a SunSpec device and no `nominal_v`, as `bus/b3`. They will report no voltage.
+    pub without_nominal_v: Vec<String>,
 }
 
 /// `place` is asked once about each controller, in the grid's order.
@@ -76,7 +78,9 @@ pub fn init(
     writer.operators(&membership)?;
     let grid = with_addresses(grid, placed.iter().map(|at| at.peers.known_as.as_str()))?;
     replace_grid(&grid, &out.grid()).with_context(|| format!("cannot write {}", out.grid().display()))?;
-    Ok(Deployment { grid, membership, issued, gateways: gateways.into_iter().map(|gateway| gateway.name).collect() })
+    let without_nominal_v = gateways.iter().flat_map(|gateway| &gateway.without_nominal_v).cloned().collect();
+    let gateways = gateways.into_iter().map(|gateway| gateway.name).collect();
+    Ok(Deployment { grid, membership, issued, gateways, without_nominal_v })
 }
 
 fn earlier_keepers(out: &Layout) -> Result<Option<Vec<Peer>>> {

@@ -84,7 +84,8 @@ impl Running {
         (self.answered.untraced, self.stale.bands) = (Some(basis), true);
     }
 
-    /// `None` if there is no answer yet, or it is too old to use.
+    /// The view to use for each lane: the choice that the parent answered for lanes that go above us, and the newest
+    /// for the rest. `None` if there is no answer yet, or it is too old to use.
     fn views_for(&self, parent: Option<&Heard>, newest: &Arc<View>, now: Instant) -> Option<Views> {
         let mut views: Views = smallvec![newest.clone(); usize::from(self.part.depth) + 1];
         let Some(Heard { frame, .. }) = parent else {
@@ -111,6 +112,7 @@ impl Running {
         }
     }
 
+    /// Gives the circuit these views, and works out how old and how complete an answer from them is.
     fn load(&mut self, views: Views, out: &mut Outside) -> Basis {
         self.circuit.load(&self.below, |lane| &views[usize::from(lane)], &mut out.counters);
         let (id, parent) = (out.links.next_number(), self.answered.parent.as_ref());
@@ -129,7 +131,8 @@ impl Running {
         Basis { id, views, parent: parent.map(Heard::remote), oldest, missing, news }
     }
 
-    /// `None` for a child's host whose frames are not the ones in the cut, since it could not join the answer with them.
+    /// The answer for one child or gateway. It is `None` for a child's host whose frames are not the ones in the cut,
+    /// since that host could not join the answer with them.
     fn frame_for(&mut self, place: usize, to: Option<&Heard>, basis: &Basis, out: &Outside) -> Option<Arc<Frame>> {
         let below = &self.below[place];
         let (mut answers, mut stirs) = (SmallVec::new(), SmallVec::<[Stir; 1]>::new());

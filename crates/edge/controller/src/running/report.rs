@@ -23,8 +23,19 @@ impl Running {
         let Some(parent) = &mut self.parent else { return };
         self.circuit.load(&self.below, |_| view, &mut out.counters);
 
+        // A child's new host cannot be answered until a choice that holds its frame has been. So that counts as a move,
+        // which is hurried up and down every level of the tree.
+        let is_new_host = |(new, old): (&Option<Heard>, &Option<Heard>)| {
+            new.as_ref().is_some_and(|new| !old.as_ref().is_some_and(|old| old.is_from_same_start(new)))
+        };
+        if self.choices.back().is_some_and(|last| view.frames.iter().zip(&last.view.frames).any(is_new_host)) {
+            self.host_changes = self.host_changes.wrapping_add(1);
+            parent.press(Urgency::Loud);
+        }
+
         let lanes_up = self.part.circuit.to_parent.iter().map(|field| usize::from(field.lane) + 1).max();
-        let mut stirs: SmallVec<[Stir; 1]> = smallvec![Stir::default(); lanes_up.unwrap_or(0)];
+        let mut stirs: SmallVec<[Stir; 1]> =
+            smallvec![Stir { news: 0, moves: self.host_changes }; lanes_up.unwrap_or(0)];
         for heard in view.frames.iter().flatten() {
             stirs.iter_mut().zip(&heard.frame.stirs).for_each(|(sum, stir)| *sum = sum.plus(*stir));
         }
@@ -41,13 +52,6 @@ impl Running {
         };
         parent.offer(out.now, Arc::new(frame));
 
-        // A child's new host cannot be answered until a choice that holds its frame has been.
-        let is_new_host = |(new, old): (&Option<Heard>, &Option<Heard>)| {
-            new.as_ref().is_some_and(|new| !old.as_ref().is_some_and(|old| old.is_from_same_start(new)))
-        };
-        if self.choices.back().is_some_and(|last| view.frames.iter().zip(&last.view.frames).any(is_new_host)) {
-            parent.press(Urgency::Loud);
-        }
         self.choices.retain(|choice| choice.is_sent && out.now - choice.view.oldest < LEASE);
         self.choices.push_back(Choice { id, view: view.clone(), is_sent: false });
     }

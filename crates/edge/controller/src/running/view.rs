@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use poletop_plan::NodeId;
 use poletop_protocol::edge::Heard;
 use poletop_protocol::timing::FRESHER;
 use poletop_protocol::{Instant, Remote};
@@ -11,12 +12,13 @@ use super::{Below, Running};
 use crate::outside::Outside;
 
 pub struct View {
-    /// By place.
+    /// One for each child, and then one for each gateway.
     pub frames: Vec<Option<Heard>>,
     /// When the oldest reading behind them was taken. Absence is dated like a reading.
     pub oldest: Instant,
     /// How many gateways they do not cover.
     pub missing: u32,
+    /// The sum of their counts of news.
     pub news: u32,
     /// The sum of the round trips from here to the farthest gateway.
     pub depth: Duration,
@@ -38,7 +40,7 @@ impl View {
         View { frames, ..view }
     }
 
-    /// For a trace.
+    /// Names each of its frames, for a trace.
     pub fn remotes(&self) -> Vec<Remote> {
         self.frames.iter().flatten().map(Heard::remote).collect()
     }
@@ -49,6 +51,15 @@ pub fn is_same(one: Option<&Heard>, other: Option<&Heard>) -> bool {
 }
 
 impl Running {
+    /// Computes nothing more from a revoked node's frames. If it was a child's host, the part waits for a standby as it
+    /// does on waking. Giving the child up at once would send the rest of the scope to its fail-safe.
+    pub fn forget(&mut self, revoked: NodeId) {
+        let is_tainted = |view: &Arc<View>| view.frames.iter().flatten().any(|heard| heard.host == revoked);
+        self.view.take_if(|view| is_tainted(view));
+        self.choices.retain(|choice| !is_tainted(&choice.view));
+        self.edges().for_each(|edge| edge.forget(revoked));
+    }
+
     /// Notes what the edges now believe, and so what must be worked out again.
     pub(super) fn look_around(&mut self, out: &Outside) {
         let now = out.now;

@@ -95,19 +95,23 @@ impl Awaited {
 
     pub fn ask(&mut self, out: &mut Outside) {
         let now = out.now;
-        let mut wants: BTreeMap<NodeId, Vec<SiteId>> = BTreeMap::new();
-        self.slices.retain(|&site, wait| match wait.state {
+        self.slices.retain(|_, wait| match wait.state {
             State::ComingUntil(until) if now >= until && wait.is_contested(now) => wait.next_turn(now),
             State::ComingUntil(until) => now - until <= LONGEST_WAIT,
-            State::AskAt { at, .. } if now < at => true,
-            State::AskAt { asks: MOST_ASKS, .. } => wait.next_turn(now),
-            State::AskAt { asks, .. } => {
+            State::AskAt { at, asks: MOST_ASKS } if now >= at => wait.next_turn(now),
+            State::AskAt { .. } => true,
+        });
+        // That may have begun new turns, whose sources are asked at once.
+        let mut wants: BTreeMap<NodeId, Vec<SiteId>> = BTreeMap::new();
+        for (&site, wait) in &mut self.slices {
+            if let State::AskAt { at, asks } = wait.state
+                && now >= at
+            {
                 wait.state = State::AskAt { at: now + out.links.round_trip(wait.from) + PUSH_TIME, asks: asks + 1 };
                 out.behind |= asks + 1 >= DOUBTFUL_ASKS;
                 wants.entry(wait.from).or_default().push(site);
-                true
             }
-        });
+        }
         wants.into_iter().for_each(|(source, sites)| out.tell_twice(source, SliceTalk::Want(sites)));
         self.counts.clear();
         for wait in self.slices.values() {

@@ -9,7 +9,6 @@ mod sources;
 pub mod tests;
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use awaited::Awaited;
@@ -26,6 +25,7 @@ const BATCH_BYTES: usize = 8_000;
 /// A batch this small goes in datagrams, twice. A stream would need a handshake that is larger, and a round trip more.
 const DATAGRAM_BYTES: usize = 3_300;
 /// A peer that asks again this soon has only not heard that the slice is coming. Its link is probably full.
+/// Datagrams come at once or never, so those are sent again after half of it.
 const SAME_WANT: Duration = Duration::from_secs(2);
 /// How often a peer that has missed a revocation is reminded of its slices: about every five seconds.
 const ROUNDS_PER_REMINDER: u64 = 10;
@@ -43,8 +43,8 @@ pub struct Stock {
     polled_with: BTreeMap<NodeId, Revision>,
     pub sources: Sources,
     awaited: Awaited,
-    /// When each slice that was lately asked for was sent, and to whom.
-    granted: BTreeMap<(NodeId, (SiteId, Revision)), Instant>,
+    /// What was said of each slice that was lately sent, to whom, and until when it is not sent again.
+    granted: BTreeMap<(NodeId, (SiteId, Revision)), (Offer, Instant)>,
     offers: BTreeMap<NodeId, Vec<Offer>>,
     outbox: BTreeMap<NodeId, Vec<SealedSlice>>,
 }
@@ -167,7 +167,6 @@ impl Stock {
     }
 
     fn push(&mut self, to: NodeId, slice: &SealedSlice) {
-        self.offers.entry(to).or_default().push(offer(slice, true));
         self.outbox.entry(to).or_default().push(slice.clone());
     }
 
@@ -230,14 +229,11 @@ impl Stock {
         let as_proof = |site| self.kept.get(site).filter(|_| self.sources.includes(from));
         let wanted: BTreeMap<_, _> =
             sites.iter().filter_map(|site| Some((site, ours.get(site).copied().or(as_proof(site))?.clone()))).collect();
-        self.granted.retain(|_, at| now - *at < SAME_WANT);
+        self.granted.retain(|_, (_, until)| now < *until);
         for slice in wanted.values() {
-            match self.granted.entry((from, version(slice))) {
-                Entry::Occupied(_) => self.offers.entry(from).or_default().push(offer(slice, true)),
-                Entry::Vacant(grant) => {
-                    grant.insert(now);
-                    self.push(from, slice);
-                }
+            match self.granted.get(&(from, version(slice))) {
+                Some((said, _)) => self.offers.entry(from).or_default().push(*said),
+                None => self.push(from, slice),
             }
         }
     }
@@ -275,9 +271,16 @@ impl Stock {
                 batch += this.body.len();
                 batch + next.body.len() <= BATCH_BYTES || std::mem::take(&mut batch) == 0
             }) {
-                match encode(&slices) {
-                    bytes if bytes.len() <= DATAGRAM_BYTES => out.tell_twice(to, SliceTalk::Sent(bytes)),
-                    bytes => out.actions.push_back(Action::Bulk { to, bytes }),
+                let bytes = encode(&slices);
+                let is_stream = bytes.len() > DATAGRAM_BYTES;
+                out.tell_twice(to, SliceTalk::Offers(slices.iter().map(|slice| offer(slice, is_stream)).collect()));
+                let until = out.now + if is_stream { SAME_WANT } else { SAME_WANT / 2 };
+                self.granted.retain(|_, (_, until)| out.now < *until);
+                self.granted.extend(slices.iter().map(|it| ((to, version(it)), (offer(it, is_stream), until))));
+                if is_stream {
+                    out.actions.push_back(Action::Bulk { to, bytes });
+                } else {
+                    out.tell_twice(to, SliceTalk::Sent(bytes));
                 }
             }
         }

@@ -108,7 +108,7 @@ impl Board {
                 self.controller.handle_datagram(self.now, origin, &datagram.bytes);
             }
         }
-        self.controller.advance(self.now);
+        assert!(self.controller.advance(self.now) > self.now, "it asks to be woken in the past");
         while let Some(action) = self.controller.poll_action() {
             if let Action::Datagram(datagram) = action
                 && let Route::Origin(peer) = datagram.to
@@ -202,4 +202,12 @@ fn no_stream_of_offers_keeps_a_pole_from_asking_its_depot() {
         });
         assert!(is_asked, "lie {case}");
     }
+}
+
+#[test]
+fn the_next_source_is_asked_as_soon_as_one_is_given_up() {
+    let mut board = Board::start("pole", Vec::new());
+    let offer = super::offer(&sealed("keeper", 1, &[]), false);
+    ["silent", "next"].into_iter().for_each(|source| board.hear(source, &SliceTalk::Offers(vec![offer])));
+    assert!((0..30).any(|_| board.step_sends("next", &SliceTalk::Want(vec![offer.site]))));
 }

@@ -80,16 +80,7 @@ impl Equipment {
     }
 
     pub fn write(&self, write: Write) {
-        let Write { device, output, value, source, revision, version, host, lease } = write;
-        let source = match source {
-            Source::Rule => poletop_drivers::Source::Rule,
-            Source::Failsafe => poletop_drivers::Source::Failsafe,
-            Source::Lapse => poletop_drivers::Source::Lapse,
-        };
-        let (failsafe, expires) = lease.map(|lease| (lease.failsafe, for_drivers(lease.expires))).unzip();
-        let write =
-            poletop_drivers::Write { device, output, value, source, revision, version, host, failsafe, expires };
-        self.drivers.write(write);
+        self.drivers.write(write.map_expiry(for_drivers));
     }
 
     pub fn renew(&self, device: &DeviceName, output: &Arc<str>, expires: Instant) {

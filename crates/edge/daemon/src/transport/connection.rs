@@ -26,8 +26,11 @@ pub struct Connection {
     inbox: Inbox,
     /// Its entry among the transport's alarms.
     pub alarm: Option<Instant>,
+    /// It was dialled, and goes on calling until it is answered.
+    pub is_persistent: bool,
     is_answered: bool,
-    last_transmit: Instant,
+    /// When to ping, if something is still waiting for the peer by then.
+    next_ping: Instant,
 }
 
 #[derive(Clone, Copy)]
@@ -52,7 +55,8 @@ impl Connection {
             outbox: Outbox::default(),
             inbox: Inbox::default(),
             alarm: None,
-            last_transmit: now,
+            is_persistent: false,
+            next_ping: now + STALL_PING,
         }
     }
 
@@ -129,25 +133,26 @@ impl Connection {
         }
         while let Some(transmit) = self.quic.poll_transmit(now, 1, wire.buffer()) {
             wire.send(&transmit);
-            self.last_transmit = now;
+            self.next_ping = self.next_ping.max(now + STALL_PING);
         }
     }
 
-    pub fn handle_timeout(&mut self, now: Instant) {
-        if !self.outbox.is_empty() && now >= self.last_transmit + STALL_PING {
+    fn is_waiting(&self) -> bool {
+        !self.outbox.is_empty() || (self.is_persistent && !self.is_answered)
+    }
+
+    /// A ping in a handshake is padded to 1,200 bytes, so those are at least `dialling_gap` apart.
+    pub fn handle_timeout(&mut self, now: Instant, dialling_gap: Duration) {
+        if self.is_waiting() && now >= self.next_ping {
             self.quic.ping();
             // Even if QUIC may not send it yet, or this would be due again at once.
-            self.last_transmit = now;
+            self.next_ping = now + if self.is_answered { STALL_PING } else { STALL_PING.max(dialling_gap) };
         }
         self.quic.handle_timeout(now);
     }
 
     pub fn deadline(&mut self) -> Option<Instant> {
-        let due = self.quic.poll_timeout();
-        match self.stage {
-            Stage::Handshake { give_up } => Some(due.map_or(give_up, |due| due.min(give_up))),
-            Stage::Open { .. } if !self.outbox.is_empty() => Some(due?.min(self.last_transmit + STALL_PING)),
-            Stage::Open { .. } => due,
-        }
+        let give_up = if let Stage::Handshake { give_up } = self.stage { Some(give_up) } else { None };
+        [self.quic.poll_timeout(), give_up, self.is_waiting().then_some(self.next_ping)].into_iter().flatten().min()
     }
 }

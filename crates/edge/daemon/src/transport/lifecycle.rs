@@ -25,7 +25,9 @@ impl Transport {
                 peer.dialling = Some(handle);
                 self.dials_under_way += 1;
                 self.counters.dials += 1;
-                self.connections.insert(handle, Box::new(Connection::new(now, quic, Some(to), now + dial.patience)));
+                let mut connection = Box::new(Connection::new(now, quic, Some(to), now + dial.patience));
+                connection.is_persistent = dial.is_persistent;
+                self.connections.insert(handle, connection);
                 self.touched.push(handle);
             }
             Err(error) => tracing::warn!(address = %dial.address, %error, "cannot dial"),

@@ -14,7 +14,7 @@ mod window;
 
 use std::collections::{BTreeSet, VecDeque};
 use std::net::SocketAddr;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use admission::Admission;
 use bulk::Limits;
@@ -33,7 +33,7 @@ pub struct Message {
     pub bytes: Vec<u8>,
 }
 
-/// Totals since the start. `metrics.rs` says what each means.
+/// Totals since the start. The daemon's `metrics.rs` says what each means.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Counters {
     pub udp_in: u64,
@@ -122,6 +122,14 @@ impl Transport {
         self.peers.entry(peer).or_default().set_address(&origin.to_string().into());
     }
 
+    /// Says how long ago the peer was last heard outside QUIC. A message for such a neighbour outlasts a partition as it
+    /// would on an open connection, while one for any other peer is dropped if the first dial fails.
+    pub fn note_silence(&mut self, now: Instant, peer: NodeId, silence: Duration) {
+        if let Some(peer) = self.peers.get_mut(&peer) {
+            peer.expected_until = Some(now + settings::IDLE_TIMEOUT.saturating_sub(silence));
+        }
+    }
+
     /// All who are revoked now. Their connections are closed.
     pub fn set_revoked(&mut self, now: Instant, revoked: &[NodeId]) {
         self.revoked = revoked.iter().copied().collect();
@@ -179,11 +187,12 @@ impl Transport {
         self.flush_touched(now);
         while let Some(&(_, handle)) = self.alarms.first().filter(|(at, _)| *at <= now) {
             self.set_alarm(handle, None);
+            let dialling_gap = peer::dialling_gap(self.role(), self.dials_under_way);
             let connection = self.connection(handle);
             if matches!(connection.stage, Stage::Handshake { give_up } if give_up <= now) {
                 self.remove(handle);
             } else {
-                connection.handle_timeout(now);
+                connection.handle_timeout(now, dialling_gap);
                 self.attend(now, handle);
             }
         }

@@ -25,6 +25,8 @@ pub struct Peer {
     pub dialling: Option<ConnectionHandle>,
     /// Messages for the connection that is being dialled. They are dropped if it fails.
     pub waiting: Outbox,
+    /// A dial is kept up until this time, since the peer was there not long ago.
+    pub expected_until: Option<Instant>,
     /// Dials since there was last a connection.
     attempts: u32,
     next_dial: Option<Instant>,
@@ -36,6 +38,13 @@ pub struct Dial {
     pub initial_rtt: Duration,
     /// How long to wait for the first answer.
     pub patience: Duration,
+    /// Whether to call again and again until then.
+    pub is_persistent: bool,
+}
+
+/// The least time between the packets of each dial, with this many under way, so that they do not fill the link.
+pub fn dialling_gap(own_role: Role, dials: u32) -> Duration {
+    Duration::from_millis(if own_role == Role::Substation { 20 } else { 300 }) * dials
 }
 
 impl Peer {
@@ -49,7 +58,8 @@ impl Peer {
 
     /// `None` if it is too soon, or there is nowhere to dial. `others` is how many dials of ours are under way.
     ///
-    /// The first attempt lets QUIC repeat itself briskly, so that one lost packet costs 300 ms. After that the peer is
+    /// A neighbour that was heard lately gets one long attempt. For any other peer,
+    /// the first attempt lets QUIC repeat itself briskly, so that one lost packet costs 300 ms. After that the peer is
     /// probably away, and each attempt is a single packet, about once a second: QUIC would back off without bound.
     /// Such a packet is padded to 1,200 bytes, so a pole with many peers away waits longer, or it would fill its link.
     /// So does one whose peer is on a slow link, or has never answered and may be.
@@ -60,14 +70,15 @@ impl Peer {
         self.next_dial = Some(now + Duration::from_millis(250) * (self.attempts + 1).min(4));
         let address = self.contact.as_ref().and_then(|(_, host)| host.address()).or(self.caller)?;
         self.attempts = self.attempts.saturating_add(1);
-        if self.attempts == 1 {
-            return Some(Dial { address, initial_rtt: BRISK_RTT, patience: Duration::from_secs(2) });
+        let expected = self.expected_until.map_or(Duration::ZERO, |until| until.saturating_duration_since(now));
+        if self.attempts == 1 || !expected.is_zero() {
+            let patience = expected.max(Duration::from_secs(2));
+            return Some(Dial { address, initial_rtt: BRISK_RTT, patience, is_persistent: !expected.is_zero() });
         }
-        let share = Duration::from_millis(if own_role == Role::Substation { 20 } else { 300 });
         let path = self.round_trip.map_or(Duration::from_millis(400) * self.attempts.min(20), |known| known * 5);
-        let patience = (share * others).max(path).max(Duration::from_millis(1_200));
-        let patience = patience.mul_f32(rand::random_range(0.6..1.4));
-        Some(Dial { address, initial_rtt: Self::MAX_PATIENCE / 3, patience: patience.min(Self::MAX_PATIENCE) })
+        let patience = dialling_gap(own_role, others).max(path).max(Duration::from_millis(1_200));
+        let patience = patience.mul_f32(rand::random_range(0.6..1.4)).min(Self::MAX_PATIENCE);
+        Some(Dial { address, initial_rtt: Self::MAX_PATIENCE / 3, patience, is_persistent: false })
     }
 
     /// Returns the connections that it displaces.

@@ -19,7 +19,7 @@ use crate::PROTOCOL;
 /// What fits an IPv6 packet of 1,280 bytes. We send 1,200 at most.
 pub const MAX_UDP: u16 = 1_232;
 /// A connection ends when it has carried nothing for this long. Keepers that hear from each other keep theirs.
-const IDLE_TIMEOUT_MS: u32 = 30_000;
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Until it has a measurement, QUIC sends a handshake packet again after three times this.
 pub const BRISK_RTT: Duration = Duration::from_millis(100);
 
@@ -61,7 +61,7 @@ fn transport(initial_rtt: Duration) -> Arc<TransportConfig> {
         // Jitter shuffles a burst, so only time says that a packet is lost, and never that three have passed it.
         .packet_threshold(u32::MAX)
         .time_threshold(1.5)
-        .max_idle_timeout(Some(VarInt::from_u32(IDLE_TIMEOUT_MS).into()))
+        .max_idle_timeout(IDLE_TIMEOUT.try_into().ok())
         .mtu_discovery_config(None)
         .max_concurrent_bidi_streams(VarInt::from_u32(0))
         .max_concurrent_uni_streams(VarInt::from_u32(64))

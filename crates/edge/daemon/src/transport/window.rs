@@ -1,4 +1,5 @@
-//! How many stream bytes may be unacknowledged. Frames are never held back, but they queue behind these on a slow hop.
+//! How many stream bytes may be unacknowledged. Control does not use QUIC, but its datagrams queue behind these bytes
+//! on a slow hop, so the window is kept small.
 
 use std::time::{Duration, Instant};
 

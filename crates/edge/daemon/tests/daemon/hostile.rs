@@ -132,7 +132,13 @@ fn a_gateway_cannot_speak_as_a_controller_nor_a_controller_as_a_gateway() {
     gateway.send_nonsense();
     let mut pole = connected(&rig, "p", Role::Pole);
     pole.send(Message::CheckIn(CheckIn { site: None, revision: Revision(0), revocations: 0, boot: None }));
-    pole.send(Message::Receipt(Receipt { revision: Revision(9), boot: None }));
+    pole.send(Message::Receipt(Receipt {
+        revision: Revision(9),
+        boot: None,
+        is_synced: true,
+        is_first_hand: true,
+        start_before: None,
+    }));
     eventually("all are counted", || rig.totals().controller.forged == 3);
     assert_eq!((rig.totals().controller.malformed, rig.totals().revision), (0, 0));
 }

@@ -147,15 +147,43 @@ fn frames_flow_soon_after_a_cut_of_any_length() {
 #[test]
 fn a_message_held_up_by_a_cut_goes_on_soon_after_it() {
     let mut mesh = Mesh::new(&[Substation; 2], lossless(standard()));
-    mesh.bulk(0, 1, b"opens the connection".to_vec());
     mesh.exchange(TICK, ms(2_000));
-    mesh.heard.clear();
     mesh.cut(0, false);
     mesh.bulk(0, 1, vec![0; 50_000]);
     mesh.wait(ms(20_000));
     mesh.heal();
     mesh.wait(ms(1_000));
     assert_eq!(mesh.messages().len(), 1);
+}
+
+#[test]
+fn a_held_message_goes_on_whenever_the_partition_ends_and_whether_or_not_there_was_a_connection() {
+    for (tenths, is_connected) in (5..280).step_by(7).flat_map(|tenths| [(tenths, false), (tenths, true)]) {
+        let mut mesh = Mesh::new(&[Substation; 2], lossless(standard()));
+        if is_connected {
+            mesh.bulk(0, 1, b"opens the connection".to_vec());
+        }
+        mesh.exchange(TICK, ms(2_000));
+        mesh.heard.clear();
+        mesh.cut(0, tenths % 2 == 0);
+        mesh.bulk(0, 1, vec![0; 50_000]);
+        mesh.wait(ms(tenths * 100));
+        mesh.heal();
+        mesh.wait(ms(1_000));
+        assert_eq!(mesh.messages().len(), 1, "after {tenths}00 ms, connected: {is_connected}");
+    }
+}
+
+#[test]
+fn a_message_for_a_neighbour_that_never_comes_back_is_given_up() {
+    let mut mesh = Mesh::new(&[Pole; 2], lossless(standard()));
+    mesh.exchange(TICK, ms(2_000));
+    mesh.cut(1, false);
+    mesh.bulk(0, 1, vec![7]);
+    mesh.wait(ms(31_000));
+    let counters = mesh.ends[0].counters();
+    assert_eq!((counters.bulk_dropped, mesh.ends[0].connection_count()), (1, 0));
+    assert!(counters.udp_out < 70, "{} packets", counters.udp_out);
 }
 
 #[test]

@@ -156,6 +156,10 @@ impl Mesh {
 
     pub fn bulk(&mut self, from: usize, to: usize, bytes: Vec<u8>) {
         let now = self.now();
+        if let Some(heard) = self.links[from].heard(id(to)) {
+            let silence = self.clock() - heard;
+            self.ends[from].note_silence(now, id(to), silence);
+        }
         self.ends[from].send_bulk(now, id(to), bytes);
     }
 

@@ -130,7 +130,7 @@ impl Equipment for MappedDevice {
     }
 
     async fn write(&mut self, turn: &mut Turn<'_>, ledger: &Ledger, output: &OutputName) -> Result<bool> {
-        let Some(value) = ledger.newest(output).and_then(|write| write.value_at(now())) else { return Ok(false) };
+        let Some(value) = ledger.newest(output).map(|write| write.value_at(now())) else { return Ok(false) };
         let point = &self.map.output[&output.1];
         let words = point.encode(value, self.map.word_order);
         let last = self.written.get(&output.1);

@@ -159,7 +159,8 @@ impl Client {
         if !state.accepts(output) && !state.is_watching {
             return Ok(());
         }
-        let is_same = |known: &Write| Write { expires: write.expires, ..known.clone() } == write;
+        // A write that differs only in when it expires is a renewal.
+        let is_same = |known: &Write| known.clone().map_expiry(drop) == write.clone().map_expiry(drop);
         let message = match state.known.get(output).filter(|(known, _)| is_same(known)) {
             Some((_, true)) => ToClient::renew(&write),
             known => ToClient::write(&write, known.is_none()),

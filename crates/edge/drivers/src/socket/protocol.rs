@@ -114,14 +114,14 @@ impl<'a> ToClient<'a> {
             revision: write.revision,
             version: write.version,
             host: &write.host,
-            failsafe: write.failsafe.map(Number::to_f64),
-            expires: write.expires.map(|expires| expires.as_secs_f64()),
+            failsafe: write.failsafe().map(Number::to_f64),
+            expires: write.expires().map(|expires| expires.as_secs_f64()),
             new,
         }
     }
 
     pub fn renew(write: &'a Write) -> ToClient<'a> {
-        let expires = write.expires.map(|expires| expires.as_secs_f64());
+        let expires = write.expires().map(|expires| expires.as_secs_f64());
         ToClient::Renew { device: write.device.to_string(), output: &write.output, version: write.version, expires }
     }
 

@@ -87,7 +87,7 @@ impl Control {
     /// by less than a step at a time would never raise it.
     pub fn in_force(&self, write: Option<Write>) -> Option<Number> {
         let Layout { value, switch, scale, .. } = &self.layout;
-        let mut asked = write.into_iter().flat_map(|write| [Some(write.value), write.failsafe]).flatten();
+        let mut asked = write.into_iter().flat_map(|write| [Some(write.value), write.failsafe()]).flatten();
         let exact = asked.find(|&asked| self.holds(*value, scale.to_steps(asked)));
         let steps = self.block.words[value.offset].into();
         self.holds(*switch, ON).then(|| exact.unwrap_or(scale.to_value(steps)))
@@ -138,9 +138,9 @@ impl Control {
     }
 
     fn target(&self, write: &Write, now: Duration) -> Option<Target> {
-        let value = self.layout.scale.to_steps(write.value_at(now)?);
-        let failsafe = write.failsafe.map_or(value, |failsafe| self.layout.scale.to_steps(failsafe));
-        Some(Target { value, failsafe, lease: write.lease().filter(|_| value != failsafe) })
+        let value = self.layout.scale.to_steps(write.value_at(now));
+        let failsafe = write.failsafe().map_or(value, |failsafe| self.layout.scale.to_steps(failsafe));
+        Some(Target { value, failsafe, lease: write.deadline().filter(|_| value != failsafe) })
     }
 
     fn holds(&self, field: Field, value: i64) -> bool {

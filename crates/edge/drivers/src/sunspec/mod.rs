@@ -36,12 +36,14 @@ pub struct Inverter {
     /// Each control, or why the device has none.
     limit: Result<Control, &'static str>,
     reactive: Result<Control, &'static str>,
+    /// Whether the log has been told of a voltage that cannot be right, since the device was reached.
+    has_doubted_voltage: bool,
 }
 
 impl Inverter {
     pub fn new(device: DeviceName, options: Options) -> Inverter {
-        let unknown = "it has not been read yet";
-        Inverter { device, options, models: Models::default(), limit: Err(unknown), reactive: Err(unknown) }
+        let [limit, reactive] = ["it has not been read yet"; 2].map(Err);
+        Inverter { device, options, models: Models::default(), limit, reactive, has_doubted_voltage: false }
     }
 
     async fn read_controls(&mut self, turn: &mut Turn<'_>, ledger: &Ledger) -> Result<()> {
@@ -93,6 +95,10 @@ impl Equipment for Inverter {
         if let Some(pu) = pu.filter(|&pu| pu < HIGHEST_PU) {
             let devices = [&self.device].into_iter().chain(&self.options.voltage_for);
             samples.extend(devices.map(|device| sample(device, "voltage", &[("pu", Some(Number::from_f64(pu)))])));
+        } else if let Some(pu) = pu
+            && !std::mem::replace(&mut self.has_doubted_voltage, true)
+        {
+            tracing::warn!(device = %self.device, "a voltage of {pu:.2} pu is not believed: is `nominal_v` right?");
         }
         Ok(Poll { samples, signs_of_life: Some(measured.registers) })
     }

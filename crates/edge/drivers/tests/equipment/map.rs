@@ -3,7 +3,7 @@
 use poletop_drivers::{Write, now};
 use serde_json::json;
 
-use crate::rig::{Equipment, Gateway, LONG, name, rule, until};
+use crate::rig::{Equipment, Gateway, LONG, name, rule, until, with_failsafe_of_zero};
 
 #[test]
 fn the_example_maps_read_a_meter_and_switch_a_capacitor_bank_once() {
@@ -14,7 +14,7 @@ fn the_example_maps_read_a_meter_and_switch_a_capacitor_bank_once() {
     for _ in 0..2 {
         let mut gateway = Gateway::start(&config);
         for (output, value) in [("close", 1.0), ("band", 500.0), ("tap", 2.0)] {
-            gateway.drivers.write(Write { failsafe: None, expires: None, ..rule("cap", output, value, LONG) });
+            gateway.drivers.write(Write { lease: None, ..rule("cap", output, value, LONG) });
         }
         gateway.await_sample("meter voltage pu=1.05");
         gateway.await_sample("meter flow kvar=0.5 kw=-2.5");
@@ -31,7 +31,7 @@ fn the_example_maps_read_a_meter_and_switch_a_capacitor_bank_once() {
     gateway.await_more("meter", 1);
     line.set(1, "frozen", json!(true));
     let froze = now();
-    gateway.drivers.write(Write { failsafe: Some(Default::default()), ..rule("cap", "close", 1.0, LONG) });
+    gateway.drivers.write(with_failsafe_of_zero(rule("cap", "close", 1.0, LONG)));
     gateway.drivers.renew(&name("cap"), &"close".into(), now());
     until(|| line.log(1).last() == Some(&json!({"function": 5, "address": 0, "values": [0]})));
     gateway.await_more("cap", 5);

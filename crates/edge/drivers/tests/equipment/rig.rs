@@ -7,7 +7,7 @@ use std::process::{Child, ChildStdout, Command, Stdio};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use poletop_drivers::{Drivers, Event, Sample, Source, Status, Write, now};
+use poletop_drivers::{Drivers, Event, Lease, Sample, Source, Status, Write, now};
 use poletop_number::Number;
 use poletop_plan::{DeviceName, Revision};
 use serde_json::{Value, json};
@@ -38,9 +38,12 @@ pub fn rule(id: &str, output: &str, value: f64, lease: Duration) -> Write {
         revision: Revision(3),
         version: 1,
         host: "p1".into(),
-        failsafe: Some(Number::from_f64(1.5)),
-        expires: Some(now() + lease),
+        lease: Some(Lease { failsafe: Number::from_f64(1.5), expires: now() + lease }),
     }
+}
+
+pub fn with_failsafe_of_zero(write: Write) -> Write {
+    Write { lease: write.lease.map(|lease| Lease { failsafe: Number::default(), ..lease }), ..write }
 }
 
 pub struct Gateway {

@@ -52,7 +52,7 @@ fn readings(device: &str, taken: f64, kw: f64) -> Value {
 fn clients_are_told_what_is_in_force_and_then_every_write_and_renewal() {
     let (folder, mut gateway) = start();
     let expires = Duration::from_secs(now().as_secs() + 600);
-    gateway.drivers.write(Write { expires: Some(expires), ..rule("a", "limit", 3.25, LONG) });
+    gateway.drivers.write(rule("a", "limit", 3.25, LONG).map_expiry(|_| expires));
     gateway.await_status("a limit", "unreachable");
     let mut clients = [Client::offering(&folder, "d/a"), Client::connect(&folder, json!({"type": "watch"}))];
     let in_force = json!({

@@ -5,10 +5,10 @@ use std::time::Duration;
 use poletop_drivers::{Source, Write, now};
 use serde_json::{Value, json};
 
-use crate::rig::{Equipment, Gateway, LONG, name, rule, until};
+use crate::rig::{Equipment, Gateway, LONG, name, rule, until, with_failsafe_of_zero};
 
 fn lapse(id: &str) -> Write {
-    Write { source: Source::Lapse, expires: None, ..rule(id, "limit", 1.5, LONG) }
+    Write { source: Source::Lapse, ..rule(id, "limit", 1.5, LONG) }
 }
 
 /// Each value that was written to a point, in order.
@@ -23,7 +23,7 @@ fn four_kinds_on_one_line(rtu: bool) -> (Equipment, Gateway) {
     let mut gateway = Gateway::start(&entries.map(|(id, unit, more)| line.entry("sunspec", id, unit, more)).concat());
     for id in ["a", "b", "c", "d"] {
         gateway.drivers.write(rule(id, "limit", 3.249, LONG));
-        gateway.drivers.write(Write { failsafe: Some(Default::default()), ..rule(id, "reactive", -1.0, LONG) });
+        gateway.drivers.write(with_failsafe_of_zero(rule(id, "reactive", -1.0, LONG)));
     }
     gateway.drivers.write(rule("a", "colour", 1.0, LONG));
 

@@ -4,6 +4,7 @@
 //! two places again. And a start hears from a place that has that record, if any has, before it gives up waiting.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use poletop_plan::{Assignment, Contact, Duty, NodeId, PlanName, Revision};
 use poletop_protocol::message::{BootRecord, Receipt};
@@ -16,8 +17,8 @@ use crate::outside::Disk;
 use crate::{Instant, Saved};
 
 const HOSTS: [&str; 2] = ["a", "b"];
-/// Past both the wait for all the hosts and the end of the last start's leases.
-const LATER: Instant = Instant(2_000_000);
+/// Longer than any wait for hosts, and than the last start's leases.
+const WAIT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Flaw {
@@ -113,7 +114,13 @@ impl State {
         let has_seen_its_record = self.running.hosts.receipts().nth(host).flatten().is_some();
         self.at_hosts[host] = self.running.boots.record().filter(|_| has_seen_its_record).or(self.at_hosts[host]);
         if is_answered {
-            let receipt = Receipt { revision: Revision(0), boot: self.at_hosts[host] };
+            let receipt = Receipt {
+                revision: Revision(1),
+                boot: self.at_hosts[host],
+                is_synced: true,
+                is_first_hand: true,
+                start_before: None,
+            };
             self.running.has_heard_a_copy |= self.covers_the_last_write(receipt.boot);
             self.running.hosts.hear_receipt(NodeId::of(HOSTS[host]), &receipt, None);
             self.running.boots.hear_record(receipt.boot.filter(|_| flaw != Some(Flaw::TrustsItsDisk)));
@@ -181,7 +188,7 @@ impl Model for Restarts {
     fn next_state(&self, Printed(state): &Self::State, step: Step) -> Option<Self::State> {
         let mut state = state.clone();
         match step {
-            Step::Wait => state.running.now = LATER,
+            Step::Wait => state.running.now = Instant(0) + WAIT,
             Step::Sync => {
                 let Running { disk, revision, .. } = &mut state.running;
                 state.disk = (disk.saved().boot.or(state.disk.0), *revision);

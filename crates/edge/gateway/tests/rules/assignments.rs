@@ -5,7 +5,7 @@ use poletop_plan::Revision;
 use poletop_protocol::message::{Message, Receipt, encode};
 use poletop_protocol::timing::{LEASE, TICK};
 
-use crate::host::{Plan, leased, revocation};
+use crate::host::{HOSTS, Plan, leased, revocation};
 use crate::leases::limited;
 use crate::rig::{Answer, Rig, START, THIEF, ms, set};
 
@@ -61,7 +61,16 @@ fn a_claim_that_there_is_a_newer_slice_stops_nothing() {
     let mut rig = limited();
     rig.restart(rig.disk.clone());
     for claim in 1..=12 {
-        rig.say(1, Message::Receipt(Receipt { revision: Revision(claim << 40), boot: None }));
+        rig.say(
+            1,
+            Message::Receipt(Receipt {
+                revision: Revision(claim << 40),
+                boot: None,
+                is_synced: true,
+                is_first_hand: true,
+                start_before: None,
+            }),
+        );
         rig.wait(TICK);
     }
     rig.answer(0, [set(9.0)]);
@@ -78,6 +87,7 @@ fn the_highest_claims_of_a_stolen_host_end_with_its_revocation() {
 
     // Even a list of hosts that still had it would not let it back in.
     rig.deploy(after_revoking(&["first"]));
+    assert_eq!(rig.written(), [(1.5, Lapse), (9.0, Rule)]);
     for round in 0..30 {
         if round == 10 {
             rig.restart(rig.disk.clone());
@@ -90,10 +100,54 @@ fn the_highest_claims_of_a_stolen_host_end_with_its_revocation() {
 }
 
 #[test]
+fn what_a_revoked_host_asked_for_lapses_at_once_and_its_standby_takes_over() {
+    let mut rig = limited();
+    rig.answer(0, [set(99.0)]);
+    rig.wait(ms(5));
+    rig.written();
+    let learnt = rig.now;
+    rig.deploy(after_revoking(&["first"]));
+    assert_eq!((rig.written(), rig.writes.last().unwrap().0), (vec![(1.5, Lapse)], learnt));
+    rig.answer(0, [set(99.0)]);
+    rig.wait(LEASE * 10);
+    assert_eq!(rig.written(), []);
+    rig.answer(1, [set(9.0)]);
+    assert_eq!(rig.written(), [(9.0, Rule)]);
+}
+
+#[test]
+fn a_revoked_hosts_renewal_does_not_prolong_an_honest_lease() {
+    let mut rig = limited();
+    rig.answer(1, [set(9.0)]);
+    let granted = rig.now;
+    rig.wait(ms(1_000));
+    rig.answer(0, [set(9.0)]);
+    rig.deploy(after_revoking(&["first"]));
+    rig.wait(LEASE);
+    assert_eq!(rig.written(), [(9.0, Rule), (1.5, Lapse)]);
+    rig.assert_written_by(granted + LEASE);
+}
+
+#[test]
+fn word_of_a_revocation_sends_the_gateway_to_a_standby_before_the_proof_has_come() {
+    let mut rig = limited();
+    rig.answer(0, [set(9.0)]);
+    let plan = Plan { hosts: HOSTS[1..].to_vec(), ..after_revoking(&["first"]) };
+    rig.hosts[1].note = None;
+    rig.say(1, Message::Assignment(Box::new(plan.sealed()), Vec::new()));
+    assert!(rig.hosts[1].note.is_some() && revision(&rig) == 1);
+    rig.answer(0, [set(99.0)]);
+    rig.answer(1, [set(9.0)]);
+    rig.deploy(plan);
+    assert_eq!(rig.written(), [(9.0, Rule)]);
+}
+
+#[test]
 fn revoking_a_dead_host_leaves_alone_what_its_standby_has_renewed() {
     let mut rig = limited();
     rig.answer(0, [set(9.0)]);
     rig.reach_only(&[1, 2]);
+    rig.answer(1, [set(9.0)]);
     rig.deploy(after_revoking(&["first"]));
     for _ in 0..5 {
         rig.answer(1, Answer { revision: Some(1), ..[set(9.0)].into() });

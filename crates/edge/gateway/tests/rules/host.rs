@@ -8,7 +8,7 @@ use poletop_plan::{
     SealedAssignment, Signatures, SignedRevocation, Slice,
 };
 use poletop_protocol::link::{Event, Links, Unsecured};
-use poletop_protocol::message::{BootRecord, Message, Note, Receipt};
+use poletop_protocol::message::{BootRecord, Message, Note, QUIET_START, Receipt};
 use poletop_protocol::{Frame, Instant};
 
 pub const GATEWAY: &str = "bus/b";
@@ -109,8 +109,10 @@ pub struct Host {
     pub name: &'static str,
     pub links: Links,
     pub is_reachable: bool,
+    pub is_disk_full: bool,
     pub plan: Plan,
     pub boot: Option<BootRecord>,
+    pub is_first_hand: bool,
     /// The newest that the gateway has sent.
     pub note: Option<Note>,
     pub readings: Option<Arc<Frame>>,
@@ -120,7 +122,17 @@ impl Host {
     pub fn new(name: &'static str, plan: Plan) -> Host {
         let security = Box::new(Unsecured { me: id(name), is_gateway: false });
         let links = Links::new(Instant(0), id(name), id(name).0, security);
-        Host { name, links, is_reachable: true, plan, boot: None, note: None, readings: None }
+        Host {
+            name,
+            links,
+            is_reachable: true,
+            is_disk_full: false,
+            plan,
+            boot: None,
+            is_first_hand: false,
+            note: None,
+            readings: None,
+        }
     }
 
     pub fn reply(&mut self) {
@@ -131,8 +143,17 @@ impl Host {
                     if revision > check_in.revision {
                         self.links.send(id(GATEWAY), self.plan.message());
                     }
+                    self.is_first_hand |= check_in.boot.is_some();
                     self.boot = check_in.boot.or(self.boot);
-                    self.links.send(id(GATEWAY), Message::Receipt(Receipt { revision, boot: self.boot }));
+                    let start_before = self.links.start_before(id(GATEWAY), QUIET_START);
+                    let receipt = Receipt {
+                        revision,
+                        boot: self.boot,
+                        is_synced: !self.is_disk_full,
+                        is_first_hand: self.is_first_hand,
+                        start_before,
+                    };
+                    self.links.send(id(GATEWAY), Message::Receipt(receipt));
                 }
                 Event::Message(_, Message::Note(note)) => {
                     self.readings = note.frame.clone().map(|(_, frame)| frame).or(self.readings.take());

@@ -153,7 +153,7 @@ fn a_bus_moves_to_other_hosts_with_one_write() {
 fn a_dropped_output_goes_to_its_last_failsafe_whatever_the_old_plan_says() {
     let mut rig = limited();
     rig.answer(0, [set(9.0)]);
-    let ends = rig.now + LEASE;
+    let ends = rig.now + LEASE / 2;
     rig.deploy(Plan::new(2, []));
     for value in [9.0, 8.0, 9.0, 9.0] {
         rig.answer(0, under(1, value, 0));

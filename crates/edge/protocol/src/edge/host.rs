@@ -6,12 +6,14 @@ use poletop_plan::NodeId;
 
 use super::bands::Banded;
 use super::belief::Heard;
+use crate::timing::AWAKE;
 use crate::{Frame, Instant};
 
 pub struct Host {
     pub id: NodeId,
-    /// Of the start that the rest is about.
+    /// Names the start of the host that all the other fields are about.
     pub boot: u64,
+    /// When its last note came.
     pub heard: Instant,
     /// The newest number that it has sent us.
     pub number: u64,
@@ -30,9 +32,16 @@ pub struct Host {
     /// These two are as its last note said.
     pub is_strained: bool,
     pub wants: bool,
+    /// Whether our last note wanted it.
+    pub is_wanted: bool,
 }
 
 impl Host {
+    /// Until when it wants us, unless it says otherwise.
+    pub fn wants_until(&self) -> Instant {
+        if self.wants { self.heard + AWAKE } else { Instant::LONG_AGO }
+    }
+
     pub fn new(id: NodeId) -> Host {
         let (theirs, allowed, ours, frame_sent, bands_sent) = Default::default();
         let (boot, heard, number, echoed, asks) = (0, Instant::LONG_AGO, 0, 0, 0);
@@ -50,6 +59,7 @@ impl Host {
             asks,
             is_strained: false,
             wants: false,
+            is_wanted: false,
         }
     }
 }

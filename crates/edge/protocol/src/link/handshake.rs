@@ -112,6 +112,7 @@ impl Links {
         let Some((id, (&theirs, second))) = dialled else { return self.counters.stray += 1 };
         let Some(dial) = self.peer(id).dial.as_mut().filter(|dial| dial.index == ours) else { return };
         let Some(agreed) = dial.handshake.finish(second) else { return self.counters.refused += 1 };
+        let was_repeated = dial.gap > FIRST_REDIAL;
         self.peer(id).dial = None;
         self.owners.remove(&ours);
         if agreed.peer != id {
@@ -119,7 +120,10 @@ impl Links {
         }
         let is_gateway = agreed.is_gateway;
         if let Some((session, clock)) = self.admit(agreed, ours, theirs) {
-            self.install(id, is_gateway, session, PeerClock::new(self.now, clock), origin);
+            let mut clock = PeerClock::new(self.now, clock);
+            // It may be the welcome to an earlier hello. An idle session would take that delay for its round trip for minutes.
+            clock.is_lag_told = was_repeated;
+            self.install(id, is_gateway, session, clock, origin);
             // The peer believes in the session only once it has had data.
             self.send(id, Message::Pong);
         }
@@ -151,6 +155,9 @@ impl Links {
         let peer = self.peers.entry(id).or_default();
         let ended = peer.connection.take_if(|connection| connection.boot() != session.boot);
         let is_new_start = peer.connection.is_none();
+        if is_new_start {
+            peer.start_before = ended.as_ref().map(|ended| (ended.boot(), self.now - ended.heard));
+        }
         let connection =
             peer.connection.get_or_insert_with(|| Box::new(Connection::new(clock, origin, is_gateway, self.now)));
         connection.sessions.insert(0, session);

@@ -5,7 +5,10 @@ use std::net::Ipv4Addr;
 
 use rustc_hash::FxBuildHasher;
 
+use super::session::RESET;
+use super::upkeep::FORGET;
 use super::*;
+use crate::timing::OVERLOADED;
 
 const A: NodeId = NodeId(1);
 const B: NodeId = NodeId(2);
@@ -206,6 +209,21 @@ fn a_forged_reset_costs_a_few_calls_and_no_message() {
     assert_eq!(a.counters.dials, 2);
     assert_they_talk(&mut a, &mut b, [0, 0]);
     assert_they_talk(&mut a, &mut b, [0, 0]);
+}
+
+#[test]
+fn a_restart_is_noticed_even_if_the_old_index_now_names_another_session() {
+    let (mut a, _) = connected();
+    let index = a.connection(B).unwrap().sessions[0].theirs;
+    let (mut b, mut other) = (node(B, 3), node(NodeId(77), 4));
+    other.introduce(B);
+    other.send(B, Message::Ping);
+    exchange(&mut other, &mut b);
+    b.peer(NodeId(77)).connection.as_mut().unwrap().sessions[0].ours = index;
+    b.owners.insert(index, NodeId(77));
+    say(&mut a, []);
+    exchange(&mut a, &mut b);
+    assert!(b.counters.forged > 0 && b.connection(A).is_some());
 }
 
 /// Each schedule loses some of the first ten datagrams, and delivers the others twice.

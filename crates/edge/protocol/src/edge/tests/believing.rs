@@ -35,7 +35,16 @@ fn a_worse_host_must_be_much_fresher_and_a_better_one_only_no_older() {
     let mut rig = listening();
     assert_eq!(rig.say(0, Some((FRESHER, 0, 0))), 0);
     assert_eq!([ms(10), NEW].map(|age| rig.say(1, Some((age, 0, 0)))), [0, 1]);
+    // The standby is still being asked. The next test has one that is not.
+    rig.edge.hedge.reach = 1;
     assert_eq!([ms(10), NEW].map(|age| rig.say(0, Some((age, 0, 0)))), [1, 0]);
+}
+
+#[test]
+fn a_standby_that_is_no_longer_asked_gives_way_to_a_frame_that_is_a_little_older() {
+    let mut rig = listening();
+    assert_eq!([rig.say(0, Some((LEASE / 2, 0, 0))), rig.say(1, Some((NEW, 0, 0)))], [0, 1]);
+    assert_eq!([FRESHER + ms(10), FRESHER - ms(10)].map(|age| rig.say(0, Some((age, 0, 0)))), [1, 0]);
 }
 
 #[test]
@@ -88,6 +97,9 @@ fn a_frame_is_dated_no_later_than_its_sender_says_and_a_rival_is_owed_an_answer_
     rig.say(0, Some((TICK, 0, 0)));
     rig.say(1, Some((TICK, 0, 0)));
     assert!(rig.edge.believed().unwrap().frame.oldest < rig.out.now - TICK);
+    assert_eq!(rig.edge.rivals(rig.out.now).count(), 0, "a host that does not want us has nobody to answer");
+    let note = Note { flags: Flags::WANT, ..rig.note(1, None) };
+    rig.deliver(1, 1, note);
     assert!(rig.edge.rivals(rig.out.now).map(|rival| rival.rank).eq([1]));
 }
 

@@ -183,7 +183,7 @@ fn an_edge_is_wanted_until_the_host_says_otherwise_or_falls_silent() {
     for flags in [Flags::WANT, Flags::empty(), Flags::WANT] {
         let note = Note { flags, ..rig.note(1, None) };
         rig.deliver(1, 1, note);
-        assert_eq!(rig.edge.is_wanted(rig.out.now), flags == Flags::WANT);
+        assert_eq!(rig.out.now < rig.edge.wanted_until(), flags == Flags::WANT);
     }
-    assert!(!rig.edge.is_wanted(rig.out.now + AWAKE));
+    assert_eq!(rig.edge.wanted_until(), rig.out.now + AWAKE);
 }

@@ -1,4 +1,4 @@
-//! What keeps the busiest board's load down must not cost a lease.
+//! A parent with many children gets few frames from each, and its feeder still fails over before any lease ends.
 
 use poletop_lakeshore::Size;
 use poletop_plan::Slice;
@@ -26,12 +26,9 @@ fn most_frames_per_child(stage: Stage) -> f64 {
 }
 
 #[test]
-fn a_crowded_parent_gets_fewer_frames_unless_it_is_busy_or_the_links_are_slow() {
-    let mut calm = crowded(4.0);
-    calm.0.sun = 0.0;
-    let [calm, busy] = [calm, crowded(4.0)].map(most_frames_per_child);
-    // The benchmark allows 400 frames a second, and a parent may have 64 children.
-    assert!(calm < 4.7 && busy < 400.0 / 64.0, "{calm} when calm, and {busy} when busy");
+fn a_crowded_parent_gets_fewer_frames_unless_the_links_are_slow() {
+    let frames = most_frames_per_child(crowded(4.0));
+    assert!(frames < 4.7, "{frames}");
     let mut slow = crowded(4.0);
     slow.0.links = Conditions { delay_ms: 100.0, loss: 0.0, ..Conditions::STANDARD };
     assert!(most_frames_per_child(slow) >= 5.0);

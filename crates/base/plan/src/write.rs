@@ -1,0 +1,75 @@
+//! What a gateway tells equipment. The gateway and its drivers count time in different types, so that is a parameter.
+
+use std::sync::Arc;
+
+use poletop_number::Number;
+use serde::{Deserialize, Serialize};
+
+use crate::{DeviceName, Revision};
+
+/// A new value for one output of one device.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Write<Time> {
+    pub device: DeviceName,
+    pub output: Arc<str>,
+    pub value: Number,
+    pub source: Source,
+    /// Never goes down. A lapse repeats the revision, version, host and expiry of the write before it.
+    pub revision: Revision,
+    /// Always rises, through any restart.
+    pub version: u64,
+    /// The name of the controller whose answer it was. It is the gateway's own for a fail-safe that nobody sent.
+    pub host: Arc<str>,
+    /// `None` for an output that is declared `hold`.
+    pub lease: Option<Lease<Time>>,
+}
+
+/// Unless it is renewed, the output goes to `failsafe` when the gateway's clock reads `expires`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Lease<Time> {
+    pub failsafe: Number,
+    pub expires: Time,
+}
+
+/// Where a written value came from.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Source {
+    /// A rule computed it.
+    Rule,
+    /// It is the fail-safe, because the rules gave no value that can be trusted.
+    Failsafe,
+    /// It is the fail-safe, because a lease ended.
+    Lapse,
+}
+
+impl<Time: Copy + Ord> Write<Time> {
+    /// The same write, with the end of its lease changed or put on another clock.
+    pub fn map_expiry<Other>(self, change: impl FnOnce(Time) -> Other) -> Write<Other> {
+        let Write { device, output, value, source, revision, version, host, lease } = self;
+        let lease = lease.map(|lease| Lease { failsafe: lease.failsafe, expires: change(lease.expires) });
+        Write { device, output, value, source, revision, version, host, lease }
+    }
+
+    pub fn failsafe(&self) -> Option<Number> {
+        self.lease.map(|lease| lease.failsafe)
+    }
+
+    pub fn expires(&self) -> Option<Time> {
+        self.lease.map(|lease| lease.expires)
+    }
+
+    /// When the value must go. Only a computed value ever has to.
+    pub fn deadline(&self) -> Option<Time> {
+        self.expires().filter(|_| self.source == Source::Rule)
+    }
+
+    pub fn has_expired(&self, now: Time) -> bool {
+        self.deadline().is_some_and(|end| end <= now)
+    }
+
+    /// What equipment may be given at `now`. Past the lease that is the fail-safe, which the gateway is about to write.
+    pub fn value_at(&self, now: Time) -> Number {
+        self.failsafe().filter(|_| self.has_expired(now)).unwrap_or(self.value)
+    }
+}

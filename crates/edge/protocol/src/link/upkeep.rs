@@ -1,0 +1,44 @@
+//! Keeps open the sessions that a failover would need, and ends those that have fallen silent.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use poletop_plan::NodeId;
+
+use super::Links;
+use crate::Message;
+
+/// A session that a failover would need is pinged when it has been idle this long, since clocks drift apart.
+const KEEP_WARM: Duration = Duration::from_secs(60);
+/// How often such a peer is called while there is no session.
+const REWARM: Duration = Duration::from_secs(5);
+/// Any other session ends when it has been silent this long.
+pub(super) const FORGET: Duration = Duration::from_secs(180);
+
+impl Links {
+    /// Keeps sessions with these nodes open, and only these, so that a failover waits for no handshake.
+    pub fn keep_warm(&mut self, warm: &BTreeSet<NodeId>) {
+        self.peers.iter_mut().for_each(|(id, peer)| peer.is_warm = warm.contains(id));
+    }
+
+    /// Keeps warm sessions warm, and ends silent ones. Call it every second or so.
+    pub fn upkeep(&mut self) {
+        let now = self.now;
+        self.unproven.retain(|call| now - call.at < REWARM);
+        let (mut to_ping, mut to_end) = (Vec::new(), Vec::new());
+        for (&id, peer) in &mut self.peers {
+            let silence = peer.connection.as_ref().map(|connection| now - connection.heard);
+            if peer.is_warm
+                && silence.is_none_or(|it| it >= KEEP_WARM)
+                && peer.tended.is_none_or(|at| now - at >= REWARM)
+            {
+                peer.tended = Some(now);
+                to_ping.push(id);
+            }
+            to_end.extend(silence.filter(|&silence| silence >= FORGET).map(|_| id));
+        }
+        to_end.into_iter().for_each(|id| self.hang_up(id));
+        to_ping.into_iter().for_each(|id| self.send(id, Message::Ping));
+        self.peers.retain(|_, peer| peer.has_address || peer.connection.is_some());
+    }
+}
