@@ -58,7 +58,7 @@ pub enum Action {
     },
     /// Where a controller is. Comes before anything is sent to it by name.
     Contact(Contact),
-    /// A controller that has no contact here has called from this address. Streams to it go there.
+    /// A session with this controller has begun at this address. Streams to it try there first.
     Met {
         peer: NodeId,
         origin: SocketAddr,

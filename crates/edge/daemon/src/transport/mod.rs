@@ -113,13 +113,18 @@ impl Transport {
         }
     }
 
-    pub fn add_contact(&mut self, contact: &Contact) {
-        self.peers.entry(contact.id()).or_default().set_address(&contact.address);
+    /// A contact from the configuration. Nothing that is learned later displaces it.
+    pub fn configure(&mut self, contact: &Contact) {
+        self.peers.entry(contact.id()).or_default().addresses.configure(&contact.address);
     }
 
-    /// For a peer whose contact is not known. A contact that comes later takes its place.
+    pub fn add_contact(&mut self, contact: &Contact) {
+        self.peers.entry(contact.id()).or_default().addresses.learn(&contact.address);
+    }
+
+    /// Where a session with the peer has just begun.
     pub fn add_origin(&mut self, peer: NodeId, origin: SocketAddr) {
-        self.peers.entry(peer).or_default().set_address(&origin.to_string().into());
+        self.peers.entry(peer).or_default().caller = Some(origin);
     }
 
     /// Says how long ago the peer was last heard outside QUIC. A message for such a neighbour outlasts a partition as it

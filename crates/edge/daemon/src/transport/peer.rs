@@ -1,7 +1,6 @@
 //! Another controller: which connection to use for it, and when to dial it again.
 
 use std::net::SocketAddr;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use poletop_trust::Role;
@@ -9,12 +8,12 @@ use quinn_proto::ConnectionHandle;
 
 use super::bulk::Outbox;
 use super::settings::BRISK_RTT;
-use crate::host::Host;
+use crate::host::Addresses;
 
 #[derive(Default)]
 pub struct Peer {
-    contact: Option<(Arc<str>, Host)>,
-    /// Where it last called from, for a peer that no contact names.
+    pub addresses: Addresses,
+    /// Where it last called from, over QUIC or otherwise. Its contact may be stale, or there may be none.
     pub caller: Option<SocketAddr>,
     /// Of the last handshake with it.
     pub round_trip: Option<Duration>,
@@ -50,10 +49,11 @@ pub fn dialling_gap(own_role: Role, dials: u32) -> Duration {
 impl Peer {
     const MAX_PATIENCE: Duration = Duration::from_secs(5);
 
-    pub fn set_address(&mut self, address: &Arc<str>) {
-        if self.contact.as_ref().is_none_or(|(known, _)| known != address) && !address.is_empty() {
-            self.contact = Some((address.clone(), Host::new(address)));
-        }
+    /// Dials take turns among all the places where it may be, beginning where it last was.
+    fn next_address(&self) -> Option<SocketAddr> {
+        let others = self.addresses.all().filter(|&address| Some(address) != self.caller);
+        let all = Vec::from_iter(self.caller.into_iter().chain(others));
+        Some(all[(self.attempts as usize).checked_rem(all.len())?])
     }
 
     /// `None` if it is too soon, or there is nowhere to dial. `others` is how many dials of ours are under way.
@@ -68,7 +68,7 @@ impl Peer {
             return None;
         }
         self.next_dial = Some(now + Duration::from_millis(250) * (self.attempts + 1).min(4));
-        let address = self.contact.as_ref().and_then(|(_, host)| host.address()).or(self.caller)?;
+        let address = self.next_address()?;
         self.attempts = self.attempts.saturating_add(1);
         let expected = self.expected_until.map_or(Duration::ZERO, |until| until.saturating_duration_since(now));
         if self.attempts == 1 || !expected.is_zero() {

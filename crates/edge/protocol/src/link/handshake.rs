@@ -9,12 +9,15 @@ use super::clock::PeerClock;
 use super::security::{Agreed, Handshake};
 use super::session::{HELLO, Index, Session, WELCOME};
 use super::{Connection, Datagram, Event, Links, Route};
+use crate::budget::Budget;
 use crate::message::encode;
 use crate::{Instant, Message};
 
 /// A `HELLO` is repeated after this long, and then less and less often.
 const FIRST_REDIAL: Duration = Duration::from_millis(150);
 const LONGEST_REDIAL: Duration = Duration::from_millis(800);
+/// A `HELLO` has a reading of our clock in it, so one that is this old is made afresh, and its answer is not taken.
+const HELLO_LIFE: Duration = Duration::from_secs(60);
 /// Callers that have not yet used their keys. With more, the oldest makes way.
 const MOST_UNPROVEN: usize = 512;
 /// The two ends may call each other at once, and then each sends on a different session.
@@ -25,14 +28,16 @@ pub struct Dial {
     index: Index,
     hello: Vec<u8>,
     handshake: Box<dyn Handshake>,
+    made: Instant,
     sent: Instant,
     gap: Duration,
+    /// Whoever overhears a call can forge answers to it. This keeps them from using up [`Links::answers`].
+    answers: Budget<16, 10>,
 }
 
 /// A call that we have answered.
 pub struct Unproven {
     pub session: Session,
-    pub at: Instant,
     peer: NodeId,
     is_gateway: bool,
     clock: Instant,
@@ -61,15 +66,18 @@ impl Links {
         if !self.peers.get(&to).is_some_and(|peer| peer.has_address) || self.revoked.contains(&to) {
             return;
         }
-        if self.peers[&to].dial.is_none() {
+        let now = self.now;
+        if self.peers[&to].dial.as_ref().is_none_or(|dial| now - dial.made >= HELLO_LIFE) {
             let (index, introduction) = (self.new_index(), self.introduction());
             let (first, handshake) = self.security.initiate(&introduction);
             let hello = [&[HELLO][..], &index, &first].concat();
             self.owners.insert(index, to);
-            let dial = Dial { index, hello, handshake, sent: Instant::LONG_AGO, gap: FIRST_REDIAL / 2 };
-            self.peer(to).dial = Some(Box::new(dial));
+            let (sent, gap, answers) = (Instant::LONG_AGO, FIRST_REDIAL / 2, Budget::FULL);
+            let dial = Dial { index, hello, handshake, made: now, sent, gap, answers };
+            if let Some(stale) = self.peer(to).dial.replace(Box::new(dial)) {
+                self.owners.remove(&stale.index);
+            }
         }
-        let now = self.now;
         let Some(dial) = &mut self.peer(to).dial else { return };
         if now - dial.sent >= if is_alive { FIRST_REDIAL } else { dial.gap } {
             (dial.sent, dial.gap) = (now, (dial.gap * 2).min(LONGEST_REDIAL));
@@ -96,28 +104,23 @@ impl Links {
         if self.unproven.len() == MOST_UNPROVEN {
             self.unproven.pop_front();
         }
-        self.unproven.push_back(Unproven {
-            session,
-            at: self.now,
-            peer,
-            is_gateway,
-            clock,
-            hello: first.to_vec(),
-            welcome,
-        });
+        self.unproven.push_back(Unproven { session, peer, is_gateway, clock, hello: first.to_vec(), welcome });
     }
 
     pub(super) fn hear_welcome(&mut self, origin: SocketAddr, ours: Index, rest: &[u8]) {
         let dialled = self.owners.get(&ours).copied().zip(rest.split_first_chunk());
         let Some((id, (&theirs, second))) = dialled else { return self.counters.stray += 1 };
-        let Some(dial) = self.peer(id).dial.as_mut().filter(|dial| dial.index == ours) else { return };
-        let Some(agreed) = dial.handshake.finish(second) else { return self.counters.refused += 1 };
+        let dial = self.peers.get_mut(&id).and_then(|peer| peer.dial.as_mut());
+        let Some(dial) = dial.filter(|dial| dial.index == ours && self.now - dial.made < HELLO_LIFE) else { return };
+        if !(dial.answers.take(self.now) && self.answers.take(self.now)) {
+            return self.counters.deferred += 1;
+        }
+        // Another node may live at one of the peer's addresses, and the peer may yet answer at the other.
+        let agreed = dial.handshake.finish(second).filter(|agreed| agreed.peer == id);
+        let Some(agreed) = agreed else { return self.counters.refused += 1 };
         let was_repeated = dial.gap > FIRST_REDIAL;
         self.peer(id).dial = None;
         self.owners.remove(&ours);
-        if agreed.peer != id {
-            return self.counters.refused += 1;
-        }
         let is_gateway = agreed.is_gateway;
         if let Some((session, clock)) = self.admit(agreed, ours, theirs) {
             let mut clock = PeerClock::new(self.now, clock);
@@ -136,14 +139,15 @@ impl Links {
             return None;
         }
         let (boot, clock) = postcard::from_bytes(&agreed.payload).ok()?;
-        Some((Session::new(ours, theirs, boot, agreed.cipher), clock))
+        Some((Session::new(ours, theirs, boot, self.now, agreed.cipher), clock))
     }
 
     /// The caller has used its keys.
     pub(super) fn believe(&mut self, call: Unproven, origin: SocketAddr) -> Option<NodeId> {
-        let Unproven { session, at, peer, is_gateway, clock, .. } = call;
+        let Unproven { session, peer, is_gateway, clock, .. } = call;
+        let clock = PeerClock::new(session.opened, clock);
         (!self.revoked.contains(&peer)).then(|| {
-            self.install(peer, is_gateway, session, PeerClock::new(at, clock), origin);
+            self.install(peer, is_gateway, session, clock, origin);
             peer
         })
     }
@@ -161,7 +165,7 @@ impl Links {
         let connection =
             peer.connection.get_or_insert_with(|| Box::new(Connection::new(clock, origin, is_gateway, self.now)));
         connection.sessions.insert(0, session);
-        connection.origin = origin;
+        (connection.origin, connection.unanswered) = (origin, 0);
         let surplus = connection.sessions.drain(MOST_SESSIONS.min(connection.sessions.len())..);
         for session in ended.into_iter().flat_map(|ended| ended.sessions).chain(surplus) {
             self.owners.remove(&session.ours);

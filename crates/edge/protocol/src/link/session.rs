@@ -1,6 +1,9 @@
 //! One handshake's keys, and the layout of datagrams.
 
+use std::time::Duration;
+
 use super::security::Cipher;
+use crate::Instant;
 
 /// Names a session at its receiver. Each end chooses its own, at random.
 pub type Index = [u8; 3];
@@ -15,11 +18,15 @@ pub const RESET: u8 = 0x24;
 /// The kind, the receiver's index and a counter.
 pub const HEADER_BYTES: usize = 8;
 
+/// Nothing is taken on a session that is this old, so no datagram can be held back until its stamp has wrapped round.
+pub const LONGEST_SESSION: Duration = Duration::from_secs(2 * 86_400);
+
 pub struct Session {
     pub ours: Index,
     pub theirs: Index,
     /// Of the peer's start that made it.
     pub boot: u64,
+    pub opened: Instant,
     cipher: Box<dyn Cipher>,
     sent: u32,
     /// The highest counter received, and a bit for it and each of the 127 before.
@@ -33,13 +40,17 @@ pub enum Refusal {
 }
 
 impl Session {
-    pub fn new(ours: Index, theirs: Index, boot: u64, cipher: Box<dyn Cipher>) -> Session {
-        Session { ours, theirs, boot, cipher, sent: 0, highest: 0, seen: 1 }
+    pub fn new(ours: Index, theirs: Index, boot: u64, opened: Instant, cipher: Box<dyn Cipher>) -> Session {
+        Session { ours, theirs, boot, opened, cipher, sent: 0, highest: 0, seen: 1 }
     }
 
-    /// Whether it is time for new keys. There are as many counters again to use meanwhile.
-    pub fn is_worn(&self) -> bool {
-        self.sent > u32::MAX / 2
+    /// Whether it is time for new keys. There are as many counters again, and as much time again, to use meanwhile.
+    pub fn is_worn(&self, now: Instant) -> bool {
+        self.sent > u32::MAX / 2 || now - self.opened > LONGEST_SESSION / 2
+    }
+
+    pub fn has_expired(&self, now: Instant) -> bool {
+        now - self.opened > LONGEST_SESSION
     }
 
     pub fn seal(&mut self, plain: &[u8]) -> Option<Vec<u8>> {

@@ -5,13 +5,14 @@ use std::net::Ipv4Addr;
 
 use rustc_hash::FxBuildHasher;
 
-use super::session::RESET;
+use super::session::{LONGEST_SESSION, RESET, WELCOME};
 use super::upkeep::FORGET;
 use super::*;
 use crate::timing::OVERLOADED;
 
 const A: NodeId = NodeId(1);
 const B: NodeId = NodeId(2);
+const DAY: Duration = Duration::from_secs(86_400);
 
 /// Like Noise, each handshake agrees on a new key, and each datagram's tag depends on that, its sender and its counter.
 #[derive(Clone, Copy)]
@@ -373,4 +374,120 @@ fn a_node_is_overloaded_only_while_it_is_late_for_its_own_timer() {
         a.is_overloaded()
     };
     assert_eq!([OVERLOADED * 2, OVERLOADED].map(&mut when_late_by), [true, false]);
+}
+
+/// How old a message looks when it is delivered `delay` after it was sent.
+fn apparent_age(from: &mut Links, to: &mut Links, delay: Duration) -> Option<Duration> {
+    heard(to);
+    say(from, [1]);
+    let held = datagrams(from);
+    pass(delay, [from, to]);
+    deliver(to, &held);
+    std::iter::from_fn(|| to.poll_event())
+        .find_map(|event| if let Event::Message(sender, _) = event { Some(sender.sent) } else { None })
+        .map(|sent| to.now - sent)
+}
+
+#[track_caller]
+fn assert_ages_are_true(a: &mut Links, b: &mut Links) {
+    let delay = Duration::from_millis(500);
+    for age in [apparent_age(a, b, delay), apparent_age(b, a, delay)] {
+        assert!(age.is_some_and(|age| (delay..delay + delay / 50).contains(&age)), "it looks {age:?} old");
+    }
+}
+
+fn chat(a: &mut Links, b: &mut Links) {
+    for _ in 0..3 {
+        say(a, []);
+        exchange(a, b);
+        say(b, []);
+        exchange(a, b);
+    }
+}
+
+#[test]
+fn ages_are_true_again_as_soon_as_the_two_have_talked_after_one_clock_has_lost_any_time() {
+    for lost in [Duration::from_millis(30), Duration::from_millis(200), DAY, DAY * 30, DAY * 49, DAY * 50] {
+        let (mut a, mut b) = connected();
+        a.set_time(a.now + lost, Instant::NEVER);
+        chat(&mut a, &mut b);
+        assert_ages_are_true(&mut a, &mut b);
+    }
+}
+
+#[test]
+fn a_call_that_is_answered_after_a_month_makes_a_sound_session() {
+    let (mut a, mut b) = (node(A, 1), node(B, 2));
+    say(&mut a, []);
+    datagrams(&mut a);
+    pass(DAY * 30, [&mut a, &mut b]);
+    say(&mut a, []);
+    exchange(&mut a, &mut b);
+    assert_ages_are_true(&mut a, &mut b);
+}
+
+#[test]
+fn a_datagram_that_is_held_until_its_stamp_wraps_is_not_taken() {
+    let (mut a, mut b) = connected();
+    say(&mut a, [7]);
+    let held = datagrams(&mut a);
+    // A forged reset moves the two to another session, so that the held one's counter stays new.
+    let reset = [&[RESET][..], &held[0][1..4]].concat();
+    deliver(&mut a, [&reset]);
+    exchange(&mut a, &mut b);
+    pass(Duration::from_millis((1 << 32) + 50), [&mut a, &mut b]);
+    deliver(&mut b, &held);
+    assert!(heard(&mut b).1.is_empty());
+}
+
+#[test]
+fn keys_are_changed_before_they_expire_and_no_message_is_lost() {
+    let (mut a, mut b) = connected();
+    for _ in 0..50 {
+        pass(LONGEST_SESSION / 10, [&mut a, &mut b]);
+        assert_they_talk(&mut a, &mut b, [0, 0]);
+    }
+}
+
+#[test]
+fn a_peer_that_has_moved_is_found_at_its_contact() {
+    let (mut a, _) = connected();
+    let mut b = node(B, 3);
+    for _ in 0..2 * TRY_CONTACT_EVERY {
+        say(&mut a, []);
+        a.flush();
+        while let Some(Datagram { to, bytes }) = a.poll_datagram() {
+            if to != Route::Origin(address(1)) {
+                b.handle_datagram(address(1), &bytes);
+            }
+        }
+        datagrams(&mut b).iter().for_each(|bytes| a.handle_datagram(address(2), bytes));
+    }
+    assert_eq!(a.connection(B).map(|it| (it.boot(), it.origin)), Some((3, address(2))));
+}
+
+#[test]
+fn a_new_address_is_called_at_once_and_a_stranger_at_the_old_one_does_not_end_the_call() {
+    let (mut a, _) = connected();
+    let (mut b, mut stranger) = (node(B, 3), node(NodeId(3), 4));
+    a.note_move(B);
+    let hello = datagrams(&mut a);
+    for callee in [&mut stranger, &mut b] {
+        deliver(callee, &hello);
+        deliver(&mut a, &datagrams(callee));
+    }
+    assert_eq!(a.connection(B).unwrap().boot(), 3);
+}
+
+#[test]
+fn a_flood_of_forged_answers_costs_a_bounded_amount_and_holds_up_no_other_call() {
+    let (mut a, mut other) = (node(A, 1), node(NodeId(3), 2));
+    say(&mut a, []);
+    let forged = [&[WELCOME][..], &datagrams(&mut a)[0][1..4], &[0xff; 99]].concat();
+    deliver(&mut a, std::iter::repeat_n(&forged, 6_000));
+    assert!(a.counters.refused < 100, "{} were worked on", a.counters.refused);
+    a.introduce(NodeId(3));
+    a.send(NodeId(3), Message::Ping);
+    exchange(&mut a, &mut other);
+    assert_eq!(a.session_count(), 1);
 }

@@ -24,7 +24,7 @@ impl Links {
     /// Keeps warm sessions warm, and ends silent ones. Call it every second or so.
     pub fn upkeep(&mut self) {
         let now = self.now;
-        self.unproven.retain(|call| now - call.at < REWARM);
+        self.unproven.retain(|call| now - call.session.opened < REWARM);
         let (mut to_ping, mut to_end) = (Vec::new(), Vec::new());
         for (&id, peer) in &mut self.peers {
             let silence = peer.connection.as_ref().map(|connection| now - connection.heard);
