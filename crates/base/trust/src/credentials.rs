@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rustls::crypto::ring::sign::any_eddsa_type;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, TrustAnchor, UnixTime};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, TrustAnchor, UnixTime};
 use rustls::sign::CertifiedKey;
 use webpki::{EndEntityCert, KeyUsage};
 
@@ -69,6 +69,12 @@ impl Credentials {
 
     pub fn trust(&self) -> &Trust {
         &self.trust
+    }
+
+    /// Whether a tool such as curl would take the certificate from a server at this host.
+    pub fn serves(&self, host: &str) -> bool {
+        let named = EndEntityCert::try_from(&self.key.cert[0]).ok().zip(ServerName::try_from(host).ok());
+        named.is_some_and(|(certificate, host)| certificate.verify_is_valid_for_subject_name(&host).is_ok())
     }
 
     /// A secret that is the same at every start, and says nothing about the key or about other labels' secrets.

@@ -109,6 +109,7 @@ pub fn compile_with_fan_in(
     options: &Options,
     fan_in: usize,
 ) -> Result<Plan, Diagnostics> {
+    Gateways::check_names(grid)?;
     let (site_list, boards) = (Arc::new(SiteList::read(grid)), Board::read_all(grid)?);
     let planned =
         Passes { program, whole: grid, site_list: &site_list, options, fan_in }.plan_scopes(grid, None, &[])?;

@@ -200,3 +200,60 @@ fn equipment_columns_reach_their_gateways_and_bad_ones_are_explained() {
         assert!(error.contains(why), "{error}");
     }
 }
+
+#[test]
+fn a_second_run_keeps_the_equipment_that_was_set_by_hand_and_drops_what_the_grid_no_longer_gives() {
+    let (_folder, out) = scratch();
+    let with = |inverters: &str| {
+        let inverters = format!("id,bus,sunspec,steady_ms {inverters}");
+        init_with(&out, &[("bus", "id,controller b1,p"), ("inverter", &inverters)]).unwrap();
+    };
+    with("i1,b1,one:502,900 i2,b1,two:502,");
+    let mut config = gateway_of(&out, "bus/b1");
+    let entry = &mut config.sunspec[0];
+    (entry.unit, entry.nominal_v, entry.voltage_for) = (Some(5), Some(230.0), Some("bus/b1".into()));
+    let (device, address) = ("inverter/i3".into(), Some("three:502".into()));
+    config.sunspec.push(gateway::EquipmentConfig { device, address, ..Default::default() });
+    config.save(&out.gateway_config("bus/b1")).unwrap();
+
+    with("i1,b1,one:502, i2,b1,, i3,b1,,");
+    config.sunspec.remove(1);
+    config.sunspec[0].steady_ms = None;
+    assert_eq!(gateway_of(&out, "bus/b1"), config);
+}
+
+#[test]
+fn a_second_run_tells_every_profile_of_new_keepers_and_keeps_its_historian() {
+    let (_folder, out) = scratch();
+    let first = grid("id,substation,kind s,a,substation");
+    let mut book = AddressBook::new(&first, &out, 7400).unwrap();
+    let options = Options { operators: vec![("ann".into(), Access::Operate)], ..Options::default() };
+    init(&first, &out, &options, |member| book.place(member)).unwrap();
+    let (paths, historian) = ([out.operator("ann"), out.profile(Access::View)], Some("history:7450".to_owned()));
+    for path in &paths {
+        Profile { historian: historian.clone(), ..Profile::load(path).unwrap() }.save(path).unwrap();
+    }
+    init_in(&out, "id,substation,kind s,a,substation t,a,substation").unwrap();
+    for profile in paths.map(|path| Profile::load(&path).unwrap()) {
+        assert_eq!((profile.keepers.len(), &profile.historian), (2, &historian));
+    }
+}
+
+#[test]
+fn a_keeper_that_moves_gets_a_certificate_for_its_new_host() {
+    let (_folder, out) = scratch();
+    for (host, issued) in [("10.0.0.1", 1), ("10.0.0.1", 0), ("s.coop", 1), ("s.coop", 0)] {
+        let rows = format!("id,substation,kind,address s,a,substation,{host}:70");
+        assert_eq!(init_in(&out, &rows).unwrap().issued, issued);
+        assert!(load(&out, "s").1.serves(host));
+    }
+}
+
+#[test]
+fn no_name_is_given_twice() {
+    for (gateway, reason) in [("p", "a controller and a gateway"), ("view", "an operator and a")] {
+        let (_folder, out) = scratch();
+        let error = init_with(&out, &[("bus", &format!("id,controller,gateway b1,p,{gateway}"))]).unwrap_err();
+        assert!(error.to_string().contains(reason) && !out.0.exists(), "{error}");
+    }
+}

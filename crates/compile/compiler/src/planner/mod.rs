@@ -69,6 +69,7 @@ impl Planner {
     }
 
     pub fn plan(&mut self, program: &Program, grid: &Grid, options: &Options) -> Result<&Plan, Diagnostics> {
+        Gateways::check_names(grid)?;
         let Options { revision: _, lineage: _, keepers, revoked } = options;
         let controllers = grid.sheets.get("controller").map_or("", |sheet| sheet.text());
         let setting = format!("{program:?} {keepers:?} {revoked:?} {controllers} {:?}", Gateways::named_in(grid));

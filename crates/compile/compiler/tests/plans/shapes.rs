@@ -171,3 +171,19 @@ fn a_sweep_is_linear_in_the_feeder_and_takes_no_hop_for_each_line() {
         assert!(long.abs_diff(2 * short) < 10, "{name}: {short} and {long}");
     }
 }
+
+#[test]
+fn a_gateway_may_not_have_the_name_of_a_controller() {
+    let program = "table unit(id; controller) at controller. output on(unit; v: number) at unit. \
+                   failsafe on(U, 0) if unit(U, _). on(U, 1) if unit(U, _).";
+    let program = poletop_language::check("on.rules", program).unwrap();
+    for (pole, gateway, is_refused) in [("p", "g", false), ("p", "p", true), ("unit/u", "", true)] {
+        let controllers = ("controller".to_owned(), format!("id,substation\n{pole},a\n"));
+        let units = ("unit".to_owned(), format!("id,controller,gateway\nu,{pole},{gateway}\n"));
+        let (grid, options) = (Grid::parse([controllers, units]).unwrap(), Options::default());
+        let afresh = compile(&program, &grid, &options).err();
+        for refusal in [afresh, poletop_compiler::Planner::default().plan(&program, &grid, &options).err()] {
+            assert_eq!(refusal.is_some_and(|it| it.to_string().contains("a controller and a gateway")), is_refused);
+        }
+    }
+}

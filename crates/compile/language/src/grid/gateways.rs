@@ -6,9 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::{Grid, Sheet};
+use crate::{Diagnostic, Diagnostics, Grid, Sheet};
 
 /// By table, and then by id.
 type Cells<'a> = BTreeMap<&'a str, FxHashMap<&'a str, &'a str>>;
@@ -37,6 +37,23 @@ impl<'a> Gateways<'a> {
         let tables = grid.sheets.iter().filter(|(table, _)| *table != "controller");
         let named = tables.map(|(table, sheet)| (table.as_str(), Vec::from_iter(cells(sheet, "gateway"))));
         named.filter(|(_, rows)| !rows.is_empty()).collect()
+    }
+
+    /// Sessions and revocations go by name alone, so no gateway may have a controller's.
+    pub fn check_names(grid: &Grid) -> Result<(), Diagnostics> {
+        let controllers = grid.sheets.get("controller").into_iter().flat_map(|sheet| cells(sheet, "id"));
+        let controllers: FxHashSet<&str> = controllers.map(|(id, _)| id).collect();
+        let named = Gateways::named_in(grid).into_iter().flat_map(|(_, rows)| rows).map(|(_, name)| name);
+        let is_a_rows_own = |name: &&str| {
+            let place = name.split_once('/').and_then(|(table, id)| Some((grid.sheets.get(table)?, id)));
+            place.is_some_and(|(sheet, id)| cells(sheet, "id").any(|(other, _)| other == id))
+        };
+        let clashes = named.filter(|name| controllers.contains(name));
+        let Some(name) = clashes.chain(controllers.iter().copied().filter(is_a_rows_own)).min() else { return Ok(()) };
+        let error = Diagnostic::error(format!("`{name}` is the name of both a controller and a gateway"));
+        Err(error
+            .help("give the gateway a name of its own in the `gateway` column, even if the two share a board")
+            .into())
     }
 
     /// The name in the certificate of this device's gateway.

@@ -111,22 +111,29 @@ fn number<T: FromStr>(row: Row, column: &str) -> Result<Option<T>> {
     row.cell(column).map(parse).transpose()
 }
 
-/// Brings a configuration's list up to date with the grid's, if the grid has such a column. An entry keeps the
-/// settings that the grid does not give. One on a serial port stays as it is, since a grid cannot name those.
-pub fn update(configured: &mut Vec<EquipmentConfig>, from_grid: Option<&[EquipmentConfig]>) {
-    let Some(from_grid) = from_grid else { return };
+/// Brings a configuration's list up to date with the grid's. `before` is what the grid gave last time, so whatever
+/// differs from that was set by hand. That stays, unless the grid now gives it.
+pub fn update(configured: &mut Vec<EquipmentConfig>, before: &[EquipmentConfig], from_grid: &[EquipmentConfig]) {
     let earlier = std::mem::take(configured);
-    for entry in from_grid.iter().cloned() {
-        let old = earlier.iter().find(|old| old.device == entry.device).cloned().unwrap_or_default();
+    let find = |list: &[EquipmentConfig], device: &str| list.iter().find(|it| it.device == device).cloned();
+    for new in from_grid.iter().cloned() {
+        let [old, given] = [&earlier, before].map(|list| find(list, &new.device).unwrap_or_default());
         configured.push(EquipmentConfig {
+            unit: merge(new.unit, old.unit, given.unit),
             timeout_ms: old.timeout_ms,
-            write_gap_ms: entry.write_gap_ms.or(old.write_gap_ms),
-            steady_ms: entry.steady_ms.or(old.steady_ms),
-            revert_s: entry.revert_s.or(old.revert_s),
-            nominal_v: entry.nominal_v.or(old.nominal_v),
-            ..entry
+            write_gap_ms: merge(new.write_gap_ms, old.write_gap_ms, given.write_gap_ms),
+            steady_ms: merge(new.steady_ms, old.steady_ms, given.steady_ms),
+            revert_s: merge(new.revert_s, old.revert_s, given.revert_s),
+            nominal_v: merge(new.nominal_v, old.nominal_v, given.nominal_v),
+            voltage_for: merge(new.voltage_for, old.voltage_for, given.voltage_for),
+            ..new
         });
     }
-    let is_own = |old: &EquipmentConfig| old.serial.is_some() && from_grid.iter().all(|it| it.device != old.device);
-    configured.extend(earlier.into_iter().filter(is_own));
+    // A grid cannot name a serial port.
+    let is_by_hand = |old: &EquipmentConfig| old.serial.is_some() || find(before, &old.device).is_none();
+    configured.extend(earlier.into_iter().filter(|old| is_by_hand(old) && find(from_grid, &old.device).is_none()));
+}
+
+fn merge<T: PartialEq>(from_grid: Option<T>, configured: Option<T>, given_before: Option<T>) -> Option<T> {
+    from_grid.or(if configured == given_before { None } else { configured })
 }

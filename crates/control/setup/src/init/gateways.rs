@@ -12,7 +12,7 @@ use crate::{Member, Membership};
 /// A row may reach its controller through this many others, as an inverter does through its bus.
 const LONGEST_CHAIN: u32 = 4;
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, Default)]
 pub struct GatewayPlan {
     /// As in its certificate.
     pub name: String,
@@ -20,14 +20,13 @@ pub struct GatewayPlan {
     pub contacts: Vec<String>,
     /// Its buses that name a SunSpec device and no `nominal_v`, as `bus/b3`. They will report no voltage.
     pub without_nominal_v: Vec<String>,
-    /// `None` if no table of the grid has such a column.
-    pub(super) sunspec: Option<Vec<EquipmentConfig>>,
-    pub(super) modbus: Option<Vec<EquipmentConfig>>,
+    pub(super) sunspec: Vec<EquipmentConfig>,
+    pub(super) modbus: Vec<EquipmentConfig>,
 }
 
 impl GatewayPlan {
     pub(super) fn needs_socket(&self) -> bool {
-        self.sunspec.iter().chain(&self.modbus).all(Vec::is_empty)
+        self.sunspec.is_empty() && self.modbus.is_empty()
     }
 }
 
@@ -68,18 +67,10 @@ pub fn plan_gateways(grid: &Grid, membership: &Membership) -> Result<Vec<Gateway
             }
         }
     }
-    let [has_sunspec, has_modbus] =
-        ["sunspec", "modbus"].map(|it| grid.sheets.values().any(|sheet| sheet.column(it).is_some()));
     let plan = |(name, (contacts, listed)): (String, (_, Listed))| {
         let without_nominal_v = listed.without_nominal_v();
         let (sunspec, modbus) = listed.finish()?;
-        Ok(GatewayPlan {
-            name,
-            contacts,
-            without_nominal_v,
-            sunspec: has_sunspec.then_some(sunspec),
-            modbus: has_modbus.then_some(modbus),
-        })
+        Ok(GatewayPlan { name, contacts, without_nominal_v, sunspec, modbus })
     };
     gateways.into_iter().map(plan).collect()
 }

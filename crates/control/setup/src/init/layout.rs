@@ -9,6 +9,7 @@ pub(super) const CREDENTIALS: &str = "credentials.pem";
 pub(super) const DATA: &str = "data";
 pub(super) const COUNTERS: &str = "counters.json";
 pub(super) const SOCKET: &str = "data/equipment.sock";
+const OPERATORS: &str = "operators";
 const CONFIG: &str = "node.toml";
 
 /// The folder that `init` fills.
@@ -34,7 +35,16 @@ impl Layout {
     }
 
     pub fn operator(&self, name: &str) -> PathBuf {
-        self.0.join("operators").join(file_name(name) + ".toml")
+        self.0.join(OPERATORS).join(file_name(name) + ".toml")
+    }
+
+    /// The files that may be operators' profiles.
+    pub(super) fn profiles(&self) -> std::io::Result<Vec<PathBuf>> {
+        let folder = self.0.join(OPERATORS);
+        if !folder.exists() {
+            return Ok(Vec::new());
+        }
+        std::fs::read_dir(folder)?.map(|entry| Ok(entry?.path())).collect()
     }
 
     /// Holds a folder for each gateway.

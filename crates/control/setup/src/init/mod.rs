@@ -9,6 +9,7 @@ mod gateways;
 mod layout;
 mod writer;
 
+use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -17,7 +18,7 @@ pub use addresses::{AddressBook, Addresses, Endpoint};
 use anyhow::{Context, Result, ensure};
 pub use gateways::{GatewayPlan, plan_gateways};
 pub use layout::Layout;
-use poletop_language::{Grid, Sheet};
+use poletop_language::{Gateways, Grid, Sheet};
 use poletop_trust::{Access, Authority};
 use rayon::prelude::*;
 
@@ -57,13 +58,18 @@ pub fn init(
     options: &Options,
     place: impl FnMut(&Member) -> Result<Addresses>,
 ) -> Result<Deployment> {
-    let earlier = earlier_keepers(out)?;
+    Gateways::check_names(grid)?;
+    let earlier_grid = out.grid().exists().then(|| Grid::load(&out.grid())).transpose()?;
+    let earlier = earlier_grid.as_ref().map(|grid| earlier_keepers(grid, out)).transpose()?;
     let names = earlier.as_ref().map(|keepers| keepers.iter().map(|keeper| keeper.name.clone()).collect());
     let membership = Membership::with_keepers(grid, names)?;
     let placed = membership.members.iter().map(place).collect::<Result<Vec<_>>>()?;
     let addresses = membership.members.iter().map(|member| member.name.as_str()).zip(&placed).collect();
 
     let gateways = if options.skip_gateways { Vec::new() } else { plan_gateways(grid, &membership)? };
+    check_operator_names(options, &membership, &gateways)?;
+    let before =
+        earlier_grid.filter(|_| !options.skip_gateways).map(|grid| earlier_gateways(&grid)).unwrap_or_default();
     let mut writer = Writer { out, options, authority: authority(out)?, addresses, keepers: Vec::new() };
     // A first keeper that has since left the grid stays in the list, as it was.
     let retired = |name: &str| earlier.iter().flatten().find(|keeper| keeper.name == name).cloned();
@@ -74,7 +80,9 @@ pub fn init(
         issued += usize::from(writer.controller_credentials(member)?);
         writer.controller_config(member, &membership)?;
     }
-    gateways.par_iter().try_for_each(|gateway| writer.gateway(gateway))?;
+    gateways.par_iter().try_for_each(|gateway| {
+        writer.gateway(gateway, before.get(&gateway.name).unwrap_or(&GatewayPlan::default()))
+    })?;
     writer.operators(&membership)?;
     let grid = with_addresses(grid, placed.iter().map(|at| at.peers.known_as.as_str()))?;
     replace_grid(&grid, &out.grid()).with_context(|| format!("cannot write {}", out.grid().display()))?;
@@ -83,15 +91,31 @@ pub fn init(
     Ok(Deployment { grid, membership, issued, gateways, without_nominal_v })
 }
 
-fn earlier_keepers(out: &Layout) -> Result<Option<Vec<Peer>>> {
-    if !out.grid().exists() {
-        return Ok(None);
+/// A revocation goes by name alone, so revoking such a person would shut the node out as well.
+fn check_operator_names(options: &Options, membership: &Membership, gateways: &[GatewayPlan]) -> Result<()> {
+    let nodes = || membership.members.iter().map(|it| &it.name).chain(gateways.iter().map(|it| &it.name));
+    for name in Access::ALL.map(Access::word).into_iter().chain(options.operators.iter().map(|(name, _)| name.as_str()))
+    {
+        ensure!(
+            nodes().all(|node| node != name),
+            "`{name}` is the name of both an operator and a controller or gateway"
+        );
     }
+    Ok(())
+}
+
+/// By name. A grid that gives none can have put nothing in any gateway's file.
+fn earlier_gateways(grid: &Grid) -> HashMap<String, GatewayPlan> {
+    let plans = Membership::of(grid).ok().and_then(|membership| plan_gateways(grid, &membership).ok());
+    plans.into_iter().flatten().map(|plan| (plan.name.clone(), plan)).collect()
+}
+
+fn earlier_keepers(grid: &Grid, out: &Layout) -> Result<Vec<Peer>> {
     ensure!(out.authority_key().exists(), "{} has a grid but no authority.key: use another folder", out.0.display());
-    let members = Membership::of(&Grid::load(&out.grid())?)?.members;
+    let members = Membership::of(grid)?.members;
     let config = members.iter().map(|member| out.config(&member.name)).find(|path| path.exists());
     let config = config.context("every controller's node.toml is gone, and with them the list of the first keepers")?;
-    Ok(Some(Config::read(&config)?.keepers))
+    Ok(Config::read(&config)?.keepers)
 }
 
 fn authority(out: &Layout) -> Result<Authority> {

@@ -36,10 +36,12 @@ impl Writer<'_> {
 
     /// Says whether they are new.
     fn credentials(&self, path: &Path, identity: &Identity, served_at: Option<&Address>) -> Result<bool> {
-        if Credentials::load(path).is_ok_and(|held| self.is_current(&held, identity)) {
+        let host = served_at.map(Address::host);
+        let will_do = |held: Credentials| self.is_current(&held, identity) && host.is_none_or(|it| held.serves(it));
+        if Credentials::load(path).is_ok_and(will_do) {
             return Ok(false);
         }
-        self.authority.issue_at(identity, served_at.map(Address::host))?.save(path)?;
+        self.authority.issue_at(identity, host)?.save(path)?;
         Ok(true)
     }
 
@@ -75,14 +77,15 @@ impl Writer<'_> {
         Config { listen, api, keepers, contacts, link, gateway, ..Config::read(&path)? }.save(&path)
     }
 
-    pub fn gateway(&self, plan: &GatewayPlan) -> Result<()> {
+    /// `before` is its plan for the grid that `init` was last given.
+    pub fn gateway(&self, plan: &GatewayPlan, before: &GatewayPlan) -> Result<()> {
         let (name, path) = (&plan.name, self.out.gateway_config(&plan.name));
         self.credentials(&self.out.gateway_credentials(name), &Identity::gateway(name), None)?;
         let earlier = path.exists().then(|| gateway::Config::read(&path)).transpose()?;
         let mut config = earlier.clone().map_or_else(|| self.new_gateway_config(plan), Ok)?;
         config.contacts = plan.contacts.iter().filter_map(|contact| self.peer(contact)).collect();
-        equipment::update(&mut config.sunspec, plan.sunspec.as_deref());
-        equipment::update(&mut config.modbus, plan.modbus.as_deref());
+        equipment::update(&mut config.sunspec, &before.sunspec, &plan.sunspec);
+        equipment::update(&mut config.modbus, &before.modbus, &plan.modbus);
         if earlier.as_ref() == Some(&config) { Ok(()) } else { config.save(&path) }
     }
 
@@ -98,20 +101,28 @@ impl Writer<'_> {
     }
 
     /// Each profile lists all who could ever be keepers, the first keepers first, so that it outlives a replacement.
+    /// That goes for the people of earlier runs too.
     pub fn operators(&self, membership: &Membership) -> Result<()> {
         let api = |member: &Member| {
             Some(KeeperApi { name: member.name.clone(), address: self.api(member)?.known_as.as_str().to_owned() })
         };
         let mut keepers: Vec<_> = membership.members.iter().filter_map(api).collect();
         keepers.sort_by_key(|keeper| !membership.keepers.contains(&keeper.name));
+        for (path, held) in
+            self.out.profiles()?.into_iter().filter_map(|it| Some((it.clone(), Profile::load(&it).ok()?)))
+        {
+            if held.credentials.pem().ends_with(self.authority.certificate_pem()) {
+                Profile { keepers: keepers.clone(), ..held }.save(&path)?;
+            }
+        }
         let standard = Access::ALL.map(|access| (access.word().to_owned(), access));
         for (name, access) in standard.iter().chain(&self.options.operators) {
             let (path, identity) = (self.out.operator(name), Identity::operator(name, *access));
-            let credentials = match Profile::load(&path) {
-                Ok(held) if self.is_current(&held.credentials, &identity) => held.credentials,
-                _ => self.authority.issue(&identity)?,
-            };
-            Profile { historian: None, keepers: keepers.clone(), credentials }.save(&path)?;
+            let held = Profile::load(&path).ok();
+            if !held.as_ref().is_some_and(|held| self.is_current(&held.credentials, &identity)) {
+                let (historian, credentials) = (held.and_then(|held| held.historian), self.authority.issue(&identity)?);
+                Profile { historian, keepers: keepers.clone(), credentials }.save(&path)?;
+            }
         }
         Ok(())
     }

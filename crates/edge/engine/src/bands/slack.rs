@@ -119,24 +119,28 @@ pub struct Registers<'a> {
 impl Registers<'_> {
     /// Keeps a comparison as true, or as false, as it is.
     pub fn keep_outcome(&mut self, left: &Formula, op: Compare, right: &Formula) {
+        let slacks = self.of_comparison(left, op, right);
+        self.hold_both([left, right], slacks);
+    }
+
+    fn of_comparison(&self, left: &Formula, op: Compare, right: &Formula) -> [Slack; 2] {
         let difference = i128::from(self.value(left)) - i128::from(self.value(right));
         // The comparison changes when the difference passes from `last` to the next word.
         let last = match op {
             Compare::Le | Compare::Gt => 0,
             Compare::Lt | Compare::Ge => -1,
-            Compare::Eq | Compare::Ne if difference == 0 => {
-                return [left, right].into_iter().for_each(|side| self.hold(side, Slack::NONE));
-            }
+            Compare::Eq | Compare::Ne if difference == 0 => return [Slack::NONE; 2],
             Compare::Eq | Compare::Ne => -i128::from(difference < 0),
         };
         let room = match difference <= last {
             true => Room { above: (last - difference) as f32, ..Room::ANY },
             false => Room { below: (difference - last - 1) as f32, ..Room::ANY },
         };
-        self.share(Slack::firm(room), [(left, 1.0), (right, -1.0)], false);
+        self.share(Slack::firm(room), [(left, 1.0), (right, -1.0)], false)
     }
 
-    /// Narrows the slacks of the formula's variables, so that its value keeps within `slack`.
+    /// Narrows the slacks of the formula's variables, so that its value keeps within `slack`. Each operand is visited
+    /// once, with all that is asked of it: a second visit would double the work at each level of nesting.
     pub fn hold(&mut self, formula: &Formula, slack: Slack) {
         match formula {
             _ if slack == Slack::ANY => {}
@@ -145,8 +149,15 @@ impl Registers<'_> {
                 self.slacks.get_mut(*register as usize).into_iter().for_each(|own| own.narrow(slack));
             }
             Formula::Unary(op, operand) => self.hold(operand, before_unary(*op, self.value(operand), slack)),
-            Formula::Binary(op, left, right) => self.hold_binary(*op, left, right, slack),
+            Formula::Binary(op, left, right) => {
+                let slacks = self.before_binary(*op, left, right, slack);
+                self.hold_both([left, right], slacks);
+            }
         }
+    }
+
+    fn hold_both(&mut self, operands: [&Formula; 2], slacks: [Slack; 2]) {
+        operands.into_iter().zip(slacks).for_each(|(operand, slack)| self.hold(operand, slack));
     }
 
     /// Keeps the operand of each square root on its side of zero, since below zero it is a fault.
@@ -163,7 +174,8 @@ impl Registers<'_> {
         }
     }
 
-    fn hold_binary(&mut self, op: Binary, left: &Formula, right: &Formula, slack: Slack) {
+    /// The slacks of the operands, where `slack` is that of the result.
+    fn before_binary(&self, op: Binary, left: &Formula, right: &Formula, slack: Slack) -> [Slack; 2] {
         let (a, b) = (self.value(left), self.value(right));
         let (x, y) = (a as f32 / ONE, b as f32 / ONE);
         match op {
@@ -171,38 +183,37 @@ impl Registers<'_> {
             Binary::Subtract => self.share(slack, [(left, 1.0), (right, -1.0)], false),
             Binary::Multiply => self.share(slack, [(left, y), (right, x)], self.varies(left) && self.varies(right)),
             Binary::Divide => {
-                self.share(slack, [(left, 1.0 / y), (right, -x / (y * y))], self.varies(right));
+                let [dividend, mut divisor] =
+                    self.share(slack, [(left, 1.0 / y), (right, -x / (y * y))], self.varies(right));
                 // However small the divisor is, it must stay well away from zero.
-                self.hold(right, slack.divided(-x / (y * y)).near(b.unsigned_abs() as f32));
+                divisor.narrow(slack.divided(-x / (y * y)).near(b.unsigned_abs() as f32));
+                [dividend, divisor]
             }
-            Binary::Min => [(left, a), (right, b)].into_iter().for_each(|(side, word)| {
-                self.hold(side, slack.of_minimum(a.min(b), word));
-            }),
-            Binary::Max => [(left, a), (right, b)].into_iter().for_each(|(side, word)| {
-                self.hold(side, slack.of_maximum(a.max(b), word));
-            }),
+            Binary::Min => [a, b].map(|word| slack.of_minimum(a.min(b), word)),
+            Binary::Max => [a, b].map(|word| slack.of_maximum(a.max(b), word)),
             Binary::Mod => {
                 let remainder = a.checked_rem_euclid(b).unwrap_or(0) as f32;
                 let mut slack = slack;
                 slack.narrow(Slack { calm: Room { below: remainder, above: y.abs() * ONE - remainder }, ..Slack::ANY });
-                self.hold(left, slack);
-                self.hold(right, Slack::BUSY);
+                [slack, Slack::BUSY]
             }
             Binary::NotBelow | Binary::NotAbove => {
-                self.hold(left, slack);
-                self.keep_outcome(left, if op == Binary::NotBelow { Compare::Ge } else { Compare::Le }, right);
+                let test = if op == Binary::NotBelow { Compare::Ge } else { Compare::Le };
+                let [mut value, bound] = self.of_comparison(left, test, right);
+                value.narrow(slack);
+                [value, bound]
             }
         }
     }
 
     /// Shares `slack` equally between those of two operands that can move. Each comes with its gain.
-    fn share(&mut self, slack: Slack, operands: [(&Formula, f32); 2], is_curved: bool) {
+    fn share(&self, slack: Slack, operands: [(&Formula, f32); 2], is_curved: bool) -> [Slack; 2] {
         let moving = operands.iter().filter(|(operand, _)| self.varies(operand)).count() as f32;
-        for (operand, gain) in operands {
+        operands.map(|(operand, gain)| {
             let own = slack.divided(gain * moving);
             let size = (self.value(operand).unsigned_abs() as f32).max(ONE);
-            self.hold(operand, if is_curved { own.near(size) } else { own });
-        }
+            if is_curved { own.near(size) } else { own }
+        })
     }
 
     fn value(&self, formula: &Formula) -> Word {
@@ -241,6 +252,28 @@ fn before_unary(op: Unary, operand: Word, slack: Slack) -> Slack {
                 below: whole(room.below) + fraction,
                 above: whole(room.above) + ONE - 1.0 - fraction,
             })
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// If any operand were visited twice, this would take 2^100 steps.
+    #[test]
+    fn a_deep_formula_of_any_operator_is_held_in_good_time() {
+        use Binary::*;
+        for op in [Add, Subtract, Multiply, Divide, Min, Max, Mod, NotBelow, NotAbove] {
+            for is_left in [false, true] {
+                let nest = |inner, _| {
+                    let (inner, other) = (Box::new(inner), Box::new(Formula::Register(0)));
+                    if is_left { Formula::Binary(op, inner, other) } else { Formula::Binary(op, other, inner) }
+                };
+                let (formula, mut slacks) = ((0..100).fold(Formula::Register(0), nest), [Slack::ANY]);
+                Registers { values: &[1_000_000], slacks: &mut slacks }.hold(&formula, Slack::NONE);
+                assert_ne!(slacks, [Slack::ANY], "{op:?}");
+            }
         }
     }
 }
