@@ -113,6 +113,7 @@ impl Rival for Gateway {
                 version: last.as_ref().map_or(1, |last| last.version + 1),
                 host: self.host.clone(),
                 lease: Some(lease),
+                hold: None,
             };
             self.actions.push_back(Action::Write(last.insert(write).clone()));
         }

@@ -22,6 +22,19 @@ pub struct Write<Time> {
     pub host: Arc<str>,
     /// `None` for an output that is declared `hold`.
     pub lease: Option<Lease<Time>>,
+    /// Only for an output that is declared `hold`.
+    pub hold: Option<Hold<Time>>,
+}
+
+/// What takes the place of a lease for an output that is declared `hold`. Its value may stay for ever, but it may be
+/// sent only while the rules ask for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hold<Time> {
+    /// Unless this is renewed, the device is left as it is from then on, whatever it has.
+    pub asked_until: Time,
+    /// The device may have had this command already, as from the gateway's last start. If it shows the value, it is
+    /// not to be actuated again.
+    pub may_be_in_force: bool,
 }
 
 /// Unless it is renewed, the output goes to `failsafe` when the gateway's clock reads `expires`.
@@ -44,11 +57,28 @@ pub enum Source {
 }
 
 impl<Time: Copy + Ord> Write<Time> {
-    /// The same write, with the end of its lease changed or put on another clock.
-    pub fn map_expiry<Other>(self, change: impl FnOnce(Time) -> Other) -> Write<Other> {
-        let Write { device, output, value, source, revision, version, host, lease } = self;
-        let lease = lease.map(|lease| Lease { failsafe: lease.failsafe, expires: change(lease.expires) });
-        Write { device, output, value, source, revision, version, host, lease }
+    /// The same write, with the end of its lease or of its hold changed, or put on another clock.
+    pub fn map_expiry<Other>(self, change: impl Fn(Time) -> Other) -> Write<Other> {
+        let Write { device, output, value, source, revision, version, host, lease, hold } = self;
+        let lease = lease.map(|Lease { failsafe, expires }| Lease { failsafe, expires: change(expires) });
+        let hold = hold.map(|it| Hold { asked_until: change(it.asked_until), may_be_in_force: it.may_be_in_force });
+        Write { device, output, value, source, revision, version, host, lease, hold }
+    }
+
+    /// Moves the end of its lease or of its hold.
+    pub fn renew(&mut self, until: Time) {
+        self.lease.iter_mut().for_each(|lease| lease.expires = until);
+        self.hold.iter_mut().for_each(|hold| hold.asked_until = until);
+    }
+
+    /// The end of its lease or of its hold.
+    pub fn granted_until(&self) -> Option<Time> {
+        self.expires().or(self.hold.map(|hold| hold.asked_until))
+    }
+
+    /// Whether it is for an output that is declared `hold`, and no fresh answer asks for it.
+    pub fn is_left_alone(&self, now: Time) -> bool {
+        self.hold.is_some_and(|hold| hold.asked_until <= now)
     }
 
     pub fn failsafe(&self) -> Option<Number> {

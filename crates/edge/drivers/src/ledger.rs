@@ -38,7 +38,7 @@ impl Ledger {
 
     pub fn renew(&self, name: &OutputName, expires: Duration) {
         if let Some(entry) = self.outputs.borrow_mut().get_mut(name) {
-            entry.write.lease.iter_mut().for_each(|lease| lease.expires = expires);
+            entry.write.renew(expires);
         }
     }
 

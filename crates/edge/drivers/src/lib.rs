@@ -37,7 +37,7 @@ use hub::{Command, Hub};
 pub use interface::{Event, Sample, Status, Write, now};
 use ledger::Ledger;
 use poletop_plan::DeviceName;
-pub use poletop_plan::write::{Lease, Source};
+pub use poletop_plan::write::{Hold, Lease, Source};
 use tokio::sync::mpsc::{Receiver, UnboundedReceiver, UnboundedSender, channel, unbounded_channel};
 
 /// If the gateway falls this many polls behind, further samples are dropped. Statuses never are.
@@ -89,7 +89,7 @@ impl Drivers {
         self.send(Command::Write(write));
     }
 
-    /// Moves the end of the last write's lease.
+    /// Moves the end of the last write's lease, or of its hold.
     pub fn renew(&self, device: &DeviceName, output: &Arc<str>, expires: Duration) {
         self.send(Command::Renew((device.clone(), output.clone()), expires));
     }

@@ -169,7 +169,10 @@ impl Leaf {
                     OutputKind::State(_) => devices.states.obey(output, &command, frame.oldest, out).then_some(0),
                     _ => devices.outputs.obey(port, &output.kind, &command, &grant, out),
                 };
-                if version.is_some() || !matches!(output.kind, OutputKind::State(_)) {
+                // A state, or an output that is declared `hold`, may find that the readings were too old to change it.
+                let needs_young_readings =
+                    matches!((&output.kind, &command), (OutputKind::State(_), _) | (OutputKind::Hold, Command::Set(_)));
+                if version.is_some() || !needs_young_readings {
                     let (command, revision, answer) = (command.clone(), grant.revision, Some(answer.remote()));
                     devices.outputs.note_obeyed(port, Obeyed { command, revision, answer });
                 }

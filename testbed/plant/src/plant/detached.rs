@@ -79,5 +79,5 @@ impl Plant {
 
 fn unleased(device: DeviceName, output: &str, value: Number) -> Write {
     let (output, source, revision, host) = (output.into(), Source::Rule, Revision(0), "".into());
-    Write { device, output, value, source, revision, version: 0, host, lease: None }
+    Write { device, output, value, source, revision, version: 0, host, lease: None, hold: None }
 }

@@ -198,3 +198,23 @@ fn an_output_that_is_declared_hold_is_owed_its_value_and_never_a_failsafe() {
         taps(story).push(again);
     });
 }
+
+/// The tap is 515 from the sixth round on. This writes that again in the last round, as a new version.
+fn set_again(story: &mut Story) {
+    let Some(Trace::Served { outputs, .. }) = story.a.last_mut() else { panic!("not served") };
+    outputs[0].1 = 7;
+    let again = Write { at: ms(200 * ROUNDS + 60), version: 7, ..taps(story)[4] };
+    taps(story).push(again);
+}
+
+#[test]
+fn an_output_that_is_declared_hold_is_not_set_again_unless_the_rules_have_let_it_go() {
+    breaks(&["duplicate"], set_again);
+    // A gateway that claims that they did is held to the reference.
+    breaks(&["phantom"], |story| {
+        set_again(story);
+        let last_but_one = story.a.len() - 3;
+        let Trace::Served { outputs, .. } = &mut story.a[last_but_one] else { panic!("not served") };
+        outputs[0].2 = Command::Hold;
+    });
+}

@@ -154,16 +154,21 @@ impl Client {
     }
 
     fn update(&self, state: &mut State, output: &OutputName) -> io::Result<()> {
-        // A value whose lease has ended is not sent. The gateway's lapse follows, and is.
-        let Some(write) = self.ledger.newest(output).filter(|write| !write.has_expired(now())) else { return Ok(()) };
+        // A value whose lease has ended is not sent. The gateway's lapse follows, and is. Nor is a command that
+        // the rules no longer give.
+        let is_current = |write: &Write| !write.has_expired(now()) && !write.is_left_alone(now());
+        let Some(write) = self.ledger.newest(output).filter(is_current) else { return Ok(()) };
         if !state.accepts(output) && !state.is_watching {
             return Ok(());
         }
         // A write that differs only in when it expires is a renewal.
         let is_same = |known: &Write| known.clone().map_expiry(drop) == write.clone().map_expiry(drop);
         let message = match state.known.get(output).filter(|(known, _)| is_same(known)) {
+            // The client has no lease to keep for an output that is declared `hold`.
+            Some((_, true)) if write.hold.is_some() => return Ok(()),
             Some((_, true)) => ToClient::renew(&write),
-            known => ToClient::write(&write, known.is_none()),
+            Some((_, false)) => ToClient::write(&write, false),
+            None => ToClient::write(&write, !write.hold.is_some_and(|hold| hold.may_be_in_force)),
         };
         let mut line = message.to_line();
         let sent = self.send(&line)?;

@@ -39,6 +39,7 @@ pub fn rule(id: &str, output: &str, value: f64, lease: Duration) -> Write {
         version: 1,
         host: "p1".into(),
         lease: Some(Lease { failsafe: Number::from_f64(1.5), expires: now() + lease }),
+        hold: None,
     }
 }
 
