@@ -24,10 +24,15 @@ impl<'p> Reference<'p> {
 
     /// The rows of a live view that any of these readings could affect.
     pub fn rows_affected_by(&self, view: RelationId, readings: &[(RelationId, &str)]) -> Vec<Outline> {
+        self.first_affecting(view, readings).into_iter().map(|(row, _)| row).collect()
+    }
+
+    /// The same, for a view or an output. Each row comes with the place of the first of the readings that could affect it.
+    pub fn first_affecting(&self, view: RelationId, readings: &[(RelationId, &str)]) -> Vec<(Outline, usize)> {
         let nodes = readings.iter().map(|&(input, device)| self.skeleton.node(input, &[Cell::Text(device)]));
         let marks = self.skeleton.spread(nodes);
-        let affected = self.skeleton.rows(view).filter(|&(node, _)| marks[node].is_some());
-        affected.map(|(_, row)| self.outline(view, row)).collect()
+        let affected = self.skeleton.rows(view).filter_map(|(node, row)| Some((row, marks[node]?)));
+        affected.map(|(row, first)| (self.outline(view, row), first as usize)).collect()
     }
 
     fn outline(&self, relation: RelationId, row: &[Cell]) -> Outline {

@@ -85,7 +85,7 @@ pub struct Past {
     pub summary: String,
     /// Whether nothing was recorded of the device then.
     pub is_gap: bool,
-    /// Two if its gateway restarted in that minute, or if two kinds of device share the id.
+    /// Two if it was moved to another gateway in that minute, or if two kinds of device share the id.
     pub measured: Vec<DeviceRow>,
     pub setpoints: Vec<SetpointRow>,
 }

@@ -9,7 +9,8 @@ use std::time::Duration;
 use anyhow::Result;
 use jiff::civil::Date;
 use poletop_inspect::api::{Periods, PeriodsQuery};
-use poletop_protocol::history::{PERIODS_KEPT, Page, Period};
+use poletop_protocol::history::{PERIODS_KEPT, Page, Period, USUAL_PERIOD};
+use rustc_hash::FxHashSet;
 
 use crate::deployed::Deployed;
 use crate::minute::{self, Collected};
@@ -22,6 +23,8 @@ const GATEWAYS_IN_A_QUESTION: usize = 2_000;
 /// After a period's end, for the gateways whose idea of the time is a little late.
 const SETTLING_MS: i64 = 1_500;
 const RETRY: Duration = Duration::from_secs(5);
+/// No gateway keeps a period for longer.
+pub const LONGEST_DELAY: Duration = USUAL_PERIOD.saturating_mul(PERIODS_KEPT as u32 + 1);
 /// The totals are brought up to date, and old files removed, once in so many rounds.
 const UPKEEP_EVERY: u64 = 10;
 
@@ -58,7 +61,7 @@ fn collect(shared: &Shared, cursors: &mut Cursors, unfolded: &mut BTreeSet<Date>
     if status.program.is_none() {
         return Ok(());
     }
-    let newest = deployments.refresh(client, status.revision)?;
+    let newest = deployments.refresh(client, store, &status)?;
     let ask = |query: &PeriodsQuery| Ok(client.periods(query)?);
     let fetched = fetch(&newest, cursors, (began_ms, options.period_s), ask, |time| shared.rest(time))?;
     for (time, collected) in fetched {
@@ -140,16 +143,41 @@ pub fn save(
             store.read::<DeviceRow>(name)?.into_iter().map(|it| (it.gateway, it.boot, it.period)).collect();
         collected.retain(|it| !stored.contains(&(it.gateway.to_string(), it.page.boot.into(), it.number.into())));
     }
-    let batch = minute::rows(time, &collected, newest, in_force);
-    if !batch.devices.is_empty() {
-        store.append(time, &batch)?;
+    if !collected.is_empty() {
+        add_batch(store, time, collected, (newest, in_force), &unbuilt(newest, cursors))?;
     }
     cursors.extend(reached);
     Ok(())
 }
 
+/// The gateways that have only optional inputs and have never been heard. They are for buses that have no meter.
+fn unbuilt<'d>(deployed: &'d Deployed, cursors: &Cursors) -> FxHashSet<&'d str> {
+    let optional = deployed.gateways.iter().filter(|(_, is_optional)| *is_optional);
+    optional.map(|(name, _)| name.as_str()).filter(|&name| !cursors.contains_key(name)).collect()
+}
+
+/// Stores some gateways' rows, and explains again those of the same minute that came before them.
+fn add_batch(
+    store: &Store,
+    time: Time,
+    collected: Vec<Collected>,
+    (newest, in_force): (&Deployed, Option<&Deployed>),
+    unbuilt: &FxHashSet<&str>,
+) -> Result<()> {
+    // Without the revision of that time, the earlier batches would only lose the reasons that they have.
+    let earlier = if in_force.is_some() { store.names_at(time)? } else { Vec::new() };
+    let (names, mut pages): (Vec<_>, Vec<_>) =
+        earlier.into_iter().filter_map(|name| Some((name, store.pages::<Vec<Collected>>(name)?))).unzip();
+    pages.push(collected);
+    let mut batches = minute::rows(time, &pages, (newest, in_force), unbuilt);
+    let new = batches.pop().expect("each list of pages gives a batch");
+    names.iter().zip(&batches).try_for_each(|(&name, batch)| store.write_setpoints(name, &batch.setpoints))?;
+    store.append(time, new, &pages[names.len()])
+}
+
 fn upkeep(shared: &Shared, unfolded: &mut BTreeSet<Date>) -> Result<()> {
     let ago = |time: Duration| Time((now_ms() - time.as_millis() as i64).max(0));
+    shared.store.forget_pages(ago(LONGEST_DELAY))?;
     shared.store.expire(ago(shared.options.keep), ago(shared.options.keep_totals))?;
     while let Some(&date) = unfolded.first() {
         shared.store.fold(date)?;

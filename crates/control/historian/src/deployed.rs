@@ -1,15 +1,17 @@
 //! The historian's own copy of the program, the grid model and the facts, and the time for which each was in force.
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, LazyLock, Mutex};
 
 use anyhow::{Result, anyhow};
 use poletop_inspect::Prepared;
 use poletop_inspect::api::{Cell, Table};
-use poletop_language::{Gateways, Grid, Kind, Program, Sheet};
-use poletop_operator::Client;
+use poletop_language::{Gateways, Grid, Kind, Program, Relation, Sheet};
+use poletop_operator::{Client, Status};
 use rustc_hash::FxHashMap;
 
+use crate::moves::Moves;
+use crate::store::{Store, Time};
 use crate::{lock, now_ms};
 
 /// ANSI C84.1 range A. A feeder's `ceiling` fact takes the place of the top.
@@ -29,11 +31,13 @@ pub struct Deployed {
     /// By table and then id.
     places: FxHashMap<String, FxHashMap<String, Place>>,
     ceilings: FxHashMap<String, f64>,
+    moves: Moves,
 }
 
 /// Where a device is, as far as the grid model says.
 #[derive(Clone, Default)]
 pub struct Place {
+    pub gateway: Arc<str>,
     pub bus: Option<String>,
     pub feeder: Option<Arc<str>>,
     pub rated_kw: Option<f64>,
@@ -66,11 +70,29 @@ impl Deployed {
             let ceiling = |row| Some((cell(sheet, row, "feeder")?.to_owned(), cell(sheet, row, "pu")?.parse().ok()?));
             (0..sheet.row_count()).filter_map(ceiling)
         });
-        Ok(Deployed { revision, gateways, places: places(grid), ceilings: ceilings.collect(), prepared })
+        let (places, moves) = (places(grid, &names), Moves::default());
+        Ok(Deployed { revision, gateways, places, ceilings: ceilings.collect(), moves, prepared })
+    }
+
+    /// Takes note of the devices that were behind other gateways in the last revision that the store has seen.
+    pub fn following(self, store: &Store, now: Time) -> Deployed {
+        let devices = self.places.iter().flat_map(|(table, all)| all.iter().map(move |it| (table, it)));
+        let moves = Moves::note(store, devices.map(|(table, (id, place))| (&*place.gateway, &**table, &**id)), now);
+        Deployed { moves, ..self }
+    }
+
+    /// Whether a gateway may speak for a device, by table and id, in the minute that began at this time.
+    pub fn stands_for(&self, gateway: &str, (table, id): (&str, &str), time: Time) -> bool {
+        *self.place(table, id).gateway == *gateway || self.moves.had(gateway, table, id, time)
+    }
+
+    /// Of a device of an input or an output.
+    pub fn place_of(&self, relation: &Relation, id: &str) -> &Place {
+        self.place(relation.device_table().map_or("", |table| &self.prepared.program().relations[table].name), id)
     }
 
     pub fn place(&self, table: &str, id: &str) -> &Place {
-        static NOWHERE: Place = Place { bus: None, feeder: None, rated_kw: None };
+        static NOWHERE: LazyLock<Place> = LazyLock::new(Place::default);
         self.places.get(table).and_then(|places| places.get(id)).unwrap_or(&NOWHERE)
     }
 
@@ -87,7 +109,7 @@ fn cell<'s>(sheet: &'s Sheet, row: usize, column: &str) -> Option<&'s str> {
     Some(sheet.cell(row, sheet.column(column)?)).filter(|cell| !cell.is_empty())
 }
 
-fn places(grid: &Grid) -> FxHashMap<String, FxHashMap<String, Place>> {
+fn places(grid: &Grid, gateways: &Gateways) -> FxHashMap<String, FxHashMap<String, Place>> {
     let mut feeders: FxHashMap<&str, Arc<str>> = FxHashMap::default();
     if let Some(buses) = grid.sheets.get("bus") {
         feeders.extend(
@@ -100,7 +122,8 @@ fn places(grid: &Grid) -> FxHashMap<String, FxHashMap<String, Place>> {
             let own = |name: &str| cell(sheet, row, if table == name { "id" } else { name });
             let feeder = own("feeder").map(Arc::from).or_else(|| feeders.get(own("bus")?).cloned());
             let rated_kw = cell(sheet, row, "rated_kw").and_then(|it| it.parse().ok());
-            Some((cell(sheet, row, "id")?.to_owned(), Place { bus: own("bus").map(str::to_owned), feeder, rated_kw }))
+            let (id, bus) = (cell(sheet, row, "id")?, own("bus").map(str::to_owned));
+            Some((id.to_owned(), Place { gateway: gateways.name(table, id).into(), bus, feeder, rated_kw }))
         };
         (table.clone(), (0..sheet.row_count()).filter_map(place).collect())
     };
@@ -108,10 +131,10 @@ fn places(grid: &Grid) -> FxHashMap<String, FxHashMap<String, Place>> {
 }
 
 impl Deployments {
-    /// Fetches the keepers' revision if it is new. `revision` is what they said a moment ago.
-    pub fn refresh(&self, client: &Client, revision: u64) -> Result<Arc<Deployed>> {
+    /// Fetches the keepers' revision if it is new. `status` is what they said a moment ago.
+    pub fn refresh(&self, client: &Client, store: &Store, status: &Status) -> Result<Arc<Deployed>> {
         let (mut terms, now) = (lock(&self.0), now_ms());
-        if let Some(last) = terms.last_mut().filter(|last| last.deployed.revision >= revision) {
+        if let Some(last) = terms.last_mut().filter(|last| last.deployed.revision >= status.revision) {
             last.until_ms = now;
             return Ok(last.deployed.clone());
         }
@@ -119,11 +142,10 @@ impl Deployments {
         let text = client.program_at(model.revision)?;
         let program = poletop_language::check(&text.name, &text.text).map_err(|errors| anyhow!("{errors}"))?;
         let grid = Grid { sheets: model.tables.iter().map(sheet).collect::<Result<_>>()? };
-        let deployed = Arc::new(Deployed::new(model.revision, program, &grid)?);
+        let deployed = Arc::new(Deployed::new(model.revision, program, &grid)?.following(store, Time(now)));
 
         // With no leader there is no history to read, and the historian claims only what it has seen.
-        let quick = client.another().with_patience(std::time::Duration::from_secs(3));
-        let records = quick.history(Some(RECORDS_READ)).map(|history| history.records).unwrap_or_default();
+        let records = if status.leader.is_some() { client.history(Some(RECORDS_READ))?.records } else { Vec::new() };
         let time = |unix_s: u64| (unix_s as i64).saturating_mul(1_000).min(now);
         if let Some(last) = terms.last_mut()
             && let Some(next) = records.iter().find(|record| record.previous == last.deployed.revision)

@@ -14,6 +14,7 @@ mod explain;
 mod feeders;
 mod metrics;
 mod minute;
+mod moves;
 mod past;
 mod server;
 pub mod store;

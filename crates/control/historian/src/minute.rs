@@ -6,12 +6,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use poletop_protocol::history::{Control, InputName, InputSummary, OutputSummary, Page, Period, Spread};
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
 
 use crate::deployed::Deployed;
-use crate::explain;
+use crate::explain::{self, Replay};
 use crate::store::{Batch, DeviceRow, FeederRow, SetpointRow, Time};
 
 /// One period of one gateway. It stays encoded until its minute's turn, since an hour of a large grid may be waiting.
+#[derive(Serialize, Deserialize)]
 pub struct Collected {
     pub gateway: Arc<str>,
     pub page: Arc<Page>,
@@ -22,11 +25,31 @@ pub struct Collected {
 }
 
 pub struct Opened<'c> {
+    /// Which of the minute's batches it is in.
+    batch: usize,
     pub source: &'c Collected,
     pub period: Period,
 }
 
-impl Opened<'_> {
+impl<'c> Opened<'c> {
+    /// A gateway is believed only about the devices that it `stands_for`, by table and id.
+    fn new(batch: usize, source: &'c Collected, stands_for: impl Fn(&str, &str) -> bool) -> Option<Opened<'c>> {
+        let (page, mut period) = (&source.page, postcard::from_bytes::<Period>(&source.bytes).ok()?);
+        let input = |at: u32| page.inputs.get(at as usize).map(|it| &it.device);
+        let output = |at: u32| page.outputs.get(at as usize).map(|it| &it.0);
+        period.inputs.retain(|it| input(it.input).is_some_and(|device| stands_for(&device.table, &device.id)));
+        period.outputs.retain(|it| output(it.output).is_some_and(|device| stands_for(&device.table, &device.id)));
+        Some(Opened { batch, source, period })
+    }
+
+    /// By table and id.
+    fn devices(&self) -> BTreeMap<(&str, &str), Device<'_>> {
+        let mut devices: BTreeMap<(&str, &str), Device> = BTreeMap::new();
+        self.inputs().for_each(|it| devices.entry((&it.0.device.table, &it.0.device.id)).or_default().inputs.push(it));
+        self.outputs().for_each(|(device, name, it)| devices.entry(device).or_default().outputs.push((name, it)));
+        devices
+    }
+
     pub fn inputs(&self) -> impl Iterator<Item = (&InputName, &InputSummary)> {
         self.period.inputs.iter().filter_map(|it| Some((self.source.page.inputs.get(it.input as usize)?, it)))
     }
@@ -56,78 +79,108 @@ impl Device<'_> {
     }
 }
 
-pub fn rows(time: Time, collected: &[Collected], newest: &Deployed, in_force: Option<&Deployed>) -> Batch {
-    let opened = collected
-        .iter()
-        .filter_map(|source| Some(Opened { source, period: postcard::from_bytes(&source.bytes).ok()? }));
+/// The rows of each of a minute's batches. Every setpoint is explained from all of them, so that it does not matter
+/// which gateways came late. `newest` says where the devices are if the revision that was in force is not known.
+pub fn rows(
+    time: Time,
+    batches: &[Vec<Collected>],
+    (newest, in_force): (&Deployed, Option<&Deployed>),
+    unbuilt: &FxHashSet<&str>,
+) -> Vec<Batch> {
+    let deployed = in_force.unwrap_or(newest);
+    let sources = batches.iter().enumerate().flat_map(|(batch, all)| all.iter().map(move |source| (batch, source)));
+    let opened = sources.filter_map(|(batch, source)| {
+        let stands_for = |table: &str, id: &str| {
+            [deployed, newest].iter().any(|it| it.stands_for(&source.gateway, (table, id), time))
+        };
+        Opened::new(batch, source, stands_for)
+    });
     let opened: Vec<Opened> = opened.collect();
-    let replay = in_force.map(|deployed| explain::Replay::of(deployed, &opened));
-    let (deployed, mut batch) = (in_force.unwrap_or(newest), Batch::default());
-    let mut feeders: BTreeMap<String, (FeederRow, Option<String>)> = BTreeMap::new();
+    let replay = in_force.map(|deployed| Replay::of(deployed, &opened, unbuilt));
     // A gateway can have two periods in a minute as it learns the time, and its power must not be counted twice.
-    let last_periods: BTreeMap<&str, u32> = collected.iter().map(|it| (&*it.gateway, it.number)).collect();
+    let last_periods: BTreeMap<&str, u32> = opened.iter().map(|it| (&*it.source.gateway, it.source.number)).collect();
 
+    let mut all: Vec<Batch> = batches.iter().map(|_| Batch::default()).collect();
     for opened in &opened {
-        let mut devices: BTreeMap<(&str, &str), Device> = BTreeMap::new();
-        opened
-            .inputs()
-            .for_each(|it| devices.entry((&it.0.device.table, &it.0.device.id)).or_default().inputs.push(it));
-        opened.outputs().for_each(|(device, name, it)| devices.entry(device).or_default().outputs.push((name, it)));
-        for (&(table, id), device) in &devices {
-            let place = deployed.place(table, id);
-            let at_its_bus = || devices.get(&("bus", place.bus.as_deref()?))?.spread("voltage", "pu");
-            let voltage = device.spread("voltage", "pu").or_else(at_its_bus).map(|(spread, _)| spread);
-            let mean = |column| device.spread("power", column).map(|(spread, _)| spread.mean.to_f64());
-            let (kw, available_kw) = (mean("kw"), mean("available_kw"));
-            let metered_s = device.spread("power", "kw").map_or(0.0, |(_, seconds)| seconds);
-            let row = DeviceRow {
+        let replay = replay.as_ref().filter(|_| opened.source.is_aligned);
+        let is_last = last_periods[&*opened.source.gateway] == opened.source.number;
+        add_rows(&mut all[opened.batch], time, opened, deployed, replay, is_last);
+    }
+    add_peaks(&mut all, deployed, in_force.is_some());
+    all
+}
+
+/// `is_last` says whether this is its gateway's last period in the minute.
+fn add_rows(
+    batch: &mut Batch,
+    time: Time,
+    opened: &Opened,
+    deployed: &Deployed,
+    replay: Option<&Replay>,
+    is_last: bool,
+) {
+    let (devices, source) = (opened.devices(), opened.source);
+    for (&(table, id), device) in &devices {
+        let place = deployed.place(table, id);
+        let at_its_bus = || devices.get(&("bus", place.bus.as_deref()?))?.spread("voltage", "pu");
+        let voltage = device.spread("voltage", "pu").or_else(at_its_bus).map(|(spread, _)| spread);
+        let mean = |column| device.spread("power", column).map(|(spread, _)| spread.mean.to_f64());
+        let (kw, available_kw) = (mean("kw"), mean("available_kw"));
+        let metered_s = device.spread("power", "kw").map_or(0.0, |(_, seconds)| seconds);
+        let row = DeviceRow {
+            time,
+            began: Some(Time(opened.period.began_ms.saturating_add(source.page.to_unix_ms))),
+            seconds: seconds(opened.period.length_ms),
+            kind: table.to_owned(),
+            device: id.to_owned(),
+            feeder: place.feeder.as_deref().map(str::to_owned),
+            metered_s,
+            energy_kwh: kw.map(|kw| kw * metered_s / 3_600.0),
+            lost_kwh: kw.zip(available_kw).map(|(kw, available)| (available - kw).max(0.0) * metered_s / 3_600.0),
+            lowest_pu: voltage.map(|it| it.least.to_f64()),
+            highest_pu: voltage.map(|it| it.most.to_f64()),
+            failsafe_s: device.outputs.iter().map(|(_, it)| failsafe_s(it)).fold(0.0, f64::max),
+            gateway: source.gateway.to_string(),
+            boot: source.page.boot.into(),
+            period: source.number.into(),
+        };
+        for &(output, summary) in &device.outputs {
+            let mut setpoint = SetpointRow { rated_kw: place.rated_kw, ..setpoint_row(&row, output, summary) };
+            explain::add_reasons(&mut setpoint, summary, replay);
+            batch.setpoints.push(setpoint);
+        }
+        if let Some(feeder) = &row.feeder {
+            let limit_kw = device.outputs.iter().find(|it| it.0 == "limit").map(|it| it.1.values.mean.to_f64());
+            let [output_kw, available_kw, limit_kw] = [kw, available_kw, limit_kw].map(|it| it.filter(|_| is_last));
+            let (lowest_pu, highest_pu) = (row.lowest_pu, row.highest_pu);
+            let first = || FeederRow {
                 time,
-                seconds: seconds(opened.period.length_ms),
-                kind: table.to_owned(),
-                device: id.to_owned(),
-                feeder: place.feeder.as_deref().map(str::to_owned),
-                metered_s,
-                energy_kwh: kw.map(|kw| kw * metered_s / 3_600.0),
-                lost_kwh: kw.zip(available_kw).map(|(kw, available)| (available - kw).max(0.0) * metered_s / 3_600.0),
-                lowest_pu: voltage.map(|it| it.least.to_f64()),
-                highest_pu: voltage.map(|it| it.most.to_f64()),
-                failsafe_s: device.outputs.iter().map(|(_, it)| failsafe_s(it)).fold(0.0, f64::max),
-                gateway: opened.source.gateway.to_string(),
-                boot: opened.source.page.boot.into(),
-                period: opened.source.number.into(),
+                feeder: feeder.clone(),
+                ceiling_pu: Some(deployed.ceiling_pu(feeder)),
+                ..<_>::default()
             };
-            for &(output, summary) in &device.outputs {
-                let mut setpoint = SetpointRow { rated_kw: place.rated_kw, ..setpoint_row(&row, output, summary) };
-                explain::add_reasons(&mut setpoint, summary, replay.as_ref().filter(|_| opened.source.is_aligned));
-                batch.setpoints.push(setpoint);
-            }
-            if let Some(feeder) = &row.feeder {
-                let first = FeederRow {
-                    time,
-                    feeder: feeder.clone(),
-                    ceiling_pu: Some(deployed.ceiling_pu(feeder)),
-                    ..<_>::default()
-                };
-                let (sums, peak_bus) = feeders.entry(feeder.clone()).or_insert((first, None));
-                if row.highest_pu > sums.highest_pu {
-                    peak_bus.clone_from(&place.bus);
-                }
-                let is_last = last_periods[&*opened.source.gateway] == opened.source.number;
-                let limit_kw = device.outputs.iter().find(|it| it.0 == "limit").map(|it| it.1.values.mean.to_f64());
-                let [output_kw, available_kw, limit_kw] = [kw, available_kw, limit_kw].map(|it| it.filter(|_| is_last));
-                let (lowest_pu, highest_pu) = (row.lowest_pu, row.highest_pu);
-                sums.add(&FeederRow { lowest_pu, highest_pu, output_kw, available_kw, limit_kw, ..<_>::default() });
-            }
-            batch.devices.push(row);
+            let sums = batch.feeders.entry(feeder.clone()).or_insert_with(first);
+            sums.add(&FeederRow { lowest_pu, highest_pu, output_kw, available_kw, limit_kw, ..<_>::default() });
+        }
+        batch.devices.push(row);
+    }
+}
+
+/// Tells each setpoint which bus of its feeder went highest. Of two that are level it is the same in any order.
+fn add_peaks(batches: &mut [Batch], deployed: &Deployed, knows_ceilings: bool) {
+    let mut peaks: BTreeMap<String, (f64, Option<String>)> = BTreeMap::new();
+    for row in batches.iter().flat_map(|batch| &batch.devices) {
+        let Some((feeder, pu)) = row.feeder.as_ref().zip(row.highest_pu) else { continue };
+        let own = (pu, deployed.place(&row.kind, &row.device).bus.clone());
+        if peaks.get(feeder).is_none_or(|peak| *peak < own) {
+            peaks.insert(feeder.clone(), own);
         }
     }
-    for row in &mut batch.setpoints {
-        if let Some((feeder, peak_bus)) = row.feeder.as_ref().and_then(|feeder| feeders.get(feeder)) {
-            (row.peak_bus, row.peak_pu) = (peak_bus.clone(), feeder.highest_pu);
-            row.ceiling_pu = feeder.ceiling_pu.filter(|_| in_force.is_some());
-        }
+    for row in batches.iter_mut().flat_map(|batch| &mut batch.setpoints) {
+        let Some(feeder) = &row.feeder else { continue };
+        (row.peak_pu, row.peak_bus) = peaks.get(feeder).map_or((None, None), |(pu, bus)| (Some(*pu), bus.clone()));
+        row.ceiling_pu = knows_ceilings.then(|| deployed.ceiling_pu(feeder));
     }
-    Batch { feeders: feeders.into_values().map(|(row, _)| row).collect(), ..batch }
 }
 
 fn setpoint_row(device: &DeviceRow, output: &str, summary: &OutputSummary) -> SetpointRow {
@@ -140,6 +193,8 @@ fn setpoint_row(device: &DeviceRow, output: &str, summary: &OutputSummary) -> Se
     };
     SetpointRow {
         time: device.time,
+        began: device.began,
+        watched_s: Some(summary.ms.into_iter().map(seconds).sum()),
         device: device.device.clone(),
         feeder: device.feeder.clone(),
         output: output.to_owned(),

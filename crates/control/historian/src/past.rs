@@ -8,12 +8,13 @@ use jiff::civil::{self, Date};
 use jiff::{Span, Timestamp};
 
 use crate::api::{Past, Report, ReportQuery, ReportRow};
-use crate::store::{DeviceRow, FeederRow, SetpointRow, Store, Time, TotalRow, Totals};
+use crate::store::{DeviceRow, FeederRow, Name, SetpointRow, Store, Time, TotalRow, Totals};
 
 const MINUTE_MS: i64 = 60_000;
 /// A bus this close to its feeder's limit is worth naming in the sentence.
 const NEAR_PU: f64 = 0.01;
 const ROUNDING_KW: f64 = 0.005;
+const ROUNDING_S: f64 = 0.1;
 
 /// `at` is `2027-01-05 14:30`, `14:30` for today, a time with an offset such as `2027-01-05T14:30Z`, or `10m ago`.
 pub fn parse_time(store: &Store, at: &str, now: Time) -> Result<Time> {
@@ -37,34 +38,48 @@ pub fn parse_time(store: &Store, at: &str, now: Time) -> Result<Time> {
     Ok(Time(time.as_millisecond()))
 }
 
-pub fn why(store: &Store, device: &str, at: Time, period_ms: i64) -> Result<Past> {
-    let (mut measured, mut setpoints) = (Vec::<DeviceRow>::new(), Vec::<SetpointRow>::new());
-    // The periods of that day may have had another length, which only their rows can tell.
-    let names = store.names(store.date_of(at)?)?;
-    let start = names.iter().map(|name| name.time).rfind(|&time| time <= at && at.0 - time.0 < MINUTE_MS);
-    for &name in names.iter().filter(|name| Some(name.time) == start) {
-        let holds_it =
-            |row: &DeviceRow| ((at.0 - row.time.0) as f64) < (1_000.0 * row.seconds + 1_500.0).max(period_ms as f64);
-        let rows: Vec<_> =
-            store.read::<DeviceRow>(name)?.into_iter().filter(|it| it.device == device && holds_it(it)).collect();
-        if !rows.is_empty() {
-            setpoints.extend(store.read::<SetpointRow>(name)?.into_iter().filter(|row| row.device == device));
-        }
-        measured.extend(rows);
+pub fn why(store: &Store, device: &str, at: Time) -> Result<Past> {
+    let (names, mut measured, mut setpoints) = (names_around(store, at)?, Vec::new(), Vec::new());
+    for &name in &names {
+        let rows = store.read::<DeviceRow>(name)?.into_iter().filter(|row| row.device == device && row.holds(at));
+        measured.extend(rows.map(|row| (name, row)));
     }
-    let worst = setpoints.iter().max_by(|a, b| {
-        (a.failsafe_s, a.output == "limit")
-            .partial_cmp(&(b.failsafe_s, b.output == "limit"))
-            .unwrap_or(std::cmp::Ordering::Equal)
-    });
-    let summary = match (worst, start) {
-        (Some(setpoint), _) => sentence(setpoint),
-        _ if !measured.is_empty() => format!("{device} had no setpoint then."),
-        (_, Some(_)) => format!("There is a gap: nothing was recorded of {device} then. Its gateway was off, restarted before it was collected, or is still cut off."),
-        (_, None) => "There is a gap: nothing at all is recorded for that time. It is too old, its minute is not yet collected, or the historian was down for over an hour.".to_owned(),
+    // Where two periods meet, the time belongs to the later.
+    let latest = measured.into_iter().into_grouping_map_by(|(_, row)| (row.kind.clone(), row.gateway.clone()));
+    let latest = latest.max_by_key(|_, (_, row)| row.start()).into_values();
+    let (holding, measured): (Vec<_>, Vec<_>) =
+        latest.sorted_by_key(|(_, row)| (row.start(), row.kind.clone())).unzip();
+    for name in holding.into_iter().sorted().dedup() {
+        let is_its = |row: &SetpointRow| row.device == device && measured.iter().any(|it| it.began == row.began);
+        setpoints.extend(store.read::<SetpointRow>(name)?.into_iter().filter(is_its));
+    }
+    let worst = setpoints
+        .iter()
+        .max_by(|a, b| a.failsafe_s.total_cmp(&b.failsafe_s).then((a.output == "limit").cmp(&(b.output == "limit"))));
+    let summary = match worst {
+        Some(setpoint) => sentence(setpoint) + &unwatched(setpoint, &measured).unwrap_or_default(),
+        None if !measured.is_empty() => format!("No setpoint of {device} is recorded for that time."),
+        None if names.is_empty() => "There is a gap: nothing at all is recorded for that time. It is too old, its minute is not yet collected, or the historian was down for over an hour.".to_owned(),
+        None => format!("There is a gap: nothing is recorded of {device} then. Its gateway was off, restarted before it was collected, or has yet to be collected."),
     };
     let (device, zone, is_gap) = (device.to_owned(), store.zone_name.clone(), measured.is_empty());
     Ok(Past { device, zone, at_ms: at.0, summary, is_gap, measured, setpoints })
+}
+
+/// The batches that could have a period that holds this time. A period begins at most half a minute before its batch's
+/// time, and one that was the first after a start can last two.
+fn names_around(store: &Store, at: Time) -> Result<Vec<Name>> {
+    let (from, to) = (Time((at.0 - 2 * MINUTE_MS).max(0)), Time(at.0 + MINUTE_MS / 2));
+    let dates = [store.date_of(from)?, store.date_of(to)?].into_iter().dedup();
+    let names: Vec<_> = dates.map(|date| store.names(date)).flatten_ok().try_collect()?;
+    Ok(names.into_iter().filter(|name| (from..=to).contains(&name.time)).collect())
+}
+
+/// A warning, if the gateway did not watch the setpoint for all of its period, as when it was paused or starting.
+fn unwatched(setpoint: &SetpointRow, measured: &[DeviceRow]) -> Option<String> {
+    let (watched_s, seconds) = (setpoint.watched_s?, measured.iter().find(|it| it.began == setpoint.began)?.seconds);
+    (seconds - watched_s > ROUNDING_S)
+        .then(|| format!(" That is known for only {watched_s:.1} s of those {seconds:.1} s, and the rest is a gap."))
 }
 
 /// What an operator would tell the customer.

@@ -89,7 +89,7 @@ async fn why(
 ) -> Answered<Past> {
     from_files(move || {
         let at = past::parse_time(&shared.store, &at, Time(now_ms()))?;
-        let past = past::why(&shared.store, &device, at, i64::from(shared.options.period_s) * 1_000)?;
+        let past = past::why(&shared.store, &device, at)?;
         // A slip in a name must not pass for a gap.
         let is_unknown = past.is_gap && shared.deployments.newest().is_some_and(|it| !it.has_device(&device));
         anyhow::ensure!(!is_unknown, "there is no device `{device}`, and nothing is recorded of one at that time");

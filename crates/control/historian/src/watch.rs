@@ -71,7 +71,7 @@ fn look(
     status: &Status,
     findings: &mut Findings,
 ) -> Result<BTreeMap<Arc<str>, Figures>> {
-    let deployed = shared.deployments.refresh(&shared.client, status.revision)?;
+    let deployed = shared.deployments.refresh(&shared.client, &shared.store, status)?;
     let views = deployed.prepared.program().relations.iter().filter(|relation| relation.role == Role::Alarm);
     let (sites, devices, views) = std::thread::scope(|threads| {
         let (sites, devices) = (threads.spawn(|| client.sites()), threads.spawn(|| client.devices(None)));

@@ -34,6 +34,8 @@ pub struct History {
     began: Instant,
     /// The outputs have been tallied up to this time.
     tallied: Instant,
+    /// Whether no host has served the gateway at some moment of the open period.
+    was_cut_off: bool,
     /// By port.
     outputs: Vec<OutputTally>,
     inputs: Vec<InputName>,
@@ -86,6 +88,7 @@ impl History {
             to_unix_ms: None,
             began: now,
             tallied: now,
+            was_cut_off: false,
             outputs: Vec::new(),
             inputs: Vec::new(),
             closed: VecDeque::new(),
@@ -109,6 +112,11 @@ impl History {
         if self.is_over(now) {
             self.close(now, devices);
         }
+    }
+
+    /// Notes that no host serves the gateway just now.
+    pub fn note_cut_off(&mut self) {
+        self.was_cut_off = true;
     }
 
     /// A period ends at the first whole minute that is not just after its start.
@@ -141,6 +149,7 @@ impl History {
             inputs,
             outputs: outputs.collect(),
             calendar: devices.sensors.day_and_hour(now),
+            was_cut_off: std::mem::take(&mut self.was_cut_off),
         };
         if self.closed.len() == PERIODS_KEPT {
             self.closed.pop_front();

@@ -63,7 +63,7 @@ impl Gateway {
         let (now, devices) = (self.out.now, &self.devices);
         let mut report = Report {
             revision: self.assignment.as_ref().map(|assignment| assignment.revision).unwrap_or_default(),
-            served_by: self.leaves.iter().rev().find_map(|leaf| leaf.served_by(now)),
+            served_by: self.served_by(),
             calendar: devices.sensors.day_and_hour(now),
             ..Report::default()
         };

@@ -63,6 +63,8 @@ pub struct Period {
     pub outputs: Vec<OutputSummary>,
     /// The day and the hour at its end, if the gateway trusted its time.
     pub calendar: Option<[Number; 2]>,
+    /// Whether at any moment no host served the gateway, so that its readings may have reached no controller.
+    pub was_cut_off: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -20,7 +20,7 @@ pub fn run(cluster: &Cluster, device: &str, at: &str) -> anyhow::Result<ExitCode
 }
 
 fn measured(row: &DeviceRow) -> Vec<String> {
-    let mut lines = vec![format!("In the {:.0} s from {}:", row.seconds, local_time(row.time.0))];
+    let mut lines = vec![format!("In the {:.0} s from {}:", row.seconds, local_time(row.start().0))];
     if let Some(energy) = row.energy_kwh {
         let lost =
             row.lost_kwh.map_or("does not say what it could have".to_owned(), |it| format!("lost {:.1} Wh", 1e3 * it));

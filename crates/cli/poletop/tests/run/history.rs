@@ -134,32 +134,34 @@ fn history_and_alarms_come_through_failures() {
         [
             "select sum(energy_kwh) from devices",
             "select sum(lost_kwh) from devices",
-            // The gateway that was killed forgot some seconds. Its 37 kW of inverters did as the feeder's other 204 kW.
-            "select sum(if(gateway = 'bus/f3b2', -1, 37 / 204) * energy_kwh) from devices where feeder = 'f3'",
-            "select sum(37 / 204 * energy_kwh) from devices where feeder = 'f3' and gateway != 'bus/f3b2'",
+            // The gateway that was killed forgot some seconds. The sun offered its 37 kW of inverters the same share as
+            // the feeder's other 204 kW, though they need not have produced the same.
+            "select sum(if(gateway = 'bus/f3b2', -1, 37 / 204) * (energy_kwh + lost_kwh)) from devices where feeder = 'f3'",
+            "select sum(37 / 204 * (energy_kwh + lost_kwh)) from devices where feeder = 'f3' and gateway != 'bus/f3b2'",
             "select count(*) from (select device from devices where gateway != 'bus/f3b2' \
              group by device having max(period) != count(*))",
             "select count(*) - count(distinct (device, boot, period)) from devices",
-            "select epoch_ms(max(time)) || ' ' || arg_max(device, time) from setpoints \
-             where feeder = 'f1' and value < rated_kw - 0.5 and rule is not null and cause is null and peak_pu > 1.045",
-            "select epoch_ms(min(time)) || ' ' || arg_min(device, time) from setpoints where cause like '%voltage of f2b2%'",
-            "select min(epoch_ms(time)) || ' f3b2' from devices where device = 'f4b2' and lowest_pu > 0 \
-             and time > (select min(time) from devices where device = 'f3b2') \
-             and time not in (select time from devices where device = 'f3b2')",
+            "select epoch_ms(max(began)) || ' ' || arg_max(device, began) from setpoints where watched_s > 1.8 \
+             and feeder = 'f1' and value < rated_kw - 0.5 and rule is not null and cause is null and peak_pu > 1.045",
+            "select epoch_ms(min(began)) || ' ' || arg_min(device, began) from setpoints \
+             where watched_s > 1.8 and cause like '%voltage of f2b2%'",
+            // It was dead for the two seconds before its second start.
+            "select epoch_ms(max(began)) - 2000 || ' f3b2' from devices where device = 'f3b2' and period = 1",
         ],
     );
     let (produced, lost): (f64, f64) = (produced.parse().unwrap(), lost.parse().unwrap());
     let (true_produced, true_lost) = (trial.figure("/energy_kwh"), trial.figure("/energy_lost_kwh"));
     let in_the_gap: f64 = in_the_gap.parse().unwrap();
     println!("produced {produced} of {true_produced} kWh with {in_the_gap} in the gap, lost {lost} of {true_lost}");
-    assert!(
-        ((produced + in_the_gap) / true_produced - 1.0).abs() < 0.01,
-        "{produced} kWh, and the plant says {true_produced}"
-    );
-    // That sum would be the same whatever the killed gateway had recorded. It is back for the last 8 s of the 20 s of sun.
+    let (offered, true_offered) = (produced + lost + in_the_gap, true_produced + true_lost);
+    assert!((offered / true_offered - 1.0).abs() < 0.005, "{offered} kWh offered, and the plant says {true_offered}");
+    // Of what was offered in the gap, anything from none to all was produced, and the rest was lost.
+    for (recorded, truly) in [(produced, true_produced), (lost, true_lost)] {
+        assert!(recorded < 1.01 * truly && recorded + in_the_gap > 0.99 * truly, "{recorded} kWh, and not {truly}");
+    }
+    // Those sums would be the same whatever the killed gateway had recorded. It is back for the last 8 s of the 20 s of sun.
     let forgotten = in_the_gap / its_share.parse::<f64>().unwrap();
     assert!((0.0..0.75).contains(&forgotten), "the killed gateway lacks {forgotten} of its energy");
-    assert!((lost / true_lost - 1.0).abs() < 0.05, "{lost} kWh lost, and the plant says {true_lost}");
     assert_eq!([holes, twice], ["0", "0"], "every other gateway has each of its periods stored once");
 
     // The cluster has gone, and the historian still answers.

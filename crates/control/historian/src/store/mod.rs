@@ -1,15 +1,16 @@
-//! The history's folder. A file is never changed once it has its name, so other programs can read at any time.
+//! The history's folder. A file appears whole, and is only ever replaced whole, so other programs can read at any time.
 //!
 //! ```text
 //! devices/2027-01-05/1799161200-0.parquet     one period, named for its start; `-1` has gateways that came late
 //! setpoints/..., feeders/...                  the same names
 //! totals/2027-01-05.parquet                   each customer's day, and a note of the files that it covers
+//! pages/1799161200-0                          what a batch was made from, for as long as other gateways may come late
 //! ```
 
 mod columns;
 mod rows;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -26,6 +27,8 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+const PAGES: &str = "pages";
+
 pub struct Store {
     folder: PathBuf,
     /// It says where one date ends and the next begins, so it is chosen once.
@@ -39,7 +42,7 @@ pub struct Store {
 pub struct Batch {
     pub devices: Vec<DeviceRow>,
     pub setpoints: Vec<SetpointRow>,
-    pub feeders: Vec<FeederRow>,
+    pub feeders: BTreeMap<String, FeederRow>,
 }
 
 /// The files that hold one batch, one in each table.
@@ -47,6 +50,18 @@ pub struct Batch {
 pub struct Name {
     pub time: Time,
     part: u32,
+}
+
+impl Name {
+    /// From the start of a file's name, as in `1799161200-0`.
+    fn parse(stem: &str) -> Option<Name> {
+        let (seconds, part) = stem.split_once('-')?;
+        Some(Name { time: Time(seconds.parse::<i64>().ok()?.checked_mul(1_000)?), part: part.parse().ok()? })
+    }
+
+    fn stem(self) -> String {
+        format!("{}-{}", self.time.0 / 1_000, self.part)
+    }
 }
 
 /// Rows of totals, by customer and feeder.
@@ -84,29 +99,46 @@ impl Store {
         Ok(self.zone.to_datetime(Timestamp::from_millisecond(time.0)?).date())
     }
 
-    /// The file of devices comes last and makes the batch count. After a crash, the other two are written over.
-    pub fn append(&self, time: Time, batch: &Batch) -> Result<()> {
+    /// The file of devices comes last and makes the batch count. After a crash, the others are written over.
+    pub fn append(&self, time: Time, batch: Batch, pages: &impl Serialize) -> Result<()> {
         let name = Name { time, part: self.names_at(time)?.last().map_or(0, |last| last.part + 1) };
-        columns::write(&self.path::<SetpointRow>(name)?, &batch.setpoints, String::new())?;
-        columns::write(&self.path::<FeederRow>(name)?, &batch.feeders, String::new())?;
+        columns::replace(&self.pages_path(name), |mut file| Ok(file.write_all(&postcard::to_stdvec(pages)?)?))?;
+        self.write_setpoints(name, &batch.setpoints)?;
+        columns::write(&self.path::<FeederRow>(name)?, &batch.feeders.into_values().collect_vec(), String::new())?;
         columns::write(&self.path::<DeviceRow>(name)?, &batch.devices, String::new())
+    }
+
+    /// They are written again when a late gateway has more to say of their reasons.
+    pub fn write_setpoints(&self, name: Name, rows: &[SetpointRow]) -> Result<()> {
+        columns::write(&self.path::<SetpointRow>(name)?, rows, String::new())
     }
 
     pub fn read<R: Row>(&self, name: Name) -> Result<Vec<R>> {
         Ok(columns::read(&self.path::<R>(name)?)?.0)
     }
 
-    fn path<R: Row>(&self, Name { time, part }: Name) -> Result<PathBuf> {
-        Ok(self.folder.join(format!("{}/{}/{}-{part}.parquet", R::TABLE, self.date_of(time)?, time.0 / 1_000)))
+    /// What a batch was made from, unless that has been forgotten or is damaged.
+    pub fn pages<T: DeserializeOwned>(&self, name: Name) -> Option<T> {
+        postcard::from_bytes(&fs::read(self.pages_path(name)).ok()?).ok()
+    }
+
+    pub fn forget_pages(&self, before: Time) -> Result<()> {
+        let names = list(&self.folder.join(PAGES))?.into_iter().filter_map(|file| Name::parse(&file));
+        Ok(names.filter(|name| name.time < before).try_for_each(|name| fs::remove_file(self.pages_path(name)))?)
+    }
+
+    fn pages_path(&self, name: Name) -> PathBuf {
+        self.folder.join(PAGES).join(name.stem())
+    }
+
+    fn path<R: Row>(&self, name: Name) -> Result<PathBuf> {
+        Ok(self.folder.join(format!("{}/{}/{}.parquet", R::TABLE, self.date_of(name.time)?, name.stem())))
     }
 
     /// The batches of one date, in order.
     pub fn names(&self, date: Date) -> Result<Vec<Name>> {
-        let parse = |file: &String| {
-            let (seconds, part) = file.strip_suffix(".parquet")?.split_once('-')?;
-            Some(Name { time: Time(seconds.parse::<i64>().ok()?.checked_mul(1_000)?), part: part.parse().ok()? })
-        };
-        Ok(list(&self.folder.join(format!("{}/{date}", DeviceRow::TABLE)))?.iter().filter_map(parse).sorted().collect())
+        let files = list(&self.folder.join(format!("{}/{date}", DeviceRow::TABLE)))?;
+        Ok(files.iter().filter_map(|file| Name::parse(file.strip_suffix(".parquet")?)).sorted().collect())
     }
 
     pub fn names_at(&self, time: Time) -> Result<Vec<Name>> {

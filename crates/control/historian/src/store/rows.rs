@@ -5,8 +5,10 @@ use super::columns::{Time, row};
 row! {
     /// What one device measured in one period.
     DeviceRow in "devices" {
-        /// When the period began.
+        /// The start of the minute that most of the period is in.
         time: Time,
+        /// When the period really began, which after a gateway's start can be far from that. Older files lack it.
+        began: Option<Time>,
         /// How long it lasted, by the gateway's clock.
         seconds: f64,
         /// The table of the grid model that has the device, such as `inverter`.
@@ -33,6 +35,9 @@ row! {
     /// One output of one device in one period.
     SetpointRow in "setpoints" {
         time: Time,
+        began: Option<Time>,
+        /// For how much of the period its gateway knew what was in force. The other figures cover that time and no more.
+        watched_s: Option<f64>,
         device: String,
         feeder: Option<String>,
         output: String,
@@ -96,6 +101,19 @@ pub fn join(one: Option<f64>, other: Option<f64>, how: fn(f64, f64) -> f64) -> O
 
 pub fn plus(one: Option<f64>, other: Option<f64>) -> Option<f64> {
     join(one, other, |one, other| one + other)
+}
+
+impl DeviceRow {
+    /// A gateway closes a period at its first turn after the minute, which is never much later than this.
+    const LATE_MS: i64 = 500;
+
+    pub fn start(&self) -> Time {
+        self.began.unwrap_or(self.time)
+    }
+
+    pub fn holds(&self, at: Time) -> bool {
+        (-DeviceRow::LATE_MS..(1_000.0 * self.seconds) as i64).contains(&at.0.saturating_sub(self.start().0))
+    }
 }
 
 impl FeederRow {

@@ -1,0 +1,111 @@
+//! An account of the past rests on what the gateways said, and not on when they said it.
+
+use poletop_language::Sheet;
+
+use super::*;
+use crate::api::Past;
+use crate::minute::Collected;
+
+/// f1i0, at f1b1, depends on the voltage there and at f1b2 and f1b3, and on the sun at f1b4 if that is known.
+const NEIGHBOURS: &str = r#"table bus(id; controller) at controller.
+table inverter(id; bus, rated_kw: number) at bus.
+input voltage(bus; pu: number) at bus.
+input sun(bus; share: number) at bus optional.
+output limit(inverter; kw: number) at inverter take min.
+failsafe limit(I, 1) if inverter(I, _, _).
+limit(I, 2 * V) if inverter(I, "f1b1", _), voltage("f1b1", V), voltage("f1b2", _), voltage("f1b3", _).
+limit(I, S) if inverter(I, "f1b1", _), sun("f1b4", S)."#;
+
+/// The first minute of the gateway of a bus, after a change to it.
+fn minute_of(bus: &str, change: impl Fn(&mut Page, &mut Period)) -> Collected {
+    let mut page = page(1, false);
+    let mut period: Period = postcard::from_bytes(&page.periods.remove(0)).unwrap();
+    page.inputs[0].device.id = bus.into();
+    change(&mut page, &mut period);
+    let (gateway, number) = (format!("bus/{bus}").into(), period.number);
+    Collected { gateway, page: Arc::new(page), number, bytes: encode(&period), is_aligned: true }
+}
+
+fn healthy(bus: &str) -> Collected {
+    minute_of(bus, |_, _| {})
+}
+
+fn in_failsafe() -> Collected {
+    minute_of("f1b1", |_, period| period.outputs[0].ms = [50_000, 0, 10_000, 0, 0])
+}
+
+/// What is said of f1i0 once each of these has been fetched in a round of its own.
+fn account<const N: usize>(rounds: [Vec<Collected>; N]) -> Past {
+    let (folder, deployed) = (TempDir::new().unwrap(), deployed(NEIGHBOURS, &village_grid()));
+    let mut cursors = Cursors::from([("bus/f1b4".to_owned(), [9, 0])]);
+    for collected in rounds {
+        save(&store(&folder), Time(NOON), collected, (&deployed, Some(&deployed)), &mut cursors).unwrap();
+    }
+    past::why(&store(&folder), "f1i0", Time(NOON + 30_000)).unwrap()
+}
+
+#[test]
+fn a_sensor_is_blamed_only_on_its_own_gateways_word() {
+    let silent = minute_of("f1b3", |_, period| period.inputs[0].has_gap = true);
+    let summary = account([vec![in_failsafe(), silent]]).summary;
+    assert_eq!(summary, "f1i0 was in fail-safe for 10 s, because the voltage of f1b3 was missing.");
+
+    let summary = account([vec![in_failsafe(), healthy("f1b3"), healthy("f1b4")]]).summary;
+    assert!(summary.ends_with("Why is not known, since bus/f1b2 has no record of that time."), "{summary}");
+}
+
+#[test]
+fn a_gateway_that_was_cut_off_is_named_whenever_its_page_is_fetched() {
+    let others = || vec![in_failsafe(), healthy("f1b3"), healthy("f1b4")];
+    let cut_off = || vec![minute_of("f1b2", |_, period| period.was_cut_off = true)];
+    let together = account([others().into_iter().chain(cut_off()).collect()]);
+    assert!(together.summary.ends_with("the voltage of f1b2 was missing, with its gateway bus/f1b2 cut off."));
+    assert_eq!(account([others(), cut_off()]).setpoints, together.setpoints);
+    assert_eq!(account([cut_off(), others()]).setpoints, together.setpoints);
+}
+
+#[test]
+fn no_rule_is_named_until_each_optional_reading_that_could_beat_it_is_recorded() {
+    let others = || ["f1b1", "f1b2", "f1b3"].map(healthy).into();
+    let sunny = minute_of("f1b4", |page, _| {
+        (page.inputs[0].name, page.inputs[0].columns) = ("sun".into(), ["share".into()].into());
+    });
+    assert_eq!(account([others()]).setpoints[0].rule, None);
+    assert_eq!(account([others(), vec![sunny]]).setpoints[0].rule.as_deref(), Some("test.rules:8"));
+}
+
+#[test]
+fn the_time_before_a_gateway_started_is_a_gap_and_so_is_a_pause() {
+    let started_at = |began_ms: u32| {
+        account([vec![minute_of("f1b1", |_, period| {
+            (period.began_ms, period.length_ms) = (began_ms.into(), 60_000 - began_ms);
+            period.outputs[0].ms[0] = period.length_ms;
+        })]])
+    };
+    assert!(started_at(34_000).is_gap && !started_at(29_000).is_gap);
+
+    let paused = account([vec![minute_of("f1b1", |_, period| period.outputs[0].ms[0] = 20_000)]]);
+    assert!(paused.summary.ends_with("That is known for only 20.0 s of those 60.0 s, and the rest is a gap."));
+}
+
+#[test]
+fn a_gateway_cannot_write_the_history_of_a_device_that_is_not_its_own() {
+    let (folder, deployed) = (TempDir::new().unwrap(), village());
+    let (store, pages) = (store(&folder), vec![healthy("f1b1"), healthy("f4b2")]);
+    save(&store, Time(NOON), pages, (&deployed, Some(&deployed)), &mut Cursors::new()).unwrap();
+    assert_eq!(energy_wh(&store), (50, 33), "a gateway of f4 added to a customer of f1");
+}
+
+#[test]
+fn a_device_that_was_moved_while_the_historian_was_down_keeps_its_earlier_minutes() {
+    let (folder, mut grid) = (TempDir::new().unwrap(), village_grid());
+    let store = store(&folder);
+    village().following(&store, Time(NOON - MINUTE));
+    let moved = Sheet::from_records("inverter.csv".to_owned(), [["id", "bus", "rated_kw"], ["f1i0", "f1b2", "6"]]);
+    grid.sheets.insert("inverter".to_owned(), Arc::new(moved.unwrap()));
+    let newest = deployed(PROGRAM, &grid).following(&store, Time(NOON + MINUTE / 2));
+    for time in [NOON, NOON + MINUTE] {
+        save(&store, Time(time), vec![healthy("f1b1")], (&newest, None), &mut Cursors::new()).unwrap();
+    }
+    assert_eq!(energy_wh(&store), (50, 33), "its old gateway speaks for the first minute, and not for the second");
+}
