@@ -1,5 +1,6 @@
 //! What the commands that change something share: sending the change, and saying what became of it.
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use anstream::eprintln;
@@ -105,26 +106,38 @@ impl Saving {
             (None, Some(reason)) => Outcome::Refused { reason },
         };
         let effect = matches!(outcome, Outcome::Saved { .. }).then(|| look(&client)).flatten();
-        self.cluster.print(&Shown { outcome: &outcome, effect, preview }, |Shown { outcome, effect, .. }| {
-            let (news, remarks) = match outcome {
-                Outcome::Saved { revision, warnings } => {
-                    (Some(format!("Saved as revision {revision}: {what}")), warnings)
-                }
-                Outcome::Refused { reason } => (None, &format!("Refused, and nothing has changed: {what}\n{reason}")),
-                Outcome::Unknown { id, reason } => (
-                    None,
-                    &format!("Unknown: this may yet take effect. To find out, repeat it with --id {id}\n{reason}"),
-                ),
-            };
-            remarks.lines().for_each(|line| eprintln!("{}", printable(line)));
-            news.into_iter().chain(effect.iter().flat_map(lines)).collect()
-        })?;
+        let printed =
+            self.cluster.print(&Shown { outcome: &outcome, effect, preview }, |Shown { outcome, effect, .. }| {
+                let (news, remarks) = match outcome {
+                    Outcome::Saved { revision, warnings } => {
+                        (Some(format!("Saved as revision {revision}: {what}")), warnings)
+                    }
+                    Outcome::Refused { reason } => {
+                        (None, &format!("Refused, and nothing has changed: {what}\n{reason}"))
+                    }
+                    Outcome::Unknown { id, reason } => (
+                        None,
+                        &format!("Unknown: this may yet take effect. To find out, repeat it with --id {id}\n{reason}"),
+                    ),
+                };
+                remarks.lines().for_each(|line| remark(&printable(line)));
+                news.into_iter().chain(effect.iter().flat_map(lines)).collect()
+            });
+        // The exit status tells what became of the change, even if that could not be printed.
+        if let Err(error) = printed {
+            remark(&format!("warning: cannot print the outcome: {error}"));
+        }
         Ok(match outcome {
             Outcome::Saved { .. } => ExitCode::SUCCESS,
             Outcome::Refused { .. } => ExitCode::FAILURE,
             Outcome::Unknown { .. } => ExitCode::from(UNKNOWN),
         })
     }
+}
+
+/// Unlike `eprintln!`, it does not panic on a full disk.
+fn remark(line: &str) {
+    let _ = writeln!(std::io::stderr(), "{line}");
 }
 
 impl FactRow {

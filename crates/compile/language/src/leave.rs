@@ -26,10 +26,16 @@ pub fn is_unwritten(leave: &Leave, output: &str) -> bool {
 }
 
 /// The outputs of `old` that would lapse to their fail-safe under `new`. One declared `hold` has none to lapse to.
+/// An output of the same name on another table is for other devices.
 pub fn dropped<'a>(old: &'a Program, new: &'a Program) -> impl Iterator<Item = &'a Relation> {
     let has_failsafe = |id| old.rules.iter().any(|rule| rule.failsafe && rule.head == id);
-    let is_kept = |name: &str| new.relations.iter().any(|it| it.has_setpoints() && it.name == name);
-    let outputs = old.relations.iter().enumerate().filter(move |&(id, it)| has_failsafe(id) && !is_kept(&it.name));
+    let table = |program: &'a Program, output: &Relation| output.device_table().map(|id| &program.relations[id].name);
+    let is_kept = move |output: &Relation| {
+        new.relations
+            .iter()
+            .any(|it| it.has_setpoints() && it.name == output.name && table(new, it) == table(old, output))
+    };
+    let outputs = old.relations.iter().enumerate().filter(move |&(id, it)| has_failsafe(id) && !is_kept(it));
     outputs.map(|(_, output)| output)
 }
 

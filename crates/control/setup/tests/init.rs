@@ -257,3 +257,14 @@ fn no_name_is_given_twice() {
         assert!(error.to_string().contains(reason) && !out.0.exists(), "{error}");
     }
 }
+
+#[test]
+fn a_second_run_with_no_addresses_keeps_those_of_the_first() {
+    let (_folder, out) = scratch();
+    init_in(&out, "id,substation,kind,address s,a,substation,10.0.0.1:70").unwrap();
+    let before = std::fs::read(out.config("s")).unwrap();
+    init_in(&out, "id,substation,kind s,a,substation").unwrap();
+    let error = init_in(&out, "id,substation,kind s,a,substation p,a,pole").unwrap_err();
+    assert!(error.to_string().contains("`p` needs an address"), "{error}");
+    assert_eq!(std::fs::read(out.config("s")).unwrap(), before);
+}

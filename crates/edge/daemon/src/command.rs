@@ -47,7 +47,9 @@ impl Node {
     pub fn run(self, start_keeper: Option<StartKeeper>) -> Result<ExitCode> {
         let config = Config::load(&self.config)?;
         if self.flags.check {
-            println!("{} is sound, and is for {}", self.config.display(), config.load_credentials()?.identity());
+            let credentials = config.load_credentials()?;
+            crate::keeper::needed(start_keeper, &config, &credentials)?;
+            println!("{} is sound, and is for {}", self.config.display(), credentials.identity());
             config.warning().inspect(|warning| eprintln!("warning: {warning}"));
             return Ok(ExitCode::SUCCESS);
         }

@@ -17,7 +17,7 @@ use poletop_plan::{SealedSlice, SiteId};
 use crate::stored;
 
 /// Begins each file, so that another build's is taken as absent.
-const SLICE_FORMAT: &[u8] = b"poletop slice 2\n";
+const SLICE_FORMAT: &[u8] = b"poletop slice 3\n";
 const BOOTS_FORMAT: &[u8] = b"poletop boots 1\n";
 const BOOTS_FILE: &str = "gateway-boots";
 const RETRY: Duration = Duration::from_secs(5);

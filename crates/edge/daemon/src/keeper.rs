@@ -46,6 +46,16 @@ pub enum Output {
 /// Starts a keeper, which hands its outputs to the function that it is given.
 pub type StartKeeper = fn(&Config, &Credentials, Box<dyn Fn(Output) + Send>) -> Result<Box<dyn Keeper>>;
 
+/// `start`, if this controller can be a keeper. It is then an error to have none.
+pub(crate) fn needed(
+    start: Option<StartKeeper>,
+    config: &Config,
+    credentials: &Credentials,
+) -> Result<Option<StartKeeper>> {
+    let can_be_one = config.api.is_some() && credentials.identity().role == Role::Substation;
+    can_be_one.then(|| start.context("this controller can be a keeper, so start it with `poletop node`")).transpose()
+}
+
 pub(crate) struct Running {
     /// Dropped first, so that a service that is waiting for room can stop.
     pub outputs: Receiver<Output>,
@@ -60,10 +70,7 @@ impl Running {
         credentials: &Credentials,
         waker: Arc<Waker>,
     ) -> Result<Option<Running>> {
-        if config.api.is_none() || credentials.identity().role != Role::Substation {
-            return Ok(None);
-        }
-        let start = start.context("this controller can be a keeper, so start it with `poletop node`")?;
+        let Some(start) = needed(start, config, credentials)? else { return Ok(None) };
         let (sender, outputs) = sync_channel(MAX_OUTPUTS);
         let output = Box::new(move |output| {
             if sender.send(output).is_ok() {

@@ -139,7 +139,11 @@ impl Cluster {
     }
 
     pub fn run(&self, args: &str) -> Output {
-        poletop(self.folder.path(), args).output().unwrap()
+        self.command(args).output().unwrap()
+    }
+
+    pub fn command(&self, args: &str) -> Command {
+        poletop(self.folder.path(), args)
     }
 
     #[track_caller]

@@ -65,3 +65,12 @@ fn a_program_of_several_files_is_kept_whole_when_they_change_on_disk() {
     cluster.says("put spare pump=p1 kw=1");
     assert!(cluster.says("history").contains("whole.rules"));
 }
+
+#[test]
+fn a_change_that_is_saved_says_so_by_its_status_even_if_it_cannot_print() {
+    let cluster = Cluster::start(&[("a", "a"), ("b", "b"), ("c", "c")]);
+    cluster.says("deploy first.rules --grid cluster/grid");
+    let full = || std::fs::File::create("/dev/full").unwrap();
+    let status = cluster.command("put cap pump=p1 kw=5 --timeout 2m").stdout(full()).stderr(full()).status();
+    assert_eq!((status.unwrap().code(), &cluster.json("facts")["revision"]), (Some(0), &json!(2)));
+}

@@ -51,6 +51,8 @@ enum Purpose {
     Judge(Vec<Asked>),
     /// Of the facts with these revisions.
     End(Vec<Revision>),
+    /// This build does not make the plan that was saved.
+    Replan,
     /// No longer for anything.
     Moot,
 }
@@ -79,6 +81,7 @@ impl Desk {
             Purpose::Plan(revision) => format!("revision {revision}"),
             Purpose::Judge(batch) => asked_for(batch.first()),
             Purpose::End(_) => "the end of a temporary fact".to_owned(),
+            Purpose::Replan => "the plan of a new build".to_owned(),
             Purpose::Moot => asked_for(None),
         };
         let is_long = |began: Instant| now - began >= LONG_COMPILE;
@@ -161,6 +164,7 @@ impl Keeper {
             Purpose::Plan(revision) => self.finish_plan(revision, result),
             Purpose::Judge(batch) => self.finish_judging(batch, result),
             Purpose::End(facts) => self.finish_ending(facts, result),
+            Purpose::Replan => self.finish_replanning(result),
             Purpose::Moot => {}
         }
     }

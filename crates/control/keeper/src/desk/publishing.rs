@@ -1,4 +1,7 @@
 //! Every keeper plans the newest revision that it knows to be committed, and gives the slices to its board's controller.
+//!
+//! A revision has only one plan, since nobody takes a slice that is no newer than the one that it has. So if another build
+//! of the compiler makes another plan, that is not handed out until the leader has saved it as a revision of its own.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -26,6 +29,8 @@ pub struct Publishing {
     planned: Revision,
     pub sealed: Arc<[SealedSlice]>,
     pub is_pushed: bool,
+    /// That plan is not the one that was saved.
+    is_of_another_build: bool,
     rests_until: Option<Instant>,
     /// Since when there has been a newer revision than that of the plan.
     outdated_at: Option<Instant>,
@@ -33,7 +38,7 @@ pub struct Publishing {
 
 impl Publishing {
     pub fn forget(&mut self) {
-        (self.planned, self.sealed, self.outdated_at) = Default::default();
+        (self.planned, self.sealed, self.outdated_at, self.is_of_another_build) = Default::default();
     }
 
     pub fn rest_after(&mut self, job_began: Instant, now: Instant) {
@@ -65,6 +70,11 @@ impl Keeper {
         }
         if self.desk.publishing.planned != planned {
             self.start_job(Task::Plan, Purpose::Plan(planned));
+        } else if self.desk.publishing.is_of_another_build {
+            if !self.is_in_office() {
+                return false;
+            }
+            self.start_job(Task::Replan, Purpose::Replan);
         } else if self.is_leader() && !self.desk.publishing.is_pushed {
             self.hand_out(planned, self.desk.publishing.sealed.clone());
         } else {
@@ -86,7 +96,17 @@ impl Keeper {
         if let Err(reason) = &result {
             self.alarm(format!("it cannot compile the saved revision {revision}:\n{reason}"));
         }
-        self.hand_out(revision, result.ok().and_then(|product| product.slices).unwrap_or_default());
+        let is_of_another_build = result.as_ref().is_ok_and(|product| !product.lineage.is_empty());
+        let slices = result.ok().filter(|_| !is_of_another_build).and_then(|product| product.slices);
+        self.hand_out(revision, slices.unwrap_or_default());
+        self.desk.publishing.is_of_another_build = is_of_another_build;
+    }
+
+    pub(super) fn finish_replanning(&mut self, result: Result<Product, String>) {
+        match result {
+            Ok(product) => self.save(vec![(None, self.record("planned again, by another build".to_owned()))], product),
+            Err(reason) => self.finish_plan(self.desk.publishing.planned, Err(reason)),
+        }
     }
 
     pub(super) fn hand_out(&mut self, revision: Revision, sealed: Arc<[SealedSlice]>) {
@@ -96,6 +116,6 @@ impl Keeper {
         }
         let publishing = &mut self.desk.publishing;
         (publishing.planned, publishing.sealed, publishing.is_pushed) = (revision, sealed, push);
-        publishing.outdated_at = None;
+        (publishing.outdated_at, publishing.is_of_another_build) = (None, false);
     }
 }

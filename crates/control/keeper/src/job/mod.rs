@@ -51,6 +51,8 @@ pub(crate) enum Task {
     Changes(#[serde(with = "transfer::as_json")] Vec<Request>),
     /// Of the facts with these revisions.
     End(Vec<Revision>),
+    /// Makes the plan of what is saved already, as a new revision.
+    Replan,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -111,6 +113,7 @@ impl Job {
                 product.and_then(|it| if must_fit && !it.unfit.is_empty() { Err(it.unfit) } else { Ok(it) })
             }
             Task::End(facts) => self.produce(&[Edit::End(facts)], planner),
+            Task::Replan => self.produce(&[Edit::Replan], planner),
         };
         Compiled { is_of_a_shadow, result: product.map_err(|refusal| refusal.to_string()) }
     }
@@ -164,7 +167,7 @@ impl Job {
                 product.lineage = LineageChange::between(&content.lineage, &plan.lineage);
                 let sealed = self.seal_all(&plan.slices, &content);
                 // What is saved already must be planned, and shutting a thief out must never be refused for this.
-                if !matches!(edits, [] | [Edit::Revoke(_) | Edit::Keepers(_)]) {
+                if !matches!(edits, [] | [Edit::Replan | Edit::Revoke(_) | Edit::Keepers(_)]) {
                     check_sizes(&plan.slices, &sealed)?;
                 }
                 product.slices = Some(sealed);

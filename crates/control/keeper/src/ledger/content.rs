@@ -78,6 +78,8 @@ pub enum Edit {
         program: Arc<ProgramText>,
         patch: Arc<ModelPatch>,
     },
+    /// Changes nothing, but gives a revision of its own to the plan that another build of the compiler makes.
+    Replan,
 }
 
 /// The few scopes and slices that one revision touches, out of thousands.
@@ -150,6 +152,7 @@ impl Content {
                 self.lineage = Arc::default();
             }
             Edit::RevokeOperator(operator) => self.revoked_operators.push(operator),
+            Edit::Replan => {}
         }
     }
 
@@ -248,6 +251,10 @@ impl LineageChange {
             removed: old.keys().filter(|hash| !new.contains_key(hash)).copied().collect(),
             added: new.iter().filter(|&(hash, since)| old.get(hash) != Some(since)).map(|(&h, &s)| (h, s)).collect(),
         }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.removed.is_empty() && self.added.is_empty()
     }
 
     pub fn apply(self, lineage: &mut Lineage) {

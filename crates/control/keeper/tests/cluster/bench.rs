@@ -58,7 +58,7 @@ enum Event {
 
 pub struct Cluster {
     /// One for all the keepers, so that it meets their jobs in every order.
-    planner: poletop_keeper::Planner,
+    pub planner: poletop_keeper::Planner,
     pub now: Duration,
     pub random: fastrand::Rng,
     pub boards: Vec<Board>,

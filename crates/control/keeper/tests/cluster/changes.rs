@@ -5,7 +5,7 @@ use poletop_keeper::{Answer, Change, Request, Role, Ticket};
 use poletop_plan::Revision;
 
 use crate::bench::{Cluster, NAMES, STANDARD, seconds};
-use crate::operator::{CURTAIL, delete, deploy, grid, grid_with, program, promote, put, replace};
+use crate::operator::{CURTAIL, delete, deploy, deploy_instead, grid, grid_with, program, promote, put, replace};
 
 const LOW: &str = "ceiling feeder=f1 pu=1.03";
 
@@ -382,4 +382,31 @@ fn a_revocation_overtakes_every_revision_that_a_thief_can_show_the_keepers() {
         let [revocation] = &slice.revocations[..] else { panic!("one is revoked") };
         assert_eq!(revocation.statement(), revoke.statement(&revocation.request));
     }
+}
+
+#[test]
+fn the_plan_of_another_build_is_saved_as_a_revision_of_its_own_before_anyone_has_it() {
+    let mut cluster = Cluster::of(3);
+    for planner in [poletop_keeper::Planner::with_fan_in(2), poletop_keeper::Planner::with_fan_in(2)] {
+        cluster.crash(0..3);
+        cluster.planner = planner;
+        cluster.start(0..3);
+        cluster.settle(3);
+        cluster.run_for(seconds(10));
+        assert_eq!(cluster.read().revision, Revision(2));
+        assert!(cluster.boards[..3].iter().all(|board| board.published == Revision(2)));
+    }
+    assert!(cluster.plans[&Revision(2)].iter().any(|slice| slice.label.revision == Revision(2)));
+}
+
+#[test]
+fn an_output_that_moves_to_another_table_counts_as_dropped() {
+    let on = |table: &str| {
+        let tables = "table bus(id; controller) at controller. table inverter(id; bus) at bus.";
+        let rules = format!("failsafe on(D, 0) if {table}(D, _). on(D, 1) if {table}(D, _).");
+        format!("{tables} output on({table}; v: number) at {table}. {rules}")
+    };
+    let mut cluster = Cluster::of(3);
+    cluster.save(deploy_instead("on.rules", &on("inverter")));
+    cluster.assert_refuses(deploy("on.rules", &on("bus")), "each inverter would stay at its fail-safe");
 }

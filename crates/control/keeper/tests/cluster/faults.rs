@@ -9,7 +9,7 @@ use poletop_keeper::{Answer, Change, Role, Ticket};
 use rayon::prelude::*;
 
 use crate::bench::{Cluster, HARSH, Links, NAMES, STANDARD, seconds};
-use crate::operator::{deploy, put, replace};
+use crate::operator::{deploy_instead, put, replace};
 
 const STEPS: usize = 200;
 /// Compiling is not what is searched here, so it is kept short.
@@ -49,7 +49,7 @@ fn one_seed_gives_one_run() {
 fn run(seed: u64) -> Search {
     let links = [Links { echo: 0.05, ..STANDARD }, HARSH, Links { loss: 0.2, jitter_ms: 400, ..STANDARD }];
     let mut cluster = Cluster::running([5, 3, 5, 4][seed as usize % 4], STANDARD, seed);
-    cluster.save(deploy("small.rules", SMALL));
+    cluster.save(deploy_instead("small.rules", SMALL));
     cluster.links = links[seed as usize % 3];
     let (changes, reads, old_disks) = (BTreeMap::new(), BTreeMap::new(), vec![vec![Vec::new()]; NAMES.len()]);
     let mut search = Search { cluster, changes, reads, old_disks, damaged: None };

@@ -31,6 +31,14 @@ pub fn deploy(name: &str, text: &str) -> Change {
     Change::deploy(Some(program(name, text)), None)
 }
 
+/// The outputs that it drops are left at their fail-safe.
+pub fn deploy_instead(name: &str, text: &str) -> Change {
+    let mut change = deploy(name, text);
+    let Change::Deploy { leave, .. } = &mut change else { unreachable!() };
+    leave.insert("*".into(), "unwritten".into());
+    change
+}
+
 /// From words as on the command line: `ceiling feeder=f1 pu=1.04`.
 fn parse(words: &str) -> (String, NamedRow) {
     let cells = words.split(' ').filter_map(|word| word.split_once('='));

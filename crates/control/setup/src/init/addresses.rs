@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr};
 
 use crate::{Member, Membership};
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use poletop_edge::Address;
 use poletop_language::Grid;
 
@@ -31,7 +31,7 @@ impl From<SocketAddr> for Endpoint {
     }
 }
 
-/// The addresses in `controller.csv`, or if it has none, consecutive ports on this machine.
+/// The addresses in `controller.csv`. If it has none, those of the last `init`, and then consecutive ports on this machine.
 pub struct AddressBook {
     /// `None` if the grid has addresses.
     local: Option<LocalPorts>,
@@ -39,7 +39,7 @@ pub struct AddressBook {
 
 struct LocalPorts {
     /// By an earlier `init`. Those controllers may be running.
-    given: BTreeMap<String, u16>,
+    given: BTreeMap<String, Address>,
     next: u32,
 }
 
@@ -50,29 +50,33 @@ impl AddressBook {
         }
         let earlier = if out.grid().exists() { Membership::of(&Grid::load(&out.grid())?)?.members } else { Vec::new() };
         let given: BTreeMap<_, _> =
-            earlier.into_iter().filter_map(|member| Some((member.name, member.address?.port()))).collect();
-        let next = given.values().map(|&port| u32::from(port) + 1).fold(first_port.into(), u32::max);
+            earlier.into_iter().filter_map(|member| Some((member.name, member.address?))).collect();
+        let next = given.values().map(|it| u32::from(it.port()) + 1).fold(first_port.into(), u32::max);
         Ok(AddressBook { local: Some(LocalPorts { given, next }) })
     }
 
     /// The API has the same port number as the controller, on TCP.
     pub fn place(&mut self, member: &Member) -> Result<Addresses> {
-        let peers = match (&mut self.local, &member.address) {
-            (Some(ports), _) => SocketAddr::from((Ipv4Addr::LOCALHOST, ports.port(&member.name)?)).into(),
-            (None, Some(address)) => Endpoint { listen: listen_for(address), known_as: address.clone() },
+        let known_as = match (&mut self.local, &member.address) {
+            (Some(ports), _) => ports.address(&member.name)?,
+            (None, Some(address)) => address.clone(),
             (None, None) => bail!("`{}` has no address in controller.csv: give all one, or none", member.name),
         };
+        let peers = Endpoint { listen: listen_for(&known_as), known_as };
         Ok(Addresses { api: Some(peers.clone()), peers })
     }
 }
 
 impl LocalPorts {
-    fn port(&mut self, name: &str) -> Result<u16> {
-        if let Some(&port) = self.given.get(name) {
-            return Ok(port);
+    fn address(&mut self, name: &str) -> Result<Address> {
+        if let Some(address) = self.given.get(name) {
+            return Ok(address.clone());
         }
+        let is_local = self.given.values().all(|address| address.host() == Ipv4Addr::LOCALHOST.to_string());
+        ensure!(is_local, "the new controller `{name}` needs an address: give controller.csv an `address` column");
         self.next += 1;
-        u16::try_from(self.next - 1).context("the ports have run out: start from a lower one")
+        let port = u16::try_from(self.next - 1).context("the ports have run out: start from a lower one")?;
+        Ok(SocketAddr::from((Ipv4Addr::LOCALHOST, port)).into())
     }
 }
 

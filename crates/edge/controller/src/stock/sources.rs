@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use poletop_plan::{NodeId, Slice};
+use poletop_protocol::Message;
 
 use crate::Instant;
 use crate::outside::Outside;
@@ -15,9 +16,17 @@ const EAGER_GAP: Duration = Duration::from_millis(300);
 /// With its usual sources silent this long, a controller asks the keepers too. If all did so at every start, a
 /// thousand handshakes would land on five boards.
 const FORSAKEN: Duration = Duration::from_secs(4);
+/// The other hosts of its site keep a pole company, but only depots bring it news. One is pinged when all have been
+/// silent this long...
+const QUIET_DEPOTS: Duration = Duration::from_secs(3);
+/// ...and the keepers are asked instead once two such pings have gone unanswered.
+const LOST_DEPOTS: Duration = Duration::from_secs(7);
 
 pub struct Sources {
     usual: Vec<NodeId>,
+    /// Those of `usual` that bring news, unless the keepers do.
+    depots: Vec<NodeId>,
+    started: Instant,
     keepers: Vec<NodeId>,
     has_own_slice: bool,
     turn: usize,
@@ -39,6 +48,8 @@ impl Sources {
     pub fn new(now: Instant, usual: Vec<NodeId>, keepers: Vec<NodeId>, first_turn: usize) -> Sources {
         Sources {
             usual: if usual.is_empty() { keepers.clone() } else { usual },
+            depots: Vec::new(),
+            started: now,
             keepers,
             has_own_slice: false,
             turn: first_turn,
@@ -53,7 +64,8 @@ impl Sources {
         let depots = &own.label.depots;
         self.has_own_slice = true;
         self.keepers = others(&own.keepers);
-        self.usual = if depots.is_empty() || depots.contains(&me) { &self.keepers } else { depots }.clone();
+        self.depots = if depots.contains(&me) { Vec::new() } else { depots.clone() };
+        self.usual = if self.depots.is_empty() { &self.keepers } else { &self.depots }.clone();
         // Between those, the other hosts: they may have had a slice from a source that is gone.
         for (turn, host) in others(&own.label.hosts).into_iter().enumerate() {
             self.usual.insert((turn * 3 + 1).min(self.usual.len()), host);
@@ -83,9 +95,15 @@ impl Sources {
         out.behind = false;
         (self.polled, self.turn) = (out.now, self.turn.wrapping_add(1));
         // A routine poll draws no reply, so any packet will do as a sign of life.
-        let heard = self.usual.iter().filter_map(|&source| out.links.heard(source)).fold(self.replied, Instant::max);
-        let is_forsaken = out.now - heard > FORSAKEN;
+        let silence = |peers: &[NodeId], since| {
+            out.now - peers.iter().filter_map(|&it| out.links.heard(it)).fold(since, Instant::max)
+        };
+        let of_depots = if self.depots.is_empty() { Duration::ZERO } else { silence(&self.depots, self.started) };
+        let is_forsaken = silence(&self.usual, self.replied) > FORSAKEN || of_depots > LOST_DEPOTS;
         let next_of = |peers: &[NodeId]| peers.get(self.turn % peers.len().max(1)).copied();
+        if let Some(depot) = next_of(&self.depots).filter(|_| is_routine && of_depots > QUIET_DEPOTS) {
+            out.links.send(depot, Message::Ping);
+        }
         match next_of(&self.usual) {
             Some(source) if !is_eager && !is_forsaken => Poll::Routine(source),
             source => Poll::Earnest([source, next_of(&self.keepers).filter(|_| is_forsaken)]),

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use poletop_plan::{Label, NodeId, Revision, SealedSlice, Signatures, SignedRevocation, Slice};
-use poletop_protocol::link::{Event, Links, Route, Unsecured};
+use poletop_plan::{Contact, Label, NodeId, Revision, SealedSlice, Signatures, SignedRevocation, Slice};
+use poletop_protocol::link::{Datagram, Event, Links, Route, Unsecured};
 use poletop_protocol::message::{Message, Offer, SliceTalk, encode};
 
 use crate::{Action, Config, Controller, Instant, Stored};
@@ -60,6 +60,8 @@ struct Board {
     now: Instant,
     /// The other end of a session with each peer that has spoken, by its address.
     peers: BTreeMap<SocketAddr, Links>,
+    /// One of them that hears nothing.
+    deaf: Option<SocketAddr>,
 }
 
 fn address(peer: &str) -> SocketAddr {
@@ -75,7 +77,13 @@ impl Board {
         let (contacts, keepers, trace, boots, peers) = Default::default();
         let (id, check_seal, security) = (id(name), Box::new(ByName), security(name));
         let config = Config { id, boot: BOOT, contacts, keepers, trace, check_seal, security };
-        Board { id, controller: Controller::new(Instant(0), config, Stored { slices, boots }), now: Instant(0), peers }
+        Board {
+            id,
+            controller: Controller::new(Instant(0), config, Stored { slices, boots }),
+            now: Instant(0),
+            peers,
+            deaf: None,
+        }
     }
 
     /// Gives back the revision that the board then keeps.
@@ -112,6 +120,7 @@ impl Board {
         while let Some(action) = self.controller.poll_action() {
             if let Action::Datagram(datagram) = action
                 && let Route::Origin(peer) = datagram.to
+                && Some(peer) != self.deaf
             {
                 self.peers.get_mut(&peer).unwrap().handle_datagram(address("board"), &datagram.bytes);
             }
@@ -210,4 +219,34 @@ fn the_next_source_is_asked_as_soon_as_one_is_given_up() {
     let offer = super::offer(&sealed("keeper", 1, &[]), false);
     ["silent", "next"].into_iter().for_each(|source| board.hear(source, &SliceTalk::Offers(vec![offer])));
     assert!((0..30).any(|_| board.step_sends("next", &SliceTalk::Want(vec![offer.site]))));
+}
+
+#[test]
+fn a_pole_asks_the_keepers_only_if_its_depot_is_gone_whoever_else_it_hears() {
+    for is_depot_alive in [true, false] {
+        let mut own = Slice { keepers: vec![id("keeper")], ..slice(40, &[]) };
+        own.label.hosts.push(id("partner"));
+        let own = own.seal(|_| "keeper".into());
+        let (poll, nothing) = (SliceTalk::Have(vec![super::version(&own)]), SliceTalk::Want(Vec::new()));
+        let mut pole = Board::start("pole", vec![own]);
+        ["keeper", "depot"].into_iter().for_each(|peer| pole.hear(peer, &nothing));
+        let is_asked = (0..300).any(|step| {
+            pole.hear("partner", &nothing);
+            pole.deaf = (!is_depot_alive).then(|| address("depot"));
+            // A node that has just started polls everyone that it meets.
+            pole.step_sends("keeper", &poll) && step > 10
+        });
+        assert_eq!(is_asked, !is_depot_alive);
+    }
+}
+
+#[test]
+fn the_leader_calls_the_hosts_of_a_slice_that_has_no_depot() {
+    let mut orphan = slice(40, &[]);
+    (orphan.label.depots, orphan.contacts) = (Vec::new(), vec![Contact { name: "pole".into(), address: "p:1".into() }]);
+    let leader = &mut Board::start("keeper", Vec::new()).controller;
+    leader.publish(Instant(0), vec![orphan.seal(|_| "keeper".into())], true);
+    leader.advance(Instant(0));
+    let is_call = |it| matches!(it, Action::Datagram(Datagram { to, .. }) if to == Route::Contact(id("pole")));
+    assert!(std::iter::from_fn(|| leader.poll_action()).any(is_call));
 }

@@ -186,3 +186,16 @@ fn the_metrics_pages_have_all_that_the_example_alerts_use() {
         alerts.split(|c: char| !c.is_ascii_alphanumeric() && c != '_').filter(|word| word.starts_with("poletop_"));
     assert!(used.inspect(|name| assert!(page.contains(&format!("\n{name} ")), "no {name} in {page}")).count() > 5);
 }
+
+#[test]
+fn the_check_refuses_a_keepers_file_as_a_start_would() {
+    let mut rig = Rig::new();
+    let file = rig.folder.path().join("node.toml");
+    for (role, api) in [(Role::Pole, None), (Role::Substation, Some(rig.config.listen))] {
+        rig.issue("node", role).save(&rig.config.credentials).unwrap();
+        rig.config.api = api;
+        rig.config.save(&file).unwrap();
+        let mut check = std::process::Command::new(env!("CARGO_BIN_EXE_poletop-edge"));
+        assert_eq!(check.args(["node", "--check"]).arg(&file).output().unwrap().status.success(), api.is_none());
+    }
+}
