@@ -90,5 +90,5 @@ and a substation controller with a dormant keeper 11 MB.
 - The leader compiles a change once, both to judge it and to publish it. A put costs one compile, two syncs in a row and
   one round trip. Changes go one at a time, so a large grid takes one change for each compile time.
 - Nothing else happens while a write is under way. That gives up Raft's parallel write at the leader. In return the log
-  in memory is the log on disk, and an entry that a full disk refused was never sent, so the refusal is final.
+  in memory is the log on disk, and an entry that a full disk refused was never sent. It may [still be on that disk](bugs/s04-refused-change-takes-effect.md).
 - Refusals are logged too. Otherwise a late copy of a refused request could be saved after the program had changed.

@@ -10,7 +10,7 @@ use raft::{ProgressState, RawNode, Ready, SnapshotStatus, StateRole};
 use crate::clock::Source;
 use crate::ledger::{Incarnation, Ledger, Seats, Step};
 use crate::log::Log;
-use crate::wire::RaftMessage;
+use crate::wire::{RaftMessage, Standing};
 use crate::{Action, Keeper};
 
 const HEARTBEAT_TICKS: usize = 5;
@@ -48,14 +48,48 @@ impl Keeper {
     pub(crate) fn tick_raft(&mut self) {
         self.raft.raft.set_randomized_election_timeout(self.election_ticks());
         self.raft.tick();
+        self.hasten_election();
         // Raft would take two timeouts to miss a majority that has restarted, and nobody founds an era while it leads.
         if self.is_leader() && !self.could_be_elected() {
             self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
+            self.led_at = None;
+        }
+        if self.is_leader() && self.is_superseded() {
+            self.step_out();
         }
         if self.is_leader() {
             self.led_at = Some(self.now);
             self.retry_snapshots();
         }
+    }
+
+    /// Once enough members are heard to have no leader, the one with the best log stands at once, and the others give it
+    /// a whole timeout. After a partition their timers are in no order, and would often split the vote.
+    fn hasten_election(&mut self) {
+        let (favourite, state) = (self.favourite(), self.raft.raft.state);
+        let is_new = std::mem::replace(&mut self.favourite, favourite) != favourite && state != StateRole::Candidate;
+        // A member may have heard the old leader a little later than it said, and so have ignored the first request.
+        let is_ignored = state == StateRole::PreCandidate && self.raft.raft.election_elapsed >= HEARTBEAT_TICKS;
+        if favourite == Some(self.me) && (is_new || is_ignored) {
+            self.raft.campaign().ok();
+            self.raft.raft.election_elapsed = 0;
+        } else if favourite.is_some() && is_new {
+            self.raft.raft.become_follower(self.raft.raft.term, raft::INVALID_ID);
+        }
+    }
+
+    /// Of the members that have no leader, the one with the best log, if they are enough to elect it.
+    fn favourite(&self) -> Option<NodeId> {
+        let seats = &self.ledger().seats;
+        if self.outside.is_some() || self.knows_of_a_leader() {
+            return None;
+        }
+        let electing = self.reports().filter(|(_, report)| matches!(report.standing, Standing::Electing { .. }));
+        let voters = electing.map(|(keeper, report)| (report.tip, keeper, report.incarnation));
+        let voters = voters.chain([(self.tip(), self.me, self.incarnation())]);
+        let voters: Vec<_> = voters.filter(|&(_, _, holder)| seats.keeper_of(holder).is_some()).collect();
+        let are_enough = seats.can_elect(|seat| voters.iter().any(|&(_, _, holder)| holder == seat.holder));
+        voters.into_iter().max().filter(|_| are_enough).map(|(_, keeper, _)| keeper)
     }
 
     /// Those who might stand take turns, as far apart as can be. On slow links, random timeouts often split the vote.
@@ -76,9 +110,9 @@ impl Keeper {
         self.send_pieces();
     }
 
-    /// Raft waits for ever to hear what became of a snapshot.
+    /// Raft waits for ever to hear what became of a snapshot. A keeper that is leaving still votes, so it needs one too.
     fn retry_snapshots(&mut self) {
-        for seat in self.ledger().seats.voters.clone() {
+        for seat in self.ledger().seats.newest().cloned().collect::<Vec<_>>() {
             let keeper = seat.keeper.id();
             let waits = self.raft.raft.prs().get(seat.holder.0).is_some_and(|it| it.state == ProgressState::Snapshot);
             let overdue = &mut self.peers.entry(keeper).or_default().snapshot_overdue;

@@ -141,16 +141,15 @@ impl Keeper {
     }
 
     /// A keeper that cannot write gives up its place until it can. The others go on if they are enough.
+    ///
+    /// Whatever the error, the record may be on the disk: some file systems find that they have no room only at the sync.
+    /// So the outcome of any change in it is unknown.
     fn give_up_on_disk(&mut self, error: &io::Error) {
         let why = format!("its disk cannot be written: {error}");
         if self.disk.failure.is_none() {
             self.alarm(why.clone());
         }
         self.disk.failure = Some((why, self.now + RETRY));
-        // After any other error the record may be on the disk all the same.
-        if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) {
-            self.withdraw_unwritten();
-        }
         self.step_out();
     }
 

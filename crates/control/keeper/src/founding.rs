@@ -17,7 +17,7 @@ use crate::log::Log;
 use crate::wire::{Question, Report, Standing};
 use crate::{Keeper, consensus};
 
-/// How long to wait for something better than a founding by this keeper: another founder, or a missing disk.
+/// How long to wait for a missing disk, when the controllers show that it may have more than the others.
 pub const PATIENCE: Duration = Duration::from_secs(8);
 /// How long to wait for the last keeper when the rest are enough.
 const COURTESY: Duration = Duration::from_secs(1);
@@ -40,7 +40,7 @@ impl Keeper {
     pub(crate) fn tick_founding(&mut self) {
         let pledged_at = self.outside.as_ref().and_then(|outside| outside.pledged_at);
         if let Some(founding) = &self.founding {
-            if self.now - founding.began > PLEDGE_LASTS + self.stagger() {
+            if self.now - founding.began > PLEDGE_LASTS + self.stagger() || self.is_doomed() {
                 self.step_out();
             } else if self.has_lost_a_pledge() {
                 self.call_for_pledges();
@@ -48,7 +48,7 @@ impl Keeper {
                 self.advance_founding();
             }
         } else if pledged_at.is_some() {
-            if !self.is_within(pledged_at.max(self.led_at), PLEDGE_LASTS) {
+            if !self.is_within(pledged_at.max(self.led_at), PLEDGE_LASTS) || self.has_lost_its_founder() {
                 self.step_out();
             }
         } else if let Some(delay) = self.founding_delay() {
@@ -63,18 +63,42 @@ impl Keeper {
 
     /// A keeper that pledged and then restarted has used up this era's number, and can pledge only to a later one.
     fn has_lost_a_pledge(&self) -> bool {
-        self.reports().any(|(_, report)| report.standing == Standing::Outside && report.promised >= self.promised)
+        self.reports().any(|(_, report)| report.standing.is_free() && report.promised >= self.promised)
+    }
+
+    /// Whether this founder has heard enough to know that it cannot succeed. Those pledged to it wait until it gives up.
+    fn is_doomed(&self) -> bool {
+        let will_not_count = |report: &Report| match report.standing {
+            _ if report.tip > self.ledger().tip => true,
+            Standing::Pledged { founder } => founder != self.incarnation() && report.promised >= self.promised,
+            Standing::DiskFailed => true,
+            _ => false,
+        };
+        let may_count = |keeper| !self.reports().any(|(it, report)| it == keeper && will_not_count(report));
+        self.knows_of_a_leader() || !self.ledger().seats.can_found(may_count)
+    }
+
+    /// Whether the founder's keeper has been heard as a later incarnation. An earlier one had promised less.
+    fn has_lost_its_founder(&self) -> bool {
+        let Some(outside) = &self.outside else { return false };
+        let is_later =
+            |report: &Report| Some(report.incarnation) != outside.offered_to && report.promised >= self.promised;
+        self.reports().any(|(keeper, report)| Some(keeper) == outside.pledged_to && is_later(report))
     }
 
     /// How long to leave it to others, if this keeper could found an era now.
     ///
     /// Only progress depends on this. A pledge costs a member its vote, so none is asked for in vain.
     fn founding_delay(&self) -> Option<Duration> {
-        let (own, seats) = (self.report(self.me), &self.ledger().seats);
+        if self.knows_of_a_leader() {
+            return None;
+        }
+        // An election goes by the seats that are applied, and a founding by all that the log holds.
+        let (own, applied) = (self.report(self.me), &self.ledger().seats);
+        let seats = if self.outside.is_some() { applied } else { &self.raft.store().remnant_seats(self.me) };
         let reports: BTreeMap<_, _> = self.reports().chain([(self.me, &own)]).collect();
-        let standing = |keeper| reports.get(&keeper).map(|report| &report.standing);
         let is_pledged = |report: &&Report| matches!(report.standing, Standing::Pledged { .. });
-        let is_free = |keeper| matches!(standing(keeper), Some(Standing::Outside | Standing::Electing { .. }));
+        let is_free = |keeper| reports.get(&keeper).is_some_and(|report| report.standing.is_free());
         let is_possible = is_free(self.me)
             && seats.holder_of(self.me).is_some()
             && seats.can_found(|keeper| is_free(keeper) && reports[&keeper].tip <= own.tip);
@@ -83,17 +107,20 @@ impl Keeper {
             let report = reports.get(&seat.keeper.id()).filter(|report| report.incarnation == seat.holder);
             report.is_some_and(|report| report.standing == Standing::Electing { stuck: false })
         };
-        let is_in_hand = self.knows_of_a_leader() || reports.values().any(is_pledged) || seats.can_elect(can_vote);
-        if !is_possible || is_in_hand || self.is_dormant() {
+        let is_in_hand = reports.values().any(is_pledged) || applied.can_elect(can_vote);
+        if !is_possible || is_in_hand || self.is_dormant() || self.is_superseded() || self.waits_for_successors() {
             return None;
         }
         let is_all = seats.all().all(|seat| is_free(seat.keeper.id()));
-        let is_best = reports.iter().all(|(&id, report)| !is_free(id) || (report.tip, id) <= (own.tip, self.me));
+        // One that has left, with the same log, will found nothing.
+        let rank = |id, report: &Report| (report.tip, seats.holder_of(id).is_some(), id);
+        let is_best = reports.iter().all(|(&id, report)| !is_free(id) || rank(id, report) <= rank(self.me, &own));
         Some(match (is_best, is_all) {
             (true, true) => Duration::ZERO,
             // A missing keeper may have the only copy of what the controllers have seen.
-            (true, false) if !self.lacks_what_was_seen() => COURTESY,
-            _ => PATIENCE + self.stagger(),
+            (_, false) if self.lacks_what_was_seen() => PATIENCE + self.stagger(),
+            (true, false) => COURTESY,
+            (false, _) => self.stagger(),
         })
     }
 
@@ -104,31 +131,35 @@ impl Keeper {
 
     fn call_for_pledges(&mut self) {
         let era = self.reports().map(|(_, report)| report.promised).fold(self.promised, u64::max).saturating_add(1);
-        self.pledge(None, era, AfterWrite::Nothing);
+        self.pledge(self.me, None, era, AfterWrite::Nothing);
         let (pledges, unconfirmed, confirmed) = Default::default();
         self.founding = Some(Founding { began: self.now, round: 0, pledges, unconfirmed, confirmed });
     }
 
     /// With no founder named, to its own new incarnation.
-    fn pledge(&mut self, founder: Option<Incarnation>, era: u64, after: AfterWrite) {
+    fn pledge(&mut self, keeper: NodeId, founder: Option<Incarnation>, era: u64, after: AfterWrite) {
         self.step_out();
         let founder = founder.unwrap_or(self.incarnation());
         if let Some(outside) = &mut self.outside {
             (outside.offered_to, outside.pledged_at) = (Some(founder), Some(self.now));
+            outside.pledged_to = Some(keeper);
         }
         self.promised = era;
         self.write_remnant(after);
     }
 
     /// True if the answer must wait for the disk.
-    pub(crate) fn consider_pledge(&mut self, from: NodeId, question: Question, founder: Incarnation, era: u64) -> bool {
+    pub(crate) fn consider_pledge(&mut self, from: NodeId, question: Question, call: &Report) -> bool {
+        let (founder, era) = (call.incarnation, call.promised);
         if let Some(outside) = self.outside.as_mut().filter(|outside| outside.offered_to == Some(founder)) {
             outside.pledged_at = outside.pledged_at.map(|_| self.now);
             return false;
         }
-        let will_pledge = era > self.promised && !self.has_leader() && self.disk.failure.is_none();
+        // With a better log than the founder's, its pledge would not count, and would cost it its vote.
+        let would_count = era > self.promised && self.tip() <= call.tip;
+        let will_pledge = would_count && !self.has_leader() && self.disk.failure.is_none();
         if will_pledge {
-            self.pledge(Some(founder), era, AfterWrite::Answer { founder: from, question });
+            self.pledge(from, Some(founder), era, AfterWrite::Answer { founder: from, question });
         }
         will_pledge
     }

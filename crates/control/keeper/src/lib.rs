@@ -23,10 +23,12 @@ mod job;
 mod ledger;
 mod log;
 mod rollout;
+mod routing;
 mod seating;
 mod sending;
 mod standing;
 mod status;
+mod successors;
 mod text;
 mod wire;
 
@@ -75,6 +77,8 @@ pub struct Keeper {
     outside: Option<Outside>,
     founding: Option<Founding>,
     could_found_since: Option<Instant>,
+    /// Who was to stand for election first, at the last tick.
+    favourite: Option<NodeId>,
     /// The highest era that this keeper has pledged itself to, or been in.
     promised: u64,
     disk: Disk,
@@ -89,6 +93,8 @@ pub struct Keeper {
     led_at: Option<Instant>,
     /// The last moment without a reason to ask the others how they stand.
     content_at: Instant,
+    /// The last moment at which it heard too few keepers for an election.
+    outnumbered_at: Instant,
     next_ask: Instant,
     /// The highest revision that any controller is known to have seen.
     seen: Revision,
@@ -109,6 +115,11 @@ struct Peer {
     applicant: Option<Application>,
     /// Since when a snapshot has been unanswered, though no longer on its way.
     snapshot_overdue: Option<Instant>,
+    /// When anything last came on the direct link from it, and whether it last said the same of us.
+    heard_at: Option<Instant>,
+    hears_us: bool,
+    /// The third keeper that last passed on a message from it.
+    relay: Option<NodeId>,
 }
 
 impl Keeper {
@@ -128,6 +139,7 @@ impl Keeper {
             outside: Some(Outside::new(found.remnant)),
             founding: None,
             could_found_since: None,
+            favourite: None,
             promised: found.promised,
             disk: Disk::default(),
             desk: Desk::new(config.seal),
@@ -138,6 +150,7 @@ impl Keeper {
             introduced: BTreeSet::new(),
             led_at: None,
             content_at: now,
+            outnumbered_at: now,
             next_ask: now,
             seen: Revision(0),
             rumoured: Vec::new(),
@@ -212,12 +225,12 @@ impl Keeper {
         }
     }
 
-    fn receive(&mut self, from: NodeId, bytes: &[u8]) {
-        let Some(Envelope { seen, body }) = Envelope::decode(bytes) else { return };
-        // The transport shuts a name out only once the slices say so, and none go out during a loss.
-        if self.ledger().content.revoked_names().any(|name| NodeId::of(name) == from) {
+    fn receive(&mut self, neighbour: NodeId, bytes: &[u8]) {
+        let envelope = Envelope::decode(bytes).filter(|_| !self.is_revoked(neighbour));
+        let sorted = envelope.and_then(|envelope| self.sort(neighbour, envelope));
+        let Some((from, Envelope { seen, body, .. })) = sorted.filter(|(from, _)| !self.is_revoked(*from)) else {
             return;
-        }
+        };
         // This is only the sender's word. It must not push the log beyond what the next revocation can overtake.
         self.note_seen(seen.min(Revision(self.ledger().content.next_generation().0 - 1)));
         match body {
@@ -237,14 +250,9 @@ impl Keeper {
         self.send_pieces();
     }
 
-    fn send(&mut self, to: NodeId, body: Body) {
-        let contact = self.ledger().everyone().find(|contact| contact.id() == to);
-        if let Some(contact) = contact.filter(|contact| !self.introduced.contains(contact)).cloned() {
-            self.introduced.retain(|known| known.name != contact.name);
-            self.introduced.insert(contact.clone());
-            self.actions.push_back(Action::Contact(contact));
-        }
-        self.actions.push_back(Action::Send { to, bytes: Envelope { seen: self.seen, body }.encode() });
+    /// The transport shuts a name out only once the slices say so, and none go out during a loss.
+    fn is_revoked(&self, node: NodeId) -> bool {
+        self.ledger().content.revoked_names().any(|name| NodeId::of(name) == node)
     }
 
     fn send_pieces(&mut self) {

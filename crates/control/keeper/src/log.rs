@@ -2,12 +2,12 @@
 
 use std::collections::VecDeque;
 
-use raft::eraftpb::{Entry, HardState, Snapshot, SnapshotMetadata};
+use raft::eraftpb::{Entry, EntryType, HardState, Snapshot, SnapshotMetadata};
 use raft::{GetEntriesContext, RaftState, Storage, StorageError};
 
 use poletop_plan::NodeId;
 
-use crate::ledger::{Ledger, Step, Tip};
+use crate::ledger::{Ledger, Seats, Step, Tip};
 
 /// Applied entries kept for a slow follower, which would otherwise need a snapshot.
 const TRAIL: usize = 256;
@@ -58,18 +58,28 @@ impl Log {
 
     /// All that this log holds, committed or not: what `keeper` has to offer a new era.
     pub fn into_remnant(self, keeper: NodeId) -> Ledger {
-        let Log { mut ledger, entries, .. } = self;
-        let applied = ledger.tip.index;
-        for entry in entries.into_iter().filter(|entry| entry.index > applied) {
-            let step = Step::decode(&entry.context);
-            // Otherwise the best log could be at a keeper with no seat, whom the others cannot do without.
-            if matches!(step, Step::Unseat) && ledger.seats.voters.iter().all(|seat| seat.keeper.id() != keeper) {
-                break;
-            }
-            ledger.apply(entry.term, entry.index, step);
-        }
-        ledger
+        let Log { ledger, entries, .. } = self;
+        with_entries(ledger, entries.iter(), keeper)
     }
+
+    /// The seats that [`Log::into_remnant`] would give.
+    pub fn remnant_seats(&self, keeper: NodeId) -> Seats {
+        let of_seats = self.unapplied().filter(|entry| entry.entry_type != EntryType::EntryNormal);
+        with_entries(self.ledger.without_history(), of_seats, keeper).seats
+    }
+}
+
+fn with_entries<'a>(mut ledger: Ledger, entries: impl Iterator<Item = &'a Entry>, keeper: NodeId) -> Ledger {
+    let applied = ledger.tip.index;
+    for entry in entries.filter(|entry| entry.index > applied) {
+        let step = Step::decode(&entry.context);
+        // Otherwise the best log could be at a keeper with no seat, whom the others cannot do without.
+        if matches!(step, Step::Unseat) && ledger.seats.voters.iter().all(|seat| seat.keeper.id() != keeper) {
+            break;
+        }
+        ledger.apply(entry.term, entry.index, step);
+    }
+    ledger
 }
 
 pub fn snapshot_of(ledger: &Ledger, encoded: Vec<u8>) -> Snapshot {

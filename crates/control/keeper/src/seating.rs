@@ -20,6 +20,8 @@ pub struct Outside {
     pub offered_to: Option<Incarnation>,
     /// If that offer is a pledge, when the founder last asked for it.
     pub pledged_at: Option<Instant>,
+    /// The keeper of that founder.
+    pub pledged_to: Option<NodeId>,
     /// Whether it is to have a seat, by the last leader heard. That overrides the remnant.
     wanted: Option<bool>,
     /// When a keeper with no leader last counted on it.
@@ -28,7 +30,7 @@ pub struct Outside {
 
 impl Outside {
     pub fn new(remnant: Ledger) -> Outside {
-        Outside { remnant, offered_to: None, pledged_at: None, wanted: None, needed_at: None }
+        Outside { remnant, offered_to: None, pledged_at: None, pledged_to: None, wanted: None, needed_at: None }
     }
 }
 
@@ -110,9 +112,7 @@ impl Keeper {
             let applicant = application.filter(|it| it.holder == holder).map(|it| it.applicant);
             Some(Seat { keeper: keeper.clone(), holder: applicant.or(holder)? })
         };
-        // A keeper that is to be replaced keeps its seat until its successor has answered.
-        let named: Option<Vec<Seat>> = content.keepers.iter().map(seat).collect();
-        let voters = named.unwrap_or_else(|| seats.voters.iter().filter_map(|old| seat(&old.keeper)).collect());
+        let voters = fill_seats(&content.keepers, &seats.voters, seat);
         let step = if !seats.outgoing.is_empty() {
             Step::Unseat
         } else if voters.iter().any(|seat| seats.keeper_of(seat.holder).is_none()) {
@@ -123,4 +123,19 @@ impl Keeper {
         };
         self.propose(&step).is_some()
     }
+}
+
+/// A seat for each of the `named` keepers that has answered. In the place of one that has not, its predecessor stays.
+fn fill_seats(named: &[Contact], present: &[Seat], seat: impl Fn(&Contact) -> Option<Seat>) -> Vec<Seat> {
+    let is_leaving = |old: &&Seat| named.iter().all(|keeper| keeper.name != old.keeper.name);
+    let mut seats: Vec<_> = named.iter().map(&seat).collect();
+    // A successor takes its predecessor's place in the list. If that one has been named again, any other stays instead.
+    for at in 0..seats.len() {
+        let is_placed = |old: &&Seat| seats.iter().flatten().any(|seat| seat.keeper.name == old.keeper.name);
+        let stays = present.get(at).into_iter().chain(present).filter(is_leaving).find(|old| !is_placed(old));
+        if seats[at].is_none() {
+            seats[at] = stays.and_then(|old| seat(&old.keeper));
+        }
+    }
+    seats.into_iter().flatten().collect()
 }

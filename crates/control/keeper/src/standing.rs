@@ -6,7 +6,7 @@ use std::time::Duration;
 use poletop_plan::{Contact, NodeId};
 
 use crate::Keeper;
-use crate::ledger::Seat;
+use crate::ledger::{Seat, Tip};
 use crate::seating::Outside;
 use crate::wire::{Body, Question, Report, Standing};
 
@@ -14,7 +14,7 @@ const ASK_EVERY: Duration = Duration::from_millis(500);
 /// Longer than elections take, even on mesh radio.
 const STUCK_AFTER: Duration = Duration::from_secs(20);
 /// A keeper that has not been heard for this long is taken to be away.
-const SILENCE: Duration = Duration::from_secs(2);
+pub const SILENCE: Duration = Duration::from_secs(2);
 
 impl Keeper {
     /// All who may be keepers, for all that this one knows.
@@ -36,7 +36,9 @@ impl Keeper {
                 holder: ledger.seats.holder_of(towards),
             },
             _ if self.has_leader() => Standing::Following,
-            None => Standing::Electing { stuck: self.now - self.content_at >= STUCK_AFTER || !self.could_be_elected() },
+            None => Standing::Electing {
+                stuck: self.now - self.outnumbered_at.max(self.content_at) >= STUCK_AFTER || !self.could_be_elected(),
+            },
             Some(Outside { offered_to: Some(founder), pledged_at: Some(_), .. }) => {
                 Standing::Pledged { founder: *founder }
             }
@@ -57,12 +59,19 @@ impl Keeper {
             && self.reports().any(|(keeper, report)| keeper == seat.keeper.id() && report.incarnation != seat.holder)
     }
 
+    /// The end of its log, committed or not.
+    pub(crate) fn tip(&self) -> Tip {
+        self.outside.as_ref().map_or(self.raft.store().tip(), |outside| outside.remnant.tip)
+    }
+
     pub(crate) fn report(&self, towards: NodeId) -> Report {
         Report {
             incarnation: self.incarnation(),
             standing: self.standing(towards),
-            tip: self.outside.as_ref().map_or(self.raft.store().tip(), |outside| outside.remnant.tip),
+            tip: self.tip(),
             promised: self.promised,
+            kept: self.ledger().kept(),
+            rumoured: self.rumoured.clone(),
             clock: (self.clock.source, self.clock.time),
             models: self.outside.as_ref().map(|outside| outside.remnant.content.model_hashes()).unwrap_or_default(),
         }
@@ -87,12 +96,17 @@ impl Keeper {
         if self.has_leader() || self.is_dormant() {
             self.content_at = self.now;
         }
+        let is_heard = |keeper| keeper == self.me || self.reports().any(|(it, _)| it == keeper);
+        if !self.ledger().seats.can_elect(|seat| is_heard(seat.keeper.id())) {
+            self.outnumbered_at = self.now;
+        }
         if self.now < self.next_ask {
             return;
         }
         if self.is_leader() {
             self.next_ask = self.now + 2 * ASK_EVERY;
             self.call_the_silent();
+            self.ask(self.successors());
         } else if !self.has_leader() && !self.is_dormant() {
             self.ask_around();
         }
@@ -100,9 +114,15 @@ impl Keeper {
 
     pub(crate) fn ask_around(&mut self) {
         self.next_ask = self.now + ASK_EVERY;
+        // A leader that has called may be a keeper that this one's disk does not know of.
+        let leaders = self.reports().filter(|(_, report)| matches!(report.standing, Standing::Leading { .. }));
+        self.ask(leaders.map(|(leader, _)| leader).chain(self.circle()).collect());
+    }
+
+    fn ask(&mut self, keepers: BTreeSet<NodeId>) {
         let round = self.founding.as_ref().map_or(0, |founding| founding.round);
         let me = self.me;
-        for to in self.circle().into_iter().filter(|&keeper| keeper != me) {
+        for to in keepers.into_iter().filter(|&keeper| keeper != me) {
             self.send(to, Body::Ask { question: Question { round }, report: self.report(to) });
         }
     }
@@ -123,9 +143,8 @@ impl Keeper {
 
     pub(crate) fn receive_ask(&mut self, from: NodeId, question: Question, report: Report) {
         let calls_for_pledge = report.standing == Standing::Pledged { founder: report.incarnation };
-        let (founder, era) = (report.incarnation, report.promised);
-        self.peers.entry(from).or_default().report = Some((self.now, report));
-        if calls_for_pledge && self.consider_pledge(from, question, founder, era) {
+        self.peers.entry(from).or_default().report = Some((self.now, report.clone()));
+        if calls_for_pledge && self.consider_pledge(from, question, &report) {
             return;
         }
         let is_needed = !self.knows_of_a_leader();

@@ -1,6 +1,6 @@
 //! The leader judges changes in turn. Facts that have queued up share one compile, so a queue costs little more than one.
 
-use poletop_plan::Revision;
+use poletop_plan::{NodeId, Revision};
 
 use super::Purpose;
 use super::requests::Asked;
@@ -25,7 +25,11 @@ impl Keeper {
         if self.end_facts() || self.finish_shadow() {
             return true;
         }
-        let Some((ticket, request)) = self.take_request(&[], |_, _| true) else { return self.end_overdue_facts() };
+        // Seats that are on their way into the ledger might be for the very controller that is to be revoked.
+        let can_judge = |keeper: &Keeper, next: &Request| {
+            !matches!(next.change, Change::Revoke { .. }) || !keeper.raft.raft.has_pending_conf()
+        };
+        let Some((ticket, request)) = self.take_request(&[], can_judge) else { return self.end_overdue_facts() };
         if let Some(reason) = self.objection(&request) {
             self.refuse((ticket, request), reason);
         } else {
@@ -47,12 +51,22 @@ impl Keeper {
             Change::RevokeOperator { operator } if *operator == request.operator => {
                 Some("an operator cannot revoke themselves: use another administrator's profile".to_owned())
             }
+            Change::Revoke { controller } if self.is_leaving(controller) => Some(format!(
+                "{controller} has been replaced, but keeps its seat until its successor answers. Revoke it once `poletop \
+                 status` no longer lists it. If the successor cannot be started, `poletop keeper replace` that too"
+            )),
             Change::RevokeOperator { .. } | Change::Deploy { .. } | Change::Rollback { .. } => None,
             // A thief can fake a loss, so shutting it out must not wait. No slices go out until the loss is answered.
             Change::ReplaceKeeper { .. } | Change::Revoke { .. } => None,
             // After a loss, these would quietly put an old program and old facts back in force.
             _ => ahead.loss.map(|loss| loss.to_string()),
         })
+    }
+
+    /// Whether it has been replaced, and the others may still need it to elect a leader or to found an era.
+    fn is_leaving(&self, controller: &str) -> bool {
+        let id = NodeId::of(controller);
+        self.knows(id) && self.ahead().content.keepers.iter().all(|keeper| keeper.id() != id)
     }
 
     fn gather(&mut self, first: Asked) -> Vec<Asked> {

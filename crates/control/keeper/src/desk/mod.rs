@@ -118,7 +118,7 @@ impl Keeper {
         self.desk.publishing.is_pushed = false;
         self.desk.lifetimes = Lifetimes::default();
         self.peers.values_mut().for_each(|peer| peer.applicant = None);
-        self.abandon_proposals(u64::MAX);
+        self.abandon_proposals();
         if let Some((purpose, _)) = self.desk.job.as_mut().filter(|(purpose, _)| !matches!(purpose, Purpose::Plan(_)))
             && let Purpose::Judge(batch) = std::mem::replace(purpose, Purpose::Moot)
         {

@@ -94,20 +94,15 @@ impl Keeper {
         due.into_iter().for_each(|(ticket, answer)| self.answer(ticket, answer));
     }
 
-    /// Entries are sent only once they are written. So one that the disk had no room for is nowhere.
-    pub(crate) fn withdraw_unwritten(&mut self) {
-        self.abandon_proposals(self.raft.store().tip().index);
-    }
-
-    /// Those up to the index `written` may yet be committed by another leader.
-    pub(super) fn abandon_proposals(&mut self, written: u64) {
+    /// Any of them may yet be committed by another leader.
+    pub(super) fn abandon_proposals(&mut self) {
         let Proposals { uncommitted, unconfirmed, .. } = std::mem::take(&mut self.desk.proposals);
-        let unknown =
-            Answer::Unknown { reason: format!("{} stopped leading before a majority had answered", self.name) };
-        unconfirmed.into_iter().for_each(|(ticket, _)| self.answer(ticket, unknown.clone()));
-        for Proposal { index, answers, .. } in uncommitted {
-            let answer = if index > written { Answer::Unavailable(self.unavailable()) } else { unknown.clone() };
-            answers.into_iter().for_each(|(ticket, _)| self.answer(ticket, answer.clone()));
+        let reason = match &self.disk.failure {
+            Some((why, _)) => format!("{}: {why}", self.name),
+            None => format!("{} stopped leading before a majority had answered", self.name),
+        };
+        for (ticket, _) in unconfirmed.into_iter().chain(uncommitted.into_iter().flat_map(|it| it.answers)) {
+            self.answer(ticket, Answer::Unknown { reason: reason.clone() });
         }
     }
 }

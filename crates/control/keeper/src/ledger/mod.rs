@@ -185,6 +185,11 @@ impl Ledger {
         self.loss.map(|loss| loss.to_string()).into_iter().chain(out_of_reach)
     }
 
+    /// The newest revision that it has the content of. The leap after a loss does not count.
+    pub fn kept(&self) -> Revision {
+        self.loss.map_or(self.revision, |loss| loss.kept)
+    }
+
     pub fn next_revision(&self) -> Revision {
         Revision(self.revision.0.saturating_add(1))
     }
@@ -223,7 +228,7 @@ impl Ledger {
 
     fn lose(&mut self, seen: Revision, unix_s: u64) {
         let previous = self.revision.0;
-        let kept = self.loss.map_or(self.revision, |loss| loss.kept);
+        let kept = self.kept();
         self.loss = Some(Loss { kept, seen });
         self.revision = Revision((seen.0 / LEAP + 1).saturating_mul(LEAP));
         // With no lineage, every slice of the next plan is newer than any that is out there.

@@ -39,6 +39,12 @@ impl Seats {
         self.all().find(|seat| seat.keeper.id() == keeper).map(|seat| seat.holder)
     }
 
+    /// One seat for each keeper, with the holder that [`Seats::holder_of`] gives.
+    pub fn newest(&self) -> impl Iterator<Item = &Seat> {
+        let is_leaving = |old: &&Seat| self.voters.iter().all(|seat| seat.keeper.name != old.keeper.name);
+        self.voters.iter().chain(self.outgoing.iter().filter(is_leaving))
+    }
+
     pub fn keeper_of(&self, holder: Incarnation) -> Option<&Contact> {
         self.all().find(|seat| seat.holder == holder).map(|seat| &seat.keeper)
     }

@@ -6,20 +6,33 @@ mod raft_message;
 use std::time::Duration;
 
 pub use parcels::{Parcels, Piece, Receipt};
-use poletop_plan::Revision;
+use poletop_plan::{NodeId, Revision};
 pub use raft_message::{Entry, RaftMessage};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::Source;
 use crate::ledger::{Incarnation, ModelHash, Tip};
 
-const VERSION: u8 = 3;
+const VERSION: u8 = 4;
 
 #[derive(Serialize, Deserialize)]
 pub struct Envelope {
+    pub route: Route,
+    /// Whether its author has lately had anything on the direct link from the keeper that it is for.
+    pub hears_you: bool,
     /// The highest revision that the sender knows a controller to have seen.
     pub seen: Revision,
     pub body: Body,
+}
+
+/// Which leg of its way an envelope is on.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub enum Route {
+    Direct,
+    /// To be passed on to this keeper...
+    For(NodeId),
+    /// ...and passed on from this one.
+    From(NodeId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,6 +67,10 @@ pub struct Report {
     pub standing: Standing,
     pub tip: Tip,
     pub promised: u64,
+    /// See [`Ledger::kept`](crate::ledger::Ledger::kept).
+    pub kept: Revision,
+    /// The keepers, by the slice of the controller on its board.
+    pub rumoured: Vec<NodeId>,
     pub clock: (Source, Duration),
     /// Those that a snapshot need not bring.
     pub models: Vec<ModelHash>,
@@ -87,6 +104,13 @@ pub struct Application {
     pub applicant: Incarnation,
     /// Whom it means to replace. So a late application from a dead incarnation cannot unseat a live one.
     pub holder: Option<Incarnation>,
+}
+
+impl Standing {
+    /// Whether it could pledge itself to a founder.
+    pub fn is_free(&self) -> bool {
+        matches!(self, Standing::Outside | Standing::Electing { .. })
+    }
 }
 
 impl Envelope {

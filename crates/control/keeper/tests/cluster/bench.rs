@@ -40,10 +40,14 @@ pub struct Board {
     pub keeper: Option<Keeper>,
     pub disk: Vec<Vec<u8>>,
     pub disk_is_full: bool,
+    /// Each write reaches the disk, and is then said to have found no room, as file systems that allocate late do.
+    pub syncs_fail: bool,
     pub calendar_ahead_s: i64,
     pub paused_until: Duration,
     pub published: Revision,
     pub compiles: usize,
+    /// The keepers, by the slice that its controller has.
+    pub slice_keepers: Vec<NodeId>,
     writing: Option<(Vec<u8>, bool)>,
     boots: u64,
     wake_at: Option<Duration>,
@@ -172,7 +176,8 @@ impl Cluster {
             Event::Compile(job) => keeper.handle_compiled(job.run(&mut self.planner)),
             Event::Written => {
                 let (record, replace) = board.writing.take().expect("one write at a time");
-                keeper.handle_written(if board.disk_is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) });
+                let has_failed = board.disk_is_full || board.syncs_fail;
+                keeper.handle_written(if has_failed { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) });
                 if !board.disk_is_full {
                     board.store(record, replace);
                 }
@@ -187,7 +192,7 @@ impl Cluster {
         let seen = self.plans.keys().next_back().copied().unwrap_or_default();
         let board = &mut self.boards[at];
         let Some(keeper) = board.keeper.as_mut().filter(|_| self.now >= board.paused_until) else { return };
-        keeper.handle_controller(seen, &[]);
+        keeper.handle_controller(seen, &board.slice_keepers);
         let wake_at = keeper.advance(now, wall).map(|next| self.now + (next - now));
         let actions: Vec<Action> = std::iter::from_fn(|| keeper.poll_action()).collect();
         if let Some(wake_at) = wake_at.filter(|_| board.wake_at.is_none()) {

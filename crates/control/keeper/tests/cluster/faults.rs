@@ -12,6 +12,8 @@ use crate::bench::{Cluster, HARSH, Links, NAMES, STANDARD, seconds};
 use crate::operator::{deploy_instead, put, replace};
 
 const STEPS: usize = 200;
+/// From the end of the last fault to the next save. Late copies of a dead leader's messages can take five of these.
+const SOON: Duration = seconds(12);
 /// Compiling is not what is searched here, so it is kept short.
 const SMALL: &str = "table feeder(id; controller) at controller. fact ceiling(feeder; pu: number) at feeder.
     input flow(feeder; kw: number) at feeder. output limit(feeder; kw: number) at feeder.
@@ -25,34 +27,54 @@ struct Search {
     old_disks: Vec<Vec<Vec<Vec<u8>>>>,
     /// The promise allows one at a time, until it has caught up.
     damaged: Option<usize>,
+    /// Both ways of one link that never heals, if there is one.
+    dead_link: Vec<(usize, usize)>,
 }
 
 #[test]
 fn nothing_saved_is_lost_or_applied_twice_and_no_read_is_stale() {
+    search(|seed| run(seed, false).judge(seconds(30)));
+}
+
+#[test]
+fn saves_go_on_soon_after_changes_of_seats_revocations_and_failed_syncs_though_a_link_stays_dead() {
+    search(|seed| run(seed, true).judge(Duration::ZERO));
+}
+
+/// A trial gives how long the first save took once the faults were over. `--nocapture` shows those times.
+fn search(trial: fn(u64) -> Duration) {
     let seeds = std::env::var("KEEPER_SEEDS").unwrap_or("0..120".to_owned());
     let (first, end) = seeds.split_once("..").expect("a range, as in 0..100");
-    let fails = |&seed: &u64| std::panic::catch_unwind(|| run(seed).judge()).is_err();
-    let failed: Vec<u64> =
-        (first.parse::<u64>().unwrap()..end.parse().unwrap()).into_par_iter().filter(fails).collect();
+    let seeds = (first.parse::<u64>().unwrap()..end.parse().unwrap()).into_par_iter();
+    let mut times: Vec<_> = seeds.map(|seed| (std::panic::catch_unwind(|| trial(seed)).ok(), seed)).collect();
+    times.sort();
+    println!(
+        "median, 99% and worst, with their seeds: {:?}",
+        [50, 99, 100].map(|it| times[(times.len() - 1) * it / 100])
+    );
+    let failed: Vec<u64> = times.iter().filter(|(took, _)| took.is_none()).map(|&(_, seed)| seed).collect();
     assert!(failed.is_empty(), "these seeds failed: {failed:?}");
 }
 
 #[test]
 fn one_seed_gives_one_run() {
-    let outcome = || {
-        let Cluster { answers, messages, bytes, pushes, .. } = run(7).cluster;
+    let outcome = |is_wide| {
+        let Cluster { answers, messages, bytes, pushes, .. } = run(7, is_wide).cluster;
         (answers, messages, bytes, pushes)
     };
-    assert_eq!(outcome(), outcome());
+    assert_eq!([false, true].map(outcome), [false, true].map(outcome));
 }
 
-fn run(seed: u64) -> Search {
+/// In a wide run, seats also change hands often, controllers are revoked, syncs fail, and one link stays dead.
+fn run(seed: u64, is_wide: bool) -> Search {
     let links = [Links { echo: 0.05, ..STANDARD }, HARSH, Links { loss: 0.2, jitter_ms: 400, ..STANDARD }];
     let mut cluster = Cluster::running([5, 3, 5, 4][seed as usize % 4], STANDARD, seed);
     cluster.save(deploy_instead("small.rules", SMALL));
     cluster.links = links[seed as usize % 3];
     let (changes, reads, old_disks) = (BTreeMap::new(), BTreeMap::new(), vec![vec![Vec::new()]; NAMES.len()]);
-    let mut search = Search { cluster, changes, reads, old_disks, damaged: None };
+    let ends = is_wide.then(|| (cluster.random.usize(..NAMES.len()), cluster.random.usize(..NAMES.len())));
+    let dead_link = ends.into_iter().flat_map(|(one, other)| [(one, other), (other, one)]).collect();
+    let mut search = Search { cluster, changes, reads, old_disks, damaged: None, dead_link };
     let calm = search.cluster.random.u8(2..16);
     for _ in 0..STEPS {
         search.operate();
@@ -60,6 +82,9 @@ fn run(seed: u64) -> Search {
         search.cluster.run_for(Duration::from_millis(pause));
         if search.cluster.random.u8(..calm) == 0 {
             search.do_harm();
+        }
+        if is_wide && search.cluster.random.u8(..2 * calm) == 0 {
+            search.do_wider_harm();
         }
     }
     search
@@ -110,23 +135,59 @@ impl Search {
         }
     }
 
+    fn do_wider_harm(&mut self) {
+        let cluster = &mut self.cluster;
+        let (one, other) = (cluster.random.usize(..NAMES.len()), cluster.random.usize(..NAMES.len()));
+        match cluster.random.u8(..8) {
+            0 => cluster.boards[one].syncs_fail = true,
+            1 => cluster.cuts.extend([(one, other), (other, one)]),
+            2 => self.ask_for(Change::Revoke { controller: NAMES[one].into() }),
+            3 => {
+                let newest = cluster.plans.values().next_back().and_then(|slices| slices[0].open());
+                cluster.boards[one].slice_keepers = newest.unwrap().keepers;
+            }
+            _ => {
+                let spare = cluster.with_role(Role::Dormant).pop().unwrap_or(other);
+                self.ask_for(replace(NAMES[one], NAMES[spare]));
+            }
+        }
+    }
+
+    fn ask_for(&mut self, change: Change) {
+        let Some(leader) = self.cluster.with_role(Role::Leader).pop() else { return };
+        let id = format!("<wide {}>", self.changes.len());
+        self.changes.insert(id.clone(), change.clone());
+        self.cluster.send_to(leader, &id, Some(change));
+    }
+
     fn heal(&mut self) {
-        self.cluster.cuts.clear();
-        self.cluster.boards.iter_mut().for_each(|board| board.disk_is_full = false);
+        self.cluster.cuts.clone_from(&self.dead_link);
+        self.cluster.boards.iter_mut().for_each(|board| (board.disk_is_full, board.syncs_fail) = (false, false));
         self.cluster.start(0..NAMES.len());
     }
 
-    fn judge(mut self) {
+    fn judge(mut self, lull: Duration) -> Duration {
         self.heal();
         let cluster = &mut self.cluster;
         cluster.links = STANDARD;
-        cluster.run_for(seconds(30));
+        let paused_until = cluster.boards.iter().map(|board| board.paused_until).fold(cluster.now, Duration::max);
+        cluster.run_for(lull.max(paused_until - cluster.now));
+        let healed = cluster.now;
         cluster.save(put("ceiling feeder=f1 pu=1"));
+        let took = cluster.now - healed;
+        assert!(took < SOON, "the first save took {took:?}");
+        // A seat may still be moving, and the leader's with it.
+        cluster.run_for(SOON);
         cluster.settle(cluster.first_keepers);
         assert!(!cluster.alarms.iter().any(|alarm| alarm.contains("LOST")), "{:?}", cluster.alarms);
 
         let history: Vec<_> = cluster.read().history().collect();
-        assert!(history.iter().map(|record| record.revision).eq(1..=history.len() as u64));
+        let mut previous = 0;
+        for record in &history {
+            let is_next = record.revision == previous + 1 || record.what.starts_with("revoke");
+            assert!(is_next && record.previous == previous, "the history has a hole");
+            previous = record.revision;
+        }
         let mut had_effect = BTreeSet::new();
         for (ticket, id) in (0..).map(Ticket).zip(&cluster.requests).filter(|(_, id)| self.changes.contains_key(*id)) {
             let statement = self.changes[id].statement(id);
@@ -146,8 +207,10 @@ impl Search {
         for (ticket, newest) in &self.reads {
             let Some(Ok(read)) = cluster.reads.get(ticket) else { continue };
             assert!(read.revision.0 >= *newest, "a stale read");
-            assert!(read.history().eq(history.iter().take(read.revision.0 as usize).cloned()), "a read was undone");
+            let then = history.iter().take_while(|record| record.revision <= read.revision.0);
+            assert!(read.history().eq(then.cloned()), "a read was undone");
         }
+        took
     }
 }
 

@@ -140,13 +140,15 @@ fn one_full_disk_stops_nothing() {
 }
 
 #[test]
-fn full_disks_refuse_a_save_for_good_and_recover_when_there_is_room() {
+fn full_disks_save_nothing_and_recover_when_there_is_room() {
     let mut cluster = Cluster::of(3);
     let leader = cluster.settle(3);
     cluster.boards.iter_mut().for_each(|board| board.disk_is_full = true);
     let ticket = cluster.send_to(leader, "<no room>", Some(put(LOW)));
     cluster.run_for(seconds(30));
-    assert!(matches!(&cluster.answers[&ticket], Answer::Unavailable(it) if it.reason.contains("disk")));
+    assert!(matches!(&cluster.answers[&ticket], Answer::Unknown { reason } if reason.contains("disk")));
+    let later = cluster.send_to(leader, "<still no room>", Some(put(LOW)));
+    assert!(matches!(&cluster.answers[&later], Answer::Unavailable(it) if it.reason.contains("disk")));
     assert!(cluster.with_role(Role::Leader).is_empty());
     cluster.boards.iter_mut().for_each(|board| board.disk_is_full = false);
     assert!(!cluster.has(LOW));
@@ -196,4 +198,36 @@ fn a_keeper_that_the_others_began_again_without_rejoins_them_and_says_so() {
     cluster.cuts.clear();
     cluster.settle(5);
     assert!(cluster.alarms.iter().any(|alarm| alarm.contains("without its log")), "{:?}", cluster.alarms);
+}
+
+#[test]
+fn keepers_come_back_from_a_power_cut_across_any_dead_link_with_any_disk_empty() {
+    for (seed, (one, other)) in (0..).zip([(0, 1), (1, 0), (0, 2), (2, 0), (1, 2), (2, 1)]) {
+        for (wiped, is_one_way) in (0..3).flat_map(|wiped| [(wiped, false), (wiped, true)]) {
+            let mut cluster = Cluster::running(3, STANDARD, seed);
+            cluster.crash(0..3);
+            cluster.boards[wiped].disk.clear();
+            cluster.cuts = if is_one_way { vec![(one, other)] } else { vec![(one, other), (other, one)] };
+            cluster.start(0..3);
+            let began = cluster.now;
+            assert_eq!(cluster.save(put(LOW)), 2);
+            assert!(cluster.now - began < seconds(3), "{:?} with {:?} cut", cluster.now - began, cluster.cuts);
+            cluster.settle(3);
+        }
+    }
+}
+
+#[test]
+fn a_change_whose_sync_failed_is_unknown_since_it_may_be_on_the_disk() {
+    let mut cluster = Cluster::of(3);
+    let leader = cluster.settle(3);
+    cluster.crash([(leader + 1) % 3]);
+    cluster.boards[leader].syncs_fail = true;
+    let ticket = cluster.send_to(leader, "<unsynced>", Some(put(LOW)));
+    cluster.run_for(seconds(1));
+    cluster.crash(0..3);
+    cluster.boards[leader].syncs_fail = false;
+    cluster.start(0..3);
+    assert!(cluster.has(LOW));
+    assert!(matches!(cluster.answers[&ticket], Answer::Unknown { .. }), "{:?}", cluster.answers[&ticket]);
 }
