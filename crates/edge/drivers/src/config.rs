@@ -62,7 +62,7 @@ pub struct EquipmentConfig {
     pub nominal_v: Option<f64>,
     /// Another row that is given the same `voltage`, usually the inverter's bus.
     pub voltage_for: Option<String>,
-    /// The reversion timer.
+    /// The reversion timer, if it is not to follow the lease.
     pub revert_s: Option<u16>,
 }
 
@@ -113,6 +113,20 @@ impl DriverConfig {
 }
 
 impl Unit {
+    pub fn is_at_the_address_of(&self, other: &Unit) -> bool {
+        self.link == other.link && self.id == other.id
+    }
+
+    /// Whether it writes to the same registers of the same equipment.
+    pub fn drives_the_same(&self, other: &Unit) -> bool {
+        let has_its_outputs = match (&self.kind, &other.kind) {
+            (Kind::SunSpec(_), Kind::SunSpec(_)) => true,
+            (Kind::Map(map), Kind::Map(other)) => map.has_the_outputs_of(other),
+            _ => false,
+        };
+        has_its_outputs && self.is_at_the_address_of(other)
+    }
+
     fn fits_beside(&self, other: &Unit) -> Result<()> {
         ensure!(self.device != other.device, "the device is listed twice");
         if let (Medium::Serial { path, .. }, Medium::Serial { path: other_path, .. }) = (&self.link, &other.link) {
@@ -120,7 +134,7 @@ impl Unit {
             ensure!(agrees, "{} is on the same port with another baud, parity or stop_bits", other.device);
         }
         if let (Kind::SunSpec(_), Kind::SunSpec(_)) = (&self.kind, &other.kind) {
-            let is_same = self.link == other.link && self.id == other.id;
+            let is_same = self.is_at_the_address_of(other);
             ensure!(!is_same, "{} is the same unit; to share its voltage, use `voltage_for`", other.device);
         }
         Ok(())
@@ -132,13 +146,21 @@ impl EquipmentConfig {
         ensure!(self.map.is_none(), "`map` belongs in a [[modbus]] entry");
         ensure!(self.nominal_v.is_none_or(|volts| volts.is_finite() && volts > 0.0), "`nominal_v` must be above 0");
         ensure!(self.voltage_for.is_none() || self.nominal_v.is_some(), "`voltage_for` needs `nominal_v`");
-        // The timer must outlast a round of requests, which is three for each of two outputs at worst.
         let gap_ms = u64::from(self.write_gap_ms.unwrap_or(0));
-        let revert_s = self.revert_s.unwrap_or((3 + (6 * gap_ms).div_ceil(1_000)).min(3_600) as u16);
-        ensure!(u64::from(revert_s) * 1_000 > 2 * gap_ms, "`revert_s` must be above 0, and above two write gaps");
-        ensure!(revert_s <= 3_600, "`revert_s` may be 3600 at most");
+        let timer = match self.revert_s {
+            Some(seconds) => {
+                ensure!(
+                    u64::from(seconds) * 1_000 > 2 * gap_ms,
+                    "`revert_s` must be above 0, and above two write gaps"
+                );
+                ensure!(seconds <= 3_600, "`revert_s` may be 3600 at most");
+                sunspec::Timer::Fixed(seconds)
+            }
+            // Two thirds of it must outlast a round of requests, which is three for each of two outputs at worst.
+            None => sunspec::Timer::FollowsLease { least_s: (9 * gap_ms).div_ceil(1_000).clamp(1, 3_600) as u16 },
+        };
         let voltage_for = self.voltage_for.as_deref().map(parse_device).transpose()?;
-        Ok(Kind::SunSpec(sunspec::Options { nominal_v: self.nominal_v, voltage_for, revert_s }))
+        Ok(Kind::SunSpec(sunspec::Options { nominal_v: self.nominal_v, voltage_for, timer }))
     }
 
     fn mapped(&self, folder: &Path) -> Result<Kind> {

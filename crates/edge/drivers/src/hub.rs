@@ -5,7 +5,6 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use poletop_plan::DeviceName;
-use tokio::sync::Notify;
 use tokio::sync::mpsc::UnboundedReceiver;
 use tokio::task::{AbortHandle, spawn_local};
 
@@ -13,12 +12,14 @@ use crate::config::{Kind, Unit};
 use crate::interface::OutputName;
 use crate::ledger::Ledger;
 use crate::map::MappedDevice;
-use crate::modbus::{Line, Session};
+use crate::modbus::{Line, Seat, Session};
 use crate::socket::Server;
 use crate::sunspec::Inverter;
 use crate::{Status, Write};
 
 const NO_DRIVER: &str = "it is not in the gateway's configuration, and no client of the socket offers it";
+/// How often it looks whether something that it waits for has come about.
+const GLANCE: Duration = Duration::from_millis(10);
 
 pub enum Command {
     Write(Write),
@@ -46,15 +47,16 @@ impl Drop for Task {
 }
 
 struct RunningUnit {
-    unit: Unit,
+    seat: Rc<Seat>,
     line: Rc<Line>,
-    changed: Rc<Notify>,
-    _task: Task,
+    task: Task,
 }
 
 pub struct Hub {
     ledger: Rc<Ledger>,
     units: BTreeMap<DeviceName, RunningUnit>,
+    /// Units that have been taken out of the configuration, and may still be writing their fail-safes.
+    leaving: Vec<RunningUnit>,
     server: Rc<Server>,
     listener: Option<Task>,
 }
@@ -62,11 +64,13 @@ pub struct Hub {
 impl Hub {
     pub fn new(ledger: Ledger) -> Hub {
         let ledger = Rc::new(ledger);
-        Hub { server: Rc::new(Server::new(ledger.clone())), ledger, units: BTreeMap::new(), listener: None }
+        let server = Rc::new(Server::new(ledger.clone()));
+        Hub { server, ledger, units: BTreeMap::new(), leaving: Vec::new(), listener: None }
     }
 
     pub async fn run(mut self, mut inbox: UnboundedReceiver<Command>) {
         while let Some(command) = inbox.recv().await {
+            self.leaving.retain(|unit| !unit.task.0.is_finished());
             match command {
                 Command::Write(write) => {
                     let name = (write.device.clone(), write.output.clone());
@@ -83,11 +87,10 @@ impl Hub {
                     self.listener = socket.map(|socket| Task::spawn(self.server.clone().accept(socket)));
                 }
                 Command::Flush(done) => {
-                    let ledger = self.ledger.clone();
+                    let (ledger, have_left) = (self.ledger.clone(), self.departures(&|_| true));
                     spawn_local(async move {
-                        while !ledger.is_settled() {
-                            tokio::time::sleep(Duration::from_millis(10)).await;
-                        }
+                        have_left.await;
+                        until(|| ledger.is_settled()).await;
                         let _ = done.send(());
                     });
                 }
@@ -100,38 +103,58 @@ impl Hub {
     fn announce(&self, name: &OutputName) {
         self.server.announce(name);
         match self.units.get(&name.0) {
-            Some(running) => running.changed.notify_one(),
+            Some(running) => running.seat.changed.notify_one(),
             None if self.server.is_offered(&name.0) => {}
-            None => self.ledger.set_status(name, Status::Unreachable(NO_DRIVER.into())),
+            None => self.ledger.settle(name, Status::Unreachable(NO_DRIVER.into())),
         }
     }
 
     fn set_units(&mut self, units: Vec<Unit>) {
-        let mut old = std::mem::take(&mut self.units);
-        for unit in units {
-            let running = match old.remove(&unit.device) {
-                Some(running) if running.unit == unit => running,
-                replaced => {
-                    // Some devices take one connection, so all units on a link share it, whenever they were added.
-                    let mut others = self.units.values().chain(old.values()).chain(&replaced);
-                    let line = others.find(|other| other.unit.link == unit.link).map(|other| other.line.clone());
-                    let line = line.unwrap_or_else(|| Rc::new(Line::new(unit.link.clone())));
-                    self.start(unit, line)
-                }
-            };
-            self.units.insert(running.unit.device.clone(), running);
+        let stays = |old: &Unit| units.iter().any(|new| new.device == old.device && new.drives_the_same(old));
+        for (device, gone) in self.units.extract_if(.., |_, running| !stays(&running.seat.unit)) {
+            gone.seat.is_leaving.set(true);
+            gone.seat.changed.notify_one();
+            self.leaving.push(gone);
+            if units.iter().all(|new| new.device != device) {
+                self.ledger.set_unreachable(&device, NO_DRIVER);
+            }
         }
-        old.keys().for_each(|device| self.ledger.set_unreachable(device, NO_DRIVER));
+        for unit in units {
+            if self.units.get(&unit.device).is_none_or(|running| running.seat.unit != unit) {
+                self.units.insert(unit.device.clone(), self.start(unit));
+            }
+        }
         self.server.reserve(self.units.keys().cloned().collect());
     }
 
-    fn start(&self, unit: Unit, line: Rc<Line>) -> RunningUnit {
-        let changed = Rc::new(Notify::new());
-        let session = Session::new(unit.clone(), line.clone(), self.ledger.clone(), changed.clone());
-        let task = match unit.kind.clone() {
-            Kind::SunSpec(options) => Task::spawn(session.run(Inverter::new(unit.device.clone(), options))),
-            Kind::Map(map) => Task::spawn(session.run(MappedDevice::new(unit.device.clone(), map))),
-        };
-        RunningUnit { unit, line, changed, _task: task }
+    fn start(&self, unit: Unit) -> RunningUnit {
+        // Some devices take one connection, so all units on a link share it, whenever they were added.
+        let sharing = self.units.values().chain(&self.leaving).find(|other| other.seat.unit.link == unit.link);
+        let line = sharing.map_or_else(|| Rc::new(Line::new(unit.link.clone())), |other| other.line.clone());
+        // The fail-safes of a unit that is leaving must not land on top of what its successor writes.
+        let have_left = self.departures(&|old| old.device == unit.device || old.is_at_the_address_of(&unit));
+        let seat = Rc::new(Seat::new(unit, self.ledger.clone()));
+        let (own_seat, own_line) = (seat.clone(), line.clone());
+        let task = Task::spawn(async move {
+            have_left.await;
+            let Unit { device, kind, .. } = own_seat.unit.clone();
+            match kind {
+                Kind::SunSpec(options) => Session::new(own_seat, own_line, Inverter::new(device, options)).run().await,
+                Kind::Map(map) => Session::new(own_seat, own_line, MappedDevice::new(device, map)).run().await,
+            }
+        });
+        RunningUnit { seat, line, task }
+    }
+
+    /// Ends once those of the leaving units that are picked have left.
+    fn departures(&self, pick: &dyn Fn(&Unit) -> bool) -> impl Future<Output = ()> + use<> {
+        let tasks: Vec<_> = self.leaving.iter().filter(|it| pick(&it.seat.unit)).map(|it| it.task.0.clone()).collect();
+        until(move || tasks.iter().all(AbortHandle::is_finished))
+    }
+}
+
+async fn until(is_done: impl Fn() -> bool) {
+    while !is_done() {
+        tokio::time::sleep(GLANCE).await;
     }
 }

@@ -8,7 +8,10 @@ use poletop_plan::DeviceName;
 use tokio::sync::mpsc::{Sender, UnboundedSender};
 
 use crate::interface::OutputName;
-use crate::{Event, Sample, Status, Write};
+use crate::{Event, Sample, Source, Status, Write, now};
+
+/// A write has failed once this many attempts at it have. It is still tried, but nobody waits for it.
+pub const MOST_FAILURES: u8 = 3;
 
 /// Drivers read a write from here just before they send it, and keep no queue. That is why none can go back.
 pub struct Ledger {
@@ -21,8 +24,15 @@ pub struct Ledger {
 struct Entry {
     write: Write,
     status: Option<Status>,
-    /// Whether a driver has given a status since this write.
-    is_settled: bool,
+    /// Whether the equipment has needed nothing more for this write, at some time since it was made.
+    has_arrived: bool,
+    failures: u8,
+}
+
+impl Entry {
+    fn is_settled(&self) -> bool {
+        self.has_arrived || self.failures >= MOST_FAILURES || self.write.is_left_alone(now())
+    }
 }
 
 impl Ledger {
@@ -33,13 +43,11 @@ impl Ledger {
     pub fn record(&self, name: OutputName, write: Write) {
         let mut outputs = self.outputs.borrow_mut();
         let status = outputs.remove(&name).and_then(|entry| entry.status);
-        outputs.insert(name, Entry { write, status, is_settled: false });
+        outputs.insert(name, Entry { write, status, has_arrived: false, failures: 0 });
     }
 
     pub fn renew(&self, name: &OutputName, expires: Duration) {
-        if let Some(entry) = self.outputs.borrow_mut().get_mut(name) {
-            entry.write.renew(expires);
-        }
+        self.update(name, |entry| entry.write.renew(expires));
     }
 
     pub fn newest(&self, name: &OutputName) -> Option<Write> {
@@ -56,15 +64,45 @@ impl Ledger {
         from_first.take_while(|name| name.0 == *device).cloned().collect()
     }
 
+    /// Whether every write has arrived or failed.
     pub fn is_settled(&self) -> bool {
-        self.outputs.borrow().values().all(|entry| entry.is_settled)
+        self.outputs.borrow().values().all(Entry::is_settled)
     }
 
-    /// Tells the gateway, if the status is a change.
+    pub fn has_arrived(&self, name: &OutputName) -> bool {
+        self.outputs.borrow().get(name).is_some_and(|entry| entry.has_arrived)
+    }
+
+    /// Whether the newest write is a fail-safe that has neither arrived nor failed.
+    pub fn owes_failsafe(&self, name: &OutputName) -> bool {
+        self.outputs.borrow().get(name).is_some_and(|entry| entry.write.source != Source::Rule && !entry.is_settled())
+    }
+
+    pub fn note_arrival(&self, name: &OutputName) {
+        self.update(name, |entry| entry.has_arrived = true);
+    }
+
+    pub fn note_failure(&self, name: &OutputName) {
+        self.update(name, |entry| entry.failures = entry.failures.saturating_add(1));
+    }
+
+    /// The newest write has arrived, or else is not worth waiting for.
+    pub fn settle(&self, name: &OutputName, status: Status) {
+        match status {
+            Status::Written => self.note_arrival(name),
+            _ => self.update(name, |entry| entry.failures = MOST_FAILURES),
+        }
+        self.set_status(name, status);
+    }
+
+    fn update(&self, name: &OutputName, change: impl FnOnce(&mut Entry)) {
+        self.outputs.borrow_mut().get_mut(name).map(change);
+    }
+
+    /// Tells the gateway, if the status is a change. It may be about an earlier write, so it settles nothing.
     pub fn set_status(&self, name: &OutputName, status: Status) {
         let mut outputs = self.outputs.borrow_mut();
         let Some(entry) = outputs.get_mut(name) else { return };
-        entry.is_settled = true;
         if entry.status.as_ref() == Some(&status) {
             return;
         }
@@ -75,9 +113,10 @@ impl Ledger {
         }
     }
 
+    /// The device has lost its driver.
     pub fn set_unreachable(&self, device: &DeviceName, reason: &str) {
         for name in self.outputs_of(device) {
-            self.set_status(&name, Status::Unreachable(reason.into()));
+            self.settle(&name, Status::Unreachable(reason.into()));
         }
     }
 

@@ -56,6 +56,7 @@ pub struct Drivers {
 
 impl Drivers {
     /// Paths in `config` are relative to `folder`. `wake` is called, on another thread, after each event is queued.
+    /// A socket that cannot be opened is only logged, so that it keeps no other equipment from its fail-safe.
     pub fn start(config: &DriverConfig, folder: &Path, wake: impl Fn() + Send + 'static) -> Result<Drivers> {
         let (commands, inbox) = unbounded_channel();
         let ((sample_sender, samples), (status_sender, statuses)) = (channel(MOST_WAITING_POLLS), unbounded_channel());
@@ -67,20 +68,34 @@ impl Drivers {
             runtime.shutdown_background();
         })?;
         let mut drivers = Drivers { commands, samples, statuses, socket: None, thread: Some(thread) };
-        drivers.reconfigure(config, folder)?;
+        let socket = drivers.set_units(config, folder)?;
+        if let Err(error) = drivers.listen(socket) {
+            tracing::error!("the equipment that needs no socket is served all the same: {error:#}");
+        }
         Ok(drivers)
     }
 
-    /// Adds, changes and removes equipment. What is unchanged keeps its connection, and what is added is given the
-    /// writes in force. After an error nothing has changed. This reads the register maps from disk.
+    /// Adds, changes and removes equipment. What is unchanged keeps its connection, what is added is given the writes
+    /// in force, and what is removed is given its fail-safes. This reads the register maps from disk.
+    ///
+    /// After a mistake in `config` nothing has changed. If only the socket cannot be opened, all the rest has.
     pub fn reconfigure(&mut self, config: &DriverConfig, folder: &Path) -> Result<()> {
-        let units = config.units(folder)?;
+        let socket = self.set_units(config, folder)?;
+        self.listen(socket)
+    }
+
+    /// Gives the address of the socket.
+    fn set_units(&self, config: &DriverConfig, folder: &Path) -> Result<Option<socket::Address>> {
         let socket = config.socket.as_deref().map(|text| socket::Address::parse(text, folder)).transpose()?;
+        self.send(Command::Units(config.units(folder)?));
+        Ok(socket)
+    }
+
+    fn listen(&mut self, socket: Option<socket::Address>) -> Result<()> {
         if socket != self.socket {
             self.send(Command::Listen(socket.as_ref().map(socket::Address::listen).transpose()?));
             self.socket = socket;
         }
-        self.send(Command::Units(units));
         Ok(())
     }
 

@@ -15,8 +15,9 @@ use super::Config;
 use super::config::folder_of;
 use crate::clock::{for_drivers, from_drivers};
 
-/// How long a gateway that is stopping waits for its equipment to take the last writes.
-const LONGEST_FLUSH: Duration = Duration::from_secs(2);
+/// How long a gateway that is stopping waits for its equipment to take the last writes. A slow inverter needs several
+/// requests for each, and the systemd unit allows 10 s.
+const LONGEST_FLUSH: Duration = Duration::from_secs(8);
 
 pub struct Equipment {
     drivers: Drivers,
@@ -39,7 +40,7 @@ impl Equipment {
     pub fn reload(&mut self) {
         let mistake = self.apply_file().err().map(|error| format!("{error:#}"));
         if let Some(mistake) = mistake.as_ref().filter(|_| mistake != self.mistake) {
-            tracing::error!("the equipment stays as it was: {mistake}");
+            tracing::error!("cannot follow the list of equipment: {mistake}");
         }
         self.mistake = mistake;
     }

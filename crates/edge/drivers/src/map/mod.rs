@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use point::{Point, Registers, WordOrder};
+use poletop_number::Number;
 use poletop_plan::DeviceName;
 use serde::Deserialize;
 
-use crate::interface::OutputName;
 use crate::ledger::Ledger;
-use crate::modbus::{Equipment, Poll, ReadBack, Table, Turn};
-use crate::{Sample, Status, now};
+use crate::modbus::{Equipment, Poll, Table, Turn, is_unanswered};
+use crate::{Sample, Write, now};
 
 /// Modbus allows 125 registers in one read. This leaves room to finish the point that crosses the line.
 const LONGEST_READ: u16 = 120;
@@ -54,6 +54,11 @@ impl RegisterMap {
         Ok(map)
     }
 
+    pub fn has_the_outputs_of(&self, other: &RegisterMap) -> bool {
+        let has = |(name, point)| self.output.get(name) == Some(point);
+        other.output.iter().all(has) && self.word_order == other.word_order
+    }
+
     /// The requests of one poll, as table, address and count. Only neighbours are joined, since many devices refuse a
     /// read that spans a gap. No point is split, since its halves could then come from different measurements.
     fn reads(&self) -> Vec<(Table, u16, u16)> {
@@ -69,6 +74,14 @@ impl RegisterMap {
                 _ => reads.push((table, address, length)),
             }
         }
+        // A value that was read before the signs of life may be from before a frozen device came back.
+        let covers = |&(table, start, count): &(Table, u16, u16), point: &Point| {
+            point.table == table && point.address.checked_sub(start).is_some_and(|offset| offset < count)
+        };
+        reads.sort_by_key(|read| {
+            let has_input = self.input.values().flat_map(BTreeMap::values).any(|point| covers(read, point));
+            (!self.signs_of_life.iter().any(|point| covers(read, point)), has_input)
+        });
         reads
     }
 }
@@ -77,21 +90,52 @@ pub struct MappedDevice {
     device: DeviceName,
     map: RegisterMap,
     reads: Vec<(Table, u16, u16)>,
-    /// As last read.
+    /// Those that the last poll could read, less any that have been written since.
     registers: Registers,
     written: BTreeMap<Arc<str>, Written>,
 }
 
-/// The last value that the device acknowledged for an output.
+/// The last value that the device acknowledged for an output, or was found to hold already.
 struct Written {
-    words: Vec<u16>,
-    at: Duration,
-    read_back: ReadBack,
+    value: Number,
+    version: u64,
+    /// When it was sent, if it had to be.
+    at: Option<Duration>,
 }
 
 impl MappedDevice {
     pub fn new(device: DeviceName, map: RegisterMap) -> MappedDevice {
         MappedDevice { device, reads: map.reads(), map, registers: Registers::new(), written: BTreeMap::new() }
+    }
+
+    async fn read(&mut self, turn: &mut Turn<'_>, (table, address, count): (Table, u16, u16)) -> Result<()> {
+        let words = turn.read(table, address, count).await?;
+        self.registers.extend((address..=u16::MAX).map(|address| (table, address)).zip(words));
+        Ok(())
+    }
+
+    fn encode(&self, output: &str, value: Number) -> Vec<u16> {
+        self.map.output[output].encode(value, self.map.word_order)
+    }
+
+    /// What an output's registers hold, if it has any that can be read back.
+    fn read_back(&self, output: &str) -> Option<Vec<u16>> {
+        Some(&self.map.output[output]).filter(|point| point.reads_back())?.words(&self.registers)
+    }
+
+    /// Whether `write` must be sent, given that it means `words`. If the device cannot say, it is sent once.
+    fn needs(&self, write: &Write, words: &[u16]) -> bool {
+        let last = self.written.get(&write.output);
+        let has_words = last.is_some_and(|last| self.encode(&write.output, last.value) == words);
+        // Just after a value was written, the registers may not show it yet, and so prove nothing.
+        let is_recent = last.and_then(|last| last.at).is_some_and(|at| now() < at + REWRITE);
+        let is_sent = has_words && (write.hold.is_none() || last.is_some_and(|last| last.version == write.version));
+        match self.read_back(&write.output) {
+            _ if write.hold.is_some_and(|hold| !hold.may_be_in_force) && !is_sent => true,
+            Some(shown) if is_sent => shown != words && !is_recent,
+            Some(shown) => shown != words || is_recent && !has_words,
+            None => !is_sent,
+        }
     }
 }
 
@@ -101,57 +145,80 @@ impl Equipment for MappedDevice {
         Ok(())
     }
 
-    async fn poll(&mut self, turn: &mut Turn<'_>, ledger: &Ledger, asked: Duration) -> Result<Poll> {
-        for &(table, address, count) in &self.reads {
-            let words = turn.read(table, address, count).await?;
-            self.registers.extend((address..=u16::MAX).map(|address| (table, address)).zip(words));
-        }
-        let (registers, order) = (&self.registers, self.map.word_order);
-        for (output, point) in self.map.output.iter().filter(|(_, point)| point.reads_back()) {
-            if let Some(written) = self.written.get_mut(output)
-                && let Some(status) = written.read_back.judge(point.words(registers) == written.words)
-            {
-                ledger.set_status(&(self.device.clone(), output.clone()), status);
+    /// A read that is refused costs only what needs those registers.
+    async fn poll(&mut self, turn: &mut Turn<'_>, _: &Ledger, asked: Duration) -> Result<Poll> {
+        let mut fault = None;
+        self.registers.clear();
+        for read in self.reads.clone() {
+            match self.read(turn, read).await {
+                Err(error) if !is_unanswered(&error) => fault = Some(error),
+                outcome => outcome?,
             }
         }
+        let (registers, order, signs) = (&self.registers, self.map.word_order, &self.map.signs_of_life);
+        let Some(words) = signs.iter().map(|point| point.words(registers)).collect::<Option<Vec<_>>>() else {
+            return Ok(Poll { fault, ..Poll::default() });
+        };
         let samples = self.map.input.iter().filter_map(|(input, columns)| {
             let values = columns.values().map(|point| point.decode(registers, order)).collect::<Option<_>>()?;
             let columns = columns.keys().cloned().collect();
             Some(Sample { device: self.device.clone(), input: input.clone(), columns, values, taken: asked })
         });
-        let signs = &self.map.signs_of_life;
-        let signs_of_life =
-            (!signs.is_empty()).then(|| signs.iter().flat_map(|point| point.words(registers)).collect());
-        Ok(Poll { samples: samples.collect(), signs_of_life })
+        Ok(Poll { samples: samples.collect(), signs_of_life: (!signs.is_empty()).then(|| words.concat()), fault })
     }
 
     fn lacks(&self, output: &str) -> Option<String> {
         (!self.map.output.contains_key(output)).then(|| format!("its register map has no [output.{output}]"))
     }
 
-    async fn write(&mut self, turn: &mut Turn<'_>, ledger: &Ledger, output: &OutputName) -> Result<bool> {
-        let Some(value) = ledger.newest(output).map(|write| write.value_at(now())) else { return Ok(false) };
-        let point = &self.map.output[&output.1];
-        let words = point.encode(value, self.map.word_order);
-        let last = self.written.get(&output.1);
-        let same = last.filter(|last| last.words == words);
-        // Just after another value was written, the registers may not show it yet, and so prove nothing.
-        let is_settled = last.is_none_or(|last| last.words == words || now() >= last.at + REWRITE);
-        let holds =
-            if point.reads_back() { is_settled && point.words(&self.registers) == words } else { same.is_some() };
-        if holds {
-            if same.is_none() {
-                self.written.remove(&output.1);
-            }
-            ledger.set_status(output, Status::Written);
+    /// An output that cannot be read back is taken to have what it acknowledged.
+    fn shows(&self, output: &str, value: Number) -> Option<bool> {
+        let words = self.encode(output, value);
+        let is_acknowledged = self.last_sent(output).is_some_and(|sent| self.encode(output, sent) == words);
+        self.read_back(output).map(|shown| shown == words).or(is_acknowledged.then_some(true))
+    }
+
+    fn last_sent(&self, output: &str) -> Option<Number> {
+        self.written.get(output).map(|written| written.value)
+    }
+
+    async fn write(&mut self, turn: &mut Turn<'_>, write: &Write) -> Result<bool> {
+        let (output, point) = (&write.output, self.map.output[&write.output].clone());
+        let is_unsure = write.hold.is_some_and(|hold| hold.may_be_in_force)
+            && self.written.get(output).is_none_or(|last| last.version != write.version);
+        if is_unsure && point.reads_back() && self.read_back(output).is_none() {
+            self.read(turn, (point.table, point.address, point.length())).await?;
+            return Ok(true);
         }
-        if holds || self.written.get(&output.1).is_some_and(|last| last.words == words && now() < last.at + REWRITE) {
+        let (value, version) = (write.value_at(now()), write.version);
+        let words = self.encode(output, value);
+        if !self.needs(write, &words) {
+            let at = self.written.get(output).and_then(|last| last.at);
+            self.written.insert(output.clone(), Written { value, version, at });
             return Ok(false);
         }
-        // If no answer comes, the device may hold either value, so the old one must no longer count as written.
-        let read_back = self.written.remove(&output.1).map(|last| last.read_back).unwrap_or_default();
-        point.write(turn, &words).await?;
-        self.written.insert(output.1.clone(), Written { words, at: now(), read_back });
-        Ok(true)
+        // Unless it refuses, the device may hold either value until it has answered and has been read again.
+        let outcome = point.write(turn, &words).await;
+        if outcome.as_ref().err().is_none_or(is_unanswered) {
+            self.written.remove(output);
+            point.addresses().for_each(|address| _ = self.registers.remove(&(point.table, address)));
+        }
+        if outcome.is_ok() {
+            self.written.insert(output.clone(), Written { value, version, at: Some(now()) });
+        }
+        outcome.map(|()| true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn signs_of_life_are_read_before_the_values_that_they_date() {
+        let map = "signs_of_life = [{ address = 0 }, { address = 70 }]
+                   input.flow = { kw = { address = 12 }, pu = { address = 0 } }";
+        let reads = toml::from_str::<RegisterMap>(map).unwrap().reads();
+        assert_eq!(Vec::from_iter(reads.iter().map(|&(_, address, _)| address)), [70, 0, 12]);
     }
 }

@@ -106,14 +106,14 @@ impl Point {
         self.min.unwrap_or(f64::MIN)..=self.max.unwrap_or(f64::MAX)
     }
 
-    /// The point must be one of those that were read into `registers`.
-    pub fn words(&self, registers: &Registers) -> Vec<u16> {
-        self.addresses().map(|address| registers[&(self.table, address)]).collect()
+    /// `None` if any of its registers could not be read.
+    pub fn words(&self, registers: &Registers) -> Option<Vec<u16>> {
+        self.addresses().map(|address| registers.get(&(self.table, address)).copied()).collect()
     }
 
     /// `None` if the value is out of bounds or not a number, which is how many meters say that they have none.
     pub fn decode(&self, registers: &Registers, order: WordOrder) -> Option<Number> {
-        let bits = ordered(self.words(registers), order).iter().fold(0, |bits, &word| bits << 16 | u64::from(word));
+        let bits = ordered(self.words(registers)?, order).iter().fold(0, |bits, &word| bits << 16 | u64::from(word));
         let raw = match (self.bit, self.kind) {
             (Some(bit), _) => (bits >> bit & 1) as f64,
             (None, Type::U16 | Type::U32 | Type::U64) => bits as f64,

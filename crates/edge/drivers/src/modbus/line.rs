@@ -1,77 +1,33 @@
 //! One TCP connection or serial port, which its units take turns to use. Every answer is checked against its question.
+//!
+//! Turns go in order of arrival, except that a unit with a fail-safe to write goes first. While one waits, a question
+//! whose answer is overdue is given up.
 
-use std::path::PathBuf;
+use std::cell::{Cell, RefCell};
+use std::cmp::Reverse;
+use std::collections::BTreeMap;
+use std::rc::Rc;
 use std::time::Duration;
 use std::{fmt, io};
 
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Context as _, Result, bail, ensure};
 use serde::Deserialize;
-use serial2_tokio::{CharSize, FlowControl, SerialPort, Settings, StopBits};
-use tokio::net::TcpStream;
-use tokio::sync::{Mutex, MutexGuard};
+use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
-use tokio_modbus::client::{Client, Context, rtu, tcp};
+use tokio_modbus::client::{Client, Context};
 use tokio_modbus::slave::SlaveContext;
 use tokio_modbus::{ExceptionCode, Request, Response, Slave};
 
-use crate::Parity;
+use super::answers::Answers;
+use super::{Medium, Seat};
+use crate::now;
 
-const WRONG_ANSWER: &str = "its answer does not fit the question";
-
-#[derive(Clone, Debug, PartialEq)]
-pub enum Medium {
-    Tcp(String),
-    Serial { path: PathBuf, baud: u32, parity: Parity, stop_bits: u8 },
-}
-
-impl fmt::Display for Medium {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Medium::Tcp(address) => address.fmt(f),
-            Medium::Serial { path, .. } => path.display().fmt(f),
-        }
-    }
-}
-
-impl Medium {
-    async fn open(&self) -> io::Result<Context> {
-        match self {
-            Medium::Tcp(address) => {
-                let stream = TcpStream::connect(address).await?;
-                stream.set_nodelay(true)?;
-                // Otherwise the kernel would go on trying to deliver a write long after it was given up.
-                socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
-                Ok(tcp::attach(stream))
-            }
-            Medium::Serial { path, baud, parity, stop_bits } => {
-                let port = SerialPort::open(path, |mut settings: Settings| {
-                    settings.set_raw();
-                    settings.set_baud_rate(*baud)?;
-                    settings.set_char_size(CharSize::Bits8);
-                    settings.set_flow_control(FlowControl::None);
-                    settings.set_stop_bits(if *stop_bits == 2 { StopBits::Two } else { StopBits::One });
-                    settings.set_parity(match parity {
-                        Parity::None => serial2_tokio::Parity::None,
-                        Parity::Even => serial2_tokio::Parity::Even,
-                        Parity::Odd => serial2_tokio::Parity::Odd,
-                    });
-                    Ok(settings)
-                })?;
-                // A late answer to a question that was given up must not pass for the next one's.
-                port.discard_buffers()?;
-                Ok(rtu::attach(port))
-            }
-        }
-    }
-
-    /// How long this many bytes take on the wire.
-    fn time_for(&self, bytes: u32) -> Duration {
-        match self {
-            Medium::Tcp(_) => Duration::ZERO,
-            Medium::Serial { baud, .. } => Duration::from_secs(11) * bytes / *baud,
-        }
-    }
-}
+const WRONG_ANSWER: NoAnswer = NoAnswer::Other("its answer does not fit the question");
+const DOUBTED: NoAnswer = NoAnswer::Other("it has answered late, and its answers cannot be told apart yet");
+/// How long a unit waits for the line before it looks again.
+const LOOK_AGAIN: Duration = Duration::from_millis(50);
+/// How often a unit whose answer is overdue looks for a fail-safe that is waiting.
+const GLANCE: Duration = Duration::from_millis(10);
 
 /// Modbus's four address spaces.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Deserialize)]
@@ -84,44 +40,128 @@ pub enum Table {
     Discrete,
 }
 
+/// A question got no answer that can be used.
+#[derive(Debug)]
+enum NoAnswer {
+    Within(Duration),
+    Other(&'static str),
+}
+
+impl fmt::Display for NoAnswer {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            NoAnswer::Within(patience) => write!(f, "it did not answer within {} ms", patience.as_millis()),
+            NoAnswer::Other(reason) => reason.fmt(f),
+        }
+    }
+}
+
+impl std::error::Error for NoAnswer {}
+
+/// The exception, if the error is that the device heard the request and refused it.
+pub fn refusal(error: &anyhow::Error) -> Option<ExceptionCode> {
+    error.downcast_ref().copied()
+}
+
+/// Whether the device was not heard. Otherwise it answered, with a refusal or with something that makes no sense.
+pub fn is_unanswered(error: &anyhow::Error) -> bool {
+    error.is::<NoAnswer>()
+}
+
+/// For what the driver can do without: it is an error only if the device was not heard.
+pub fn if_given<T>(outcome: Result<T>) -> Result<Option<T>> {
+    match outcome {
+        Err(error) if is_unanswered(&error) => Err(error),
+        answered => Ok(answered.ok()),
+    }
+}
+
 pub struct Line {
     link: Medium,
-    connection: Mutex<Option<Context>>,
+    connection: Cell<Option<Context>>,
+    is_taken: Cell<bool>,
+    /// In order of arrival.
+    waiting: RefCell<Vec<Rc<Seat>>>,
+    freed: Notify,
+    /// By unit. It is kept here because several entries of the configuration may share a unit, or follow each other.
+    answers: RefCell<BTreeMap<u8, Answers>>,
 }
 
 impl Line {
     pub fn new(link: Medium) -> Line {
-        Line { link, connection: Mutex::new(None) }
+        let (connection, is_taken, waiting, freed, answers) = Default::default();
+        Line { link, connection, is_taken, waiting, freed, answers }
     }
 
-    /// Waits for the units ahead, and connects if need be. Decide what to write only after this, as it can take long.
-    pub async fn turn(&self, unit: u8, patience: Duration) -> Result<Turn<'_>> {
-        let mut connection = self.connection.lock().await;
-        if connection.is_none() {
-            let opened = timeout(patience, self.link.open()).await.unwrap_or(Err(io::ErrorKind::TimedOut.into()));
-            *connection = Some(opened.with_context(|| format!("cannot open {}", self.link))?);
+    /// Waits for the units ahead.
+    pub async fn turn<'a>(&'a self, seat: &'a Rc<Seat>) -> Turn<'a> {
+        self.waiting.borrow_mut().push(seat.clone());
+        let _waiting = Waiting { line: self, seat };
+        while self.is_taken.get() || !self.is_next(seat) {
+            // The order can change while the line is free, so the unit that has become next must look again.
+            let _ = timeout(LOOK_AGAIN, self.freed.notified()).await;
         }
-        Ok(Turn { link: &self.link, connection, unit, patience })
+        self.is_taken.set(true);
+        Turn { line: self, seat, connection: self.connection.take(), is_for_failsafe: seat.owes_failsafe() }
+    }
+
+    /// Among those with a fail-safe to write, a unit that is answering goes before one that is not.
+    fn is_next(&self, seat: &Rc<Seat>) -> bool {
+        let rank = |seat: &Seat| seat.owes_failsafe().then(|| !self.answers_of(seat).is_silent());
+        let waiting = self.waiting.borrow();
+        waiting.iter().min_by_key(|it| Reverse(rank(it))).is_some_and(|next| Rc::ptr_eq(next, seat))
+    }
+
+    fn answers_of(&self, seat: &Seat) -> Answers {
+        self.answers.borrow().get(&seat.unit.id).copied().unwrap_or_default()
+    }
+}
+
+/// A place in the queue, which is given up even if its task is ended.
+struct Waiting<'a> {
+    line: &'a Line,
+    seat: &'a Rc<Seat>,
+}
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.line.waiting.borrow_mut().retain(|seat| !Rc::ptr_eq(seat, self.seat));
+        self.line.freed.notify_waiters();
     }
 }
 
 /// One unit's use of the line.
 pub struct Turn<'a> {
-    link: &'a Medium,
-    connection: MutexGuard<'a, Option<Context>>,
-    unit: u8,
-    patience: Duration,
+    line: &'a Line,
+    seat: &'a Seat,
+    connection: Option<Context>,
+    is_for_failsafe: bool,
 }
 
-/// The exception, if the error is that the device heard the request and refused it.
-pub fn refusal(error: &anyhow::Error) -> Option<ExceptionCode> {
-    let is_from_a_bridge = |code: &ExceptionCode| {
-        matches!(code, ExceptionCode::GatewayPathUnavailable | ExceptionCode::GatewayTargetDevice)
-    };
-    error.downcast_ref().copied().filter(|code| !is_from_a_bridge(code))
+impl Drop for Turn<'_> {
+    fn drop(&mut self) {
+        self.line.connection.set(self.connection.take());
+        self.line.is_taken.set(false);
+        self.line.freed.notify_waiters();
+    }
 }
 
 impl Turn<'_> {
+    /// Decide what to write only after this, as it can take long.
+    pub async fn connect(&mut self) -> Result<()> {
+        if self.update_answers(|it| it.doubted_until.take_if(|until| *until <= now())).is_some() {
+            // Opening the port again throws the late answers away.
+            self.connection = None;
+        }
+        if self.connection.is_none() {
+            let link = &self.line.link;
+            let opened = timeout(self.seat.unit.timeout, link.open()).await;
+            let opened = opened.unwrap_or(Err(io::ErrorKind::TimedOut.into()));
+            self.connection = Some(opened.with_context(|| format!("cannot open {link}"))?);
+        }
+        Ok(())
+    }
+
     /// A bit is given as a word that is 0 or 1.
     pub async fn read(&mut self, table: Table, address: u16, count: u16) -> Result<Vec<u16>> {
         let request = match table {
@@ -131,7 +171,10 @@ impl Turn<'_> {
             Table::Discrete => Request::ReadDiscreteInputs(address, count),
         };
         let count = usize::from(count);
-        match self.call(request, count).await.with_context(|| format!("cannot read address {address}"))? {
+        ensure!(!self.is_doubted(), DOUBTED);
+        let answer = self.call(request, count).await;
+        ensure!(!self.is_doubted(), DOUBTED);
+        match answer.with_context(|| format!("cannot read address {address}"))? {
             Response::ReadHoldingRegisters(words) | Response::ReadInputRegisters(words) if words.len() == count => {
                 Ok(words)
             }
@@ -161,28 +204,67 @@ impl Turn<'_> {
         if self.call(request, words).await? == echo { Ok(()) } else { self.give_up() }
     }
 
+    /// When the unit was last heard.
+    pub fn last_answer(&self) -> Duration {
+        self.line.answers_of(self.seat).last
+    }
+
+    fn is_doubted(&self) -> bool {
+        self.line.answers_of(self.seat).doubted_until.is_some()
+    }
+
+    fn update_answers<T>(&self, update: impl FnOnce(&mut Answers) -> T) -> T {
+        update(self.line.answers.borrow_mut().entry(self.seat.unit.id).or_default())
+    }
+
     fn give_up<T>(&mut self) -> Result<T> {
-        *self.connection = None;
+        self.connection = None;
+        // The true answer may be yet to come.
+        self.update_answers(|it| it.note_question(now()));
         bail!(WRONG_ANSWER)
     }
 
     /// The connection is put back only after a whole answer. So a failure, or a task that is ended here, closes it.
     async fn call(&mut self, request: Request<'_>, words: usize) -> Result<Response> {
-        let mut connection = self.connection.take().context("the connection was lost")?;
-        connection.set_slave(Slave(self.unit));
-        let patience = self.patience + self.link.time_for(17 + 2 * words as u32);
-        let answer = match timeout(patience, connection.call(request)).await {
-            Ok(Ok(answer)) => answer,
+        let mut connection = self.connection.take().ok_or(NoAnswer::Other("the connection was lost"))?;
+        connection.set_slave(Slave(self.seat.unit.id));
+        let (link, asked) = (&self.line.link, now());
+        self.update_answers(|it| it.note_question(asked));
+        let answer = match self.await_answer(connection.call(request), link.time_for(17 + 2 * words as u32)).await? {
+            Ok(answer) => answer,
             // When the device hangs up, the library gives whatever error this thread last had, so it is not shown.
-            Ok(Err(tokio_modbus::Error::Transport(_))) => bail!("it hung up, or its answer was garbled"),
-            Ok(Err(_)) => bail!(WRONG_ANSWER),
-            Err(_) => bail!("it did not answer within {} ms", self.patience.as_millis()),
+            Err(tokio_modbus::Error::Transport(_)) => bail!(NoAnswer::Other("it hung up, or its answer was garbled")),
+            Err(_) => bail!(WRONG_ANSWER),
         };
-        if let Medium::Serial { .. } = self.link {
+        if let Medium::Serial { .. } = link {
             // RTU frames are told apart by a silence of 3.5 characters, and of at least 1.75 ms.
-            sleep(self.link.time_for(4).max(Duration::from_millis(2))).await;
+            sleep(link.time_for(4).max(Duration::from_millis(2))).await;
         }
-        *self.connection = Some(connection);
+        self.connection = Some(connection);
+        if let Err(ExceptionCode::GatewayPathUnavailable | ExceptionCode::GatewayTargetDevice) = answer {
+            bail!(NoAnswer::Other("the bridge in front of it gets no answer"));
+        }
+        self.update_answers(|it| it.note_answer(asked, now(), matches!(link, Medium::Tcp(_))));
         Ok(answer?)
+    }
+
+    async fn await_answer<T>(&self, answer: impl Future<Output = T>, on_the_wire: Duration) -> Result<T, NoAnswer> {
+        let (mut answer, patience, sent) = (std::pin::pin!(answer), self.seat.unit.timeout, now() + on_the_wire);
+        let mut wait = on_the_wire + patience.min(self.line.answers_of(self.seat).overdue_after());
+        loop {
+            match timeout(wait, &mut answer).await {
+                Ok(answer) => return Ok(answer),
+                Err(_) if now() >= sent + patience => return Err(NoAnswer::Within(patience)),
+                Err(_) if self.holds_up_a_failsafe() => {
+                    return Err(NoAnswer::Other("its answer was overdue, and a fail-safe had to be written"));
+                }
+                Err(_) => wait = GLANCE,
+            }
+        }
+    }
+
+    fn holds_up_a_failsafe(&self) -> bool {
+        let is_own = !self.is_for_failsafe && self.seat.owes_failsafe();
+        is_own || self.line.waiting.borrow().iter().any(|seat| seat.owes_failsafe())
     }
 }

@@ -1,31 +1,82 @@
 //! What the SunSpec driver and the register map share: the line, the loop that polls and writes, and the frozen check.
+//!
+//! One rule orders it all: **a fail-safe that is due goes first, and nothing else that has failed may stand in its way.**
 
+mod answers;
 mod freshness;
 mod line;
+mod medium;
+mod output;
 mod session;
+mod writer;
 
-pub use line::{Line, Medium, Table, Turn, refusal};
-pub use session::{Equipment, Poll, Session};
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
 
-use crate::Status;
+use anyhow::Result;
+pub use line::{Line, Table, Turn, if_given, is_unanswered, refusal};
+pub use medium::Medium;
+use poletop_number::Number;
+pub use session::Session;
+use tokio::sync::Notify;
 
-/// Decides an output's status from what is read back, since a device may acknowledge a write and then ignore it.
-#[derive(Default)]
-pub struct ReadBack {
-    misses: u8,
+use crate::config::Unit;
+use crate::ledger::Ledger;
+use crate::{Sample, Write};
+
+/// A kind of Modbus device.
+pub trait Equipment {
+    /// Learns what the device is. Called at the start, and again while things go wrong.
+    async fn open(&mut self, turn: &mut Turn<'_>) -> Result<()>;
+
+    /// Reads the inputs, and reads the outputs back. The samples are dated `asked`.
+    async fn poll(&mut self, turn: &mut Turn<'_>, ledger: &Ledger, asked: Duration) -> Result<Poll>;
+
+    /// Why there is no such output, if there is none.
+    fn lacks(&self, output: &str) -> Option<String>;
+
+    /// Whether the output has this value, as last read back. `None` if that is not known.
+    fn shows(&self, output: &str, value: Number) -> Option<bool>;
+
+    /// The last value that the device acknowledged for the output.
+    fn last_sent(&self, output: &str) -> Option<Number>;
+
+    /// Whether the output has been sent a value that will be lost unless its next request goes soon.
+    fn is_midway(&self, _output: &str) -> bool {
+        false
+    }
+
+    /// Sends one request towards this write. Returns false if none was needed.
+    async fn write(&mut self, turn: &mut Turn<'_>, write: &Write) -> Result<bool>;
 }
 
-impl ReadBack {
-    /// A device may take a moment to show a value, so it is given this many polls.
-    const PATIENCE: u8 = 10;
+#[derive(Default)]
+pub struct Poll {
+    pub samples: Vec<Sample>,
+    /// Registers that keep changing while the device is measuring, if it has any.
+    pub signs_of_life: Option<Vec<u16>>,
+    /// Why some readings are missing, though the device answers.
+    pub fault: Option<anyhow::Error>,
+}
 
-    /// `holds` says whether this poll found the value that was last written. `None` means that it is too soon to say.
-    pub fn judge(&mut self, holds: bool) -> Option<Status> {
-        self.misses = if holds { 0 } else { self.misses.saturating_add(1) };
-        match self.misses {
-            0 => Some(Status::Written),
-            1..Self::PATIENCE => None,
-            _ => Some(Status::Unsupported("it acknowledges the value, but does not hold it".into())),
-        }
+/// One entry of the configuration, as the hub, its session and its line all see it.
+pub struct Seat {
+    pub unit: Unit,
+    pub ledger: Rc<Ledger>,
+    /// Told when the ledger has news for it, or it is to leave.
+    pub changed: Notify,
+    /// It has been taken out of the configuration. It writes its fail-safes, and then its session ends.
+    pub is_leaving: Cell<bool>,
+}
+
+impl Seat {
+    pub fn new(unit: Unit, ledger: Rc<Ledger>) -> Seat {
+        Seat { unit, ledger, changed: Notify::new(), is_leaving: Cell::new(false) }
+    }
+
+    fn owes_failsafe(&self) -> bool {
+        self.is_leaving.get()
+            || self.ledger.outputs_of(&self.unit.device).iter().any(|it| self.ledger.owes_failsafe(it))
     }
 }

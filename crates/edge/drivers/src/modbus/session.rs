@@ -1,178 +1,209 @@
-//! The life of one Modbus unit: poll it, write to it, and after any failure start again.
+//! The life of one Modbus unit: poll it, write to it, and after a failure try again. A poll that fails stops no write.
 
-use std::convert::Infallible;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use tokio::sync::Notify;
+use anyhow::Result;
 use tokio::time::{sleep, timeout};
-use tokio_modbus::ExceptionCode;
 
 use super::freshness::Freshness;
-use super::{Line, Turn, refusal};
-use crate::config::Unit;
-use crate::interface::OutputName;
-use crate::ledger::Ledger;
-use crate::{Sample, Status, now};
+use super::writer::Writer;
+use super::{Equipment, Line, Poll, Seat, Turn, is_unanswered};
+use crate::ledger::MOST_FAILURES;
+use crate::{Status, now};
 
 const POLL: Duration = Duration::from_millis(200);
 const FIRST_RETRY: Duration = Duration::from_millis(50);
 const LONGEST_RETRY: Duration = Duration::from_secs(2);
-/// How long an output is left alone after the device has refused a value for it.
-const AFTER_REFUSAL: Duration = Duration::from_secs(1);
 /// Registers that stand still for this long are worth a line in the log.
 const FROZEN: Duration = Duration::from_secs(2);
-/// After this many requests in one turn, the poll and the other units on the line get theirs.
-const MOST_WRITES_IN_A_TURN: usize = 8;
+/// A device that has not been heard for this long may have been replaced. It is not written until it is known again.
+const STRANGE_AFTER: Duration = Duration::from_secs(3);
+/// While a device answers but lacks a reading or an output, it is asked this often what it is.
+const REOPEN: Duration = Duration::from_secs(5);
+/// How long a unit that is leaving tries to write its fail-safes.
+const LONGEST_LEAVING: Duration = Duration::from_secs(8);
 
-/// A device that answers "busy" this many times running counts as unreachable.
-const MOST_BUSY_ANSWERS: u32 = 25;
-
-/// A kind of Modbus device.
-pub trait Equipment {
-    /// Learns what the device is. Called at the start, and after each failure.
-    async fn open(&mut self, turn: &mut Turn<'_>) -> Result<()>;
-
-    /// Reads the inputs, and reads the outputs back. The samples are dated `asked`.
-    async fn poll(&mut self, turn: &mut Turn<'_>, ledger: &Ledger, asked: Duration) -> Result<Poll>;
-
-    /// Why there is no such output, if there is none.
-    fn lacks(&self, output: &str) -> Option<String>;
-
-    /// Sends one request towards the output's newest write. Returns false if none was needed.
-    async fn write(&mut self, turn: &mut Turn<'_>, ledger: &Ledger, output: &OutputName) -> Result<bool>;
-}
-
-pub struct Poll {
-    pub samples: Vec<Sample>,
-    /// Registers that keep changing while the device is measuring, if it has any.
-    pub signs_of_life: Option<Vec<u16>>,
-}
-
-pub struct Session {
-    unit: Unit,
+pub struct Session<E> {
+    seat: Rc<Seat>,
     line: Rc<Line>,
-    ledger: Rc<Ledger>,
-    changed: Rc<Notify>,
+    equipment: E,
+    writer: Writer,
     freshness: Freshness,
     is_frozen: bool,
+    /// When it last said what it is. `None` if it must do so before anything else.
+    opened: Option<Duration>,
+    /// Whether the last poll that it answered had a fault.
+    has_fault: bool,
+    is_poll_failing: bool,
+    next_poll: Duration,
     /// The last wait before trying again, or `None` while all is well.
     retry: Option<Duration>,
-    next_write: Duration,
-    busy_answers: u32,
-    /// Outputs take turns, so that a busy one cannot starve another on a device that takes few writes.
-    next_output: usize,
-    /// Outputs that were refused, and when to try each again.
-    refused: Vec<(OutputName, Duration)>,
 }
 
-impl Session {
-    pub fn new(unit: Unit, line: Rc<Line>, ledger: Rc<Ledger>, changed: Rc<Notify>) -> Session {
+impl<E: Equipment> Session<E> {
+    pub fn new(seat: Rc<Seat>, line: Rc<Line>, equipment: E) -> Session<E> {
         Session {
-            freshness: Freshness::new(unit.steady),
+            writer: Writer::new(seat.clone()),
+            freshness: Freshness::new(seat.unit.steady),
             is_frozen: false,
+            opened: None,
+            has_fault: false,
+            is_poll_failing: false,
+            next_poll: Duration::ZERO,
             retry: None,
-            next_write: Duration::ZERO,
-            busy_answers: 0,
-            next_output: 0,
-            refused: Vec::new(),
-            unit,
+            seat,
             line,
-            ledger,
-            changed,
+            equipment,
         }
     }
 
-    pub async fn run(mut self, mut equipment: impl Equipment) {
-        loop {
-            let Err(error) = self.serve(&mut equipment).await;
-            let reason = format!("{error:#}");
-            if self.retry.is_none() {
-                tracing::warn!(device = %self.unit.device, link = %self.unit.link, reason, "lost a Modbus device");
+    pub async fn run(mut self) {
+        while !self.seat.is_leaving.get() {
+            if let Err(error) = self.serve().await {
+                self.note_failure(&error).await;
             }
-            self.ledger.set_unreachable(&self.unit.device, &reason);
-            let retry = self.retry.map_or(FIRST_RETRY, |last| (last * 2).min(LONGEST_RETRY));
-            sleep(*self.retry.insert(retry)).await;
+            self.rest().await;
+        }
+        if timeout(LONGEST_LEAVING, self.leave()).await != Ok(true) {
+            tracing::warn!(device = %self.seat.unit.device, "a device that was removed has not taken its fail-safe");
         }
     }
 
-    async fn serve(&mut self, equipment: &mut impl Equipment) -> Result<Infallible> {
-        let line = self.line.clone();
-        equipment.open(&mut line.turn(self.unit.id, self.unit.timeout).await?).await?;
-        let mut next_poll = Duration::ZERO;
-        loop {
-            let mut turn = line.turn(self.unit.id, self.unit.timeout).await?;
-            let asked = now();
-            if asked >= next_poll {
-                next_poll = asked + POLL;
-                let poll = equipment.poll(&mut turn, &self.ledger, asked).await?;
-                self.report(poll, asked);
-            }
-            self.write(equipment, &mut turn).await?;
-            drop(turn);
-            if self.retry.take().is_some() {
-                tracing::info!(device = %self.unit.device, "reached a Modbus device again");
-            }
-            let now = now();
-            let due = if self.next_write > now { self.next_write.min(next_poll) } else { next_poll };
-            let _ = timeout(due.saturating_sub(now), self.changed.notified()).await;
+    /// One turn on the line.
+    async fn serve(&mut self) -> Result<()> {
+        let (line, seat) = (self.line.clone(), self.seat.clone());
+        let mut turn = line.turn(&seat).await;
+        if let Err(error) = self.reach(&mut turn).await {
+            self.writer.is_failing = true;
+            seat.ledger.outputs_of(&seat.unit.device).iter().for_each(|name| seat.ledger.note_failure(name));
+            return Err(error);
         }
+        // A turn that was taken out of order is for the fail-safe alone.
+        if seat.owes_failsafe() && now() >= self.writer.next_write {
+            return self.writer.write(&mut self.equipment, &mut turn).await.map(drop);
+        }
+        // Whichever failed last goes second, so that neither can shut the other out.
+        if self.is_poll_failing {
+            self.writer.write(&mut self.equipment, &mut turn).await.inspect_err(|_| self.is_poll_failing = false)?;
+        }
+        let is_poll_due = now() >= self.next_poll;
+        if is_poll_due {
+            let outcome = self.poll(&mut turn).await;
+            self.is_poll_failing = outcome.is_err();
+            outcome?;
+        }
+        self.writer.write(&mut self.equipment, &mut turn).await?;
+        if is_poll_due && self.retry.take().is_some() {
+            self.writer.is_failing = false;
+            tracing::info!(device = %seat.unit.device, "reached a Modbus device again");
+        }
+        Ok(())
     }
 
-    fn report(&mut self, Poll { mut samples, signs_of_life }: Poll, asked: Duration) {
+    async fn reach(&mut self, turn: &mut Turn<'_>) -> Result<()> {
+        if self.retry.is_some() && now() >= turn.last_answer() + STRANGE_AFTER {
+            self.opened = None;
+        }
+        turn.connect().await?;
+        if self.opened.is_none() {
+            self.equipment.open(turn).await?;
+            self.opened = Some(now());
+        }
+        Ok(())
+    }
+
+    async fn poll(&mut self, turn: &mut Turn<'_>) -> Result<()> {
+        let asked = now();
+        self.next_poll = asked + POLL;
+        let mut poll = match self.read(turn, asked).await {
+            Err(error) if !is_unanswered(&error) => Poll { fault: Some(error), ..Poll::default() },
+            poll => poll?,
+        };
+        let had_fault = std::mem::replace(&mut self.has_fault, poll.fault.is_some());
+        if let Some(fault) = poll.fault.take().filter(|_| !had_fault) {
+            tracing::warn!(device = %self.seat.unit.device, reason = format!("{fault:#}"), "a device's readings have failed");
+        }
+        if !self.seat.is_leaving.get() {
+            self.writer.judge(&self.equipment);
+            self.report(poll, asked);
+        }
+        Ok(())
+    }
+
+    /// A device that is starting may answer before it has all its parts, so it is asked again while any is missed.
+    async fn read(&mut self, turn: &mut Turn<'_>, asked: Duration) -> Result<Poll> {
+        let Seat { ledger, unit, .. } = &*self.seat;
+        let lacks_an_output = || ledger.outputs_of(&unit.device).iter().any(|it| self.equipment.lacks(&it.1).is_some());
+        let is_amiss = self.has_fault || self.retry.is_some() || lacks_an_output();
+        if is_amiss && self.opened.is_some_and(|opened| asked >= opened + REOPEN) {
+            self.opened = Some(asked);
+            self.equipment.open(turn).await?;
+        }
+        self.equipment.poll(turn, ledger, asked).await
+    }
+
+    fn report(&mut self, Poll { mut samples, signs_of_life, .. }: Poll, asked: Duration) {
+        let device = &self.seat.unit.device;
         if let Some(registers) = signs_of_life {
             let Some(taken) = self.freshness.date(asked, registers) else {
                 if self.freshness.unchanged_for(asked) > FROZEN && !std::mem::replace(&mut self.is_frozen, true) {
-                    tracing::warn!(device = %self.unit.device, "a device's registers are frozen, so it has no readings");
+                    tracing::warn!(%device, "a device's registers are frozen, so it has no readings");
                 }
                 return;
             };
             samples.iter_mut().for_each(|sample| sample.taken = taken);
         }
-        if std::mem::take(&mut self.is_frozen) {
-            tracing::info!(device = %self.unit.device, "a device's registers are changing again");
+        if !samples.is_empty() && std::mem::take(&mut self.is_frozen) {
+            tracing::info!(%device, "a device's registers are changing again");
         }
-        self.ledger.deliver(samples);
+        self.seat.ledger.deliver(samples);
     }
 
-    /// Writes until no output needs more, or the device must be given a rest.
-    async fn write(&mut self, equipment: &mut impl Equipment, turn: &mut Turn<'_>) -> Result<()> {
-        let outputs = self.ledger.outputs_of(&self.unit.device);
-        self.refused.retain(|&(_, until)| now() < until);
-        let (mut sent, mut settled) = (0, 0);
-        while settled < outputs.len() && sent < MOST_WRITES_IN_A_TURN && now() >= self.next_write {
-            let output = &outputs[self.next_output % outputs.len()];
-            let outcome = match equipment.lacks(&output.1) {
-                Some(reason) => {
-                    self.ledger.set_status(output, Status::Unsupported(reason));
-                    Ok(false)
-                }
-                None if self.refused.iter().any(|(refused, _)| refused == output) => Ok(false),
-                None => equipment.write(turn, &self.ledger, output).await,
-            };
-            if matches!(outcome, Ok(false)) {
-                settled += 1;
-            } else {
-                (sent, settled, self.next_write) = (sent + 1, 0, now() + self.unit.write_gap);
-            }
-            if matches!(outcome, Ok(true)) {
-                self.busy_answers = 0;
-            }
-            if let Err(error) = outcome {
-                let Some(code) = refusal(&error) else { return Err(error) };
-                if code == ExceptionCode::ServerDeviceBusy {
-                    self.busy_answers += 1;
-                    ensure!(!self.busy_answers.is_multiple_of(MOST_BUSY_ANSWERS), "it is always too busy for a write");
-                    // The same output keeps its place, and is tried again.
-                    self.next_write = self.next_write.max(now() + POLL);
-                    return Ok(());
-                }
-                self.ledger.set_status(output, Status::Unsupported(format!("it refused the write: {code}")));
-                self.refused.push((output.clone(), now() + AFTER_REFUSAL));
-            }
-            self.next_output = (self.next_output + 1) % outputs.len();
+    async fn note_failure(&mut self, error: &anyhow::Error) {
+        let (Seat { ledger, unit, .. }, reason) = (&*self.seat, format!("{error:#}"));
+        if self.retry.is_none() {
+            tracing::warn!(device = %unit.device, link = %unit.link, reason, "lost a Modbus device");
         }
-        Ok(())
+        for name in ledger.outputs_of(&unit.device).iter().filter(|_| !self.seat.is_leaving.get()) {
+            ledger.set_status(name, Status::Unreachable(reason.clone()));
+        }
+        let retry = self.retry.map_or(FIRST_RETRY, |last| (last * 2).min(LONGEST_RETRY));
+        (self.retry, self.next_poll) = (Some(retry), now() + retry);
+        sleep(FIRST_RETRY).await;
+    }
+
+    /// Waits for the next poll, or for something to write. While writes fail, only a fail-safe is worth trying sooner.
+    async fn rest(&self) {
+        let (seat, next_write) = (&self.seat, self.writer.next_write);
+        let is_write_pending = next_write > now() && !self.writer.is_failing;
+        loop {
+            let is_pressing = seat.owes_failsafe() || is_write_pending;
+            let due = if is_pressing { next_write.min(self.next_poll) } else { self.next_poll };
+            let Some(wait) = due.checked_sub(now()) else { return };
+            if timeout(wait, seat.changed.notified()).await.is_err() || !self.writer.is_failing {
+                return;
+            }
+        }
+    }
+
+    /// Writes the fail-safes. Returns false if the device cannot be reached.
+    async fn leave(&mut self) -> bool {
+        let (line, seat, mut failures) = (self.line.clone(), self.seat.clone(), 0);
+        let mut newest = seat.ledger.outputs_of(&seat.unit.device).into_iter().filter_map(|it| seat.ledger.newest(&it));
+        let mut is_done = !newest.any(|write| write.lease.is_some());
+        while !is_done && failures < MOST_FAILURES {
+            let mut turn = line.turn(&seat).await;
+            let outcome = match self.reach(&mut turn).await {
+                Ok(()) => self.writer.write(&mut self.equipment, &mut turn).await,
+                Err(error) => Err(error),
+            };
+            drop(turn);
+            (is_done, failures) = (matches!(outcome, Ok(true)), failures + u8::from(outcome.is_err()));
+            if !is_done {
+                sleep(self.writer.next_write.saturating_sub(now()).max(FIRST_RETRY)).await;
+            }
+        }
+        is_done
     }
 }

@@ -105,7 +105,7 @@ impl Client {
         let state = &mut *self.state.borrow_mut();
         let accepts = state.accepts(output);
         if !accepts && state.devices.contains_key(&output.0) {
-            self.ledger.set_status(output, Status::Unsupported("its client does not offer this output".into()));
+            self.ledger.settle(output, Status::Unsupported("its client does not offer this output".into()));
         }
         if !accepts && !state.is_watching {
             return;
@@ -116,7 +116,7 @@ impl Client {
         if self.flush(state).is_err() {
             self.is_behind.notify_one();
             if accepts {
-                self.ledger.set_status(output, Status::Unreachable("its client is not reading".into()));
+                self.ledger.settle(output, Status::Unreachable("its client is not reading".into()));
             }
         }
     }
@@ -175,7 +175,7 @@ impl Client {
         state.unsent = line.split_off(sent);
         state.known.insert(output.clone(), (write, true));
         if state.accepts(output) {
-            self.ledger.set_status(output, state.troubles.get(output).cloned().unwrap_or(Status::Written));
+            self.ledger.settle(output, state.troubles.get(output).cloned().unwrap_or(Status::Written));
         }
         Ok(())
     }

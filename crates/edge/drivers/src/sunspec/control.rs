@@ -11,10 +11,13 @@ use tokio_modbus::ExceptionCode;
 
 use super::layout::{Field, Layout};
 use super::models::Block;
-use crate::modbus::{ReadBack, refusal};
-use crate::{Status, Write};
+use super::timer::Timer;
+use crate::Write;
+use crate::modbus::refusal;
 
 const ON: i64 = 1;
+/// For how long a device that has answered "busy" is expected to do so again.
+const BUSY_MEMORY: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
@@ -37,10 +40,14 @@ const STEPS: [Step; 7] = {
 /// What the device should hold, in its own steps.
 #[derive(Clone, Copy)]
 struct Target {
+    /// `value`, as the gateway gave it.
+    asked: Number,
     value: i64,
     failsafe: i64,
     /// `None` for a value that may stay for ever, and so needs no timer.
     lease: Option<Duration>,
+    /// What the timer is set to, if it is started now.
+    timer_s: u16,
 }
 
 pub struct Request {
@@ -55,7 +62,9 @@ pub struct Control {
     layout: Layout,
     /// The registers as last read, with the writes since.
     block: Block,
-    revert_s: u16,
+    /// A write has got no answer since `block` was read, so the device may hold anything.
+    is_unsure: bool,
+    timer: Timer,
     memory: Memory,
 }
 
@@ -63,22 +72,21 @@ pub struct Control {
 #[derive(Default)]
 struct Memory {
     next_step: usize,
-    timer_started: Option<Duration>,
+    /// When the timer was last started, and for how many seconds.
+    timer_started: Option<(Duration, u16)>,
+    busy_until: Duration,
     /// Whether the switch has been written since anything else was.
     is_committed: bool,
     last_written: Option<Target>,
-    read_back: ReadBack,
     /// The device has refused a request that sets everything, so it is sent one point at a time.
     wants_single_points: bool,
-    is_whole_pending: bool,
-    is_refusing: bool,
 }
 
 impl Control {
     /// `last` is the same control at the previous poll.
-    pub fn new(layout: Layout, block: Block, revert_s: u16, last: Option<Control>) -> Control {
+    pub fn new(layout: Layout, block: Block, timer: Timer, last: Option<Control>) -> Control {
         let memory = last.filter(|last| last.layout == layout).map(|last| last.memory).unwrap_or_default();
-        Control { layout, block, revert_s, memory }
+        Control { layout, block, is_unsure: false, timer, memory }
     }
 
     /// The value that the device holds, or `None` if the control is switched off.
@@ -93,22 +101,33 @@ impl Control {
         self.holds(*switch, ON).then(|| exact.unwrap_or(scale.to_value(steps)))
     }
 
-    /// The status, going by registers that have just been read.
-    pub fn judge(&mut self, write: &Write, now: Duration) -> Option<Status> {
-        let wanted = self.target(write, now);
-        let shows = |target: Option<Target>| target.is_some_and(|target| self.shows(target));
-        let holds = shows(wanted) || shows(self.memory.last_written);
-        // A refusal has been reported already, and a device that has not been written to has not yet failed to obey.
-        let can_tell = !self.memory.is_refusing && (holds || self.memory.last_written.is_some());
-        if can_tell { self.memory.read_back.judge(holds) } else { None }
+    pub fn shows_value(&self, value: Number) -> bool {
+        self.shows(self.layout.scale.to_steps(value))
+    }
+
+    pub fn last_sent(&self) -> Option<Number> {
+        self.memory.last_written.map(|target| target.asked)
+    }
+
+    /// Whether the last request was a computed value that does not act until the switch is written, which must be done
+    /// within the value's lease.
+    pub fn awaits_switch(&self, now: Duration) -> bool {
+        let was_value = self.memory.next_step.checked_sub(1).is_some_and(|last| STEPS[last] == Step::Value);
+        was_value && self.has_leased_value(now) && (self.layout.needs_commit || !self.holds(self.layout.switch, ON))
+    }
+
+    /// Whether the register has the computed value that was last written, and that is still in its lease.
+    fn has_leased_value(&self, now: Duration) -> bool {
+        let is_leased =
+            |last: Target| self.holds(self.layout.value, last.value) && last.lease.is_some_and(|end| now < end);
+        self.memory.last_written.is_some_and(is_leased)
     }
 
     pub fn next_request(&mut self, write: &Write, now: Duration) -> Option<Request> {
-        let target = self.target(write, now)?;
+        let target = self.target(write, now);
         let request = self.whole(target).or_else(|| self.single_point(target, now));
-        self.memory.is_whole_pending = request.as_ref().is_some_and(|request| request.step.is_none());
         if request.is_none() {
-            (self.memory.next_step, self.memory.is_refusing) = (0, false);
+            self.memory.next_step = 0;
         }
         request
     }
@@ -120,36 +139,47 @@ impl Control {
         let includes = |step| request.step.is_none_or(|at| STEPS[at] == step);
         let memory = &mut self.memory;
         if includes(Step::StartTimer) || includes(Step::StopTimer) {
-            memory.timer_started = request.target.lease.map(|_| sent);
+            memory.timer_started = request.target.lease.map(|_| (sent, request.target.timer_s));
         }
         if includes(Step::Value) {
-            memory.last_written = Some(request.target);
+            (memory.last_written, self.is_unsure) = (Some(request.target), false);
         }
-        memory.is_refusing &= !includes(Step::Value) && !includes(Step::SwitchOn);
         memory.is_committed = includes(Step::SwitchOn);
         memory.next_step = request.step.map_or(0, |at| at + 1);
     }
 
-    pub fn failed(&mut self, error: &anyhow::Error) {
-        if refusal(error).is_some_and(|code| code != ExceptionCode::ServerDeviceBusy) {
-            self.memory.wants_single_points |= self.memory.is_whole_pending;
-            self.memory.is_refusing = true;
+    /// Returns true if the device may yet take the same write, one point at a time.
+    pub fn failed(&mut self, request: &Request, error: &anyhow::Error, now: Duration) -> bool {
+        match refusal(error) {
+            Some(ExceptionCode::ServerDeviceBusy) => self.memory.busy_until = now + BUSY_MEMORY,
+            Some(_) if request.step.is_none() => {
+                self.memory.wants_single_points = true;
+                return true;
+            }
+            Some(_) => {}
+            None => (self.is_unsure, self.memory.is_committed, self.memory.timer_started) = (true, false, None),
         }
+        false
     }
 
-    fn target(&self, write: &Write, now: Duration) -> Option<Target> {
-        let value = self.layout.scale.to_steps(write.value_at(now));
-        let failsafe = write.failsafe().map_or(value, |failsafe| self.layout.scale.to_steps(failsafe));
-        Some(Target { value, failsafe, lease: write.deadline().filter(|_| value != failsafe) })
+    fn target(&self, write: &Write, now: Duration) -> Target {
+        let (asked, scale) = (write.value_at(now), &self.layout.scale);
+        let value = scale.to_steps(asked);
+        let failsafe = write.failsafe().map_or(value, |failsafe| scale.to_steps(failsafe));
+        let lease = write.deadline().filter(|_| value != failsafe);
+        let left = lease.unwrap_or_default().saturating_sub(now);
+        let timer_s = self.timer.seconds(left, self.layout.reversion.is_some(), now < self.memory.busy_until);
+        Target { asked, value, failsafe, lease, timer_s }
     }
 
     fn holds(&self, field: Field, value: i64) -> bool {
         self.block.words[field.offset..field.offset + field.length] == encode(field, value)
     }
 
-    fn shows(&self, target: Target) -> bool {
+    fn shows(&self, steps: i64) -> bool {
         let Layout { value, switch, mode, .. } = self.layout;
-        self.holds(value, target.value) && self.holds(switch, ON) && mode.is_none_or(|(at, mode)| self.holds(at, mode))
+        let is_on = self.holds(switch, ON) && mode.is_none_or(|(at, mode)| self.holds(at, mode));
+        is_on && self.holds(value, steps) && !self.is_unsure
     }
 
     /// The point that a step writes and what it writes there, if the device and the target call for that step.
@@ -158,7 +188,7 @@ impl Control {
         match step {
             Step::ReversionValue => layout.reversion.map(|(value, _)| (value, target.failsafe)),
             Step::ReversionSwitch => layout.reversion.map(|(_, switch)| (switch, ON)),
-            Step::StartTimer => layout.timer.filter(|_| target.lease.is_some()).zip(Some(self.revert_s.into())),
+            Step::StartTimer => layout.timer.filter(|_| target.lease.is_some()).zip(Some(target.timer_s.into())),
             Step::Mode => layout.mode,
             Step::Value => Some((layout.value, target.value)),
             Step::StopTimer => layout.timer.filter(|_| target.lease.is_none()).zip(Some(0)),
@@ -168,7 +198,7 @@ impl Control {
 
     /// One request for the whole control, which gives the registers between its points what they already hold.
     fn whole(&self, target: Target) -> Option<Request> {
-        if self.shows(target) || self.memory.wants_single_points {
+        if self.shows(target.value) || self.memory.wants_single_points {
             return None;
         }
         let settings: Vec<_> = STEPS.into_iter().filter_map(|step| self.setting(step, target)).collect();
@@ -196,27 +226,25 @@ impl Control {
 
     fn is_due(&self, step: Step, target: Target, now: Duration) -> bool {
         let is_set = |step| self.setting(step, target).is_none_or(|(field, value)| self.holds(field, value));
-        let revert = Duration::from_secs(self.revert_s.into());
-        let started_within =
-            |span| is_set(Step::StartTimer) && self.memory.timer_started.is_some_and(|started| now < started + span);
-        let is_guarded = self.setting(Step::StartTimer, target).is_none() || started_within(revert);
+        // Whether the timer is running, and has used less than one part in so many of its time.
+        let is_timer_within = |parts: u32| {
+            self.layout.timer.zip(self.memory.timer_started).is_some_and(|(field, (started, seconds))| {
+                self.holds(field, seconds.into()) && now < started + Duration::from_secs(seconds.into()) / parts
+            })
+        };
+        let is_guarded = self.setting(Step::StartTimer, target).is_none() || is_timer_within(1);
         let is_uncommitted = self.layout.needs_commit && !self.memory.is_committed;
         match step {
             Step::ReversionValue | Step::ReversionSwitch => !is_set(step),
             // The device must know where to revert to before its timer can end.
-            Step::StartTimer => {
-                is_set(Step::ReversionValue) && is_set(Step::ReversionSwitch) && !started_within(revert / 3)
-            }
+            Step::StartTimer => is_set(Step::ReversionValue) && is_set(Step::ReversionSwitch) && !is_timer_within(3),
             Step::Mode => !is_set(step) && is_guarded,
-            Step::Value => !is_set(step) && is_guarded && is_set(Step::Mode),
+            Step::Value => (!is_set(step) || self.is_unsure) && is_guarded && is_set(Step::Mode),
             // The timer stops last, once the value that may stay is in force.
-            Step::StopTimer => !is_set(step) && self.shows(target) && !is_uncommitted,
+            Step::StopTimer => !is_set(step) && self.shows(target.value) && !is_uncommitted,
             Step::SwitchOn => {
                 // The value in the register may have been replaced since it was written, but must still be in its lease.
-                let is_recent = self.memory.last_written.is_some_and(|last| {
-                    self.holds(self.layout.value, last.value) && last.lease.is_some_and(|end| now < end)
-                });
-                let is_sound = is_set(Step::Value) || is_recent && target.lease.is_some();
+                let is_sound = is_set(Step::Value) || self.has_leased_value(now) && target.lease.is_some();
                 let is_needed = !is_set(step) || is_uncommitted;
                 is_needed && is_sound && is_guarded && is_set(Step::Mode)
             }

@@ -3,6 +3,7 @@
 mod control;
 mod layout;
 mod models;
+mod timer;
 
 use std::time::Duration;
 
@@ -11,28 +12,31 @@ use control::Control;
 use models::Models;
 use poletop_number::Number;
 use poletop_plan::DeviceName;
+pub use timer::Timer;
 
-use crate::interface::OutputName;
 use crate::ledger::Ledger;
-use crate::modbus::{Equipment, Poll, Turn};
-use crate::{Sample, now};
+use crate::modbus::{Equipment, Poll, Turn, if_given};
+use crate::{Sample, Write, now};
 
 const LIMIT: &str = "limit";
 const REACTIVE: &str = "reactive";
 /// No grid runs at this. The nominal voltage is wrong, or the device is.
 const HIGHEST_PU: f64 = 1.5;
+/// How often the maximum power is read while it is known. It is a setting, which may be changed on the spot.
+const RATINGS_PERIOD: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Options {
     pub nominal_v: Option<f64>,
     pub voltage_for: Option<DeviceName>,
-    pub revert_s: u16,
+    pub timer: Timer,
 }
 
 pub struct Inverter {
     device: DeviceName,
     options: Options,
     models: Models,
+    ratings_due: Duration,
     /// Each control, or why the device has none.
     limit: Result<Control, &'static str>,
     reactive: Result<Control, &'static str>,
@@ -43,41 +47,39 @@ pub struct Inverter {
 impl Inverter {
     pub fn new(device: DeviceName, options: Options) -> Inverter {
         let [limit, reactive] = ["it has not been read yet"; 2].map(Err);
-        Inverter { device, options, models: Models::default(), limit, reactive, has_doubted_voltage: false }
+        let (models, ratings_due, has_doubted_voltage) = Default::default();
+        Inverter { device, options, models, ratings_due, limit, reactive, has_doubted_voltage }
     }
 
-    async fn read_controls(&mut self, turn: &mut Turn<'_>, ledger: &Ledger) -> Result<()> {
-        let block = self.models.read_controls(turn).await?;
+    fn control(&self, output: &str) -> Option<&Control> {
+        match output {
+            LIMIT => self.limit.as_ref().ok(),
+            REACTIVE => self.reactive.as_ref().ok(),
+            _ => None,
+        }
+    }
+
+    /// Reads all that a write needs. What the device will not give stays as it was.
+    async fn read_controls(&mut self, turn: &mut Turn<'_>) -> Result<()> {
+        if now() >= self.ratings_due || self.models.max_kw.is_none() {
+            self.models.read_ratings(turn).await?;
+            self.ratings_due = now() + RATINGS_PERIOD;
+        }
+        let Some(block) = if_given(self.models.read_controls(turn).await)? else { return Ok(()) };
         let limit = layout::limit(block.as_ref(), self.models.max_kw);
         let reactive = layout::reactive(block.as_ref(), self.models.max_kw, self.models.max_kvar);
-        for (name, control, layout) in [(LIMIT, &mut self.limit, limit), (REACTIVE, &mut self.reactive, reactive)] {
+        for (control, layout) in [(&mut self.limit, limit), (&mut self.reactive, reactive)] {
             let last = std::mem::replace(control, Err("")).ok();
-            *control = layout.map(|(layout, block)| Control::new(layout, block.clone(), self.options.revert_s, last));
-            let name = (self.device.clone(), name.into());
-            if let (Ok(control), Some(write)) = (control, ledger.newest(&name))
-                && let Some(status) = control.judge(&write, now())
-            {
-                ledger.set_status(&name, status);
-            }
+            *control = layout.map(|(layout, block)| Control::new(layout, block.clone(), self.options.timer, last));
         }
         Ok(())
     }
-}
 
-impl Equipment for Inverter {
-    async fn open(&mut self, turn: &mut Turn<'_>) -> Result<()> {
-        // The device may have restarted, or have been replaced, so nothing that was known about it is kept.
-        *self = Inverter::new(self.device.clone(), self.options.clone());
-        self.models = Models::discover(turn).await?;
-        Ok(())
-    }
-
-    async fn poll(&mut self, turn: &mut Turn<'_>, ledger: &Ledger, asked: Duration) -> Result<Poll> {
+    async fn measure(&mut self, turn: &mut Turn<'_>, ledger: &Ledger, asked: Duration) -> Result<Poll> {
         let measured = self.models.measure(turn).await?;
         if let Some((kw, max_kw)) = measured.kw.zip(self.models.max_kw) {
             ensure!(kw.abs().to_f64() <= 2.0 * max_kw.to_f64(), "it claims over twice its maximum of {max_kw} kW");
         }
-        self.read_controls(turn, ledger).await?;
         let sample = |device: &DeviceName, input: &str, columns: &[(&str, Option<Number>)]| {
             let known = columns.iter().filter_map(|&(name, value)| Some((name.into(), value?)));
             let (columns, values): (Vec<_>, _) = known.unzip();
@@ -100,7 +102,28 @@ impl Equipment for Inverter {
         {
             tracing::warn!(device = %self.device, "a voltage of {pu:.2} pu is not believed: is `nominal_v` right?");
         }
-        Ok(Poll { samples, signs_of_life: Some(measured.registers) })
+        Ok(Poll { samples, signs_of_life: Some(measured.registers), fault: None })
+    }
+}
+
+impl Equipment for Inverter {
+    async fn open(&mut self, turn: &mut Turn<'_>) -> Result<()> {
+        let models = Models::discover(turn).await?;
+        if !models.is_laid_out_as(&self.models) {
+            *self = Inverter { models, ..Inverter::new(self.device.clone(), self.options.clone()) };
+        }
+        self.ratings_due = Duration::ZERO;
+        self.read_controls(turn).await
+    }
+
+    /// The controls come first, so that they are known even if the measurements fail.
+    async fn poll(&mut self, turn: &mut Turn<'_>, ledger: &Ledger, asked: Duration) -> Result<Poll> {
+        let poll = match self.read_controls(turn).await {
+            Ok(()) => self.measure(turn, ledger, asked).await,
+            Err(error) => Err(error),
+        };
+        // The device may be restarting, with other settings.
+        poll.inspect_err(|_| self.ratings_due = Duration::ZERO)
     }
 
     fn lacks(&self, output: &str) -> Option<String> {
@@ -112,15 +135,27 @@ impl Equipment for Inverter {
         Some(reason.into())
     }
 
-    async fn write(&mut self, turn: &mut Turn<'_>, ledger: &Ledger, output: &OutputName) -> Result<bool> {
-        let control = if &*output.1 == LIMIT { &mut self.limit } else { &mut self.reactive };
-        let (Ok(control), Some(write), now) = (control, ledger.newest(output), now()) else { return Ok(false) };
-        let Some(request) = control.next_request(&write, now) else { return Ok(false) };
-        let outcome = turn.write_registers(request.address, &request.words).await;
-        match &outcome {
+    fn shows(&self, output: &str, value: Number) -> Option<bool> {
+        Some(self.control(output)?.shows_value(value))
+    }
+
+    fn last_sent(&self, output: &str) -> Option<Number> {
+        self.control(output)?.last_sent()
+    }
+
+    fn is_midway(&self, output: &str) -> bool {
+        self.control(output).is_some_and(|control| control.awaits_switch(now()))
+    }
+
+    async fn write(&mut self, turn: &mut Turn<'_>, write: &Write) -> Result<bool> {
+        let control = if &*write.output == LIMIT { &mut self.limit } else { &mut self.reactive };
+        let (Ok(control), now) = (control, now()) else { return Ok(false) };
+        let Some(request) = control.next_request(write, now) else { return Ok(false) };
+        match turn.write_registers(request.address, &request.words).await {
             Ok(()) => control.acknowledged(request, now),
-            Err(error) => control.failed(error),
+            Err(error) if control.failed(&request, &error, now) => {}
+            Err(error) => return Err(error),
         }
-        outcome.map(|()| true)
+        Ok(true)
     }
 }

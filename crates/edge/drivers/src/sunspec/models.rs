@@ -16,7 +16,7 @@ use sunspec::models::model702::Model702;
 use sunspec::models::model704::Model704;
 use sunspec::{FixedSize, Model, Point, SUNS_IDENTIFIER, Value};
 
-use crate::modbus::{Table, Turn, refusal};
+use crate::modbus::{Table, Turn, if_given, refusal};
 
 const BASES: [u16; 3] = [40_000, 0, 50_000];
 const END_OF_MODELS: u16 = 0xffff;
@@ -63,7 +63,6 @@ pub struct Models {
     places: BTreeMap<u16, (u16, u16)>,
     pub max_kw: Option<Number>,
     pub max_kvar: Option<Number>,
-    reports_available: bool,
 }
 
 impl Models {
@@ -80,9 +79,11 @@ impl Models {
             address = next.context("its list of models runs past the last register")?;
             models.places.entry(model).or_insert((address - length, length));
         }
-        models.read_ratings(turn).await?;
-        models.reports_available = models.read_available_kw(turn).await?.is_some();
         Ok(models)
+    }
+
+    pub fn is_laid_out_as(&self, other: &Models) -> bool {
+        self.places == other.places
     }
 
     async fn find_first(turn: &mut Turn<'_>) -> Result<u16> {
@@ -110,22 +111,25 @@ impl Models {
         Ok(Some(Block { model, address, words: [vec![0; start.into()], words].concat() }))
     }
 
-    /// Takes the setting if there is one, and otherwise the rating.
-    async fn read_ratings(&mut self, turn: &mut Turn<'_>) -> Result<()> {
+    /// Takes the setting if there is one, and otherwise the rating. A device that gives neither just now, as while it
+    /// starts, is taken to have what it last gave.
+    pub async fn read_ratings(&mut self, turn: &mut Turn<'_>) -> Result<()> {
         let (mut kw, mut kvar) = (Vec::new(), Vec::new());
-        if let Some(block) = self.read(turn, 702, (Model702::W_MAX_RTG, Model702::W_SF)).await? {
+        if let Some(block) = if_given(self.read(turn, 702, (Model702::W_MAX_RTG, Model702::W_SF)).await)?.flatten() {
             let watts = block.optional(Model702::W_MAX).or(block.optional(Model702::W_MAX_RTG));
-            kw.push(kilo(watts, block.optional(Model702::W_SF))?);
+            kw.push(kilo(watts, block.optional(Model702::W_SF)));
         }
-        if let Some(block) = self.read(turn, 121, (Model121::W_MAX, Model121::V_AR_MAX_SF)).await? {
-            kw.push(kilo(block.required(Model121::W_MAX), block.required(Model121::W_MAX_SF))?);
-            kvar.push(kilo(block.optional(Model121::V_AR_MAX_Q1), block.optional(Model121::V_AR_MAX_SF))?);
+        if let Some(block) = if_given(self.read(turn, 121, (Model121::W_MAX, Model121::V_AR_MAX_SF)).await)?.flatten() {
+            kw.push(kilo(block.required(Model121::W_MAX), block.required(Model121::W_MAX_SF)));
+            kvar.push(kilo(block.optional(Model121::V_AR_MAX_Q1), block.optional(Model121::V_AR_MAX_SF)));
         }
-        if let Some(block) = self.read(turn, 120, (Model120::W_RTG, Model120::V_AR_RTG_SF)).await? {
-            kw.push(kilo(block.required(Model120::W_RTG), block.required(Model120::W_RTG_SF))?);
-            kvar.push(kilo(block.required(Model120::V_AR_RTG_Q1), block.required(Model120::V_AR_RTG_SF))?);
+        if let Some(block) = if_given(self.read(turn, 120, (Model120::W_RTG, Model120::V_AR_RTG_SF)).await)?.flatten() {
+            kw.push(kilo(block.required(Model120::W_RTG), block.required(Model120::W_RTG_SF)));
+            kvar.push(kilo(block.required(Model120::V_AR_RTG_Q1), block.required(Model120::V_AR_RTG_SF)));
         }
-        [self.max_kw, self.max_kvar] = [kw, kvar].map(|all| all.into_iter().flatten().find(|&max| max > Number::ZERO));
+        let first =
+            |all: Vec<Result<Option<Number>>>| all.into_iter().flatten().flatten().find(|&it| it > Number::ZERO);
+        (self.max_kw, self.max_kvar) = (first(kw).or(self.max_kw), first(kvar).or(self.max_kvar));
         Ok(())
     }
 
@@ -135,7 +139,8 @@ impl Models {
     }
 
     pub async fn measure(&self, turn: &mut Turn<'_>) -> Result<Measured> {
-        let available_kw = if self.reports_available { self.read_available_kw(turn).await? } else { None };
+        // Some devices have it only by day.
+        let available_kw = if_given(self.read_available_kw(turn).await)?.flatten();
         if let Some(block) = self.read(turn, 701, (Model701::W, Model701::W_SF)).await? {
             let kw = kilo(block.optional(Model701::W), block.optional(Model701::W_SF))?;
             let volts = block.optional(Model701::LNV).or(block.optional(Model701::VL1));

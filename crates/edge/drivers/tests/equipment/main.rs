@@ -2,7 +2,11 @@
 
 mod babble;
 mod config;
+mod failsafes;
+mod holds;
 mod map;
+mod readings;
 mod rig;
+mod scripted;
 mod socket;
 mod sunspec;

@@ -1,9 +1,9 @@
 //! The register maps in `examples/`.
 
-use poletop_drivers::{Write, now};
+use poletop_drivers::now;
 use serde_json::json;
 
-use crate::rig::{Equipment, Gateway, LONG, name, rule, until, with_failsafe_of_zero};
+use crate::rig::{Equipment, Gateway, LONG, command, name, rule, until, with_failsafe_of_zero};
 
 #[test]
 fn the_example_maps_read_a_meter_and_switch_a_capacitor_bank_once() {
@@ -14,7 +14,7 @@ fn the_example_maps_read_a_meter_and_switch_a_capacitor_bank_once() {
     for _ in 0..2 {
         let mut gateway = Gateway::start(&config);
         for (output, value) in [("close", 1.0), ("band", 500.0), ("tap", 2.0)] {
-            gateway.drivers.write(Write { lease: None, ..rule("cap", output, value, LONG) });
+            gateway.drivers.write(command("cap", output, value, LONG, true));
         }
         gateway.await_sample("meter voltage pu=1.05");
         gateway.await_sample("meter flow kvar=0.5 kw=-2.5");

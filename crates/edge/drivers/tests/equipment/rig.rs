@@ -7,7 +7,7 @@ use std::process::{Child, ChildStdout, Command, Stdio};
 use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
-use poletop_drivers::{Drivers, Event, Lease, Sample, Source, Status, Write, now};
+use poletop_drivers::{Drivers, Event, Hold, Lease, Sample, Source, Status, Write, now};
 use poletop_number::Number;
 use poletop_plan::{DeviceName, Revision};
 use serde_json::{Value, json};
@@ -41,6 +41,17 @@ pub fn rule(id: &str, output: &str, value: f64, lease: Duration) -> Write {
         lease: Some(Lease { failsafe: Number::from_f64(1.5), expires: now() + lease }),
         hold: None,
     }
+}
+
+/// The end of its lease.
+pub fn lapse(id: &str) -> Write {
+    Write { source: Source::Lapse, ..rule(id, "limit", 1.5, LONG) }
+}
+
+/// A command to an output that is declared `hold`, which the rules give for so long.
+pub fn command(id: &str, output: &str, value: f64, asked_for: Duration, may_be_in_force: bool) -> Write {
+    let hold = Some(Hold { asked_until: now() + asked_for, may_be_in_force });
+    Write { lease: None, hold, ..rule(id, output, value, LONG) }
 }
 
 pub fn with_failsafe_of_zero(write: Write) -> Write {

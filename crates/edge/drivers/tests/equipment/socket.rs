@@ -9,7 +9,7 @@ use poletop_drivers::{Source, Write, now};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::rig::{CRATE, Gateway, LONG, Process, name, rule};
+use crate::rig::{CRATE, Gateway, LONG, Process, command, name, rule};
 
 fn start() -> (TempDir, Gateway) {
     let folder = tempfile::tempdir().unwrap();
@@ -143,4 +143,20 @@ fn it_listens_on_loopback_too() {
     let mut stream = std::net::TcpStream::connect(address).unwrap();
     writeln!(stream, "{}\n{}", json!({"type": "offer", "devices": ["d/a"]}), readings("d/a", 1.0, 2.0)).unwrap();
     gateway.await_sample("a power kw=2");
+}
+
+#[test]
+fn a_command_to_a_hold_output_is_sent_only_while_the_rules_give_it_and_is_never_renewed() {
+    let (folder, mut gateway) = start();
+    gateway.drivers.write(command("a", "limit", 1.0, Duration::ZERO, false));
+    gateway.drivers.write(rule("a", "reactive", 1.0, LONG));
+    gateway.await_status("a reactive", "unreachable");
+    let mut client = Client::offering(&folder, "d/a");
+    gateway.await_status("a reactive", "unsupported");
+    for (version, may_be_in_force) in [(2, true), (3, false)] {
+        gateway.drivers.write(Write { version, ..command("a", "limit", 1.0, LONG, may_be_in_force) });
+        gateway.drivers.renew(&name("a"), &"limit".into(), now() + LONG * 2);
+        let line = client.receive();
+        assert_eq!((&line["version"], &line["new"]), (&json!(version), &json!(!may_be_in_force)));
+    }
 }

@@ -2,14 +2,10 @@
 
 use std::time::Duration;
 
-use poletop_drivers::{Source, Write, now};
+use poletop_drivers::now;
 use serde_json::{Value, json};
 
-use crate::rig::{Equipment, Gateway, LONG, name, rule, until, with_failsafe_of_zero};
-
-fn lapse(id: &str) -> Write {
-    Write { source: Source::Lapse, ..rule(id, "limit", 1.5, LONG) }
-}
+use crate::rig::{Equipment, Gateway, LONG, lapse, name, rule, until, with_failsafe_of_zero};
 
 /// Each value that was written to a point, in order.
 fn written(log: &[Value], point: &str) -> Vec<i64> {
@@ -172,4 +168,32 @@ fn equipment_comes_and_goes_without_disturbing_the_rest_and_a_restart_repeats_no
     gateway.await_status("a limit", "written");
     gateway.await_more("a", 2);
     assert_eq!(written(&line.log(1), "WMaxLimPct"), [400]);
+}
+
+/// Each value is replaced before its turn comes round again, and its lease has ended by then.
+#[test]
+fn a_slow_inverter_with_two_outputs_that_keep_moving_is_switched_on() {
+    let mut line = Equipment::start(false, &["123-sparse"]);
+    let gateway = Gateway::start(&line.entry("sunspec", "a", 1, "write_gap_ms = 500\nrevert_s = 600"));
+    let mut kw = (31..100).cycle().map(|percent| f64::from(percent) / 20.0);
+    until(|| {
+        let kw = kw.next().unwrap();
+        gateway.drivers.write(rule("a", "limit", kw, Duration::from_millis(990)));
+        gateway.drivers.write(with_failsafe_of_zero(rule("a", "reactive", -kw / 4.0, Duration::from_millis(990))));
+        written(&line.log(1), "WMaxLim_Ena").len() >= 2 && written(&line.log(1), "VArPct_Ena").len() >= 2
+    });
+}
+
+/// The model has no value to revert to, so its timer can only switch the limit off.
+#[test]
+#[should_panic(expected = "it is at full power")]
+fn known_issue_e18_model_123_goes_to_its_failsafe_when_the_gateway_dies() {
+    let mut line = Equipment::start(false, &["123"]);
+    let gateway = Gateway::start(&line.entry("sunspec", "a", 1, ""));
+    let limited = json!({"WMaxLimPct": 80, "WMaxLim_Ena": 1});
+    gateway.drivers.write(rule("a", "limit", 4.0, LONG));
+    line.await_points(1, limited.clone());
+    drop(gateway);
+    until(|| !line.holds(1, &limited));
+    assert!(line.holds(1, &json!({"WMaxLimPct": 30, "WMaxLim_Ena": 1})), "it is at full power");
 }

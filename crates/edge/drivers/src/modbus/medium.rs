@@ -1,0 +1,66 @@
+//! A TCP connection or a serial port.
+
+use std::path::PathBuf;
+use std::time::Duration;
+use std::{fmt, io};
+
+use serial2_tokio::{CharSize, FlowControl, SerialPort, Settings, StopBits};
+use tokio::net::TcpStream;
+use tokio_modbus::client::{Context, rtu, tcp};
+
+use crate::Parity;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Medium {
+    Tcp(String),
+    Serial { path: PathBuf, baud: u32, parity: Parity, stop_bits: u8 },
+}
+
+impl fmt::Display for Medium {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Medium::Tcp(address) => address.fmt(f),
+            Medium::Serial { path, .. } => path.display().fmt(f),
+        }
+    }
+}
+
+impl Medium {
+    pub async fn open(&self) -> io::Result<Context> {
+        match self {
+            Medium::Tcp(address) => {
+                let stream = TcpStream::connect(address).await?;
+                stream.set_nodelay(true)?;
+                // Otherwise the kernel would go on trying to deliver a write long after it was given up.
+                socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
+                Ok(tcp::attach(stream))
+            }
+            Medium::Serial { path, baud, parity, stop_bits } => {
+                let port = SerialPort::open(path, |mut settings: Settings| {
+                    settings.set_raw();
+                    settings.set_baud_rate(*baud)?;
+                    settings.set_char_size(CharSize::Bits8);
+                    settings.set_flow_control(FlowControl::None);
+                    settings.set_stop_bits(if *stop_bits == 2 { StopBits::Two } else { StopBits::One });
+                    settings.set_parity(match parity {
+                        Parity::None => serial2_tokio::Parity::None,
+                        Parity::Even => serial2_tokio::Parity::Even,
+                        Parity::Odd => serial2_tokio::Parity::Odd,
+                    });
+                    Ok(settings)
+                })?;
+                // What is waiting there answers questions that were given up.
+                port.discard_buffers()?;
+                Ok(rtu::attach(port))
+            }
+        }
+    }
+
+    /// How long this many bytes take on the wire.
+    pub fn time_for(&self, bytes: u32) -> Duration {
+        match self {
+            Medium::Tcp(_) => Duration::ZERO,
+            Medium::Serial { baud, .. } => Duration::from_secs(11) * bytes / *baud,
+        }
+    }
+}

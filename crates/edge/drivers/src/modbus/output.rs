@@ -1,0 +1,107 @@
+//! What to send to one output of a Modbus device, and what to tell operators of it. There is no I/O here.
+
+use std::time::Duration;
+
+use poletop_number::Number;
+
+use super::Equipment;
+use crate::{Source, Status, Write};
+
+/// How long a value is left alone after the device has refused it.
+const AFTER_REFUSAL: Duration = Duration::from_secs(1);
+/// A device may take this long to show a value. It is also the life of a lease. So if a command is still given after its
+/// device has differed for this long, it rests on readings from after the device began to differ.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub struct Output {
+    /// The last two values that the device would not take, with when to try each again.
+    refused: [Option<(Number, Duration)>; 2],
+    /// The last value that it was read back holding.
+    confirmed: Option<Number>,
+    /// Since when it has been read back holding something else than it was sent.
+    differs_since: Option<Duration>,
+    /// The version of the last write that it may have carried out.
+    tried: Option<u64>,
+}
+
+/// The write that ends this one's lease.
+pub fn lapse_of(write: &Write) -> Option<Write> {
+    Some(Write { value: write.failsafe()?, source: Source::Lapse, ..write.clone() })
+}
+
+impl Output {
+    /// What the device should be brought to, if anything. In place of a value that it will not take, that is the
+    /// fail-safe, since it would otherwise keep an older one.
+    pub fn wanted(&self, mut write: Write, has_arrived: bool, now: Duration) -> Option<Write> {
+        if let Some(hold) = &mut write.hold {
+            hold.may_be_in_force |= self.tried == Some(write.version);
+            if write.is_left_alone(now) || has_arrived && !self.has_long_differed(now) {
+                return None;
+            }
+        }
+        let may_try = |write: &Write| self.refusal_of(write.value_at(now)).is_none_or(|again| again <= now);
+        let lapse = lapse_of(&write);
+        [Some(write), lapse].into_iter().flatten().find(may_try)
+    }
+
+    pub fn note_tried(&mut self, write: &Write) {
+        self.tried = Some(write.version);
+    }
+
+    pub fn note_refused(&mut self, value: Number, now: Duration) {
+        let other = self.refused.into_iter().flatten().find(|&(refused, _)| refused != value);
+        self.refused = [Some((value, now + AFTER_REFUSAL)), other];
+    }
+
+    fn refusal_of(&self, value: Number) -> Option<Duration> {
+        self.refused.into_iter().flatten().find(|&(refused, _)| refused == value).map(|(_, again)| again)
+    }
+
+    fn has_long_differed(&self, now: Duration) -> bool {
+        self.differs_since.is_some_and(|since| now >= since + PATIENCE)
+    }
+
+    /// The status, going by registers that have just been read. `None` if they tell nothing new.
+    pub fn judge(
+        &mut self,
+        write: &Write,
+        has_arrived: bool,
+        device: &impl Equipment,
+        now: Duration,
+    ) -> Option<Status> {
+        let (wanted, sent) = (write.value_at(now), device.last_sent(&write.output));
+        let shows = |value: &Number| device.shows(&write.output, *value) == Some(true);
+        if write.is_left_alone(now) {
+            self.differs_since = None;
+            return self.judge_ended(wanted, has_arrived || shows(&wanted));
+        }
+        // A slow device is rightly a value or two behind.
+        if let Some(shown) = Some(wanted).into_iter().chain(sent).find(shows) {
+            (self.confirmed, self.differs_since) = (Some(shown), None);
+            self.refused.iter_mut().for_each(|refused| _ = refused.take_if(|(value, _)| *value == shown));
+            return self.refusal_of(wanted).is_none().then_some(Status::Written);
+        }
+        // A device that has not been written to has not yet failed to obey.
+        if device.shows(&write.output, wanted).is_some() && (has_arrived || sent.is_some()) {
+            self.differs_since.get_or_insert(now);
+        }
+        if !self.has_long_differed(now) {
+            return None;
+        }
+        if self.confirmed.is_some_and(|older| shows(&older)) && Some(wanted) != write.failsafe() && write.hold.is_none()
+        {
+            self.note_refused(wanted, now);
+        }
+        Some(Status::Unsupported("it acknowledges the value, but does not hold it".into()))
+    }
+
+    /// The rules no longer give the command, so it is no failure if the device has been moved since.
+    fn judge_ended(&self, value: Number, has_arrived: bool) -> Option<Status> {
+        match self.refusal_of(value) {
+            _ if has_arrived => Some(Status::Written),
+            Some(_) => None,
+            None => Some(Status::Unreachable("its last command ended before it could be sent".into())),
+        }
+    }
+}

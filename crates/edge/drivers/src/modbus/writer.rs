@@ -1,0 +1,150 @@
+//! Brings the outputs of one Modbus unit to their newest writes, one request at a time and fail-safes first.
+
+use std::collections::BTreeMap;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use tokio_modbus::ExceptionCode;
+
+use super::output::{Output, lapse_of};
+use super::{Equipment, Seat, Turn, refusal};
+use crate::interface::OutputName;
+use crate::{Status, Write, now};
+
+/// After this many requests in one turn, the poll and the other units on the line get theirs.
+const MOST_WRITES_IN_A_TURN: usize = 8;
+/// How long a device is left alone after it has answered "busy".
+const AFTER_BUSY: Duration = Duration::from_millis(200);
+/// A device that answers "busy" this many times running counts as unreachable.
+const MOST_BUSY_ANSWERS: u32 = 25;
+
+pub struct Writer {
+    seat: Rc<Seat>,
+    outputs: BTreeMap<OutputName, Output>,
+    /// Outputs take turns, so that a busy one cannot starve another on a device that takes few writes.
+    last_served: Option<OutputName>,
+    busy_answers: u32,
+    /// No request may be sent before this.
+    pub next_write: Duration,
+    /// Whether the last request got no answer.
+    pub is_failing: bool,
+}
+
+impl Writer {
+    pub fn new(seat: Rc<Seat>) -> Writer {
+        let (outputs, last_served, busy_answers, next_write, is_failing) = Default::default();
+        Writer { seat, outputs, last_served, busy_answers, next_write, is_failing }
+    }
+
+    /// Writes until the device must be given a rest, or no output needs more. Returns true in that last case.
+    pub async fn write(&mut self, equipment: &mut impl Equipment, turn: &mut Turn<'_>) -> Result<bool> {
+        for _ in 0..MOST_WRITES_IN_A_TURN {
+            if now() < self.next_write {
+                break;
+            }
+            if !self.send_one(equipment, turn).await? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    /// Returns false if no output needed a request.
+    async fn send_one(&mut self, equipment: &mut impl Equipment, turn: &mut Turn<'_>) -> Result<bool> {
+        let ledger = &self.seat.ledger;
+        let mut names = ledger.outputs_of(&self.seat.unit.device);
+        let has_had_its_turn = |name: &OutputName| Some(name) <= self.last_served.as_ref();
+        names.sort_by_key(|name| (!ledger.owes_failsafe(name), !equipment.is_midway(&name.1), has_had_its_turn(name)));
+        for name in names {
+            let Some(write) = self.wanted(equipment, &name) else { continue };
+            let value = write.value_at(now());
+            let outcome = equipment.write(turn, &write).await;
+            if matches!(outcome, Ok(false)) {
+                self.note_arrival(&name, &write);
+                continue;
+            }
+            self.next_write = now() + self.seat.unit.write_gap;
+            match outcome.as_ref().err().and_then(refusal) {
+                Some(ExceptionCode::ServerDeviceBusy) => self.note_busy(&name)?,
+                Some(code) => {
+                    self.output(&name).note_refused(value, now());
+                    self.give_up(&name, Status::Unsupported(format!("it refused the write: {code}")));
+                    self.last_served = Some(name);
+                }
+                None => self.note_sent(name, &write, outcome)?,
+            }
+            return Ok(true);
+        }
+        Ok(false)
+    }
+
+    fn output(&mut self, name: &OutputName) -> &mut Output {
+        self.outputs.entry(name.clone()).or_default()
+    }
+
+    fn wanted(&mut self, equipment: &impl Equipment, name: &OutputName) -> Option<Write> {
+        if let Some(reason) = equipment.lacks(&name.1) {
+            self.give_up(name, Status::Unsupported(reason));
+            return None;
+        }
+        let (newest, has_arrived) = (self.seat.ledger.newest(name)?, self.seat.ledger.has_arrived(name));
+        let is_held = newest.hold.is_some();
+        let newest = if self.seat.is_leaving.get() { lapse_of(&newest)? } else { newest };
+        let wanted = self.output(name).wanted(newest, has_arrived, now());
+        if wanted.is_none() && !is_held {
+            self.give_up(name, Status::Unsupported("it refused the write, and takes no fail-safe".into()));
+        }
+        wanted
+    }
+
+    /// A fail-safe that stands in for the newest write is not that write's arrival.
+    fn note_arrival(&self, name: &OutputName, write: &Write) {
+        let is_newest = self.seat.ledger.newest(name).is_some_and(|newest| newest.source == write.source);
+        if is_newest && !self.seat.is_leaving.get() {
+            self.seat.ledger.note_arrival(name);
+        }
+    }
+
+    /// A unit that is leaving no longer speaks for its outputs.
+    fn give_up(&self, name: &OutputName, status: Status) {
+        if !self.seat.is_leaving.get() {
+            self.seat.ledger.settle(name, status);
+        }
+    }
+
+    /// The same output keeps its place, and is tried again.
+    fn note_busy(&mut self, name: &OutputName) -> Result<()> {
+        self.busy_answers += 1;
+        self.next_write = self.next_write.max(now() + AFTER_BUSY);
+        let is_too_busy = self.busy_answers.is_multiple_of(MOST_BUSY_ANSWERS);
+        if is_too_busy {
+            self.seat.ledger.note_failure(name);
+        }
+        ensure!(!is_too_busy, "it is always too busy for a write");
+        Ok(())
+    }
+
+    /// The request was acknowledged, or may have been carried out all the same.
+    fn note_sent(&mut self, name: OutputName, write: &Write, outcome: Result<bool>) -> Result<()> {
+        self.output(&name).note_tried(write);
+        (self.busy_answers, self.is_failing) = (0, outcome.is_err());
+        if self.is_failing {
+            self.seat.ledger.note_failure(&name);
+        }
+        self.last_served = Some(name);
+        outcome.map(drop)
+    }
+
+    /// Gives each output the status that a poll has shown.
+    pub fn judge(&mut self, equipment: &impl Equipment) {
+        let ledger = self.seat.ledger.clone();
+        for name in ledger.outputs_of(&self.seat.unit.device) {
+            if let Some(write) = ledger.newest(&name).filter(|_| equipment.lacks(&name.1).is_none())
+                && let Some(status) = self.output(&name).judge(&write, ledger.has_arrived(&name), equipment, now())
+            {
+                ledger.set_status(&name, status);
+            }
+        }
+    }
+}

@@ -1,0 +1,125 @@
+//! A fail-safe that is due goes first, and nothing else that has failed may stand in its way. It is 1.5 kW of 5.
+
+use std::time::Duration;
+
+use crate::rig::{Gateway, LONG, lapse, rule, until};
+use crate::scripted::*;
+
+/// One way to drive the device: its entry, the register of its limit, and what 1 kW is there.
+type Kind = (fn(&Device, &str, &str) -> String, u16, u16);
+const KINDS: [Kind; 2] = [(Device::mapped, LIMIT, 10), (Device::sunspec, PERCENT, 20)];
+
+/// A device that has been limited to 4 kW, and what its register must hold for the fail-safe.
+fn limited((entry, register, kw): Kind, more: &str) -> (Device, Gateway, (u16, u16)) {
+    let device = Device::over_tcp();
+    let mut gateway = Gateway::start(&entry(&device, "a", more));
+    gateway.drivers.write(rule("a", "limit", 4.0, LONG));
+    gateway.await_status("a limit", "written");
+    assert_eq!(device.get(register), 4 * kw);
+    (device, gateway, (register, kw * 3 / 2))
+}
+
+#[test]
+fn a_device_whose_measurement_fails_is_still_written() {
+    let faults: [fn(&mut State); 3] = [
+        |state| state.broken.extend([POWER, WATTS]),
+        |state| state.silent.extend([POWER, WATTS]),
+        |state| _ = state.registers.insert(WATTS, 0x7fff),
+    ];
+    for (kind @ (.., kw), fault) in KINDS.into_iter().flat_map(|kind| faults.map(|fault| (kind, fault))) {
+        let (device, gateway, (register, failsafe)) = limited(kind, "timeout_ms = 200");
+        fault(&mut device.state());
+        let asked = device.state().asked.len();
+        until(|| device.state().asked.len() > asked + 6);
+        gateway.drivers.write(rule("a", "limit", 3.0, LONG));
+        device.await_value(register, 3 * kw);
+        gateway.drivers.write(lapse("a"));
+        device.await_value(register, failsafe);
+    }
+}
+
+#[test]
+fn a_flush_ends_only_when_a_slow_device_has_its_failsafe() {
+    for kind in KINDS {
+        let (device, gateway, (register, failsafe)) = limited(kind, "write_gap_ms = 1000");
+        gateway.drivers.write(lapse("a"));
+        assert!(gateway.drivers.flush(LONG));
+        assert_eq!(device.get(register), failsafe);
+    }
+}
+
+#[test]
+fn a_device_that_refuses_or_ignores_a_value_gets_its_failsafe_and_the_value_once_it_takes_it() {
+    for (kind @ (.., kw), is_refused) in KINDS.into_iter().flat_map(|kind| [(kind, true), (kind, false)]) {
+        let (device, mut gateway, (register, failsafe)) = limited(kind, "");
+        (device.state().refused, device.state().ignored) = (Some(kw).filter(|_| is_refused), Some(kw));
+        gateway.drivers.write(rule("a", "limit", 1.0, LONG));
+        device.await_value(register, failsafe);
+        gateway.await_more("a", 2);
+        gateway.await_status("a limit", "unsupported");
+        (device.state().refused, device.state().ignored) = (None, None);
+        device.await_value(register, kw);
+        gateway.await_status("a limit", "written");
+    }
+}
+
+#[test]
+fn equipment_that_is_removed_or_given_another_address_is_left_at_its_failsafe() {
+    for (kind @ (entry, _, kw), is_replaced) in KINDS.into_iter().flat_map(|kind| [(kind, true), (kind, false)]) {
+        let ((device, mut gateway, (register, failsafe)), other) = (limited(kind, ""), Device::over_tcp());
+        gateway.reconfigure(&if is_replaced { entry(&other, "a", "") } else { String::new() });
+        device.await_value(register, failsafe);
+        if is_replaced {
+            other.await_value(register, 4 * kw);
+        }
+    }
+}
+
+#[test]
+fn a_change_to_an_entry_that_drives_the_same_registers_writes_no_failsafe() {
+    let (device, mut gateway, (register, _)) = limited(KINDS[0], "");
+    gateway.reconfigure(&device.mapped("a", "timeout_ms = 2000"));
+    gateway.await_more("a", 4);
+    assert_eq!(device.written(register), [40]);
+}
+
+/// Each of them would hold the line for longer than the test waits.
+#[test]
+fn silent_units_on_a_line_do_not_hold_up_a_failsafe() {
+    let (device, mut gateway, (register, failsafe)) = limited(KINDS[1], "");
+    let silent = (2..6).map(|unit| device.sunspec(&format!("{unit}"), &format!("unit = {unit}\ntimeout_ms = 600000")));
+    gateway.reconfigure(&(device.sunspec("a", "") + &silent.collect::<String>()));
+    until(|| device.state().asked.last() != Some(&1));
+    ["2", "3", "4", "5", "a"].into_iter().for_each(|id| gateway.drivers.write(lapse(id)));
+    device.await_value(register, failsafe);
+}
+
+#[test]
+fn an_inverter_that_answers_before_it_knows_its_rating_is_written_once_it_does() {
+    let device = Device::over_tcp();
+    device.set(MOST_WATTS, NOT_IMPLEMENTED);
+    let mut gateway = Gateway::start(&device.sunspec("a", ""));
+    gateway.drivers.write(lapse("a"));
+    gateway.await_status("a limit", "unsupported");
+    device.set(MOST_WATTS, 5_000);
+    device.await_value(PERCENT, 30);
+}
+
+/// Model 123 goes to full power when its timer ends, so that is the first whole second after the lease.
+#[test]
+fn the_reversion_timer_follows_the_lease() {
+    let (device, gateway, _) = limited(KINDS[1], "");
+    until(|| {
+        gateway.drivers.write(rule("a", "limit", 3.0, Duration::from_millis(1_990)));
+        device.get(PERCENT) == 60
+    });
+    assert!((1..=2).contains(&device.get(TIMER)), "{}", device.get(TIMER));
+}
+
+#[test]
+fn a_socket_that_cannot_be_made_keeps_no_other_equipment_from_its_failsafe() {
+    let device = Device::over_tcp();
+    let gateway = Gateway::start(&format!("socket = '/dev/null/s'\n{}", device.sunspec("a", "")));
+    gateway.drivers.write(lapse("a"));
+    device.await_value(PERCENT, 30);
+}

@@ -1,0 +1,58 @@
+//! Outputs that are declared `hold`: each command is sent, and a device is otherwise left as it is.
+
+use std::time::Duration;
+
+use poletop_drivers::{Write, now};
+
+use crate::rig::{Gateway, LONG, command, name};
+use crate::scripted::*;
+
+/// Polls enough for a device to be put right. Each gives two samples.
+const A_WHILE: usize = 2 * 15;
+
+#[test]
+fn a_switch_is_put_right_only_while_the_rules_ask() {
+    let device = Device::over_tcp();
+    let mut gateway = Gateway::start(&device.mapped("a", ""));
+    gateway.drivers.write(command("a", "close", 1.0, LONG, false));
+    gateway.await_status("a close", "written");
+    device.set(CLOSE, 0);
+    device.await_value(CLOSE, 1);
+    gateway.await_more("a", 4);
+
+    // The last answer that asks for it rests on readings from before somebody opens it.
+    gateway.drivers.renew(&name("a"), &"close".into(), now() + Duration::from_secs(2));
+    gateway.await_more("a", 2);
+    device.set(CLOSE, 0);
+    gateway.await_more("a", A_WHILE);
+    assert_eq!(device.written(CLOSE), [1, 1]);
+    gateway.await_status("a close", "written");
+}
+
+#[test]
+fn a_command_that_ends_while_its_device_is_away_is_never_sent() {
+    let device = Device::over_tcp();
+    device.state().is_off = true;
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 100"));
+    gateway.drivers.write(command("a", "close", 1.0, Duration::ZERO, false));
+    gateway.await_status("a close", "unreachable");
+    device.state().is_off = false;
+    gateway.await_more("a", 6);
+    assert!(device.written(CLOSE).is_empty());
+    gateway.await_status("a close", "unreachable: its last command ended");
+}
+
+#[test]
+fn each_command_is_sent_once_though_it_equals_the_last() {
+    let device = Device::over_tcp();
+    let mut gateway = Gateway::start(&device.mapped("a", ""));
+    for version in 1..=2 {
+        for output in ["close", "pulse"] {
+            gateway.drivers.write(Write { version, ..command("a", output, 1.0, LONG, false) });
+        }
+        assert!(gateway.drivers.flush(LONG));
+    }
+    gateway.reconfigure(&device.mapped("a", "timeout_ms = 2000"));
+    gateway.await_more("a", A_WHILE);
+    assert_eq!([device.written(CLOSE), device.written(PULSE)], [[1, 1]; 2]);
+}

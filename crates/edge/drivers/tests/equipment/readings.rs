@@ -1,0 +1,40 @@
+//! Readings that are late, or that fail in part.
+
+use std::time::Duration;
+
+use crate::rig::{Gateway, until};
+use crate::scripted::*;
+
+#[test]
+fn a_late_answer_on_a_serial_line_is_not_taken_for_another_reading() {
+    let device = Device::over_rtu();
+    let mut gateway = Gateway::start(&device.mapped("a", ""));
+    for late_ms in [400, 800] {
+        gateway.await_more("a", 2);
+        device.state().late = Some((POWER, Duration::from_millis(late_ms)));
+        until(|| device.state().late.is_none());
+        gateway.await_more("a", 6);
+    }
+    for sample in &gateway.samples {
+        assert_eq!(sample.values[0].to_f64(), if &*sample.input == "voltage" { 230.0 } else { 3.0 }, "{sample:?}");
+    }
+}
+
+#[test]
+fn a_register_that_fails_costs_only_its_own_input() {
+    let device = Device::over_tcp();
+    device.state().broken.insert(VOLTS);
+    let mut gateway = Gateway::start(&device.mapped("a", ""));
+    gateway.await_more("a", 3);
+    assert!(gateway.samples.iter().all(|sample| &*sample.input == "power"));
+}
+
+#[test]
+fn an_inverter_that_is_first_reached_at_night_reports_its_available_power_by_day() {
+    let device = Device::over_tcp();
+    device.set(AVAILABLE_WATTS, NOT_IMPLEMENTED);
+    let mut gateway = Gateway::start(&device.sunspec("a", ""));
+    gateway.await_more("a", 1);
+    device.set(AVAILABLE_WATTS, 4_000);
+    gateway.await_sample("a power kw=3 limit_kw=5 available_kw=4");
+}

@@ -1,0 +1,187 @@
+//! A Modbus device whose registers and faults a test sets by hand, over TCP or on a pseudo-terminal.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
+use std::io::{self, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use rustix::pty::{OpenptFlags, grantpt, openpt, ptsname, unlockpt};
+use tempfile::NamedTempFile;
+
+use crate::rig::until;
+
+/// The register map. The limit is in tenths of a kW, and `pulse` cannot be read back.
+const MAP: &str = "
+    input.voltage.v = { address = 0 }
+    input.power.kw = { address = 2 }
+    output.limit = { address = 10, scale = 0.1 }
+    output.close = { address = 12 }
+    output.pulse = { address = 14, read_back = false }
+";
+pub const VOLTS: u16 = 0;
+pub const POWER: u16 = 2;
+pub const LIMIT: u16 = 10;
+pub const CLOSE: u16 = 12;
+pub const PULSE: u16 = 14;
+
+/// It is also a 5 kW inverter with the models 101, 121, 122 and 123: the number and length of each.
+const MODELS: [(u16, u16); 5] = [(101, 50), (121, 30), (122, 44), (123, 24), (0xffff, 0)];
+pub const WATTS: u16 = 40_004 + 12;
+const HERTZ: u16 = 40_004 + 14;
+pub const MOST_WATTS: u16 = 40_056;
+pub const AVAILABLE_WATTS: u16 = 40_088 + 29;
+pub const PERCENT: u16 = 40_134 + 3;
+pub const TIMER: u16 = 40_134 + 5;
+pub const NOT_IMPLEMENTED: u16 = 0xffff;
+
+#[derive(Default)]
+pub struct State {
+    pub registers: BTreeMap<u16, u16>,
+    /// Each register that has been written, with its value.
+    pub writes: Vec<(u16, u16)>,
+    /// The unit of each request.
+    pub asked: Vec<u8>,
+    /// Reading these is refused.
+    pub broken: BTreeSet<u16>,
+    /// Reading these gets no answer.
+    pub silent: BTreeSet<u16>,
+    /// Nothing gets an answer.
+    pub is_off: bool,
+    /// A value that is refused, and one that is acknowledged and not taken.
+    pub refused: Option<u16>,
+    pub ignored: Option<u16>,
+    /// The next read of this register is answered so late.
+    pub late: Option<(u16, Duration)>,
+}
+
+impl State {
+    /// Only unit 1 is there. The answer begins with the unit, as the request does.
+    fn answer(&mut self, request: &[u8]) -> Option<Vec<u8>> {
+        let words = |bytes: &[u8]| Vec::from_iter(bytes.chunks(2).map(|it| u16::from_be_bytes([it[0], it[1]])));
+        let (unit, function, [first, count]) = (request[0], request[1], words(&request[2..6]).try_into().unwrap());
+        let exception = |code| Some(vec![unit, function | 0x80, code]);
+        self.asked.push(unit);
+        if unit != 1 || self.is_off || function == 3 && self.silent.range(first..first + count).count() > 0 {
+            return None;
+        }
+        if function == 3 {
+            if self.broken.range(first..first + count).count() > 0 {
+                return exception(4);
+            }
+            self.registers.insert(HERTZ, self.asked.len() as u16);
+            let bytes = (first..first + count).flat_map(|at| self.registers.get(&at).unwrap_or(&0).to_be_bytes());
+            return Some([unit, 3, 2 * count as u8].into_iter().chain(bytes).collect());
+        }
+        let values = if function == 6 { vec![count] } else { words(&request[7..]) };
+        if Some(values[0]) == self.refused {
+            return exception(3);
+        }
+        if Some(values[0]) != self.ignored {
+            self.writes.extend((first..).zip(values.clone()));
+            self.registers.extend((first..).zip(values));
+        }
+        Some(request[..6].to_vec())
+    }
+}
+
+pub struct Device {
+    state: Arc<Mutex<State>>,
+    place: String,
+    map: NamedTempFile,
+    /// Keeps a pseudo-terminal open while the driver has closed it.
+    _port: Option<File>,
+}
+
+impl Device {
+    fn new(place: String, port: Option<File>) -> Device {
+        let mut registers = BTreeMap::from([(VOLTS, 230), (POWER, 3), (WATTS, 3_000), (MOST_WATTS, 5_000)]);
+        registers.extend((40_000..).zip(sunspec::SUNS_IDENTIFIER));
+        MODELS.into_iter().fold(40_002, |at, (model, length)| {
+            registers.extend([(at, model), (at + 1, length)]);
+            at + 2 + length
+        });
+        let map = NamedTempFile::new().unwrap();
+        std::fs::write(&map, MAP).unwrap();
+        Device { state: Arc::new(Mutex::new(State { registers, ..State::default() })), place, map, _port: port }
+    }
+
+    pub fn over_tcp() -> Device {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let device = Device::new(format!("address = '{}'", listener.local_addr().unwrap()), None);
+        let state = device.state.clone();
+        std::thread::spawn(move || listener.incoming().flatten().for_each(|stream| drop(serve_tcp(stream, &state))));
+        device
+    }
+
+    pub fn over_rtu() -> Device {
+        let ours = openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY).unwrap();
+        grantpt(&ours).and_then(|()| unlockpt(&ours)).unwrap();
+        let path = ptsname(&ours, []).unwrap().into_string().unwrap();
+        let device = Device::new(format!("serial = '{path}'\nbaud = 115200"), Some(File::open(&path).unwrap()));
+        let state = device.state.clone();
+        std::thread::spawn(move || serve_rtu(ours.into(), &state));
+        device
+    }
+
+    /// An entry of the configuration for `d/ID`, by its register map.
+    pub fn mapped(&self, id: &str, more: &str) -> String {
+        format!("[[modbus]]\ndevice = 'd/{id}'\n{}\nmap = '{}'\n{more}\n", self.place, self.map.path().display())
+    }
+
+    /// The same, as an inverter.
+    pub fn sunspec(&self, id: &str, more: &str) -> String {
+        format!("[[sunspec]]\ndevice = 'd/{id}'\n{}\n{more}\n", self.place)
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap()
+    }
+
+    pub fn get(&self, register: u16) -> u16 {
+        self.state().registers.get(&register).copied().unwrap_or(0)
+    }
+
+    pub fn set(&self, register: u16, value: u16) {
+        self.state().registers.insert(register, value);
+    }
+
+    /// Each value that a register has been written.
+    pub fn written(&self, register: u16) -> Vec<u16> {
+        self.state().writes.iter().filter(|(at, _)| *at == register).map(|(_, value)| *value).collect()
+    }
+
+    #[track_caller]
+    pub fn await_value(&self, register: u16, value: u16) {
+        until(|| self.get(register) == value);
+    }
+}
+
+fn serve_tcp(mut stream: TcpStream, state: &Mutex<State>) -> io::Result<()> {
+    loop {
+        let mut header = [0; 6];
+        stream.read_exact(&mut header)?;
+        let mut request = vec![0; header[5].into()];
+        stream.read_exact(&mut request)?;
+        let Some(answer) = state.lock().unwrap().answer(&request) else { continue };
+        header[5] = answer.len() as u8;
+        stream.write_all(&[&header, &answer[..]].concat())?;
+    }
+}
+
+/// It takes only requests of eight bytes. What is asked while it is late waits, and is answered in turn.
+fn serve_rtu(mut port: File, state: &Mutex<State>) -> io::Result<()> {
+    loop {
+        let mut request = [0; 8];
+        port.read_exact(&mut request)?;
+        let late = state.lock().unwrap().late.take_if(|(at, _)| request[2..4] == at.to_be_bytes());
+        std::thread::sleep(late.map_or(Duration::ZERO, |(_, by)| by));
+        let Some(answer) = state.lock().unwrap().answer(&request[..6]) else { continue };
+        let shift = |crc: u16, _| crc >> 1 ^ (0xa001 * (crc & 1));
+        let crc = answer.iter().fold(0xffff, |crc, &byte| (0..8).fold(crc ^ u16::from(byte), shift));
+        port.write_all(&[&answer[..], &crc.to_le_bytes()].concat())?;
+        // Frames are told apart by the silence between them.
+        std::thread::sleep(Duration::from_millis(10));
+    }
+}

@@ -1,0 +1,16 @@
+# E12: a late Modbus RTU answer was taken for the next
+
+**How it showed.** A meter took 400 ms over its power, once. Its 300 W was read as 300 V, and reached a setpoint.
+
+**Found by** a review.
+
+**Cause.** An RTU answer does not say which address it is for, and the driver asked again 50 ms after a timeout.
+
+**Fix.** The line remembers, for each unit, the questions that got no answer. The first answer after them is thrown away. The unit
+is then not read for half as long again as that took, for each question still open and 2 s at most, and the port is emptied.
+Writes go on meanwhile, since their answers repeat their address.
+
+**Cost.** One lost frame on a serial line now costs about a second of readings, and not 0.35 s. That is worked out, and was not
+measured. A unit that queues questions, and is much later with the second than with the first, can still be misread.
+
+**Test.** `a_late_answer_on_a_serial_line_is_not_taken_for_another_reading`. The first case now passes.

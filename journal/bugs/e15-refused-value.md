@@ -1,0 +1,15 @@
+# E15: a device that refused a value kept the one before for ever
+
+**How it showed.** The rules asked for 0 kW, which the device would not take. It stayed at 5 kW, since the lease of the refused
+value was renewed.
+
+**Found by** a review.
+
+**Cause.** The driver only reported the refusal, and tried the same value again.
+
+**Fix.** It writes the fail-safe in place of a refused value, and tries the value again each second. It does the same for a device
+that acknowledges a value and still has the one before 2 s later.
+
+**Cost.** One refusal costs up to a second at the fail-safe.
+
+**Test.** `a_device_that_refuses_or_ignores_a_value_gets_its_failsafe_and_the_value_once_it_takes_it`. The first case now passes.

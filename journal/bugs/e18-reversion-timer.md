@@ -1,0 +1,20 @@
+# E18: the reversion timer did not follow the lease
+
+**How it showed.** By reading. When a gateway died, a timer of 3 s left a setpoint in force about 5 s after its reading.
+
+**Found by** a review.
+
+**Cause.** The timer had a fixed length.
+
+**Fix.** It is set from what is left of the lease, in whole seconds and 1 s at least. It is rounded down if it leads to the
+fail-safe, and up if it leads to full power. A device that takes few writes gets a longer one, or it would revert between them.
+
+**Cost.** The timer is written up to three times a second, and not once. An inverter with model 704 goes to its fail-safe if its
+line is held for about 0.6 s.
+
+**Open.** Model 123 has no value to revert to. A timer of 0 keeps the computed value for ever, and any other switches the limit
+off, so no setting gives the fail-safe. Lowering `WMax` to the fail-safe would forbid every higher setpoint too. Equipment with no
+timer, and any register map, keeps its setpoint. Only a fallback that is set in the equipment itself can cure these.
+
+**Test.** `the_reversion_timer_follows_the_lease`, and the test in `sunspec/timer.rs`.
+`known_issue_e18_model_123_goes_to_its_failsafe_when_the_gateway_dies` is expected to fail.
