@@ -111,6 +111,9 @@ impl Band {
     /// A setpoint's move of less than one part in this many can wait for a renewal.
     pub const SETPOINT_PARTS: u64 = 100;
 
+    /// A neighbour keeps the band that it was told until that has this many times the room that it should.
+    pub const TOLERANCE: u64 = 2;
+
     /// For a value of which nothing is known: every change is passed on, and none is news.
     pub fn busy(word: Word) -> Band {
         Band { calm: Interval::around(word, 0, 0), firm: Interval::ALL }

@@ -122,3 +122,19 @@ fn the_bands_of_random_programs_nearly_always_hold_and_running_totals_are_no_exc
     println!("{wrong} of {} moves within a calm band mattered", verdicts.len());
     assert!(verdicts.len() > 2_000 && wrong * 100 < verdicts.len());
 }
+
+#[test]
+fn a_total_keeps_to_its_side_of_a_limit_even_if_every_term_has_the_widest_band_that_is_tolerated() {
+    let program = "table unit(id; controller) at controller. input power(unit; kw: number) at unit.
+        output limit(unit; kw: number) at unit. failsafe limit(U, 1) if unit(U, _).
+        total(sum P) if power(_, P). limit(U, 0) if unit(U, _), total(T), T > 20.";
+    let rows = |header: &str, cell: &str| (0..10).fold(header.to_owned(), |all, n| format!("{all}\nu{n},{cell}"));
+    let grid = [("controller".into(), "id,substation\np,a".into()), ("unit".into(), rows("id,controller", "p"))];
+    let (program, grid) = (check("total.rules", program).unwrap(), Grid::parse(grid).unwrap());
+    let files = Grid::parse([("power".into(), rows("unit,kw", "1"))]).unwrap();
+    let readings = Readings::bind(&program, &Model::bind(&program, &grid).unwrap(), &files).unwrap();
+    let mut wired = Wired::new(&compile_with_fan_in(&program, &grid, &Options::default(), FAN_IN).unwrap());
+    wired.round(&readings, None);
+    let room: Word = wired.bands().into_iter().map(|(_, bands)| bands[0].firm.high - 1_000_000).sum();
+    assert!((9_000_000..=10_000_000).contains(&(room * Band::TOLERANCE as Word)), "{room}");
+}

@@ -84,6 +84,13 @@ impl Slack {
         })
     }
 
+    /// That of each of so many terms of a sum. Each may be keeping an older and wider band, and a row must not come or go
+    /// unseen even if all of them are. So only part of the firm room is dealt out.
+    pub fn shared(self, terms: f32) -> Slack {
+        let firm_terms = if terms > 1.0 { terms * Band::TOLERANCE as f32 } else { terms };
+        Slack { calm: self.divided(terms).calm, firm: self.divided(firm_terms).firm }
+    }
+
     /// A gain holds only near the value at which it was found, which is of this `size`. So a room that is bounded at all
     /// is shortened, by as much as the gain of a square or a reciprocal can grow within it.
     fn near(self, size: f32) -> Slack {
@@ -210,7 +217,7 @@ impl Registers<'_> {
     fn share(&self, slack: Slack, operands: [(&Formula, f32); 2], is_curved: bool) -> [Slack; 2] {
         let moving = operands.iter().filter(|(operand, _)| self.varies(operand)).count() as f32;
         operands.map(|(operand, gain)| {
-            let own = slack.divided(gain * moving);
+            let own = slack.divided(gain).shared(moving);
             let size = (self.value(operand).unsigned_abs() as f32).max(ONE);
             if is_curved { own.near(size) } else { own }
         })

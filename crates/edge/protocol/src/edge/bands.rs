@@ -106,7 +106,7 @@ pub fn fit(told: &Banded, rows: &Rows, bands: &[Band]) -> Fit {
     let of_word = |(at, (&word, &band)): (usize, (&Word, &Band))| {
         let told = told.get(at).copied().unwrap_or(Band::busy(word));
         let (had, should) = (sides(told, word), sides(band, word));
-        let is_too_wide = |(had, should): (u64, u64)| should != u64::MAX && had / 2 > should;
+        let is_too_wide = |(had, should): (u64, u64)| should != u64::MAX && had / Band::TOLERANCE > should;
         let is_cramped = |(had, should): (u64, u64)| had != u64::MAX && had < should / 4;
         let has_no_room = had[2..] == [0, 0] || !told.calm.contains(word);
         if had.into_iter().zip(should).any(is_too_wide) || has_no_room && should[2..] != [0, 0] && had != should {
