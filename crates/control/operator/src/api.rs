@@ -10,6 +10,9 @@ pub const MAX_ID_BYTES: usize = 64;
 pub const MAX_BODY_BYTES: usize = 64 << 20;
 /// Of a draft: a program of the largest size, with room for JSON's escapes.
 pub const MAX_DRAFT_BYTES: usize = 4 << 20;
+/// A header of a change: the milliseconds, from the opening of its connection, after which it must not be logged. That
+/// needs no common clock, and counts any time for which the keeper was paused with the request unread.
+pub const WITHIN_MS: &str = "poletop-within-ms";
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -94,10 +94,16 @@ impl Cluster {
 
     /// What the first keeper answers to a request made by hand. Empty if it hangs up.
     fn exchange(&self, caller: &Credentials, method_and_path: &str, body: &str) -> String {
+        self.exchange_with(0, caller, &format!("{method_and_path} HTTP/1.1"), body)
+    }
+
+    /// `start` is the request's first line, and any headers of its own.
+    fn exchange_with(&self, keeper: usize, caller: &Credentials, start: &str, body: &str) -> String {
+        let Ok(stream) = TcpStream::connect(self.addresses[keeper]) else { return String::new() };
         let connection = ClientConnection::new(Arc::new(caller.client_config(|_| true)), server_name()).unwrap();
-        let mut stream = StreamOwned::new(connection, TcpStream::connect(self.addresses[0]).unwrap());
+        let mut stream = StreamOwned::new(connection, stream);
         let headers = format!("connection: close\r\ncontent-type: application/json\r\ncontent-length: {}", body.len());
-        let (request, mut answer) = (format!("{method_and_path} HTTP/1.1\r\n{headers}\r\n\r\n{body}"), String::new());
+        let (request, mut answer) = (format!("{start}\r\n{headers}\r\n\r\n{body}"), String::new());
         stream.write_all(request.as_bytes()).and_then(|()| stream.read_to_string(&mut answer)).ok();
         answer
     }
@@ -253,4 +259,18 @@ fn operators_at_once_are_each_saved_once_while_the_leader_restarts() {
     revisions.sort();
     assert!(revisions.into_iter().eq(2..=81));
     assert_eq!(client.facts().unwrap().revision, 81);
+}
+
+#[test]
+fn a_change_that_is_read_after_its_time_is_not_saved() {
+    let cluster = Cluster::running();
+    let (client, operator) = (cluster.client(Access::Operate), cluster.operator(Access::Operate));
+    let post = |id: &str, within_ms: u32| {
+        let body = serde_json::to_string(&SignedChange::new(id.into(), exempt("f1i0"), &operator)).unwrap();
+        let start = format!("POST /v1/changes HTTP/1.1\r\npoletop-within-ms: {within_ms}");
+        (0..3).map(|at| cluster.exchange_with(at, &operator, &start, &body)).collect::<String>()
+    };
+    eventually(|| post("late", 0).contains("its time ran out"));
+    assert_eq!(client.facts().unwrap().revision, 1);
+    eventually(|| post("in time", 100_000).contains("saved"));
 }

@@ -2,7 +2,9 @@
 
 use std::net::SocketAddr;
 use std::sync::Mutex;
+use std::time::Instant;
 
+use poletop_inspect::api::{Column, Relation};
 use poletop_operator::api::FactRow;
 use poletop_operator::{Change, Client, Outcome, printable};
 
@@ -11,19 +13,31 @@ use crate::points::{Point, PointId, Points};
 
 /// What commands need of the cluster. Tests of the protocols put a record in its place.
 pub trait Keepers: Send + Sync {
-    fn save(&self, change: Change) -> Outcome;
-    /// As the leader has them. `None` if it does not answer.
-    fn facts(&self) -> Option<Vec<FactRow>>;
+    /// No keeper begins to save it after the deadline.
+    fn save(&self, change: Change, deadline: Instant) -> Outcome;
+    /// How the program in force declares a fact, and its rows as the leader has them. `None` if that cannot be learnt.
+    fn fact(&self, name: &str, deadline: Instant) -> Option<(Relation, Vec<FactRow>)>;
 }
 
 impl Keepers for Client {
-    fn save(&self, change: Change) -> Outcome {
-        self.change(change)
+    fn save(&self, change: Change, deadline: Instant) -> Outcome {
+        self.until(deadline).change(change)
     }
 
-    fn facts(&self) -> Option<Vec<FactRow>> {
-        Client::facts(self).ok().map(|answer| answer.facts)
+    fn fact(&self, name: &str, deadline: Instant) -> Option<(Relation, Vec<FactRow>)> {
+        let client = self.until(deadline);
+        let (facts, declared) = (client.facts().ok()?, client.relations().ok()?);
+        let relation =
+            declared.relations.into_iter().find(|it| it.name == name && declared.revision >= facts.revision)?;
+        Some((relation, facts.facts.into_iter().filter(|fact| fact.relation == name).collect()))
     }
+}
+
+/// Who sent a command, and when it arrived. Its time runs from then, however long it waits its turn.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    pub master: SocketAddr,
+    pub received: Instant,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -38,32 +52,46 @@ pub enum Verdict {
 
 pub struct Commands {
     keepers: Box<dyn Keepers>,
-    /// By point: its last command, if that was saved. The lock keeps one point's commands in order.
-    last_saved: Vec<Mutex<Option<Change>>>,
+    /// By point. The lock has one point's commands carried out one at a time.
+    last: Vec<Mutex<Last>>,
+}
+
+/// The last command to a point that was carried out.
+#[derive(Default)]
+struct Last {
+    received: Option<Instant>,
+    /// `None` unless it was saved.
+    saved: Option<Change>,
 }
 
 impl Commands {
     pub fn new(points: &Points, keepers: Box<dyn Keepers>) -> Commands {
-        Commands { keepers, last_saved: points.all.iter().map(|_| Mutex::default()).collect() }
+        Commands { keepers, last: points.all.iter().map(|_| Mutex::default()).collect() }
     }
 
     /// Blocks until the outcome is known, or the time for saving is over. For a toggle, on is 1 and off is 0.
-    pub fn execute(&self, points: &Points, id: PointId, value: f32, master: SocketAddr) -> Verdict {
-        let point = &points.all[id];
+    pub fn execute(&self, points: &Points, id: PointId, value: f32, Origin { master, received }: Origin) -> Verdict {
+        let (point, deadline) = (&points.all[id], received + points.save_within);
         let Some(change) = change_for(point, value) else {
             tracing::warn!("{master} set `{}` to {value}, which is out of its range", point.name);
             return Verdict::OutOfRange;
         };
-        let mut last_saved = lock(&self.last_saved[id]);
+        let mut last = lock(&self.last[id]);
+        // Threads do not get the lock in the order in which they asked for it.
+        if Instant::now() >= deadline || Some(received) < last.received {
+            tracing::warn!("{master}: {change}: refused: its time ran out, or a later command overtook it");
+            return Verdict::Refused;
+        }
+        last.received = Some(received);
         // Many masters write every output on each scan. Each would be a revision, and a line of the history.
-        if last_saved.as_ref() == Some(&change) && self.is_in_force(&change) {
+        if last.saved.as_ref() == Some(&change) && self.is_in_force(&change, received + points.save_within / 2) {
             return Verdict::Saved;
         }
-        *last_saved = None;
-        match self.keepers.save(change.clone()) {
+        last.saved = None;
+        match self.keepers.save(change.clone(), deadline) {
             Outcome::Saved { revision, .. } => {
                 tracing::info!("{master}: {change}: saved as revision {revision}");
-                *last_saved = Some(change);
+                last.saved = Some(change);
                 Verdict::Saved
             }
             Outcome::Refused { reason } => {
@@ -78,18 +106,31 @@ impl Commands {
     }
 
     /// Whether saving it again would change nothing. A row with a lifetime is always saved, since that renews it.
-    fn is_in_force(&self, change: &Change) -> bool {
+    fn is_in_force(&self, change: &Change, deadline: Instant) -> bool {
         let (Change::Put { relation, row, for_s: None } | Change::Delete { relation, row }) = change else {
             return false;
         };
-        let Some(facts) = self.keepers.facts() else { return false };
-        let has_its_cells = |fact: &&FactRow| row.iter().all(|(column, cell)| fact.row.get(column) == Some(cell));
-        let found = facts.iter().filter(|fact| fact.relation == *relation).find(has_its_cells);
+        let Some((relation, facts)) = self.keepers.fact(relation, deadline) else { return false };
+        let agrees_in = |columns: &[Column], fact: &FactRow| {
+            columns
+                .iter()
+                .all(|it| row.get(&it.name).zip(fact.row.get(&it.name)).is_none_or(|cells| are_equal(it, cells)))
+        };
+        // A delete takes away the row with its key, whatever the other cells are.
+        let mut with_its_key = facts.iter().filter(|fact| agrees_in(&relation.columns[..relation.key_len], fact));
         match change {
-            Change::Put { .. } => found.is_some_and(|fact| fact.in_use && fact.ends_in_s.is_none()),
-            _ => found.is_none(),
+            Change::Put { .. } => with_its_key.any(|fact| {
+                fact.row.keys().eq(row.keys()) && agrees_in(&relation.columns, fact) && fact.ends_in_s.is_none()
+            }),
+            _ => with_its_key.next().is_none(),
         }
     }
+}
+
+/// A number is the same however it is written.
+fn are_equal(column: &Column, (one, other): (&String, &String)) -> bool {
+    let number = |text: &String| text.trim().parse::<f64>().ok().filter(|_| column.ty == "number");
+    one == other || number(one).is_some_and(|one| Some(one) == number(other))
 }
 
 /// `None` if the value is out of the point's range, or is not a number.

@@ -36,6 +36,8 @@ struct Slot {
     last: Option<Sample>,
     /// Why the last poll found no value, if it found none.
     problem: Option<String>,
+    /// When a command last changed the point, or may have.
+    overruled: Option<Instant>,
 }
 
 impl Image {
@@ -47,13 +49,24 @@ impl Image {
     /// Says whether the point's problem is new, or has just ended.
     pub fn update(&self, point: PointId, found: &Result<Sample, String>) -> bool {
         let slot = &mut lock(&self.slots)[point];
+        if found.as_ref().is_ok_and(|sample| Some(sample.as_of) < slot.overruled) {
+            return false;
+        }
         slot.last = found.as_ref().ok().copied().or(slot.last);
         std::mem::replace(&mut slot.problem, found.clone().err()) != slot.problem
     }
 
+    /// A command has saved this value, or with `None`, may yet save one. What polls found before now no longer counts.
+    pub fn overrule(&self, point: PointId, value: Option<f64>, now: Instant) {
+        let slot = &mut lock(&self.slots)[point];
+        slot.last = value.map(|value| Sample { value, as_of: now }).or(slot.last);
+        slot.problem = value.is_none().then(|| "the outcome of its last command is not known".to_owned());
+        slot.overruled = Some(now);
+    }
+
     /// Staleness is judged here, so that a value turns invalid on time even while a poll hangs.
     pub fn read(&self, point: PointId, now: Instant) -> Value {
-        let Slot { last, problem } = &lock(&self.slots)[point];
+        let Slot { last, problem, .. } = &lock(&self.slots)[point];
         let is_fresh = last.is_some_and(|it| now.saturating_duration_since(it.as_of) <= self.stale_after);
         Value { number: last.map_or(0.0, |it| it.value), is_valid: is_fresh && problem.is_none() }
     }

@@ -14,12 +14,13 @@ mod polling;
 
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use poletop_operator::Client;
 
-use crate::commands::Commands;
+use crate::commands::{Commands, Origin, Verdict};
 use crate::image::Image;
+use crate::points::PointId;
 pub use crate::points::Points;
 pub use crate::polling::NO_ROW;
 
@@ -33,10 +34,23 @@ struct Station {
     commands: Commands,
 }
 
+impl Station {
+    /// Once the fact may have changed, no master reads the value from before.
+    fn execute(&self, point: PointId, value: f32, origin: Origin) -> Verdict {
+        let verdict = self.commands.execute(&self.points, point, value, origin);
+        match verdict {
+            Verdict::Saved => self.image.overrule(point, Some(value.into()), Instant::now()),
+            Verdict::Unknown => self.image.overrule(point, None, Instant::now()),
+            Verdict::OutOfRange | Verdict::Refused => {}
+        }
+        verdict
+    }
+}
+
 /// Starts an outstation on threads that last as long as the process. Returns where it listens for each protocol.
 pub fn start(points: Points, client: Client) -> anyhow::Result<Vec<(&'static str, SocketAddr)>> {
     let reader = Arc::new(client.another().with_patience(POLL_PATIENCE));
-    let keepers = Box::new(client.with_patience(points.save_within));
+    let keepers = Box::new(client);
     let station = Arc::new(Station { image: Image::new(&points), commands: Commands::new(&points, keepers), points });
     let mut addresses = Vec::new();
     if let Some(port) = &station.points.iec104 {

@@ -3,11 +3,13 @@
 //! The frames are read here, and not by `tokio-modbus`, whose server can be made to panic by one short request.
 
 use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpStream};
+use std::net::{Shutdown, TcpStream};
+use std::sync::mpsc;
+use std::thread;
 use std::time::{Duration, Instant};
 
 use crate::Station;
-use crate::commands::Verdict;
+use crate::commands::{Origin, Verdict};
 use crate::image::Value;
 use crate::listening::violation;
 use crate::points::{Bank, Kind, PointId};
@@ -16,6 +18,8 @@ pub const NAME: &str = "Modbus TCP";
 
 /// Modbus has no keep-alive, so this is how a master that has vanished gives up its place.
 const IDLE_FOR_AT_MOST: Duration = Duration::from_secs(120);
+/// Of one master's requests that have not been answered. With more, its connection is closed.
+const MOST_WAITING: usize = 1_024;
 /// The unit id that means "whoever is at this IP address".
 const ANY_UNIT: u8 = 255;
 /// What an invalid indication reads as. An invalid number reads as NaN.
@@ -39,33 +43,54 @@ enum Exception {
     NotKnown = 11,
 }
 
-pub fn serve(station: &Station, unit: u16, mut stream: TcpStream) -> io::Result<()> {
-    let master = stream.peer_addr()?;
+struct Request {
+    /// A transaction id, a protocol id of 0, the length of the rest, and the unit id.
+    header: [u8; 7],
+    body: Vec<u8>,
+    origin: Origin,
+}
+
+/// Requests are read on a thread of their own, so that one that waits behind a command is known to have waited.
+pub fn serve(station: &Station, unit: u16, stream: TcpStream) -> io::Result<()> {
     stream.set_read_timeout(Some(IDLE_FOR_AT_MOST))?;
+    let (requests, waiting) = mpsc::sync_channel(MOST_WAITING);
+    thread::scope(|scope| {
+        let reading = thread::Builder::new().spawn_scoped(scope, || read_requests(station, &stream, requests))?;
+        let answered = waiting.into_iter().try_for_each(|request| reply_to(station, unit, &stream, request));
+        // This ends the reading too. It fails if the master has gone already.
+        stream.shutdown(Shutdown::Both).ok();
+        answered.and(reading.join().expect("reading does not panic"))
+    })
+}
+
+fn read_requests(station: &Station, mut stream: &TcpStream, requests: mpsc::SyncSender<Request>) -> io::Result<()> {
+    let master = stream.peer_addr()?;
     loop {
         station.image.note_a_master(Instant::now());
-        // A transaction id, a protocol id of 0, the length of the rest, and the unit id.
         let mut header = [0; 7];
         match stream.read_exact(&mut header) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(()),
             result => result?,
         }
-        let [_, _, 0, 0, 0, length @ 2..=254, to] = header else { return Err(violation("not a Modbus TCP header")) };
-        let mut request = vec![0; usize::from(length) - 1];
-        stream.read_exact(&mut request)?;
-
-        let is_for_us = u16::from(to) == unit || to == ANY_UNIT;
-        let reply =
-            if is_for_us { answer(station, master, &request) } else { refusal(request[0], Exception::NoSuchUnit) };
-        header[5] = reply.len() as u8 + 1;
-        stream.write_all(&[&header[..], &reply].concat())?;
+        let [_, _, 0, 0, 0, length @ 2..=254, _] = header else { return Err(violation("not a Modbus TCP header")) };
+        let (origin, mut body) = (Origin { master, received: Instant::now() }, vec![0; usize::from(length) - 1]);
+        stream.read_exact(&mut body)?;
+        requests.try_send(Request { header, body, origin }).map_err(|_| violation("too many requests at once"))?;
     }
 }
 
+fn reply_to(station: &Station, unit: u16, mut stream: &TcpStream, request: Request) -> io::Result<()> {
+    let Request { mut header, body, origin } = request;
+    let is_for_us = u16::from(header[6]) == unit || header[6] == ANY_UNIT;
+    let reply = if is_for_us { answer(station, origin, &body) } else { refusal(body[0], Exception::NoSuchUnit) };
+    header[5] = reply.len() as u8 + 1;
+    stream.write_all(&[&header[..], &reply].concat())
+}
+
 /// The reply to a request, each beginning with its function code.
-pub fn answer(station: &Station, master: SocketAddr, request: &[u8]) -> Vec<u8> {
+pub fn answer(station: &Station, origin: Origin, request: &[u8]) -> Vec<u8> {
     let Some((&function, data)) = request.split_first() else { return refusal(0, Exception::IllegalFunction) };
-    match carry_out(station, master, function, data) {
+    match carry_out(station, origin, function, data) {
         Ok(data) => [&[function], &data[..]].concat(),
         Err(exception) => refusal(function, exception),
     }
@@ -75,7 +100,7 @@ fn refusal(function: u8, exception: Exception) -> Vec<u8> {
     vec![function | 0x80, exception as u8]
 }
 
-fn carry_out(station: &Station, master: SocketAddr, function: u8, data: &[u8]) -> Result<Vec<u8>, Exception> {
+fn carry_out(station: &Station, origin: Origin, function: u8, data: &[u8]) -> Result<Vec<u8>, Exception> {
     let known = [READ_COILS, READ_HOLDING_REGISTERS, READ_INPUT_REGISTERS, WRITE_COIL, WRITE_COILS, WRITE_REGISTERS];
     if !known.contains(&function) {
         return Err(Exception::IllegalFunction);
@@ -83,7 +108,7 @@ fn carry_out(station: &Station, master: SocketAddr, function: u8, data: &[u8]) -
     // Each of these begins with an address, and then a count or a coil's value.
     let (&head, rest) = data.split_first_chunk::<4>().ok_or(Exception::IllegalValue)?;
     let (first, count) = (u16::from_be_bytes([head[0], head[1]]), u16::from_be_bytes([head[2], head[3]]));
-    let write = |bank, value| write(station, master, bank, first, value).map(|()| head.to_vec());
+    let write = |bank, value| write(station, origin, bank, first, value).map(|()| head.to_vec());
     match (function, count, rest) {
         (READ_COILS, 1..=2000, []) => read_coils(station, first, count),
         (READ_HOLDING_REGISTERS, 1..=125, []) => read_registers(station, Bank::HoldingRegisters, first, count),
@@ -96,11 +121,11 @@ fn carry_out(station: &Station, master: SocketAddr, function: u8, data: &[u8]) -
     }
 }
 
-fn write(station: &Station, master: SocketAddr, bank: Bank, address: u16, value: f32) -> Result<(), Exception> {
+fn write(station: &Station, origin: Origin, bank: Bank, address: u16, value: f32) -> Result<(), Exception> {
     let Some(&(point, 0)) = station.points.by_modbus.get(&(bank, address)) else {
         return Err(Exception::IllegalAddress);
     };
-    match station.commands.execute(&station.points, point, value, master) {
+    match station.execute(point, value, origin) {
         Verdict::Saved => Ok(()),
         Verdict::OutOfRange => Err(Exception::IllegalValue),
         Verdict::Refused => Err(Exception::DeviceFailure),

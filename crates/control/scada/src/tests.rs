@@ -1,14 +1,17 @@
 //! The protocols byte by byte, with a record in place of the keepers. Real masters and a real cluster are in the
 //! tests of the command.
 
+mod commands;
+
 use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
+use poletop_inspect::api::Relation;
 use poletop_operator::api::FactRow;
 use poletop_operator::{Change, Outcome};
 
-use crate::commands::{Commands, Keepers, Verdict};
+use crate::commands::{Commands, Keepers, Origin, Verdict};
 use crate::iec104::link::LinkLayer;
 use crate::iec104::session::Session;
 use crate::image::{Image, Sample};
@@ -22,12 +25,12 @@ const START: [u8; 6] = [0x68, 4, 0x07, 0, 0, 0];
 struct Record(Arc<Mutex<Vec<String>>>, Outcome);
 
 impl Keepers for Record {
-    fn save(&self, change: Change) -> Outcome {
+    fn save(&self, change: Change, _: Instant) -> Outcome {
         self.0.lock().unwrap().push(change.to_string());
         self.1.clone()
     }
 
-    fn facts(&self) -> Option<Vec<FactRow>> {
+    fn fact(&self, _: &str, _: Instant) -> Option<(Relation, Vec<FactRow>)> {
         None
     }
 }
@@ -36,6 +39,10 @@ fn station(outcome: Outcome) -> (Station, Arc<Mutex<Vec<String>>>) {
     let (points, changes) = (Points::parse(EXAMPLE).unwrap(), Arc::default());
     let commands = Commands::new(&points, Box::new(Record(Arc::clone(&changes), outcome)));
     (Station { image: Image::new(&points), commands, points }, changes)
+}
+
+fn just_now() -> Origin {
+    Origin { master: MASTER, received: Instant::now() }
 }
 
 fn saved() -> Outcome {
@@ -76,10 +83,10 @@ fn a_mistake_in_the_file_is_named() {
 fn a_range_includes_its_ends_and_nothing_beyond() {
     let (station, changes) = station(saved());
     for value in [0.999_99, 1.060_01, -1.0, f32::NAN, f32::INFINITY, f32::MAX] {
-        assert_eq!(modbus::answer(&station, MASTER, &write_ceiling(value)), [0x90, 3], "{value}");
+        assert_eq!(modbus::answer(&station, just_now(), &write_ceiling(value)), [0x90, 3], "{value}");
     }
     for value in [1.0, 1.06] {
-        assert_eq!(modbus::answer(&station, MASTER, &write_ceiling(value)), [16, 0, 0, 0, 2]);
+        assert_eq!(modbus::answer(&station, just_now(), &write_ceiling(value)), [16, 0, 0, 0, 2]);
     }
     assert_eq!(*changes.lock().unwrap(), ["put ceiling feeder=f1 pu=1", "put ceiling feeder=f1 pu=1.06"]);
 }
@@ -87,7 +94,7 @@ fn a_range_includes_its_ends_and_nothing_beyond() {
 #[test]
 fn an_unknown_outcome_is_neither_confirmed_nor_refused() {
     let (station, _) = station(Outcome::Unknown { id: String::new(), reason: String::new() });
-    assert_eq!(modbus::answer(&station, MASTER, &write_ceiling(1.04)), [0x90, 11]);
+    assert_eq!(modbus::answer(&station, just_now(), &write_ceiling(1.04)), [0x90, 11]);
     let mut session = Session::new(&station, 1);
     let order = session.handle(Instant::now(), &set(5001, 1.04, false)).unwrap().unwrap();
     session.conclude(&order, Verdict::Unknown);
@@ -183,11 +190,11 @@ fn mangled_requests_never_panic_and_never_save_a_value_out_of_range() {
                 _ => bytes[at] = random.u8(..),
             }
         }
-        assert!(modbus::answer(&station, MASTER, &bytes).len() <= 253);
+        assert!(modbus::answer(&station, just_now(), &bytes).len() <= 253);
         let unframed = LinkLayer::new(now).receive(now, &bytes).unwrap_or_default();
         for message in unframed.iter().chain([&bytes]) {
             if let Ok(Some(order)) = session.handle(now, message) {
-                station.commands.execute(&station.points, order.point, order.value, MASTER);
+                station.execute(order.point, order.value, just_now());
             }
         }
         session.take_replies();

@@ -105,6 +105,9 @@ impl Keeper {
             self.finish_job(result);
             return true;
         }
+        if self.drop_late_request() {
+            return true;
+        }
         let is_idle = self.desk.job.is_none() && self.desk.proposals.has_room();
         self.begin_read() || self.confirm() || self.begin_shadow() || (is_idle && (self.publish() || self.judge_next()))
     }
@@ -162,6 +165,8 @@ impl Keeper {
         self.desk.publishing.rest_after(began, self.now);
         match purpose {
             Purpose::Plan(revision) => self.finish_plan(revision, result),
+            // The others were judged on top of the late one, so they must be judged again.
+            Purpose::Judge(batch) if batch.iter().any(|it| self.is_late(it)) => self.desk.requests.put_back(batch),
             Purpose::Judge(batch) => self.finish_judging(batch, result),
             Purpose::End(facts) => self.finish_ending(facts, result),
             Purpose::Replan => self.finish_replanning(result),

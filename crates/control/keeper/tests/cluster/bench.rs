@@ -273,7 +273,7 @@ impl Cluster {
     }
 
     /// Each boot's monotonic clock has an origin of its own.
-    fn clocks(&self, at: usize) -> (Instant, Duration) {
+    pub fn clocks(&self, at: usize) -> (Instant, Duration) {
         let board = &self.boards[at];
         let wall = (YEAR_2027 + self.now).as_secs_f64() + board.calendar_ahead_s as f64;
         (Instant(board.boots as i64 * -7_000_000_000) + self.now, Duration::from_secs_f64(wall.max(0.0)))

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use poletop_keeper::{Answer, Change, Ticket};
+use poletop_keeper::{Answer, Change, Request, Ticket};
 use poletop_plan::Revision;
 
 use crate::bench::{Cluster, Links, STANDARD, seconds};
@@ -125,4 +125,27 @@ fn a_bad_fact_is_refused_though_the_next_would_replace_it() {
     cluster.save(deploy("inverse.rules", &format!("{CURTAIL} inverse(F, 1 / Pu) if ceiling(F, Pu).")));
     let changes = vec![exempt(0), put("ceiling feeder=f1 pu=0"), put("ceiling feeder=f1 pu=1.04")];
     assert_eq!(send_at_once(&mut cluster, changes).0, [Some(3), None, Some(4)]);
+}
+
+#[test]
+fn a_change_whose_time_runs_out_in_the_queue_or_in_the_compiler_is_never_saved() {
+    let mut cluster = Cluster::of(3);
+    let leader = cluster.settle(3);
+    cluster.compile_time = seconds(3);
+    cluster.send_to(leader, "<first>", ceiling(1));
+    cluster.run_for(Duration::from_millis(100));
+    let tickets = [(1, 2), (4, 3), (20, 4)].map(|(within_s, nth)| {
+        let (ticket, request) =
+            (Ticket(cluster.requests.len() as u64), Request::unsigned(format!("<{nth}>"), ceiling(nth).unwrap()));
+        cluster.requests.push(request.id.clone());
+        let deadline = cluster.clocks(leader).0 + seconds(within_s);
+        cluster.boards[leader].keeper.as_mut().unwrap().submit_by(deadline, ticket, request);
+        ticket
+    });
+    assert!(cluster.run_until(seconds(20), |cluster| cluster.answers.contains_key(&tickets[2])));
+    let answers = tickets.map(|ticket| &cluster.answers[&ticket]);
+    assert!(
+        matches!(answers, [Answer::Unavailable(_), Answer::Unavailable(_), Answer::Saved { revision: 3, .. }]),
+        "{answers:?}"
+    );
 }

@@ -24,7 +24,7 @@ impl Client {
         let hint = "Start one with `poletop historian`, or say where it is with --historian";
         let connection = Connection::to_historian(address, &self.profile.credentials).await;
         let mut connection = connection.map_err(|why| Error { reason: format!("{why}. {hint}"), in_doubt: false })?;
-        let answer = connection.send(Call { method, path, body }, self.patience).await;
+        let answer = connection.send(Call::new(method, path, body), self.patience).await;
         answer.map_err(|reason| Error { reason, in_doubt: true })
     }
 

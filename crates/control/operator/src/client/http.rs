@@ -11,8 +11,10 @@ use hyper::{Method, Request, StatusCode, header};
 use hyper_util::rt::TokioIo;
 use poletop_trust::{Access, Credentials, Identity, KeeperApi, Role, server_name};
 use tokio::net::TcpStream;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tokio_rustls::TlsConnector;
+
+use crate::api::WITHIN_MS;
 
 /// Two round trips and a lost packet on a harsh link. A paused keeper accepts the connection, and fails here.
 const CONNECT_WITHIN: Duration = Duration::from_secs(3);
@@ -25,6 +27,8 @@ pub struct Call {
     pub method: Method,
     pub path: String,
     pub body: Bytes,
+    /// After which the keeper must not begin to save it.
+    pub deadline: Option<Instant>,
 }
 
 pub struct Connection {
@@ -39,8 +43,12 @@ pub struct Failure {
 }
 
 impl Call {
+    pub fn new(method: Method, path: impl Into<String>, body: Bytes) -> Call {
+        Call { method, path: path.into(), body, deadline: None }
+    }
+
     pub fn get(path: impl Into<String>) -> Call {
-        Call { method: Method::GET, path: path.into(), body: Bytes::new() }
+        Call::new(Method::GET, path, Bytes::new())
     }
 
     pub async fn make(
@@ -77,7 +85,11 @@ impl Connection {
     pub async fn send(&mut self, call: Call, wait: Duration) -> Result<(StatusCode, Bytes), String> {
         let Connection { keeper, sender } = self;
         within(&keeper.name, wait, async {
-            let request = Request::builder().method(call.method).uri(call.path).header(header::HOST, &keeper.address);
+            let mut request =
+                Request::builder().method(call.method).uri(call.path).header(header::HOST, &keeper.address);
+            if let Some(deadline) = call.deadline {
+                request = request.header(WITHIN_MS, (deadline - Instant::now()).as_millis().to_string());
+            }
             let request = request.header(header::CONTENT_TYPE, "application/json").body(Full::new(call.body))?;
             sender.ready().await?;
             let (head, body) = sender.send_request(request).await?.into_parts();

@@ -68,23 +68,23 @@ impl Client {
 
     pub fn check(&self, draft: &Draft) -> Result<Checked, Error> {
         let body = serde_json::to_vec(draft).expect("a draft always encodes").into();
-        self.look(&Call { method: hyper::Method::POST, path: "/v1/check".to_owned(), body })
+        self.look(&Call::new(hyper::Method::POST, "/v1/check", body))
     }
 
     /// What a deploy, a rollback or a promotion would do. Nothing is saved.
     pub fn preview(&self, change: &Change) -> Result<Preview, Error> {
         let body = serde_json::to_vec(change).expect("a change always encodes").into();
-        self.look(&Call { method: hyper::Method::POST, path: "/v1/preview".to_owned(), body })
+        self.look(&Call::new(hyper::Method::POST, "/v1/preview", body))
     }
 
     pub fn periods(&self, query: &PeriodsQuery) -> Result<Periods, Error> {
         let body = serde_json::to_vec(query).expect("a query always encodes").into();
-        self.look(&Call { method: hyper::Method::POST, path: "/v1/periods".to_owned(), body })
+        self.look(&Call::new(hyper::Method::POST, "/v1/periods", body))
     }
 
     fn look<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
         block_on(async {
-            let deadline = Instant::now() + self.patience;
+            let deadline = self.give_up_at();
             let mut error = Error { reason: "no keeper was asked".to_owned(), in_doubt: false };
             while Instant::now() < deadline {
                 let Some(place) = self.find_any_keeper(deadline, &mut error).await else { continue };

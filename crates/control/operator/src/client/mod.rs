@@ -7,7 +7,7 @@ mod relay;
 mod search;
 
 use std::path::PathBuf;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use hyper::{Method, StatusCode};
@@ -33,8 +33,10 @@ const STATUS_PATIENCE: Duration = Duration::from_secs(4);
 pub struct Client {
     profile: Profile,
     patience: Duration,
+    /// See [`Client::until`].
+    deadline: Option<Instant>,
     /// The place in the profile of the last keeper that answered as the leader.
-    leader: Mutex<Option<usize>>,
+    leader: Arc<Mutex<Option<usize>>>,
     /// Kept open for [`Client::relay`], each with the place of its keeper.
     idle: Mutex<Vec<(usize, Connection)>>,
 }
@@ -66,7 +68,7 @@ pub fn default_profile() -> Option<PathBuf> {
 
 impl Client {
     pub fn new(profile: Profile) -> Client {
-        Client { profile, patience: PATIENCE, leader: Mutex::new(None), idle: Mutex::default() }
+        Client { profile, patience: PATIENCE, deadline: None, leader: Arc::default(), idle: Mutex::default() }
     }
 
     /// A client of the same cluster and operator, which can have a patience of its own.
@@ -81,6 +83,17 @@ impl Client {
     /// How long each call goes on trying.
     pub fn with_patience(self, patience: Duration) -> Client {
         Client { patience, ..self }
+    }
+
+    /// The same client, for work that is better lost than late. Its calls end by this time, and no keeper begins to save
+    /// its changes after it.
+    pub fn until(&self, deadline: std::time::Instant) -> Client {
+        let patience = deadline.saturating_duration_since(std::time::Instant::now());
+        Client { patience, deadline: Some(deadline.into()), leader: self.leader.clone(), ..self.another() }
+    }
+
+    fn give_up_at(&self) -> Instant {
+        self.deadline.unwrap_or(Instant::now() + self.patience)
     }
 
     pub fn change(&self, change: Change) -> Outcome {
@@ -101,7 +114,7 @@ impl Client {
             return Outcome::Refused { reason };
         }
         let body = body.into();
-        match self.call(&Call { method: Method::POST, path: "/v1/changes".to_owned(), body }) {
+        match self.call(&Call { deadline: self.deadline, ..Call::new(Method::POST, "/v1/changes", body) }) {
             Ok(Answer::Saved { revision, warnings }) => Outcome::Saved { revision, warnings },
             Ok(Answer::Refused { reason }) => Outcome::Refused { reason },
             Ok(other) => Outcome::Unknown { id: signed.id, reason: format!("an answer out of place: {other:?}") },
@@ -142,7 +155,7 @@ impl Client {
 
     fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
         block_on(async {
-            let (deadline, mut wait) = (Instant::now() + self.patience, FIRST_WAIT);
+            let (deadline, mut wait) = (self.give_up_at(), FIRST_WAIT);
             let mut error = Error { reason: "no keeper was asked".to_owned(), in_doubt: false };
             while let Some(place) = self.find_leader(deadline, &mut error).await {
                 let (keeper, began) = (&self.profile.keepers[place], Instant::now());

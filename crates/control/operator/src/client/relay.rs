@@ -15,7 +15,7 @@ const MOST_IDLE: usize = 6;
 impl Client {
     /// Gives a keeper's answer as it came. The call may be made twice, so it must be harmless to repeat.
     pub async fn relay(&self, method: Method, path: String, body: Bytes) -> Result<(StatusCode, Bytes), Error> {
-        let call = Call { method, path, body };
+        let call = Call::new(method, path, body);
         let mut error = Error { reason: "no keeper was asked".to_owned(), in_doubt: false };
         // Once to the keeper that answered last time, and once to the best that a new search finds.
         for _ in 0..2 {

@@ -17,6 +17,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::auth::{Caller, Changer, Refusal, refusal};
+use super::deadline::Deadline;
 use super::viewers::Inspectors;
 use super::worker::Input;
 use crate::api::{
@@ -66,7 +67,9 @@ pub fn router(keeper: SyncSender<Input>, trust: Trust, inspectors: Arc<Inspector
 }
 
 /// Saves a change: a deploy, a fact, a rollback, a shadow program, a new keeper or a revocation.
-#[utoipa::path(post, path = "/v1/changes", request_body = SignedChange, responses(
+#[utoipa::path(post, path = "/v1/changes", request_body = SignedChange, params(
+    ("poletop-within-ms" = Option<u32>, Header, description = "It is not logged later than this after its connection was opened"),
+), responses(
     (status = 200, body = Answer, description = "Saved"),
     (status = 400, body = Answer, description = "Refused: not a well-formed change"),
     (status = 401, body = Answer, description = "The caller is revoked. An earlier attempt may have been saved"),
@@ -78,6 +81,7 @@ pub fn router(keeper: SyncSender<Input>, trust: Trust, inspectors: Arc<Inspector
 async fn change(
     State(api): State<Api>,
     changer: Changer,
+    Deadline(deadline): Deadline,
     body: Result<Json<SignedChange>, JsonRejection>,
 ) -> Result<(StatusCode, Json<Answer>), Refusal> {
     let Json(signed) = body.map_err(|error| refusal(StatusCode::BAD_REQUEST, error.body_text()))?;
@@ -85,7 +89,7 @@ async fn change(
         return Err(refusal(StatusCode::BAD_REQUEST, format!("a request id has 1 to {MAX_ID_BYTES} bytes")));
     }
     let request = changer.authorize(&api.trust, signed)?;
-    Ok(respond(api.ask(|reply| Input::Change(Box::new(request), reply)).await?))
+    Ok(respond(api.ask(|reply| Input::Change(Box::new(request), deadline, reply)).await?))
 }
 
 /// Every row of every fact.

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::{Extension, Router};
 use hyper::server::conn::http1;
@@ -28,6 +28,10 @@ use super::worker::Input;
 const MAX_CONNECTIONS: usize = 256;
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(5);
 const IDLE_FOR: Duration = Duration::from_secs(30);
+
+/// When a request's connection was accepted.
+#[derive(Clone, Copy)]
+pub struct Opened(pub Instant);
 
 /// Dropping it closes the port and every connection.
 pub struct Server {
@@ -91,11 +95,12 @@ async fn shake_hands(
     router: Router,
     operators: Arc<Mutex<Connections<String>>>,
 ) -> Option<()> {
+    let opened = Opened(Instant::now());
     stream.set_nodelay(true).ok()?;
     let stream = timeout(HANDSHAKE_WITHIN, acceptor.accept(stream)).await.ok()?.ok()?;
     let caller = Caller::of(stream.get_ref().1);
     let name = caller.as_ref().map(|caller| caller.name.clone()).unwrap_or_default();
-    let service = TowerToHyperService::new(router.layer(Extension(caller)));
+    let service = TowerToHyperService::new(router.layer(Extension(caller)).layer(Extension(opened)));
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(IDLE_FOR);
     let serving = tokio::spawn(http.serve_connection(TokioIo::new(stream), service));

@@ -35,7 +35,8 @@ pub enum Input {
         keepers: Vec<NodeId>,
     },
     Compiled(Compiled),
-    Change(Box<Request>, oneshot::Sender<Answer>),
+    /// With the time after which it must not be logged, if it has one.
+    Change(Box<Request>, Option<time::Instant>, oneshot::Sender<Answer>),
     Read(oneshot::Sender<Result<Snapshot, Unavailable>>),
     History(Snapshot, HistoryQuery, oneshot::Sender<Result<History, String>>),
     /// Why this operator is to be turned away, if so.
@@ -172,11 +173,14 @@ impl Worker {
             Input::Message { from, bytes } => self.keeper.handle_message(from, bytes),
             Input::Controller { seen, keepers } => self.keeper.handle_controller(seen, &keepers),
             Input::Compiled(compiled) => self.keeper.handle_compiled(compiled),
-            Input::Change(request, reply) => match self.answer_from_archive(&request) {
+            Input::Change(request, deadline, reply) => match self.answer_from_archive(&request) {
                 Some(answer) => drop(reply.send(answer)),
                 None => {
                     self.changes.insert(ticket, reply);
-                    self.keeper.submit(ticket, *request);
+                    match deadline {
+                        Some(deadline) => self.keeper.submit_by(self.on_its_clock(deadline), ticket, *request),
+                        None => self.keeper.submit(ticket, *request),
+                    }
                 }
             },
             Input::History(now, query, reply) => {
@@ -199,7 +203,7 @@ impl Worker {
     /// Lets the keeper do all that it can, and says how long it may then sleep.
     fn settle(&mut self) -> Option<Duration> {
         loop {
-            let now = Instant(0) + self.started.elapsed();
+            let now = self.on_its_clock(time::Instant::now());
             let next = self.keeper.advance(now, wall());
             let mut acted = false;
             while let Some(action) = self.keeper.poll_action() {
@@ -212,6 +216,10 @@ impl Worker {
                 return next.map(|next| next - now);
             }
         }
+    }
+
+    fn on_its_clock(&self, time: time::Instant) -> Instant {
+        Instant(0) + time.saturating_duration_since(self.started)
     }
 
     fn carry_out(&mut self, action: Action) {

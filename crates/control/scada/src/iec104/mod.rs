@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use self::link::LinkLayer;
 use self::session::{Order, Session};
 use crate::Station;
-use crate::commands::Verdict;
+use crate::commands::{Origin, Verdict};
 
 pub const NAME: &str = "IEC 104";
 
@@ -31,12 +31,7 @@ pub fn serve(station: &Station, common_address: u16, stream: TcpStream) -> io::R
         // Saving can take seconds, and the link must be kept up meanwhile.
         scope.spawn(move || {
             for order in waiting {
-                // A master has given up on a command that has waited this long, and would not expect it to act.
-                let verdict = if order.received.elapsed() > station.points.save_within {
-                    Verdict::Refused
-                } else {
-                    station.commands.execute(&station.points, order.point, order.value, master)
-                };
+                let verdict = station.execute(order.point, order.value, Origin { master, received: order.received });
                 if tell.send((order, verdict)).is_err() {
                     break;
                 }

@@ -1,0 +1,106 @@
+//! A command is confirmed only when its effect is saved, and one whose time has run out is not carried out.
+
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::thread;
+
+use poletop_inspect::api::Column;
+
+use super::*;
+
+const POINTS: &str = r#"
+save_within_s = 0.5
+modbus = { listen = "127.0.0.1:0" }
+command = [{ name = "ceiling", fact = "ceiling", row = { feeder = "f1" }, column = "pu", range = [1, 1.06], modbus = 0 }]
+toggle = [{ name = "low", fact = "ceiling", row = { feeder = "f1", pu = "1.040" }, modbus = 0 }]"#;
+const TOGGLE: usize = 1;
+
+/// Keepers that have this row of `ceiling`, whatever they are asked to save.
+struct Holding(Record, [&'static str; 2]);
+
+impl Keepers for Holding {
+    fn save(&self, change: Change, deadline: Instant) -> Outcome {
+        self.0.save(change, deadline)
+    }
+
+    fn fact(&self, name: &str, _: Instant) -> Option<(Relation, Vec<FactRow>)> {
+        let columns =
+            [("feeder", "feeder"), ("pu", "number")].map(|(name, ty)| Column { name: name.into(), ty: ty.into() });
+        let row = columns.iter().zip(self.1).map(|(column, cell)| (column.name.clone(), cell.into())).collect();
+        let fact = FactRow { relation: name.into(), row, revision: Some(2), ends_in_s: None, in_use: true };
+        Some((
+            Relation { name: name.into(), kind: "fact".into(), live: false, columns: columns.into(), key_len: 1 },
+            vec![fact],
+        ))
+    }
+}
+
+/// Keepers that never answer.
+struct Stuck(Record);
+
+impl Keepers for Stuck {
+    fn save(&self, change: Change, deadline: Instant) -> Outcome {
+        thread::sleep(deadline.saturating_duration_since(Instant::now()) + Duration::from_secs(2));
+        self.0.save(change, deadline)
+    }
+
+    fn fact(&self, _: &str, _: Instant) -> Option<(Relation, Vec<FactRow>)> {
+        None
+    }
+}
+
+fn station_with(points: &str, keepers: impl Keepers + 'static) -> Station {
+    let points = Points::parse(points).unwrap();
+    Station { image: Image::new(&points), commands: Commands::new(&points, Box::new(keepers)), points }
+}
+
+#[test]
+fn a_repeated_command_is_saved_again_unless_the_row_with_its_key_is_as_it_asks() {
+    let saves = |value, row| {
+        let changes = Arc::default();
+        let station = station_with(&POINTS.replace("0.5", "60"), Holding(Record(Arc::clone(&changes), saved()), row));
+        (0..2).for_each(|_| assert_eq!(station.execute(TOGGLE, value, just_now()), Verdict::Saved));
+        changes.lock().unwrap().len()
+    };
+    assert_eq!([["f1", "1.04"], ["f1", "1.03"], ["f2", "1.04"]].map(|row| saves(0.0, row)), [2, 2, 1], "off");
+    assert_eq!([["f1", "1.04"], ["f1", "1.03"], ["f2", "1.04"]].map(|row| saves(1.0, row)), [1, 2, 2], "on");
+}
+
+#[test]
+fn a_command_that_has_waited_too_long_or_been_overtaken_is_refused() {
+    let (station, changes) = station(saved());
+    let sent = |seconds_ago, value| {
+        let origin = Origin { received: Instant::now() - Duration::from_secs(seconds_ago), ..just_now() };
+        modbus::answer(&station, origin, &write_ceiling(value))[0]
+    };
+    assert_eq!([sent(11, 1.01), sent(0, 1.02), sent(3, 1.03)], [0x90, 16, 0x90]);
+    assert_eq!(*changes.lock().unwrap(), ["put ceiling feeder=f1 pu=1.02"]);
+}
+
+#[test]
+fn a_modbus_commands_time_runs_while_it_waits_behind_another_on_its_connection() {
+    let changes = Arc::default();
+    let station = station_with(POINTS, Stuck(Record(Arc::clone(&changes), saved())));
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut master = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let framed = |value| [&[0, 1, 0, 0, 0, 11, 1][..], &write_ceiling(value)].concat();
+    master.write_all(&[framed(1.01), framed(1.02)].concat()).unwrap();
+    master.shutdown(std::net::Shutdown::Write).unwrap();
+    modbus::serve(&station, 1, listener.accept().unwrap().0).unwrap();
+    let mut replies = Vec::new();
+    master.read_to_end(&mut replies).unwrap();
+    assert!(replies.ends_with(&[0x90, 4]) && !changes.lock().unwrap().concat().contains("1.02"), "{replies:?}");
+}
+
+#[test]
+fn a_poll_from_before_a_command_is_not_read_back_after_it() {
+    let read_back = |outcome| {
+        let ((station, _), before) = (station(outcome), Instant::now() - Duration::from_secs(1));
+        let ceiling = station.points.by_ioa[&5001];
+        station.execute(ceiling, 1.0, just_now());
+        station.image.update(ceiling, &Ok(Sample { value: 1.05, as_of: before }));
+        Some(station.image.read(ceiling, Instant::now())).filter(|it| it.is_valid).map(|it| it.number)
+    };
+    assert_eq!(read_back(saved()), Some(1.0));
+    assert_eq!(read_back(Outcome::Unknown { id: String::new(), reason: String::new() }), None);
+}
