@@ -1,7 +1,7 @@
 // One operator's sitting at the console of a village of 12 controller processes. Each test goes on from the last.
 
 import assert from "node:assert/strict";
-import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { after, afterEach, before, test } from "node:test";
@@ -414,4 +414,31 @@ test("and so it is on quick links", async () => {
   page = await visit(browser, demo.link, errors);
   await seeInForce("curtail.rules");
   await killAPoleAndTheLeader();
+});
+
+test("a silent gateway puts its feeder's figures in doubt", async () => {
+  await page.close();
+  await demo.stop();
+  demo = await live("village-cut");
+  page = await visit(browser, demo.link, errors);
+  await see("in doubt", row("f2"));
+  await row("f4").filter({ hasText: "normal", hasNotText: "in doubt" }).waitFor();
+  await follow("f2", row("f2"));
+  await see("presumed fail-safe", panel("Inverters"));
+  await see("these figures cover only the rest", page.getByRole("group", { name: "In doubt" }));
+  await photograph(page, "in-doubt");
+});
+
+test("a keeper that is cut off is shown as such", async (t) => {
+  const [head, ...keepers] = readFileSync(join(folder, "village-cut/operators/view.toml"), "utf8").split("[[keeper]]");
+  const profile = join(folder, "only-s1c.toml");
+  writeFileSync(profile, `${head}[[keeper]]${keepers.find((it) => it.includes('"s1c"'))}`, { mode: 0o600 });
+  const served = await serve("console", "--no-open", "--profile", profile);
+  t.after(served.stop);
+  const viewer = await visit(browser, served.link, errors);
+  await see(/^Nothing here is up to date: s1c is .* may lack the newest program and facts/, viewer);
+  await see(/^Not up to date: s1c is /, viewer);
+  await viewer.locator(".answer.outdated").first().waitFor();
+  await photograph(viewer, "cut-off");
+  await viewer.close();
 });

@@ -129,11 +129,13 @@ function useAcknowledge(list: AlarmList) {
 
 function AlarmTable(props: { alarms: Alarm[]; acknowledge?: (ids: number[]) => void; empty?: string }) {
   const { alarms, acknowledge, empty } = props;
-  const state = ({ cleared_ms, priority }: Alarm) =>
+  const state = ({ cleared_ms, priority, is_unseen }: Alarm) =>
     cleared_ms ? (
       <Tag>cleared {moment(cleared_ms)}</Tag>
     ) : (
-      <Tag tone={priority === "high" ? "alarm" : "warning"}>active, {priority} priority</Tag>
+      <Tag tone={priority === "high" ? "alarm" : "warning"}>
+        active, {priority} priority{is_unseen && ", cannot be seen"}
+      </Tag>
     );
   const action = ({ id, acknowledged_by }: Alarm) =>
     acknowledged_by ? (

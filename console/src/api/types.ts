@@ -154,6 +154,7 @@ export type Alarm = Condition & {
   raised_ms: number;
   times: number;
   cleared_ms: number | null;
+  is_unseen: boolean;
   acknowledged_by: string | null;
 };
 export type Alarms = { alarms: Alarm[]; looked_ms: number | null };
@@ -169,6 +170,6 @@ export type Past = {
   summary: string;
   is_gap: boolean;
   measured: (Record<"time" | "seconds", number> &
-    Record<"energy_kwh" | "lost_kwh" | "lowest_pu" | "highest_pu", number | null>)[];
+    Record<"began" | "energy_kwh" | "lost_kwh" | "lowest_pu" | "highest_pu", number | null>)[];
   setpoints: PastSetpoint[];
 };

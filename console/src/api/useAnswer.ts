@@ -5,7 +5,7 @@ const RETRY_MS = 2000;
 /** A live view must not look live while a call hangs. */
 const LATE_MS = 5000;
 
-/** After a failure, `value` is still the last good answer to the same path. */
+/** After a failure, `value` is still the last good answer to the same path. A keeper's doubt of itself is an `error` too. */
 export type Answer<T> = { value?: T; error?: string };
 
 type Options<T> = {
@@ -27,9 +27,10 @@ export function useAnswer<T>(path: string, { every, since }: Options<T> = {}): A
         try {
           const late = every && setTimeout(fail, LATE_MS, "the answer is slow to come.");
           const value = await call<T>("GET", path).finally(() => clearTimeout(late));
-          if (isWanted) setKnown({ path, value });
-          if (!every) return;
-          await sleep(every(value));
+          const error = (value as { not_current?: string }).not_current;
+          if (isWanted) setKnown({ path, value, error });
+          if (!every && !error) return;
+          await sleep(every ? every(value) : RETRY_MS);
         } catch (failure) {
           fail((failure as Error).message);
           await sleep(RETRY_MS);

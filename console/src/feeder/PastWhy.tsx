@@ -4,8 +4,8 @@ import { Answered, Figure, Notice } from "../parts/basics";
 import { moment, number } from "../parts/format";
 import { Derivation } from "./Derivation";
 
-/** A recent minute may not have been collected yet, so a gap is asked about again. */
-const every = (past: Past) => (past.is_gap ? 3000 : 3_600_000);
+/** A recent minute may not have been collected yet, and a late gateway can add to its reasons, so it is asked about again. */
+const every = (past: Past) => (past.is_gap ? 3000 : 30_000);
 
 /** Why a device was as it was, from the history. */
 export function PastWhy({ device, atMs }: { device: string; atMs: number }) {
@@ -19,7 +19,7 @@ export function PastWhy({ device, atMs }: { device: string; atMs: number }) {
           {measured.map((it) => (
             <>
               <p class="quiet">
-                From the history: the {number(it.seconds)} s from {moment(it.time)}
+                From the history: the {number(it.seconds)} s from {moment(it.began ?? it.time)}
               </p>
               <div class="figures">
                 <Figure label="Produced" unit="Wh" children={number(wh(it.energy_kwh), 1)} />

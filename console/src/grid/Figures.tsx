@@ -13,6 +13,7 @@ export function Figures(props: { summaries: Summary[]; live: Live; children?: Co
   const lowPlace = summaries.length === 1 ? `at ${lowest.lowestBus}` : `on ${lowest.feeder.id}`;
   const over = summaries.filter((it) => voltageBand(it.highestPu, it.ceilingPu) === "over").length;
   const [curtailed, failsafes] = [sum((it) => it.curtailed), sum((it) => it.failsafes)];
+  const unheard = sum((it) => it.unheard) ?? 0;
   const ofInverters = `of ${count(sum((it) => it.feeder.inverters.length) ?? 0, "inverter")}`;
   const place = summaries.length === 1 ? `at ${highest.highestBus}` : `on ${highest.feeder.id}`;
   return (
@@ -49,6 +50,11 @@ export function Figures(props: { summaries: Summary[]; live: Live; children?: Co
       <Figure label="In fail-safe" unit={ofInverters} tone={!!failsafes && "warning"}>
         {number(failsafes)}
       </Figure>
+      {unheard > 0 && (
+        <Figure label="In doubt" unit="not heard, so these figures cover only the rest" tone="warning">
+          {number(unheard)}
+        </Figure>
+      )}
       {props.children}
       <Age freshness={live.freshness} />
     </div>

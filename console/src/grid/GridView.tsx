@@ -88,6 +88,16 @@ function Tile({ summary, isLarge }: { summary: Summary; isLarge: boolean }) {
   );
 }
 
+/** A worse state must not hide that the row's figures are of only a part of the feeder. */
+function StateTags({ summary }: { summary: Summary }) {
+  const { word, tone } = feederState(summary);
+  return (
+    <>
+      <Tag tone={tone}>{word}</Tag> {summary.unheard > 0 && <Tag tone="warning">in doubt</Tag>}
+    </>
+  );
+}
+
 function columns(live: Live): (Column<Summary> | false)[] {
   return [
     {
@@ -95,7 +105,7 @@ function columns(live: Live): (Column<Summary> | false)[] {
       show: (it) => <a href={feederLink(it.feeder.id)}>{it.feeder.id}</a>,
       sort: (it) => it.feeder.id,
     },
-    { title: "State", show: (it) => <Tag tone={feederState(it).tone}>{feederState(it).word}</Tag>, sort: severity },
+    { title: "State", show: (it) => <StateTags summary={it} />, sort: severity },
     textColumn("Controller", (it) => it.feeder.controller),
     !!live.pu && { title: `Voltage, ${GAUGE_PU.from} to ${GAUGE_PU.to} pu`, show: (it) => <Gauge summary={it} /> },
     !!live.pu && numberColumn("Lowest pu", (it) => it.lowestPu, 3),

@@ -33,7 +33,7 @@ export type Summary = {
   withheld: number;
   curtailed: number;
   failsafes: number;
-  /** Buses with no voltage, and inverters with no setpoint. */
+  /** Buses with no voltage, and inverters that nobody speaks for. With any, the other figures are in doubt. */
   unheard: number;
 };
 
@@ -70,12 +70,14 @@ export const INVERTER_STATES = {
   normal: { word: "normal" },
   curtailed: { word: "curtailed", tone: "held" },
   failsafe: { word: "fail-safe", tone: "warning" },
+  presumed: { word: "presumed fail-safe", tone: "warning" },
   unheard: { word: "unheard", tone: "warning" },
 } satisfies Record<string, State>;
 
 export function inverterState({ id, ratedKw }: Inverter, live: Live): keyof typeof INVERTER_STATES {
   const sources = live.outputs.flatMap((output) => output.sources.get(id) ?? []);
   if (sources.length === 0) return live.freshness.unheard.length > 0 ? "unheard" : "normal";
+  if (sources.includes("presumed")) return "presumed";
   if (sources.some((source) => source !== "rule" && source !== "hold")) return "failsafe";
   return (live.limitKw?.get(id) ?? Infinity) < (ratedKw ?? 0) - ROUNDING_KW ? "curtailed" : "normal";
 }
@@ -106,8 +108,8 @@ export function summarize(feeder: Feeder, topology: Topology, live: Live): Summa
     ratedKw,
     withheld: ratedKw ? withheldKw! / ratedKw : 0,
     curtailed: inState("curtailed"),
-    failsafes: inState("failsafe"),
-    unheard: inState("unheard") + (live.pu ? feeder.buses.length - volts.length : 0),
+    failsafes: inState("failsafe") + inState("presumed"),
+    unheard: inState("unheard") + inState("presumed") + (live.pu ? feeder.buses.length - volts.length : 0),
   };
 }
 

@@ -2,8 +2,8 @@
 
 use poletop_language::{RelationId, Value};
 
-use crate::Reference;
 use crate::table::Cell;
+use crate::{Reference, Run};
 
 /// A row as it is known before any reading. Its measured columns are `None`: `peak("f1", _)` is `[Some("f1"), None]`.
 pub type Outline = Vec<Option<Value>>;
@@ -22,21 +22,28 @@ impl<'p> Reference<'p> {
         readings.filter(|&(node, ..)| is_behind[node]).map(|(_, input, row)| (input, row[0].text())).collect()
     }
 
-    /// The rows of a live view that any of these readings could affect.
-    pub fn rows_affected_by(&self, view: RelationId, readings: &[(RelationId, &str)]) -> Vec<Outline> {
-        self.first_affecting(view, readings).into_iter().map(|(row, _)| row).collect()
-    }
-
-    /// The same, for a view or an output. Each row comes with the place of the first of the readings that could affect it.
+    /// The rows of a view or an output that these readings could affect, each with the place of the first that could.
     pub fn first_affecting(&self, view: RelationId, readings: &[(RelationId, &str)]) -> Vec<(Outline, usize)> {
-        let nodes = readings.iter().map(|&(input, device)| self.skeleton.node(input, &[Cell::Text(device)]));
-        let marks = self.skeleton.spread(nodes);
+        let marks = self.spread_from(readings);
         let affected = self.skeleton.rows(view).filter_map(|(node, row)| Some((row, marks[node]?)));
         affected.map(|(row, first)| (self.outline(view, row), first as usize)).collect()
+    }
+
+    fn spread_from(&self, readings: &[(RelationId, &str)]) -> Vec<Option<u32>> {
+        self.skeleton.spread(readings.iter().map(|&(input, device)| self.skeleton.node(input, &[Cell::Text(device)])))
     }
 
     fn outline(&self, relation: RelationId, row: &[Cell]) -> Outline {
         let columns = self.program.relations[relation].columns.iter();
         columns.zip(row).map(|(column, cell)| (!column.measured).then(|| cell.value())).collect()
+    }
+}
+
+impl Run<'_, '_> {
+    /// The rows of a view that could depend on a fault, on a required reading that is missing, or on any of `unknown`.
+    pub fn doubtful_rows(&self, view: RelationId, unknown: &[(RelationId, &str)]) -> Vec<Outline> {
+        let (reference, marks) = (self.reference, self.reference.spread_from(unknown));
+        let doubtful = reference.skeleton.rows(view).filter(|&(node, _)| self.marked[node].or(marks[node]).is_some());
+        doubtful.map(|(_, row)| reference.outline(view, row)).collect()
     }
 }

@@ -14,7 +14,7 @@ pub struct Run<'r, 'p> {
     pub(crate) tables: Tables<'p>,
     marks: Vec<Mark<'p>>,
     /// By skeleton node: one of the marks that it could depend on.
-    marked: Vec<Option<u32>>,
+    pub(crate) marked: Vec<Option<u32>>,
 }
 
 pub(crate) enum Mark<'p> {

@@ -26,8 +26,8 @@ fn check(reference: &Reference, view: RelationId, all: &Readings) -> usize {
                 withheld.push((input, &**device));
             }
         }
-        let (partial, affected) = (reference.evaluate(&few).rows(view), reference.rows_affected_by(view, &withheld));
-        let is_sure = |row: &[Value]| !affected.iter().any(|outline| fits(outline, row));
+        let (partial, affected) = (reference.evaluate(&few).rows(view), reference.first_affecting(view, &withheld));
+        let is_sure = |row: &[Value]| !affected.iter().any(|(outline, _)| fits(outline, row));
         let name = &program.relations[view].name;
         assert!(partial.contains(wanted) && is_sure(wanted), "{name}{wanted:?}");
         assert!(whole.iter().filter(|row| is_sure(row)).eq(partial.iter().filter(|row| is_sure(row))), "{name}");

@@ -1,14 +1,18 @@
 //! Which devices an answer needs, and which of its rows are in doubt because some of them were not heard.
 
 use poletop_language::{Kind, Relation, RelationId};
+use poletop_protocol::report::Reading;
 use poletop_reference::Outline;
 use rustc_hash::FxHashSet;
 
-use crate::api::Cell;
+use crate::api::{Cell, Source, Table};
 use crate::readings::{Device, Live};
 use crate::selection::Keys;
 use crate::survey::Picture;
 use crate::world::Prepared;
+
+/// The first cells of each row that is in doubt. `None` is a cell that only readings can tell.
+pub type Doubtful = Vec<Vec<Option<Cell>>>;
 
 /// A state's candidates are never sent anywhere, so `ramp.command` is worked out as a view is.
 pub fn kind_to_show(relation: &Relation) -> Kind {
@@ -28,27 +32,41 @@ pub fn devices_behind<'w>(prepared: &'w Prepared, id: RelationId, keys: &Keys) -
     })
 }
 
-/// The rows that could depend on one of `devices` whose site was not heard, or whose required reading is missing.
-pub fn doubtful_rows(
+/// The readings of `devices` that cannot be done without: their site was not heard, or they are required. One that is
+/// outside its declared range is no reading.
+pub fn lacking<'w>(
     prepared: &Prepared,
-    id: RelationId,
-    devices: &[Device],
+    devices: &[Device<'w>],
     picture: &Picture,
     live: &Live,
-) -> Vec<Vec<Option<Cell>>> {
+) -> Vec<(RelationId, &'w str)> {
     let (relations, unheard) = (&prepared.program().relations, FxHashSet::from_iter(picture.unheard()));
-    let read: FxHashSet<_> = live.0.iter().flat_map(|(&id, all)| all.iter().map(move |it| (id, &*it.device))).collect();
+    let all = live.0.iter().flat_map(|(&id, all)| all.iter().map(move |reading| (id, reading)));
+    let read: FxHashSet<_> =
+        all.filter(|(id, it)| is_in_range(&relations[*id], it)).map(|(id, it)| (id, &*it.device)).collect();
     let is_lacking = |it: &&Device| {
-        let is_required = relations[it.relation].kind == Kind::Input { optional: false };
-        (is_required || unheard.contains(&it.site)) && !read.contains(&(it.relation, &**it.id))
+        let Kind::Input { optional } = relations[it.relation].kind else { return false };
+        (!optional || unheard.contains(&it.site)) && !read.contains(&(it.relation, &**it.id))
     };
-    let lacking: Vec<_> = devices.iter().filter(is_lacking).map(|it| (it.relation, &**it.id)).collect();
-    if kind_to_show(&relations[id]) != Kind::View || lacking.is_empty() {
-        return lacking.iter().map(|&(_, device)| vec![Some(Cell::Text(device.to_owned()))]).collect();
-    }
-    prepared.with_reference(|reference| reference.rows_affected_by(id, &lacking)).iter().map(cells).collect()
+    devices.iter().filter(is_lacking).map(|it| (it.relation, &**it.id)).collect()
 }
 
-fn cells(row: &Outline) -> Vec<Option<Cell>> {
+fn is_in_range(input: &Relation, reading: &Reading) -> bool {
+    let mut columns = input.columns[1..].iter().zip(&reading.values);
+    columns.all(|(column, &value)| column.range.is_none_or(|range| range.contains(value)))
+}
+
+pub fn doubtful_readings(lacking: &[(RelationId, &str)]) -> Doubtful {
+    lacking.iter().map(|&(_, device)| vec![Some(Cell::Text(device.to_owned()))]).collect()
+}
+
+/// Those that no gateway speaks for, and those that may not have reached the equipment.
+pub fn doubtful_setpoints(table: &Table) -> Doubtful {
+    let unsure = [Source::Presumed, Source::Unwritten].map(|source| Cell::Text(source.to_string()));
+    let rows = table.rows.iter().filter(|row| row.last().is_some_and(|source| unsure.contains(source)));
+    rows.map(|row| vec![row.first().cloned()]).collect()
+}
+
+pub fn cells(row: &Outline) -> Vec<Option<Cell>> {
     row.iter().map(|cell| cell.as_ref().map(Cell::from)).collect()
 }

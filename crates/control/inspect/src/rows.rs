@@ -4,7 +4,7 @@ use poletop_keeper::Snapshot;
 use poletop_language::Kind;
 
 use crate::api::{Devices, Freshness, GridModel, Relations, Rows};
-use crate::doubts::{devices_behind, doubtful_rows, kind_to_show};
+use crate::doubts::{devices_behind, doubtful_readings, doubtful_setpoints, kind_to_show, lacking};
 use crate::readings::Live;
 use crate::selection::{Keys, members};
 use crate::tables::{describe, dropped_table, evaluated_table, readings_table, setpoints_table, sheet_table};
@@ -15,7 +15,7 @@ impl Inspector {
         let world = self.world(snapshot)?;
         let program = world.in_force.program();
         let relations = program.relations.iter().map(|relation| describe(program, relation)).collect();
-        Ok(Relations { revision: world.revision.0, relations })
+        Ok(Relations { not_current: None, revision: world.revision.0, relations })
     }
 
     pub fn model(&self, snapshot: &Snapshot, only: Option<&str>) -> Result<GridModel, Error> {
@@ -41,7 +41,7 @@ impl Inspector {
                 wanted.is_empty() || wanted.iter().any(|&it| it == device || it == "_")
             });
             let freshness = Freshness { refresh_ms: 2_000, ..Freshness::default() };
-            return Ok(Rows { revision: world.revision.0, table, doubtful: Vec::new(), freshness });
+            return Ok(Rows { revision: world.revision.0, table, freshness, ..Rows::default() });
         }
         let names = program.relations.iter().map(|relation| relation.name.as_str());
         let id = program.relation_named(name).ok_or_else(|| Error::unknown("relation", name, names))?;
@@ -51,15 +51,20 @@ impl Inspector {
         let devices = devices_behind(prepared, id, &key);
         let picture = self.survey(&world, devices.iter().map(|device| device.site));
         let live = self.read(&picture, prepared, &devices);
-        let mut table = match kind_to_show(relation) {
-            Kind::Input { .. } => readings_table(program, id, &picture, &devices, &live),
-            Kind::Output { .. } => setpoints_table(program, id, &picture, &devices),
-            _ => evaluated_table(prepared, id, &live.for_reference(prepared)),
+        let lacking = lacking(prepared, &devices, &picture, &live);
+        let (mut table, mut doubtful) = match kind_to_show(relation) {
+            Kind::Input { .. } => (readings_table(program, id, &picture, &devices, &live), doubtful_readings(&lacking)),
+            Kind::Output { .. } => {
+                let table = setpoints_table(program, id, &picture, &devices);
+                let doubtful = doubtful_setpoints(&table);
+                (table, doubtful)
+            }
+            _ => evaluated_table(prepared, id, &live.for_reference(prepared), &lacking),
         };
         table.rows.retain(|row| key.matches(row));
-        let mut doubtful = doubtful_rows(prepared, id, &devices, &picture, &live);
         doubtful.retain(|row| key.could_match(row));
-        Ok(Rows { revision: world.revision.0, table, doubtful, freshness: live.freshness(&picture) })
+        let (revision, freshness) = (world.revision.0, live.freshness(&picture));
+        Ok(Rows { not_current: None, revision, table, doubtful, bad_keys: key.bad, freshness })
     }
 
     /// `of` is `TABLE:ID`.
@@ -81,6 +86,7 @@ impl Inspector {
         let live: Live = self.read(&picture, prepared, &devices);
         let of_kind = |is: fn(Kind) -> bool| program.relations.iter().enumerate().filter(move |(_, it)| is(it.kind));
         Ok(Devices {
+            not_current: None,
             revision: world.revision.0,
             readings: of_kind(Kind::is_input)
                 .map(|(id, _)| readings_table(program, id, &picture, &devices, &live))

@@ -4,7 +4,7 @@ use poletop_language::{Number, Relation, RelationId, Type};
 use rustc_hash::FxHashMap;
 
 use crate::Error;
-use crate::api::Cell;
+use crate::api::{BadKey, Cell};
 use crate::world::Prepared;
 
 use crate::tables::column_names;
@@ -15,28 +15,34 @@ pub struct Keys {
     /// Those that begin with an id or a text, by that, so that hundreds of keys cost no more than one.
     by_first: FxHashMap<String, Vec<Key>>,
     others: Vec<Key>,
+    pub bad: Vec<BadKey>,
 }
 
 impl Keys {
     /// Each line of CSV is a key, and no line at all asks for every row. One key that can match nothing is an error.
-    /// Among several it is left out, so that one retired inverter does not hide the rest.
+    /// Among several it is set apart, so that one retired inverter does not hide the rest.
     pub fn parse(prepared: &Prepared, relation: &Relation, lines: Option<&str>) -> Result<Keys, Error> {
         let lines = lines.unwrap_or_default().as_bytes();
         let mut reader = csv::ReaderBuilder::new().has_headers(false).flexible(true).from_reader(lines);
         let lines: Vec<_> = reader.records().flatten().collect();
-        let parsed = match &lines[..] {
-            [] => vec![Key(Vec::new())],
-            [line] => vec![Key::parse(prepared, relation, line)?],
-            lines => lines.iter().filter_map(|line| Key::parse(prepared, relation, line).ok()).collect(),
-        };
-        let mut keys = Keys::default();
-        for key in parsed {
-            match key.0.first() {
-                Some(Some(Cell::Text(first))) => keys.by_first.entry(first.clone()).or_default().push(key),
-                _ => keys.others.push(key),
+        let mut keys = Keys { others: Vec::from_iter(lines.is_empty().then(|| Key(Vec::new()))), ..Keys::default() };
+        for line in &lines {
+            match Key::parse(prepared, relation, line) {
+                Ok(key) => keys.add(key),
+                Err(error) if lines.len() == 1 => return Err(error),
+                Err(error) => {
+                    keys.bad.push(BadKey { key: line.iter().map(str::to_owned).collect(), why: error.to_string() })
+                }
             }
         }
         Ok(keys)
+    }
+
+    fn add(&mut self, key: Key) {
+        match key.0.first() {
+            Some(Some(Cell::Text(first))) => self.by_first.entry(first.clone()).or_default().push(key),
+            _ => self.others.push(key),
+        }
     }
 
     pub fn matches(&self, row: &[Cell]) -> bool {
@@ -59,7 +65,7 @@ struct Key(Vec<Option<Cell>>);
 
 impl Key {
     fn parse(prepared: &Prepared, relation: &Relation, cells: &csv::StringRecord) -> Result<Key, Error> {
-        if cells.len() > relation.columns.len() {
+        if cells.len() > relation.columns.len() && *cells != ["_"][..] {
             let columns = column_names(relation, None).join(", ");
             return Err(Error::Refused(format!("the key is longer than a row of {}({columns})", relation.name)));
         }

@@ -30,6 +30,7 @@ impl Inspector {
         let (in_force, shadow) = (&world.in_force, world.shadow(snapshot)?);
         let Compared { pairs, live, freshness } = self.compare(&world, shadow);
         Ok(Comparison {
+            not_current: None,
             revision: world.revision.0,
             in_force: in_force.program().source.name.clone(),
             shadow: shadow.program().source.name.clone(),

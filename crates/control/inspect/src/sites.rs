@@ -14,7 +14,12 @@ impl Inspector {
         let picture = self.survey(&world, 0..world.sites.len());
         picture.wait_for_all(self);
         let sites = picture.sites.iter().map(|&site| describe(&picture, site, snapshot.due)).collect();
-        Ok(Sites { revision: world.revision.0, sites, refresh_ms: picture.refresh.as_millis() as u32 })
+        Ok(Sites {
+            not_current: None,
+            revision: world.revision.0,
+            sites,
+            refresh_ms: picture.refresh.as_millis() as u32,
+        })
     }
 }
 

@@ -7,6 +7,7 @@ use poletop_protocol::report::Reading;
 use rustc_hash::FxHashMap;
 
 use crate::api::{self, Cell, CommandKind, Table};
+use crate::doubts::{Doubtful, cells};
 use crate::readings::{Device, Live};
 use crate::setpoints::Standing;
 use crate::survey::Picture;
@@ -39,11 +40,23 @@ pub fn sheet_table(name: &str, sheet: &Sheet) -> Table {
     Table { name: name.to_owned(), columns: sheet.header().map(str::to_owned).collect(), rows: rows.collect() }
 }
 
-pub fn evaluated_table(prepared: &Prepared, id: RelationId, readings: &Readings) -> Table {
+/// With the rows that could depend on a fault, or on a reading that is `lacking`.
+pub fn evaluated_table(
+    prepared: &Prepared,
+    id: RelationId,
+    readings: &Readings,
+    lacking: &[(RelationId, &str)],
+) -> (Table, Doubtful) {
     let relation = &prepared.program().relations[id];
-    let rows = prepared.with_reference(|reference| reference.evaluate(readings).rows(id));
+    let (rows, doubtful) = prepared.with_reference(|reference| {
+        let run = reference.evaluate(readings);
+        (run.rows(id), run.doubtful_rows(id, lacking))
+    });
     let rows = rows.iter().map(|row| row.iter().map(Cell::from).collect()).collect();
-    Table { name: relation.name.clone(), columns: column_names(relation, None), rows }
+    (
+        Table { name: relation.name.clone(), columns: column_names(relation, None), rows },
+        doubtful.iter().map(cells).collect(),
+    )
 }
 
 /// A state has one more column, for the command that its gateway is carrying out.

@@ -45,6 +45,7 @@ impl Inspector {
         plans.into_iter().for_each(|plan| self.capture(&world, plan));
         let deadline = Instant::now() + GIVE_UP_AFTER;
         Ok(Why {
+            not_current: None,
             revision: world.revision.0,
             program: world.in_force.program().source.name.clone(),
             device: device.to_owned(),

@@ -78,3 +78,16 @@ pub fn access_needed(change: &Change) -> Access {
         | Change::RevokeOperator { .. } => Access::Administer,
     }
 }
+
+/// How an answer begins if its keeper cannot show that it has all that was saved. The reason follows.
+const NOT_CURRENT: &str = "{\"not_current\":";
+
+/// Puts `not_current` first in a JSON object. An answer may be megabytes that many viewers share, so it is not parsed.
+pub fn mark_as_not_current(object: &[u8], why: &str) -> Vec<u8> {
+    let why = serde_json::to_vec(why).expect("a text always encodes");
+    [NOT_CURRENT.as_bytes(), &why, b",", object.strip_prefix(b"{").unwrap_or(object)].concat()
+}
+
+pub fn is_marked_as_not_current(answer: &[u8]) -> bool {
+    answer.starts_with(NOT_CURRENT.as_bytes())
+}

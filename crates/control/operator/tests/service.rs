@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use poletop_edge::keeper::Keeper;
+use poletop_inspect::api::Rows;
 use poletop_language::Grid;
 use poletop_operator::api::SignedChange;
 use poletop_operator::{
@@ -27,6 +28,8 @@ struct Cluster {
     addresses: [SocketAddr; 4],
     services: Arc<Mutex<BTreeMap<NodeId, Service>>>,
     outputs: Sender<(NodeId, Output)>,
+    /// No message reaches this keeper or leaves it, though its API answers.
+    cut_off: Arc<Mutex<Option<NodeId>>>,
     /// All but their messages to each other.
     said: Arc<Mutex<Vec<Output>>>,
     folder: tempfile::TempDir,
@@ -38,11 +41,20 @@ impl Cluster {
         let addresses = listeners.map(|listener| listener.local_addr().unwrap());
         let (outputs, heard) = mpsc::channel();
         let (authority, folder) = (Authority::generate().unwrap(), tempfile::tempdir().unwrap());
-        let cluster = Cluster { authority, addresses, services: Arc::default(), outputs, said: Arc::default(), folder };
-        let (services, said) = (cluster.services.clone(), cluster.said.clone());
+        let cluster = Cluster {
+            authority,
+            addresses,
+            services: Arc::default(),
+            outputs,
+            said: Arc::default(),
+            cut_off: Arc::default(),
+            folder,
+        };
+        let (services, said, cut_off) = (cluster.services.clone(), cluster.said.clone(), cluster.cut_off.clone());
         thread::spawn(move || {
             for (from, output) in heard {
                 match output {
+                    Output::Send { to, .. } if cut_off.lock().unwrap().is_some_and(|it| it == from || it == to) => {}
                     Output::Send { to, bytes } => {
                         if let Some(service) = services.lock().unwrap().get(&to) {
                             service.deliver(from, bytes);
@@ -273,4 +285,30 @@ fn a_change_that_is_read_after_its_time_is_not_saved() {
     eventually(|| post("late", 0).contains("its time ran out"));
     assert_eq!(client.facts().unwrap().revision, 1);
     eventually(|| post("in time", 100_000).contains("saved"));
+}
+
+#[test]
+fn clients_leave_a_keeper_that_is_cut_off_and_with_no_other_its_answers_say_so() {
+    let cluster = Cluster::running();
+    let (watcher, console) = (cluster.client(Access::View), cluster.client(Access::View));
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+    let watched = || watcher.rows("exempt", &[]).unwrap();
+    let relayed = || {
+        let answer = runtime.block_on(console.relay(hyper::Method::GET, "/v1/rows/exempt".into(), Default::default()));
+        answer.ok().and_then(|(_, body)| serde_json::from_slice::<Rows>(&body).ok())
+    };
+    eventually(|| watched().not_current.is_none() && relayed().is_some_and(|it| it.not_current.is_none()));
+
+    let leader = watcher.status().unwrap().name;
+    *cluster.cut_off.lock().unwrap() = Some(NodeId::of(&leader));
+    let Outcome::Saved { revision, .. } = cluster.client(Access::Operate).change(exempt("f1i0")) else { panic!() };
+    let is_up_to_date = |rows: Rows| {
+        assert!(rows.revision == revision || rows.not_current.is_some(), "an old answer passes for current");
+        rows.revision == revision && rows.not_current.is_none()
+    };
+    eventually(|| is_up_to_date(watched()));
+    eventually(|| relayed().is_some_and(is_up_to_date));
+
+    (0..3).filter(|&at| NAMES[at] != leader).for_each(|at| cluster.stop(at));
+    assert!(watched().not_current.is_some_and(|why| why.contains("may lack the newest")));
 }

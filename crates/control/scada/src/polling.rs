@@ -72,14 +72,40 @@ impl Query {
     }
 
     fn try_to_ask(&self, points: &Points, client: &Client) -> Result<Found, String> {
-        let keys: Vec<_> = self.points.iter().map(|&id| &points.all[id].key[..]).unique().collect();
+        let keys = self.keys(points, client)?;
         let asked = Instant::now();
-        let rows = client.rows_with_any(&self.relation, &keys).map_err(|error| error.to_string())?;
+        let rows = client.rows_with_any(&self.relation, &keys.iter().map(Vec::as_slice).unique().collect_vec());
+        self.read(points, &keys, &rows.map_err(|error| error.to_string())?, asked)
+    }
+
+    /// By point. Those that masters set name their cells, so the order of the columns is needed to make keys of them.
+    fn keys(&self, points: &Points, client: &Client) -> Result<Vec<Vec<String>>, String> {
+        let points = || self.points.iter().map(|&id| &points.all[id]);
+        let mut columns = Vec::new();
+        if points().any(|point| !point.row.is_empty()) {
+            let relations = client.relations().map_err(|error| error.to_string())?.relations;
+            columns.extend(relations.into_iter().filter(|it| it.name == self.relation).flat_map(|it| it.columns));
+        }
+        let key = |point: &Point| match point.row.is_empty() {
+            true => point.key.clone(),
+            false => columns.iter().map(|it| point.row.get(&it.name).map_or("_", String::as_str).to_owned()).collect(),
+        };
+        Ok(points().map(key).collect())
+    }
+
+    /// An answer from a keeper that may lack the newest program and facts is as good as none.
+    pub fn read(&self, points: &Points, keys: &[Vec<String>], rows: &Rows, asked: Instant) -> Result<Found, String> {
+        if let Some(why) = &rows.not_current {
+            return Err(why.clone());
+        }
         // The keeper may have shared an answer that was up to one refresh old.
         let age_ms = u64::from(rows.freshness.oldest_ms.unwrap_or(0)) + u64::from(rows.freshness.refresh_ms);
         let as_of = asked.checked_sub(Duration::from_millis(age_ms)).ok_or("its readings are too old")?;
-        let sample = |id: PointId| value_of(&points.all[id], &rows).map(|value| Sample { value, as_of });
-        Ok(self.points.iter().map(|&id| (id, sample(id))).collect())
+        let sample = |id: PointId, key: &[String]| match rows.bad_keys.iter().find(|bad| bad.key == key) {
+            Some(bad) => Err(bad.why.clone()),
+            None => value_of(&points.all[id], rows).map(|value| Sample { value, as_of }),
+        };
+        Ok(self.points.iter().zip(keys).map(|(&id, key)| (id, sample(id, &key[..]))).collect())
     }
 }
 
@@ -102,7 +128,9 @@ pub fn value_of(point: &Point, Rows { table, doubtful, .. }: &Rows) -> Result<f6
         wanted.iter().all(|&(at, text)| cell_at(at).is_none_or(|cell| is_written_as(&cell, text)))
     };
     if doubtful.iter().any(|row| is_wanted_among(&|at| row.get(at).cloned().flatten())) {
-        return Err("it could depend on a site that is not heard, or on a reading that is missing".to_owned());
+        return Err(
+            "it could depend on something that is not heard, on a reading that is missing, or on a fault".to_owned()
+        );
     }
     let mut rows = table.rows.iter().filter(|row| is_wanted_among(&|at| row.get(at).cloned()));
     let Some(column) = column else { return Ok(f64::from(rows.next().is_some())) };

@@ -7,7 +7,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use poletop_inspect::api::Relation;
+use poletop_inspect::api::{BadKey, Relation, Rows, Table};
 use poletop_operator::api::FactRow;
 use poletop_operator::{Change, Outcome};
 
@@ -15,7 +15,7 @@ use crate::commands::{Commands, Keepers, Origin, Verdict};
 use crate::iec104::link::LinkLayer;
 use crate::iec104::session::Session;
 use crate::image::{Image, Sample};
-use crate::{Points, Station, modbus};
+use crate::{Points, Station, modbus, polling};
 
 const EXAMPLE: &str = include_str!("../../../../examples/scada/village.toml");
 const MASTER: SocketAddr = SocketAddr::new(std::net::IpAddr::V4(std::net::Ipv4Addr::LOCALHOST), 1);
@@ -60,6 +60,24 @@ fn set(ioa: u16, value: f32, is_select: bool) -> Vec<u8> {
 
 fn causes(session: &mut Session) -> Vec<u8> {
     session.take_replies().iter().map(|reply| reply[2]).collect()
+}
+
+#[test]
+fn a_point_is_not_off_if_its_key_names_nothing_or_its_keeper_is_not_current() {
+    let points =
+        "modbus = { listen = '127.0.0.1:0' }\n[[indication]]\nname = 'it'\nrelation = 'over'\nkey = ['F2']\nmodbus = 0";
+    let (points, key) = (Points::parse(points).unwrap(), vec!["F2".to_owned()]);
+    let value = |rows: Rows| {
+        let rows = Rows { table: Table { columns: vec!["feeder".into()], ..Table::default() }, ..rows };
+        let found = polling::queries(&points)[0].read(&points, std::slice::from_ref(&key), &rows, Instant::now());
+        found.ok().and_then(|found| found[0].1.as_ref().ok().map(|sample| sample.value))
+    };
+    assert_eq!(value(Rows::default()), Some(0.0));
+    assert_eq!(
+        value(Rows { bad_keys: vec![BadKey { key: key.clone(), why: String::new() }], ..Rows::default() }),
+        None
+    );
+    assert_eq!(value(Rows { not_current: Some(String::new()), ..Rows::default() }), None);
 }
 
 #[test]

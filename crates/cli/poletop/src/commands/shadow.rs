@@ -33,6 +33,7 @@ impl Shadow {
 pub fn lines(comparison: &Comparison) -> Vec<String> {
     let Comparison { in_force, shadow, outputs, differences, missing_readings, freshness, .. } = comparison;
     let mut lines = heading(format!("If {shadow} were in force in place of {in_force}"), freshness);
+    lines.extend(super::watch::warning(&comparison.not_current));
     lines.extend(
         missing_readings.iter().map(|(input, count)| format!("It would lack {input} from {count} of its devices.")),
     );

@@ -42,7 +42,12 @@ pub fn summary(answer: &api::Sites) -> String {
     let silent: Vec<String> = answer.sites.iter().flat_map(|site| site.silent_gateways.clone()).collect();
     let silent = (!silent.is_empty()).then(|| format!("; silent gateways: {} ({})", silent.len(), some_of(&silent)));
     let states = by_state.iter().map(part).collect::<Vec<_>>().join(", ");
-    format!("{states}{}; setpoints at fail-safe: {failsafes}", silent.unwrap_or_default())
+    let warning = super::watch::warning(&answer.not_current).map(|warning| format!(". {warning}"));
+    format!(
+        "{states}{}; setpoints at fail-safe: {failsafes}{}",
+        silent.unwrap_or_default(),
+        warning.unwrap_or_default()
+    )
 }
 
 /// One sentence for each reason why live sites still lack a saved revision.

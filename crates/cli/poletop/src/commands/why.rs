@@ -30,7 +30,10 @@ impl Why {
             return super::why_then::run(&self.cluster, &self.device, at);
         }
         let why = self.cluster.client()?.why(&self.device)?;
-        self.cluster.print(&why, |why| why.outputs.iter().flat_map(|account| self.lines(why, account)).collect())?;
+        self.cluster.print(&why, |why| {
+            let accounts = why.outputs.iter().flat_map(|account| self.lines(why, account));
+            super::watch::warning(&why.not_current).into_iter().chain(accounts).collect()
+        })?;
         let disagrees = why.outputs.iter().any(|account| account.disagreement.is_some());
         Ok(if disagrees { ExitCode::FAILURE } else { ExitCode::SUCCESS })
     }

@@ -52,6 +52,9 @@ pub struct ShadowQuery {
 /// Both programs are run on the same live readings, so each difference is due to the program alone.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Comparison {
+    /// Set if the keeper that answered cannot show that it has all that was saved. It says why.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub not_current: Option<String>,
     pub revision: u64,
     pub in_force: String,
     pub shadow: String,

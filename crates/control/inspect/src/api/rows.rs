@@ -1,5 +1,7 @@
 //! The grid as one database.
 
+use std::collections::{HashMap, HashSet};
+
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 
@@ -11,7 +13,7 @@ pub enum Cell {
     Text(String),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Table {
     pub name: String,
     pub columns: Vec<String>,
@@ -20,6 +22,9 @@ pub struct Table {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Relations {
+    /// Set if the keeper that answered cannot show that it has all that was saved. It says why.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub not_current: Option<String>,
     pub revision: u64,
     pub relations: Vec<Relation>,
 }
@@ -53,15 +58,28 @@ pub struct RowsQuery {
 }
 
 /// Inputs and outputs have the extra columns that they have in `Devices`.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Rows {
+    /// Set if the keeper that answered cannot show that it has all that was saved. It says why.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub not_current: Option<String>,
     pub revision: u64,
     pub table: Table,
     /// The first cells of each row that may be wrong or wrongly absent, because it could depend on a site that was not
-    /// heard or on a required reading that is missing. `null` stands for a cell that only readings can tell.
+    /// heard, on a required reading that is missing or out of its range, or on a rule that had a fault. So is a setpoint
+    /// that is only presumed. `null` stands for a cell that only readings can tell.
     #[serde(default)]
     pub doubtful: Vec<Vec<Option<Cell>>>,
+    /// Of several keys, those that no row could ever have, each with the reason. One such key alone is an error.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub bad_keys: Vec<BadKey>,
     pub freshness: Freshness,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct BadKey {
+    pub key: Vec<String>,
+    pub why: String,
 }
 
 /// How far the readings behind an answer can be trusted.
@@ -85,6 +103,9 @@ pub struct DevicesQuery {
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Devices {
+    /// Set if the keeper that answered cannot show that it has all that was saved. It says why.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub not_current: Option<String>,
     pub revision: u64,
     /// One for each input: its columns, then `age_ms`. A missing reading has no row. A state has `command` too.
     pub readings: Vec<Table>,
@@ -108,6 +129,27 @@ pub struct ModelQuery {
 pub struct GridModel {
     pub revision: u64,
     pub tables: Vec<Table>,
+}
+
+/// [`Rows::doubtful`], made ready for looking up many rows: by the columns that are known, the cells in those.
+pub struct Doubts(HashMap<Vec<usize>, HashSet<Vec<String>>>);
+
+impl Doubts {
+    pub fn of(doubtful: &[Vec<Option<Cell>>]) -> Doubts {
+        let mut by_columns = HashMap::<_, HashSet<_>>::new();
+        for row in doubtful {
+            let (columns, cells) =
+                row.iter().enumerate().filter_map(|(at, cell)| Some((at, cell.as_ref()?.to_string()))).unzip();
+            by_columns.entry(columns).or_default().insert(cells);
+        }
+        Doubts(by_columns)
+    }
+
+    pub fn cover(&self, row: &[Cell]) -> bool {
+        let cells_in =
+            |columns: &[usize]| Vec::from_iter(columns.iter().filter_map(|&at| row.get(at)).map(Cell::to_string));
+        self.0.iter().any(|(columns, doubtful)| doubtful.contains(&cells_in(columns)))
+    }
 }
 
 impl std::fmt::Display for Cell {

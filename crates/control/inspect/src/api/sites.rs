@@ -5,6 +5,9 @@ use utoipa::ToSchema;
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Sites {
+    /// Set if the keeper that answered cannot show that it has all that was saved. It says why.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub not_current: Option<String>,
     pub revision: u64,
     /// One for each controller, in the order of `controller.csv`.
     pub sites: Vec<Site>,

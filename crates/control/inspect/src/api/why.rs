@@ -7,6 +7,9 @@ use super::Cell;
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Why {
+    /// Set if the keeper that answered cannot show that it has all that was saved. It says why.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub not_current: Option<String>,
     /// The keepers' newest.
     pub revision: u64,
     pub program: String,

@@ -217,3 +217,32 @@ fn states_timers_held_outputs_and_alarms_are_shown() {
     assert_eq!((held.setpoint, held.command.unwrap().kind), (None, CommandKind::Hold));
     assert_eq!(village.why("tap", "f1b2", by_rule).setpoint.unwrap().value, 4.0);
 }
+
+#[test]
+fn a_presumed_setpoint_a_reading_out_of_range_and_a_fault_put_rows_in_doubt() {
+    let village = Village::start(&format!(
+        "{LIMIT} input voltage(bus; pu: 2..3) at bus optional. limit(I, 2) if inverter(I, B, _), not voltage(B, _).
+        unread(F, count) if bus(B, F, _), not voltage(B, _).
+        ratio(F, 1 / (N - 20)) if unread(F, N)."
+    ));
+    let doubtful = |relation, key| {
+        let rows = village.inspector.rows(&village.snapshot, relation, key).unwrap().doubtful;
+        rows.iter().map(|row| row[0].as_ref().unwrap().to_string()).collect::<Vec<_>>()
+    };
+    // The first feeder has twenty buses.
+    until(|| doubtful("ratio", None), |rows| *rows == ["f1"]);
+    until(|| doubtful("limit", Some("f1i11")), Vec::is_empty);
+    village.cut_off(&["bus/f1b5"]);
+    until(|| doubtful("limit", Some("f1i11")), |rows| *rows == ["f1i11"]);
+
+    let village = Village::start(&format!("{LIMIT} input voltage(bus; pu: 2..3) at bus. {FEEDER_SUM}"));
+    let read = || village.inspector.rows(&village.snapshot, "voltage", Some("f1b1")).unwrap();
+    assert_eq!(until(read, |it| it.table.rows.len() == 1).doubtful.len(), 1);
+}
+
+#[test]
+fn a_key_that_names_nothing_is_reported_among_others_too() {
+    let village = Village::start(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"));
+    let rows = village.inspector.rows(&village.snapshot, "total", Some("F2\n_")).unwrap();
+    assert_eq!(Vec::from_iter(rows.bad_keys.iter().map(|it| &it.key)), [&["F2"]]);
+}

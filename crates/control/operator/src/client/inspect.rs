@@ -1,5 +1,7 @@
 //! Looking inside the cluster: through the leader, or with none, through whichever keeper knows most.
 
+use std::time::Duration;
+
 use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use poletop_inspect::api::{
     Checked, Comparison, Deploys, Devices, Draft, GridModel, Periods, PeriodsQuery, Preview, Relations, Rows, Sites,
@@ -11,7 +13,11 @@ use tokio::time::{Instant, sleep};
 use super::http::Call;
 use super::search::Search;
 use super::{Client, Error, PAUSE, STATUS_PATIENCE, block_on};
-use crate::api::{Answer, Change, ProgramText};
+use crate::api::{Answer, Change, ProgramText, is_marked_as_not_current};
+
+/// With no leader, a search for one takes this long, and one is made this often. In between, the best keeper will do.
+const SEARCH_FOR: Duration = Duration::from_millis(1_500);
+const SEARCH_AFTER: Duration = Duration::from_secs(3);
 
 impl Client {
     pub fn relations(&self) -> Result<Relations, Error> {
@@ -26,8 +32,11 @@ impl Client {
     /// Those that begin with any of these keys. All the keys together must fit in a URL.
     pub fn rows_with_any(&self, relation: &str, keys: &[&[String]]) -> Result<Rows, Error> {
         let quoted = |cell: &String| format!("\"{}\"", cell.replace('"', "\"\""));
-        let lines: Vec<_> = keys.iter().map(|key| key.iter().map(quoted).collect::<Vec<_>>().join(",")).collect();
-        let lines = if keys.iter().any(|key| key.is_empty()) { String::new() } else { lines.join("\n") };
+        let line = |key: &&[String]| match key {
+            [] => "_".to_owned(),
+            cells => cells.iter().map(quoted).collect::<Vec<_>>().join(","),
+        };
+        let lines = keys.iter().map(line).collect::<Vec<_>>().join("\n");
         self.look(&Call::get(format!("/v1/rows/{}?key={}", escape(relation), escape(&lines))))
     }
 
@@ -91,6 +100,7 @@ impl Client {
                 let keeper = &self.profile.keepers[place];
                 match call.clone().make(keeper, &self.profile.credentials, deadline - Instant::now()).await {
                     Ok((code, body)) if code.is_server_error() => error.note_answer(code, &body),
+                    Ok((_, body)) if self.moves_on(place, &body, deadline).await => continue,
                     Ok((code, body)) => {
                         let reason = || match serde_json::from_slice(&body) {
                             Ok(Answer::Refused { reason }) => reason,
@@ -107,6 +117,19 @@ impl Client {
         })
     }
 
+    /// If a keeper's answer says that it is not current, looks for one that is. Says whether to ask again.
+    pub(super) async fn moves_on(&self, place: usize, answer: &[u8], deadline: Instant) -> bool {
+        let settled = self.settled.lock().ok().and_then(|settled| *settled);
+        let is_the_best = settled.is_some_and(|(best, at)| best == place && at.elapsed() < SEARCH_AFTER);
+        if is_the_best || !is_marked_as_not_current(answer) {
+            return false;
+        }
+        self.remember(None);
+        let mut error = Error { reason: String::new(), in_doubt: false };
+        self.find_any_keeper(deadline.min(Instant::now() + SEARCH_FOR), &mut error).await;
+        true
+    }
+
     pub(super) async fn find_any_keeper(&self, deadline: Instant, error: &mut Error) -> Option<usize> {
         if let Some(known) = self.leader.lock().ok().and_then(|leader| *leader) {
             return Some(known);
@@ -116,6 +139,9 @@ impl Client {
         error.reason = search.why_no_leader();
         let best = search.best().map(|(place, _)| place);
         self.remember(best);
+        if let Ok(mut settled) = self.settled.lock() {
+            *settled = best.map(|best| (best, Instant::now()));
+        }
         best
     }
 }

@@ -37,6 +37,8 @@ pub struct Client {
     deadline: Option<Instant>,
     /// The place in the profile of the last keeper that answered as the leader.
     leader: Arc<Mutex<Option<usize>>>,
+    /// Where the last search for a keeper to look through ended, and when.
+    settled: Mutex<Option<(usize, Instant)>>,
     /// Kept open for [`Client::relay`], each with the place of its keeper.
     idle: Mutex<Vec<(usize, Connection)>>,
 }
@@ -68,7 +70,14 @@ pub fn default_profile() -> Option<PathBuf> {
 
 impl Client {
     pub fn new(profile: Profile) -> Client {
-        Client { profile, patience: PATIENCE, deadline: None, leader: Arc::default(), idle: Mutex::default() }
+        Client {
+            profile,
+            patience: PATIENCE,
+            deadline: None,
+            leader: Arc::default(),
+            settled: Mutex::default(),
+            idle: Mutex::default(),
+        }
     }
 
     /// A client of the same cluster and operator, which can have a patience of its own.

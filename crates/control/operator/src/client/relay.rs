@@ -4,7 +4,6 @@ use std::sync::{MutexGuard, PoisonError};
 
 use hyper::body::Bytes;
 use hyper::{Method, StatusCode};
-use tokio::time::Instant;
 
 use super::http::{Call, Connection};
 use super::{Client, Error};
@@ -18,10 +17,11 @@ impl Client {
         let call = Call::new(method, path, body);
         let mut error = Error { reason: "no keeper was asked".to_owned(), in_doubt: false };
         // Once to the keeper that answered last time, and once to the best that a new search finds.
-        for _ in 0..2 {
-            let Some(place) = self.find_any_keeper(Instant::now() + self.patience, &mut error).await else { break };
+        for is_first in [true, false] {
+            let Some(place) = self.find_any_keeper(self.give_up_at(), &mut error).await else { break };
             match self.exchange(place, call.clone()).await {
                 Ok((code, body)) if code.is_server_error() => error.note_answer(code, &body),
+                Ok((_, body)) if is_first && self.moves_on(place, &body, self.give_up_at()).await => continue,
                 Ok(answer) => return Ok(answer),
                 Err(reason) => error.note(reason, false),
             }

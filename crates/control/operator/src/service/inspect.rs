@@ -16,7 +16,6 @@ use super::auth::{Caller, Changer, Refusal, refusal};
 use super::compiler::Question;
 use super::routes::Api;
 use super::viewers::Encoded;
-use super::worker::Input;
 use crate::api::{Answer, Change, MAX_DRAFT_BYTES, ProgramText};
 
 type Looked = Result<Response, Refusal>;
@@ -107,7 +106,7 @@ async fn shadow(State(api): State<Api>, _: Caller, Query(query): Query<ShadowQue
 /// The deploys that the keepers still have.
 #[utoipa::path(get, path = "/v1/deploys", responses((status = 200, body = Deploys)))]
 async fn deploys(State(api): State<Api>, _: Caller) -> Looked {
-    Ok(Json(poletop_inspect::deploys(&api.ask(Input::Snapshot).await?)).into_response())
+    api.look(async |now| Json(poletop_inspect::deploys(&now)).into_response()).await
 }
 
 /// The text of the program that was in force at a revision.
@@ -116,8 +115,8 @@ async fn deploys(State(api): State<Api>, _: Caller) -> Looked {
     (status = 404, body = Answer),
 ))]
 async fn program(State(api): State<Api>, _: Caller, Path(revision): Path<u64>) -> Looked {
-    let program = poletop_inspect::program_at(&api.ask(Input::Snapshot).await?, revision);
-    Ok(Encoded::of(program.map(|program| (0, program))).into_response())
+    let program = |now| poletop_inspect::program_at(&now, revision).map(|program| (0, program));
+    api.look(async |now| Encoded::of(program(now)).into_response()).await
 }
 
 /// Checks a draft and, if asked, plans it. Nothing is saved. It needs the role operate, since compiling is real work.
@@ -160,6 +159,5 @@ async fn periods(State(api): State<Api>, _: Changer, body: Result<Json<PeriodsQu
 }
 
 async fn look(api: Api, question: Question) -> Looked {
-    let snapshot = api.ask(Input::Snapshot).await?;
-    Ok(api.inspectors.answer(snapshot, question).await)
+    api.look(|now| api.inspectors.answer(now, question)).await
 }

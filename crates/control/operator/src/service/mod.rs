@@ -8,6 +8,7 @@ mod auth;
 mod compiler;
 mod connections;
 mod console;
+mod currency;
 mod deadline;
 mod heap;
 mod history;

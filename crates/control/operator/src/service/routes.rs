@@ -6,6 +6,7 @@ use std::sync::mpsc::SyncSender;
 use axum::extract::rejection::JsonRejection;
 use axum::extract::{DefaultBodyLimit, Query, State};
 use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use poletop_keeper::Snapshot;
@@ -17,6 +18,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::auth::{Caller, Changer, Refusal, refusal};
+use super::currency::{self, Currency};
 use super::deadline::Deadline;
 use super::viewers::Inspectors;
 use super::worker::Input;
@@ -33,6 +35,7 @@ pub struct Api {
     keeper: SyncSender<Input>,
     trust: Trust,
     pub inspectors: Arc<Inspectors>,
+    currency: Arc<Currency>,
 }
 
 fn paths() -> OpenApiRouter<Api> {
@@ -63,7 +66,12 @@ pub fn openapi() -> utoipa::openapi::OpenApi {
 pub fn router(keeper: SyncSender<Input>, trust: Trust, inspectors: Arc<Inspectors>) -> Router {
     let router = Router::from(paths()).route("/openapi.json", get(async |_: Caller| Json(openapi())));
     let router = router.route("/console/{file}", get(super::console::file));
-    router.layer(DefaultBodyLimit::max(MAX_BODY_BYTES)).with_state(Api { keeper, trust, inspectors })
+    router.layer(DefaultBodyLimit::max(MAX_BODY_BYTES)).with_state(Api {
+        keeper,
+        trust,
+        inspectors,
+        currency: Arc::default(),
+    })
 }
 
 /// Saves a change: a deploy, a fact, a rollback, a shadow program, a new keeper or a revocation.
@@ -126,8 +134,9 @@ async fn programs(State(api): State<Api>, _: Caller) -> Result<Json<Programs>, R
 
 /// This keeper's own view, which it gives even with no leader.
 #[utoipa::path(get, path = "/v1/status", responses((status = 200, body = Status)))]
-async fn status(State(api): State<Api>, _: Caller) -> Result<Json<Status>, Refusal> {
-    api.ask(Input::Status).await.map(Json)
+async fn status(State(api): State<Api>, _: Caller) -> Result<Response, Refusal> {
+    let status = api.ask(Input::Status).await?;
+    Ok(currency::mark(Json(&status).into_response(), currency::doubt_of(&status.name, status.role)).await)
 }
 
 impl Api {
@@ -136,6 +145,16 @@ impl Api {
         let busy = Unavailable { reason: "the keeper is too busy".to_owned(), leader: None };
         self.keeper.try_send(input(reply)).map_err(|_| respond(Answer::Unavailable(busy)))?;
         replied.await.map_err(|_| stopping())
+    }
+
+    /// From this keeper's own ledger, with or without a leader. The answer says if that may be out of date.
+    pub async fn look<F: Future<Output = Response>>(
+        &self,
+        answer: impl FnOnce(Snapshot) -> F,
+    ) -> Result<Response, Refusal> {
+        let doubt = self.currency.doubt(self).await;
+        let snapshot = self.ask(Input::Snapshot).await?;
+        Ok(currency::mark(answer(snapshot).await, doubt).await)
     }
 
     /// Linearizable: it shows every change that was saved before the call.

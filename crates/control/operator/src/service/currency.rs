@@ -1,0 +1,62 @@
+//! Whether this keeper can show that it has all that was saved. Only a leader can, by hearing from a majority.
+//!
+//! Any keeper answers those who look, since a grid with no leader must still be seen. But one that is cut off does not
+//! know what it has missed, so the answers of all others say `not_current`.
+
+use std::time::Duration;
+
+use axum::body::{Body, to_bytes};
+use axum::response::Response;
+use poletop_keeper::Role;
+use tokio::sync::Mutex;
+use tokio::time::{Instant, timeout};
+
+use super::routes::Api;
+use super::worker::Input;
+use crate::api::mark_as_not_current;
+
+/// Two round trips on mesh radio.
+const ANSWER_WITHIN: Duration = Duration::from_millis(2_500);
+/// So that viewers, however many, cost the keepers' links two round trips a second at most.
+const SHARED_FOR: Duration = Duration::from_millis(500);
+
+/// Why this keeper may lack what was saved. `None` if it has shown that it does not.
+pub type Doubt = Option<String>;
+
+/// The last answer to that, and until when it serves.
+#[derive(Default)]
+pub struct Currency(Mutex<Option<(Instant, Doubt)>>);
+
+impl Currency {
+    /// With no doubt, a snapshot that is taken after this has all that was saved [`SHARED_FOR`] before the call.
+    pub async fn doubt(&self, api: &Api) -> Doubt {
+        let (asked, mut last) = (Instant::now(), self.0.lock().await);
+        if let Some((_, doubt)) = last.as_ref().filter(|(until, _)| asked < *until) {
+            return doubt.clone();
+        }
+        let began = Instant::now();
+        let (until, doubt) = match timeout(ANSWER_WITHIN, api.ask(Input::Read)).await {
+            Ok(Ok(Ok(_))) => (began + SHARED_FOR, None),
+            Ok(Ok(Err(unavailable))) => (Instant::now(), Some(because(&unavailable.reason))),
+            Ok(Err(_)) | Err(_) => (Instant::now(), Some(because("too few of the other keepers answer this one"))),
+        };
+        last.insert((until, doubt)).1.clone()
+    }
+}
+
+/// For a status, which is asked for often and must come at once.
+pub fn doubt_of(name: &str, role: Role) -> Doubt {
+    (role != Role::Leader).then(|| because(&format!("{name} is {role}")))
+}
+
+fn because(reason: &str) -> String {
+    format!("{reason}, so it may lack the newest program and facts, or be cut off from the grid")
+}
+
+/// The response must be a JSON object that is already in memory.
+pub async fn mark(response: Response, doubt: Doubt) -> Response {
+    let Some(why) = doubt else { return response };
+    let (head, body) = response.into_parts();
+    let object = to_bytes(body, usize::MAX).await.expect("the body is in memory");
+    Response::from_parts(head, Body::from(mark_as_not_current(&object, &why)))
+}
