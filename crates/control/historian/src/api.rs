@@ -23,6 +23,9 @@ pub struct Alarm {
     /// More than 1 if it has gone and come back before anybody acknowledged it.
     pub times: u32,
     pub cleared_ms: Option<i64>,
+    /// It is active only because the last look could not tell. Its message is from when it was last seen.
+    #[serde(default)]
+    pub is_unseen: bool,
     pub acknowledged_by: Option<String>,
 }
 
@@ -124,6 +127,7 @@ pub struct ReportRow {
     pub feeder: String,
     /// The inverter's id. `None` in a report by feeder.
     pub customer: Option<String>,
+    /// With those of the grid model that have no record.
     pub customers: usize,
     pub energy_kwh: f64,
     /// `None` if no inverter says what it could have produced.

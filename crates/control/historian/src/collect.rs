@@ -38,8 +38,9 @@ pub fn run(shared: &Shared) {
     let (mut cursors, mut unfolded): (Cursors, BTreeSet<Date>) = (shared.store.recall(CURSORS), BTreeSet::new());
     // A crash may have left the last dates unfolded.
     unfolded.extend(shared.store.dates().unwrap_or_default().into_iter().rev().take(2));
+    let mut enrolled = None;
     for round in 0.. {
-        let mut outcome = collect(shared, &mut cursors, &mut unfolded);
+        let mut outcome = collect(shared, &mut cursors, &mut unfolded, &mut enrolled);
         // This comes even after a failure, since it may be what frees the disk.
         if round % UPKEEP_EVERY == 0 {
             outcome = outcome.and(upkeep(shared, &mut unfolded));
@@ -55,13 +56,22 @@ pub fn run(shared: &Shared) {
     }
 }
 
-fn collect(shared: &Shared, cursors: &mut Cursors, unfolded: &mut BTreeSet<Date>) -> Result<()> {
+/// `enrolled` is the last date whose totals were given the customers of a deploy, with that deploy's revision.
+fn collect(
+    shared: &Shared,
+    cursors: &mut Cursors,
+    unfolded: &mut BTreeSet<Date>,
+    enrolled: &mut Option<(Date, u64)>,
+) -> Result<()> {
     let Shared { client, store, options, deployments, .. } = shared;
     let (began_ms, status) = (now_ms(), client.status()?);
-    if status.program.is_none() {
-        return Ok(());
-    }
+    let Some(program) = &status.program else { return Ok(()) };
     let newest = deployments.refresh(client, store, &status)?;
+    let today = store.date_of(Time(began_ms))?;
+    if *enrolled != Some((today, program.revision)) {
+        store.enrol(today, newest.customers())?;
+        *enrolled = Some((today, program.revision));
+    }
     let ask = |query: &PeriodsQuery| Ok(client.periods(query)?);
     let fetched = fetch(&newest, cursors, (began_ms, options.period_s), ask, |time| shared.rest(time))?;
     for (time, collected) in fetched {

@@ -11,7 +11,7 @@ use poletop_operator::{Client, Status};
 use rustc_hash::FxHashMap;
 
 use crate::moves::Moves;
-use crate::store::{Store, Time};
+use crate::store::{CUSTOMERS, Store, Time};
 use crate::{lock, now_ms};
 
 /// ANSI C84.1 range A. A feeder's `ceiling` fact takes the place of the top.
@@ -94,6 +94,11 @@ impl Deployed {
     pub fn place(&self, table: &str, id: &str) -> &Place {
         static NOWHERE: LazyLock<Place> = LazyLock::new(Place::default);
         self.places.get(table).and_then(|places| places.get(id)).unwrap_or(&NOWHERE)
+    }
+
+    /// Each with its feeder.
+    pub fn customers(&self) -> impl Iterator<Item = (&str, Option<&str>)> {
+        self.places.get(CUSTOMERS).into_iter().flatten().map(|(id, place)| (id.as_str(), place.feeder.as_deref()))
     }
 
     pub fn has_device(&self, id: &str) -> bool {

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use poletop_inspect::api::{Cell, Devices, Table};
-use rustc_hash::FxHashMap;
+use poletop_language::Relation;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::deployed::{Deployed, Place};
 use crate::store::plus;
@@ -24,9 +25,13 @@ pub struct Figures {
     pub withheld_kw: f64,
     /// Devices with an output that is out of the rules' control.
     pub failsafes: Vec<String>,
+    /// False if each of those is only presumed to be, since its gateway is not heard.
+    pub has_a_known_failsafe: bool,
+    /// With any, the figures above are of only a part of the feeder.
+    pub missing_readings: usize,
     /// Inverters that produce more than their limits: each with its output and its limit.
     pub ignoring: Vec<(String, f64, f64)>,
-    /// Inverters with a limit, whose output is not known or whose limit is only presumed.
+    /// Inverters with a limit, whose output is not known or whose limit is not.
     pub unmetered: Vec<String>,
 }
 
@@ -56,8 +61,15 @@ pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Fig
             // An output that the program has dropped is where its operator chose to leave it.
             if !["rule", "hold", "dropped"].contains(&&*source) {
                 figures.failsafes.push(id.to_owned());
+                figures.has_a_known_failsafe |= source != "presumed";
             }
-            let (Some(&Cell::Number(limit)), "limit") = (row.get(1), &*table.name) else { continue };
+            if table.name != "limit" {
+                continue;
+            }
+            let Some(&Cell::Number(limit)) = row.get(1) else {
+                figures.unmetered.push(id.to_owned());
+                continue;
+            };
             let rated = place.rated_kw.unwrap_or(0.0);
             if source == "rule" && limit < rated - ROUNDING_KW {
                 (figures.curtailed, figures.withheld_kw) = (figures.curtailed + 1, figures.withheld_kw + rated - limit);
@@ -71,11 +83,22 @@ pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Fig
             }
         }
     }
+    for (input, id) in unread(deployed, devices) {
+        feeders.entry(feeder(deployed.place_of(input, id))).or_default().missing_readings += 1;
+    }
     for figures in feeders.values_mut() {
         figures.failsafes.sort();
         figures.failsafes.dedup();
     }
     feeders
+}
+
+/// The devices of each input that have no reading.
+pub fn unread<'d>(deployed: &'d Deployed, devices: &Devices) -> Vec<(&'d Relation, &'d str)> {
+    let read = devices.readings.iter().flat_map(|table| rows(deployed, table).map(|(id, ..)| (&*table.name, id)));
+    let (read, relations) = (FxHashSet::from_iter(read), &deployed.prepared.program().relations);
+    let all = deployed.prepared.all_devices().map(|device| (&relations[device.relation], &**device.id));
+    all.filter(|(relation, id)| relation.kind.is_input() && !read.contains(&(&*relation.name, *id))).collect()
 }
 
 /// Each row with its device's id and place.

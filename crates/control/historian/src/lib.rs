@@ -16,6 +16,7 @@ mod metrics;
 mod minute;
 mod moves;
 mod past;
+mod revoked;
 mod server;
 pub mod store;
 #[cfg(test)]
@@ -36,6 +37,7 @@ use poletop_trust::{Access, Profile};
 use crate::alarms::Book;
 use crate::deployed::Deployments;
 use crate::feeders::Figures;
+use crate::revoked::Revoked;
 use crate::store::Store;
 
 /// For each call to the keepers. The next round is a better use of the time than a longer wait.
@@ -77,6 +79,7 @@ struct Shared {
     client: Client,
     store: Store,
     deployments: Deployments,
+    revoked: Revoked,
     book: Mutex<Book>,
     seen: Mutex<Seen>,
     is_stopping: (Mutex<bool>, Condvar),
@@ -88,7 +91,6 @@ struct Seen {
     looked_ms: Option<i64>,
     /// Empty while the grid cannot be seen, so that old figures never pass for live ones.
     feeders: BTreeMap<Arc<str>, Figures>,
-    revoked_operators: Vec<String>,
     /// Why the last round of collection failed.
     collection_error: Option<String>,
 }
@@ -104,8 +106,10 @@ impl Historian {
         ensure!(options.period_s > 0 && 60 % options.period_s == 0, "a period must divide a minute, as 10s or 60s do");
         let (folder, credentials) = (options.folder.clone(), profile.credentials.clone());
         let cannot_open = || format!("cannot keep history in {}", folder.display());
+        let store = Store::open(&folder).with_context(cannot_open)?;
         let shared = Arc::new(Shared {
-            store: Store::open(&folder).with_context(cannot_open)?,
+            revoked: Revoked::recall(&store),
+            store,
             book: Mutex::new(Book::open(&folder.join("events.jsonl")).with_context(cannot_open)?),
             client: Client::new(profile).with_patience(PATIENCE),
             deployments: Deployments::default(),
@@ -113,6 +117,8 @@ impl Historian {
             is_stopping: Default::default(),
             options,
         });
+        // Someone may have been revoked while it was down.
+        shared.client.status().iter().for_each(|status| shared.revoked.learn(&shared.store, status));
         let Options { listen, metrics, .. } = shared.options;
         let server = Server::serve(listen, &credentials, server::router(shared.clone()));
         let historian = Historian {

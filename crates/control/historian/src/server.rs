@@ -124,13 +124,10 @@ impl FromRequestParts<Arc<Shared>> for Operator {
     type Rejection = Refusal;
 
     async fn from_request_parts(parts: &mut Parts, shared: &Arc<Shared>) -> Result<Operator, Refusal> {
-        match parts.extensions.get::<Option<Caller>>().cloned().flatten() {
-            Some(caller) if !lock(&shared.seen).revoked_operators.contains(&caller.name) => Ok(Operator(caller)),
-            _ => Err(Refusal(
-                StatusCode::FORBIDDEN,
-                "this needs the certificate of an operator who is not revoked".to_owned(),
-            )),
-        }
+        let refuse = |reason| Refusal(StatusCode::FORBIDDEN, reason);
+        let caller = parts.extensions.get::<Option<Caller>>().cloned().flatten();
+        let caller = caller.ok_or_else(|| refuse("this needs an operator's certificate".to_owned()))?;
+        shared.revoked.bars(&caller.name).map_or(Ok(Operator(caller)), |reason| Err(refuse(reason)))
     }
 }
 

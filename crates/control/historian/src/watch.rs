@@ -4,11 +4,13 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Result, bail};
+use poletop_inspect::api::Devices;
 use poletop_language::Role;
 use poletop_operator::{Client, Status};
 
-use crate::alarms::Findings;
+use crate::alarms::{Findings, Unread};
+use crate::deployed::Deployed;
 use crate::feeders::{self, Figures};
 use crate::{Shared, lock, now_ms};
 
@@ -18,13 +20,17 @@ const PATIENCE: Duration = Duration::from_secs(6);
 pub fn run(shared: &Shared) {
     let client = shared.client.another().with_patience(PATIENCE);
     let (mut log_error, mut was_early) = (None, false);
+    let mut unread: Unread = shared.store.recall(Unread::FILE);
     loop {
         let mut findings = Findings::default();
         let status = client.status();
+        status.iter().for_each(|status| shared.revoked.learn(&shared.store, status));
         findings.of_keepers(status.as_ref().map_err(ToString::to_string));
         let deployed = status.as_ref().ok().filter(|status| status.program.is_some());
-        let feeders =
-            deployed.map(|status| look(shared, &client, status, &mut findings)).transpose().unwrap_or_else(|error| {
+        let feeders = deployed
+            .map(|status| look(shared, &client, status, &mut unread, &mut findings))
+            .transpose()
+            .unwrap_or_else(|error| {
                 findings.of_historian(
                     "look",
                     format!("The grid cannot be seen, so no other alarm is up to date: {error:#}"),
@@ -36,15 +42,10 @@ pub fn run(shared: &Shared) {
             });
         let (now, mut seen) = (now_ms(), lock(&shared.seen));
         (seen.feeders, seen.looked_ms) = (feeders.unwrap_or_default(), Some(now));
-        if let Ok(status) = status {
-            seen.revoked_operators = status.revoked_operators;
-            // With no keeper there is no collection either, and one alarm says enough.
-            if let Some(error) = &seen.collection_error {
-                findings.of_historian(
-                    "collect",
-                    format!("History is not being recorded, and gateways keep only an hour: {error}"),
-                );
-            }
+        // With no keeper there is no collection either, and one alarm says enough.
+        if let Some(error) = seen.collection_error.as_ref().filter(|_| status.is_ok()) {
+            let message = format!("History is not being recorded, and gateways keep only an hour: {error}");
+            findings.of_historian("collect", message);
         }
         drop(seen);
         log_error
@@ -69,21 +70,46 @@ fn look(
     shared: &Shared,
     client: &Client,
     status: &Status,
+    unread: &mut Unread,
     findings: &mut Findings,
 ) -> Result<BTreeMap<Arc<str>, Figures>> {
     let deployed = shared.deployments.refresh(&shared.client, &shared.store, status)?;
-    let views = deployed.prepared.program().relations.iter().filter(|relation| relation.role == Role::Alarm);
+    let views = deployed.prepared.program().relations.iter().enumerate().filter(|(_, it)| it.role == Role::Alarm);
     let (sites, devices, views) = std::thread::scope(|threads| {
         let (sites, devices) = (threads.spawn(|| client.sites()), threads.spawn(|| client.devices(None)));
-        let views: Vec<_> = views.map(|view| threads.spawn(move || (view, client.rows(&view.name, &[])))).collect();
+        let views: Vec<_> = views.map(|(id, view)| threads.spawn(move || (id, client.rows(&view.name, &[])))).collect();
         let views: Vec<_> = views.into_iter().map(|view| view.join().expect("a call does not panic")).collect();
         (sites.join().expect("a call does not panic"), devices.join().expect("a call does not panic"), views)
     });
-    findings.of_sites(&deployed, &sites?, &status.revoked);
-    let feeders = feeders::figures(&deployed, &devices?);
+    let (sites, devices) = (sites?, devices?);
+    if let Some(why) = sites.not_current.as_ref().or(devices.not_current.as_ref()) {
+        // What a keeper that is cut off does not hear says nothing of the grid.
+        if sites.sites.iter().filter(|site| site.home_answers).count() <= 1 {
+            bail!("{why}");
+        }
+        findings.cannot_see(&["voltage"]);
+    }
+    note_unread(shared, unread, &deployed, &devices);
+    findings.of_sites(&deployed, &sites, &status.revoked);
+    let feeders = feeders::figures(&deployed, &devices);
     findings.of_feeders(&deployed, &feeders);
+    findings.of_unread_voltages(&deployed, unread);
     for (view, rows) in views {
-        findings.of_view(&deployed, view, &rows?);
+        let rows = rows?;
+        if rows.not_current.is_some() {
+            findings.cannot_see(&["program"]);
+        }
+        findings.of_view(&deployed, view, &rows, unread);
     }
     Ok(feeders)
+}
+
+/// If the file cannot be written, a restart takes each reading for newly lost, which clears no alarm.
+fn note_unread(shared: &Shared, unread: &mut Unread, deployed: &Deployed, devices: &Devices) {
+    let lacking = feeders::unread(deployed, devices).into_iter().map(|(input, device)| (input.name.as_str(), device));
+    let next = unread.then(now_ms(), lacking);
+    if next != *unread {
+        shared.store.remember(Unread::FILE, &next).ok();
+        *unread = next;
+    }
 }

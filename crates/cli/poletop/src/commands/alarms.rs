@@ -58,7 +58,8 @@ fn lines(listed: &api::Alarms) -> Vec<String> {
 
 fn alarm(alarm: &Alarm) -> Vec<String> {
     let priority = if alarm.condition.priority == Priority::High { "high" } else { "low" };
-    let state = alarm.cleared_ms.map_or("active".to_owned(), |time| format!("cleared {}", local_time(time)));
+    let active = if alarm.is_unseen { "active, cannot be seen" } else { "active" };
+    let state = alarm.cleared_ms.map_or(active.to_owned(), |time| format!("cleared {}", local_time(time)));
     let times = if alarm.times > 1 { format!(" ({} times)", alarm.times) } else { String::new() };
     let by = alarm.acknowledged_by.as_ref().map_or("NO".to_owned(), |name| format!("by {name}"));
     vec![

@@ -64,16 +64,17 @@ impl Report {
     }
 }
 
-/// A loss that is not known is an empty cell.
+/// What is not known is an empty cell.
 fn cells(row: &ReportRow) -> Vec<String> {
+    let known = |sum: f64| if row.recorded_percent > 0.0 || sum > 0.0 { format!("{sum:.3}") } else { String::new() };
     let share = row.lost_kwh.map(|lost| if lost > 0.0 { 100.0 * lost / (lost + row.energy_kwh) } else { 0.0 });
     vec![
         row.feeder.clone(),
         row.customer.clone().unwrap_or(row.customers.to_string()),
-        format!("{:.3}", row.energy_kwh),
+        known(row.energy_kwh),
         row.lost_kwh.map(|lost| format!("{lost:.3}")).unwrap_or_default(),
         share.map(|share| format!("{share:.1}")).unwrap_or_default(),
-        format!("{:.3}", row.failsafe_h),
+        known(row.failsafe_h),
         format!("{:.1}", row.recorded_percent),
     ]
 }

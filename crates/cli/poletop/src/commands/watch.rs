@@ -120,6 +120,6 @@ mod tests {
         });
         assert_eq!(lines[1], "NOT CURRENT: it is cut off");
         assert!(lines[2].starts_with("IN DOUBT") && lines[2].ends_with("for f1, f3"), "{lines:?}");
-        assert_eq!(lines[4..], ["f1  1  (in doubt)", "f2  1"]);
+        assert_eq!(lines[4..], ["f1  1   (in doubt)", "f2  1"]);
     }
 }

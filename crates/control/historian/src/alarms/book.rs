@@ -61,9 +61,14 @@ impl Book {
             operator: None,
             note: None,
         };
-        let is_gone = |key: &Key| !present.contains_key(key) && !findings.is_unknown(key);
-        let gone = self.listed.iter().filter(|(key, alarm)| alarm.cleared_ms.is_none() && is_gone(key));
-        let mut events = gone.map(|(_, alarm)| event(Happening::Cleared, alarm.id, &alarm.condition)).collect_vec();
+        let mut events = Vec::new();
+        for (key, alarm) in self.listed.iter_mut().filter(|(_, alarm)| alarm.cleared_ms.is_none()) {
+            let is_present = present.contains_key(key);
+            alarm.is_unseen = !is_present && findings.is_unknown(alarm);
+            events.extend(
+                (!is_present && !alarm.is_unseen).then(|| event(Happening::Cleared, alarm.id, &alarm.condition)),
+            );
+        }
         self.pending.retain(|key, _| present.contains_key(key));
         for (&key, (condition, lasting_ms)) in &present {
             let listed = self.listed.get_mut(key);
@@ -133,7 +138,15 @@ impl Book {
             (Happening::Raised, known) => {
                 let times = known.map_or(1, |known| known.times + u32::from(known.cleared_ms.is_some()));
                 let (condition, raised_ms) = (condition.clone(), *time_ms);
-                let alarm = Alarm { id: *id, condition, raised_ms, times, cleared_ms: None, acknowledged_by: None };
+                let alarm = Alarm {
+                    id: *id,
+                    condition,
+                    raised_ms,
+                    times,
+                    cleared_ms: None,
+                    is_unseen: false,
+                    acknowledged_by: None,
+                };
                 self.listed.insert(alarm.condition.key.clone(), alarm);
             }
             (Happening::Cleared, Some(alarm)) => alarm.cleared_ms = Some(*time_ms),

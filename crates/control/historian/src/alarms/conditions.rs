@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use itertools::Itertools;
-use poletop_inspect::api::{Cell, Rows, SiteState, Sites};
-use poletop_language::{Relation, Type};
+use poletop_inspect::api::{Cell, Doubts, Rows, SiteState, Sites};
+use poletop_language::{RelationId, Type};
 use poletop_operator::{Role, Status};
 
-use crate::api::{Condition, Priority};
+use super::Unread;
+use crate::api::{Alarm, Condition, Priority};
 use crate::deployed::{Deployed, FLOOR_PU};
 use crate::feeders::Figures;
 
@@ -21,8 +22,15 @@ const SETTLING_MS: i64 = 20_000;
 pub struct Findings {
     /// Each with how long it must last before it is an alarm.
     pub present: Vec<(Condition, i64)>,
-    /// The beginnings of keys about which nothing is known. Such an alarm is not cleared. `None` matches anything.
-    pub unknown: Vec<Vec<Option<String>>>,
+    unknown: Vec<Unknown>,
+}
+
+/// Alarms about which nothing is known, and which are therefore not cleared.
+struct Unknown {
+    /// How their keys begin. `None` matches anything.
+    start: Vec<Option<String>>,
+    /// One that was raised later than this has never rested on what cannot be seen.
+    since_ms: i64,
 }
 
 impl Findings {
@@ -35,14 +43,17 @@ impl Findings {
     }
 
     pub fn cannot_see(&mut self, key: &[&str]) {
-        self.unknown.push(key.iter().map(|&it| Some(it.to_owned())).collect());
+        self.cannot_see_since(i64::MAX, key);
     }
 
-    pub fn is_unknown(&self, key: &[String]) -> bool {
-        let begins = |start: &Vec<Option<String>>| {
-            start.iter().zip(key).all(|(it, cell)| it.as_ref().is_none_or(|it| it == cell))
-        };
-        self.unknown.iter().any(begins)
+    fn cannot_see_since(&mut self, since_ms: i64, key: &[&str]) {
+        self.unknown.push(Unknown { start: key.iter().map(|&it| Some(it.to_owned())).collect(), since_ms });
+    }
+
+    pub fn is_unknown(&self, alarm: &Alarm) -> bool {
+        self.unknown.iter().filter(|it| it.since_ms > alarm.raised_ms).any(|Unknown { start, .. }| {
+            start.iter().zip(&alarm.condition.key).all(|(it, cell)| it.as_ref().is_none_or(|it| it == cell))
+        })
     }
 
     /// The historian's own trouble, which an operator must know of since the other alarms rest on it.
@@ -72,6 +83,7 @@ impl Findings {
                 format!("Keeper {} cannot write to its disk.", keeper.name),
             );
         }
+        status.keepers.iter().filter(|it| it.role.is_none()).for_each(|it| self.cannot_see(&["keeper", &it.name]));
         // Each keeper has its own list, which begins afresh when it starts.
         for alarm in &status.alarms {
             self.add(&["keeper", alarm], Priority::Low, None, 0, alarm.clone());
@@ -116,7 +128,14 @@ impl Findings {
             if let [first, rest @ ..] = &figures.failsafes[..] {
                 let who =
                     if rest.is_empty() { format!("{first} is") } else { format!("{} devices are", rest.len() + 1) };
-                self.add(&["failsafe", name], Priority::High, feeder, BRIEFLY_MS, format!("{who} in fail-safe{on}."));
+                let surely = if figures.has_a_known_failsafe { "" } else { "presumed to be " };
+                self.add(
+                    &["failsafe", name],
+                    Priority::High,
+                    feeder,
+                    BRIEFLY_MS,
+                    format!("{who} {surely}in fail-safe{on}."),
+                );
             }
             for (inverter, kw, limit) in &figures.ignoring {
                 let message = format!(
@@ -146,15 +165,29 @@ impl Findings {
         }
     }
 
+    /// A feeder's voltage has not recovered if a bus that could have been out of its range has since gone silent.
+    pub fn of_unread_voltages(&mut self, deployed: &Deployed, unread: &Unread) {
+        for ((input, device), since_ms) in unread.newest_first(deployed) {
+            let input = &deployed.prepared.program().relations[input];
+            if input.name == "voltage" {
+                let feeder = deployed.place_of(input, device).feeder.as_deref().unwrap_or_default();
+                self.cannot_see_since(since_ms, &["voltage", feeder]);
+            }
+        }
+    }
+
     /// The rows of one `alarm` view. A row that could rest on a reading that the keepers lack is not cleared.
-    pub fn of_view(&mut self, deployed: &Deployed, view: &Relation, rows: &Rows) {
-        let (relations, name) = (&deployed.prepared.program().relations, view.name.as_str());
+    pub fn of_view(&mut self, deployed: &Deployed, id: RelationId, rows: &Rows, unread: &Unread) {
+        let relations = &deployed.prepared.program().relations;
+        let (view, name) = (&relations[id], relations[id].name.as_str());
         let structural = || (0..view.columns.len()).filter(|&at| !view.columns[at].measured);
         let start = || ["program", name].map(str::to_owned).into_iter();
-        for row in &rows.doubtful {
+        let doubtful = rows.doubtful.iter().map(|row| (row.clone(), i64::MAX));
+        for (row, since_ms) in doubtful.chain(rows_behind(deployed, id, unread)) {
             let cells = structural().map(|at| row.get(at)?.as_ref().map(Cell::to_string));
-            self.unknown.push(start().map(Some).chain(cells).collect());
+            self.unknown.push(Unknown { start: start().map(Some).chain(cells).collect(), since_ms });
         }
+        let doubts = Doubts::of(&rows.doubtful);
         for row in rows.table.rows.iter().filter(|row| row.len() == view.columns.len()) {
             let key: Vec<_> = start().chain(structural().map(|at| row[at].to_string())).collect();
             let feeder = view.columns.iter().zip(row).find_map(|(column, cell)| match column.ty {
@@ -163,8 +196,16 @@ impl Findings {
             });
             let cells = view.columns.iter().zip(row).map(|(column, cell)| format!("{} {cell}", column.name)).join(", ");
             let message = if cells.is_empty() { name.to_owned() } else { format!("{name}: {cells}") };
+            let message = if doubts.cover(row) { message + " (in doubt, for want of a reading)" } else { message };
             self.present
                 .push((Condition { key, priority: Priority::High, message, feeder: feeder.map(str::to_owned) }, 0));
         }
     }
+}
+
+/// The rows of a view that could depend on a reading that cannot be had, each with when the last of those was lost.
+fn rows_behind(deployed: &Deployed, view: RelationId, unread: &Unread) -> Vec<(Vec<Option<Cell>>, i64)> {
+    let (readings, times): (Vec<_>, Vec<_>) = unread.newest_first(deployed).into_iter().unzip();
+    let rows = deployed.prepared.with_reference(|reference| reference.first_affecting(view, &readings));
+    rows.iter().map(|(row, at)| (row.iter().map(|cell| cell.as_ref().map(Cell::from)).collect(), times[*at])).collect()
 }

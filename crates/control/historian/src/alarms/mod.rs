@@ -2,6 +2,8 @@
 
 mod book;
 mod conditions;
+mod unread;
 
 pub use book::Book;
 pub use conditions::Findings;
+pub use unread::Unread;

@@ -27,6 +27,8 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+/// The table of the grid model whose rows are the customers.
+pub const CUSTOMERS: &str = "inverter";
 const PAGES: &str = "pages";
 
 pub struct Store {
@@ -162,9 +164,17 @@ impl Store {
         for name in
             self.names(date)?.into_iter().filter(|name| covered.insert(format!("{}-{}", name.time.0, name.part)))
         {
-            for DeviceRow { device, feeder, metered_s, energy_kwh, lost_kwh, failsafe_s, .. } in self.read(name)? {
-                let row = |energy_kwh| TotalRow { device, feeder, metered_s, energy_kwh, lost_kwh, failsafe_s };
-                energy_kwh.map(row).into_iter().for_each(|row| totals.add(row));
+            let is_a_customer = |row: &DeviceRow| row.kind == CUSTOMERS || row.energy_kwh.is_some();
+            for row in self.read::<DeviceRow>(name)?.into_iter().filter(is_a_customer) {
+                let DeviceRow { device, feeder, metered_s, energy_kwh, lost_kwh, failsafe_s, .. } = row;
+                totals.add(TotalRow {
+                    device,
+                    feeder,
+                    metered_s,
+                    energy_kwh: energy_kwh.unwrap_or(0.0),
+                    lost_kwh,
+                    failsafe_s,
+                });
             }
         }
         Ok(covered)
@@ -172,7 +182,19 @@ impl Store {
 
     /// Brings a date's saved totals up to date, so that a report need not read its minutes.
     pub fn fold(&self, date: Date) -> Result<()> {
+        self.enrol(date, [])
+    }
+
+    /// The same, and gives each of these customers a row, by id and feeder, so that one with no record is still counted.
+    pub fn enrol<'a>(&self, date: Date, customers: impl IntoIterator<Item = (&'a str, Option<&'a str>)>) -> Result<()> {
         let mut totals = Totals::default();
+        for (device, feeder) in customers {
+            totals.add(TotalRow {
+                device: device.to_owned(),
+                feeder: feeder.map(str::to_owned),
+                ..TotalRow::default()
+            });
+        }
         let covered = self.add_totals(date, &mut totals)?;
         self.save_totals(date, totals, &covered)
     }
@@ -204,9 +226,13 @@ impl Store {
         Ok(())
     }
 
-    /// A small file that only saves work, so a missing or damaged one is as good as an empty one.
+    /// A small file. One that is missing or damaged gives the default, which must be safe to go on with.
     pub fn recall<T: DeserializeOwned + Default>(&self, name: &str) -> T {
         fs::read(self.folder.join(name)).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default()
+    }
+
+    pub fn forget(&self, name: &str) {
+        fs::remove_file(self.folder.join(name)).ok();
     }
 
     pub fn remember(&self, name: &str, value: &impl Serialize) -> Result<()> {

@@ -1,0 +1,72 @@
+//! What cannot be seen is not taken for normal, for nothing, or for allowed.
+
+use poletop_operator::{Role, Status};
+
+use super::*;
+use crate::revoked::Revoked;
+
+/// Looks once a second at the voltages of f1 that are given. Gives the active alarms, each with whether it is unseen.
+fn alarms_after(looks: &[&[&str]]) -> Vec<(String, bool)> {
+    let deployed = deployed(
+        &PROGRAM.replace("pu: number) at bus.\ninput", "pu: number) at bus optional.\ninput"),
+        &village_grid(),
+    );
+    let (folder, mut unread) = (TempDir::new().unwrap(), Unread::default());
+    let mut book = Book::open(&folder.path().join("log")).unwrap();
+    for (voltages, now_ms) in looks.iter().flat_map(|look| [look; 3]).zip((0..).step_by(1_000)) {
+        let readings = vec![table("voltage", "bus,pu", voltages)];
+        let devices =
+            Devices { not_current: None, revision: 1, readings, setpoints: Vec::new(), freshness: <_>::default() };
+        let sagging: Vec<_> = voltages.iter().copied().filter(|row| row.contains("0.8")).collect();
+        let rows = Rows { table: table("sagging", "bus,pu", &sagging), ..Rows::default() };
+        unread = unread.then(now_ms, feeders::unread(&deployed, &devices).into_iter().map(|(it, id)| (&*it.name, id)));
+        let mut findings = Findings::default();
+        findings.of_feeders(&deployed, &feeders::figures(&deployed, &devices));
+        findings.of_unread_voltages(&deployed, &unread);
+        findings.of_view(&deployed, deployed.prepared.program().relation_named("sagging").unwrap(), &rows, &unread);
+        book.review(now_ms, &findings).unwrap();
+    }
+    let active = book.alarms().into_iter().filter(|alarm| alarm.cleared_ms.is_none());
+    active.map(|alarm| (alarm.condition.key.join(" "), alarm.is_unseen)).collect()
+}
+
+#[test]
+fn an_alarm_is_not_cleared_by_the_silence_of_a_sensor_that_it_could_rest_on() {
+    let (low, silent, recovered) = (&["f1b1,1", "f1b2,0.88"][..], &["f1b1,1"][..], &["f1b1,1", "f1b2,1"][..]);
+    let unseen = ["voltage f1 low", "program sagging f1b2"].map(|key| (key.to_owned(), true));
+    assert_eq!(alarms_after(&[low, silent]), unseen);
+    // The feeder's other buses have never been read, and hold up nothing.
+    assert_eq!(alarms_after(&[low, silent, recovered]), []);
+}
+
+#[test]
+fn a_report_counts_the_customers_that_have_no_record() {
+    let folder = TempDir::new().unwrap();
+    let store = store(&folder);
+    store.enrol("2027-01-05".parse().unwrap(), village().customers()).unwrap();
+    collect(&store, &mut Cursors::new(), 3);
+    let query = ReportQuery { feeder: Some("f1".to_owned()), ..ReportQuery::default() };
+    let total = past::report(&store, &query, Time(NOON + 3 * MINUTE)).unwrap().total;
+    assert_eq!(total.customers, 76);
+    assert!((total.recorded_percent - 100.0 * 3.0 / 723.0 / 76.0).abs() < 1e-9, "{total:?}");
+}
+
+#[test]
+fn a_revocation_is_remembered_and_until_the_leader_is_heard_nobody_is_admitted() {
+    let status = |leader: Option<&str>, revoked: &[&str]| -> Status {
+        let status = serde_json::json!({
+            "name": "s1a", "role": Role::Follower, "leader": leader, "revision": 1, "keepers": [], "revoked": [],
+            "revoked_operators": revoked, "alarms": [],
+        });
+        serde_json::from_value(status).unwrap()
+    };
+    let folder = TempDir::new().unwrap();
+    let store = store(&folder);
+    let admitted_after_restart = |news: Status| {
+        Revoked::recall(&store).learn(&store, &news);
+        ["ann", "bob"].map(|name| Revoked::recall(&store).bars(name).is_none())
+    };
+    assert_eq!(admitted_after_restart(status(None, &[])), [false, false]);
+    assert_eq!(admitted_after_restart(status(Some("s1b"), &["bob"])), [true, false]);
+    assert_eq!(admitted_after_restart(status(None, &[])), [true, false], "a keeper that is behind takes nothing back");
+}
