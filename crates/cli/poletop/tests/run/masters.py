@@ -1,10 +1,12 @@
 """SCADA masters for the points of examples/scada/village.toml. scada.rs runs this as FUNCTION IEC_PORT MODBUS_PORT."""
 
+import contextlib
 import math
 import random
 import socket
 import struct
 import sys
+import threading
 import time
 
 import c104
@@ -26,17 +28,45 @@ def until(holds):
         time.sleep(0.05)
 
 
+def at_a_distance(port):
+    """A port that leads to this one, and from which each reply takes a quarter of a second.
+
+    c104 sends a request and only then begins to wait. It misses a reply that comes in between, as on loopback one often does.
+    """
+    listener = socket.create_server((HOST, 0))
+
+    def pass_on(source, sink, delay_s):
+        with contextlib.suppress(OSError):
+            while data := source.recv(65536):
+                time.sleep(delay_s)
+                sink.sendall(data)
+            sink.shutdown(socket.SHUT_WR)
+
+    def serve():
+        while True:
+            master, outstation = listener.accept()[0], socket.create_connection((HOST, port))
+            for ends in (master, outstation, 0), (outstation, master, 0.25):
+                threading.Thread(target=pass_on, args=ends, daemon=True).start()
+
+    threading.Thread(target=serve, daemon=True).start()
+    return listener.getsockname()[1]
+
+
 class Iec:
     def __init__(self):
         self.client = c104.Client(command_timeout_ms=15000)
-        connection = self.client.add_connection(ip=HOST, port=IEC_PORT, init=c104.Init.INTERROGATION)
+        connection = self.client.add_connection(ip=HOST, port=at_a_distance(IEC_PORT), init=c104.Init.MUTED)
         station = connection.add_station(common_address=1)
         types = {ioa: c104.Type.M_ME_NC_1 for ioa in (1001, 1002, 1003, 1004)}
         types |= {ioa: c104.Type.C_SE_NC_1 for ioa in (5001, 5002)}
         types |= {2001: c104.Type.M_SP_NA_1, 6001: c104.Type.C_SC_NA_1}
         self.points = {ioa: station.add_point(io_address=ioa, type=type) for ioa, type in types.items()}
         self.client.start()
+        # Left to do this by itself, c104 queues it for a thread that can miss its wake-up.
+        until(lambda: connection.state == c104.ConnectionState.OPEN_MUTED)
+        assert connection.unmute()
         until(lambda: connection.state == c104.ConnectionState.OPEN)
+        assert connection.interrogation(common_address=0xFFFF)
 
     def read(self, ioa):
         """None if it is invalid."""
