@@ -7,6 +7,7 @@ use poletop_scenario::{Conditions, Disk, Fault, Happening, PlantEvent, Scenario,
 use crate::Temper;
 use crate::draws::Draws;
 use crate::faults::{bad_links, spells};
+use crate::ranges::spares_nothing;
 
 const CELLULAR: Conditions = Conditions { delay_ms: 50.0, jitter_ms: 30.0, loss: 0.03, ..Conditions::STANDARD };
 
@@ -18,8 +19,8 @@ pub fn set_conditions(scenario: &mut Scenario, temper: Temper, draws: &mut Draws
         return scenario.device_links = draws.pick(&[Conditions::default(), standard]);
     }
     let shuffling = Conditions { duplicate: 0.1, reorder: 0.2, ..standard };
-    // Harsh links on both hops take too much of a lease for convergence to be promised. Faults do bring them for a while.
-    let worst = if scenario.links == Conditions::HARSH { standard } else { Conditions::HARSH };
+    let is_spared = scenario.links == Conditions::HARSH && !spares_nothing(scenario.seed);
+    let worst = if is_spared { standard } else { Conditions::HARSH };
     scenario.device_links = draws.pick(&[Conditions::default(), standard, standard, shuffling, CELLULAR, worst]);
     scenario.board_cores = draws.pick(&[1.0, 1.0, 0.25, 0.05]);
 }

@@ -7,6 +7,7 @@ mod draws;
 mod faults;
 mod field;
 mod panics;
+mod ranges;
 mod refusals;
 pub mod remodel;
 mod shrink;

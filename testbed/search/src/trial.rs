@@ -7,19 +7,11 @@ use poletop_scenario::{Conditions, Devices, Happening, PlantEvent, Request, Scen
 use crate::draws::Draws;
 use crate::faults::Faults;
 use crate::field;
+use crate::ranges::{is_frantic, is_in_the_field};
 use crate::subject::Subject;
 
 /// For a request to be answered, keepers who all lost power having first to find each other; and then to converge.
 const LULL: Duration = Duration::from_secs(20);
-
-/// Seeds from here on also have faults in the field, and programs of every kind.
-const FIRST_IN_THE_FIELD: u64 = 2_000_000;
-
-/// Such a seed has four times the requests and twice the faults in the same few seconds. Some bugs need three plans to
-/// overlap, which the others seldom bring about.
-fn is_frantic(seed: u64) -> bool {
-    if seed < FIRST_IN_THE_FIELD { seed >= 1_000_000 } else { (seed / 10).is_multiple_of(4) }
-}
 
 #[derive(Clone)]
 pub struct Trial {
@@ -45,7 +37,7 @@ impl Trial {
         let temper = if draws.percent(20) { Temper::Gentle } else { Temper::Rough };
         let is_random = temper == Temper::Rough && draws.percent(60);
         let mut subject = if is_random { Subject::random(draws) } else { Subject::example(draws) };
-        if seed >= FIRST_IN_THE_FIELD {
+        if is_in_the_field(seed) {
             subject.vary(draws);
         }
         let program = subject.program(draws);
@@ -78,7 +70,7 @@ impl Trial {
         if temper == Temper::Rough && seed % 10 == 9 {
             faults.add_full_disks(moment(&scenario, draws), &mut scenario, draws);
         }
-        if seed >= FIRST_IN_THE_FIELD {
+        if is_in_the_field(seed) {
             field::set_conditions(&mut scenario, temper, draws);
             let count = if temper == Temper::Rough { draws.0.u32(..if is_frantic(seed) { 12 } else { 6 }) } else { 0 };
             (0..count).for_each(|_| field::add_fault(moment(&scenario, draws), &mut scenario, draws));
@@ -111,7 +103,7 @@ fn devices(seed: u64, temper: Temper, draws: &mut Draws) -> Devices {
         ..Devices::default()
     };
     // This draw once chose a kind of device link. Without it, each of the older seeds would have other faults.
-    if seed < FIRST_IN_THE_FIELD {
+    if !is_in_the_field(seed) {
         draws.percent(15);
     }
     devices

@@ -1,0 +1,24 @@
+//! What the number of a seed says about its trial.
+//!
+//! Tests and the journal name seeds that once failed, so a seed must keep its meaning. Anything new is therefore drawn
+//! only for a new range of seeds.
+
+/// Seeds from here on also have faults in the field, and programs of every kind.
+const FIRST_IN_THE_FIELD: u64 = 2_000_000;
+
+/// Seeds from here on also draw what the earlier ones avoid. `docs/fault-search.md` lists it.
+const FIRST_THAT_SPARES_NOTHING: u64 = 20_000_000;
+
+pub fn is_in_the_field(seed: u64) -> bool {
+    seed >= FIRST_IN_THE_FIELD
+}
+
+pub fn spares_nothing(seed: u64) -> bool {
+    seed >= FIRST_THAT_SPARES_NOTHING
+}
+
+/// Such a seed has four times the requests and twice the faults in the same few seconds. Some bugs need three plans to
+/// overlap, which the others seldom bring about.
+pub fn is_frantic(seed: u64) -> bool {
+    if is_in_the_field(seed) { (seed / 10).is_multiple_of(4) } else { seed >= 1_000_000 }
+}
