@@ -170,6 +170,7 @@ impl Keeper {
 
     pub(crate) fn alarm(&mut self, what: String) {
         let alarm = format!("keeper {}: {what}", self.name);
+        self.alarms.retain(|earlier| *earlier != alarm);
         self.alarms.truncate(ALARMS_KEPT - 1);
         self.alarms.push_front(alarm.clone());
         self.actions.push_back(Action::Alarm(alarm));

@@ -26,6 +26,13 @@ pub struct Lifetimes {
     overdue: BTreeSet<Revision>,
 }
 
+impl Lifetimes {
+    /// Has all the facts whose time is up tried afresh.
+    pub fn try_again(&mut self) {
+        self.case = Default::default();
+    }
+}
+
 impl Keeper {
     /// Goes before operators' changes.
     pub(super) fn end_facts(&mut self) -> bool {
@@ -75,7 +82,9 @@ impl Keeper {
             (Ok(product), _) => self.save(vec![(None, self.record(what))], product),
             (Err(reason), &[fact]) => {
                 if self.desk.lifetimes.overdue.insert(fact) {
-                    self.alarm(format!("the {what} is put off, because the program would be refused:\n{reason}"));
+                    self.alarm(format!(
+                        "the {what} is put off, because the program was not compiled without it:\n{reason}"
+                    ));
                 }
             }
             (Err(_), _) => {

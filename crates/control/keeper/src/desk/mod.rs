@@ -10,6 +10,7 @@ mod proposals;
 mod publishing;
 mod reads;
 mod requests;
+mod retry;
 mod shadows;
 
 use std::time::Duration;
@@ -22,11 +23,12 @@ use self::proposals::Proposals;
 use self::publishing::Publishing;
 use self::reads::Reads;
 use self::requests::{Asked, Requests};
+use self::retry::Retry;
 use self::shadows::ShadowJob;
-use crate::job::{Product, Task};
+use crate::job::Task;
 use crate::{Action, Compiled, Compiling, Job, Keeper, Seal, Unavailable};
 
-/// Of changes, again of shadow programs, and again of reads.
+/// Of each operator's changes, again of their shadow programs, and again of all reads.
 const MAX_WAITING: usize = 64;
 /// A job that has run for this long appears in the status.
 const LONG_COMPILE: Duration = Duration::from_secs(2);
@@ -38,11 +40,12 @@ pub struct Desk {
     requests: Requests,
     reads: Reads,
     job: Option<(Purpose, Instant)>,
-    compiled: Option<Result<Product, String>>,
+    compiled: Option<Compiled>,
     shadow: Option<ShadowJob>,
     proposals: Proposals,
     lifetimes: Lifetimes,
     publishing: Publishing,
+    retry: Retry,
 }
 
 /// Why a job is running.
@@ -59,15 +62,16 @@ enum Purpose {
 
 impl Desk {
     pub fn new(seal: Seal) -> Desk {
-        let (office, requests, reads, job, compiled, shadow, proposals, lifetimes, publishing) = Default::default();
-        Desk { seal, office, requests, reads, job, compiled, shadow, proposals, lifetimes, publishing }
+        let (office, requests, reads, job, compiled, shadow, proposals, lifetimes, publishing, retry) =
+            Default::default();
+        Desk { seal, office, requests, reads, job, compiled, shadow, proposals, lifetimes, publishing, retry }
     }
 
-    pub fn take_result(&mut self, Compiled { is_of_a_shadow, result }: Compiled) {
-        if !is_of_a_shadow {
-            self.compiled = Some(result);
+    pub fn take_result(&mut self, compiled: Compiled) {
+        if !compiled.is_of_a_shadow {
+            self.compiled = Some(compiled);
         } else if let Some(shadow) = &mut self.shadow {
-            shadow.result = Some(result);
+            shadow.result = Some(compiled.result);
         }
     }
 
@@ -101,13 +105,14 @@ impl Desk {
 impl Keeper {
     /// Does one thing, if there is one to do.
     pub(crate) fn serve(&mut self) -> bool {
-        if let Some(result) = self.desk.compiled.take() {
-            self.finish_job(result);
+        if let Some(compiled) = self.desk.compiled.take() {
+            self.finish_job(compiled);
             return true;
         }
         if self.drop_late_request() {
             return true;
         }
+        self.retry_when_due();
         let is_idle = self.desk.job.is_none() && self.desk.proposals.has_room();
         self.begin_read() || self.confirm() || self.begin_shadow() || (is_idle && (self.publish() || self.judge_next()))
     }
@@ -160,9 +165,12 @@ impl Keeper {
         }
     }
 
-    fn finish_job(&mut self, result: Result<Product, String>) {
+    fn finish_job(&mut self, Compiled { result, was_cut_short, .. }: Compiled) {
         let Some((purpose, began)) = self.desk.job.take() else { return };
         self.desk.publishing.rest_after(began, self.now);
+        if !matches!(purpose, Purpose::Judge(_) | Purpose::Moot) {
+            self.desk.retry.note(self.now, was_cut_short);
+        }
         match purpose {
             Purpose::Plan(revision) => self.finish_plan(revision, result),
             // The others were judged on top of the late one, so they must be judged again.

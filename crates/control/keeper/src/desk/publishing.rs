@@ -41,6 +41,13 @@ impl Publishing {
         (self.planned, self.sealed, self.outdated_at, self.is_of_another_build) = Default::default();
     }
 
+    /// Has the plan made again, if nothing came of the last try.
+    pub fn try_again(&mut self) {
+        if self.sealed.is_empty() {
+            self.forget();
+        }
+    }
+
     pub fn rest_after(&mut self, job_began: Instant, now: Instant) {
         self.rests_until = Some(now + ((now - job_began) * REST).min(LONGEST_REST));
     }

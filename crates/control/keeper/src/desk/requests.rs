@@ -1,4 +1,6 @@
 //! Requests that wait their turn, and the copies that a client sends when it has waited a while.
+//!
+//! Operators take turns, and each has places of their own. So none can hold up another's change, such as their revocation.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -13,12 +15,28 @@ pub struct Requests {
     waiting: VecDeque<Asked>,
     /// Of the unanswered requests that must not be logged after some time.
     deadlines: BTreeMap<Ticket, Instant>,
+    /// The operators whose requests have been taken, the most recent last.
+    served: Vec<String>,
 }
 
 impl Requests {
     /// They go before all that have come since.
     pub fn put_back(&mut self, batch: Vec<Asked>) {
         batch.into_iter().rev().for_each(|asked| self.waiting.push_front(asked));
+    }
+
+    /// Where the next of the `eligible` is: the oldest of the operator whose last turn is longest ago.
+    fn next(&self, eligible: impl Fn(&Request) -> bool) -> Option<usize> {
+        let last_turn = |request: &Request| self.served.iter().position(|operator| *operator == request.operator);
+        let places = self.waiting.iter().enumerate().filter(|(_, (_, request))| eligible(request));
+        places.min_by_key(|(_, (_, request))| last_turn(request)).map(|(at, _)| at)
+    }
+
+    fn take(&mut self, at: usize) -> Option<Asked> {
+        let (ticket, request) = self.waiting.remove(at)?;
+        self.served.retain(|operator| *operator != request.operator);
+        self.served.push(request.operator.clone());
+        Some((ticket, request))
     }
 }
 
@@ -28,7 +46,7 @@ impl Keeper {
         let oversize = || request.change.check_size().err().map(|reason| Answer::Refused { reason });
         let settled = self.settled(&request).or_else(oversize);
         // Shadow programs may wait for long, and must leave room for the rest.
-        let waiting = self.desk.requests.waiting.iter();
+        let waiting = self.desk.requests.waiting.iter().filter(|(_, other)| other.operator == request.operator);
         let alike = waiting.filter(|(_, other)| other.change.is_shadow() == request.change.is_shadow()).count();
         match settled.or_else(|| self.why_not(alike).map(Answer::Unavailable)) {
             Some(answer) => self.answer(ticket, answer),
@@ -73,16 +91,14 @@ impl Keeper {
     /// waits for that.
     pub(super) fn take_request(&mut self, batch: &[Asked], fits: impl Fn(&Keeper, &Request) -> bool) -> Option<Asked> {
         let is_copy = |id: &str| self.is_logged(id) || batch.iter().any(|(_, first)| first.id == id);
-        let waiting = &self.desk.requests.waiting;
-        let next = waiting.iter().position(|(_, it)| !it.change.is_shadow() && !is_copy(&it.id));
-        let next = next.filter(|&at| fits(self, &waiting[at].1))?;
-        self.desk.requests.waiting.remove(next)
+        let next = self.desk.requests.next(|it| !it.change.is_shadow() && !is_copy(&it.id));
+        let next = next.filter(|&at| fits(self, &self.desk.requests.waiting[at].1))?;
+        self.desk.requests.take(next)
     }
 
     pub(super) fn take_shadow_request(&mut self) -> Option<Asked> {
-        let next =
-            self.desk.requests.waiting.iter().position(|(_, it)| it.change.is_shadow() && !self.is_logged(&it.id));
-        self.desk.requests.waiting.remove(next?)
+        let next = self.desk.requests.next(|it| it.change.is_shadow() && !self.is_logged(&it.id))?;
+        self.desk.requests.take(next)
     }
 
     /// Only the first copy's answer has the warnings, and its client may have hung up.

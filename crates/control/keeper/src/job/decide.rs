@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_language::{Diagnostic, Diagnostics, Grid, NamedRow, Program, Sheet};
+use poletop_language::{Diagnostic, Diagnostics, Gateways, Grid, NamedRow, Program, Sheet};
 use poletop_plan::{Contact, Revision, SignedRevocation};
 
 use crate::ledger::facts::{declared_facts, key_of};
@@ -79,22 +79,20 @@ impl Judge<'_> {
         Arc::new(Fact { revision: self.revision, relation: relation.to_owned(), key, row: Some(row), ends })
     }
 
+    /// It is remembered whether or not there is such a row now, since a rollback or a deploy may bring one.
     fn delete(&self, relation: String, row: &NamedRow) -> Result<Edit, Diagnostics> {
         let (program, model) = self.content.open()?;
         let declared = declared_facts(&program).find(|fact| fact.name == relation);
         // A row that was put under an earlier program can still be taken back.
-        let names =
-            |fact: &&Arc<Fact>| fact.relation == relation && fact.key.iter().all(|(c, v)| row.get(c) == Some(v));
-        if let (None, Some(fact)) = (declared, self.content.facts.iter().find(names)) {
-            return Ok(Edit::Forget { relation, key: fact.key.clone() });
-        }
-        let without = model.delete(&program, &relation, row)?;
-        let key = declared.map(|fact| key_of(fact, row)).unwrap_or_default();
-        let rows = |grid: &Grid| grid.sheets.get(&relation).map_or(0, |sheet| sheet.row_count());
-        if rows(&without) < rows(&model) {
-            return Ok(Edit::Fact(Arc::new(Fact { revision: self.revision, relation, key, row: None, ends: None })));
-        }
-        Ok(Edit::Forget { relation, key })
+        let names = |fact: &&Arc<Fact>| fact.relation == relation && fact.is_named_by(row);
+        let key = match (declared, self.content.facts.iter().rfind(names)) {
+            (None, Some(earlier)) => earlier.key.clone(),
+            _ => {
+                model.delete(&program, &relation, row)?;
+                declared.map(|fact| key_of(fact, row)).unwrap_or_default()
+            }
+        };
+        Ok(Edit::Fact(Arc::new(Fact { revision: self.revision, relation, key, row: None, ends: None })))
     }
 
     /// The role `operate` may replace the shadow at any time, and must not get its own program into force that way.
@@ -148,12 +146,28 @@ impl Judge<'_> {
         if self.content.revoked_names().any(|revoked| revoked == controller) {
             return refuse(format!("{controller} is revoked already"));
         }
-        // A slip of the finger must not pass for success while the stolen board is still at large.
-        if !has_node(&self.content.open()?.1, controller) {
+        // A slip of the finger must not pass for success while the stolen board is still at large. But once the keepers
+        // have lost a revocation it must be repeated, and they have lost the grid models that had its name too.
+        let is_one_lost = self.revision >= self.content.next_generation();
+        let grids = self.content.models().map(GridModel::grid).collect::<Result<Vec<_>, _>>()?;
+        if !is_one_lost && !grids.iter().any(|grid| has_node(grid, controller)) {
             return refuse(format!("the grid model has no controller {controller}, and no gateway of that name"));
         }
         Ok(Edit::Revoke(revocation))
     }
+}
+
+/// A warning, if a name that is being revoked is not that of a board in the grid model in force.
+pub fn doubt_of_revoking(content: &Content, name: &str) -> Option<Diagnostic> {
+    let (_, model) = content.open().ok()?;
+    let title = match name.split_once('/').map(|(table, id)| Gateways::of(&model).name(table, id)) {
+        Some(gateway) if gateway != name => {
+            format!("{name} is behind the gateway {gateway}, which this does not revoke")
+        }
+        _ if has_node(&model, name) => return None,
+        _ => format!("the grid model in force has no controller or gateway {name}"),
+    };
+    Some(Diagnostic::warning(title).help("check the name against the folder that `poletop init` wrote for the board"))
 }
 
 /// The keepers at their addresses in the grid model, which must not strand any of them.

@@ -12,7 +12,7 @@ pub(super) fn departures(before: &Content, after: &Content) -> Vec<Diagnostic> {
 
 /// Whoever put those rows still believes them to be in force.
 fn shelved(fact: &Relation, new: &Program, content: &Content) -> Option<Diagnostic> {
-    let has_rows = content.facts.iter().any(|put| put.relation == fact.name && put.row.is_some());
+    let has_rows = !facts::standing(&fact.name, Some(fact), &content.facts).is_empty();
     (has_rows && facts::declared_facts(new).all(|it| it.name != fact.name)).then(|| {
         Diagnostic::warning(format!("this program has no fact `{}`, so its rows will have no effect", fact.name))
             .help("they are kept for any later program that declares it; `poletop facts` lists them")

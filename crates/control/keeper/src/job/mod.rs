@@ -16,7 +16,7 @@ use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::decide::Judge;
-use self::decide::locate_keepers;
+use self::decide::{doubt_of_revoking, locate_keepers};
 use self::departures::departures;
 pub use self::transfer::Transfer;
 use crate::ledger::{Content, Edit, LineageChange, facts};
@@ -60,6 +60,8 @@ pub struct Compiled {
     /// The job judged a shadow program.
     pub(crate) is_of_a_shadow: bool,
     pub(crate) result: Result<Product, String>,
+    /// It could not be run to its end, so the same job may succeed another time.
+    pub(crate) was_cut_short: bool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -98,7 +100,7 @@ impl Job {
 
     /// The result of a job that could not be run to its end. Its first change is refused for this reason.
     pub fn failed(&self, reason: String) -> Compiled {
-        Compiled { is_of_a_shadow: self.is_of_a_shadow(), result: Err(reason) }
+        Compiled { is_of_a_shadow: self.is_of_a_shadow(), result: Err(reason), was_cut_short: true }
     }
 
     /// The same job always gives the same result, with any planner. It is much quicker with the one that the job
@@ -115,7 +117,7 @@ impl Job {
             Task::End(facts) => self.produce(&[Edit::End(facts)], planner),
             Task::Replan => self.produce(&[Edit::Replan], planner),
         };
-        Compiled { is_of_a_shadow, result: product.map_err(|refusal| refusal.to_string()) }
+        Compiled { is_of_a_shadow, result: product.map_err(|refusal| refusal.to_string()), was_cut_short: false }
     }
 
     /// As many as can share a compile. One that is refused, or that would hide an earlier one from the compiler, ends them.
@@ -177,6 +179,9 @@ impl Job {
                 } else {
                     let mut warnings = plan.warnings.clone();
                     warnings.0.retain(|warning| plan.unfit.0.iter().any(|error| error.title == warning.title));
+                    if let [Edit::Revoke(revoked)] = edits {
+                        warnings.0.extend(doubt_of_revoking(&content, &revoked.name));
+                    }
                     product.warnings = warnings.to_string();
                 }
                 product.unfit = plan.unfit.clone();

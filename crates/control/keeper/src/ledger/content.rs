@@ -61,7 +61,7 @@ pub enum Edit {
     },
     Shadow(Option<Arc<ProgramText>>),
     Fact(Arc<Fact>),
-    /// Takes back all that was done to one key.
+    /// Takes back all that was done to one key. Only the logs of earlier builds have it.
     Forget {
         relation: String,
         key: NamedRow,
@@ -156,13 +156,18 @@ impl Content {
         }
     }
 
-    /// A row with a lifetime only covers a lasting one, which is back when it ends. Any other replaces the old.
+    /// The `new` facts are of one relation, and alike but for their cells.
+    ///
+    /// A row with a lifetime only covers a lasting one, which is back when it ends. Any other replaces the old. A delete
+    /// stays until it is repeated, since a put does not bring back what the grid models had.
     fn put(&mut self, new: Vec<Arc<Fact>>) {
-        let ends: BTreeMap<_, _> = new.iter().map(|fact| ((&fact.relation, &fact.key), fact.ends)).collect();
-        let stays = |old: &Fact| {
-            ends.get(&(&old.relation, &old.key)).is_none_or(|new_end| new_end.is_some() && old.ends.is_none())
+        let Some(first) = new.first() else { return };
+        let keys: BTreeSet<_> = new.iter().map(|fact| &fact.key).collect();
+        let is_replaced = |old: &Fact| match old.row {
+            Some(_) => old.has_one_of(&keys) && (first.ends.is_none() || old.ends.is_some()),
+            None => first.row.is_none() && keys.contains(&old.key),
         };
-        self.facts.retain(|old| stays(old));
+        self.facts.retain(|old| old.relation != first.relation || !is_replaced(old));
         self.facts.extend(new);
     }
 
@@ -203,6 +208,11 @@ impl Content {
         Some(())
     }
 
+    /// All that are kept for rollbacks.
+    pub fn models(&self) -> impl Iterator<Item = &GridModel> {
+        self.models.values().map(Arc::as_ref)
+    }
+
     pub fn model(&self) -> Option<&GridModel> {
         self.models.get(&self.deploys.last()?.model).map(Arc::as_ref)
     }
@@ -232,7 +242,6 @@ impl Edit {
     pub fn key(&self) -> Option<(&str, &NamedRow)> {
         match self {
             Edit::Fact(fact) => Some((&fact.relation, &fact.key)),
-            Edit::Forget { relation, key } => Some((relation, key)),
             _ => None,
         }
     }

@@ -50,7 +50,7 @@ impl GridModel {
         GridModel { hash, files: files.into_iter().map(|(name, text)| (name, File::new(text))).collect() }
     }
 
-    pub(super) fn grid(&self) -> Result<Grid, Diagnostics> {
+    pub fn grid(&self) -> Result<Grid, Diagnostics> {
         let parse = |(name, file): (&String, &Arc<File>)| {
             file.parsed.get_or_init(|| Grid::parse([(name.clone(), file.text.clone())])).clone()
         };

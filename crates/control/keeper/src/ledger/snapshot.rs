@@ -1,5 +1,6 @@
 //! The ledger at one moment, as operators read it.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -146,9 +147,10 @@ impl Snapshot {
             let in_force = facts::rows_of(relation, &model, &self.content.facts);
             rows.extend(in_force.into_iter().map(|(row, put)| self.describe(&relation.name, row, put, true)));
         }
-        let is_declared = |fact: &Fact| facts::declared_facts(&program).any(|relation| relation.name == fact.relation);
-        for fact in self.content.facts.iter().filter(|fact| !is_declared(fact)) {
-            rows.extend(fact.row.clone().map(|row| self.describe(&fact.relation, row, Some(fact), false)));
+        let names: BTreeSet<_> = self.content.facts.iter().map(|fact| &fact.relation).collect();
+        for name in names.into_iter().filter(|&name| facts::declared_facts(&program).all(|it| it.name != *name)) {
+            let waiting = facts::standing(name, None, &self.content.facts).into_iter();
+            rows.extend(waiting.map(|(row, put)| self.describe(name, row.clone(), Some(put), false)));
         }
         rows.sort();
         rows

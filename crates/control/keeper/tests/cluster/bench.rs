@@ -46,6 +46,8 @@ pub struct Board {
     pub paused_until: Duration,
     pub published: Revision,
     pub compiles: usize,
+    /// How many of its next compiles are cut short, as by a deadline.
+    pub stalls: usize,
     /// The keepers, by the slice that its controller has.
     pub slice_keepers: Vec<NodeId>,
     writing: Option<(Vec<u8>, bool)>,
@@ -173,6 +175,10 @@ impl Cluster {
             }
             Event::Wake => board.wake_at = None,
             Event::Message(from, bytes) => keeper.handle_message(NodeId::of(NAMES[from]), bytes),
+            Event::Compile(job) if board.stalls > 0 => {
+                board.stalls -= 1;
+                keeper.handle_compiled(job.failed("the compiler stalled".to_owned()));
+            }
             Event::Compile(job) => keeper.handle_compiled(job.run(&mut self.planner)),
             Event::Written => {
                 let (record, replace) = board.writing.take().expect("one write at a time");

@@ -1,7 +1,7 @@
 //! What each kind of change does on a healthy cluster.
 
 use poletop_compiler::{Options, compile};
-use poletop_keeper::{Answer, Change, Request, Role, Ticket};
+use poletop_keeper::{Answer, Change, Role};
 use poletop_plan::Revision;
 
 use crate::bench::{Cluster, NAMES, STANDARD, seconds};
@@ -225,17 +225,7 @@ fn what_a_revoked_operator_has_in_the_queue_is_refused() {
         ("bob", put("exempt inverter=f1i1")),
         ("bob", revoke("ann")),
     ];
-    let tickets = asked.map(|(operator, change)| {
-        let request = Request::unsigned(format!("<{operator}: {change}>"), change);
-        let ticket = Ticket(cluster.requests.len() as u64);
-        cluster.requests.push(request.id.clone());
-        cluster.boards[leader]
-            .keeper
-            .as_mut()
-            .unwrap()
-            .submit(ticket, Request { operator: operator.into(), ..request });
-        ticket
-    });
+    let tickets = asked.map(|(operator, change)| cluster.send_as(operator, leader, change));
     cluster.run_for(seconds(3));
     let is_saved = tickets.map(|ticket| matches!(cluster.answers[&ticket], Answer::Saved { .. }));
     assert_eq!(is_saved, [true, true, false, false]);
@@ -409,4 +399,10 @@ fn an_output_that_moves_to_another_table_counts_as_dropped() {
     let mut cluster = Cluster::of(3);
     cluster.save(deploy_instead("on.rules", &on("inverter")));
     cluster.assert_refuses(deploy("on.rules", &on("bus")), "each inverter would stay at its fail-safe");
+}
+
+#[test]
+fn revoking_a_row_that_is_behind_another_gateway_is_warned_of() {
+    let answer = Cluster::of(3).try_change(Change::Revoke { controller: "inverter/f1i0".into() });
+    assert!(matches!(&answer, Some(Answer::Saved { warnings, .. }) if warnings.contains("gateway bus/")), "{answer:?}");
 }

@@ -106,3 +106,13 @@ fn a_fact_that_cannot_end_does_not_keep_the_others_from_ending() {
     assert!(!cluster.has("exempt inverter=f1i0") && !cluster.has("exempt inverter=f1i1"));
     assert!(cluster.has(BRIEF) && cluster.alarms.len() == 1, "{:?}", cluster.alarms);
 }
+
+#[test]
+fn a_fact_ends_though_the_compiler_stalls_when_it_is_due() {
+    let mut cluster = Cluster::of(3);
+    let leader = cluster.settle(3);
+    cluster.save(put_for(BRIEF, Some(3)));
+    cluster.boards[leader].stalls = 2;
+    cluster.run_for(seconds(10));
+    assert!(cluster.boards[leader].stalls == 0 && !cluster.has(BRIEF));
+}

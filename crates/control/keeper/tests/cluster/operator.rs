@@ -114,6 +114,15 @@ impl Cluster {
         ticket
     }
 
+    /// Queues it under a new id. The keeper acts on it when it is next driven.
+    pub fn send_as(&mut self, operator: &str, at: usize, change: Change) -> Ticket {
+        let ticket = Ticket(self.requests.len() as u64);
+        let request = Request { operator: operator.into(), ..Request::unsigned(format!("<{ticket:?}>"), change) };
+        self.requests.push(request.id.clone());
+        self.boards[at].keeper.as_mut().unwrap().submit(ticket, request);
+        ticket
+    }
+
     fn attempts<T>(&mut self, mut attempt: impl FnMut(&mut Cluster, usize) -> Option<T>) -> Option<T> {
         let end = self.now + PATIENCE;
         while self.now < end {

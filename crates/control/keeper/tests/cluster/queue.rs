@@ -149,3 +149,15 @@ fn a_change_whose_time_runs_out_in_the_queue_or_in_the_compiler_is_never_saved()
         "{answers:?}"
     );
 }
+
+#[test]
+fn an_operator_who_fills_the_queue_holds_up_their_revocation_for_one_compile() {
+    let mut cluster = Cluster::of(3);
+    let leader = cluster.settle(3);
+    cluster.compile_time = seconds(2);
+    (0..100).for_each(|_| _ = cluster.send_as("thief", leader, put("exempt inverter=nobody")));
+    cluster.run_for(seconds(1));
+    let ticket = cluster.send_as("ann", leader, Change::RevokeOperator { operator: "thief".into() });
+    cluster.run_for(seconds(4));
+    assert!(matches!(cluster.answers.get(&ticket), Some(Answer::Saved { .. })), "{:?}", cluster.answers.get(&ticket));
+}

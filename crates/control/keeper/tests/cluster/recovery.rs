@@ -4,7 +4,7 @@ use poletop_keeper::{Answer, Change, Role};
 use poletop_plan::Revision;
 
 use crate::bench::{Cluster, STANDARD, seconds};
-use crate::operator::{CURTAIL, deploy, grid, program, put};
+use crate::operator::{CURTAIL, deploy, grid, grid_with, program, put};
 
 const LOW: &str = "ceiling feeder=f1 pu=1.03";
 
@@ -230,4 +230,29 @@ fn a_change_whose_sync_failed_is_unknown_since_it_may_be_on_the_disk() {
     cluster.start(0..3);
     assert!(cluster.has(LOW));
     assert!(matches!(cluster.answers[&ticket], Answer::Unknown { .. }), "{:?}", cluster.answers[&ticket]);
+}
+
+#[test]
+fn what_is_saved_is_published_though_the_compilers_stall_after_a_power_cut() {
+    let mut cluster = Cluster::of(3);
+    cluster.crash(0..3);
+    cluster.boards.iter_mut().for_each(|board| (board.stalls, board.published) = (3, Revision(0)));
+    cluster.start(0..3);
+    assert!(cluster.run_until(seconds(20), |cluster| cluster.boards[..3].iter().all(|it| it.published == Revision(1))));
+}
+
+#[test]
+fn a_lost_revocation_can_be_repeated_though_its_board_has_been_retired() {
+    let revoke = || Change::Revoke { controller: "p99".into() };
+    let deploy_grid = || Change::deploy(Some(program("curtail.rules", CURTAIL)), Some(&grid()));
+    let mut cluster = Cluster::of(3);
+    cluster.save(grid_with("controller", |text| format!("{text}p99,s1,pole\n")));
+    cluster.save(deploy_grid());
+    cluster.save(revoke());
+    cluster.crash(0..3);
+    cluster.boards.iter_mut().for_each(|board| board.disk.clear());
+    cluster.start(0..3);
+    cluster.save(deploy_grid());
+    assert!(matches!(cluster.try_change(revoke()), Some(Answer::Saved { warnings, .. }) if warnings.contains("p99")));
+    cluster.assert_refuses(Change::Revoke { controller: "p98".into() }, "no controller p98");
 }
