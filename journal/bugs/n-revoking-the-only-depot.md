@@ -12,4 +12,4 @@ it, since their old depot still answered.
 
 **Cost.** The leader opens each such slice while it has no session with one of its hosts.
 
-**Test.** `the_leader_calls_the_hosts_of_a_slice_that_has_no_depot`. The first case, on real processes, passes.
+**Test.** `the_leader_calls_the_depots_of_a_slice_or_its_hosts_if_it_has_none`. The first case, on real processes, passes.

@@ -3,9 +3,9 @@
 use std::collections::BTreeMap;
 
 use poletop_keeper::{ProgramText, Snapshot};
-use poletop_language::{CONTROLLER, Gateways, Role};
+use poletop_language::{CONTROLLER, Column, Gateways, Number, Readings, Role};
 use poletop_plan::NodeId;
-use poletop_reference::{Command, Setpoint, Source};
+use poletop_reference::{Command, Reference, Setpoint, Source};
 
 use crate::api::{self, Comparison, Computed, Difference, Freshness, OutputChange, OutputTotals};
 use crate::readings::{Device, Live};
@@ -49,7 +49,7 @@ impl Inspector {
         let mut pairs = Pairs::new();
         for (side, prepared) in programs.into_iter().enumerate() {
             prepared.with_reference(|reference| {
-                let run = reference.evaluate(&live[side].for_reference(prepared));
+                let run = reference.evaluate(&after_one_step(reference, live[side].for_reference(prepared)));
                 for it in run.setpoints() {
                     pairs.entry((it.output.to_owned(), it.device.to_owned())).or_default()[side] = Some(it.into());
                 }
@@ -66,6 +66,28 @@ impl Inspector {
         }
         Compared { pairs, freshness: live[1].freshness(&picture), live }
     }
+}
+
+/// With each state where its command takes it: by its jump, or by a second of its rate. Without this, a program that
+/// acts only through its states would seem to change nothing.
+fn after_one_step(reference: &Reference, mut readings: Readings) -> Readings {
+    let states = Vec::from_iter(reference.program().relations.iter().filter(|it| it.is_state()));
+    let Some(run) = (!states.is_empty()).then(|| reference.evaluate(&readings)) else { return readings };
+    for state in states {
+        for (device, values) in readings.inputs.get_mut(&state.name).into_iter().flatten() {
+            let moved = match run.command(&state.name, device) {
+                Some(Command::Next(next)) => next,
+                Some(Command::Rate(rates)) => {
+                    values.iter().zip(rates).map(|(&value, rate)| value.plus(rate).unwrap_or(value)).collect()
+                }
+                _ => continue,
+            };
+            let kept_in =
+                |(value, column): (Number, &Column)| column.range.map_or(value, |it| value.clamp(it.low, it.high));
+            *values = moved.into_iter().zip(&state.columns[1..]).map(kept_in).collect();
+        }
+    }
+    readings
 }
 
 /// Another grid model may move a device to another controller or gateway, but until it is in force the device can only
@@ -125,5 +147,31 @@ impl From<Setpoint<'_>> for Computed {
     fn from(setpoint: Setpoint) -> Computed {
         let source = if setpoint.source == Source::Rule { api::Source::Rule } else { api::Source::Failsafe };
         Computed { value: setpoint.value.to_f64(), source }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use poletop_language::{Grid, Model, check};
+
+    use super::*;
+
+    #[test]
+    fn a_comparison_sees_the_first_step_of_each_state() {
+        for (rule, expected) in [("next level(C, 0)", 0.0), ("rate level(C, -2)", 3.0), ("rate level(C, 9)", 6.0)] {
+            let program = format!(
+                "table unit(id; controller) at controller. state level(unit; x: 0..6 starts 5) at unit. {rule} if unit(C, _).
+                output out(unit; n: number) at unit. failsafe out(C, -1) if unit(C, _). out(C, X) if level(C, X)."
+            );
+            let files = [("controller", "id\np"), ("unit", "id,controller\nu,p")];
+            let grid = Grid::parse(files.map(|(name, text)| (name.to_owned(), text.to_owned()))).unwrap();
+            let program = check("level.rules", &program).unwrap();
+            let model = Model::bind(&program, &grid).unwrap();
+            let reference = Reference::prepare(&program, &model).unwrap();
+            let now =
+                Readings { inputs: [("level".into(), [("u".into(), vec![Number::from_f64(5.0)])].into())].into() };
+            let run = reference.evaluate(&after_one_step(&reference, now));
+            assert_eq!(run.setpoint("out", "u").unwrap().value.to_f64(), expected, "{rule}");
+        }
     }
 }

@@ -268,3 +268,13 @@ fn a_second_run_with_no_addresses_keeps_those_of_the_first() {
     assert!(error.to_string().contains("`p` needs an address"), "{error}");
     assert_eq!(std::fs::read(out.config("s")).unwrap(), before);
 }
+
+#[test]
+fn a_second_run_can_promote_a_person_and_does_not_pretend_to_demote_one() {
+    let ((_folder, out), grid) = (scratch(), grid("id,substation,kind s,a,substation"));
+    for (access, is_done) in [(Access::View, true), (Access::Operate, true), (Access::View, false)] {
+        let mut book = AddressBook::new(&grid, &out, 7400).unwrap();
+        let options = Options { operators: vec![("ann".into(), access)], ..Options::default() };
+        assert_eq!(init(&grid, &out, &options, |member| book.place(member)).is_ok(), is_done);
+    }
+}

@@ -15,11 +15,11 @@ use std::sync::Arc;
 
 use crate::{Member, Membership, controller_sheet};
 pub use addresses::{AddressBook, Addresses, Endpoint};
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 pub use gateways::{GatewayPlan, plan_gateways};
 pub use layout::Layout;
 use poletop_language::{Gateways, Grid, Sheet};
-use poletop_trust::{Access, Authority};
+use poletop_trust::{Access, Authority, Profile};
 use rayon::prelude::*;
 
 use self::writer::Writer;
@@ -68,6 +68,7 @@ pub fn init(
 
     let gateways = if options.skip_gateways { Vec::new() } else { plan_gateways(grid, &membership)? };
     check_operator_names(options, &membership, &gateways)?;
+    check_operator_roles(options, out)?;
     let before =
         earlier_grid.filter(|_| !options.skip_gateways).map(|grid| earlier_gateways(&grid)).unwrap_or_default();
     let mut writer = Writer { out, options, authority: authority(out)?, addresses, keepers: Vec::new() };
@@ -100,6 +101,20 @@ fn check_operator_names(options: &Options, membership: &Membership, gateways: &[
             nodes().all(|node| node != name),
             "`{name}` is the name of both an operator and a controller or gateway"
         );
+    }
+    Ok(())
+}
+
+/// A certificate lasts until its name is revoked, so a second one cannot take a role away.
+fn check_operator_roles(options: &Options, out: &Layout) -> Result<()> {
+    for (name, access) in &options.operators {
+        let held = Profile::load(&out.operator(name)).ok().and_then(|held| held.credentials.identity().role.access());
+        if let Some(held) = held.filter(|held| held > access) {
+            bail!(
+                "`{name}` has the role {}, and their copy would keep it: `poletop revoke --operator` them, and use a new name",
+                held.word()
+            );
+        }
     }
     Ok(())
 }

@@ -54,7 +54,7 @@ fn audience(label: &Label) -> impl Iterator<Item = NodeId> + '_ {
 }
 
 /// Those that get the slice straight from the keepers.
-fn first_stops(label: &Label) -> &[NodeId] {
+pub fn first_stops(label: &Label) -> &[NodeId] {
     if label.depots.is_empty() { &label.hosts } else { &label.depots }
 }
 

@@ -241,12 +241,15 @@ fn a_pole_asks_the_keepers_only_if_its_depot_is_gone_whoever_else_it_hears() {
 }
 
 #[test]
-fn the_leader_calls_the_hosts_of_a_slice_that_has_no_depot() {
-    let mut orphan = slice(40, &[]);
-    (orphan.label.depots, orphan.contacts) = (Vec::new(), vec![Contact { name: "pole".into(), address: "p:1".into() }]);
-    let leader = &mut Board::start("keeper", Vec::new()).controller;
-    leader.publish(Instant(0), vec![orphan.seal(|_| "keeper".into())], true);
-    leader.advance(Instant(0));
-    let is_call = |it| matches!(it, Action::Datagram(Datagram { to, .. }) if to == Route::Contact(id("pole")));
-    assert!(std::iter::from_fn(|| leader.poll_action()).any(is_call));
+fn the_leader_calls_the_depots_of_a_slice_or_its_hosts_if_it_has_none() {
+    for (depots, callee) in [(vec![id("depot")], "depot"), (Vec::new(), "pole")] {
+        let mut slice = slice(40, &[]);
+        slice.contacts = ["pole", "depot"].map(|name| Contact { name: name.into(), address: "p:1".into() }).into();
+        slice.label.depots = depots;
+        let leader = &mut Board::start("keeper", Vec::new()).controller;
+        leader.publish(Instant(0), vec![slice.seal(|_| "keeper".into())], true);
+        leader.advance(Instant(0));
+        let is_call = |it| matches!(it, Action::Datagram(Datagram { to, .. }) if to == Route::Contact(id(callee)));
+        assert!(std::iter::from_fn(|| leader.poll_action()).any(is_call), "{callee}");
+    }
 }
