@@ -122,7 +122,7 @@ impl World<'_> {
     fn run_gateway(&mut self, at: usize) {
         let (now, gateway) = (self.now(), &mut self.gateways[at]);
         let device = DeviceName { table: "bus".into(), id: format!("b{at}").into() };
-        let sensor = gateway.sensor(&device, &"voltage".into(), &["pu".into()].into());
+        let sensor = gateway.played_sensor(&device, &"voltage".into(), &["pu".into()].into());
         if self.tick % 10 == 0 {
             gateway.handle_sample(sensor, now, &[Number::from_f64(1.0 + (self.tick / 40 + at as i64) as f64 / 100.0)]);
         }

@@ -71,6 +71,7 @@ fn first_failsafe(record: &Record) -> Option<String> {
 
 /// Under `jumps.rules`, the counts that one start of a gateway is told to reach must rise, until the plant freezes them.
 /// The one exception is a count that begins again at 1, because a deploy has removed its inverter and another has put it back.
+/// A jump that the disk never took is asked for again, but only after the gateway has reported its state as missing.
 fn first_double_jump(trial: &Trial, record: &Record) -> Option<String> {
     let (frozen, _) = trial.scenario.plant_events().find(|(_, event)| matches!(event, PlantEvent::Freeze { .. }))?;
     let frozen = (record.run.zero + frozen).0 as i64;
@@ -78,23 +79,31 @@ fn first_double_jump(trial: &Trial, record: &Record) -> Option<String> {
         let (mut duties, mut counts) = (BTreeMap::new(), BTreeMap::new());
         // For each state, the revision of its newest duty; and those that have come back since they last counted.
         let (mut newest, mut returned) = (BTreeMap::new(), BTreeSet::new());
+        // The inputs of each duty; and the states that have been missing since they last counted.
+        let (mut read, mut missed) = (BTreeMap::new(), BTreeSet::new());
         let key = |state: &Output| (state.name.clone(), state.device.id.clone());
         for trace in traces.iter() {
             match trace {
-                Trace::Started { part, revision, outputs, .. } => {
+                Trace::Started { part, revision, inputs, outputs, .. } => {
                     for state in outputs.iter().filter(|output| COUNTS.contains(&&*output.name)) {
                         let earlier = newest.insert(key(state), revision).unwrap_or(revision);
                         returned.extend(was_removed(record, &state.device.id, earlier..revision).then(|| key(state)));
                     }
                     duties.insert(part, outputs);
+                    read.insert(part, inputs);
+                }
+                Trace::Read { part, readings, .. } => {
+                    let missing = read[&part].iter().zip(readings).filter(|(_, reading)| reading.is_none());
+                    missed.extend(missing.map(|(input, _)| (input.name.clone(), input.device.id.clone())));
                 }
                 Trace::Served { part, expires, outputs, .. } if expires.0 < frozen => {
                     for (place, _, command) in outputs {
                         let state = &duties[&part][place as usize];
                         let (Command::Next(row), true) = (command, COUNTS.contains(&&*state.name)) else { continue };
                         let is_afresh = returned.remove(&key(state)) && row[0] == Number::ONE;
+                        let was_missing = missed.remove(&key(state));
                         if let Some(last) = counts.insert(key(state), row[0])
-                            && last >= row[0]
+                            && (last > row[0] || last == row[0] && !was_missing)
                             && !is_afresh
                         {
                             let (name, device) = key(state);

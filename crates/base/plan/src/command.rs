@@ -21,8 +21,17 @@ pub enum OutputKind {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StateSpec {
     pub columns: Vec<StateColumn>,
-    /// Whether it returns to its last saved row after a restart, and not to its starts.
-    pub kept: bool,
+    pub kind: StateKind,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StateKind {
+    /// It returns to its starts after a restart.
+    Plain,
+    /// It returns to its last saved row.
+    Kept,
+    /// The hidden state of a `for`. It also returns to its start when nobody has watched what it times.
+    Timer,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -17,7 +17,7 @@ pub mod write;
 
 pub use assignment::{Assignment, Assignments, Duty, SealedAssignment};
 pub use circuit::*;
-pub use command::{Command, OutputKind, StateColumn, StateSpec};
+pub use command::{Command, OutputKind, StateColumn, StateKind, StateSpec};
 pub use frame::{Band, Interval, Rows};
 pub use names::{Contact, DeviceName, NodeId, PlanName, Revision, SiteId};
 pub use packing::FEWEST_PACKED;

@@ -6,7 +6,7 @@ use poletop_engine::Evaluator;
 use poletop_language::{Column, Gateways, Kind, Number, Relation, Role};
 use poletop_plan::{
     CellId, Child, Circuit, DeviceName, Field, Input, Lane, Neighbour, Output, OutputKind, Part, PlanName, Revision,
-    StateColumn, StateSpec, Step, View,
+    StateColumn, StateKind, StateSpec, Step, View,
 };
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -164,8 +164,12 @@ fn state_spec(relations: &[Relation], commands: &Relation) -> Option<StateSpec> 
         let (range, start) = column.range.zip(column.start).expect("a state's values have ranges and starts");
         StateColumn { name: column.name.as_str().into(), low: range.low, high: range.high, start }
     };
-    let kept = relations[state].role == Role::State { kept: true };
-    Some(StateSpec { columns: relations[state].columns[1..].iter().map(column).collect(), kept })
+    let kind = match relations[state].role {
+        Role::State { kept: true } => StateKind::Kept,
+        Role::Timer => StateKind::Timer,
+        _ => StateKind::Plain,
+    };
+    Some(StateSpec { columns: relations[state].columns[1..].iter().map(column).collect(), kind })
 }
 
 /// Gives both ends of every edge the most rows of each field. Parents come before their children, so the bounds go up

@@ -117,6 +117,8 @@ pub enum Role {
     State {
         kept: bool,
     },
+    /// The hidden state of a `for`, which counts for how long a relation has held.
+    Timer,
     /// The hidden output that holds a state's candidates. It has the state's columns and then one more, which is 0
     /// for a `rate` and 1 for a `next`. The two kinds share a relation because a mark on either stops both.
     Commands {
@@ -126,7 +128,7 @@ pub enum Role {
 
 impl Relation {
     pub fn is_state(&self) -> bool {
-        matches!(self.role, Role::State { .. })
+        matches!(self.role, Role::State { .. } | Role::Timer)
     }
 
     /// Whether it is an output that is written to equipment, and not the commands of a state.
@@ -138,7 +140,7 @@ impl Relation {
     pub fn noun(&self) -> &'static str {
         match self.role {
             Role::Alarm => "alarm",
-            Role::State { .. } => "state",
+            Role::State { .. } | Role::Timer => "state",
             _ => self.kind.noun(),
         }
     }

@@ -3,12 +3,12 @@
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use tracing_subscriber::filter::Targets;
 use tracing_subscriber::prelude::*;
 
 use crate::keeper::StartKeeper;
-use crate::{Config, Stopper, gateway};
+use crate::{Config, gateway};
 
 #[derive(clap::Args)]
 pub struct Node {
@@ -55,7 +55,8 @@ impl Node {
         }
         let _flush_at_exit = self.flags.start_log();
         let node = crate::Node::start(&config, start_keeper)?;
-        self.flags.stop_when_told(vec![node.stopper()])?;
+        let stopper = node.stopper();
+        self.flags.stop_when_told(move || stopper.stop())?;
         node.run()?;
         Ok(ExitCode::SUCCESS)
     }
@@ -78,34 +79,11 @@ impl Gateway {
         let _flush_at_exit = self.flags.start_log();
         // Each gateway has about ten files open, and a shell often allows a thousand.
         let _ = rlimit::increase_nofile_limit(u64::MAX);
-        let start = |file: &PathBuf| gateway::Daemon::start(file).with_context(|| format!("for {}", file.display()));
-        let daemons = files.iter().map(start).collect::<Result<Vec<_>>>()?;
-        self.flags.stop_when_told(daemons.iter().map(gateway::Daemon::stopper).collect())?;
-        run_together(daemons)?;
+        let gateways = gateway::Together::start(&files)?;
+        self.flags.stop_when_told(gateways.stopper())?;
+        gateways.run()?;
         Ok(ExitCode::SUCCESS)
     }
-}
-
-/// Each has a thread. If one ends they all do, so that the supervisor hears of it.
-fn run_together(daemons: Vec<gateway::Daemon>) -> Result<()> {
-    struct StopAll(Vec<Stopper>);
-    impl Drop for StopAll {
-        fn drop(&mut self) {
-            self.0.iter().for_each(Stopper::stop);
-        }
-    }
-    let stoppers: Vec<_> = daemons.iter().map(gateway::Daemon::stopper).collect();
-    std::thread::scope(|scope| {
-        let spawn = |daemon: gateway::Daemon| {
-            let stop_all = StopAll(stoppers.clone());
-            std::thread::Builder::new().name("gateway".into()).spawn_scoped(scope, move || {
-                let _at_the_end = stop_all;
-                daemon.run()
-            })
-        };
-        let threads = daemons.into_iter().map(spawn).collect::<Result<Vec<_>, _>>()?;
-        threads.into_iter().try_for_each(|thread| thread.join().ok().context("a gateway has failed")?)
-    })
 }
 
 fn configs_under(folder: &Path, depth: u32) -> Vec<PathBuf> {
@@ -133,8 +111,7 @@ impl Flags {
         guard
     }
 
-    fn stop_when_told(&self, stoppers: Vec<Stopper>) -> Result<()> {
-        let stop = move || stoppers.iter().for_each(Stopper::stop);
+    fn stop_when_told(&self, stop: impl Fn() + Clone + Send + 'static) -> Result<()> {
         ctrlc::set_handler(stop.clone())?;
         if self.exit_with_parent {
             std::thread::Builder::new().name("parent".into()).spawn(move || {

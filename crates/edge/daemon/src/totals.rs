@@ -83,10 +83,11 @@ pub struct Watchers<T> {
 }
 
 impl<T: Page + Serialize> Watchers<T> {
-    pub fn start(counters: Option<&Path>, metrics: Option<SocketAddr>) -> Result<Watchers<T>> {
-        let keep = |path: &Path| keep_in_file(path).with_context(|| format!("cannot write {}", path.display()));
-        let serve = |at| metrics::serve(at).with_context(|| format!("cannot serve metrics on {at}"));
-        Ok(Watchers { file: counters.map(keep).transpose()?, metrics: metrics.map(serve).transpose()? })
+    /// A file or a port that cannot be had is logged and done without, since control needs neither.
+    pub fn start(counters: Option<&Path>, metrics: Option<SocketAddr>) -> Watchers<T> {
+        let keep = |path: &Path| or_log(keep_in_file(path).with_context(|| format!("cannot write {}", path.display())));
+        let serve = |at| or_log(metrics::serve(at).with_context(|| format!("cannot serve metrics on {at}")));
+        Watchers { file: counters.and_then(keep), metrics: metrics.and_then(serve) }
     }
 
     pub fn show(&self, totals: T) {
@@ -97,6 +98,10 @@ impl<T: Page + Serialize> Watchers<T> {
             *metrics.lock().expect("no holder panics") = totals;
         }
     }
+}
+
+fn or_log<T>(outcome: Result<T>) -> Option<T> {
+    outcome.inspect_err(|error| tracing::error!("control goes on without it: {error:#}")).ok()
 }
 
 /// Starts a thread that keeps the file up to date. It ends with the sender.

@@ -1,6 +1,6 @@
 //! The devices behind a gateway, as its leaves see them: what can be read, and what can be written.
 
-use poletop_plan::{Assignment, Input};
+use poletop_plan::{Assignment, Input, Revision};
 use poletop_protocol::Reading;
 use poletop_protocol::leaf::Values;
 
@@ -26,21 +26,29 @@ impl Devices {
     pub fn follow(&mut self, assignment: &Assignment, out: &mut Outside) {
         let outputs = || assignment.duties.iter().flat_map(|duty| duty.outputs.iter().map(|it| (duty.revision, it)));
         self.outputs.follow(outputs(), out.now);
-        self.states.follow(outputs().map(|(_, output)| output), out);
+        self.states.follow(assignment.revision, outputs().map(|(_, output)| output), out);
+        self.sensors.follow(assignment.duties.iter().flat_map(|duty| duty.inputs.iter()));
     }
 
-    /// Reads an input from the equipment if that offers it, and otherwise from the gateway itself. `sensor` remembers
-    /// where it was found.
-    pub fn read(&self, input: &Input, sensor: &mut Option<SensorId>, now: Instant) -> Option<(Reading, Values)> {
+    /// Reads an input of a plan from the assignment of revision `as_of`. A state comes from the gateway itself, and so
+    /// does a clock that the equipment does not offer. `sensor` remembers where the equipment has the input.
+    pub fn read(
+        &self,
+        input: &Input,
+        sensor: &mut Option<SensorId>,
+        as_of: Revision,
+        now: Instant,
+    ) -> Option<(Reading, Values)> {
         *sensor = sensor.or_else(|| self.sensors.find(input));
-        match sensor.filter(|&sensor| self.sensors.is_offered(sensor)) {
+        let counts = |&it: &SensorId| self.sensors.stands_in(it) || !self.states.has(input, as_of);
+        match sensor.filter(|&sensor| self.sensors.is_offered(sensor)).filter(counts) {
             Some(sensor) => self.sensors.read(sensor, input, now).map(|(taken, it)| (Reading { taken, own: None }, it)),
-            None => self.read_own(input, now).map(|it| (Reading { taken: now, own: Some(it.clone()) }, it)),
+            None => self.read_own(input, as_of, now).map(|it| (Reading { taken: now, own: Some(it.clone()) }, it)),
         }
     }
 
     /// Reads a state or a clock, which the gateway supplies itself.
-    pub fn read_own(&self, input: &Input, now: Instant) -> Option<Values> {
-        self.states.read(input).or_else(|| self.sensors.read_clock(input, now))
+    pub fn read_own(&self, input: &Input, as_of: Revision, now: Instant) -> Option<Values> {
+        if self.states.has(input, as_of) { self.states.read(input, as_of) } else { self.sensors.read_clock(input, now) }
     }
 }

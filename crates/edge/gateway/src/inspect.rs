@@ -8,7 +8,7 @@ use poletop_protocol::message::{Message, encode};
 use poletop_protocol::report::{Obeyed, OutputReport, Query, Reading, Report, Written};
 
 use crate::outputs::Port;
-use crate::{Gateway, Write};
+use crate::{Gateway, Source, Write};
 
 #[derive(Default)]
 pub struct Inspection {
@@ -34,6 +34,12 @@ impl Gateway {
             Ok(()) => self.inspection.failures.remove(&key),
             Err(why) => self.inspection.failures.insert(key, why),
         };
+    }
+
+    /// How many outputs of the assignment have their fail-safe.
+    pub fn outputs_in_failsafe(&self) -> usize {
+        let assigned = self.devices.outputs.ports().iter().filter(|port| port.control(self.out.now).is_some());
+        assigned.filter(|port| port.last.as_ref().is_some_and(|last| last.source != Source::Rule)).count()
     }
 
     pub(crate) fn hear_question(&mut self, from: NodeId, bytes: &[u8]) {

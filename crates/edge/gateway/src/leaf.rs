@@ -22,10 +22,14 @@ use crate::outside::Outside;
 use crate::sensors::SensorId;
 use crate::{Instant, Trace};
 
-/// How long a new plan that covers fewer gateways than the old is waited for. Some of them may be dead.
-const ROLLOUT: Duration = Duration::from_secs(10);
+/// How long a new plan that covers fewer gateways than the old is waited for. Some of them may be dead, and a deploy is
+/// promised to be in force within 5 s.
+const ROLLOUT: Duration = Duration::from_millis(4_300);
+/// While gateways are still joining it, it is waited for this long after each, but no longer than the most in all.
+const NEXT_JOINER: Duration = Duration::from_secs(2);
+const LONGEST_ROLLOUT: Duration = Duration::from_secs(10);
 /// How long the leaf of an old plan is kept.
-const OVERLAP: Duration = Duration::from_secs(30);
+pub const OVERLAP: Duration = Duration::from_secs(30);
 
 /// One duty of the gateway's assignment: the inputs and outputs that it has in one scope, under one plan.
 pub struct Leaf {
@@ -38,6 +42,10 @@ pub struct Leaf {
     started: Instant,
     /// When an assignment came that does not have it.
     superseded: Option<Instant>,
+    /// The revision of the last assignment that had it, which says what its states are.
+    as_of: Revision,
+    /// The fewest gateways that any of its answers has lacked, and since when.
+    fewest_missing: (u32, Instant),
     /// The sensor of each input, once the equipment has offered it.
     sensors: Vec<Option<SensorId>>,
     /// The port of each output.
@@ -73,6 +81,8 @@ impl Leaf {
             edge: None,
             started: out.now,
             superseded: None,
+            as_of: assignment.revision,
+            fewest_missing: (u32::MAX, out.now),
             served: None,
             offer: Offer::default(),
         }
@@ -103,6 +113,7 @@ impl Leaf {
     pub fn follow(&mut self, now: Instant, is_current: bool, assignment: &Assignment) {
         self.superseded = if is_current { None } else { self.superseded.or(Some(now)) };
         if is_current {
+            self.as_of = assignment.revision;
             self.hosts.clone_from(&assignment.hosts);
             self.edge.iter_mut().for_each(|edge| edge.set_hosts(self.hosts.iter().map(Contact::id).collect()));
         }
@@ -156,11 +167,18 @@ impl Leaf {
         let grant =
             Grant { revision: self.duty.revision, host: &self.hosts[*rank].name, missing: frame.missing, expires };
 
+        self.fewest_missing = self.fewest_missing.min((frame.missing, out.now));
+        let rollout_ends =
+            (self.fewest_missing.1 + NEXT_JOINER).clamp(self.started + ROLLOUT, self.started + LONGEST_ROLLOUT);
+
         let mut obeyed = Vec::new();
         for (place, ((output, &port), command)) in self.duty.outputs.iter().zip(&self.ports).zip(commands).enumerate() {
+            if devices.states.obey_if_dropped((output, self.as_of), &command, frame.oldest, out.now) {
+                continue;
+            }
             // An output stays with an older plan that covers more gateways, for as long as its lease allows.
             let Port { floor, basis, .. } = *devices.outputs.port(port);
-            let wait_until = (self.started + ROLLOUT).min(basis.expires - REPEAT);
+            let wait_until = rollout_ends.min(basis.expires - REPEAT);
             if floor < grant.revision && basis.missing < frame.missing && out.now < wait_until {
                 self.served = None;
                 out.wake_by(wait_until);
@@ -218,7 +236,8 @@ impl Leaf {
     fn make_frame(&mut self, devices: &Devices, out: &mut Outside) {
         let now = out.now;
         let inputs = self.duty.inputs.iter().zip(&mut self.sensors);
-        let readings: SmallVec<[_; 8]> = inputs.map(|(input, sensor)| devices.read(input, sensor, now)).collect();
+        let readings: SmallVec<[_; 8]> =
+            inputs.map(|(input, sensor)| devices.read(input, sensor, self.as_of, now)).collect();
         let rows = encode_readings(readings.iter().map(|reading| reading.as_ref().map(|(_, values)| &values[..])));
         let taken: Vec<Option<Reading>> = readings.into_iter().map(|reading| Some(reading?.0)).collect();
         let oldest = taken.iter().flatten().map(|reading| reading.taken).fold(now, Instant::min);

@@ -9,7 +9,7 @@ use poletop_protocol::history::{InputName, InputSummary};
 use poletop_protocol::leaf::Values;
 use poletop_protocol::report::is_clock;
 use poletop_protocol::timing::READING_LIFE;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Instant;
 use crate::history::Tally;
@@ -17,8 +17,11 @@ use crate::history::Tally;
 /// In the history, a sample stands for no longer than this. Slow equipment still has its energy counted.
 const LONGEST_STAND: Duration = Duration::from_secs(5);
 
+/// Once there are this many sensors, only those that the assignment reads are added. The rest are for the history.
+const MOST_SENSORS: usize = 1_024;
+
 /// One input of one device.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct SensorId(usize);
 
 /// The local time: when the gateway's clock read `at`, it was this many milliseconds since 1970 began there.
@@ -32,6 +35,10 @@ pub struct Calendar {
 pub struct Sensors {
     sensors: Vec<Sensor>,
     ids: FxHashMap<(DeviceName, Arc<str>), SensorId>,
+    /// The inputs of the newest assignment.
+    assigned: FxHashSet<(DeviceName, Arc<str>)>,
+    /// Those that take the place of any state of their name.
+    stand_ins: FxHashSet<SensorId>,
     pub calendar: Option<Calendar>,
     /// Counts samples, so that a leaf can tell whether there have been any.
     pub edition: u64,
@@ -49,6 +56,23 @@ struct Sensor {
 }
 
 impl Sensors {
+    pub fn follow<'a>(&mut self, inputs: impl Iterator<Item = &'a Input>) {
+        self.assigned = inputs.map(|input| (input.device.clone(), input.name.clone())).collect();
+    }
+
+    pub fn has_room_for(&self, device: &DeviceName, input: &Arc<str>) -> bool {
+        let is_wanted = |key| self.ids.contains_key(&key) || self.assigned.contains(&key);
+        self.sensors.len() < MOST_SENSORS || is_wanted((device.clone(), input.clone()))
+    }
+
+    pub fn let_stand_in(&mut self, id: SensorId) {
+        self.stand_ins.insert(id);
+    }
+
+    pub fn stands_in(&self, id: SensorId) -> bool {
+        self.stand_ins.contains(&id)
+    }
+
     pub fn find_or_add(&mut self, device: &DeviceName, input: &Arc<str>, columns: &Arc<[Arc<str>]>) -> SensorId {
         let id = *self.ids.entry((device.clone(), input.clone())).or_insert(SensorId(self.sensors.len()));
         let tallies = vec![Tally::default(); columns.len()];

@@ -170,7 +170,7 @@ impl FieldGateway {
             return sensors[turn].take().into_iter().for_each(|sensor| gateway.withdraw(sensor));
         }
         let (name, columns) = (&input.offered.name, &input.offered.columns);
-        let sensor = *sensors[turn].get_or_insert_with(|| gateway.sensor(device, name, columns));
+        let sensor = *sensors[turn].get_or_insert_with(|| gateway.played_sensor(device, name, columns));
         values.into_iter().for_each(|values| gateway.handle_sample(sensor, taken, values));
     }
 

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use poletop_plan::{Command, NodeId, OutputKind, Revision, StateColumn, StateSpec};
+use poletop_plan::{Command, NodeId, OutputKind, Revision, StateColumn, StateKind, StateSpec};
 use poletop_protocol::{Reading, Trace};
 use poletop_record::{InputRecord, Promises, Source, Time, Write};
 
@@ -29,7 +29,7 @@ fn story() -> Story {
     let lamp = || device("lamp", "l");
     let inputs = vec![input("level", device("bus", "a"), 0), input("dial", lamp(), 1), input("wear", lamp(), 1)];
     let column = StateColumn { name: "x".into(), low: number(0), high: number(9999), start: number(0) };
-    let wear = OutputKind::State(Arc::new(StateSpec { columns: vec![column], kept: false }));
+    let wear = OutputKind::State(Arc::new(StateSpec { columns: vec![column], kind: StateKind::Plain }));
     let mut story = Story::begin(PROGRAM, inputs, vec![lamps("tap", OutputKind::Hold), lamps("wear", wear)]);
     let mut dial = InputRecord { key: "lamp".into(), columns: vec!["x".into()], ..Default::default() };
     let mut worn = dial.clone();

@@ -73,7 +73,7 @@ impl Checker<'_> {
         let state = self.add(&name, Kind::Input { optional: false }, vec![String::new(), "s".to_owned()], span);
         self.set_type(state, 1, Type::Number);
         let relation = &mut self.program.relations[state];
-        (relation.role, relation.home, relation.key_len) = (Role::State { kept: false }, Home::At(0), 1);
+        (relation.role, relation.home, relation.key_len) = (Role::Timer, Home::At(0), 1);
         relation.columns[1].range = Some(Bounds { low: Number::ZERO, high: seconds });
         relation.columns[1].start = Some(Number::ZERO);
         let commands = self.add_commands(state);

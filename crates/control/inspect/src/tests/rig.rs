@@ -220,7 +220,7 @@ impl Network {
                 }
             }
             Machine::Gateway(gateway, bus) if (now.0 / 1_000 + at as i64) % 200 == 0 => {
-                let sensor = gateway.sensor(bus, &"voltage".into(), &["pu".into()].into());
+                let sensor = gateway.played_sensor(bus, &"voltage".into(), &["pu".into()].into());
                 gateway.handle_sample(sensor, now, &[Number::try_from(self.random.i64(990_000..1_010_000)).unwrap()]);
                 *due = now;
             }

@@ -27,13 +27,14 @@ pub struct Equipment {
     /// The mistake that was last logged, while the file still has one.
     mistake: Option<String>,
     failing: BTreeSet<(DeviceName, Arc<str>)>,
+    has_too_many_inputs: bool,
 }
 
 impl Equipment {
     pub fn start(config_file: &Path, config: &Config, waker: Arc<Waker>) -> Result<Equipment> {
         let drivers = Drivers::start(&config.equipment(), folder_of(config_file), move || drop(waker.wake()))?;
-        let (applied, mistake, failing) = Default::default();
-        Ok(Equipment { drivers, config_file: config_file.to_owned(), applied, mistake, failing })
+        let (applied, mistake, failing, has_too_many_inputs) = Default::default();
+        Ok(Equipment { drivers, config_file: config_file.to_owned(), applied, mistake, failing, has_too_many_inputs })
     }
 
     /// Applies the file's list of equipment if the file has changed. With a mistake in it, the old list stays.
@@ -61,8 +62,13 @@ impl Equipment {
             match event {
                 Event::Samples(samples) => {
                     for sample in samples {
-                        let sensor = gateway.sensor(&sample.device, &sample.input, &sample.columns);
-                        gateway.handle_sample(sensor, from_drivers(sample.taken), &sample.values);
+                        if let Some(sensor) = gateway.sensor(&sample.device, &sample.input, &sample.columns) {
+                            gateway.handle_sample(sensor, from_drivers(sample.taken), &sample.values);
+                        } else if !std::mem::replace(&mut self.has_too_many_inputs, true) {
+                            tracing::warn!(
+                                "the equipment has too many inputs, so new ones that no program reads are ignored"
+                            );
+                        }
                     }
                 }
                 Event::Status { device, output, status: Status::Written } => {

@@ -5,6 +5,7 @@ mod config;
 mod daemon;
 mod equipment;
 mod state_file;
+mod together;
 
 use std::path::Path;
 
@@ -14,6 +15,7 @@ pub use poletop_drivers::{DriverConfig, EquipmentConfig};
 use poletop_plan::Contact;
 use poletop_trust::Credentials;
 use serde::{Deserialize, Serialize};
+pub use together::Together;
 
 use crate::Traffic;
 use crate::noise::Noise;

@@ -3,7 +3,7 @@
 use std::fs;
 use std::os::unix::net::UnixStream;
 
-use poletop_edge::gateway::{Config, Daemon};
+use poletop_edge::gateway::{Config, Daemon, Together};
 use poletop_trust::Role;
 
 use crate::rig::{Rig, eventually};
@@ -54,4 +54,37 @@ fn a_bad_configuration_is_refused_with_the_reason() {
         let error = format!("{:#}", Config::check(&file).unwrap_err());
         assert!(error.contains(reason), "{error}");
     }
+}
+
+#[test]
+fn a_gateway_that_cannot_start_stops_no_other_of_its_process_and_starts_once_it_is_mended() {
+    let rig = Rig::new();
+    let config = rig.start_gateway().config.clone();
+    let path = |name: &str| rig.folder.path().join(name);
+    let save = |name: &str| {
+        let (data, socket) = (format!("{name}-data").into(), Some(format!("{name}.sock")));
+        Config { data, socket, listen: None, metrics: None, counters: None, ..config.clone() }
+            .save(&path(name))
+            .unwrap();
+    };
+    save("sound");
+    fs::write(path("bad"), "sokcet = 1").unwrap();
+    assert!(Together::start(&[path("bad")]).is_err());
+
+    let gateways = Together::start(&[path("bad"), path("sound")]).unwrap();
+    let (stop, running) = (gateways.stopper(), std::thread::spawn(|| gateways.run()));
+    eventually("the sound one listens", || UnixStream::connect(path("sound.sock")).is_ok());
+    save("bad");
+    eventually("the mended one listens", || UnixStream::connect(path("bad.sock")).is_ok());
+    stop();
+    running.join().unwrap().unwrap();
+}
+
+#[test]
+fn a_counters_file_that_cannot_be_written_stops_no_start() {
+    let rig = Rig::new();
+    let (config, file) = (rig.start_gateway().config.clone(), rig.folder.path().join("second.toml"));
+    let counters = Some("/dev/null/counters".into());
+    Config { data: "second".into(), listen: None, metrics: None, counters, ..config }.save(&file).unwrap();
+    Daemon::start(&file).unwrap();
 }

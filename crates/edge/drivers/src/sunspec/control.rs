@@ -235,7 +235,8 @@ impl Control {
         let is_guarded = self.setting(Step::StartTimer, target).is_none() || is_timer_within(1);
         let is_uncommitted = self.layout.needs_commit && !self.memory.is_committed;
         match step {
-            Step::ReversionValue | Step::ReversionSwitch => !is_set(step),
+            // A value that may stay needs neither, so a device that refuses them still gets its fail-safe.
+            Step::ReversionValue | Step::ReversionSwitch => !is_set(step) && target.lease.is_some(),
             // The device must know where to revert to before its timer can end.
             Step::StartTimer => is_set(Step::ReversionValue) && is_set(Step::ReversionSwitch) && !is_timer_within(3),
             Step::Mode => !is_set(step) && is_guarded,

@@ -44,10 +44,12 @@ impl Scale {
         Some(Scale { amount: amount?, steps, range: if is_signed { -steps..=steps } else { 0..=steps } })
     }
 
-    fn vars(factor: Option<i16>) -> Option<Scale> {
+    /// It is kept within the maximum power, as a percentage of that would be.
+    fn vars(factor: Option<i16>, max_kw: Option<Number>) -> Option<Scale> {
         let factor = factor.filter(|factor| (-3..=6).contains(factor))?;
         let amount = Number::from_millionths(10i128.pow((3 + factor) as u32)).ok()?;
-        Some(Scale { amount, steps: 1, range: (-i32::MAX).into()..=i32::MAX.into() })
+        let most = max_kw.map_or(i64::MAX, |kw| kw.millionths() / amount.millionths()).min(i32::MAX.into());
+        Some(Scale { amount, steps: 1, range: -most..=most })
     }
 }
 
@@ -122,7 +124,7 @@ fn limit_123(block: &Block, max_kw: Option<Number>) -> Option<Layout> {
 fn reactive_704(block: &Block, max_kw: Option<Number>) -> Option<Layout> {
     const W_MAX_PCT: i64 = 0;
     const VARS: i64 = 4;
-    let in_vars = field(block, Model704::VAR_SET).zip(Scale::vars(block.optional(Model704::VAR_SET_SF)));
+    let in_vars = field(block, Model704::VAR_SET).zip(Scale::vars(block.optional(Model704::VAR_SET_SF), max_kw));
     let ((value, scale), mode, then) = match in_vars {
         Some(found) => (found, VARS, field(block, Model704::VAR_SET_RVRT)),
         None => {

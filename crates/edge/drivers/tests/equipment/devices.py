@@ -53,7 +53,7 @@ TIMERS = {
 
 class Unit:
     def __init__(self):
-        self.settings = {"frozen": False, "ignores_writes": False, "write_gap": 0}
+        self.settings = {"frozen": False, "ignores_writes": False, "write_gap": 0, "locked": []}
         self.log, self.refused, self.last_write = [], 0, -1e9
 
 
@@ -94,7 +94,8 @@ class Inverter(Unit):
             self.registers[self.points["Hz"][-1]] = 5000 + int(now * 100) % 997
         if values:
             is_early = now < self.last_write + self.settings["write_gap"]
-            if is_early or not self.writable.issuperset(span):
+            is_locked = any(self.points[name][-1] in span for name in self.settings["locked"])
+            if is_early or is_locked or not self.writable.issuperset(span):
                 self.refused += 1
                 return ExcCodes.DEVICE_BUSY if is_early else ExcCodes.ILLEGAL_ADDRESS
             self.last_write = now

@@ -197,3 +197,13 @@ fn known_issue_e18_model_123_goes_to_its_failsafe_when_the_gateway_dies() {
     until(|| !line.holds(1, &limited));
     assert!(line.holds(1, &json!({"WMaxLimPct": 30, "WMaxLim_Ena": 1})), "it is at full power");
 }
+
+#[test]
+fn an_inverter_that_refuses_its_reversion_value_gets_the_failsafe_and_vars_are_kept_within_its_power() {
+    let mut line = Equipment::start(false, &["704-vars"]);
+    line.set(1, "locked", json!(["WMaxLimPctRvrt"]));
+    let gateway = Gateway::start(&line.entry("sunspec", "a", 1, ""));
+    gateway.drivers.write(rule("a", "limit", 4.0, LONG));
+    gateway.drivers.write(with_failsafe_of_zero(rule("a", "reactive", -70.0, LONG)));
+    line.await_points(1, json!({"WMaxLimPct": 300, "WMaxLimPctEna": 1, "VarSet": -5_000}));
+}

@@ -116,6 +116,7 @@ pub struct Host {
     /// The newest that the gateway has sent.
     pub note: Option<Note>,
     pub readings: Option<Arc<Frame>>,
+    pub old_plans_readings: Option<Arc<Frame>>,
 }
 
 impl Host {
@@ -132,6 +133,7 @@ impl Host {
             is_first_hand: false,
             note: None,
             readings: None,
+            old_plans_readings: None,
         }
     }
 
@@ -157,6 +159,9 @@ impl Host {
                 }
                 Event::Message(_, Message::Note(note)) => {
                     self.readings = note.frame.clone().map(|(_, frame)| frame).or(self.readings.take());
+                    if note.frame.is_some() && note.channel.plan != PlanName(self.plan.revision as u32) {
+                        self.old_plans_readings.clone_from(&self.readings);
+                    }
                     self.note = Some(note);
                 }
                 _ => {}

@@ -135,6 +135,21 @@ fn a_new_plan_that_covers_less_takes_over_in_the_end_or_as_soon_as_the_old_one_s
 }
 
 #[test]
+fn a_new_plan_that_lacks_a_dead_gateway_is_in_force_within_five_seconds_unless_others_are_still_joining() {
+    for (joiners, expected) in [(0, 5.0), (1, 9.0)] {
+        let mut rig = limited();
+        rig.answer(0, [set(9.0)]);
+        rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
+        for round in 0..9 {
+            rig.answer(0, under(1, 9.0, 0));
+            rig.answer(0, under(2, 5.0, 20 - round * joiners));
+            rig.wait(ms(500));
+        }
+        assert_eq!(rig.last().value.to_f64(), expected);
+    }
+}
+
+#[test]
 fn a_bus_moves_to_other_hosts_with_one_write() {
     let mut rig = Rig::new(Plan { hosts: vec!["first"], ..Plan::new(1, [leased("limit", 1.5)]) });
     rig.answer(0, [set(9.0)]);
@@ -161,6 +176,15 @@ fn a_dropped_output_goes_to_its_last_failsafe_whatever_the_old_plan_says() {
     }
     rig.assert_written_by(ends);
     assert_eq!(rig.written(), [(9.0, Rule), (1.5, Lapse)]);
+}
+
+#[test]
+fn a_dropped_output_is_no_longer_tallied() {
+    let mut rig = limited();
+    assert_eq!(rig.gateway.outputs_in_failsafe(), 1);
+    rig.deploy(Plan::new(2, []));
+    rig.wait(LEASE);
+    assert_eq!(rig.gateway.outputs_in_failsafe(), 0);
 }
 
 #[test]

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use poletop_gateway::{Calendar, Saved};
 use poletop_number::Number;
-use poletop_plan::{Command, OutputKind, StateColumn, StateSpec};
+use poletop_plan::{Command, OutputKind, StateColumn, StateKind, StateSpec};
 use poletop_protocol::leaf::split_readings;
 use poletop_protocol::timing::{LEASE, READING_LIFE, TICK};
 
-use crate::host::{Plan, device, input, output};
-use crate::rig::{Answer, Rig, START, ms};
+use crate::host::{Plan, device, input, leased, output};
+use crate::rig::{Answer, Rig, START, ms, set};
 
 fn numbers<T: FromIterator<Number>>(values: &[f64]) -> T {
     values.iter().copied().map(Number::from_f64).collect()
@@ -26,12 +26,16 @@ fn rate(x: f64) -> [Command; 1] {
 
 /// The state `name(inverter; x: -5..high starts 2, second: 0..1 starts 0)`.
 fn declaring(revision: u64, name: &str, second: &str, high: f64, kept: bool) -> Plan {
+    declaring_as(if kept { StateKind::Kept } else { StateKind::Plain }, revision, name, second, high)
+}
+
+fn declaring_as(kind: StateKind, revision: u64, name: &str, second: &str, high: f64) -> Plan {
     let column = |name: &str, range| {
         let [low, high, start] = numbers::<Vec<_>>(range)[..] else { unreachable!() };
         StateColumn { name: name.into(), low, high, start }
     };
     let (first, other) = ([-5.0, high, 2.0], [0.0, 1.0, 0.0]);
-    let spec = StateSpec { columns: vec![column("x", &first), column(second, &other)], kept };
+    let spec = StateSpec { columns: vec![column("x", &first), column(second, &other)], kind };
     let outputs = [output(name, OutputKind::State(Arc::new(spec)))];
     Plan { inputs: vec![input(name, &["x", second])], ..Plan::new(revision, outputs) }
 }
@@ -160,11 +164,31 @@ fn a_kept_state_is_saved_before_its_jump_is_reported() {
     let mut rig = with_state(true);
     rig.is_disk_full = true;
     command(&mut rig, 0, next(7.0));
-    rig.wait(LEASE * 2);
+    rig.wait(ms(900));
     assert_eq!((x(&rig), reported(&rig, 2).unwrap()[0]), (2.0, 2_000_000));
+    for _ in 0..40 {
+        command(&mut rig, 0, next(7.0));
+        assert_ne!(reported(&rig, 2).map(|row| row[0]), Some(7_000_000));
+    }
     rig.is_disk_full = false;
     rig.wait(LEASE * 2);
     assert_eq!((x(&rig), reported(&rig, 2).unwrap()[0]), (7.0, 7_000_000));
+}
+
+#[test]
+fn a_kept_state_that_cannot_be_saved_is_missing_and_its_old_jump_is_never_made() {
+    let mut rig = with_state(true);
+    rig.is_disk_full = true;
+    command(&mut rig, 0, next(7.0));
+    for wait in [LEASE, LEASE * 5] {
+        rig.wait(wait);
+        assert_eq!(reported(&rig, 2), None);
+    }
+    rig.is_disk_full = false;
+    rig.wait(LEASE * 2);
+    assert_eq!(reported(&rig, 2).unwrap()[0], 2_000_000);
+    rig.restart(rig.disk.clone());
+    assert_eq!(x(&rig), 2.0);
 }
 
 #[test]
@@ -240,7 +264,7 @@ fn the_calendar_moves_in_seconds_and_is_missing_while_it_is_distrusted() {
 #[test]
 fn a_sample_is_missing_once_it_is_old_and_one_from_the_future_or_the_past_changes_nothing() {
     let mut rig = Rig::new(Plan { inputs: vec![input("power", &["kw"])], ..Plan::new(1, []) });
-    let power = rig.gateway.sensor(&device(), &"power".into(), &input("power", &["limit_kw", "kw"]).columns);
+    let power = rig.gateway.sensor(&device(), &"power".into(), &input("power", &["limit_kw", "kw"]).columns).unwrap();
     let sample = |rig: &mut Rig, taken, kw| rig.gateway.handle_sample(power, taken, &numbers::<Vec<_>>(&[9.0, kw]));
     let now = rig.now;
     sample(&mut rig, now, 4.0);
@@ -261,4 +285,62 @@ fn a_sample_is_missing_once_it_is_old_and_one_from_the_future_or_the_past_change
     rig.wait(ms(1));
     rig.wait(ms(999));
     assert_eq!(reported(&rig, 1).unwrap(), [7_000_000]);
+}
+
+#[test]
+fn a_timer_starts_again_once_nobody_has_watched_it_for_a_while() {
+    for (kind, silence_ms, expected) in
+        [(StateKind::Timer, 2_500, 4.0), (StateKind::Timer, 3_100, 2.0), (StateKind::Plain, 3_100, 4.0)]
+    {
+        let mut rig = Rig::new(declaring_as(kind, 1, "s", "y", 4.0));
+        command(&mut rig, 0, rate(10.0));
+        rig.wait(ms(300));
+        rig.answer(0, rate(10.0));
+        rig.answer(0, [Command::Failsafe]);
+        rig.wait(ms(silence_ms));
+        assert_eq!(x(&rig), expected);
+    }
+}
+
+#[test]
+fn a_plan_that_is_still_serving_keeps_the_states_that_a_deploy_has_dropped() {
+    for (name, second) in [("other", "y"), ("s", "z")] {
+        let mut old = declaring(1, "s", "y", 1_000.0, false);
+        old.outputs.push(leased("limit", 1.5));
+        let mut rig = Rig::new(old);
+        let mut new = Plan { inputs: Vec::new(), ..declaring(2, name, second, 1_000.0, false) };
+        new.outputs.push(leased("limit", 1.5));
+        rig.deploy(new);
+        let [jump] = next(7.0);
+        command(&mut rig, 0, Answer { revision: Some(1), ..[jump, set(9.0)].into() });
+        let mut sent = Vec::new();
+        for _ in 0..200 {
+            rig.wait(ms(10));
+            sent.extend(rig.hosts[0].old_plans_readings.take());
+        }
+        let rows = Vec::from_iter(sent.iter().map(|it| split_readings(&it.rows, [2].into_iter()).next().flatten()));
+        assert!(
+            rows.iter().all(Option::is_some) && rows.last() == Some(&Some(&[7_000_000, 1_000_000][..])),
+            "{rows:?}"
+        );
+    }
+}
+
+#[test]
+fn an_input_of_the_equipment_does_not_hide_a_state_of_its_name() {
+    let mut rig = with_state(false);
+    let sensor = rig.gateway.sensor(&device(), &"s".into(), &input("s", &["x", "y"]).columns).unwrap();
+    for _ in 0..10 {
+        rig.gateway.handle_sample(sensor, rig.now, &numbers::<Vec<_>>(&[9.0, 1.0]));
+        rig.wait(TICK);
+        assert_eq!(reported(&rig, 2).unwrap(), [2_000_000, 0]);
+    }
+}
+
+#[test]
+fn inputs_that_no_program_reads_are_bounded_and_crowd_out_none_that_one_does() {
+    let mut rig = Rig::new(Plan { inputs: vec![input("power", &["kw"])], ..Plan::new(1, []) });
+    let mut is_taken = |name: &str| rig.gateway.sensor(&device(), &name.into(), &["kw".into()].into()).is_some();
+    assert_eq!((0..5_000).filter(|number| is_taken(&format!("junk{number}"))).count(), 1_024);
+    assert!(is_taken("power") && is_taken("junk0"));
 }
