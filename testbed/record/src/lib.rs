@@ -17,7 +17,9 @@ mod traces;
 
 pub use boots::{BootChoice, BootCopy, BootLog, Mark};
 pub use merge::Share;
-pub use plant::{ByDevice, CommandLine, Episode, FieldRecord, InputRecord, Lag, PlantRecord, Source, Totals, Write};
+pub use plant::{
+    ByDevice, CommandLine, CommandSpell, Episode, FieldRecord, InputRecord, Lag, PlantRecord, Source, Totals, Write,
+};
 pub use quality::{Customer, Moment, Peak, Quality};
 pub use record::{Answer, Fault, FaultKind, HistoryEntry, Operation, Record, Run, Saved, Usage};
 pub use replay::Replay;

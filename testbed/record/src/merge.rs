@@ -64,6 +64,7 @@ impl Run {
     fn take_in(&mut self, other: Run) {
         self.all_controlled &= other.all_controlled;
         self.errors.extend(other.errors);
+        self.bursts.extend(other.bursts);
         self.relay_lag.merge(other.relay_lag);
         for (controller, theirs) in other.usage {
             // Each machine's relay carried some of its packets; the rest is known only where it ran.

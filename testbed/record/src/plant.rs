@@ -7,7 +7,7 @@ use std::time::Duration;
 use poletop_language::Number;
 pub use poletop_plan::write::Source;
 use poletop_plan::{NodeId, Revision};
-use poletop_scenario::{Conditions, Traffic};
+use poletop_scenario::{Burst, Conditions, Traffic};
 use serde::{Deserialize, Serialize};
 
 use crate::{BootLog, Fault, Quality, Series, Time, Traces};
@@ -21,8 +21,8 @@ pub struct PlantRecord {
     pub readings: BTreeMap<String, InputRecord>,
     /// By output name, in order of time. A device's last write is what it holds at the end, as in `final.csv`.
     pub writes: BTreeMap<String, ByDevice<Vec<Write>>>,
-    /// What was in force at the end for each state, and each output that is declared `hold`.
-    pub commands: Vec<CommandLine>,
+    /// What gateways had in force for each state, and each output that is declared `hold`.
+    pub commands: Vec<CommandSpell>,
     pub field: FieldRecord,
     /// Those of gateways, in order of time. On disk they are with the controllers'.
     pub faults: Vec<Fault>,
@@ -37,11 +37,23 @@ pub struct PlantRecord {
 /// A line of `final.csv`: an output or a column of a state, a device, a value and its source.
 pub type CommandLine = (String, String, Option<Number>, String);
 
+/// A command, and when it was in force.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CommandSpell {
+    pub line: CommandLine,
+    pub from: Time,
+    /// It is [`Time::NEVER`] for one that was in force at the end.
+    pub until: Time,
+}
+
 /// The links between gateways and controllers.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FieldRecord {
     /// The worst conditions on any of them, from each of these times on.
     pub links: Vec<(Time, Conditions)>,
+    /// The long runs of packets that they lost.
+    #[serde(default)]
+    pub bursts: Vec<Burst>,
     /// By controller, from second 0.
     pub traffic: BTreeMap<String, Traffic>,
     /// By controller: packets in and out, for each second since the plant started.
@@ -55,6 +67,7 @@ impl FieldRecord {
         let times: BTreeSet<Time> = all.into_iter().flatten().map(|(since, _)| *since).collect();
         let worst = |time| Some((time, at(time).into_iter().flatten().reduce(Conditions::worst)?));
         self.links = times.into_iter().filter_map(worst).collect();
+        self.bursts.extend(other.bursts);
         self.add_counts(other.traffic, other.packets_by_second, |name| name);
     }
 
@@ -203,7 +216,8 @@ impl PlantRecord {
             let source = if write.source == Source::Rule { "rule" } else { "failsafe" };
             (output.into(), device.into(), Some(write.value), source.into())
         };
-        let mut lines: Vec<CommandLine> = leased.map(line).chain(self.commands.iter().cloned()).collect();
+        let commands = self.commands.iter().filter(|spell| spell.until == Time::NEVER).map(|spell| spell.line.clone());
+        let mut lines: Vec<CommandLine> = leased.map(line).chain(commands).collect();
         lines.sort();
         lines
     }

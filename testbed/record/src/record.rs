@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use poletop_language::Grid;
 use poletop_plan::Revision;
-use poletop_scenario::{Action, Conditions, Network, NetworkChange, ProgramText, Request, Roster, Traffic};
+use poletop_scenario::{Action, Burst, Conditions, Network, NetworkChange, ProgramText, Request, Roster, Traffic};
 use serde::{Deserialize, Serialize};
 
 use crate::{Lag, PlantRecord, Share, Time, Traces};
@@ -34,6 +34,9 @@ pub struct Run {
     pub roster: Roster,
     /// The worst conditions on any link, from each of these times on.
     pub links: Vec<(Time, Conditions)>,
+    /// The long runs of packets that those links lost.
+    #[serde(default)]
+    pub bursts: Vec<Burst>,
     /// The keepers' history after the end, when all faults had been lifted; `None` if they did not answer.
     pub history: Option<Vec<HistoryEntry>>,
     /// By controller.

@@ -79,8 +79,10 @@ fn a_record_comes_back_from_disk() {
     record.plant.writes.insert("limit".into(), [("i".into(), vec![lapse, computed])].into());
     let held = Write { at: at(2.5), source: Source::Rule, expires: Time::NEVER, ..lapse };
     record.plant.writes.insert("tap".into(), [("r".into(), vec![held])].into());
-    record.plant.commands.push(("ramp.x".into(), "i".into(), Some(value), "rate".into()));
-    record.plant.commands.push(("tap".into(), "r".into(), None, "hold".into()));
+    let spell = |line, until| poletop_record::CommandSpell { line, from: at(1.0), until };
+    record.plant.commands.push(spell(("ramp.x".into(), "i".into(), Some(value), "rate".into()), Time::NEVER));
+    record.plant.commands.push(spell(("tap".into(), "r".into(), None, "hold".into()), Time::NEVER));
+    record.plant.commands.push(spell(("dropped".into(), "r".into(), None, "hold".into()), at(2.0)));
     record.plant.field.links.push((at(0.0), Conditions { loss: 0.5, ..Conditions::default() }));
     record.plant.field.packets_by_second.insert("p".into(), vec![3, 4]);
     record.plant.totals.lag.add(Duration::from_millis(3), 5);

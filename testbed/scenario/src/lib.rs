@@ -15,7 +15,7 @@ mod timeline;
 pub use agenda::Agenda;
 pub use conditions::{Conditions, ConditionsChange};
 pub use event::{Disk, Event, Fault, Happening, PlantEvent, Quantity, Request, Who};
-pub use network::{HEADER_BYTES, Network, NetworkChange, Traffic};
+pub use network::{Burst, HEADER_BYTES, Network, NetworkChange, Traffic};
 pub use roster::{Member, Roster, cells};
 pub use scenario::{Curves, Devices, ProgramText, START_LIMIT, Scenario, WrongBands};
 pub use timeline::{Action, Group, Timeline};

@@ -117,3 +117,15 @@ fn damage_to_a_disk_is_done_once_even_if_the_node_is_named_twice() {
     let seen = timeline.due(Duration::from_secs(9), |_| Vec::new());
     assert_eq!(format!("{seen:?}"), "[Kill(0), Restart(0, Empty), Kill(0), Restart(0, Keep)]");
 }
+
+#[test]
+fn each_long_run_of_lost_packets_is_noted() {
+    let mut network = network(Conditions { loss: 0.2, burst: 5.0, ..Conditions::default() });
+    let sent = (0..2_000).map(Duration::from_millis);
+    let fates = Vec::from_iter(sent.map(|now| (now, network.send(now, 0, 1, 100).count() == 0)));
+    let runs =
+        fates.chunk_by(|a, b| a.1 == b.1).filter(|run| run[0].1 && run.len() >= poletop_scenario::Burst::SHORTEST);
+    let runs: Vec<Vec<Duration>> = runs.map(|run| run.iter().map(|(sent, _)| *sent).collect()).collect();
+    assert!(!runs.is_empty());
+    assert_eq!(Vec::from_iter(network.bursts().into_iter().map(|burst| burst.lost)), runs);
+}

@@ -3,12 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use poletop_compiler::explain;
 use poletop_language::Number;
 use poletop_plan::{Command, Output, Revision};
 use poletop_protocol::Trace;
-use poletop_record::{Answer, Record, Saved, Source};
-use poletop_scenario::{Conditions, PlantEvent, cells};
+use poletop_record::{Answer, Record, Source};
+use poletop_scenario::{PlantEvent, cells};
 use poletop_verify::Verdict;
 
 use crate::{Temper, Trial, refusals};
@@ -36,24 +35,6 @@ pub fn unmet(trial: &Trial, record: &Record, verdict: &Verdict) -> Vec<String> {
         unmet.extend(first_failsafe(record));
     }
     unmet
-}
-
-/// On harsh links, if `poletop explain` would say that the last plan can only fail safe: each output and device in a
-/// scope of that plan that has a second level.
-pub fn too_deep_for_their_links(trial: &Trial, record: &Record) -> BTreeSet<(String, String)> {
-    let too_deep = |saved: &Saved| {
-        let program = poletop_language::check(&saved.program.name, &saved.program.text).ok()?;
-        let plan = poletop_compiler::compile(&program, &saved.grid, &Default::default()).ok()?;
-        let slowest = explain::Report::new(&program, &plan, None, explain::LinkModel::HARSH).ok()?.slowest?;
-        let parts = || plan.slices.iter().flat_map(|slice| &slice.parts);
-        let inner = parts().filter(|part| part.parent.is_some() && !part.children.is_empty());
-        let deep: BTreeSet<_> = inner.map(|part| part.plan).collect();
-        let outputs = parts().filter(|part| deep.contains(&part.plan)).flat_map(|part| &part.outputs);
-        let subjects = outputs.map(|output| (output.name.to_string(), output.device.id.to_string()));
-        (slowest.delay.hops > 2 && slowest.verdict == explain::Verdict::FailsSafe).then(|| subjects.collect())
-    };
-    let last = record.revisions.values().next_back().filter(|_| trial.scenario.links == Conditions::HARSH);
-    last.and_then(too_deep).unwrap_or_default()
 }
 
 fn first_failsafe(record: &Record) -> Option<String> {

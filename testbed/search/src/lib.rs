@@ -18,16 +18,32 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 use poletop_record::Promises;
-use poletop_scenario::{Conditions, Scenario};
 use poletop_verify::{Effort, Violation};
 pub use trial::{Temper, Trial};
 
+#[derive(Default)]
 pub struct Outcome {
     pub seed: u64,
     /// How many cases each check looked at.
     pub checked: Promises,
-    /// What went wrong, told for a person. Empty if nothing did.
+    /// What went wrong, told for a person, apart from a relapse.
     pub failures: Vec<String>,
+    /// The first, if there was [one](Violation::is_relapse). It fails the seed too. It is told apart since it comes and
+    /// goes with the luck of the links, and would otherwise hide the other failures of a seed.
+    pub relapse: Option<String>,
+    /// Each fail-safe that lost packets account for.
+    pub excused: Vec<String>,
+}
+
+impl Outcome {
+    fn failed(seed: u64, why: String) -> Outcome {
+        Outcome { seed, failures: vec![why], ..Outcome::default() }
+    }
+
+    /// Empty if the seed has passed.
+    pub fn complaints(&self) -> Vec<&str> {
+        self.failures.iter().chain(&self.relapse).map(String::as_str).collect()
+    }
 }
 
 /// Gives each outcome to `report` as it comes, in no fixed order.
@@ -48,7 +64,7 @@ pub fn search(seeds: Range<u64>, jobs: usize, report: impl FnMut(Outcome) + Send
 /// A panic counts as a failure of that seed.
 fn try_on_its_own_thread(seed: u64) -> Outcome {
     let outcome = panics::on_its_own_thread(format!("seed {seed}"), move || Trial::new(seed).judge());
-    outcome.unwrap_or_else(|panic| Outcome { seed, checked: Promises::default(), failures: vec![panic] })
+    outcome.unwrap_or_else(|panic| Outcome::failed(seed, panic))
 }
 
 impl Trial {
@@ -56,25 +72,18 @@ impl Trial {
         let seed = self.scenario.seed;
         let record = match poletop_sim::simulate(&self.scenario, poletop_sim::Options::default()) {
             Ok(record) => record,
-            Err(error) => return Outcome { seed, checked: Promises::default(), failures: vec![format!("{error:#}")] },
+            Err(error) => return Outcome::failed(seed, format!("{error:#}")),
         };
         let verdict = poletop_verify::verify_with(&record, Effort::Everything);
         let mut failures = demands::unmet(self, &record, &verdict);
-        // Such devices must keep every other promise here, and converge through the same faults on links that suit them.
-        let too_deep = demands::too_deep_for_their_links(self, &record);
-        if !too_deep.is_empty() {
-            let scenario = Scenario { links: Conditions::STANDARD, ..self.scenario.clone() };
-            let again = Trial { scenario, ..*self }.judge().failures;
-            failures.extend(again.into_iter().map(|failure| format!("on standard links, {failure}")));
-        }
         // A gateway that has lost every copy of its boot record may go back once, at that start.
         let is_of_order = |violation: &&Violation| matches!(violation.check, "order" | "duplicate");
         let within = verdict.examples.iter().find(is_of_order).and_then(|_| copies::within_promise_4(&record));
         let again = within.map(|record| poletop_verify::verify_with(&record, Effort::Everything));
         let out_of_order = again.as_ref().unwrap_or(&verdict).examples.iter().find(is_of_order);
-        let is_excused = |it: &&Violation| it.check == "convergence" && verdict.unconverged.is_subset(&too_deep);
-        let broken = verdict.examples.iter().find(|it| !is_of_order(it) && !is_excused(it));
+        let broken = verdict.examples.iter().find(|it| !is_of_order(it) && !it.is_relapse);
         failures.extend(broken.or(out_of_order).map(ToString::to_string));
-        Outcome { seed, checked: verdict.checked, failures }
+        let relapse = verdict.examples.iter().find(|it| it.is_relapse).map(ToString::to_string);
+        Outcome { seed, checked: verdict.checked, failures, relapse, excused: verdict.excused }
     }
 }

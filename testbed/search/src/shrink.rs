@@ -25,7 +25,10 @@ impl Trial {
     pub fn shrink(&self) -> Option<Trial> {
         // A broken promise is told with the name of its check first.
         let check = |failure: &String| failure.split([' ', '(']).next().unwrap_or_default().to_owned();
-        let wanted = check(self.judge().failures.last()?);
+        let outcome = self.judge();
+        let Some(wanted) = outcome.failures.last().map(check) else {
+            return outcome.relapse.map(|_| self.shrink_while(|trial| trial.judge().relapse.is_some()));
+        };
         Some(self.shrink_while(|trial| trial.judge().failures.iter().any(|failure| check(failure) == wanted)))
     }
 

@@ -155,6 +155,8 @@ impl Story<'_> {
         };
         let usage = self.usage().into_iter().zip(before).map(since);
         self.record.run.usage = self.record.run.roster.0.iter().map(|member| member.name.clone()).zip(usage).collect();
+        let bursts = self.world.regions.iter().flat_map(|region| region.around.transport.network.bursts());
+        self.record.run.bursts = bursts.collect();
         for plant in self.world.regions.iter_mut().filter_map(|region| region.around.plant.take()) {
             self.record.plant.merge(plant.finish(self.record.run.end));
         }

@@ -57,7 +57,7 @@ fn check_devices(record: &Record, cuts: &Cuts) -> Tallies {
 
 /// The checks that run the reference, revision by revision.
 fn check_against_reference(record: &Record, cuts: &Cuts, effort: Effort) -> Tallies {
-    let lulls = convergence::Lulls::new(record);
+    let lulls = convergence::Lulls::new(cuts);
     let (served, failsafes) = (phantom::Served::new(cuts), failsafe::Failsafes::new(record));
     let needed = |revision| lulls.may_come_under(revision);
     let mut tallies = revisions::judge_each(record, effort, &served.runs_wanted(), needed, |revision| {

@@ -1,7 +1,5 @@
 //! What each check has looked at and found.
 
-use std::collections::BTreeSet;
-
 use poletop_record::Time;
 
 use crate::history::History;
@@ -17,12 +15,14 @@ pub struct Tally {
     pub violations: u64,
     /// The earliest.
     pub examples: Vec<Finding>,
-    /// Each output and device that was wrong. Only convergence lists them.
-    pub subjects: BTreeSet<(String, String)>,
+    /// Each fail-safe that lost packets account for. Only convergence has any.
+    pub excused: Vec<Finding>,
 }
 
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
 pub struct Finding {
+    /// See [`crate::Violation::is_relapse`]. It comes first, so that relapses crowd nothing worse out of the examples.
+    pub is_relapse: bool,
     pub at: Time,
     /// The output and device, if it is about one.
     pub subject: Option<(String, String)>,
@@ -33,11 +33,16 @@ pub struct Finding {
 
 impl Finding {
     pub fn new(at: Time, what: String) -> Finding {
-        Finding { at, subject: None, what, evidence: Vec::new() }
+        Finding { is_relapse: false, at, subject: None, what, evidence: Vec::new() }
     }
 
     pub fn about(self, output: &str, device: &str) -> Finding {
         Finding { subject: Some((output.into(), device.into())), ..self }
+    }
+
+    /// What happened, and to which device.
+    pub fn told(&self) -> String {
+        self.subject.as_ref().map_or(String::new(), |(output, device)| format!("{output}({device}) ")) + &self.what
     }
 }
 
@@ -48,6 +53,11 @@ impl Tally {
         if self.examples.get(EXAMPLES - 1).is_none_or(|last| at <= last.at) {
             self.keep([describe()]);
         }
+    }
+
+    pub fn found(&mut self, finding: Finding) {
+        self.violations += 1;
+        self.keep([finding]);
     }
 
     /// One case at one device, with what is wrong with it, if anything.
@@ -62,7 +72,7 @@ impl Tally {
         self.checked += other.checked;
         self.unchecked += other.unchecked;
         self.violations += other.violations;
-        self.subjects.extend(other.subjects);
+        self.excused.extend(other.excused);
         self.keep(other.examples);
     }
 

@@ -1,6 +1,5 @@
 //! The outcome, with each violation told as the events that led to it.
 
-use std::collections::BTreeSet;
 use std::fmt;
 use std::time::Duration;
 
@@ -22,13 +21,16 @@ pub struct Verdict {
     pub unchecked: Promises,
     /// The earliest few of each check.
     pub examples: Vec<Violation>,
-    /// Each output and device that did not converge in some lull.
-    pub unconverged: BTreeSet<(String, String)>,
+    /// Each fail-safe in a lull that is not held against promise 1, with the burst of lost packets that caused it.
+    pub excused: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Violation {
     pub check: &'static str,
+    /// Whether it is a miss of promise 1 on harsh links, by a device that had converged in time and did so again. That
+    /// breaks the promise like any other miss, but has other causes.
+    pub is_relapse: bool,
     pub at: Time,
     pub what: String,
     /// The device's writes, the faults and the operator's requests before it, in order.
@@ -45,11 +47,12 @@ impl Verdict {
         };
         let (violations, checked, unchecked) =
             (count(|it| it.violations), count(|it| it.checked), count(|it| it.unchecked));
-        let unconverged = std::mem::take(&mut tallies.convergence.subjects);
+        tallies.convergence.excused.sort();
+        let excused = tallies.convergence.excused.iter().map(|it| format!("at {} s {}", it.at, it.told())).collect();
         let examples = violations.named().into_iter().zip(tallies.each()).flat_map(|((check, _), tally)| {
             tally.examples.drain(..).map(move |finding| Violation::new(record, check, finding))
         });
-        Verdict { violations, checked, unchecked, examples: examples.collect(), unconverged }
+        Verdict { violations, checked, unchecked, examples: examples.collect(), excused }
     }
 
     pub fn promises_kept(&self) -> bool {
@@ -58,7 +61,8 @@ impl Verdict {
 }
 
 impl Violation {
-    fn new(record: &Record, check: &'static str, Finding { at, subject, what, evidence }: Finding) -> Violation {
+    fn new(record: &Record, check: &'static str, finding: Finding) -> Violation {
+        let (what, Finding { is_relapse, at, subject, evidence, .. }) = (finding.told(), finding);
         let recent = |time: Time| at - LEAD_UP <= time && time <= at;
         let writes = subject.as_ref().map_or(&[][..], |(output, device)| History::of(record, output, device).until(at));
         let faults = record.all_faults().into_iter().filter(|fault| recent(fault.at));
@@ -68,8 +72,7 @@ impl Violation {
         events.extend(latest(faults.map(|fault| (fault.at, format!("fault: {:?} {}", fault.kind, fault.controller)))));
         events.extend(latest(operations.map(|operation| (operation.sent, tell_operation(operation)))));
         events.sort_by_key(|&(at, _)| at);
-        let what = subject.map_or(String::new(), |(output, device)| format!("{output}({device}) ")) + &what;
-        Violation { check, at, what, events, evidence }
+        Violation { check, is_relapse, at, what, events, evidence }
     }
 }
 
@@ -115,6 +118,10 @@ impl fmt::Display for Verdict {
         for ((check, violations), (_, checked), (_, unchecked)) in rows {
             writeln!(f, "{check:<15}{violations:>12}{checked:>12}{unchecked:>12}")?;
         }
+        if !self.excused.is_empty() {
+            writeln!(f, "\nFail-safes that are excused by lost packets: {}", self.excused.len())?;
+        }
+        self.excused.iter().try_for_each(|line| writeln!(f, "  {line}"))?;
         self.examples.iter().try_for_each(|violation| write!(f, "\n{violation}"))
     }
 }

@@ -51,7 +51,7 @@ impl Field {
     fn befall(&mut self, now: Time, gateway: usize, action: &Action) {
         let node = &mut self.nodes[gateway];
         match *action {
-            Action::Kill(_) => node.kill(),
+            Action::Kill(_) => node.kill(now),
             Action::Restart(_, fate) => {
                 node.suffer(now, fate);
                 self.switch_on(now, gateway);

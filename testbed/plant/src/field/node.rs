@@ -5,13 +5,14 @@ use std::time::Duration;
 
 use poletop_gateway::{Action, Calendar, Gateway, Instant, Saved, SensorId, Trace};
 use poletop_language::Number;
-use poletop_plan::{Command, DeviceName, NodeId, Output, OutputKind};
-use poletop_record::{CommandLine, PlantRecord, Time, Traces};
+use poletop_plan::{DeviceName, NodeId, Output};
+use poletop_record::{PlantRecord, Time, Traces};
 use poletop_scenario::{Disk, Scenario};
 use rand::RngExt;
 
 use super::boots::BootWatch;
 use super::clock::Clock;
+use super::commands::CommandWatch;
 use super::{Configure, GatewayInfo, Rival};
 use crate::inputs::{Input, Values};
 use crate::{Random, random_for};
@@ -41,6 +42,7 @@ pub struct FieldGateway {
     disk_at_second_zero: Saved,
     /// One for each start, if it traces.
     traces: Vec<Traces>,
+    commands: CommandWatch,
 }
 
 struct Process {
@@ -75,6 +77,7 @@ impl FieldGateway {
             disk,
             disk_at_second_zero,
             traces,
+            commands: CommandWatch::default(),
         }
     }
 
@@ -82,13 +85,15 @@ impl FieldGateway {
         (self.clock, self.is_killed) = (Clock::new(self.drift_ppm, &mut self.random), false);
         let mut config = configure(&self.info, self.random.random());
         config.trace &= keeps_record;
+        self.commands.keeps_record = keeps_record;
         self.traces.extend(config.trace.then(|| Traces::new(NodeId::of(&self.info.name), config.boot)));
         let gateway = Gateway::new(self.clock.at(now), config, self.disk.clone());
         self.process =
             Some(Box::new(Process { gateway, started: now, sensors: Vec::new(), backlog: None, saving: None }));
     }
 
-    pub fn kill(&mut self) {
+    pub fn kill(&mut self, now: Time) {
+        self.commands.end_all(now);
         (self.process, self.is_killed) = (None, true);
     }
 
@@ -207,6 +212,7 @@ impl FieldGateway {
             process.gateway.handle_backlog(self.clock.at(now), behind);
         }
         let due = process.gateway.advance(self.clock.at(now));
+        self.commands.look(now, &process.gateway);
         let due = if due == Instant::NEVER { Time::NEVER } else { self.clock.time_of(due) };
         let due = process.saving.as_ref().map_or(due, |(.., synced)| due.min(*synced));
         self.wake_by(now, due)
@@ -248,25 +254,6 @@ impl FieldGateway {
         record.traces.extend(self.traces);
         record.boots.copies.extend(self.boots.log.copies);
         record.boots.choices.extend(self.boots.log.choices);
-        let commands = self.process.iter().flat_map(|process| process.gateway.commands());
-        record.commands.extend(commands.flat_map(|(output, command)| lines(output, &command)));
+        record.commands.extend(self.commands.finish());
     }
-}
-
-/// There are none for a leased output, since its writes say what it holds.
-fn lines(Output { device, name, kind }: &Output, command: &Command) -> Vec<CommandLine> {
-    let names = match kind {
-        OutputKind::Leased { .. } => Vec::new(),
-        OutputKind::State(state) => state.columns.iter().map(|column| format!("{name}.{}", column.name)).collect(),
-        _ => vec![name.to_string()],
-    };
-    let (values, source) = match command {
-        Command::Failsafe => (&[][..], "failsafe"),
-        Command::Hold => (&[][..], "hold"),
-        Command::Set(value) => (std::slice::from_ref(value), "rule"),
-        Command::Next(values) => (&values[..], "next"),
-        Command::Rate(values) => (&values[..], "rate"),
-    };
-    let line = |(at, name)| (name, device.id.to_string(), values.get(at).copied(), source.to_owned());
-    names.into_iter().enumerate().map(line).collect()
 }

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use poletop_plan::Revision;
 use serde::{Deserialize, Serialize};
 
-use crate::{CommandLine, Episode, FaultKind, FieldRecord, Run, Source, Totals};
+use crate::{CommandSpell, Episode, FaultKind, FieldRecord, Run, Source, Totals};
 
 /// `run.json`: all that has no file of its own.
 #[derive(Serialize, Deserialize)]
@@ -18,7 +18,7 @@ struct RunFile {
     second_0_at_s: f64,
     run: Run,
     #[serde(default)]
-    commands: Vec<CommandLine>,
+    commands: Vec<CommandSpell>,
     #[serde(default)]
     field: FieldRecord,
     episodes: Vec<Episode>,

@@ -24,6 +24,7 @@ impl Run<'_> {
             usage.packets_by_second = self.relay.network().packets_by_second(controller).to_vec();
             self.record.run.usage.insert(self.cluster.name(controller).to_owned(), usage);
         }
+        self.record.run.bursts = self.relay.network().bursts();
         self.display.stage("collecting the record".to_owned());
     }
 

@@ -3,11 +3,13 @@
 mod honest;
 mod second_edition;
 
+use std::time::Duration;
+
 use poletop_language::Number;
 use poletop_plan::{Command, NodeId, Revision};
 use poletop_protocol::{Reading, Remote, Trace};
 use poletop_record::{Answer, Fault, FaultKind, HistoryEntry, InputRecord, Promises, Source, Write};
-use poletop_scenario::Conditions;
+use poletop_scenario::{Burst, Conditions};
 use poletop_verify::{Verdict, verify};
 
 use honest::{ROUNDS, Story, ms, number, operation, sampled};
@@ -105,12 +107,10 @@ fn convergence_waits_for_gateways_and_their_links_too() {
     };
     breaks(&[], paused_until(5200));
     breaks(&["convergence"], paused_until(5000));
-    for (failsafe_at, broken) in [(9000, &[][..]), (2000, &["convergence"])] {
-        breaks(broken, |story| {
-            story.record.plant.field.links = vec![(ms(0), Conditions { delay_ms: 200.0, ..Conditions::default() })];
-            fall_back(story, failsafe_at);
-        });
-    }
+    breaks(&["convergence"], |story| {
+        story.record.plant.field.links = vec![(ms(0), Conditions::HARSH)];
+        fall_back(story, 2000);
+    });
 }
 
 #[test]
@@ -125,18 +125,69 @@ fn a_silent_device_counts_as_missing() {
     assert_eq!(verdict.checked.convergence, 2);
 }
 
+/// The lamp has this from second 9 to the end, 1.1 s later. Before that, a link of the scope loses these packets.
+fn relapse(links: Conditions, source: Source, burst: Burst) -> Verdict {
+    let mut story = Story::new();
+    (story.record.run.links, story.record.run.bursts) = (vec![(ms(0), links)], vec![burst]);
+    override_last(&mut story, 9000, source, number(1).negated());
+    verify(&story.finish())
+}
+
+/// So many packets from the pole to the head, evenly spread between these milliseconds.
+fn burst(packets: u64, from: u64, until: u64) -> Burst {
+    let lost = (0..packets).map(|packet| Duration::from_millis(from + (until - from) * packet / packets)).collect();
+    Burst { from: "pole".into(), to: "head".into(), lost, ended: Some(Duration::from_millis(until)) }
+}
+
 #[test]
-fn poor_links_excuse_a_later_failsafe_but_not_never_converging() {
-    let on_links = |delay_ms, failsafe_at| {
-        move |story: &mut Story| {
-            story.record.run.links = vec![(ms(0), Conditions { delay_ms, ..Conditions::default() })];
+fn a_failsafe_is_excused_only_by_a_long_burst_of_loss_in_its_scope() {
+    let verdict = relapse(Conditions::HARSH, Source::Failsafe, burst(8, 8400, 9050));
+    assert_eq!((verdict.violations.convergence, verdict.excused.len()), (0, 1));
+    let told = "glow(l) failed safe until 10.099999: from 8.400000, 8 packets from pole to head were lost";
+    assert!(verdict.to_string().contains(told), "{verdict}");
+    for (why, burst) in [
+        ("too few", burst(7, 8400, 9050)),
+        ("too few within the lease", burst(20, 1000, 9100)),
+        ("too short", burst(20, 8600, 9100)),
+        ("too late", burst(20, 9010, 9900)),
+        ("over for too long", burst(20, 7100, 8000)),
+        ("in another scope", Burst { from: "stranger".into(), ..burst(20, 8400, 9100) }),
+    ] {
+        let verdict = relapse(Conditions::HARSH, Source::Failsafe, burst);
+        assert_eq!((verdict.violations.convergence, verdict.excused.len()), (1, 0), "{why}");
+    }
+}
+
+#[test]
+fn no_loss_excuses_a_wrong_computed_value_or_a_failsafe_on_good_links() {
+    assert_eq!(relapse(Conditions::HARSH, Source::Rule, burst(20, 8400, 9100)).violations.convergence, 1);
+    assert_eq!(relapse(Conditions::STANDARD, Source::Failsafe, burst(20, 8400, 9100)).violations.convergence, 1);
+}
+
+#[test]
+fn a_relapse_on_harsh_links_is_a_miss_and_is_told_from_never_converging() {
+    let is_relapse = |links, failsafe_at| {
+        let verdict = breaks(&["convergence"], |story| {
+            story.record.run.links = vec![(ms(0), links)];
             fall_back(story, failsafe_at);
+        });
+        verdict.examples[0].is_relapse
+    };
+    assert_eq!([9000, 2000, 4500].map(|at| is_relapse(Conditions::HARSH, at)), [true, false, false]);
+    assert!(!is_relapse(Conditions::STANDARD, 9000));
+}
+
+#[test]
+fn hopeless_links_are_not_judged_but_the_time_before_them_is() {
+    let from = |millis| {
+        move |story: &mut Story| {
+            let hopeless = Conditions { delay_ms: 600.0, ..Conditions::default() };
+            story.record.run.links = vec![(ms(0), Conditions::STANDARD), (ms(millis), hopeless)];
+            fall_back(story, 2000);
         }
     };
-    breaks(&[], on_links(200.0, 9000));
-    breaks(&["convergence"], on_links(200.0, 2000));
-    breaks(&["convergence"], on_links(200.0, 4500));
-    assert_eq!(breaks(&[], on_links(600.0, 2000)).unchecked.convergence, 1);
+    assert_eq!(breaks(&[], from(1)).unchecked.convergence, 1);
+    breaks(&["convergence"], from(9000));
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use poletop_plan::{Command, NodeId, OutputKind, Revision, StateColumn, StateKind, StateSpec};
 use poletop_protocol::{Reading, Trace};
-use poletop_record::{InputRecord, Promises, Source, Time, Write};
+use poletop_record::{CommandSpell, InputRecord, Promises, Source, Time, Write};
 
 use crate::honest::{ROUNDS, Story, device, input, instant, lamps, ms, number, remote, sampled};
 use crate::story_breaks;
@@ -52,7 +52,11 @@ fn story() -> Story {
         }
     }
     story.record.plant.readings.extend([("dial".into(), dial), ("wear".into(), worn)]);
-    let last = |name: &str, value, source: &str| (name.into(), "l".into(), Some(number(value)), source.into());
+    let last = |name: &str, value, source: &str| CommandSpell {
+        line: (name.into(), "l".into(), Some(number(value)), source.into()),
+        from: ms(1260),
+        until: Time::NEVER,
+    };
     story.record.plant.commands = vec![last("tap", 515, "rule"), last("wear.x", 522, "rate")];
     story
 }
@@ -163,9 +167,30 @@ fn a_command_to_a_state_must_be_the_references_on_the_row_that_was_sent() {
 
 #[test]
 fn a_state_must_end_a_lull_with_the_references_command() {
-    breaks(&["convergence"], |story| story.record.plant.commands[1].2 = Some(number(521)));
-    breaks(&["convergence"], |story| story.record.plant.commands[1].3 = "next".into());
+    breaks(&["convergence"], |story| story.record.plant.commands[1].line.2 = Some(number(521)));
+    breaks(&["convergence"], |story| story.record.plant.commands[1].line.3 = "next".into());
     breaks(&["convergence"], |story| _ = story.record.plant.commands.pop());
+}
+
+#[test]
+fn a_state_must_have_the_references_command_all_through_every_lull() {
+    let wrong_for_a_while = |story: &mut Story| {
+        let commands = &mut story.record.plant.commands;
+        let right = commands.pop().unwrap();
+        let line = (right.line.0.clone(), right.line.1.clone(), None, "failsafe".into());
+        commands.push(CommandSpell { until: ms(6000), ..right.clone() });
+        commands.push(CommandSpell { line, from: ms(6000), until: ms(6100) });
+        commands.push(CommandSpell { from: ms(6100), ..right });
+    };
+    breaks(&["convergence"], wrong_for_a_while);
+    breaks(&["convergence"], |story| {
+        wrong_for_a_while(story);
+        super::fault(story, 8000, poletop_record::FaultKind::Pause, "head");
+    });
+    breaks(&["convergence"], |story| {
+        wrong_for_a_while(story);
+        story.record.plant.commands.remove(2);
+    });
 }
 
 #[test]

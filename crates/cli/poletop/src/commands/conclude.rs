@@ -53,7 +53,7 @@ impl Outputs {
         let report = Report::new(record, verdict.violations, verdict.checked);
         warn_of_idle_devices(record);
         print!("{report}");
-        if verdict.violations.total() > 0 {
+        if !verdict.promises_kept() || !verdict.excused.is_empty() {
             print!("\n{verdict}");
         } else if verdict.unchecked.total() > 0 {
             println!("{} cases were left unchecked; `poletop verify` says which", verdict.unchecked.total());

@@ -54,20 +54,46 @@ impl Search {
         let jobs = self.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
         let count = self.seeds.end - self.seeds.start;
         let progress = ProgressBar::new(count);
-        let (mut failed, mut cases) = (0, Promises::default().named());
-        poletop_search::search(self.seeds, jobs.get(), |Outcome { seed, checked, failures }| {
-            cases.iter_mut().zip(checked.named()).for_each(|(total, (_, count))| total.1 += count);
+        let mut totals = Totals { cases: Promises::default().named(), failed: 0, only_relapsed: 0, excused: 0 };
+        poletop_search::search(self.seeds, jobs.get(), |outcome| {
+            totals.add(&outcome);
             progress.inc(1);
-            if !failures.is_empty() {
-                failed += 1;
-                progress
-                    .suspend(|| println!("seed {seed} failed: {}\n{}\n", failures.join("\n").trim_end(), replay(seed)));
-            }
+            progress.suspend(|| tell(&outcome));
         });
         progress.finish_and_clear();
+        let Totals { cases, failed, only_relapsed, excused } = totals;
         println!("{failed} of {count} seeds failed. Cases checked:");
         cases.iter().for_each(|(check, count)| println!("  {check:<15}{count:>14}"));
+        println!("Seeds that failed only by a relapse on harsh links: {only_relapsed}");
+        println!("Fail-safes that are excused by lost packets: {excused}");
         Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    }
+}
+
+struct Totals {
+    cases: [(&'static str, u64); 7],
+    /// Of seeds.
+    failed: usize,
+    only_relapsed: usize,
+    /// Of fail-safes.
+    excused: usize,
+}
+
+impl Totals {
+    fn add(&mut self, outcome: &Outcome) {
+        self.cases.iter_mut().zip(outcome.checked.named()).for_each(|(total, (_, count))| total.1 += count);
+        self.failed += usize::from(!outcome.complaints().is_empty());
+        self.only_relapsed += usize::from(outcome.relapse.is_some() && outcome.failures.is_empty());
+        self.excused += outcome.excused.len();
+    }
+}
+
+fn tell(outcome @ Outcome { seed, excused, .. }: &Outcome) {
+    excused.iter().for_each(|failsafe| println!("excused in seed {seed}: {failsafe}"));
+    let complaints = outcome.complaints();
+    if !complaints.is_empty() {
+        let how = if outcome.failures.is_empty() { " by a relapse" } else { "" };
+        println!("seed {seed} failed{how}: {}\n{}\n", complaints.join("\n").trim_end(), replay(*seed));
     }
 }
 

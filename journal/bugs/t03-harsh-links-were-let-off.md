@@ -1,0 +1,22 @@
+# T3: on harsh links, `convergence` asked only that a device be right at two moments
+
+**How it showed.** A device could be in fail-safe, or on a wrong computed value, for most of a lull, and the run passed. The search also
+let off every device of a deep scope on harsh links. A lull that ended in a spell of bad links was judged, all of it, by those links.
+
+**Found by** a review.
+
+**Cause.** A burst of loss can end a lease whatever the system does, and the record did not say which packets had been lost. So the judge excused everything.
+
+**Fix.** The links note each run of eight or more lost packets, and the record keeps them. A device must be right from the deadline to the end of
+the lull. A fail-safe is excused only if all of these hold, and it is then counted and printed with its burst:
+
+- The links are harsh, and the burst was between two nodes that ran the plan of the device's scope. A run without traces does not know its scopes, so there any link will do.
+- In the 2 s before the fail-safe, the burst took at least eight packets and half a second.
+- The fail-safe was over within 2 s of the end of the burst.
+
+A wrong computed value is never excused. A lull is now divided where its links get worse, and the search's excuse for deep scopes is deleted.
+Links beyond harsh (over 200 ms or 10% loss) still count as out of reach, and their cases as unchecked.
+
+**Cost.** `run.json` has two new lists, `bursts`. The time of a search was not seen to change.
+
+**Test.** `a_failsafe_is_excused_only_by_a_long_burst_of_loss_in_its_scope` and the three tests after it, in `testbed/verify`.

@@ -1,0 +1,70 @@
+//! Notes the commands that one gateway has in force for its states, and for its outputs that are declared `hold`.
+//! No write to equipment shows those.
+
+use poletop_gateway::Gateway;
+use poletop_plan::{Command, Output, OutputKind};
+use poletop_record::{CommandLine, CommandSpell, Time};
+
+#[derive(Default)]
+pub struct CommandWatch {
+    /// Each with when it came.
+    in_force: Vec<(Output, Command, Time)>,
+    ended: Vec<CommandSpell>,
+    /// A plant with no end keeps only what is in force.
+    pub keeps_record: bool,
+}
+
+impl CommandWatch {
+    /// Call it whenever the gateway has run.
+    pub fn look(&mut self, now: Time, gateway: &Gateway) {
+        let is_watched = |output: &Output| !matches!(output.kind, OutputKind::Leased { .. });
+        let duties = gateway.assignment().into_iter().flat_map(|assignment| &assignment.duties);
+        if !duties.flat_map(|duty| duty.outputs.iter()).any(is_watched) {
+            return self.end_all(now);
+        }
+        let mut before = std::mem::take(&mut self.in_force);
+        // Reversed, so that what has not changed is found at once, and is cheap to take out.
+        before.reverse();
+        for (output, command) in gateway.commands().filter(|(output, _)| is_watched(output)) {
+            self.in_force.push(match before.iter().rposition(|it| it.0 == *output && it.1 == command) {
+                Some(same) => before.remove(same),
+                None => (output.clone(), command, now),
+            });
+        }
+        if self.keeps_record {
+            self.ended.extend(spells(before, now));
+        }
+    }
+
+    pub fn end_all(&mut self, now: Time) {
+        self.ended.extend(spells(std::mem::take(&mut self.in_force), now));
+    }
+
+    pub fn finish(mut self) -> Vec<CommandSpell> {
+        self.end_all(Time::NEVER);
+        self.ended
+    }
+}
+
+fn spells(commands: Vec<(Output, Command, Time)>, until: Time) -> impl Iterator<Item = CommandSpell> {
+    commands.into_iter().flat_map(move |(output, command, from)| {
+        lines(&output, &command).into_iter().map(move |line| CommandSpell { line, from, until })
+    })
+}
+
+/// A state has one for each column.
+fn lines(Output { device, name, kind }: &Output, command: &Command) -> Vec<CommandLine> {
+    let names = match kind {
+        OutputKind::State(state) => state.columns.iter().map(|column| format!("{name}.{}", column.name)).collect(),
+        _ => vec![name.to_string()],
+    };
+    let (values, source) = match command {
+        Command::Failsafe => (&[][..], "failsafe"),
+        Command::Hold => (&[][..], "hold"),
+        Command::Set(value) => (std::slice::from_ref(value), "rule"),
+        Command::Next(values) => (&values[..], "next"),
+        Command::Rate(values) => (&values[..], "rate"),
+    };
+    let line = |(at, name)| (name, device.id.to_string(), values.get(at).copied(), source.to_owned());
+    names.into_iter().enumerate().map(line).collect()
+}
