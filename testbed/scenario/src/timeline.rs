@@ -74,13 +74,12 @@ struct Step {
 
 impl Step {
     fn of((event, Event { at, happening }): (usize, &Event)) -> Vec<Step> {
-        let start = Step { at: *at, event, is_end: false };
+        // Drivers count whole microseconds, so a step between two of them would never come due.
+        let step = |at: Duration, is_end| Step { at: Duration::from_micros(at.as_micros() as u64), event, is_end };
         match happening {
             Happening::Plant(_) => Vec::new(),
-            Happening::Fault { lasting: Some(lasting), .. } => {
-                vec![start, Step { at: *at + *lasting, event, is_end: true }]
-            }
-            _ => vec![start],
+            Happening::Fault { lasting: Some(lasting), .. } => vec![step(*at, false), step(*at + *lasting, true)],
+            _ => vec![step(*at, false)],
         }
     }
 }

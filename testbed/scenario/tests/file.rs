@@ -122,3 +122,12 @@ fn a_mistake_is_refused_with_its_line_and_a_suggestion() {
         assert!(refusal.contains(&format!("s.toml:{line}:")) && refusal.contains(words), "{text}\n{refusal}");
     }
 }
+
+#[test]
+fn an_event_between_two_microseconds_comes_due_on_a_clock_that_counts_them() {
+    let event = "[[event]]\nat = 1.3333333\ndo = \"pause\"\ncontrollers = \"all\"\nfor = 0.0000015";
+    let mut timeline = Timeline::new(&load(&format!("{START}{event}")).unwrap());
+    while let Some(at) = timeline.next_at() {
+        assert!(!timeline.due(Duration::from_micros(at.as_micros() as u64), |_| Vec::new()).is_empty(), "{at:?}");
+    }
+}
