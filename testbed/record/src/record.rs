@@ -31,6 +31,9 @@ pub struct Run {
     pub end: Time,
     /// Whether second 0 came because every device had had a computed setpoint, and not because time ran out.
     pub all_controlled: bool,
+    /// Whether the scenario asks for a test of convergence.
+    #[serde(default)]
+    pub ends_frozen: bool,
     pub roster: Roster,
     /// The worst conditions on any link, from each of these times on.
     pub links: Vec<(Time, Conditions)>,

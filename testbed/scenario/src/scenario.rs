@@ -139,6 +139,11 @@ impl Scenario {
         })
     }
 
+    /// Whether its readings are frozen for good at some time, which is how a scenario asks for a test of convergence.
+    pub fn ends_frozen(&self) -> bool {
+        self.plant_events().any(|(at, event)| at < self.length && matches!(event, PlantEvent::Freeze { lasting: None }))
+    }
+
     /// The folder of each `readings` event.
     pub fn later_readings(&self) -> impl Iterator<Item = &Grid> {
         self.plant_events().filter_map(|(_, event)| match event {

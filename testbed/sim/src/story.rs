@@ -28,6 +28,7 @@ impl Story<'_> {
         let run = Run {
             seed: scenario.seed,
             simulated: true,
+            ends_frozen: scenario.ends_frozen(),
             roster: poletop_scenario::Roster::of(&scenario.grid),
             links: vec![(Time(0), scenario.links)],
             ..Run::default()

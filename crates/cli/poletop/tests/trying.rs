@@ -87,3 +87,21 @@ fn eval_on_a_record_gives_what_the_devices_held_once_the_readings_froze() {
     assert!(code == 0 && other.contains("reactive,f1i0,"), "{other}");
     assert_eq!(run(&["eval", "--record", "day", "--at", "99"]).0, 1);
 }
+
+#[test]
+fn a_run_that_asks_for_convergence_and_has_no_lull_is_void() {
+    let folder = tempfile::tempdir().unwrap();
+    let simulate = |frozen_from| {
+        let scenario = format!(
+            r#"grid = "{EXAMPLES}/grids/village"
+            program = "{EXAMPLES}/programs/probe.rules"
+            seconds = 8
+            event = [{{ at = {frozen_from}, do = "freeze" }}]"#
+        );
+        fs::write(folder.path().join("s.toml"), scenario).unwrap();
+        poletop(folder.path(), &["sim", "s.toml"])
+    };
+    assert_eq!(simulate(1).0, 0);
+    let (code, shown) = simulate(7);
+    assert!(code == 3 && shown.contains("This run is void: its readings were frozen"), "{shown}");
+}

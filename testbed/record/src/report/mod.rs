@@ -113,7 +113,7 @@ impl Report {
         let writes = all_writes(record).flatten().filter(|write| write.at >= run.zero && write.source != Source::Lapse);
         let traffic = run.usage.values().fold(Traffic::default(), |sum, usage| sum + usage.traffic);
         let (reaction_ms, episodes_apart) = reaction::reactions(record, &grid);
-        let void_reasons = void_reasons(record, violations);
+        let void_reasons = void_reasons(record, violations, checked);
         Report {
             simulated: run.simulated,
             seed: run.seed,
@@ -175,10 +175,13 @@ fn startup(record: &Record) -> Option<Time> {
     record.run.all_controlled.then_some(last)
 }
 
-fn void_reasons(record: &Record, violations: Promises) -> Vec<String> {
+fn void_reasons(record: &Record, violations: Promises, checked: Promises) -> Vec<String> {
     let mut reasons = record.run.errors.clone();
     if violations.total() > 0 {
         reasons.push("a promise was broken".to_owned());
+    }
+    if record.run.ends_frozen && checked.convergence == 0 {
+        reasons.push("its readings were frozen, but no lull came in which convergence could be checked".to_owned());
     }
     let lag = record.plant.totals.lag.p99_ms();
     if lag > MOST_LAG_MS {

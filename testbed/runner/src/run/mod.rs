@@ -100,7 +100,7 @@ impl<'a> Run<'a> {
         let mut record = Record::default();
         (record.run.seed, record.run.roster) = (scenario.seed, cluster.roster.clone());
         record.run.links.push((Time(0), scenario.links));
-        record.run.zero = Time(0) + START_LIMIT;
+        (record.run.zero, record.run.ends_frozen) = (Time(0) + START_LIMIT, scenario.ends_frozen());
         record.run.share = options.share.as_ref().map(Share::for_record);
         Ok(Run {
             timeline: Timeline::new(scenario),

@@ -10,6 +10,9 @@ use poletop_record::{Record, Report, Source};
 use crate::columns::{align, some_of};
 use crate::plot::{self, Run};
 
+/// The run proves nothing, though no promise was seen to break. 1 is for one that was, and 2 for a mistake in the command.
+const VOID: u8 = 3;
+
 #[derive(clap::Args)]
 pub struct Outputs {
     /// Write the run's figures to this JSON file
@@ -39,7 +42,7 @@ impl Outputs {
         self.record.as_deref().map_or(Ok(()), |folder| record.save(folder))
     }
 
-    /// Fails if a promise was broken, or the run itself went wrong.
+    /// Fails if a promise was broken, or the run itself went wrong or is void.
     pub fn conclude(&self, record: &Record) -> anyhow::Result<ExitCode> {
         self.conclude_beside(record, &[])
     }
@@ -81,7 +84,11 @@ impl Outputs {
         }
         let is_good = runs.iter().all(|run| run.report.violations.total() == 0)
             && others.iter().chain([record]).all(|record| record.run.errors.is_empty());
-        Ok(if is_good { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+        Ok(match is_good {
+            false => ExitCode::FAILURE,
+            true if runs.iter().any(|run| run.report.void) => ExitCode::from(VOID),
+            true => ExitCode::SUCCESS,
+        })
     }
 }
 

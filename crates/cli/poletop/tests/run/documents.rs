@@ -10,7 +10,7 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
-use crate::trial::{Trial, repository};
+use crate::trial::{Trial, has_succeeded, repository};
 
 const TUTORIAL: &str = include_str!("../../../../../docs/tutorial.md");
 const OPERATIONS: &str = include_str!("../../../../../docs/operations.md");
@@ -48,7 +48,7 @@ fn follow(trial: &Trial, line: &str, shown: &str, words: &[&str]) {
     loop {
         let output = shell(trial, line).output().unwrap();
         let printed = String::from_utf8_lossy(&output.stdout);
-        if output.status.success() != words.contains(&"fails") && shows(&printed, shown, words.contains(&"varies")) {
+        if has_succeeded(&output) != words.contains(&"fails") && shows(&printed, shown, words.contains(&"varies")) {
             return;
         }
         let may_wait = Instant::now() < deadline && !printed.contains("WRONG");

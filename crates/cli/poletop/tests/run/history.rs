@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::Value;
 
-use crate::trial::{STANDARD_LINKS, Trial, repository, succeeded};
+use crate::trial::{STANDARD_LINKS, Trial, VOID, repository, succeeded};
 
 /// It is dark at both ends, so the plant and the history cover the same energy however they are lined up. The last
 /// seconds are for the historian to catch up.
@@ -127,7 +127,7 @@ fn history_and_alarms_come_through_failures() {
     drop(historian);
     std::thread::sleep(Duration::from_secs(6));
     let historian = Historian::start(&trial);
-    assert!(run.0.wait().unwrap().success(), "the run broke a promise");
+    assert!(matches!(run.0.wait().unwrap().code(), Some(0 | VOID)), "the run broke a promise");
 
     let [produced, lost, in_the_gap, its_share, holes, twice, curtailed_at, failsafe_at, gap_at] = duckdb(
         &trial,

@@ -12,6 +12,9 @@ use tempfile::TempDir;
 
 pub const STANDARD_LINKS: &str = "links = { delay_ms = 20, jitter_ms = 10, loss = 0.01 }";
 
+/// The status of a run that is void, but broke no promise.
+pub const VOID: i32 = 3;
+
 static RUNNING: (Mutex<usize>, Condvar) = (Mutex::new(0), Condvar::new());
 
 /// Making one waits its turn: a run is up to 20 processes, and a laptop can take only a few runs at once.
@@ -21,10 +24,17 @@ pub fn repository(path: &str) -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../../..").join(path)
 }
 
+/// A run on a busy machine is void as a measurement, and says so by its status. Its promises have still been judged, and a
+/// test that needs a lull asks the report for one.
+pub fn has_succeeded(output: &Output) -> bool {
+    let says_void = String::from_utf8_lossy(&output.stdout).contains("This run is void");
+    output.status.success() || output.status.code() == Some(VOID) && says_void
+}
+
 #[track_caller]
 pub fn succeeded(output: Output) -> String {
     let [said, errors] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes).into_owned());
-    assert!(output.status.success(), "{}\n{errors}{said}", output.status);
+    assert!(has_succeeded(&output), "{}\n{errors}{said}", output.status);
     said
 }
 
