@@ -9,8 +9,8 @@
 **Fix.** It is set from what is left of the lease, in whole seconds and 1 s at least. It is rounded down if it leads to the
 fail-safe, and up if it leads to full power. A device that takes few writes gets a longer one, or it would revert between them.
 
-**Cost.** The timer is written up to three times a second, and not once. An inverter with model 704 goes to its fail-safe if its
-line is held for about 0.6 s.
+**Cost.** The timer is written up to three times a second, and not once. If the gateway stalls for about 0.6 s, an inverter can revert
+before its lease ends. So that a silent neighbour cannot cause that, a timer that is about to end goes first on its line, as a fail-safe does.
 
 **Open.** Model 123 has no value to revert to. A timer of 0 keeps the computed value for ever, and any other switches the limit
 off, so no setting gives the fail-safe. Lowering `WMax` to the fail-safe would forbid every higher setpoint too. Equipment with no

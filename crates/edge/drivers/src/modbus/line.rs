@@ -1,7 +1,7 @@
 //! One TCP connection or serial port, which its units take turns to use. Every answer is checked against its question.
 //!
-//! Turns go in order of arrival, except that a unit with a fail-safe to write goes first. While one waits, a question
-//! whose answer is overdue is given up.
+//! Turns go in order of arrival, except that a unit goes first if it has a fail-safe to write, or a reversion timer that is
+//! about to end. While one waits, a question whose answer is overdue is given up.
 
 use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
@@ -26,7 +26,7 @@ const WRONG_ANSWER: NoAnswer = NoAnswer::Other("its answer does not fit the ques
 const DOUBTED: NoAnswer = NoAnswer::Other("it has answered late, and its answers cannot be told apart yet");
 /// How long a unit waits for the line before it looks again.
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
-/// How often a unit whose answer is overdue looks for a fail-safe that is waiting.
+/// How often a unit whose answer is overdue looks for an urgent one that is waiting.
 const GLANCE: Duration = Duration::from_millis(10);
 
 /// Modbus's four address spaces.
@@ -102,12 +102,12 @@ impl Line {
             let _ = timeout(LOOK_AGAIN, self.freed.notified()).await;
         }
         self.is_taken.set(true);
-        Turn { line: self, seat, connection: self.connection.take(), is_for_failsafe: seat.owes_failsafe() }
+        Turn { line: self, seat, connection: self.connection.take(), is_urgent: seat.is_urgent() }
     }
 
-    /// Among those with a fail-safe to write, a unit that is answering goes before one that is not.
+    /// Among those that are urgent, a unit that is answering goes before one that is not.
     fn is_next(&self, seat: &Rc<Seat>) -> bool {
-        let rank = |seat: &Seat| seat.owes_failsafe().then(|| !self.answers_of(seat).is_silent());
+        let rank = |seat: &Seat| seat.is_urgent().then(|| !self.answers_of(seat).is_silent());
         let waiting = self.waiting.borrow();
         waiting.iter().min_by_key(|it| Reverse(rank(it))).is_some_and(|next| Rc::ptr_eq(next, seat))
     }
@@ -135,7 +135,7 @@ pub struct Turn<'a> {
     line: &'a Line,
     seat: &'a Seat,
     connection: Option<Context>,
-    is_for_failsafe: bool,
+    is_urgent: bool,
 }
 
 impl Drop for Turn<'_> {
@@ -255,16 +255,16 @@ impl Turn<'_> {
             match timeout(wait, &mut answer).await {
                 Ok(answer) => return Ok(answer),
                 Err(_) if now() >= sent + patience => return Err(NoAnswer::Within(patience)),
-                Err(_) if self.holds_up_a_failsafe() => {
-                    return Err(NoAnswer::Other("its answer was overdue, and a fail-safe had to be written"));
+                Err(_) if self.holds_up_what_is_urgent() => {
+                    return Err(NoAnswer::Other("its answer was overdue, and an urgent write was waiting"));
                 }
                 Err(_) => wait = GLANCE,
             }
         }
     }
 
-    fn holds_up_a_failsafe(&self) -> bool {
-        let is_own = !self.is_for_failsafe && self.seat.owes_failsafe();
-        is_own || self.line.waiting.borrow().iter().any(|seat| seat.owes_failsafe())
+    fn holds_up_what_is_urgent(&self) -> bool {
+        let is_own = !self.is_urgent && self.seat.is_urgent();
+        is_own || self.line.waiting.borrow().iter().any(|seat| seat.is_urgent())
     }
 }

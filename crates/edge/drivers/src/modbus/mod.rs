@@ -23,7 +23,7 @@ use tokio::sync::Notify;
 
 use crate::config::Unit;
 use crate::ledger::Ledger;
-use crate::{Sample, Write};
+use crate::{Sample, Write, now};
 
 /// A kind of Modbus device.
 pub trait Equipment {
@@ -47,6 +47,11 @@ pub trait Equipment {
         false
     }
 
+    /// When the first of its reversion timers ends, if any is running.
+    fn timer_ends(&self) -> Option<Duration> {
+        None
+    }
+
     /// Sends one request towards this write. Returns false if none was needed.
     async fn write(&mut self, turn: &mut Turn<'_>, write: &Write) -> Result<bool>;
 }
@@ -68,15 +73,17 @@ pub struct Seat {
     pub changed: Notify,
     /// It has been taken out of the configuration. It writes its fail-safes, and then its session ends.
     pub is_leaving: Cell<bool>,
+    /// From when it must have a turn, because a reversion timer would otherwise end a setpoint that is still good.
+    timer_due: Cell<Option<Duration>>,
 }
 
 impl Seat {
     pub fn new(unit: Unit, ledger: Rc<Ledger>) -> Seat {
-        Seat { unit, ledger, changed: Notify::new(), is_leaving: Cell::new(false) }
+        Seat { unit, ledger, changed: Notify::new(), is_leaving: Cell::new(false), timer_due: Cell::new(None) }
     }
 
-    fn owes_failsafe(&self) -> bool {
-        self.is_leaving.get()
-            || self.ledger.outputs_of(&self.unit.device).iter().any(|it| self.ledger.owes_failsafe(it))
+    fn is_urgent(&self) -> bool {
+        let owes_failsafe = || self.ledger.outputs_of(&self.unit.device).iter().any(|it| self.ledger.owes_failsafe(it));
+        self.is_leaving.get() || self.timer_due.get().is_some_and(|due| due <= now()) || owes_failsafe()
     }
 }

@@ -21,6 +21,8 @@ const FROZEN: Duration = Duration::from_secs(2);
 const STRANGE_AFTER: Duration = Duration::from_secs(3);
 /// While a device answers but lacks a reading or an output, it is asked this often what it is.
 const REOPEN: Duration = Duration::from_secs(5);
+/// A reversion timer that has this long left is started again before anything else.
+const TIMER_NOTICE: Duration = Duration::from_millis(450);
 /// How long a unit that is leaving tries to write its fail-safes.
 const LONGEST_LEAVING: Duration = Duration::from_secs(8);
 
@@ -76,16 +78,17 @@ impl<E: Equipment> Session<E> {
         let mut turn = line.turn(&seat).await;
         if let Err(error) = self.reach(&mut turn).await {
             self.writer.is_failing = true;
+            seat.timer_due.set(None);
             seat.ledger.outputs_of(&seat.unit.device).iter().for_each(|name| seat.ledger.note_failure(name));
             return Err(error);
         }
-        // A turn that was taken out of order is for the fail-safe alone.
-        if seat.owes_failsafe() && now() >= self.writer.next_write {
-            return self.writer.write(&mut self.equipment, &mut turn).await.map(drop);
+        // A turn that was taken out of order is for writing alone.
+        if seat.is_urgent() && now() >= self.writer.next_write {
+            return self.write(&mut turn).await.map(drop);
         }
         // Whichever failed last goes second, so that neither can shut the other out.
         if self.is_poll_failing {
-            self.writer.write(&mut self.equipment, &mut turn).await.inspect_err(|_| self.is_poll_failing = false)?;
+            self.write(&mut turn).await.inspect_err(|_| self.is_poll_failing = false)?;
         }
         let is_poll_due = now() >= self.next_poll;
         if is_poll_due {
@@ -93,12 +96,20 @@ impl<E: Equipment> Session<E> {
             self.is_poll_failing = outcome.is_err();
             outcome?;
         }
-        self.writer.write(&mut self.equipment, &mut turn).await?;
+        self.write(&mut turn).await?;
         if is_poll_due && self.retry.take().is_some() {
             self.writer.is_failing = false;
             tracing::info!(device = %seat.unit.device, "reached a Modbus device again");
         }
         Ok(())
+    }
+
+    /// As [`Writer::write`]. A timer that it could not start again in time is not urgent twice.
+    async fn write(&mut self, turn: &mut Turn<'_>) -> Result<bool> {
+        let outcome = self.writer.write(&mut self.equipment, turn).await;
+        let due = self.equipment.timer_ends().map(|end| end.saturating_sub(TIMER_NOTICE));
+        self.seat.timer_due.set(due.filter(|&due| now() < due));
+        outcome
     }
 
     async fn reach(&mut self, turn: &mut Turn<'_>) -> Result<()> {
@@ -178,8 +189,9 @@ impl<E: Equipment> Session<E> {
         let (seat, next_write) = (&self.seat, self.writer.next_write);
         let is_write_pending = next_write > now() && !self.writer.is_failing;
         loop {
-            let is_pressing = seat.owes_failsafe() || is_write_pending;
+            let is_pressing = seat.is_urgent() || is_write_pending;
             let due = if is_pressing { next_write.min(self.next_poll) } else { self.next_poll };
+            let due = seat.timer_due.get().map_or(due, |timer_due| due.min(timer_due.max(next_write)));
             let Some(wait) = due.checked_sub(now()) else { return };
             if timeout(wait, seat.changed.notified()).await.is_err() || !self.writer.is_failing {
                 return;
@@ -195,7 +207,7 @@ impl<E: Equipment> Session<E> {
         while !is_done && failures < MOST_FAILURES {
             let mut turn = line.turn(&seat).await;
             let outcome = match self.reach(&mut turn).await {
-                Ok(()) => self.writer.write(&mut self.equipment, &mut turn).await,
+                Ok(()) => self.write(&mut turn).await,
                 Err(error) => Err(error),
             };
             drop(turn);

@@ -109,6 +109,11 @@ impl Control {
         self.memory.last_written.map(|target| target.asked)
     }
 
+    pub fn timer_ends(&self) -> Option<Duration> {
+        let (started, seconds) = self.memory.timer_started.filter(|_| self.layout.timer.is_some())?;
+        Some(started + Duration::from_secs(seconds.into()))
+    }
+
     /// Whether the last request was a computed value that does not act until the switch is written, which must be done
     /// within the value's lease.
     pub fn awaits_switch(&self, now: Duration) -> bool {

@@ -147,6 +147,10 @@ impl Equipment for Inverter {
         self.control(output).is_some_and(|control| control.awaits_switch(now()))
     }
 
+    fn timer_ends(&self) -> Option<Duration> {
+        [&self.limit, &self.reactive].into_iter().flatten().filter_map(Control::timer_ends).min()
+    }
+
     async fn write(&mut self, turn: &mut Turn<'_>, write: &Write) -> Result<bool> {
         let control = if &*write.output == LIMIT { &mut self.limit } else { &mut self.reactive };
         let (Ok(control), now) = (control, now()) else { return Ok(false) };

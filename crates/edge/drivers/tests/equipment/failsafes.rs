@@ -83,15 +83,27 @@ fn a_change_to_an_entry_that_drives_the_same_registers_writes_no_failsafe() {
     assert_eq!(device.written(register), [40]);
 }
 
-/// Each of them would hold the line for longer than the test waits.
+/// A limited inverter, whose line has been taken by the first of four silent units. Each would hold it for ever.
+fn beside_silent_units(more: &str) -> (Device, Gateway) {
+    let (device, mut gateway, _) = limited(KINDS[1], more);
+    let silent = (2..6).map(|unit| device.sunspec(&format!("{unit}"), &format!("unit = {unit}\ntimeout_ms = 600000")));
+    gateway.reconfigure(&(device.sunspec("a", more) + &silent.collect::<String>()));
+    until(|| device.state().asked.contains(&2));
+    (device, gateway)
+}
+
 #[test]
 fn silent_units_on_a_line_do_not_hold_up_a_failsafe() {
-    let (device, mut gateway, (register, failsafe)) = limited(KINDS[1], "");
-    let silent = (2..6).map(|unit| device.sunspec(&format!("{unit}"), &format!("unit = {unit}\ntimeout_ms = 600000")));
-    gateway.reconfigure(&(device.sunspec("a", "") + &silent.collect::<String>()));
-    until(|| device.state().asked.last() != Some(&1));
+    let (device, gateway) = beside_silent_units("revert_s = 600");
     ["2", "3", "4", "5", "a"].into_iter().for_each(|id| gateway.drivers.write(lapse(id)));
-    device.await_value(register, failsafe);
+    device.await_value(PERCENT, 30);
+}
+
+#[test]
+fn silent_units_on_a_line_do_not_keep_a_reversion_timer_from_being_started_again() {
+    let (device, _gateway) = beside_silent_units("timeout_ms = 600000");
+    let before = device.written(TIMER).len();
+    until(|| device.written(TIMER).len() >= before + 2);
 }
 
 #[test]
