@@ -15,19 +15,31 @@ use crate::table::{Cell, Row, Tables};
 
 /// A view, and one of its rows with [`Cell::DROPPED`] in place of each aggregate.
 type Group<'p> = (RelationId, Row<'p>);
-/// What each binding has brought to the groups that are not yet totalled.
-type Pool<'p> = IndexMap<Group<'p>, Vec<Row<'p>>, FxBuildHasher>;
+/// What the bindings have brought to each column of the groups that are not yet finished.
+type Pool<'p> = IndexMap<Group<'p>, Vec<Tally<'p>>, FxBuildHasher>;
 /// The groups of a sweep. Each depends only on those of earlier levels.
 pub type Levels<'p> = Vec<Vec<Group<'p>>>;
+
+/// One column of one group, so far. A group has at least one member.
+#[derive(Clone, Copy)]
+struct Tally<'p> {
+    count: i64,
+    /// In millionths, for a `sum` or an `avg`.
+    sum: i128,
+    least: Cell<'p>,
+    most: Cell<'p>,
+}
 
 impl<'p> Derivation<'p> {
     /// All the rules of one view that is not recursive.
     pub(crate) fn aggregate(&mut self, clauses: &[Clause<'p>]) {
         let mut pool = Pool::default();
         for clause in clauses {
-            binding::for_each(clause, &self.tables, |binding| add(&mut pool, clause, binding, &mut self.faults));
+            self.each_head(clause, &clause.join, 0, |row, _| add_row(&mut pool, clause, &row));
         }
-        pool.into_iter().for_each(|(group, members)| self.finish(&clauses[0], group.1, &members));
+        // Half a total could be a fault that the whole is not.
+        pool.retain(|_, _| self.outgrown.is_none());
+        pool.into_iter().for_each(|(group, tallies)| self.finish(&clauses[0], group.1, &tallies));
     }
 
     /// Totals one level, finds the bindings that its new rows make possible, and goes on to the next.
@@ -40,7 +52,7 @@ impl<'p> Derivation<'p> {
             let old: Vec<usize> = self.tables.iter().map(|table| table.rows.len()).collect();
             for group in level {
                 let clause = clauses.iter().find(|clause| clause.rule.head == group.0).expect("a group has a rule");
-                pool.swap_remove(group).into_iter().for_each(|members| self.finish(clause, group.1.clone(), &members));
+                pool.swap_remove(group).into_iter().for_each(|tallies| self.finish(clause, group.1.clone(), &tallies));
             }
             for clause in clauses {
                 // A binding with two new rows is found from each of them, and must count once.
@@ -57,10 +69,10 @@ impl<'p> Derivation<'p> {
         }
     }
 
-    fn finish(&mut self, clause: &Clause<'p>, group: Row<'p>, members: &[Row<'p>]) {
+    fn finish(&mut self, clause: &Clause<'p>, group: Row<'p>, tallies: &[Tally<'p>]) {
         let column = |at: usize| {
             let Some(aggregate) = clause.rule.terms[at].aggregate() else { return Ok(group[at]) };
-            let total = total(aggregate, members.iter().map(|member| member[at]))?;
+            let total = total(aggregate, tallies[at])?;
             let is_inside = clause.columns[at].range.is_none_or(|range| range.contains(total.number()));
             if is_inside { Ok(total) } else { Err(Fault::OutOfBounds) }
         };
@@ -73,21 +85,33 @@ impl<'p> Derivation<'p> {
 
 fn add<'p>(pool: &mut Pool<'p>, clause: &Clause<'p>, binding: &Binding<'p>, faults: &mut Vec<Faulted<'p>>) {
     if let Some(row) = head_or_fault(clause, binding, faults) {
-        let group =
-            row.iter().zip(&clause.rule.terms).map(|(&cell, term)| term.aggregate().map_or(cell, |_| Cell::DROPPED));
-        pool.entry((clause.rule.head, group.collect())).or_default().push(row);
+        add_row(pool, clause, &row);
     }
 }
 
-fn total<'p>(aggregate: Aggregate, cells: impl ExactSizeIterator<Item = Cell<'p>> + Clone) -> Result<Cell<'p>, Fault> {
-    let count = Number::from_integer(cells.len() as i64)?;
-    let sum = || Number::from_millionths(cells.clone().map(|cell| i128::from(cell.number().millionths())).sum());
+/// Says whether it is the first of its group.
+fn add_row<'p>(pool: &mut Pool<'p>, clause: &Clause<'p>, row: &[Cell<'p>]) -> bool {
+    let columns = || row.iter().copied().zip(clause.rule.terms.iter().map(|term| term.aggregate()));
+    let group = columns().map(|(cell, aggregate)| aggregate.map_or(cell, |_| Cell::DROPPED)).collect();
+    let empty = || row.iter().map(|&cell| Tally { count: 0, sum: 0, least: cell, most: cell }).collect();
+    let tallies = pool.entry((clause.rule.head, group)).or_insert_with(empty);
+    for (tally, (cell, aggregate)) in tallies.iter_mut().zip(columns()) {
+        (tally.count, tally.least, tally.most) = (tally.count + 1, tally.least.min(cell), tally.most.max(cell));
+        if matches!(aggregate, Some(Aggregate::Sum | Aggregate::Avg)) {
+            tally.sum += i128::from(cell.number().millionths());
+        }
+    }
+    tallies[0].count == 1
+}
+
+fn total<'p>(aggregate: Aggregate, tally: Tally<'p>) -> Result<Cell<'p>, Fault> {
+    let (count, sum) = (Number::from_integer(tally.count)?, Number::from_millionths(tally.sum));
     match aggregate {
         Aggregate::Count => Ok(Cell::Number(count)),
-        Aggregate::Sum => sum().map(Cell::Number),
-        Aggregate::Avg => sum()?.divided_by(count).map(Cell::Number),
-        Aggregate::Min => Ok(cells.min().expect("a group has a member")),
-        Aggregate::Max => Ok(cells.max().expect("a group has a member")),
+        Aggregate::Sum => sum.map(Cell::Number),
+        Aggregate::Avg => sum?.divided_by(count).map(Cell::Number),
+        Aggregate::Min => Ok(tally.least),
+        Aggregate::Max => Ok(tally.most),
     }
 }
 

@@ -14,6 +14,8 @@ pub struct Binding<'p> {
     pub matched: Vec<usize>,
     /// Set if the body needs a value that cannot be computed.
     fault: Option<Fault>,
+    /// The search breaks off after looking at this many more rows.
+    visits_left: usize,
 }
 
 /// Called for each binding under which all of the body that can be computed holds. It may break off the search.
@@ -21,8 +23,21 @@ pub type Visit<'a, 'p> = &'a mut dyn FnMut(&Binding<'p>) -> ControlFlow<()>;
 
 /// Visits the bindings in which the first atom of `join` matches a row numbered `from` or later.
 pub fn search<'p>(clause: &Clause<'p>, join: &[Lookup<'p>], from: usize, tables: &Tables<'p>, visit: Visit<'_, 'p>) {
+    search_within(usize::MAX, clause, join, from, tables, visit);
+}
+
+/// The same, looking at no more than so many rows. Gives back how many are left, which is none if it broke off.
+pub fn search_within<'p>(
+    visits_left: usize,
+    clause: &Clause<'p>,
+    join: &[Lookup<'p>],
+    from: usize,
+    tables: &Tables<'p>,
+    visit: Visit<'_, 'p>,
+) -> usize {
     let values = vec![Ok(Cell::DROPPED); clause.rule.variables.len()];
-    let _ = Binding { values, matched: Vec::new(), fault: None }.extend(clause, join, from, tables, visit);
+    let mut binding = Binding { values, matched: Vec::new(), fault: None, visits_left };
+    if binding.extend(clause, join, from, tables, visit).is_break() { 0 } else { binding.visits_left }
 }
 
 /// Visits every binding. Relations are sets and each `_` is a variable, so no two are the same.
@@ -47,6 +62,8 @@ impl<'p> Binding<'p> {
         };
         let numbers = self.matching(lookup, tables).expect("positive atoms use no assigned variable");
         for &number in &numbers[numbers.partition_point(|&number| number < from)..] {
+            let Some(visits_left) = self.visits_left.checked_sub(1) else { return ControlFlow::Break(()) };
+            self.visits_left = visits_left;
             let row = &tables[lookup.relation].rows[number];
             lookup.binds.iter().for_each(|&(column, variable)| self.values[variable] = Ok(row[column]));
             // A variable may stand twice in one atom.

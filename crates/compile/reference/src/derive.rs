@@ -10,8 +10,10 @@ use crate::binding::{self, Binding};
 use crate::clause::{Clause, Lookup};
 use crate::table::{Cell, Row, Tables};
 
-/// `step(A + B) if step(A), step(B)` would take days to reach the bound on rows, so its bindings have a bound too.
-const MAX_STATIC_BINDINGS: usize = 25 * MAX_STATIC_ROWS;
+/// Of all the static views together, and again of the skeleton.
+pub const MAX_ROWS: usize = 8_000_000;
+/// The rows that the joins of one stratum may look at. A rule can take days, and derive hardly any.
+pub const MAX_VISITS: usize = 100_000_000;
 
 /// A binding, or an aggregate's group, that derived no row because of a fault.
 pub struct Faulted<'p> {
@@ -22,51 +24,57 @@ pub struct Faulted<'p> {
     pub variables: Vec<(String, Value)>,
 }
 
-/// A recursion that has outgrown its bound.
-pub struct Endless;
-
 /// Fills tables, stratum by stratum.
 pub struct Derivation<'p> {
     pub tables: Tables<'p>,
     pub faults: Vec<Faulted<'p>>,
-    bindings_left: usize,
+    /// The rule at which a bounded derivation gave up. Its tables are then incomplete.
+    pub outgrown: Option<RuleId>,
+    is_bounded: bool,
+    visits_left: usize,
+    rows_left: usize,
 }
 
 impl<'p> Derivation<'p> {
+    /// For readings. They can give no more work than the skeleton allows for, and their faults are results.
     pub fn new(tables: Tables<'p>) -> Self {
-        Derivation { tables, faults: Vec::new(), bindings_left: usize::MAX }
+        let (visits_left, rows_left) = (usize::MAX, usize::MAX);
+        Derivation { tables, faults: Vec::new(), outgrown: None, is_bounded: false, visits_left, rows_left }
     }
 
-    /// For a stratum that is sure to end, and is no sweep.
+    /// For what is known before any reading. It gives up at its first fault, or when it has grown too large.
+    pub fn bounded(tables: Tables<'p>) -> Self {
+        Derivation { is_bounded: true, visits_left: MAX_VISITS, rows_left: MAX_ROWS, ..Derivation::new(tables) }
+    }
+
+    /// For a stratum that is no sweep.
     pub fn stratum(&mut self, clauses: &[Clause<'p>]) {
+        if self.is_bounded {
+            self.visits_left = MAX_VISITS;
+        }
         if clauses.iter().any(|clause| clause.head.iter().flatten().any(|term| term.aggregate().is_some())) {
             return self.aggregate(clauses);
         }
-        let _ = self.fixed_point(clauses, usize::MAX, usize::MAX);
+        self.fixed_point(clauses);
     }
 
-    pub fn static_stratum(&mut self, clauses: &[Clause<'p>]) -> Result<(), Endless> {
-        if clauses.iter().any(|clause| !clause.recursive_joins.is_empty() && computes(clause.rule)) {
-            return self.fixed_point(clauses, MAX_STATIC_ROWS, MAX_STATIC_BINDINGS);
-        }
+    /// For a recursion that may never end.
+    pub fn computing_recursion(&mut self, clauses: &[Clause<'p>]) {
+        let spare = self.rows_left.saturating_sub(MAX_STATIC_ROWS);
+        self.rows_left -= spare;
         self.stratum(clauses);
-        Ok(())
+        self.rows_left += spare;
     }
 
     /// Applies each clause once, and then again to only the bindings that use a row from the round before.
-    fn fixed_point(&mut self, clauses: &[Clause<'p>], max_rows: usize, max_bindings: usize) -> Result<(), Endless> {
+    fn fixed_point(&mut self, clauses: &[Clause<'p>]) {
         let sizes = |tables: &Tables| tables.iter().map(|table| table.rows.len()).collect::<Vec<_>>();
         let mut old = sizes(&self.tables);
-        let rows_before: usize = old.iter().sum();
-        self.bindings_left = max_bindings;
         clauses.iter().for_each(|clause| self.apply(clause, &clause.join, 0));
         loop {
             let new = sizes(&self.tables);
-            if self.bindings_left == 0 || new.iter().sum::<usize>() - rows_before > max_rows {
-                return Err(Endless);
-            }
             if new == old {
-                return Ok(());
+                return;
             }
             for clause in clauses {
                 clause.recursive_joins.iter().for_each(|join| self.apply(clause, join, old[join[0].relation]));
@@ -77,13 +85,32 @@ impl<'p> Derivation<'p> {
 
     fn apply(&mut self, clause: &Clause<'p>, join: &[Lookup<'p>], from: usize) {
         let mut rows = indexmap::IndexSet::with_hasher(FxBuildHasher);
-        binding::search(clause, join, from, &self.tables, &mut |binding| {
-            rows.extend(head_or_fault(clause, binding, &mut self.faults));
-            self.bindings_left = self.bindings_left.saturating_sub(1);
-            if self.bindings_left == 0 { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        self.each_head(clause, join, from, |row, tables| {
+            !tables[clause.rule.head].rows.contains(&row) && rows.insert(row)
         });
         let head = Arc::make_mut(&mut self.tables[clause.rule.head]);
         rows.into_iter().for_each(|row| head.insert(row));
+    }
+
+    /// Gives `take` the row that each binding derives, and notes the faults. `take` says whether it is one more to keep.
+    pub fn each_head(
+        &mut self,
+        clause: &Clause<'p>,
+        join: &[Lookup<'p>],
+        from: usize,
+        mut take: impl FnMut(Row<'p>, &Tables<'p>) -> bool,
+    ) {
+        if self.outgrown.is_some() {
+            return;
+        }
+        let Derivation { tables, faults, rows_left, is_bounded, .. } = self;
+        self.visits_left = binding::search_within(self.visits_left, clause, join, from, tables, &mut |binding| {
+            let is_kept = head_or_fault(clause, binding, faults).is_some_and(|row| take(row, tables));
+            *rows_left = rows_left.saturating_sub(is_kept.into());
+            let gives_up = *rows_left == 0 || *is_bounded && !faults.is_empty();
+            if gives_up { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        });
+        self.outgrown = (self.visits_left == 0).then_some(clause.id);
     }
 }
 
@@ -96,7 +123,7 @@ pub fn head_or_fault<'p>(clause: &Clause<'p>, binding: &Binding<'p>, faults: &mu
 }
 
 /// Whether the head can hold a value that is in no table.
-fn computes(rule: &Rule) -> bool {
+pub fn computes(rule: &Rule) -> bool {
     rule.terms.iter().any(|term| match term {
         HeadTerm::Expr(Expr::Literal(_)) => false,
         HeadTerm::Expr(Expr::Variable(variable)) => rule.assignments.iter().any(|it| it.variable == *variable),

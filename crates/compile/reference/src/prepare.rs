@@ -8,9 +8,8 @@ use poletop_language::{
 };
 
 use crate::aggregate::{Levels, levels};
-use crate::binding;
 use crate::clause::Clause;
-use crate::derive::{Derivation, Endless, head_or_fault};
+use crate::derive::{Derivation, MAX_ROWS, MAX_VISITS, computes};
 use crate::skeleton::Skeleton;
 use crate::table::{Cell, Table, Tables};
 use crate::{Failsafes, Reference, Undecided, choose, devices};
@@ -57,19 +56,25 @@ fn static_views<'p>(program: &'p Program, model: &'p Model, strata: &[&'p Stratu
         }
         Arc::new(table)
     };
-    let mut derivation = Derivation::new((0..program.relations.len()).map(load).collect());
+    let mut derivation = Derivation::bounded((0..program.relations.len()).map(load).collect());
     for stratum in strata {
         let clauses: Vec<_> = stratum.rules.iter().map(|&rule| Clause::whole(program, rule)).collect();
         clauses.iter().for_each(|clause| clause.index(&mut derivation.tables));
         if stratum.sweep {
             let levels = static_levels(program, stratum, &mut derivation.tables)?;
             derivation.sweep(&clauses, &levels);
-            refuse_faults(program, &derivation)?;
+            refuse_failure(program, &derivation)?;
             continue;
         }
-        let ended = derivation.static_stratum(&clauses);
-        refuse_faults(program, &derivation)?;
-        ended.map_err(|Endless| endless(program, &clauses))?;
+        if clauses.iter().any(|clause| !clause.recursive_joins.is_empty() && computes(clause.rule)) {
+            derivation.computing_recursion(&clauses);
+            if derivation.outgrown.is_some() && derivation.faults.is_empty() {
+                return Err(endless(program, &clauses));
+            }
+        } else {
+            derivation.stratum(&clauses);
+        }
+        refuse_failure(program, &derivation)?;
     }
     Ok(derivation.tables)
 }
@@ -83,9 +88,9 @@ fn static_levels<'p>(
     let outline = stratum.rules.iter().zip(&stratum.outline).map(|(&id, rule)| Clause::outline(program, id, rule));
     let outline: Vec<_> = outline.collect();
     outline.iter().for_each(|clause| clause.index(tables));
-    let mut skeleton = Derivation::new(tables.clone());
+    let mut skeleton = Derivation::bounded(tables.clone());
     skeleton.stratum(&outline);
-    refuse_faults(program, &skeleton)?;
+    refuse_failure(program, &skeleton)?;
     levels(program, stratum, &outline, &skeleton.tables)
 }
 
@@ -95,13 +100,13 @@ fn refuse_faults_without_readings<'p>(
     statics: &Tables<'p>,
     strata: &[Vec<Clause<'p>>],
 ) -> Result<(), Diagnostic> {
-    let mut derivation = Derivation::new(statics.clone());
+    let mut derivation = Derivation::bounded(statics.clone());
     for clause in strata.iter().flatten() {
         if !clause.rule.atoms.iter().chain(&clause.rule.negated).any(|atom| program.relations[atom.relation].live) {
-            binding::for_each(clause, statics, |binding| _ = head_or_fault(clause, binding, &mut derivation.faults));
+            derivation.each_head(clause, &clause.join, 0, |_, _| false);
         }
     }
-    refuse_faults(program, &derivation)
+    refuse_failure(program, &derivation)
 }
 
 fn failsafes<'p>(
@@ -109,9 +114,9 @@ fn failsafes<'p>(
     statics: &Tables<'p>,
     clauses: &[Clause<'p>],
 ) -> Result<Failsafes<'p>, Diagnostic> {
-    let mut derivation = Derivation::new(statics.clone());
+    let mut derivation = Derivation::bounded(statics.clone());
     derivation.stratum(clauses);
-    refuse_faults(program, &derivation)?;
+    refuse_failure(program, &derivation)?;
     let of_output = |output: RelationId| {
         let of_device = |device| match choose(program, &derivation.tables, output, device) {
             Ok(value) => Ok((device, value)),
@@ -130,7 +135,7 @@ fn skeleton<'p>(
     statics: &Tables<'p>,
     strata: &[Vec<Clause<'p>>],
 ) -> Result<Skeleton<'p>, Diagnostic> {
-    let mut derivation = Derivation::new(statics.clone());
+    let mut derivation = Derivation::bounded(statics.clone());
     for (input, relation) in program.relations.iter().enumerate() {
         if matches!(relation.kind, Kind::Input { .. }) {
             let table = Arc::make_mut(&mut derivation.tables[input]);
@@ -141,12 +146,14 @@ fn skeleton<'p>(
         }
     }
     strata.iter().for_each(|clauses| derivation.stratum(clauses));
-    refuse_faults(program, &derivation)?;
+    refuse_failure(program, &derivation)?;
     Ok(Skeleton::link(program, derivation.tables, strata))
 }
 
-fn refuse_faults(program: &Program, derivation: &Derivation) -> Result<(), Diagnostic> {
-    let Some(faulted) = derivation.faults.first() else { return Ok(()) };
+fn refuse_failure(program: &Program, derivation: &Derivation) -> Result<(), Diagnostic> {
+    let Some(faulted) = derivation.faults.first() else {
+        return derivation.outgrown.map_or(Ok(()), |rule| Err(too_large(program, rule)));
+    };
     let rule = &program.rules[faulted.rule];
     // The skeleton has no values for measured variables.
     let structural = |name: &str| rule.variables.iter().any(|variable| variable.name == name && !variable.measured);
@@ -159,6 +166,13 @@ fn refuse_faults(program: &Program, derivation: &Derivation) -> Result<(), Diagn
     Err(Diagnostic::error(format!("this rule needs {}, whatever the readings are", faulted.fault))
         .at(&program.source, rule.span, label)
         .help("mend the grid's data, or leave such rows out with a comparison, as in `T > 0, X = P / T`"))
+}
+
+fn too_large(program: &Program, rule: RuleId) -> Diagnostic {
+    Diagnostic::error("on this grid, this rule pairs too many rows for a central run")
+        .at(&program.source, program.rules[rule].span, "")
+        .help(format!("a view's rules may look at {MAX_VISITS} rows, and all views may have {MAX_ROWS}"))
+        .help("have its atoms share a variable, such as the feeder")
 }
 
 fn endless(program: &Program, clauses: &[Clause]) -> Diagnostic {

@@ -142,3 +142,10 @@ fn a_run_shows_the_rows_of_any_view() {
     let rows = run("zone(Z) if may(B, _), bus(B, _, Z, _).", "1 1 1", "1 1 -", rows).unwrap();
     assert_eq!(rows, [[Value::Text("north".into())].into()]);
 }
+
+#[test]
+fn a_rule_that_pairs_too_many_rows_is_refused() {
+    let rules = format!("n(count) if {}. out(B, N) if bus(B, _, _, _), n(N).", ["bus(_, _, _, _)"; 30].join(", "));
+    let refusal = run(&rules, "1 1 1", "1 1 1", |_, _| ()).unwrap_err();
+    assert!(refusal.to_string().contains("pairs too many rows"), "{refusal}");
+}

@@ -124,6 +124,21 @@ def _save(folder, sheets):
             csv.writer(file, lineterminator="\n").writerows(rows)
 
 
+def _tapped(radial):
+    """The transformers with a fixed tap. Those before the head are in `source_pu`, and regulators are reported apart."""
+    regulated = {dss.RegControls.Transformer().lower() for _ in model.each(dss.RegControls)}
+    names = []
+    for _ in model.each(dss.Transformers):
+        name, taps = dss.Transformers.Name().lower(), set()
+        is_beyond_the_head = any(model.bus_of(terminal) in radial.lines for terminal in dss.CktElement.BusNames())
+        for winding in range(1, dss.Transformers.NumWindings() + 1):
+            dss.Transformers.Wdg(winding)
+            taps.add(dss.Transformers.Tap())
+        if is_beyond_the_head and len(taps) > 1 and name not in regulated:
+            names.append(name)
+    return names
+
+
 def _warnings(radial, inverters):
     if radial.loops:
         yield f"a grid is radial, so these were opened to break loops: {', '.join(radial.loops)}"
@@ -140,6 +155,12 @@ def _warnings(radial, inverters):
             f"the grid leaves out the model's {' and '.join(others)}; "
             'for the whole model as the physics, give a scenario `[plant] opendss = "MASTER.dss"`'
         )
+    if dss.Solution.LoadMult() != 1:
+        yield f"the loads are as they are rated, without the model's `loadmult` of {dss.Solution.LoadMult():g}"
+    if dss.Vsources.Count() > 1:
+        yield f"a feeder has one source, so these were left out: {', '.join(dss.Vsources.AllNames()[1:])}"
+    if tapped := _tapped(radial):
+        yield f"a grid has no taps, so these transformers are taken to be at their nominal ratio: {', '.join(tapped)}"
     if not inverters:
         yield "there are no inverters to control; add some with --solar"
 

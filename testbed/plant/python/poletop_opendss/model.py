@@ -5,6 +5,8 @@ import tempfile
 from opendssdirect import DSSException, dss
 
 PHASE_NODES = (1, 2, 3)
+DEAD_PU = 1e-4
+BELIEVABLE_PU = (0.75, 1.25)
 # The ideal source behind the impedance of the model's own. It is the root of an imported feeder.
 INFINITE_BUS = "infinite_bus"
 # A model's own Show and Export commands write here, not beside it.
@@ -57,7 +59,13 @@ def base_kv(bus):
         raise Refusal(
             f"bus {bus} has no base voltage: end the model with `Set VoltageBases=[...]` and `CalcVoltageBases`"
         )
-    return dss.Bus.kVBase() * 3**0.5
+    # OpenDSS gives each bus the nearest base that is listed, however far off that is. A dead bus cannot be judged.
+    base, pu = dss.Bus.kVBase() * 3**0.5, max(phase_voltages(bus).values(), default=0)
+    if pu > DEAD_PU and not BELIEVABLE_PU[0] < pu < BELIEVABLE_PU[1]:
+        raise Refusal(
+            f"bus {bus} is at {pu:.2f} times its base of {base:.4g} kV: add its own level to `Set VoltageBases=[...]`"
+        )
+    return base
 
 
 def coordinates(bus):

@@ -189,3 +189,20 @@ fn inverters_measure_their_own_voltage_and_put_vars_first() {
     let shares = [course[0], course[course.len() - 1]].map(|it| it.output_w as f64 / it.available_w as f64);
     assert!(shares[0] > 0.999 && (shares[1] - 0.8).abs() < 0.002, "{shares:?}");
 }
+
+#[test]
+fn what_a_grid_cannot_hold_is_reported_and_a_missing_base_voltage_is_refused() {
+    let trial = Trial::empty();
+    assert!(
+        complaint(import(
+            &trial,
+            "new line.yard bus1=packhouse bus2=yard\nset voltagebases=[115 12.47]\ncalcvoltagebases",
+            &[]
+        ))
+        .contains("its own level")
+    );
+    let more = "set loadmult=0.5\nnew vsource.second bus1=school basekv=12.47\n\
+                new transformer.tapped buses=[school yard] kvs=[12.47 12.47] taps=[1 1.05]\ncalcvoltagebases";
+    let said = String::from_utf8(import(&trial, more, &[]).stderr).unwrap();
+    assert!(["`loadmult` of 0.5", "left out: second", "ratio: tapped"].iter().all(|it| said.contains(it)), "{said}");
+}

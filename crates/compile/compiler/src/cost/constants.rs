@@ -48,7 +48,7 @@ pub const ROW_OPERATIONS: f64 = 3.0;
 pub const HALVING_OPERATIONS: f64 = 0.3;
 /// The operations to encode or decode one value.
 pub const VALUE_OPERATIONS: f64 = 2.0;
-/// How often the engine runs each step of a recursion before it has settled.
+/// The least number of times that the engine runs each step of a recursion before it has settled.
 pub const RUNS_IN_A_CYCLE: f64 = 2.0;
 /// The share of a core beyond which a part batches frames, and runs one pass for all that came in a frame's period.
 pub const BATCHING_CORES: f64 = 0.1;

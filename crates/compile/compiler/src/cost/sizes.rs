@@ -47,7 +47,8 @@ impl Sizes {
             for cell in cells.clone().filter(|&cell| has_groups(ground, scope, cell) && !derivations.is_empty()) {
                 sizes.rows[cell] = entering.min(MOST_ROWS);
             }
-            let runs = if scope.cells[cells.start].cycle > 0 { RUNS_IN_A_CYCLE } else { 1.0 };
+            let runs =
+                runs(scope.cells[cells.start].cycle, sizes.rows[cells.clone()].iter().copied().fold(0.0, f64::max));
             for cell in cells {
                 let merging = merge_operations(sizes.rows[cell]);
                 for derivation in &scope.derivations[cell] {
@@ -93,6 +94,12 @@ impl Sizes {
         let negated: f64 = derivation.negated.iter().map(|it| search_operations(self.rows[it.cell as usize])).sum();
         DerivationSize { rows: bindings, operations: operations + bindings * (conclusion + negated) }
     }
+}
+
+/// How often each step is run, in a cycle of so many whose cells have so many rows. A step runs again whenever a new row
+/// reaches it. Rows move at least one step in each round, and come from both sides.
+fn runs(cycle: u32, rows: f64) -> f64 {
+    if cycle == 0 { 1.0 } else { (rows.min(cycle.into()) / 2.0).max(RUNS_IN_A_CYCLE) }
 }
 
 fn is_equal(pattern: &Pattern) -> bool {

@@ -11,10 +11,14 @@ use crate::syntax::{variable_of, variables};
 
 pub type Variables = BTreeSet<VariableId>;
 
+/// A chain of views is followed only this far, since each takes some of the stack.
+const DEEPEST: usize = 100;
+
 pub struct Dependencies<'a> {
     program: &'a Program,
     /// For a view and which of its columns are known, which are then fixed.
     views: BTreeMap<(RelationId, Vec<bool>), Vec<bool>>,
+    depth: usize,
 }
 
 pub fn variables_in(atom: &Atom) -> impl Iterator<Item = VariableId> {
@@ -23,7 +27,7 @@ pub fn variables_in(atom: &Atom) -> impl Iterator<Item = VariableId> {
 
 impl<'a> Dependencies<'a> {
     pub fn new(program: &'a Program) -> Self {
-        Dependencies { program, views: BTreeMap::new() }
+        Dependencies { program, views: BTreeMap::new(), depth: 0 }
     }
 
     /// Those that are `known`, and all that they fix.
@@ -58,6 +62,10 @@ impl<'a> Dependencies<'a> {
         if let Some(answer) = self.views.get(&question) {
             return answer.clone();
         }
+        if self.depth == DEEPEST {
+            return given;
+        }
+        self.depth += 1;
         // A recursion that comes back to this question is told that nothing more is fixed.
         self.views.insert(question.clone(), given.clone());
         let mut answer = vec![true; given.len()];
@@ -74,6 +82,7 @@ impl<'a> Dependencies<'a> {
             let is_one_group = (0..given.len()).all(|at| is_fixed(at) != Some(false));
             answer.iter_mut().enumerate().for_each(|(at, it)| *it &= is_fixed(at).unwrap_or(is_one_group || given[at]));
         }
+        self.depth -= 1;
         self.views.insert(question, answer.clone());
         answer
     }

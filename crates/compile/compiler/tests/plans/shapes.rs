@@ -187,3 +187,39 @@ fn a_gateway_may_not_have_the_name_of_a_controller() {
         }
     }
 }
+
+/// One feeder, whose buses are in a line.
+fn line_of(buses: usize) -> Grid {
+    let rows = |header: &str, from, row: fn(usize) -> String| {
+        (from..buses).map(row).fold(header.to_owned(), |all, it| all + "\n" + &it)
+    };
+    let files = [
+        ("controller", "id,substation\np,a".to_owned()),
+        ("bus", rows("id,controller", 0, |n| format!("b{n},p"))),
+        ("line", rows("from_bus,to_bus", 1, |n| format!("b{},b{n}", n - 1))),
+    ];
+    Grid::parse(files.map(|(name, text)| (name.to_owned(), text))).unwrap()
+}
+
+fn compile_on_a_line(rules: &str, buses: usize) -> Plan {
+    let text = format!(
+        "table bus(id; controller) at controller. table line(from_bus: bus, to_bus: bus) at to_bus.
+        input voltage(bus; pu: number) at bus. output out(bus; n: number) at bus. failsafe out(B, 0) if bus(B, _). {rules}"
+    );
+    compile(&poletop_language::check("line.rules", &text).unwrap(), &line_of(buses), &Options::default()).unwrap()
+}
+
+#[test]
+fn a_long_chain_of_views_does_not_overflow_the_stack() {
+    let chain: String = (0..9_000).map(|n| format!("v{}(B, C) if v{n}(B, C).\n", n + 1)).collect();
+    let rank = "rank(B, count) if v9000(B, C), v9000(D, C), D < B. out(B, N) if rank(B, N).";
+    compile_on_a_line(&format!("v0(B, C) if bus(B, C). {chain} {rank}"), 3);
+}
+
+#[test]
+fn a_recursion_that_passes_many_values_along_a_long_line_is_too_much_for_a_board() {
+    let rules = "joined(A, B) if line(A, B). joined(A, B) if line(B, A).
+        sees(B, V) if voltage(B, V). sees(B, V) if sees(A, V), joined(A, B).
+        peak(B, max V) if sees(B, V). out(B, V) if peak(B, V).";
+    assert_eq!([20, 240].map(|buses| compile_on_a_line(rules, buses).unfit.is_empty()), [true, false]);
+}
