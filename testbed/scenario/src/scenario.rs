@@ -22,6 +22,8 @@ pub struct Scenario {
     pub sun: f64,
     /// Played back in place of the physics, for the inputs that have a sheet here.
     pub readings: Option<Grid>,
+    // Off by default, so that a scenario need play back only the inputs that it cares about. Turn it on to compare a
+    // run with `poletop eval` on the same files. There is no gain to measure. See journal/plant.md.
     /// Whether an input, state or clock with no sheet in the readings is missing, as in the reference run.
     pub readings_only: bool,
     /// An OpenDSS model to be the physics, in place of the built-in plant. On real processes only.
@@ -32,6 +34,8 @@ pub struct Scenario {
     pub devices: Devices,
     /// The share of a core that each board has. In simulation only.
     pub board_cores: f64,
+    // Off by default, since no real controller does this. The fault search turns it on, as should any test of bands.
+    // There is no gain to measure. See journal/bands.md.
     /// Controllers hand out wrong bands, to show that no promise rests on them. In simulation only.
     pub wrong_bands: Option<WrongBands>,
     /// Each controller's monotonic clock runs fast or slow by up to this much. In simulation only.

@@ -29,6 +29,8 @@ pub struct Settings {
     /// How often a forwarder sends its readings. A voltage that crosses its limit is sent at once
     #[arg(long, value_name = "MS", default_value_t = 200, value_parser = clap::value_parser!(u64).range(10..=800))]
     batch_ms: u64,
+    // Off by default, since it needs every gateway to reach the centre. With 60 controllers it took the reaction's p99
+    // from 119 ms to 60. Give it to see the best that a central design can do. See journal/peers.md.
     /// Gateways send straight to the centre, over their own links. There are then no forwarders, and no NATS
     #[arg(long)]
     pub straight: bool,
@@ -38,6 +40,8 @@ pub struct Settings {
     /// Kill the centre and its broker at one second of the scenario, and start them again at another
     #[arg(long, num_args = 2, value_names = ["FROM", "TO"])]
     centre_down: Vec<u64>,
+    // Off by default, since it takes a whole machine. Give it on real machines, where the centre's links could not
+    // otherwise be delayed. It makes the comparison fair, and no gain was measured. See journal/real-machines.md.
     /// Give the centre the last machine to itself, so that a real network can delay its links and not the plant's
     /// [default: it is on the first]
     #[arg(long, requires = "of")]

@@ -85,6 +85,9 @@ pub(crate) struct Point {
     pub range: Option<[f64; 2]>,
     /// The row that is set ends by itself after this many seconds.
     pub for_s: Option<u32>,
+    // Off by default, since a master that only executes, as every Modbus master does, could not use the point. It keeps
+    // one stray message from changing a fact, so turn it on where the master can select. The gain was not measured. See
+    // journal/scada.md.
     /// Whether an IEC 104 master must select the point before it executes.
     #[serde(default)]
     pub select: bool,

@@ -25,10 +25,17 @@ pub struct Config {
     pub compile_deadline_s: Option<u32>,
     /// How much memory a keeper lets each of its compiler processes have.
     pub compile_memory_mb: Option<u32>,
+    // Off by default, since the port has no authentication. It lets Prometheus raise the alerts of `deploy/`, so turn
+    // it on where the network is trusted. Neither gain nor cost was measured. See journal/first-use.md.
     /// TCP, for Prometheus.
     pub metrics: Option<SocketAddr>,
+    // Off by default, since a write each second wears flash out. It gives the totals with no open port, so turn it on
+    // for a test rig, or with a path in memory. Neither gain nor cost was measured. See journal/runner.md.
     /// A file to hold the [`Totals`](crate::Totals), rewritten each second.
     pub counters: Option<PathBuf>,
+    // Off by default, since the files grow without end: 194 MB for a minute of Lakeshore. They let `poletop verify`
+    // check each setpoint's readings and revision, so turn it on for a run that is to be checked. See journal/checks.md
+    // and runner.md.
     /// A folder for a [`TraceFile`](crate::TraceFile) of each start.
     pub traces: Option<PathBuf>,
     /// The first keepers, the same in every file. Later changes are made in their log.

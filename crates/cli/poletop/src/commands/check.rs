@@ -16,6 +16,7 @@ pub struct Check {
     /// Also check it against the grid in this folder, as a deployment would
     #[arg(long, value_name = "DIR")]
     grid: Option<PathBuf>,
+    // Off by default, as for `deploy`, which says why.
     /// Only warn if the boards that controller.csv declares cannot keep the promises with this plan
     #[arg(long, requires = "grid")]
     insist: bool,

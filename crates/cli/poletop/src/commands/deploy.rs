@@ -23,6 +23,9 @@ pub struct Deploy {
     /// Only store the program and show how its setpoints would differ, until `poletop promote` or `poletop drop`
     #[arg(long, conflicts_with_all = ["grid", "leave"])]
     shadow: bool,
+    // Off by default, since such a plan may leave devices in fail-safe. It gets past a cost model that can be too
+    // cautious, so give it once a run has shown that the boards cope. The gain was not measured. See
+    // journal/cost-model.md.
     /// Go ahead even if the boards that controller.csv declares cannot keep the promises with this plan
     #[arg(long, conflicts_with = "shadow", help_heading = HEADING)]
     insist: bool,

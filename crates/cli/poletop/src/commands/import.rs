@@ -31,6 +31,8 @@ pub struct Opendss {
     /// The rating of each
     #[arg(long, value_name = "KW", default_value_t = 5.0)]
     solar_kw: f64,
+    // Off by default, since real rooftops are behind their transformers. With it `curtail.rules` cleared J1 in 1.3 s,
+    // and not 47.7. Give it to compare with a study whose model has no secondaries. See journal/opendss.md.
     /// Connect them on the primary side of their service transformers, as a model with no secondaries would
     #[arg(long)]
     solar_on_primary: bool,

@@ -12,6 +12,7 @@ pub struct Promote {
     /// The program that you reviewed: its file, or the fingerprint that `poletop shadow` shows. It is refused if the
     /// shadow is another by now [default: the last shadow that you stored yourself]
     program: Option<String>,
+    // Off by default, as for `deploy`, which says why.
     /// Go ahead even if the boards that controller.csv declares cannot keep the promises with this plan
     #[arg(long, help_heading = HEADING)]
     insist: bool,

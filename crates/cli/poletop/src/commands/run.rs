@@ -36,6 +36,8 @@ pub struct Run {
     /// Put the controllers' disks in this new folder [default: in the work folder]
     #[arg(long, value_name = "DIR", requires = "work")]
     disks: Option<PathBuf>,
+    // Off by default, since the relay is what delays, cuts and counts packets. Without it the machine has that much
+    // more CPU, which was not measured. Give it when a real network joins the machines. See journal/real-machines.md.
     /// Let controllers reach each other directly: nothing is impaired, cut or counted
     #[arg(long)]
     no_relay: bool,

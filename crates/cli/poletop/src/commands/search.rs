@@ -20,6 +20,8 @@ pub struct Search {
     /// Try none, but write each seed's scenario to DIR/SEED, for `poletop sim`
     #[arg(long, value_name = "DIR")]
     write: Option<PathBuf>,
+    // Off by default, since it plays each failing seed many times more. It leaves a scenario small enough to read, so
+    // give it before tracing a failure. Neither gain nor cost was measured. See journal/fault-search.md.
     /// With --write: first take out of each failing seed all that it does not need in order to fail
     #[arg(long, requires = "write")]
     shrink: bool,

@@ -17,6 +17,8 @@ pub struct Sim {
     /// Also run the scenario with this program in place of its own, and set the results side by side. May be repeated
     #[arg(long, value_name = "PROGRAM")]
     compare: Vec<PathBuf>,
+    // Off by default, so that one seed gives one report. It estimates each board's CPU with no real processes, so give
+    // it when comparing what programs cost. Its own cost was not measured. See journal/simulator.md.
     /// Report this machine's time on each controller as its CPU. Those figures alone differ between runs of one seed
     #[arg(long)]
     cpu: bool,

@@ -11,6 +11,8 @@ use poletop_verify::Effort;
 pub struct Verify {
     /// The folder that `run` or `sim` wrote with --record
     record: PathBuf,
+    // Off by default for its time: on Lakeshore the sample compares 57% of the setpoints in 241 s of CPU, and 84% took
+    // 448 s. All of them was not measured. Give it when a wrong value is suspected. See journal/checks.md.
     /// Run the reference on every cut; by default a large grid gets an even sample
     #[arg(long)]
     everything: bool,

@@ -22,6 +22,8 @@ pub struct Config {
     pub data: PathBuf,
     /// UDP. Controllers only ever answer a gateway, so any port will do, and that is the default.
     pub listen: Option<SocketAddr>,
+    // This and the next two are off by default. A controller's `Config` says what each gains, why, and when to turn it
+    // on.
     /// TCP, for Prometheus.
     pub metrics: Option<SocketAddr>,
     /// A file to hold the [`Totals`](super::Totals), rewritten each second.
@@ -30,6 +32,9 @@ pub struct Config {
     pub traces: Option<PathBuf>,
     /// Such as `America/Chicago`. The default is the system's.
     pub time_zone: Option<String>,
+    // `true` is off by default, since a board with no time service may boot with any date, and a timetable would then
+    // run at the wrong hours. It keeps `clock` inputs from going missing, so set it on a board with a good
+    // battery-backed clock. The gain was not measured. See journal/second-edition.md.
     /// Whether programs are given the time of day. By default they are while the system says that it is synchronised.
     pub trust_clock: Option<bool>,
     /// Where to listen for equipment that speaks JSON lines.
