@@ -189,9 +189,13 @@ impl Keeper {
         }
         self.raft.advance_apply();
         self.raft.mut_store().trim();
+        let had_archive = self.has_archive();
         let trimmed = if committed.is_empty() { Vec::new() } else { self.raft.mut_store().ledger.trim_history() };
         if !trimmed.is_empty() {
             self.actions.push_back(Action::Archive(trimmed));
+            if had_archive {
+                self.archived = self.archived.max(self.history_begins());
+            }
         }
         reads.iter().for_each(|read| self.finish_read(&read.request_ctx));
     }

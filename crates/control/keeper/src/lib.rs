@@ -39,14 +39,14 @@ use std::time::Duration;
 pub use change::{Change, ProgramText, Request, spell};
 pub use driver::{Action, Answer, Config, Seal, Ticket, Unavailable};
 pub use drivers::cannot_write;
-pub use job::{Compiled, Job, Transfer};
+pub use job::{Compiled, Job, Transfer, Work};
 pub use ledger::{DroppedOutput, FactRow, HISTORY_RECORDS, Record, Snapshot};
 pub use poletop_compiler::Planner;
 use poletop_controller::Instant;
 use poletop_plan::{Contact, NodeId, Revision};
 use raft::RawNode;
 pub use status::{Compiling, Deployed, Role, SeatStatus, Status};
-pub use text::printable;
+pub use text::{printable, shortened};
 
 use crate::clock::Clock;
 use crate::desk::Desk;
@@ -100,6 +100,8 @@ pub struct Keeper {
     seen: Revision,
     /// The keepers, by the slice of the controller on this board.
     rumoured: Vec<NodeId>,
+    /// The driver's archive lacks no record before this that it could still get.
+    archived: Revision,
     rollout: Rollout,
     alarms: VecDeque<String>,
 }
@@ -118,6 +120,8 @@ struct Peer {
     /// When anything last came on the direct link from it, and whether it last said the same of us.
     heard_at: Option<Instant>,
     hears_us: bool,
+    /// Whether it last said that it has its archive.
+    has_archive: bool,
     /// The third keeper that last passed on a message from it.
     relay: Option<NodeId>,
 }
@@ -154,6 +158,7 @@ impl Keeper {
             next_ask: now,
             seen: Revision(0),
             rumoured: Vec::new(),
+            archived: MAX_REVISION,
             rollout: Rollout::default(),
             alarms: VecDeque::new(),
         };
@@ -184,6 +189,12 @@ impl Keeper {
     pub fn handle_controller(&mut self, highest_revision_seen: Revision, keepers: &[NodeId]) {
         self.note_seen(highest_revision_seen);
         keepers.clone_into(&mut self.rumoured);
+    }
+
+    /// The archive has every record before this revision, apart from those that no keeper has. Until that is where the
+    /// ledger's own history begins, this keeper is shown as recovering.
+    pub fn handle_archived(&mut self, before: Revision) {
+        self.archived = before;
     }
 
     /// Does all that is due, and says when to call again. With `None` it needs nothing until more arrives.
@@ -272,6 +283,10 @@ impl Keeper {
 
     fn is_within(&self, moment: Option<Instant>, span: Duration) -> bool {
         moment.is_some_and(|moment| self.now - moment < span)
+    }
+
+    fn has_archive(&self) -> bool {
+        self.archived >= self.history_begins()
     }
 
     /// Whether a controller has seen a revision that is not in the ledger.

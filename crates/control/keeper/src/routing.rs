@@ -16,7 +16,8 @@ const MAX_PEERS: usize = 64;
 impl Keeper {
     pub(crate) fn send(&mut self, to: NodeId, body: Body) {
         let relays = self.relays_for(to, &body);
-        let mut envelope = Envelope { route: Route::Direct, hears_you: self.hears(to), seen: self.seen, body };
+        let (hears_you, has_archive) = (self.hears(to), self.has_archive());
+        let mut envelope = Envelope { route: Route::Direct, hears_you, has_archive, seen: self.seen, body };
         self.post(to, &envelope);
         envelope.route = Route::For(to);
         relays.into_iter().for_each(|relay| self.post(relay, &envelope));
@@ -37,7 +38,8 @@ impl Keeper {
             }
             Route::From(_) | Route::For(_) => return None,
         };
-        self.peers.entry(author).or_default().hears_us = envelope.hears_you;
+        let peer = self.peers.entry(author).or_default();
+        (peer.hears_us, peer.has_archive) = (envelope.hears_you, envelope.has_archive);
         Some((author, envelope))
     }
 

@@ -44,6 +44,16 @@ impl Keeper {
         })
     }
 
+    /// Whether operators may ask it anything. One that has been replaced does so only while a leader keeps it up to date.
+    /// Having no leader, it may wake to help the others, but would not hear of a revocation.
+    pub fn serves_operators(&self) -> bool {
+        let is_named = self.ledger().content.keepers.iter().any(|keeper| keeper.id() == self.me);
+        let is_wanted = self.outside.as_ref().and_then(|outside| outside.wanted);
+        let is_named_by_slice =
+            !self.lacks_what_was_seen() || self.rumoured.is_empty() || self.rumoured.contains(&self.me);
+        self.has_leader() || is_wanted.unwrap_or(is_named && is_named_by_slice)
+    }
+
     /// Ends this incarnation as a crash would, and begins another. It is always safe.
     pub(crate) fn step_out(&mut self) {
         let mut ended = consensus::member(Incarnation::draw(&mut self.random), Log::default());

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 
 use crate::ledger::Incarnation;
 use crate::wire::Standing;
-use crate::{Action, Keeper, ProgramText, Snapshot, Unavailable};
+use crate::{Action, Keeper, ProgramText, Record, Snapshot, Unavailable};
 
 const ALARMS_KEPT: usize = 8;
 
@@ -108,7 +108,7 @@ impl Keeper {
         let deployed = |at: Revision, program: &ProgramText| Deployed { name: program.name.clone(), revision: at.0 };
         let seat = |keeper: &Contact| SeatStatus {
             name: keeper.name.to_string(),
-            role: self.role_of(keeper),
+            role: self.role_shown_for(keeper),
             leaving: !content.keepers.contains(keeper),
         };
         Status {
@@ -141,6 +141,21 @@ impl Keeper {
         self.ledger().content.bars(operator)
     }
 
+    /// The record of the request with this id, if the ledger has it and it is sure to last.
+    pub fn record_of(&self, id: &str) -> Option<Record> {
+        let is_sure = |record: &Record| self.is_committed() || Revision(record.revision) <= self.ledger().confirmed;
+        self.ledger().record_of(id).filter(is_sure)
+    }
+
+    /// A keeper has not recovered until it has its archive back, since another disk cannot safely be lost before then.
+    fn role_shown_for(&self, keeper: &Contact) -> Option<Role> {
+        let has_archive = self.peers.get(&keeper.id()).filter(|_| keeper.id() != self.me).map(|peer| peer.has_archive);
+        match self.role_of(keeper)? {
+            Role::Leader | Role::Follower if !has_archive.unwrap_or(self.has_archive()) => Some(Role::Recovering),
+            role => Some(role),
+        }
+    }
+
     fn role_of(&self, keeper: &Contact) -> Option<Role> {
         let id = keeper.id();
         if id == self.me {
@@ -168,7 +183,8 @@ impl Keeper {
         Unavailable { reason, leader }
     }
 
-    pub(crate) fn alarm(&mut self, what: String) {
+    /// For the log, and for `status`.
+    pub fn alarm(&mut self, what: String) {
         let alarm = format!("keeper {}: {what}", self.name);
         self.alarms.retain(|earlier| *earlier != alarm);
         self.alarms.truncate(ALARMS_KEPT - 1);

@@ -4,17 +4,20 @@ use std::collections::BTreeMap;
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Sender};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{fs, thread};
 
+use axum::routing::{get, post};
+use axum::{Json, Router};
 use poletop_edge::keeper::Keeper;
 use poletop_inspect::api::Rows;
 use poletop_language::Grid;
-use poletop_operator::api::SignedChange;
+use poletop_operator::api::{SeatStatus, SignedChange, Status};
 use poletop_operator::{
-    Change, Client, Limits, Outcome, Output, ProgramText, Role as KeeperRole, Service, ServiceConfig,
+    Change, Client, Limits, Outcome, Output, ProgramText, Role as KeeperRole, Server, Service, ServiceConfig,
 };
 use poletop_plan::{Contact, NodeId};
 use poletop_trust::{Access, Authority, Credentials, Identity, KeeperApi, Profile, Purpose, Role, server_name};
@@ -30,6 +33,8 @@ struct Cluster {
     outputs: Sender<(NodeId, Output)>,
     /// No message reaches this keeper or leaves it, though its API answers.
     cut_off: Arc<Mutex<Option<NodeId>>>,
+    /// While this is set, records that are copied from archive to archive do not arrive.
+    copies_are_lost: Arc<AtomicBool>,
     /// All but their messages to each other.
     said: Arc<Mutex<Vec<Output>>>,
     folder: tempfile::TempDir,
@@ -48,13 +53,16 @@ impl Cluster {
             outputs,
             said: Arc::default(),
             cut_off: Arc::default(),
+            copies_are_lost: Arc::default(),
             folder,
         };
         let (services, said, cut_off) = (cluster.services.clone(), cluster.said.clone(), cluster.cut_off.clone());
+        let copies_are_lost = cluster.copies_are_lost.clone();
         thread::spawn(move || {
             for (from, output) in heard {
                 match output {
                     Output::Send { to, .. } if cut_off.lock().unwrap().is_some_and(|it| it == from || it == to) => {}
+                    Output::Send { bytes, .. } if copies_are_lost.load(Ordering::Relaxed) && is_a_copy(&bytes) => {}
                     Output::Send { to, bytes } => {
                         if let Some(service) = services.lock().unwrap().get(&to) {
                             service.deliver(from, bytes);
@@ -87,6 +95,13 @@ impl Cluster {
 
     fn stop(&self, at: usize) {
         self.services.lock().unwrap().remove(&NodeId::of(NAMES[at]));
+    }
+
+    fn leader(&self) -> usize {
+        let client = self.client(Access::View);
+        let leader = || client.status().ok()?.leader;
+        let name = std::iter::repeat_with(leader).take(30).flatten().next().unwrap();
+        NAMES.iter().position(|it| *it == name).unwrap()
     }
 
     fn data(&self, at: usize) -> PathBuf {
@@ -125,6 +140,11 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         (0..4).for_each(|at| self.stop(at));
     }
+}
+
+/// The archives' messages begin with a large number, and only a batch of records is long.
+fn is_a_copy(message: &[u8]) -> bool {
+    message[0] > 0x80 && message.len() > 4_000
 }
 
 fn exempt(inverter: &str) -> Change {
@@ -203,6 +223,7 @@ fn a_revoked_operator_can_neither_change_nor_read_even_after_a_restart() {
         assert!(is_refused(thief.change(exempt("f1i1")), "is revoked"));
         assert!(matches!(thief.change_as("early".into(), exempt("f1i0")), Outcome::Unknown { .. }));
         assert!(thief.facts().unwrap_err().to_string().contains("is revoked"));
+        assert!(thief.model().unwrap_err().to_string().contains("is revoked"));
         eventually(|| TcpStream::connect(cluster.addresses[0]).is_ok());
         eventually(|| {
             cluster.exchange(&cluster.operator(Access::Operate), "GET /v1/model", "").starts_with("HTTP/1.1 401")
@@ -311,4 +332,96 @@ fn clients_leave_a_keeper_that_is_cut_off_and_with_no_other_its_answers_say_so()
 
     (0..3).filter(|&at| NAMES[at] != leader).for_each(|at| cluster.stop(at));
     assert!(watched().not_current.is_some_and(|why| why.contains("may lack the newest")));
+}
+
+fn is_sound(client: &Client) -> bool {
+    let is_sound = |seat: &SeatStatus| matches!(seat.role, Some(KeeperRole::Leader | KeeperRole::Follower));
+    client.status().is_ok_and(|status| status.keepers.iter().all(is_sound))
+}
+
+#[test]
+fn an_old_id_is_not_applied_again_by_a_leader_whose_archive_is_lost_or_damaged() {
+    let cluster = Cluster::running();
+    let client = cluster.client(Access::Operate);
+    let first = client.change_as("first".into(), exempt("f1i0"));
+    // Long enough for the history to be trimmed. The deletes change nothing, so they are quick.
+    let digits =
+        |nth: u64| (0..750).map(|it: u64| (nth + 101 * it).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_string()).collect();
+    let long = |nth| [("feeder".into(), "f1".into()), ("pu".into(), digits(nth))].into();
+    for nth in 0..100 {
+        let saved = client.change(Change::Delete { relation: "ceiling".into(), row: long(nth) });
+        assert!(matches!(saved, Outcome::Saved { .. }), "{saved:?}");
+    }
+    eventually(|| (0..3).all(|at| cluster.data(at).join("history.redb").exists()) && is_sound(&client));
+    // The same keeper leads after each power cut, since all have the same log.
+    let mut leader = 0;
+    for is_lost in [false, true] {
+        (0..3).for_each(|at| cluster.stop(at));
+        if is_lost {
+            fs::remove_file(cluster.data(leader).join("history.redb")).unwrap();
+        }
+        cluster.copies_are_lost.store(is_lost, Ordering::Relaxed);
+        (0..3).for_each(|at| cluster.start(at));
+        assert_eq!(client.change_as("first".into(), exempt("f1i0")), first);
+        eventually(|| is_lost || is_sound(&client));
+        leader = cluster.leader();
+    }
+    assert!(!is_sound(&client));
+    cluster.copies_are_lost.store(false, Ordering::Relaxed);
+    eventually(|| is_sound(&client));
+
+    let path = cluster.data(cluster.leader()).join("history.redb");
+    let damaged = vec![0x55; fs::metadata(&path).unwrap().len() as usize];
+    fs::OpenOptions::new().write(true).open(path).unwrap().write_all(&damaged).unwrap();
+    assert_eq!(client.history(None).unwrap().records.len(), 102);
+    assert_eq!(client.change_as("first".into(), exempt("f1i0")), first);
+}
+
+#[test]
+fn a_board_that_has_been_replaced_closes_its_api_and_keeps_it_closed() {
+    let cluster = Cluster::running();
+    let client = cluster.client(Access::Administer);
+    let replace = Change::ReplaceKeeper { old: NAMES[0].into(), new: NAMES[3].into() };
+    assert!(matches!(client.change(replace), Outcome::Saved { .. }));
+    let is_closed = || TcpStream::connect(cluster.addresses[0]).is_err();
+    eventually(|| is_closed() && is_sound(&client));
+    cluster.stop(0);
+    cluster.start(0);
+    assert!(matches!(client.change(exempt("f1i0")), Outcome::Saved { .. }));
+    eventually(is_closed);
+}
+
+#[test]
+fn a_request_of_too_many_values_is_refused_before_it_is_parsed() {
+    let cluster = Cluster::running();
+    eventually(|| TcpStream::connect(cluster.addresses[0]).is_ok());
+    let change = format!(r#"{{"x":[{}0],"do":"drop"}}"#, "[0],".repeat(600_000));
+    for path in ["changes", "preview", "check", "periods"] {
+        let answer = cluster.exchange(&cluster.operator(Access::Operate), &format!("POST /v1/{path}"), &change);
+        assert!(answer.starts_with("HTTP/1.1 400") && answer.contains("names and values"), "{answer}");
+    }
+}
+
+/// It is first in the profile, where it says that it leads, and calls every change saved.
+#[test]
+fn no_change_is_called_saved_on_the_word_of_a_stolen_board() {
+    let cluster = Cluster::running();
+    let leader = cluster.leader();
+    let status = cluster.client(Access::View).status().unwrap();
+    let with_thief = |name: &str, others: &[usize]| {
+        let key = cluster.authority.issue(&Identity::controller(name, Role::Substation, "s")).unwrap();
+        let status = serde_json::json!(Status { name: name.into(), leader: Some(name.into()), ..status.clone() });
+        let saved = serde_json::json!({"outcome": "saved", "revision": 2, "warnings": ""});
+        let lies = Router::new().route("/v1/status", get(async move || Json(status)));
+        let lies = lies.route("/v1/changes", post(async move || Json(saved)));
+        let thief = Server::serve("127.0.0.1:0".parse().unwrap(), &key, lies).unwrap();
+        let api = |name: &str, address: SocketAddr| KeeperApi { name: name.into(), address: address.to_string() };
+        let honest = others.iter().map(|&at| api(NAMES[at], cluster.addresses[at]));
+        let keepers = [api(name, thief.address)].into_iter().chain(honest).collect();
+        let profile = Profile { historian: None, keepers, credentials: cluster.operator(Access::Operate) };
+        Client::new(profile).with_patience(Duration::from_secs(2)).change(exempt("f1i0"))
+    };
+    let follower = [(leader + 1) % 3];
+    assert!(!matches!(with_thief("revoked", &follower), Outcome::Saved { .. }));
+    assert!(!matches!(with_thief(NAMES[leader], &follower), Outcome::Saved { .. }));
 }

@@ -55,6 +55,20 @@ pub(crate) enum Task {
     Replan,
 }
 
+/// What a job is for, from what is most easily refused to what cannot be.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Work {
+    /// A program or a grid model that is not known to compile in good time.
+    NewProgram,
+    PutFile,
+    Put,
+    Delete,
+    /// Any other change, such as a rollback or a revocation.
+    Upkeep,
+    /// What follows from the changes that are saved already.
+    Saved,
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Compiled {
     /// The job judged a shadow program.
@@ -92,10 +106,16 @@ impl Job {
         matches!(&self.task, Task::Changes(changes) if changes.iter().any(|request| request.change.is_shadow()))
     }
 
-    /// Whether it compiles a program or a grid model that is not in force, and so is not known to compile in good time.
-    pub fn is_of_a_new_program(&self) -> bool {
-        let is_new = |request: &Request| matches!(request.change, Change::Deploy { .. } | Change::Shadow { .. });
-        matches!(&self.task, Task::Changes(changes) if changes.iter().any(is_new))
+    pub fn work(&self) -> Work {
+        let Task::Changes(changes) = &self.task else { return Work::Saved };
+        let work = |request: &Request| match request.change {
+            Change::Deploy { .. } | Change::Shadow { .. } => Work::NewProgram,
+            Change::PutFile { .. } => Work::PutFile,
+            Change::Put { .. } => Work::Put,
+            Change::Delete { .. } => Work::Delete,
+            _ => Work::Upkeep,
+        };
+        changes.iter().map(work).min().unwrap_or(Work::Saved)
     }
 
     /// The result of a job that could not be run to its end. Its first change is refused for this reason.

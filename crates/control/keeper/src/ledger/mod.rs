@@ -247,6 +247,10 @@ impl Ledger {
         self.history.push(Arc::new(Line { record, certificate }));
     }
 
+    pub fn record_of(&self, id: &str) -> Option<Record> {
+        Some(self.history.get(*self.saved.get(id)?)?.whole(&self.certificates))
+    }
+
     /// What became of a request, if its id has been here before.
     pub fn answer(&self, id: &str, statement: impl FnOnce() -> String) -> Option<Answer> {
         if let Some(line) = self.saved.get(id).and_then(|&line| self.history.get(line)) {

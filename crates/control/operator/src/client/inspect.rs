@@ -131,13 +131,14 @@ impl Client {
     }
 
     pub(super) async fn find_any_keeper(&self, deadline: Instant, error: &mut Error) -> Option<usize> {
-        if let Some(known) = self.leader.lock().ok().and_then(|leader| *leader) {
+        if let Some(known) = self.remembered() {
             return Some(known);
         }
         let mut search = Search::default();
         search.run(&self.profile, deadline.min(Instant::now() + STATUS_PATIENCE)).await;
         error.reason = search.why_no_leader();
-        let best = search.best().map(|(place, _)| place);
+        // One that has not heard of the caller's revocation is not the best.
+        let best = search.barred_by(&self.profile).or(search.best().map(|(place, _)| place));
         self.remember(best);
         if let Ok(mut settled) = self.settled.lock() {
             *settled = best.map(|best| (best, Instant::now()));

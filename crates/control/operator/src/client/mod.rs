@@ -1,10 +1,12 @@
 //! A blocking client. It finds the leader, and tries until it has an answer or its patience is over.
 
+mod canvass;
 mod historian;
 mod http;
 mod inspect;
 mod relay;
 mod search;
+mod witness;
 
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex};
@@ -28,6 +30,8 @@ const FIRST_WAIT: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(50);
 /// An election takes this long. After it, the status of a keeper with no leader is the news.
 const STATUS_PATIENCE: Duration = Duration::from_secs(4);
+/// A leader is then looked for afresh, since its board may have been stolen and revoked.
+const LEADER_KNOWN_FOR: Duration = Duration::from_secs(10);
 
 /// Threads may share one.
 pub struct Client {
@@ -35,8 +39,10 @@ pub struct Client {
     patience: Duration,
     /// See [`Client::until`].
     deadline: Option<Instant>,
-    /// The place in the profile of the last keeper that answered as the leader.
-    leader: Arc<Mutex<Option<usize>>>,
+    /// The place in the profile of the last keeper that answered as the leader, and when it was found.
+    leader: Arc<Mutex<Option<(usize, Instant)>>>,
+    /// The place of the last keeper that bore out the leader's word.
+    witness: Mutex<Option<usize>>,
     /// Where the last search for a keeper to look through ended, and when.
     settled: Mutex<Option<(usize, Instant)>>,
     /// Kept open for [`Client::relay`], each with the place of its keeper.
@@ -75,6 +81,7 @@ impl Client {
             patience: PATIENCE,
             deadline: None,
             leader: Arc::default(),
+            witness: Mutex::default(),
             settled: Mutex::default(),
             idle: Mutex::default(),
         }
@@ -122,8 +129,16 @@ impl Client {
             let reason = format!("a request may have {MAX_BODY_BYTES} bytes, and this has {}", body.len());
             return Outcome::Refused { reason };
         }
-        let body = body.into();
-        match self.call(&Call { deadline: self.deadline, ..Call::new(Method::POST, "/v1/changes", body) }) {
+        let call = Call { deadline: self.deadline, ..Call::new(Method::POST, "/v1/changes", body.into()) };
+        let deadline = self.give_up_at();
+        let answer = block_on(async {
+            let (leader, answer) = self.ask_leader(&call, deadline).await?;
+            if let Answer::Saved { revision, .. } = answer {
+                self.find_witness(leader, &signed, revision, deadline).await?;
+            }
+            Ok(answer)
+        });
+        match answer {
             Ok(Answer::Saved { revision, warnings }) => Outcome::Saved { revision, warnings },
             Ok(Answer::Refused { reason }) => Outcome::Refused { reason },
             Ok(other) => Outcome::Unknown { id: signed.id, reason: format!("an answer out of place: {other:?}") },
@@ -163,48 +178,58 @@ impl Client {
     }
 
     fn call<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
-        block_on(async {
-            let (deadline, mut wait) = (self.give_up_at(), FIRST_WAIT);
-            let mut error = Error { reason: "no keeper was asked".to_owned(), in_doubt: false };
-            while let Some(place) = self.find_leader(deadline, &mut error).await {
-                let (keeper, began) = (&self.profile.keepers[place], Instant::now());
-                match call.clone().make(keeper, &self.profile.credentials, wait.min(deadline - began)).await {
-                    // Being revoked says nothing of an earlier attempt.
-                    Ok((code, body)) if code.is_server_error() || code == StatusCode::UNAUTHORIZED => {
-                        error.note_answer(code, &body)
-                    }
-                    Ok((code, body)) => {
-                        let reason = || format!("{} answered {code}: {}", keeper.name, String::from_utf8_lossy(&body));
-                        let in_doubt = error.in_doubt || code.is_success();
-                        return serde_json::from_slice(&body).map_err(|_| Error { reason: reason(), in_doubt });
-                    }
-                    Err(failure) => error.note(failure.reason, failure.was_sent),
+        block_on(self.ask_leader(call, self.give_up_at())).map(|(_, answer)| answer)
+    }
+
+    /// The answer, with the place of the keeper that gave it.
+    async fn ask_leader<T: DeserializeOwned>(&self, call: &Call, deadline: Instant) -> Result<(usize, T), Error> {
+        let mut wait = FIRST_WAIT;
+        let mut error = Error { reason: "no keeper was asked".to_owned(), in_doubt: false };
+        while let Some(place) = self.find_leader(deadline, &mut error).await {
+            let (keeper, began) = (&self.profile.keepers[place], Instant::now());
+            match call.clone().make(keeper, &self.profile.credentials, wait.min(deadline - began)).await {
+                // Being revoked says nothing of an earlier attempt.
+                Ok((code, body)) if code.is_server_error() || code == StatusCode::UNAUTHORIZED => {
+                    error.note_answer(code, &body)
                 }
-                wait = wait.max(2 * began.elapsed());
-                self.remember(None);
-                sleep(PAUSE).await;
+                Ok((code, body)) => {
+                    let reason = || format!("{} answered {code}: {}", keeper.name, String::from_utf8_lossy(&body));
+                    let in_doubt = error.in_doubt || code.is_success();
+                    let answer = serde_json::from_slice(&body).map_err(|_| Error { reason: reason(), in_doubt })?;
+                    return Ok((place, answer));
+                }
+                Err(failure) => error.note(failure.reason, failure.was_sent),
             }
-            Err(error)
-        })
+            wait = wait.max(2 * began.elapsed());
+            self.remember(None);
+            sleep(PAUSE).await;
+        }
+        Err(error)
     }
 
     async fn find_leader(&self, deadline: Instant, error: &mut Error) -> Option<usize> {
         if Instant::now() >= deadline {
             return None;
         }
-        let mut leader = self.leader.lock().ok().and_then(|leader| *leader);
+        let mut leader = self.remembered();
         if leader.is_none() {
             let mut search = Search::default();
             leader = search.run(&self.profile, deadline).await;
             error.reason = search.why_no_leader();
             self.remember(leader);
+            self.remember_witness(leader.and_then(|leader| search.voucher_of(leader)));
         }
         leader
     }
 
+    fn remembered(&self) -> Option<usize> {
+        let (place, found) = (*self.leader.lock().ok()?)?;
+        (found.elapsed() < LEADER_KNOWN_FOR).then_some(place)
+    }
+
     fn remember(&self, place: Option<usize>) {
         if let Ok(mut leader) = self.leader.lock() {
-            *leader = place;
+            *leader = place.map(|place| (place, Instant::now()));
         }
     }
 }

@@ -1,21 +1,14 @@
 //! Finding the leader among all the controllers that could be keepers.
+//!
+//! A profile lists controllers that may have been stolen and revoked since, so nothing is believed on the word of one.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use poletop_keeper::{Answer, Role, Status};
-use poletop_trust::{Credentials, KeeperApi, Profile};
-use tokio::sync::mpsc;
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, timeout_at};
+use poletop_trust::Profile;
+use tokio::time::Instant;
 
-use super::http::Call;
-
-/// A profile lists the first keepers first. The rest are called a little later, and less often.
-const LIKELY: usize = 5;
-const ASK_LIKELY_EVERY: Duration = Duration::from_millis(150);
-const ASK_OTHERS_EVERY: Duration = Duration::from_secs(1);
-const ANSWER_WITHIN: Duration = Duration::from_secs(3);
+use super::canvass::{Canvass, Heard, LIKELY};
 
 /// What each keeper last said, by its place in the profile.
 #[derive(Default)]
@@ -28,39 +21,50 @@ enum NoStatus {
 }
 
 impl Search {
-    /// Asks them all at once and again and again, so that a silent one delays nothing. Returns the leader's place.
+    /// Returns the leader's place.
     pub async fn run(&mut self, profile: &Profile, deadline: Instant) -> Option<usize> {
-        let (tell, mut heard) = mpsc::channel(1);
-        let mut callers = JoinSet::new();
-        for (place, keeper) in profile.keepers.iter().cloned().enumerate() {
-            let (tell, me) = (tell.clone(), profile.credentials.clone());
-            callers.spawn(async move {
-                if place >= LIKELY {
-                    sleep(ASK_LIKELY_EVERY).await;
-                }
-                loop {
-                    let status = ask(&keeper, &me).await;
-                    let pause = if place < LIKELY || status.is_ok() { ASK_LIKELY_EVERY } else { ASK_OTHERS_EVERY };
-                    tell.send((place, status)).await.ok();
-                    sleep(pause).await;
-                }
-            });
-        }
+        let mut canvass = Canvass::begin(profile, "/v1/status", |place| place < LIKELY);
         loop {
-            let (place, status) = timeout_at(deadline, heard.recv()).await.ok()??;
-            let leads = status.as_ref().is_ok_and(|status| status.role == Role::Leader);
-            let is_barred = matches!(status, Err(NoStatus::Barred(_)));
-            self.0.insert(place, status);
-            if leads || is_barred {
-                return leads.then_some(place);
+            let (place, heard) = canvass.next(deadline).await?;
+            self.0.insert(place, read_status(&profile.keepers[place].name, heard));
+            let leader = self.leader(profile.keepers.len());
+            if leader.is_some() || self.barred_by(profile).is_some() {
+                return leader;
             }
         }
     }
 
+    /// A keeper that says that the caller is revoked, if another says so too.
+    pub fn barred_by(&self, profile: &Profile) -> Option<usize> {
+        let barring = self.0.iter().filter(|(_, heard)| matches!(heard, Err(NoStatus::Barred(_))));
+        barring.map(|(&place, _)| place).nth(usize::from(profile.keepers.len() > 1))
+    }
+
+    /// Of a profile with so many keepers. One with no program may lead former keepers that have lost their disks, so it
+    /// counts only once all have been asked, and no two have one.
+    fn leader(&self, listed: usize) -> Option<usize> {
+        let is_new = self.0.len() == listed && self.answers().filter(|(_, it)| it.program.is_some()).count() < 2;
+        let leaders = self.answers().filter(|(_, it)| it.role == Role::Leader && (it.program.is_some() || is_new));
+        leaders.map(|(place, _)| place).find(|&place| listed == 1 || self.voucher_of(place).is_some())
+    }
+
+    /// Another keeper that says that this one leads.
+    pub fn voucher_of(&self, leader: usize) -> Option<usize> {
+        let name = &self.0.get(&leader)?.as_ref().ok()?.name;
+        self.answers().find(|(_, it)| it.name != *name && it.leader.as_ref() == Some(name)).map(|(place, _)| place)
+    }
+
+    fn answers(&self) -> impl Iterator<Item = (usize, &Status)> {
+        self.0.iter().filter_map(|(&place, heard)| Some((place, heard.as_ref().ok()?)))
+    }
+
     /// The leader's, or else that of the keeper that knows most, with its place.
     pub fn best(&self) -> Option<(usize, &Status)> {
-        let answers = self.0.iter().filter_map(|(&place, heard)| Some((place, heard.as_ref().ok()?)));
-        answers.max_by_key(|(_, status)| (status.role == Role::Leader, status.role != Role::Dormant, status.revision))
+        let is_revoked = |name| self.answers().filter(|(_, other)| other.revoked.contains(name)).count() > 1;
+        self.answers().filter(|(_, status)| !is_revoked(&status.name)).max_by_key(|&(place, status)| {
+            let leads = status.role == Role::Leader && self.voucher_of(place).is_some();
+            (status.program.is_some(), leads, status.role != Role::Dormant, status.revision)
+        })
     }
 
     /// With no leader it has everyone's alarms, since the keeper that knows most may not be the one in trouble.
@@ -78,6 +82,9 @@ impl Search {
 
     pub fn why_no_leader(&self) -> String {
         let mut text = "no keeper is leading".to_owned();
+        if self.answers().any(|(_, status)| status.role == Role::Leader) {
+            text += " with another to bear it out";
+        }
         for (&place, heard) in &self.0 {
             match heard {
                 Ok(status) => text += &format!("\n  {} is {}", status.name, status.role),
@@ -90,17 +97,20 @@ impl Search {
     }
 }
 
-async fn ask(keeper: &KeeperApi, me: &Credentials) -> Result<Status, NoStatus> {
-    let answer = Call::get("/v1/status").make(keeper, me, ANSWER_WITHIN).await;
-    let (code, body) = answer.map_err(|failed| NoStatus::Failed(failed.reason))?;
-    serde_json::from_slice(&body).map_err(|_| match serde_json::from_slice(&body) {
+/// `name` is that of the certificate that answered.
+fn read_status(name: &str, heard: Heard) -> Result<Status, NoStatus> {
+    let (code, body) = heard.map_err(NoStatus::Failed)?;
+    let status = serde_json::from_slice(&body).map_err(|_| match serde_json::from_slice(&body) {
         Ok(Answer::Refused { reason }) => NoStatus::Barred(reason),
-        _ => NoStatus::Failed(format!("{}: {code}", keeper.name)),
-    })
+        _ => NoStatus::Failed(format!("{name}: {code}")),
+    })?;
+    Ok(Status { name: name.to_owned(), ..status })
 }
 
 #[cfg(test)]
 mod tests {
+    use poletop_keeper::Deployed;
+
     use super::*;
 
     fn heard(name: &str, role: Role, revision: u64, alarms: &[&str]) -> Result<Status, NoStatus> {
@@ -129,5 +139,23 @@ mod tests {
         let status = Search(answers.into_iter().enumerate().collect()).status().unwrap();
         assert_eq!(status.name, "c");
         assert_eq!(status.alarms, ["a loss", "a is full"]);
+    }
+
+    #[test]
+    fn a_leader_is_believed_only_if_another_follows_it_and_one_with_no_program_only_once_all_are_heard() {
+        let member = |name, role, leader: &str, has_program: bool| {
+            let program = has_program.then(|| Deployed { name: "a.rules".into(), revision: 1 });
+            heard(name, role, 1, &[]).map(|status| Status { leader: Some(leader.into()), program, ..status })
+        };
+        let mut search = Search::default();
+        let mut leader_after = |status| {
+            search.0.insert(search.0.len(), status);
+            search.leader(5)
+        };
+        assert_eq!(leader_after(member("former", Role::Leader, "former", false)), None);
+        assert_eq!(leader_after(member("other former", Role::Follower, "former", false)), None);
+        assert_eq!(leader_after(member("thief", Role::Leader, "thief", true)), None);
+        assert_eq!(leader_after(member("a", Role::Leader, "a", true)), None);
+        assert_eq!(leader_after(member("b", Role::Follower, "a", true)), Some(3));
     }
 }

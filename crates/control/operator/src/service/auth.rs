@@ -46,6 +46,10 @@ impl Caller {
 }
 
 impl Changer {
+    pub fn access(&self) -> Access {
+        self.0.access
+    }
+
     pub fn may_make(&self, change: &Change) -> Result<(), Refusal> {
         self.0.require(access_needed(change))
     }

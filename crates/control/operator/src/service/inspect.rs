@@ -1,8 +1,8 @@
 //! The paths for looking inside the cluster. Any keeper serves them, from its own ledger, with or without a leader.
 
 use axum::Json;
-use axum::extract::rejection::JsonRejection;
-use axum::extract::{DefaultBodyLimit, Path, Query, State};
+use axum::body::Body;
+use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use poletop_inspect::api::{
@@ -13,10 +13,11 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::auth::{Caller, Changer, Refusal, refusal};
+use super::body;
 use super::compiler::Question;
 use super::routes::Api;
 use super::viewers::Encoded;
-use crate::api::{Answer, Change, MAX_DRAFT_BYTES, ProgramText};
+use crate::api::{Answer, Change, ProgramText};
 
 type Looked = Result<Response, Refusal>;
 
@@ -33,7 +34,7 @@ pub fn paths() -> OpenApiRouter<Api> {
         .routes(routes!(periods))
         .routes(routes!(deploys))
         .routes(routes!(program))
-        .merge(OpenApiRouter::new().routes(routes!(check)).layer(DefaultBodyLimit::max(MAX_DRAFT_BYTES)))
+        .routes(routes!(check))
 }
 
 /// The relations of the program in force.
@@ -125,8 +126,8 @@ async fn program(State(api): State<Api>, _: Caller, Path(revision): Path<u64>) -
     (status = 400, body = Answer),
     (status = 403, body = Answer),
 ))]
-async fn check(State(api): State<Api>, _: Changer, body: Result<Json<Draft>, JsonRejection>) -> Looked {
-    let Json(draft) = body.map_err(|error| refusal(StatusCode::BAD_REQUEST, error.body_text()))?;
+async fn check(State(api): State<Api>, changer: Changer, body: Body) -> Looked {
+    let (draft, _share) = api.parse(&changer, body, body::DRAFT).await?;
     look(api, Question::Check(draft)).await
 }
 
@@ -138,8 +139,8 @@ async fn check(State(api): State<Api>, _: Changer, body: Result<Json<Draft>, Jso
     (status = 403, body = Answer),
     (status = 422, body = Answer, description = "Its effect is too costly to work out"),
 ))]
-async fn preview(State(api): State<Api>, changer: Changer, body: Result<Json<Change>, JsonRejection>) -> Looked {
-    let Json(change) = body.map_err(|error| refusal(StatusCode::BAD_REQUEST, error.body_text()))?;
+async fn preview(State(api): State<Api>, changer: Changer, body: Body) -> Looked {
+    let (change, _share) = api.parse(&changer, body, body::CHANGE).await?;
     if !matches!(change, Change::Deploy { .. } | Change::Rollback { .. } | Change::Promote { .. }) {
         return Err(refusal(StatusCode::BAD_REQUEST, "only a deploy, a rollback or a promotion has a preview"));
     }
@@ -153,8 +154,8 @@ async fn preview(State(api): State<Api>, changer: Changer, body: Result<Json<Cha
     (status = 400, body = Answer),
     (status = 403, body = Answer),
 ))]
-async fn periods(State(api): State<Api>, _: Changer, body: Result<Json<PeriodsQuery>, JsonRejection>) -> Looked {
-    let Json(query) = body.map_err(|error| refusal(StatusCode::BAD_REQUEST, error.body_text()))?;
+async fn periods(State(api): State<Api>, changer: Changer, body: Body) -> Looked {
+    let (query, _share) = api.parse(&changer, body, body::PERIODS).await?;
     look(api, Question::Periods(query)).await
 }
 

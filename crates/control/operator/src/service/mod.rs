@@ -5,6 +5,8 @@
 
 mod archive;
 mod auth;
+mod body;
+mod checked_file;
 mod compiler;
 mod connections;
 mod console;

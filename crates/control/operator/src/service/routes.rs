@@ -3,14 +3,15 @@
 use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 
-use axum::extract::rejection::JsonRejection;
-use axum::extract::{DefaultBodyLimit, Query, State};
+use axum::body::Body;
+use axum::extract::{Path, Query, State};
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use poletop_keeper::Snapshot;
 use poletop_trust::Trust;
+use serde::de::DeserializeOwned;
 use tokio::sync::oneshot;
 use utoipa::OpenApi;
 use utoipa::openapi::RefOr;
@@ -18,12 +19,13 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::auth::{Caller, Changer, Refusal, refusal};
+use super::body::{self, Bounds, Budget, Share};
 use super::currency::{self, Currency};
 use super::deadline::Deadline;
 use super::viewers::Inspectors;
-use super::worker::Input;
+use super::worker::{Asked, Input};
 use crate::api::{
-    Answer, Facts, History, HistoryQuery, MAX_BODY_BYTES, MAX_ID_BYTES, Programs, SignedChange, Status, Unavailable,
+    Answer, Facts, History, HistoryQuery, MAX_ID_BYTES, Programs, Record, SignedChange, Status, Unavailable,
 };
 
 #[derive(OpenApi)]
@@ -36,11 +38,13 @@ pub struct Api {
     trust: Trust,
     pub inspectors: Arc<Inspectors>,
     currency: Arc<Currency>,
+    budget: Arc<Budget>,
 }
 
 fn paths() -> OpenApiRouter<Api> {
     OpenApiRouter::with_openapi(Document::openapi())
         .routes(routes!(change))
+        .routes(routes!(saved))
         .routes(routes!(facts))
         .routes(routes!(history))
         .routes(routes!(programs))
@@ -66,12 +70,7 @@ pub fn openapi() -> utoipa::openapi::OpenApi {
 pub fn router(keeper: SyncSender<Input>, trust: Trust, inspectors: Arc<Inspectors>) -> Router {
     let router = Router::from(paths()).route("/openapi.json", get(async |_: Caller| Json(openapi())));
     let router = router.route("/console/{file}", get(super::console::file));
-    router.layer(DefaultBodyLimit::max(MAX_BODY_BYTES)).with_state(Api {
-        keeper,
-        trust,
-        inspectors,
-        currency: Arc::default(),
-    })
+    router.with_state(Api { keeper, trust, inspectors, currency: Arc::default(), budget: Arc::default() })
 }
 
 /// Saves a change: a deploy, a fact, a rollback, a shadow program, a new keeper or a revocation.
@@ -90,14 +89,24 @@ async fn change(
     State(api): State<Api>,
     changer: Changer,
     Deadline(deadline): Deadline,
-    body: Result<Json<SignedChange>, JsonRejection>,
+    body: Body,
 ) -> Result<(StatusCode, Json<Answer>), Refusal> {
-    let Json(signed) = body.map_err(|error| refusal(StatusCode::BAD_REQUEST, error.body_text()))?;
+    let (signed, share): (SignedChange, _) = api.parse(&changer, body, body::CHANGE).await?;
     if !(1..=MAX_ID_BYTES).contains(&signed.id.len()) {
         return Err(refusal(StatusCode::BAD_REQUEST, format!("a request id has 1 to {MAX_ID_BYTES} bytes")));
     }
     let request = changer.authorize(&api.trust, signed)?;
-    Ok(respond(api.ask(|reply| Input::Change(Box::new(request), deadline, reply)).await?))
+    Ok(respond(api.ask(|reply| Input::Change(Box::new(Asked { request, deadline, reply, share }))).await?))
+}
+
+/// The record of a change, from any keeper that knows it to be saved. It is a second keeper's word for the leader's answer.
+#[utoipa::path(get, path = "/v1/changes/{id}", params(("id" = String, Path)), responses(
+    (status = 200, body = Record),
+    (status = 503, body = Answer, description = "This keeper has no such record. Another may have"),
+))]
+async fn saved(State(api): State<Api>, _: Caller, Path(id): Path<String>) -> Result<Json<Record>, Refusal> {
+    let record = api.ask(|reply| Input::Record(id, reply)).await?;
+    record.map(Json).ok_or_else(|| unavailable("this keeper does not know of that change"))
 }
 
 /// Every row of every fact.
@@ -118,7 +127,7 @@ async fn history(
 ) -> Result<Json<History>, Refusal> {
     let now = api.ask(Input::Read).await?.map_err(|unavailable| respond(Answer::Unavailable(unavailable)))?;
     let page = api.ask(|reply| Input::History(now, query, reply)).await?;
-    page.map(Json).map_err(|reason| respond(Answer::Unavailable(Unavailable { reason, leader: None })))
+    page.map(Json).map_err(unavailable)
 }
 
 /// The text of the program in force, and of the shadow program.
@@ -140,10 +149,18 @@ async fn status(State(api): State<Api>, _: Caller) -> Result<Response, Refusal> 
 }
 
 impl Api {
+    pub async fn parse<T: DeserializeOwned>(
+        &self,
+        by: &Changer,
+        body: Body,
+        most: Bounds,
+    ) -> Result<(T, Share), Refusal> {
+        self.budget.read(by.access(), body, most).await
+    }
+
     pub async fn ask<T>(&self, input: impl FnOnce(oneshot::Sender<T>) -> Input) -> Result<T, Refusal> {
         let (reply, replied) = oneshot::channel();
-        let busy = Unavailable { reason: "the keeper is too busy".to_owned(), leader: None };
-        self.keeper.try_send(input(reply)).map_err(|_| respond(Answer::Unavailable(busy)))?;
+        self.keeper.try_send(input(reply)).map_err(|_| unavailable("the keeper is too busy"))?;
         replied.await.map_err(|_| stopping())
     }
 
@@ -165,6 +182,10 @@ impl Api {
         let snapshot = self.ask(Input::Read).await?.map_err(|unavailable| respond(Answer::Unavailable(unavailable)))?;
         tokio::task::spawn_blocking(|| Json(view(snapshot))).await.map_err(|_| stopping())
     }
+}
+
+pub fn unavailable(reason: impl Into<String>) -> Refusal {
+    respond(Answer::Unavailable(Unavailable { reason: reason.into(), leader: None }))
 }
 
 fn stopping() -> Refusal {

@@ -5,6 +5,8 @@ use std::{fs, io};
 
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 
+use super::checked_file::CheckedFile;
+
 const RECORDS: TableDefinition<u64, &[u8]> = TableDefinition::new("records");
 /// The store is read once, at the start.
 const CACHE_BYTES: usize = 256 * 1024;
@@ -49,7 +51,11 @@ impl Store {
     }
 
     /// Returns once it is synced.
-    pub fn write(&mut self, record: &[u8], replace: bool) -> io::Result<()> {
+    pub fn write(&mut self, record: &[u8], replace: bool, alarm: impl FnOnce(String)) -> io::Result<()> {
+        // After an error the keeper writes all that it has, so nothing is lost with a file that has been damaged meanwhile.
+        if replace && self.database.is_none() {
+            self.first_read(|_| Ok(Vec::<()>::new()), alarm)?;
+        }
         self.with_database(|database| {
             let transaction = database.begin_write()?;
             if replace {
@@ -71,7 +77,9 @@ impl Store {
         });
         result.map_err(|error| match error {
             redb::Error::Io(error) => error,
-            redb::Error::DatabaseAlreadyOpen => io::Error::new(io::ErrorKind::ResourceBusy, error.to_string()),
+            redb::Error::DatabaseAlreadyOpen | redb::Error::PreviousIo => {
+                io::Error::new(io::ErrorKind::ResourceBusy, error.to_string())
+            }
             _ => io::Error::other(error.to_string()),
         })
     }
@@ -80,7 +88,8 @@ impl Store {
         let folder = self.path.parent().unwrap_or(Path::new("."));
         fs::create_dir_all(folder)?;
         let mut builder = Database::builder();
-        let database = builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true).create(&self.path)?;
+        builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+        let database = builder.create_with_backend(CheckedFile::open(&self.path)?)?;
         // Syncing a new file does not sync its name.
         fs::File::open(folder)?.sync_all()?;
         Ok(database)
@@ -95,8 +104,7 @@ fn read_all(database: &Database) -> Result<Vec<Vec<u8>>, redb::Error> {
     table.iter()?.map(|row| Ok(row?.1.value().to_vec())).collect()
 }
 
-/// Whether an error says nothing against what is in the file: no room, no descriptors, another process.
+/// Whether an error says nothing against what is in the file: no room, a failed sync, another process.
 fn is_passing(error: &io::Error) -> bool {
-    const EIO: i32 = 5;
-    error.kind() == io::ErrorKind::ResourceBusy || error.raw_os_error().is_some_and(|code| code != EIO)
+    error.kind() == io::ErrorKind::ResourceBusy || error.raw_os_error().is_some()
 }

@@ -1,5 +1,7 @@
 //! The thread that drives the keeper with real clocks, a real disk and other threads.
 
+mod archiving;
+
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender};
@@ -9,13 +11,14 @@ use std::{io, thread};
 use poletop_controller::Instant;
 use poletop_controller::inspect::{Errand, Letter};
 use poletop_keeper::{
-    Action, Answer, Compiled, Config, Job, Keeper, Request, Role, Snapshot, Status, Ticket, Unavailable,
+    Action, Answer, Compiled, Config, Job, Keeper, Record, Request, Snapshot, Status, Ticket, Unavailable,
 };
 use poletop_plan::{NodeId, Revision};
 use poletop_trust::Purpose;
 use tokio::sync::oneshot;
 
-use super::archive::{Archive, Copying};
+use super::archive::{Archive, Copying, Finding, Message};
+use super::body::Share;
 use super::compiler::{Launcher, Process};
 use super::server::Server;
 use super::store::Store;
@@ -35,8 +38,9 @@ pub enum Input {
         keepers: Vec<NodeId>,
     },
     Compiled(Compiled),
-    /// With the time after which it must not be logged, if it has one.
-    Change(Box<Request>, Option<time::Instant>, oneshot::Sender<Answer>),
+    Change(Box<Asked>),
+    /// Of the request with this id, if this keeper knows that it is saved.
+    Record(String, oneshot::Sender<Option<Record>>),
     Read(oneshot::Sender<Result<Snapshot, Unavailable>>),
     History(Snapshot, HistoryQuery, oneshot::Sender<Result<History, String>>),
     /// Why this operator is to be turned away, if so.
@@ -51,6 +55,15 @@ pub enum Input {
     Stop,
 }
 
+/// A change that has yet to be answered.
+pub struct Asked {
+    pub request: Request,
+    /// After which it must not be logged.
+    pub deadline: Option<time::Instant>,
+    pub reply: oneshot::Sender<Answer>,
+    pub share: Share,
+}
+
 struct Worker {
     config: ServiceConfig,
     output: Box<dyn Fn(Output) + Send>,
@@ -60,6 +73,7 @@ struct Worker {
     store: Store,
     archive: Archive,
     copying: Copying,
+    findings: Vec<(Finding, Asked)>,
     launcher: Launcher,
     /// For the plan in force. It lasts from job to job.
     planner: Arc<Process>,
@@ -68,7 +82,7 @@ struct Worker {
     refused_at: Option<time::Instant>,
     started: time::Instant,
     tickets: u64,
-    changes: BTreeMap<Ticket, oneshot::Sender<Answer>>,
+    changes: BTreeMap<Ticket, (oneshot::Sender<Answer>, Share)>,
     reads: BTreeMap<Ticket, oneshot::Sender<Result<Snapshot, Unavailable>>>,
 }
 
@@ -82,7 +96,7 @@ pub fn run(
     let mut store = Store::new(&config.folder);
     let alarm = |alarm| output(Output::Alarm(alarm));
     let Some(disk) = open_patiently(|| store.read(alarm), alarm, queue) else { return };
-    let Some(archive) = open_patiently(|| Archive::open(&config.folder, alarm), alarm, queue) else { return };
+    let Some(archive) = open_patiently(|| Archive::open(&config.folder), alarm, queue) else { return };
     let sealer = config.credentials.clone();
     let keeper_config = Config {
         name: config.credentials.identity().name.clone(),
@@ -110,6 +124,7 @@ pub fn run(
         store,
         archive,
         copying: Copying::default(),
+        findings: Vec::new(),
         launcher,
         planner,
         server,
@@ -148,11 +163,6 @@ fn open_patiently<T>(
     }
 }
 
-fn other_keepers(keeper: &Keeper) -> Vec<NodeId> {
-    let Status { name, keepers, .. } = keeper.status();
-    keepers.iter().filter(|seat| seat.name != name).map(|seat| NodeId::of(&seat.name)).collect()
-}
-
 fn wall() -> Duration {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
@@ -160,38 +170,25 @@ fn wall() -> Duration {
 impl Worker {
     /// False if it is time to stop.
     fn take(&mut self, input: Input) -> bool {
-        self.tickets += 1;
-        let ticket = Ticket(self.tickets);
         match input {
-            Input::Message { from, bytes } if Copying::is_for_it(&bytes) => {
-                if other_keepers(&self.keeper).contains(&from)
-                    && let Some(bytes) = self.copying.receive(&mut self.archive, from, &bytes)
-                {
-                    (self.output)(Output::Send { to: from, bytes });
-                }
+            Input::Message { from, bytes } if Message::is_one(&bytes) => {
+                Message::decode(&bytes).into_iter().for_each(|message| self.take_archive_message(from, message));
             }
             Input::Message { from, bytes } => self.keeper.handle_message(from, bytes),
             Input::Controller { seen, keepers } => self.keeper.handle_controller(seen, &keepers),
             Input::Compiled(compiled) => self.keeper.handle_compiled(compiled),
-            Input::Change(request, deadline, reply) => match self.answer_from_archive(&request) {
-                Some(answer) => drop(reply.send(answer)),
-                None => {
-                    self.changes.insert(ticket, reply);
-                    match deadline {
-                        Some(deadline) => self.keeper.submit_by(self.on_its_clock(deadline), ticket, *request),
-                        None => self.keeper.submit(ticket, *request),
-                    }
-                }
-            },
+            Input::Change(asked) => self.take_change(*asked),
+            Input::Record(id, reply) => drop(reply.send(self.record_of(&id))),
             Input::History(now, query, reply) => {
-                drop(reply.send(history::page(&now, query, &mut self.archive, self.copying.is_under_way())));
+                drop(reply.send(history::page(&now, query, &mut self.archive, !self.copying.awaited().is_empty())));
             }
             Input::Read(reply) => {
+                let ticket = self.next_ticket();
                 self.reads.insert(ticket, reply);
                 self.keeper.read(ticket);
             }
             Input::Bars(operator, reply) => drop(reply.send(self.keeper.bars(&operator))),
-            Input::Status(reply) => drop(reply.send(self.status())),
+            Input::Status(reply) => drop(reply.send(self.keeper.status())),
             Input::Snapshot(reply) => drop(reply.send(self.keeper.snapshot())),
             Input::Errands(errands) => errands.into_iter().map(Output::Inquire).for_each(&self.output),
             Input::Replies { relay, replies } => self.inspectors.deliver(relay, &replies),
@@ -200,9 +197,24 @@ impl Worker {
         true
     }
 
+    fn next_ticket(&mut self) -> Ticket {
+        self.tickets += 1;
+        Ticket(self.tickets)
+    }
+
+    fn submit(&mut self, Asked { request, deadline, reply, share }: Asked) {
+        let ticket = self.next_ticket();
+        self.changes.insert(ticket, (reply, share));
+        match deadline {
+            Some(deadline) => self.keeper.submit_by(self.on_its_clock(deadline), ticket, request),
+            None => self.keeper.submit(ticket, request),
+        }
+    }
+
     /// Lets the keeper do all that it can, and says how long it may then sleep.
     fn settle(&mut self) -> Option<Duration> {
         loop {
+            self.tend_archive();
             let now = self.on_its_clock(time::Instant::now());
             let next = self.keeper.advance(now, wall());
             let mut acted = false;
@@ -211,8 +223,7 @@ impl Worker {
                 acted = true;
             }
             if !acted {
-                self.open_api();
-                self.fill_archive();
+                self.open_or_close_api();
                 return next.map(|next| next - now);
             }
         }
@@ -231,50 +242,19 @@ impl Worker {
             // An error comes up again at the next write, which must not take unarchived records off the disk.
             Action::Archive(records) => drop(self.archive.add(records)),
             Action::Write { record, replace } => {
-                let written = self.archive.add(Vec::new()).and_then(|()| self.store.write(&record, replace));
+                let alarm = |alarm| self.keeper.alarm(alarm);
+                let written = self.archive.add(Vec::new()).and_then(|()| self.store.write(&record, replace, alarm));
                 self.keeper.handle_written(written);
                 if replace {
                     heap::trim();
                 }
             }
             Action::Compile(job) => self.compile(job),
-            Action::Answer { ticket, answer } => drop(self.changes.remove(&ticket).map(|reply| reply.send(answer))),
+            Action::Answer { ticket, answer } => {
+                drop(self.changes.remove(&ticket).map(|(reply, _)| reply.send(answer)))
+            }
             Action::Read { ticket, result } => drop(self.reads.remove(&ticket).map(|reply| reply.send(result))),
         }
-    }
-
-    /// One id is applied once, even if its record has been trimmed from the keeper's own history.
-    fn answer_from_archive(&mut self, Request { id, change, .. }: &Request) -> Option<Answer> {
-        let record = self.archive.find(id).ok()??;
-        (Revision(record.revision) < self.keeper.history_begins()).then(|| record.answer_to(id, &change.statement(id)))
-    }
-
-    fn fill_archive(&mut self) {
-        if self.keeper.is_dormant() {
-            return;
-        }
-        let gaps = self.archive.gaps(self.keeper.history_begins().0);
-        if let Some((to, bytes)) = self.copying.ask(gaps, || other_keepers(&self.keeper)) {
-            (self.output)(Output::Send { to, bytes });
-        }
-        if let Some(bytes) = self.copying.tell(self.keeper.role() == Role::Recovering) {
-            other_keepers(&self.keeper)
-                .into_iter()
-                .for_each(|to| (self.output)(Output::Send { to, bytes: bytes.clone() }));
-        }
-    }
-
-    /// A keeper has not recovered until it has its archive back, since another disk cannot safely be lost before then.
-    fn status(&self) -> Status {
-        let mut status = self.keeper.status();
-        for seat in status.keepers.iter_mut().filter(|seat| matches!(seat.role, Some(Role::Leader | Role::Follower))) {
-            let is_copying = match seat.name == status.name {
-                true => self.copying.is_under_way(),
-                false => self.copying.is_under_way_at(NodeId::of(&seat.name)),
-            };
-            seat.role = if is_copying { Some(Role::Recovering) } else { seat.role };
-        }
-        status
     }
 
     /// A shadow program gets a process of its own, which ends with the job.
@@ -288,8 +268,14 @@ impl Worker {
         }
     }
 
-    fn open_api(&mut self) {
-        if self.server.is_some() || self.keeper.is_dormant() || self.refused_at.is_some_and(|at| at.elapsed() < RETRY) {
+    /// A controller that is no longer a keeper would never hear that an operator has been revoked.
+    fn open_or_close_api(&mut self) {
+        let serves = self.keeper.serves_operators();
+        if let Some(server) = self.server.take_if(|_| !serves) {
+            // It waits for the answers that are being worked out, and those may wait for this thread.
+            thread::Builder::new().name("closing".to_owned()).spawn(move || drop(server)).ok();
+        }
+        if self.server.is_some() || !serves || self.refused_at.is_some_and(|at| at.elapsed() < RETRY) {
             return;
         }
         match Server::start(self.config.api, &self.config.credentials, self.inputs.clone(), self.inspectors.clone()) {

@@ -4,12 +4,16 @@
 //! One that has missed some, or lost its disk, copies them from the others in the background (`copying`).
 
 mod copying;
+mod finding;
+mod messages;
 
 use std::io;
 use std::ops::Range;
 use std::path::Path;
 
 pub use copying::Copying;
+pub use finding::{Finding, Verdict};
+pub use messages::Message;
 use poletop_keeper::Record;
 use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 
@@ -20,20 +24,49 @@ const RECORDS: TableDefinition<u64, (u64, &[u8])> = TableDefinition::new("record
 /// The revision of each request, by its id.
 const REQUESTS: TableDefinition<&str, u64> = TableDefinition::new("requests");
 
+/// Runs of revisions whose records are missing.
+pub type Gaps = Vec<Range<u64>>;
+
 pub struct Archive {
     store: Store,
     /// The revisions that the file accounts for, as runs in rising order. A record accounts for any jump before it.
     held: Vec<Range<u64>>,
     /// Records that the disk has refused so far.
     unwritten: Vec<Record>,
+    /// From an error until the file has been checked again.
+    is_in_doubt: bool,
+    alarms: Vec<String>,
 }
 
 impl Archive {
-    /// A damaged file is set aside, and counts as empty.
-    pub fn open(folder: &Path, alarm: impl FnOnce(String)) -> io::Result<Archive> {
-        let mut store = Store::at(folder.join("history.redb"));
-        let held = store.first_read(revisions_in, alarm)?;
-        Ok(Archive { store, held, unwritten: Vec::new() })
+    pub fn open(folder: &Path) -> io::Result<Archive> {
+        let (store, (held, unwritten, alarms)) = (Store::at(folder.join("history.redb")), Default::default());
+        let mut archive = Archive { store, held, unwritten, is_in_doubt: true, alarms };
+        archive.check().map(|()| archive)
+    }
+
+    pub fn take_alarms(&mut self) -> Vec<String> {
+        std::mem::take(&mut self.alarms)
+    }
+
+    /// Reads the whole of a file that is in doubt. A damaged one is set aside, and counts as empty.
+    fn check(&mut self) -> io::Result<()> {
+        if self.is_in_doubt {
+            self.held = self.store.first_read(revisions_in, |alarm| self.alarms.push(alarm))?;
+            self.is_in_doubt = false;
+        }
+        Ok(())
+    }
+
+    /// The file is checked at once after an error, so that what it has lost shows as a gap.
+    fn with_database<T>(&mut self, work: impl FnOnce(&Database) -> Result<T, redb::Error>) -> io::Result<T> {
+        self.store.with_database(work).inspect_err(|error| {
+            if error.kind() == io::ErrorKind::InvalidData {
+                self.alarms.push(format!("its archive cannot be read: {error}"));
+            }
+            self.is_in_doubt = true;
+            self.check().ok();
+        })
     }
 
     /// Returns once they are synced. After an error they are kept, and the next call tries them again.
@@ -42,9 +75,13 @@ impl Archive {
         if self.unwritten.is_empty() {
             return Ok(());
         }
-        self.store.with_database(|database| write(database, &self.unwritten))?;
-        let added =
-            std::mem::take(&mut self.unwritten).into_iter().map(|record| record.previous + 1..record.revision + 1);
+        self.check()?;
+        let records = std::mem::take(&mut self.unwritten);
+        if let Err(error) = self.with_database(|database| write(database, &records)) {
+            self.unwritten = records;
+            return Err(error);
+        }
+        let added = records.into_iter().map(|record| record.previous + 1..record.revision + 1);
         let mut all: Vec<_> = self.held.drain(..).chain(added).collect();
         all.sort_by_key(|run| run.start);
         all.into_iter().for_each(|run| join(&mut self.held, run));
@@ -52,7 +89,7 @@ impl Archive {
     }
 
     /// The revisions from 1 up to `end` that it lacks.
-    pub fn gaps(&self, end: u64) -> Vec<Range<u64>> {
+    pub fn gaps(&self, end: u64) -> Gaps {
         let starts = [1].into_iter().chain(self.held.iter().map(|run| run.end));
         let ends = self.held.iter().map(|run| run.start.min(end)).chain([end]);
         starts.zip(ends).map(|(start, end)| start..end).filter(|gap| !gap.is_empty()).collect()
@@ -60,10 +97,11 @@ impl Archive {
 
     /// The newest records among these revisions, newest first. It stops at `count`, or once it has passed `bytes`.
     pub fn newest(&mut self, revisions: Range<u64>, count: usize, bytes: usize) -> io::Result<Vec<Record>> {
+        self.check()?;
         if self.held.is_empty() || revisions.is_empty() {
             return Ok(Vec::new());
         }
-        self.store.with_database(|database| {
+        self.with_database(|database| {
             let (table, mut records, mut size) = (database.begin_read()?.open_table(RECORDS)?, Vec::new(), 0);
             for row in table.range(revisions)?.rev().take(count) {
                 let (_, row) = row?;
@@ -80,11 +118,15 @@ impl Archive {
 
     /// The record of the request with this id.
     pub fn find(&mut self, id: &str) -> io::Result<Option<Record>> {
+        self.check()?;
+        if let Some(record) = self.unwritten.iter().find(|record| record.request_id().as_deref() == Some(id)) {
+            return Ok(Some(record.clone()));
+        }
         if self.held.is_empty() {
             return Ok(None);
         }
         let look = |database: &Database| Ok(database.begin_read()?.open_table(REQUESTS)?.get(id)?.map(|it| it.value()));
-        let Some(revision) = self.store.with_database(look)? else { return Ok(None) };
+        let Some(revision) = self.with_database(look)? else { return Ok(None) };
         let record = self.newest(revision..revision + 1, 1, 0)?.pop();
         Ok(record.filter(|record| record.request_id().as_deref() == Some(id)))
     }
@@ -124,5 +166,41 @@ fn join(runs: &mut Vec<Range<u64>>, next: Range<u64>) {
     match runs.last_mut() {
         Some(last) if next.start <= last.end => last.end = last.end.max(next.end),
         _ => runs.push(next),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use super::*;
+
+    fn record(revision: u64) -> Record {
+        let (what, statement) = (format!("change {revision}."), format!("[\"id{revision}\",{}]", "1".repeat(2_000)));
+        let (unix_s, operator, signature) = Default::default();
+        Record { revision, previous: revision - 1, unix_s, operator, what, statement, signature }
+    }
+
+    #[test]
+    fn damage_while_it_is_open_gives_an_error_and_then_a_gap_and_never_a_false_record() {
+        let damages: [fn(&mut [u8], usize); 2] =
+            [|file, at| file[at] ^= 1, |file, at| file[at & !4_095..][..4_096].fill(0)];
+        for damage in damages {
+            let folder = tempfile::tempdir().unwrap();
+            let (mut archive, path) = (Archive::open(folder.path()).unwrap(), folder.path().join("history.redb"));
+            archive.add((1..=1_000).map(record).collect()).unwrap();
+            archive.add(vec![record(1_001)]).unwrap();
+            assert_eq!(archive.newest(1..1_002, usize::MAX, usize::MAX).unwrap().len(), 1_001);
+            let mut file = fs::read(&path).unwrap();
+            let at = file.windows(11).position(|text| text == b"change 500.").unwrap();
+            damage(&mut file, at);
+            fs::write(&path, file).unwrap();
+
+            assert!(archive.newest(1..1_002, usize::MAX, usize::MAX).is_err());
+            assert_eq!(archive.gaps(1_002), Vec::from_iter(Some(1..1_002)));
+            assert!(!archive.take_alarms().is_empty());
+            archive.add(vec![record(500)]).unwrap();
+            assert_eq!(archive.find("id500").unwrap(), Some(record(500)));
+        }
     }
 }

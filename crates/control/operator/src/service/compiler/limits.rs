@@ -14,7 +14,7 @@ const MOST_THREADS: usize = 4;
 /// Less than the 30 s for which a command waits by default, so that the operator sees the refusal.
 const DEFAULT_DEADLINE_S: u32 = 25;
 const MOST_DEFAULT_MEMORY_MB: u32 = 4_096;
-/// The program in force once met the deadline. A busy board must not be a reason to refuse a revocation.
+/// The program in force once met the deadline. A busy board must not be a reason to refuse a question about it.
 const LONGER_IN_FORCE: u32 = 4;
 
 #[derive(Clone, Copy, Debug)]

@@ -8,6 +8,7 @@
 
 mod limits;
 mod messages;
+mod pace;
 mod process;
 mod questions;
 mod serving;

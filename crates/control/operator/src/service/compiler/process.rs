@@ -18,6 +18,7 @@ use poletop_trust::Credentials;
 use super::Question;
 use super::limits::{Limits, memory_allowed_mb};
 use super::messages::{self, FromCompiler, Setup, ToCompiler};
+use super::pace::{Attempt, Pace};
 use crate::service::viewers::Encoded;
 
 /// Of what a dying process writes to standard error.
@@ -37,6 +38,7 @@ pub struct Launcher {
 pub struct Process {
     launcher: Launcher,
     running: Mutex<Option<Running>>,
+    pace: Mutex<Pace>,
 }
 
 struct Running {
@@ -55,13 +57,18 @@ type Outcome = Result<Vec<u8>, String>;
 
 impl Process {
     pub fn new(launcher: Launcher) -> Process {
-        Process { launcher, running: Mutex::default() }
+        Process { pace: Mutex::new(Pace::new(launcher.limits.deadline)), launcher, running: Mutex::default() }
     }
 
     /// Blocks until the job is done or has failed.
     pub fn compile(&self, job: &Job) -> Compiled {
-        let deadline = self.launcher.limits.deadline_for(job.is_of_a_new_program());
-        let result = self.call(deadline, |id, transfer| ToCompiler::Job { id, job: transfer.pack_job(job) });
+        let result = lock(&self.pace).run(job.work(), |Attempt { is_afresh, limit }| {
+            if is_afresh {
+                self.stop();
+            }
+            let began = Instant::now();
+            (self.call(limit, |id, transfer| ToCompiler::Job { id, job: transfer.pack_job(job) }), began.elapsed())
+        });
         let compiled = result.and_then(|bytes| job.unpack_result(&bytes).ok_or_else(unreadable));
         compiled.unwrap_or_else(|reason| job.failed(reason))
     }

@@ -1,0 +1,143 @@
+//! Reads a request's JSON within bounds on memory, since the API shares the controller's process.
+//!
+//! Each value costs some tens of bytes once parsed, however short its text, so the values are counted first. And the large
+//! requests that are under way share a budget, which each holds until the keeper is done with it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::body::{Body, HttpBody};
+use axum::http::StatusCode;
+use http_body_util::BodyExt;
+use poletop_keeper::shortened;
+use poletop_trust::Access;
+use serde::de::DeserializeOwned;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{Instant, timeout_at};
+
+use super::auth::{Refusal, refusal};
+use super::routes::unavailable;
+use crate::api::{MAX_BODY_BYTES, MAX_DRAFT_BYTES};
+
+/// A request of this size needs no share of the budget, so a single fact or a revocation never waits for one.
+const SMALL_BYTES: usize = 64 << 10;
+/// A sender holds its share while it sends. It has this long, and longer for each byte that has come.
+const FIRST_BYTE_WITHIN: Duration = Duration::from_secs(10);
+const SLOWEST_BYTES_PER_MS: u64 = 2;
+/// An error may quote the request.
+const ERROR_BYTES: usize = 1_000;
+
+#[derive(Clone, Copy)]
+pub struct Bounds {
+    bytes: usize,
+    values: usize,
+}
+
+/// Apart from the texts of its files a change has 16 KiB at most, and so fewer values than that.
+pub const CHANGE: Bounds = Bounds { bytes: MAX_BODY_BYTES, values: 16 << 10 };
+pub const DRAFT: Bounds = Bounds { bytes: MAX_DRAFT_BYTES, values: 64 };
+/// Four for each gateway.
+pub const PERIODS: Bounds = Bounds { bytes: 16 << 20, values: 1 << 20 };
+
+/// A request's share of the budget, until it is dropped.
+pub struct Share {
+    _bytes: OwnedSemaphorePermit,
+}
+
+/// Administrators have one of their own, so that nobody else can keep a deploy waiting.
+pub struct Budget {
+    of_administrators: Arc<Semaphore>,
+    of_others: Arc<Semaphore>,
+}
+
+impl Default for Budget {
+    fn default() -> Budget {
+        let [of_administrators, of_others] = [MAX_BODY_BYTES; 2].map(|bytes| Arc::new(Semaphore::new(bytes)));
+        Budget { of_administrators, of_others }
+    }
+}
+
+impl Budget {
+    pub async fn read<T: DeserializeOwned>(&self, by: Access, body: Body, most: Bounds) -> Result<(T, Share), Refusal> {
+        let length = body.size_hint().exact().map_or(most.bytes, |length| length.try_into().unwrap_or(usize::MAX));
+        if length > most.bytes {
+            return Err(too_long(most.bytes));
+        }
+        let pool = if by == Access::Administer { &self.of_administrators } else { &self.of_others };
+        let wanted = if length > SMALL_BYTES { length as u32 } else { 0 };
+        let share = pool.clone().acquire_many_owned(wanted).await.expect("it is never closed");
+        let value = parse(&receive(body, length).await?, most.values);
+        Ok((value.map_err(|reason| refusal(StatusCode::BAD_REQUEST, reason))?, Share { _bytes: share }))
+    }
+}
+
+/// A request that does not arrive is not refused, since an earlier copy of it may have been saved.
+async fn receive(mut body: Body, most: usize) -> Result<Vec<u8>, Refusal> {
+    let (began, mut bytes) = (Instant::now(), Vec::with_capacity(most));
+    loop {
+        let due = began + FIRST_BYTE_WITHIN + Duration::from_millis(bytes.len() as u64 / SLOWEST_BYTES_PER_MS);
+        let data = match timeout_at(due, body.frame()).await {
+            Ok(None) => return Ok(bytes),
+            Ok(Some(Ok(frame))) => frame.into_data().unwrap_or_default(),
+            Ok(Some(Err(_))) | Err(_) => return Err(unavailable("the request did not arrive whole")),
+        };
+        if bytes.len() + data.len() > most {
+            return Err(too_long(most));
+        }
+        bytes.extend_from_slice(&data);
+    }
+}
+
+fn too_long(most: usize) -> Refusal {
+    refusal(StatusCode::BAD_REQUEST, format!("this request may have {most} bytes"))
+}
+
+fn parse<T: DeserializeOwned>(json: &[u8], most_values: usize) -> Result<T, String> {
+    if count_values(json) > most_values {
+        return Err(format!("this request may have {most_values} names and values"));
+    }
+    serde_json::from_slice(json)
+        .map_err(|error| shortened(&format!("the request is not as expected: {error}"), ERROR_BYTES))
+}
+
+/// Every name and value but the first follows one of four marks, outside any string.
+fn count_values(json: &[u8]) -> usize {
+    let (mut bytes, mut in_string, mut count) = (json.iter(), false, 1);
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'"' => in_string = !in_string,
+            b'\\' if in_string => _ = bytes.next(),
+            b'[' | b'{' | b',' | b':' if !in_string => count += 1,
+            _ => {}
+        }
+    }
+    count
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn marks_inside_a_string_are_not_values() {
+        assert_eq!(count_values(br#"{"a\",[":["\\",0]}"#), 5);
+    }
+
+    #[test]
+    fn a_large_request_waits_for_room_and_holds_up_no_small_one_nor_an_administrators() {
+        let (budget, text) = (Budget::default(), |bytes| Body::from(format!("\"{}\"", "a".repeat(bytes))));
+        let read = async |by, bytes| {
+            let reading = budget.read::<String>(by, text(bytes), CHANGE);
+            timeout_at(Instant::now(), reading).await.ok().and_then(Result::ok)
+        };
+        tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap().block_on(async {
+            let first = read(Access::Operate, MAX_BODY_BYTES - 2).await;
+            assert!(first.is_some() && read(Access::Operate, SMALL_BYTES).await.is_none());
+            assert!(
+                read(Access::Operate, 100).await.is_some() && read(Access::Administer, SMALL_BYTES).await.is_some()
+            );
+            drop(first);
+            assert!(read(Access::Operate, SMALL_BYTES).await.is_some());
+        });
+    }
+}

@@ -1,0 +1,108 @@
+//! The worker's use of its archive: filling it, answering from it, and applying no id twice.
+
+use std::time::Instant;
+
+use poletop_keeper::{Answer, Change, Record, Role, Status, Unavailable};
+use poletop_plan::{NodeId, Revision};
+
+use super::{Asked, Worker};
+use crate::service::Output;
+use crate::service::archive::{Finding, Gaps, Message, Verdict};
+
+impl Worker {
+    /// One id is applied once, even if its record has been trimmed from the keeper's own history.
+    pub(super) fn take_change(&mut self, asked: Asked) {
+        let begins = self.keeper.history_begins();
+        let doubtful: Gaps = match self.archived(&asked.request.id) {
+            Ok(Some(record)) => return asked.answer_from(&record),
+            Ok(None) => self.copying.awaited().to_vec(),
+            Err(_) => Vec::from_iter((begins.0 > 1).then_some(1..begins.0)),
+        };
+        if doubtful.is_empty() || self.keeper.role() != Role::Leader {
+            return self.submit(asked);
+        }
+        let others = self.other_keepers();
+        others.iter().for_each(|&to| self.tell(to, &Message::Find(asked.request.id.clone())));
+        self.findings.push((Finding::new(Instant::now(), doubtful, &others), asked));
+    }
+
+    /// The record of a saved request, as far as this keeper knows.
+    pub(super) fn record_of(&mut self, id: &str) -> Option<Record> {
+        self.keeper.record_of(id).or_else(|| self.archived(id).ok()?)
+    }
+
+    fn archived(&mut self, id: &str) -> std::io::Result<Option<Record>> {
+        Ok(self.archive.find(id)?.filter(|record| Revision(record.revision) < self.keeper.history_begins()))
+    }
+
+    pub(super) fn take_archive_message(&mut self, from: NodeId, message: Message) {
+        if !self.other_keepers().contains(&from) {
+            return;
+        }
+        let is_member = matches!(self.keeper.role(), Role::Leader | Role::Follower);
+        let answer = match message {
+            Message::Want(gaps) if is_member => self.archive.answer_want(gaps, &self.keeper.snapshot()),
+            Message::Find(id) if is_member => self.archive.answer_find(id, &self.keeper.snapshot()),
+            Message::Want(_) | Message::Find(_) => None,
+            Message::Records(records) => return self.copying.take_records(&mut self.archive, records),
+            Message::HasNone(gaps) => return self.copying.note_has_none(from, &gaps),
+            Message::Found { id, record, lacks } => {
+                let about_it = self.findings.iter_mut().filter(|(_, asked)| asked.request.id == id);
+                return about_it.for_each(|(finding, _)| finding.hear(from, record.as_ref(), &lacks));
+            }
+        };
+        answer.iter().for_each(|answer| self.tell(from, answer));
+    }
+
+    /// Does what is due, and tells the keeper how its archive stands.
+    pub(super) fn tend_archive(&mut self) {
+        self.archive.take_alarms().into_iter().for_each(|alarm| self.keeper.alarm(alarm));
+        let (now, begins) = (Instant::now(), self.keeper.history_begins());
+        let gaps = if self.keeper.is_dormant() { Gaps::new() } else { self.archive.gaps(begins.0) };
+        let mut copying = std::mem::take(&mut self.copying);
+        if let Some((to, question)) = copying.ask(now, gaps, || self.other_keepers()) {
+            self.tell(to, &question);
+        }
+        self.keeper.handle_archived(copying.awaited().first().map_or(begins, |gap| Revision(gap.start)));
+        self.copying = copying;
+        for (finding, asked) in std::mem::take(&mut self.findings) {
+            match finding.verdict(now) {
+                Some(verdict) => self.conclude(asked, verdict),
+                None => self.findings.push((finding, asked)),
+            }
+        }
+    }
+
+    fn conclude(&mut self, asked: Asked, verdict: Verdict) {
+        // These must not wait for a keeper that may be gone for good, and a repeat of one is refused as it is.
+        let is_urgent = matches!(
+            asked.request.change,
+            Change::ReplaceKeeper { .. } | Change::Revoke { .. } | Change::RevokeOperator { .. }
+        );
+        // A copy of it may have been saved meanwhile, and even archived.
+        match (self.archived(&asked.request.id), verdict) {
+            (Ok(Some(record)), _) | (_, Verdict::Used(record)) => asked.answer_from(&record),
+            (_, Verdict::Unheard) if !is_urgent => {
+                let reason = "the leader lacks some of the history, and a keeper that may have it does not answer";
+                asked.reply.send(Answer::Unavailable(Unavailable { reason: reason.to_owned(), leader: None })).ok();
+            }
+            _ => self.submit(asked),
+        }
+    }
+
+    fn other_keepers(&self) -> Vec<NodeId> {
+        let Status { name, keepers, .. } = self.keeper.status();
+        keepers.iter().filter(|seat| seat.name != name).map(|seat| NodeId::of(&seat.name)).collect()
+    }
+
+    fn tell(&self, to: NodeId, message: &Message) {
+        (self.output)(Output::Send { to, bytes: message.encode() });
+    }
+}
+
+impl Asked {
+    fn answer_from(self, record: &Record) {
+        let (id, change) = (&self.request.id, &self.request.change);
+        self.reply.send(record.answer_to(id, &change.statement(id))).ok();
+    }
+}
