@@ -3,6 +3,7 @@
 //! [`Size`] fixes the totals. `layout` shares them among areas and feeders, `feeder` grows and sizes the lines of
 //! each, `map` places its buses, and `sheets` names everything and writes the CSV.
 
+mod chains;
 mod feeder;
 mod layout;
 mod map;
@@ -13,6 +14,7 @@ use poletop_language::Grid;
 use rand::SeedableRng;
 use rand::rngs::Xoshiro256PlusPlus as Random;
 
+pub use chains::chains;
 pub use size::{Size, SizeError};
 
 /// One size and seed give one grid. It has a `rating.csv` for `thermal.rules`.

@@ -17,6 +17,8 @@ pub enum Outage {
     Stopped(usize, bool),
     /// Its links to gateways lose everything, both ways; or work again.
     DevicesCut(usize, bool),
+    /// It has a new address. What gateways send to the old one is lost.
+    Moved(usize),
 }
 
 impl Outage {

@@ -40,6 +40,10 @@ pub struct Scenario {
     pub wrong_bands: Option<WrongBands>,
     /// Each controller's monotonic clock runs fast or slow by up to this much. In simulation only.
     pub drift_ppm: f64,
+    /// Whether a controller's monotonic clock stands still while it is paused, as a virtual machine's may. In simulation only.
+    pub clocks_stop_in_pauses: bool,
+    /// Whether each restart gives a controller a new address, to which its name then leads. In simulation only.
+    pub new_addresses: bool,
     /// Whether controllers log the cut behind each setpoint, so that it can be checked.
     pub trace: bool,
     /// In order of time.
@@ -125,6 +129,8 @@ impl Scenario {
             board_cores: 1.0,
             wrong_bands: None,
             drift_ppm: 0.0,
+            clocks_stop_in_pauses: false,
+            new_addresses: false,
             trace: true,
             events: Vec::new(),
         }

@@ -23,6 +23,9 @@ pub fn set_conditions(scenario: &mut Scenario, temper: Temper, draws: &mut Draws
     let worst = if is_spared { standard } else { Conditions::HARSH };
     scenario.device_links = draws.pick(&[Conditions::default(), standard, standard, shuffling, CELLULAR, worst]);
     scenario.board_cores = draws.pick(&[1.0, 1.0, 0.25, 0.05]);
+    if spares_nothing(scenario.seed) {
+        (scenario.new_addresses, scenario.clocks_stop_in_pauses) = (draws.percent(30), draws.percent(20));
+    }
 }
 
 pub fn add_fault(at: Duration, scenario: &mut Scenario, draws: &mut Draws) {

@@ -5,8 +5,10 @@ use poletop_scenario::{Conditions, Devices, Happening, PlantEvent, Scenario, Who
 use crate::Trial;
 
 /// Each takes away one of the hardships that last for a whole trial, and says whether it was there.
-const RELIEFS: [fn(&mut Scenario) -> bool; 6] = [
+const RELIEFS: [fn(&mut Scenario) -> bool; 8] = [
     |scenario| scenario.wrong_bands.take().is_some(),
+    |scenario| reset(&mut scenario.new_addresses, false),
+    |scenario| reset(&mut scenario.clocks_stop_in_pauses, false),
     |scenario| reset(&mut scenario.board_cores, 1.0),
     |scenario| reset(&mut scenario.device_links, Conditions::default()),
     |scenario| reset(&mut scenario.links, Conditions::default()),

@@ -33,6 +33,7 @@ enum Example {
     Backstop,
     Probe,
     Jumps,
+    Steps,
 }
 
 impl Subject {
@@ -71,6 +72,18 @@ impl Subject {
                 (*write, self.is_second_edition) = (writers[chosen], chosen == 2);
             }
             Kind::Example(example) => *example = if draws.percent(20) { Example::Jumps } else { *example },
+        }
+    }
+
+    /// May turn an example into one with a `hold` output, or into one scope of so many areas that it has six hops.
+    pub fn widen(&mut self, draws: &mut Draws) {
+        let Kind::Example(example) = &mut self.kind else { return };
+        match draws.0.u32(..100) {
+            0..3 => {
+                (*example, self.grid) = (Example::Backstop, poletop_lakeshore::chains(draws.0.usize(65..70), "a", 2, 1))
+            }
+            3..20 => *example = Example::Steps,
+            _ => {}
         }
     }
 
@@ -135,7 +148,7 @@ impl Subject {
             Kind::Example(Example::Curtail) => ("ceiling", Some("feeder"), Some(("pu", draws.pick(&["1.02", "1.04"])))),
             Kind::Example(Example::Thermal) => ("rating", Some("bus"), Some(("kw", draws.pick(&["2", "15", "60"])))),
             Kind::Example(Example::Backstop) => ("cap", None, Some(("kw", draws.pick(&["10", "50", "500"])))),
-            Kind::Example(Example::Probe | Example::Jumps) => return None,
+            Kind::Example(Example::Probe | Example::Jumps | Example::Steps) => return None,
         };
         // Only the first few, so that the same row is put and deleted again, and none is on an inverter added later.
         let key =
@@ -200,6 +213,7 @@ impl Example {
             Example::Backstop => include_str!("../../../examples/programs/backstop.rules")
                 .replace("Cap - Kw", &format!("Cap - Kw - {number}")),
             Example::Jumps => include_str!("jumps.rules").replace("Least + 0", &format!("Least + {number}")),
+            Example::Steps => include_str!("steps.rules").replace("1 + 0", &format!("1 + {number}")),
             Example::Probe => include_str!("../../../examples/programs/probe.rules")
                 .replace("T - T + 1.", &format!("T - T + {number}."))
                 .replace("M + 10)", &format!("M + {number}0)"))

@@ -7,7 +7,7 @@ use poletop_scenario::{Conditions, Devices, Happening, PlantEvent, Request, Scen
 use crate::draws::Draws;
 use crate::faults::Faults;
 use crate::field;
-use crate::ranges::{is_frantic, is_in_the_field};
+use crate::ranges::{is_frantic, is_in_the_field, spares_nothing};
 use crate::subject::Subject;
 
 /// For a request to be answered, keepers who all lost power having first to find each other; and then to converge.
@@ -39,6 +39,9 @@ impl Trial {
         let mut subject = if is_random { Subject::random(draws) } else { Subject::example(draws) };
         if is_in_the_field(seed) {
             subject.vary(draws);
+        }
+        if spares_nothing(seed) {
+            subject.widen(draws);
         }
         let program = subject.program(draws);
         let mut scenario = Scenario {

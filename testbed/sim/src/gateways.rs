@@ -13,8 +13,8 @@ use crate::board::Checksums;
 
 #[derive(Clone, Copy)]
 pub enum Address {
-    /// By its row in `controller.csv`.
-    Board(usize),
+    /// By its row in `controller.csv`, and how many new addresses it has had.
+    Board(usize, u16),
     /// By its place in the plant of the board's own region.
     Gateway(usize),
 }
@@ -22,8 +22,8 @@ pub enum Address {
 impl From<Address> for SocketAddr {
     fn from(address: Address) -> SocketAddr {
         let (number, port) = match address {
-            Address::Board(row) => (row, 1),
-            Address::Gateway(place) => (place, 2),
+            Address::Board(row, moves) => (row, 1 + moves),
+            Address::Gateway(place) => (place, 0),
         };
         (Ipv4Addr::from_bits(number as u32), port).into()
     }
@@ -33,7 +33,7 @@ impl From<SocketAddr> for Address {
     fn from(address: SocketAddr) -> Address {
         let SocketAddr::V4(address) = address else { unreachable!("every address in a simulation is made above") };
         let number = address.ip().to_bits() as usize;
-        if address.port() == 1 { Address::Board(number) } else { Address::Gateway(number) }
+        address.port().checked_sub(1).map_or(Address::Gateway(number), |moves| Address::Board(number, moves))
     }
 }
 

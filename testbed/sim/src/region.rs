@@ -43,6 +43,8 @@ pub struct Surroundings {
     pub archive: Vec<poletop_keeper::Record>,
     pub options: Options,
     pub directory: Arc<Directory>,
+    /// By board: how many new addresses it has had.
+    pub moves: Vec<u16>,
 }
 
 impl Region {
@@ -128,13 +130,19 @@ impl Surroundings {
         }
     }
 
+    pub fn address_of(&self, board: usize) -> Address {
+        Address::Board(board, self.moves[board])
+    }
+
     pub fn send_datagram(&mut self, from: usize, Datagram { to, bytes }: Datagram) {
         let to = match to {
-            Route::Contact(to) => self.directory.row_of(to).map(Address::Board),
+            Route::Contact(to) => self.directory.row_of(to).map(|row| self.address_of(row)),
             Route::Origin(address) => Some(address.into()),
         };
         match (to, &mut self.plant) {
-            (Some(Address::Board(to)), _) => self.transport.send_datagram(from, to, bytes, &mut self.agenda),
+            (Some(Address::Board(to, moves)), _) if moves == self.moves[to] => {
+                self.transport.send_datagram(from, to, bytes, &mut self.agenda)
+            }
             (Some(Address::Gateway(to)), Some(plant)) => plant.handle_datagram(self.agenda.now, to, from, bytes),
             _ => {}
         }

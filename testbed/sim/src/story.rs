@@ -125,6 +125,9 @@ impl Story<'_> {
     }
 
     fn befall(&mut self, row: usize, action: &Action) {
+        if self.scenario.new_addresses && matches!(action, Action::Restart(..)) {
+            self.world.give_new_address(row);
+        }
         let (board, around) = self.world.seat(row);
         match *action {
             Action::Kill(_) => board.kill(around),

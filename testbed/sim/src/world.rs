@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_plan::NodeId;
-use poletop_plant::Plant;
+use poletop_plant::{Outage, Plant};
 use poletop_record::Time;
 use poletop_scenario::{Fault, Happening, Network, Scenario};
 use poletop_setup::Membership;
@@ -63,6 +63,7 @@ impl World {
                 archive: Vec::new(),
                 options,
                 directory: directory.clone(),
+                moves: vec![0; members.0.len()],
             };
             Region::new(boards, around)
         };
@@ -98,6 +99,13 @@ impl World {
                 }
             }
         }
+    }
+
+    /// From now on, what is sent to the board's old address is lost.
+    pub fn give_new_address(&mut self, row: usize) {
+        let now = self.now();
+        self.regions.iter_mut().for_each(|region| region.around.moves[row] += 1);
+        self.plants().for_each(|plant| plant.handle_outage(now, Outage::Moved(row)));
     }
 
     pub fn row_of(&self, name: &str) -> Option<usize> {

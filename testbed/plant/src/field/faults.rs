@@ -70,6 +70,7 @@ impl Field {
     pub fn undergo(&mut self, outage: Outage) {
         match outage {
             Outage::Stopped(row, is_stopped) => self.controllers[row].is_stopped = is_stopped,
+            Outage::Moved(row) => self.controllers[row].moves += 1,
             Outage::DevicesCut(row, is_cut) => {
                 self.controllers[row].is_cut = is_cut;
                 // The timeline's own events count up from 0.

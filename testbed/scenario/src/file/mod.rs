@@ -102,7 +102,10 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
     let wrong_bands = fields.choice("wrong_bands", &crate::WrongBands::NAMED);
     let links = Conditions::default().changed(&section(&mut fields, "links", links));
     let devices = section(&mut fields, "devices", devices);
-    let drift_ppm = section(&mut fields, "clocks", |clocks| clocks.number("drift_ppm", 0.0..=1e5).unwrap_or(0.0));
+    let (drift_ppm, clocks_stop_in_pauses) = section(&mut fields, "clocks", |clocks| {
+        (clocks.number("drift_ppm", 0.0..=1e5).unwrap_or(0.0), clocks.flag("stop_in_pauses").unwrap_or(false))
+    });
+    let new_addresses = fields.flag("new_addresses").unwrap_or(false);
     let events = events::read(fields.sections("event"), files, grid.as_ref());
     fields.finish();
     Some(Scenario {
@@ -120,6 +123,8 @@ fn scenario(mut fields: Fields, files: &Files) -> Option<Scenario> {
         board_cores,
         wrong_bands,
         drift_ppm,
+        clocks_stop_in_pauses,
+        new_addresses,
         trace,
         events,
     })

@@ -23,6 +23,9 @@ impl Scenario {
             .with("delay_s", self.devices.delay_s)
             .maybe("kva_per_kw", self.devices.kva_per_kw)
             .maybe("curves", (self.devices.curves == Curves::Ieee1547).then_some("ieee1547"));
+        let clocks = Fields::default()
+            .with("drift_ppm", self.drift_ppm)
+            .maybe("stop_in_pauses", self.clocks_stop_in_pauses.then_some(true));
         let event = |(number, event)| Files { folder, prefix: format!("event-{number}/") }.event(event);
         let events: Vec<_> = self.events.iter().enumerate().map(event).collect::<io::Result<_>>()?;
         let files = Files { folder, prefix: String::new() };
@@ -33,6 +36,7 @@ impl Scenario {
             .with("seed", i64::try_from(self.seed).map_err(io::Error::other)?)
             .with("sun", self.sun)
             .with("trace", self.trace)
+            .maybe("new_addresses", self.new_addresses.then_some(true))
             .maybe("readings_only", self.readings_only.then_some(true))
             .maybe("readings", self.readings.as_ref().map(|readings| files.sheets("readings", readings)).transpose()?)
             .maybe(
@@ -47,7 +51,7 @@ impl Scenario {
             .with("links", Fields::of_links(self.links).0)
             .with("device_links", Fields::of_links(self.device_links).0)
             .with("devices", devices.0)
-            .with("clocks", Fields::default().with("drift_ppm", self.drift_ppm).0)
+            .with("clocks", clocks.0)
             .maybe("event", Some(events).filter(|events| !events.is_empty()));
         let path = folder.join("scenario.toml");
         fs::write(&path, scenario.0.to_string())?;

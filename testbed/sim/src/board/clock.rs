@@ -15,6 +15,8 @@ pub struct Clock {
     /// Microseconds gained in each 1,000 s.
     drift: i64,
     wall_step_s: f64,
+    /// Since when the monotonic clock has stood still.
+    stopped: Option<Time>,
 }
 
 impl Clock {
@@ -22,12 +24,24 @@ impl Clock {
         let most = (drift_ppm * 1e3) as i64;
         // The extremes are where a bound fails.
         let drift = if random.bool() { random.i64(-most..=most) } else { most * (2 * random.i64(0..=1) - 1) };
-        Clock { offset: 0, drift, wall_step_s: 0.0 }
+        Clock { offset: 0, drift, wall_step_s: 0.0, stopped: None }
     }
 
     /// The monotonic clock has a new origin at each start.
     pub fn restart(&mut self, random: &mut fastrand::Rng) {
-        self.offset = random.i64(0..LARGEST_OFFSET);
+        (self.offset, self.stopped) = (random.i64(0..LARGEST_OFFSET), None);
+    }
+
+    /// Nothing may read the monotonic clock until it goes on.
+    pub fn stop(&mut self, time: Time) {
+        self.stopped = Some(time);
+    }
+
+    /// If it was stopped, it goes on from what it read then.
+    pub fn go_on(&mut self, time: Time) {
+        if let Some(stopped) = self.stopped.take() {
+            self.offset -= self.monotonic(time).0 - self.monotonic(stopped).0;
+        }
     }
 
     pub fn step_wall(&mut self, offset_s: f64) {

@@ -73,6 +73,7 @@ struct Settings {
     cores: f64,
     wrong_bands: Option<WrongBands>,
     trace: bool,
+    clock_stops_in_pauses: bool,
 }
 
 /// Stands in for a keeper's signature: no use against forgery, but it shows damage.
@@ -107,6 +108,7 @@ impl Board {
             cores: scenario.board_cores,
             wrong_bands: scenario.wrong_bands,
             trace: scenario.trace,
+            clock_stops_in_pauses: scenario.clocks_stop_in_pauses,
         };
         Board {
             me: Incarnation { board: row, start: 0 },
@@ -122,7 +124,7 @@ impl Board {
     }
 
     pub fn start(&mut self, around: &mut Surroundings) {
-        let (time, Settings { name, contacts, keepers, may_keep, cores, wrong_bands, trace }) =
+        let (time, Settings { name, contacts, keepers, may_keep, cores, wrong_bands, trace, .. }) =
             (around.agenda.now, &self.settings);
         self.clock.restart(&mut around.random);
         let (now, id, boot) = (self.clock.monotonic(time), NodeId::of(name), around.random.u64(..));
@@ -168,6 +170,9 @@ impl Board {
     pub fn pause(&mut self, around: &mut Surroundings) {
         if let Some(process) = &mut self.process {
             process.is_paused = true;
+            if self.settings.clock_stops_in_pauses {
+                self.clock.stop(around.agenda.now);
+            }
             around.transport.set_paused(self.me.board, true);
         }
     }
@@ -176,6 +181,7 @@ impl Board {
     pub fn resume(&mut self, around: &mut Surroundings) {
         let Some(process) = self.process.as_mut().filter(|process| process.is_paused) else { return };
         process.is_paused = false;
+        self.clock.go_on(around.agenda.now);
         around.transport.set_paused(self.me.board, false);
         if around.random.bool() {
             self.turn(around);

@@ -99,7 +99,7 @@ impl Board {
         let Some(Process { controller, keeper, .. }) = &mut self.process else { return };
         let (now, id) = (self.clock.monotonic(around.agenda.now), around.directory.places[from].id);
         match (message, keeper) {
-            (Message::Datagram(bytes), _) => controller.handle_datagram(now, Address::Board(from).into(), &bytes),
+            (Message::Datagram(bytes), _) => controller.handle_datagram(now, around.address_of(from).into(), &bytes),
             (Message::Bulk(Addressee::Controller, bytes), _) => controller.handle_bulk(now, id, &bytes),
             (Message::Bulk(Addressee::Keeper, bytes), Some(keeper)) => keeper.handle_message(id, bytes),
             (Message::Bulk(Addressee::Keeper, _), None) => {}

@@ -1,8 +1,8 @@
 //! Faults of gateways and of their links. The fault search found the first three.
 
-use poletop_scenario::{Conditions, Disk, Fault, Happening, PlantEvent, WrongBands};
+use poletop_scenario::{Conditions, Disk, Fault, Happening, PlantEvent, Who, WrongBands};
 
-use crate::stage::{CUT, Stage, second_probe, seconds};
+use crate::stage::{CUT, KILL, Stage, second_probe, seconds};
 
 /// It befalls the gateway of the inverter f1i1.
 fn with_fault(mut stage: Stage, at: f64, fault: Fault, lasting: f64) -> Stage {
@@ -57,4 +57,11 @@ fn wrong_bands_cost_traffic_or_time_and_no_promise() {
         let [wide, right] = [Some(WrongBands::Wide), None].map(|bands| packets(bands, 0.005, seed));
         assert!(wide < right, "seed {seed}: {wide} and {right} packets");
     }
+}
+
+#[test]
+fn controllers_that_restart_at_new_addresses_are_found_there() {
+    let mut stage = Stage::village("probe", 4.0).fault(1.0, KILL, Who::All, 1.0);
+    stage.0.new_addresses = true;
+    stage.play();
 }

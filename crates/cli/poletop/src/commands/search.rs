@@ -11,7 +11,7 @@ use poletop_search::{Outcome, Trial};
 
 #[derive(clap::Args)]
 pub struct Search {
-    /// From A up to but without B; or one seed. Those from 2000000 on have every kind of fault and program
+    /// From A up to but without B; or one seed. Those from 20000000 on have every kind of fault and program
     #[arg(long, value_name = "A..B", value_parser = seeds)]
     seeds: Range<u64>,
     /// How many to try at once [default: one for each core]
