@@ -207,9 +207,7 @@ impl Leaf {
 
     /// Sends the newest readings up, if they are worth sending.
     pub fn report(&mut self, devices: &Devices, out: &mut Outside) {
-        let (now, revision) = (out.now, self.duty.revision);
-        let wants =
-            self.superseded.is_none() || self.ports.iter().any(|&port| devices.outputs.port(port).takes(revision));
+        let (now, wants) = (out.now, self.is_wanted(devices, out));
         if !wants && self.edge.as_ref().is_none_or(|edge| edge.wanted_until() <= now) {
             self.edge.take().into_iter().for_each(|mut edge| edge.close(&mut out.links));
             self.offer.expires = None;
@@ -230,6 +228,16 @@ impl Leaf {
             out.trace(|| Trace::Read { part: self.number, choice: frame.id, readings });
         }
         out.wake_by(self.offer.expires.unwrap_or(Instant::NEVER));
+    }
+
+    /// An old plan is wanted while any output would take its answers. But each plan costs as much as the others, so a
+    /// gateway that is short of time keeps only the newest, and any that an output's lease rests on.
+    fn is_wanted(&self, devices: &Devices, out: &Outside) -> bool {
+        let needs = |port: &Port| {
+            let rests_on_it = port.floor == self.duty.revision && out.now < port.basis.expires;
+            port.takes(self.duty.revision) && (rests_on_it || !out.links.is_strained())
+        };
+        self.superseded.is_none() || self.ports.iter().any(|&port| needs(devices.outputs.port(port)))
     }
 
     /// Offers the edge a frame of the newest readings, with counts of what has happened since the last one.

@@ -94,9 +94,10 @@ impl Plant {
     }
 
     /// As [`advance`](Plant::advance), for a driver with a real clock. Each thing is still done at the time when it was
-    /// due, but gateways are told how late that is, and hold back as overloaded ones do.
-    pub(crate) fn catch_up(&mut self, now: Time) {
-        self.field.real_time = now;
+    /// due, but gateways are told how late that is, and hold back as overloaded ones do. They are later still by the
+    /// `backlog` in their sockets.
+    pub(crate) fn catch_up(&mut self, now: Time, backlog: Duration) {
+        self.field.real_time = now + backlog;
         self.advance(now);
     }
 

@@ -104,7 +104,7 @@ impl Server {
 
     fn obey(&mut self, command: Command) -> Result<()> {
         let now = self.clock.now();
-        self.plant.catch_up(now);
+        self.plant.catch_up(now, self.sockets.backlog());
         match command {
             Command::Start { .. } => bail!("the plant has already started"),
             Command::Begin { zero } => self.plant.begin(zero),
@@ -123,16 +123,17 @@ impl Server {
     /// Waits only until the plant has something to do.
     fn receive(&mut self) -> Result<()> {
         let Server { plant, sockets, clock, .. } = self;
+        let backlog = sockets.backlog();
         // The clock is read after the bytes, so that an answer is never taken to have come sooner than it did.
         sockets.receive(plant.next_time() - clock.now(), |gateway, controller, bytes| {
             let now = clock.now();
-            plant.catch_up(now);
+            plant.catch_up(now, backlog);
             plant.handle_datagram(now, gateway, controller, bytes.to_vec());
         })
     }
 
     fn send(&mut self) -> Result<()> {
-        self.plant.catch_up(self.clock.now());
+        self.plant.catch_up(self.clock.now(), self.sockets.backlog());
         let next_tick = self.plant.next_tick();
         for (row, contact) in &self.plant.newcomers()[self.newcomers..] {
             self.sockets.add_controller(*row, &contact.address);

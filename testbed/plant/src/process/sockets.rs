@@ -1,10 +1,11 @@
 //! The gateways' UDP sockets: one for each, as in the field, so that a controller sees every gateway as a separate peer.
 
+use std::collections::VecDeque;
 use std::io::ErrorKind;
 use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
 use std::sync::Arc;
 use std::sync::mpsc::{SyncSender, sync_channel};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use mio::net::UdpSocket;
@@ -15,6 +16,8 @@ use rustc_hash::FxHashMap;
 const BUFFER_BYTES: usize = 2_048;
 /// A socket gives up this many datagrams in one turn, so that a flood at one gateway delays no other.
 const MOST_IN_A_TURN: usize = 32;
+/// Nothing is sent while the plant reads, so it stops after this long. A longer silence would pass for a failure.
+const LONGEST_TURN: Duration = Duration::from_millis(2);
 /// Sending is half of a plant's work, since on loopback it also wakes the receiver. A feeder cannot be split between
 /// shards, so a plant has a thread to send for each so many gateways.
 const GATEWAYS_FOR_A_SENDER: usize = 400;
@@ -34,8 +37,10 @@ pub struct Sockets {
     /// By row of `controller.csv`.
     controllers: FxHashMap<usize, SocketAddr>,
     rows: FxHashMap<SocketAddr, usize>,
-    /// The gateways that may have something to read.
-    unread: Vec<usize>,
+    /// The gateways that may have something to read, each with when it began to wait, earliest first.
+    unread: VecDeque<(usize, Instant)>,
+    /// By gateway: whether it is among those.
+    is_unread: Vec<bool>,
 }
 
 impl Sockets {
@@ -60,7 +65,8 @@ impl Sockets {
         let senders = (0..gateways / GATEWAYS_FOR_A_SENDER).map(start_sender).collect();
         let rows = controllers.iter().copied().zip(0..).collect();
         let (events, controllers) = (Events::with_capacity(1_024), controllers.iter().copied().enumerate().collect());
-        Ok(Sockets { poll, events, sockets, senders, controllers, rows, unread: Vec::new() })
+        let (unread, is_unread) = (VecDeque::new(), vec![false; gateways]);
+        Ok(Sockets { poll, events, sockets, senders, controllers, rows, unread, is_unread })
     }
 
     /// One whose name cannot be looked up stays out of reach.
@@ -81,24 +87,40 @@ impl Sockets {
     pub fn receive(&mut self, timeout: Duration, mut deliver: impl FnMut(usize, usize, &[u8])) -> Result<()> {
         match self.poll.poll(&mut self.events, Some(if self.unread.is_empty() { timeout } else { Duration::ZERO })) {
             Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
-            _ => self.unread.extend(self.events.iter().map(|event| event.token().0)),
-        }
-        self.unread.sort_unstable();
-        self.unread.dedup();
-        let mut buffer = [0; BUFFER_BYTES];
-        self.unread.retain(|&gateway| {
-            for _ in 0..MOST_IN_A_TURN {
-                match self.sockets[gateway].recv_from(&mut buffer) {
-                    Ok((length, origin)) => {
-                        self.rows.get(&origin).into_iter().for_each(|&row| deliver(gateway, row, &buffer[..length]));
-                    }
-                    Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
-                    Err(_) => {}
-                }
+            _ => {
+                let ready = self.events.iter().map(|event| event.token().0);
+                let new = ready.filter(|&gateway| !std::mem::replace(&mut self.is_unread[gateway], true));
+                self.unread.extend(new.zip(std::iter::repeat(Instant::now())));
             }
-            true
-        });
+        }
+        let began = Instant::now();
+        while began.elapsed() < LONGEST_TURN
+            && let Some((gateway, _)) = self.unread.pop_front()
+        {
+            self.is_unread[gateway] = self.read(gateway, &mut deliver);
+            self.unread.extend(self.is_unread[gateway].then(|| (gateway, Instant::now())));
+        }
         Ok(())
+    }
+
+    /// How long a datagram has been waiting to be read.
+    pub fn backlog(&self) -> Duration {
+        self.unread.front().map_or(Duration::ZERO, |(_, since)| since.elapsed())
+    }
+
+    /// Says whether the socket may have more.
+    fn read(&self, gateway: usize, deliver: &mut impl FnMut(usize, usize, &[u8])) -> bool {
+        let mut buffer = [0; BUFFER_BYTES];
+        for _ in 0..MOST_IN_A_TURN {
+            match self.sockets[gateway].recv_from(&mut buffer) {
+                Ok((length, origin)) => {
+                    self.rows.get(&origin).into_iter().for_each(|&row| deliver(gateway, row, &buffer[..length]));
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return false,
+                Err(_) => {}
+            }
+        }
+        true
     }
 
     /// Each datagram comes with its gateway and its controller's row.
@@ -121,5 +143,29 @@ impl Sockets {
 fn transmit(sockets: &[UdpSocket], batch: Batch) {
     for (gateway, address, bytes) in batch {
         let _ = sockets[gateway].send_to(&bytes, address);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_plant_reads_its_gateways_in_turn_and_can_send_in_between() {
+        let controller = std::net::UdpSocket::bind("127.0.0.1:0").unwrap();
+        let address = controller.local_addr().unwrap();
+        let mut sockets = Sockets::bind(address.ip(), 3, &[address]).unwrap();
+        sockets.addresses().unwrap().into_iter().for_each(|gateway| _ = controller.send_to(&[0], gateway).unwrap());
+        let mut heard = Vec::new();
+        while heard.len() < 3 {
+            let before = heard.len();
+            let slowly = |gateway, _, _: &[u8]| {
+                heard.push(gateway);
+                std::thread::sleep(LONGEST_TURN);
+            };
+            sockets.receive(Duration::from_secs(1), slowly).unwrap();
+            assert!(heard.len() <= before + 1);
+        }
+        assert_eq!(sockets.backlog(), Duration::ZERO);
     }
 }

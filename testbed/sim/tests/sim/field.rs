@@ -30,8 +30,7 @@ fn a_gateway_that_comes_back_with_a_bad_disk_goes_back_to_no_earlier_revision() 
 }
 
 #[test]
-#[should_panic(expected = "convergence at")]
-fn known_issue_t03_gateways_take_up_a_deploy_in_time_over_harsh_links() {
+fn gateways_take_up_a_deploy_in_time_over_harsh_links() {
     for seed in 1..=6 {
         let mut stage = Stage::village("probe", 1.5).deploy(1.0, second_probe());
         (stage.0.seed, stage.0.device_links) = (seed, Conditions::HARSH);

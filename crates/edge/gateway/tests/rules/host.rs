@@ -8,7 +8,7 @@ use poletop_plan::{
     SealedAssignment, Signatures, SignedRevocation, Slice,
 };
 use poletop_protocol::link::{Event, Links, Unsecured};
-use poletop_protocol::message::{BootRecord, Message, Note, QUIET_START, Receipt};
+use poletop_protocol::message::{BootRecord, Flags, Message, Note, QUIET_START, Receipt};
 use poletop_protocol::{Frame, Instant};
 
 pub const GATEWAY: &str = "bus/b";
@@ -117,6 +117,8 @@ pub struct Host {
     pub note: Option<Note>,
     pub readings: Option<Arc<Frame>>,
     pub old_plans_readings: Option<Arc<Frame>>,
+    /// The plan of each note that has wanted this host.
+    pub wanted: Vec<PlanName>,
 }
 
 impl Host {
@@ -134,6 +136,7 @@ impl Host {
             note: None,
             readings: None,
             old_plans_readings: None,
+            wanted: Vec::new(),
         }
     }
 
@@ -162,6 +165,7 @@ impl Host {
                     if note.frame.is_some() && note.channel.plan != PlanName(self.plan.revision as u32) {
                         self.old_plans_readings.clone_from(&self.readings);
                     }
+                    self.wanted.extend(note.flags.contains(Flags::WANT).then_some(note.channel.plan));
                     self.note = Some(note);
                 }
                 _ => {}

@@ -4,6 +4,7 @@ mod assignments;
 mod holds;
 mod host;
 mod leases;
+mod overload;
 mod restarts;
 mod rig;
 mod states;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use poletop_plan::NodeId;
 
-use crate::timing::{FRESHER, READING_LIFE};
+use crate::timing::FRESHER;
 use crate::{Frame, Instant, Remote};
 
 /// A frame, and the start of the host that sent it.
@@ -52,6 +52,8 @@ pub struct Belief<'a> {
     pub is_suspect: bool,
     /// The age from which a frame is of little use.
     pub stale: Duration,
+    /// The age from which its own host is believed to have given a gateway up.
+    pub given_up: Duration,
 }
 
 impl Belief<'_> {
@@ -60,8 +62,7 @@ impl Belief<'_> {
         let (old, frame) = (&*self.held.frame, &*new.frame);
         if new.is_from_same_start(self.held) {
             // That host has applied this rule to what it hears, but its part may have slept and forgotten better frames.
-            // No host gives a child up sooner than a gateway gives up a reading, so from then on it is believed.
-            let could_have_given_up = now - old.oldest >= READING_LIFE.min(self.stale);
+            let could_have_given_up = now - old.oldest >= self.given_up.min(self.stale);
             return frame.id > old.id && (frame.missing <= old.missing || could_have_given_up);
         }
         if now - old.oldest.min(frame.oldest) >= self.stale {

@@ -19,6 +19,8 @@ pub struct Host {
     pub number: u64,
     /// The newest of ours that it has echoed.
     pub echoed: u64,
+    /// When that last rose, which shows that the link works both ways, however slowly.
+    pub replied: Instant,
     /// Its newest frame, believed or not.
     pub theirs: Option<Heard>,
     /// The bands that it has put on our rows.
@@ -51,6 +53,7 @@ impl Host {
             heard,
             number,
             echoed,
+            replied: Instant::LONG_AGO,
             theirs,
             allowed,
             ours,

@@ -7,49 +7,111 @@ use std::time::Duration;
 
 use poletop_plan::NodeId;
 
+use super::clock::Sample;
 use crate::Instant;
-use crate::timing::{LATE, OVERLOADED, STRAIN};
+use crate::budget::Budget;
+use crate::timing::{LATE, LEASE, OVERLOADED, STRAIN};
 
 /// Links that merely hold a few packets back seldom give so many late ones in a row.
 const LATE_IN_A_ROW: u8 = 3;
+/// The same for slow round trips, which are commoner, since a packet may be held back either way.
+const SLOW_IN_A_ROW: u8 = 16;
 
 pub struct Load {
     /// Whether the node was late for its own timer, this time round.
     pub is_overloaded: bool,
+    /// The last time that it was late for.
+    missed: Instant,
+    /// One pause, however long, is over when it is noticed. Only a node that is late again and again is short of time.
+    hiccups: Budget<2, 500>,
     strained_until: Instant,
     /// When the worst recent delay will have been forgotten. See [`Load::queueing`].
     drained: Instant,
-    /// The sender of the first of an unbroken run of late datagrams, and the length of that run.
-    late: Option<(NodeId, u8)>,
+    /// Of datagrams from controllers.
+    late: Run,
+    /// Of round trips to controllers, and to gateways. Either link may be full while the other is not.
+    slow: [Run; 2],
+    /// By how much each of the latest round trips to gateways was longer than usual.
+    excess: [Duration; 4],
+}
+
+/// An unbroken run of signs of a queue.
+#[derive(Clone, Copy)]
+struct Run {
+    /// Who gave the first.
+    first: NodeId,
+    length: u8,
+    has_others: bool,
+}
+
+impl Run {
+    const NONE: Run = Run { first: NodeId(0), length: 0, has_others: false };
+
+    fn note(&mut self, from: NodeId, is_sign: bool) {
+        let first = if self.length == 0 { from } else { self.first };
+        let longer = Run { first, length: self.length.saturating_add(1), has_others: self.has_others || from != first };
+        *self = if is_sign { longer } else { Run::NONE };
+    }
+
+    /// One slow peer strains nobody, since its standby may be quick. Once two have been slow, either keeps it up.
+    fn is_telling(self, length: u8, is_strained: bool) -> bool {
+        self.length >= length && (self.has_others || is_strained)
+    }
 }
 
 impl Load {
-    pub const NONE: Load =
-        Load { is_overloaded: false, strained_until: Instant::LONG_AGO, drained: Instant::LONG_AGO, late: None };
+    pub const NONE: Load = Load {
+        is_overloaded: false,
+        missed: Instant::LONG_AGO,
+        hiccups: Budget::FULL,
+        strained_until: Instant::LONG_AGO,
+        drained: Instant::LONG_AGO,
+        late: Run::NONE,
+        slow: [Run::NONE; 2],
+        excess: [Duration::ZERO; 4],
+    };
 
     /// `due` is when the node had asked to be woken.
     pub fn note_turn(&mut self, now: Instant, due: Instant) {
         self.is_overloaded = now - due > OVERLOADED;
-        if self.is_overloaded {
-            self.strain(now, now - due);
+        if self.is_overloaded && std::mem::replace(&mut self.missed, due) != due {
+            self.note_delay(now, now - due);
+            if !self.hiccups.take(now) {
+                self.strain(now, now - due);
+            }
         }
     }
 
-    /// One slow controller strains nobody, since its standby may be quick. Once two have been slow, either keeps it up.
+    /// It is from a controller.
     pub fn note_datagram(&mut self, now: Instant, from: NodeId, sent: Instant) {
-        if now - sent < LATE {
-            return self.late = None;
-        }
-        let is_strained = self.is_strained(now);
-        let (first, count) = self.late.get_or_insert((from, 0));
-        *count = count.saturating_add(1);
-        if *count >= LATE_IN_A_ROW && (*first != from || is_strained) {
+        self.late.note(from, now - sent >= LATE);
+        if self.late.is_telling(LATE_IN_A_ROW, self.is_strained(now)) {
             self.strain(now, now - sent);
         }
     }
 
+    /// A round trip shows a queue whichever way that faces. It is slow if a reply would have been given up by then.
+    pub fn note_round_trip(&mut self, now: Instant, from: NodeId, is_gateway: bool, sample: Sample) {
+        let (is_strained, run) = (self.is_strained(now), &mut self.slow[usize::from(is_gateway)]);
+        run.note(from, sample.took > sample.timeout.min(LATE));
+        if run.is_telling(SLOW_IN_A_ROW, is_strained) {
+            self.strain(now, sample.took.saturating_sub(sample.timeout));
+        }
+        // A site writes to all its gateways at once. If each reply in turn is late, the rest are in the same queue.
+        if is_gateway {
+            self.excess.rotate_left(1);
+            self.excess[0] = sample.took.saturating_sub(sample.mean);
+            self.note_delay(now, self.excess.into_iter().min().unwrap_or_default());
+        }
+    }
+
     fn strain(&mut self, now: Instant, delay: Duration) {
-        (self.strained_until, self.drained) = (now + STRAIN, self.drained.max(now + (delay * 2).min(STRAIN)));
+        self.strained_until = now + STRAIN;
+        self.note_delay(now, delay);
+    }
+
+    fn note_delay(&mut self, now: Instant, delay: Duration) {
+        self.drained = self.drained.max(now + (delay * 2).min(LEASE));
     }
 
     /// How much longer than usual a reply may take. It is twice the worst recent delay, and runs down with the clock.
@@ -84,5 +146,28 @@ mod tests {
         let load = after(&[(1, true), (1, true), (2, true)]);
         assert!(load.is_strained(NOW) && !load.is_strained(NOW + STRAIN));
         assert_eq!([NOW, NOW + STRAIN].map(|now| load.queueing(now)), [LATE * 2, Duration::ZERO]);
+    }
+
+    #[test]
+    fn a_node_is_strained_by_being_late_again_and_again_and_not_by_one_pause() {
+        let (mut load, pause) = (Load::NONE, OVERLOADED * 3);
+        (0..10).for_each(|_| load.note_turn(NOW, NOW - pause));
+        assert!(load.is_overloaded && !load.is_strained(NOW));
+        assert_eq!(load.queueing(NOW), pause * 2);
+        [NOW + pause, NOW + pause * 2].into_iter().for_each(|now| load.note_turn(now, now - pause));
+        assert!(load.is_strained(NOW + pause * 2));
+    }
+
+    #[test]
+    fn late_replies_from_gateways_stretch_timeouts_and_then_strain_a_node_whose_other_link_is_quick() {
+        let usual = Sample { took: LATE / 8, mean: LATE / 8, timeout: LATE / 4 };
+        let mut load = Load::NONE;
+        for gateway in 0..SLOW_IN_A_ROW {
+            assert!(!load.is_strained(NOW));
+            assert_eq!(load.queueing(NOW).is_zero(), usize::from(gateway) < load.excess.len());
+            load.note_round_trip(NOW, NodeId(gateway.into()), true, Sample { took: LATE / 2, ..usual });
+            load.note_round_trip(NOW, NodeId(99), false, usual);
+        }
+        assert!(load.is_strained(NOW));
     }
 }

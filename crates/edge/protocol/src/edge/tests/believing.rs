@@ -1,7 +1,7 @@
 //! Which frame an edge believes. Each frame here is an age, a count of news and a count of missing gateways.
 
 use super::*;
-use crate::timing::{FRESHER, Patience, TICK};
+use crate::timing::{FRESHER, Patience, READING_LIFE, TICK, answer_life};
 
 const NEW: Duration = Duration::ZERO;
 
@@ -131,5 +131,19 @@ fn a_child_that_has_restarted_gets_no_answer_to_the_frame_of_its_last_start() {
         rig.run(TICK);
         let sent = &rig.out.sent[before..];
         assert!(!sent.is_empty() && sent.iter().all(|sent| sent.note.frame.is_none()));
+    }
+}
+
+#[test]
+fn a_gateway_keeps_a_whole_answer_until_it_is_stale_though_its_host_has_given_another_gateway_up() {
+    for (facing, kept_until) in [(Facing::Parent, READING_LIFE), (Facing::Site, answer_life(NEW))] {
+        let mut rig = Rig { edge: Edge::new(CHANNEL, facing, [NodeId(0)]), ..listening() };
+        rig.edge.set_ages(rig.out.now, LEASE / 2, answer_life(NEW));
+        rig.say(0, Some((NEW, 0, 0)));
+        for (wait, missing) in [(kept_until - ms(1), 0), (ms(1), 1)] {
+            rig.run(wait);
+            rig.say(0, Some((NEW, 0, 1)));
+            assert_eq!(rig.edge.believed().unwrap().frame.missing, missing, "{facing:?}");
+        }
     }
 }

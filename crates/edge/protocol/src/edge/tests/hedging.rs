@@ -187,3 +187,18 @@ fn an_edge_is_wanted_until_the_host_says_otherwise_or_falls_silent() {
     }
     assert_eq!(rig.edge.wanted_until(), rig.out.now + AWAKE);
 }
+
+#[test]
+fn a_strained_node_asks_no_standby_while_late_replies_are_still_coming() {
+    let mut rig = Rig::settled();
+    (rig.alive, rig.out.is_strained) = ([false; HOSTS], true);
+    let before = rig.out.sent.len();
+    for _ in 0..20 {
+        let [asked, ..] = &[rig.offer_news(), rig.run(TICK)].concat()[..] else { continue };
+        rig.run(TICK);
+        rig.echoes[0] = asked.note.number;
+        rig.say(0, None);
+    }
+    assert_eq!(wanted(&rig.out.sent[before..]), [0]);
+    assert!(wanted(&rig.run(LEASE)).contains(&1), "a host that has stopped replying is still failed over from");
+}

@@ -43,6 +43,7 @@ struct Sent {
 struct Outbox {
     now: Instant,
     is_overloaded: bool,
+    is_strained: bool,
     numbered: u64,
     sent: Vec<Sent>,
 }
@@ -54,6 +55,10 @@ impl Post for Outbox {
 
     fn is_overloaded(&self) -> bool {
         self.is_overloaded
+    }
+
+    fn is_strained(&self) -> bool {
+        self.is_strained || self.is_overloaded
     }
 
     fn next_number(&mut self) -> u64 {
@@ -88,7 +93,7 @@ struct Rig {
 impl Rig {
     /// The edge has just begun, and its hosts are all dead.
     fn new() -> Rig {
-        let out = Outbox { now: Instant(0), is_overloaded: false, numbered: 0, sent: Vec::new() };
+        let out = Outbox { now: Instant(0), is_overloaded: false, is_strained: false, numbered: 0, sent: Vec::new() };
         let edge = Edge::new(CHANNEL, Facing::Parent, (0..HOSTS as u64).map(NodeId));
         let (alive, replies, stuck, asks, echoes, news) = Default::default();
         Rig { edge, out, alive, replies, stuck, asks, echoes, news }

@@ -73,7 +73,9 @@ impl State {
     fn consider(&mut self, rank: usize, is_suspect: bool, now: u8, rule: Rule) -> bool {
         let Some(new) = self.said[rank] else { return false };
         let stale = time(STALE) - time(0);
-        let yields = |held| rule(&Belief { held: &self.heard(held), is_suspect, stale }, &self.heard(new), time(now));
+        let yields = |held| {
+            rule(&Belief { held: &self.heard(held), is_suspect, stale, given_up: stale }, &self.heard(new), time(now))
+        };
         let has_changed = self.held.is_none_or(yields);
         self.held = if has_changed { Some(new) } else { self.held };
         has_changed

@@ -1,0 +1,37 @@
+//! A gateway that falls behind makes less work.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use poletop_protocol::timing::{LEASE, OVERLOADED, TICK};
+
+use crate::host::{Plan, leased};
+use crate::rig::{Rig, set};
+
+/// Passes the time in pauses, each of which makes the gateway late.
+fn fall_behind(rig: &mut Rig, time: Duration) {
+    let end = rig.now + time;
+    while rig.now < end {
+        rig.gateway.handle_backlog(rig.now, OVERLOADED * 2);
+        rig.pause(OVERLOADED * 2);
+    }
+}
+
+/// The plans that the gateway asks any host to run, over the next while.
+fn wanted_while_behind(rig: &mut Rig) -> BTreeSet<u32> {
+    rig.hosts.iter_mut().for_each(|host| host.wanted.clear());
+    fall_behind(rig, TICK * 3);
+    rig.hosts.iter().flat_map(|host| &host.wanted).map(|plan| plan.0).collect()
+}
+
+#[test]
+fn a_gateway_that_is_behind_wants_only_the_newest_plan_and_the_one_that_its_lease_rests_on() {
+    let plan = |revision| Plan::new(revision, [leased("limit", 1.5)]);
+    let mut rig = Rig::new(plan(1));
+    rig.answer(0, [set(4.0)]);
+    (2..=4).for_each(|revision| rig.deploy(plan(revision)));
+    fall_behind(&mut rig, TICK);
+    assert_eq!(wanted_while_behind(&mut rig), [1, 4].into());
+    fall_behind(&mut rig, LEASE);
+    assert_eq!(wanted_while_behind(&mut rig), [4].into());
+}

@@ -1,0 +1,34 @@
+# C8: a storm kept itself going after its cause had ended
+
+**How it showed.** Two ways. Poles whose links to gateways carry 256 kbit/s sent seven times their usual packets for good, and missed promise 1 in 8 runs of 8.
+And on real processes, three deploys in a second put 4,000 inverters in fail-safe for over 20 s, or for good, once their gateways had fallen behind.
+
+**Found by** a review.
+
+**Cause.** We logged every message of both, and counted them by kind and by second.
+
+On the full link, a pole talks to all its gateways at one moment, so its own burst queues for longer than a timeout. The pole repeated its calls, and the gateways
+woke its standby, which is a pole too, and whose burst did the same. Only late datagrams from *controllers* were strain, so nothing held back.
+
+After the deploys, five things grew when the gateways were late, where the calm is 4,000 messages a second and the storm was 50,000:
+
+- Each gateway wanted all four plans, since no new one could serve it yet.
+- Late replies looked like silence, so it asked all four hosts for each plan.
+- It checked in faster for having no reply, up to 19,000 times a second in all.
+- Each new part called all its gateways every 70 ms, though they had not read their assignments yet.
+- The test plant read every socket before it sent anything, so its gateways were silent for seconds, and nobody told them that they were late.
+
+**Fix.** A node measures the queue. Four late replies in a row from gateways stretch its timeouts, and sixteen slow round trips strain it. Between a site and its gateways a timeout
+allows for the slowest recent round trip. An edge is thrifty if any host within its reach is strained. A strained node asks no standby while replies still come. A strained gateway
+wants only the newest plan and the one that its leases rest on, and checks in each 1.5 s. Calls to a gateway that may lack the plan back off, and a gateway that does not want a
+host gets nothing twice from it. The plant reads its sockets in turn for 2 ms at a time, and tells its gateways of the backlog.
+
+Timeouts of three times the mean on *every* link failed: a pole that was cut off, on links that hold packets back, then took up to 1.17 s to be replaced.
+
+**Cost.** Failover from a gateway is slower on a link that has lately queued: a timeout can be four times the mean round trip, where it was 1.5. A strained node takes
+700 ms, and twice the delay that it has seen, to give a dead host up. No format changed.
+
+**Test.** `a_link_that_has_been_filled_empties_again`, `a_strained_node_asks_no_standby_while_late_replies_are_still_coming`,
+`a_gateway_that_is_behind_wants_only_the_newest_plan_and_the_one_that_its_lease_rests_on`, `late_replies_from_gateways_stretch_timeouts…` and `a_slow_plant_reads_its_gateways_in_turn…`.
+On the full link, traffic comes back to 1.3 times that with no cap. After the deploys the plant is 2 s behind at worst, and has caught up within 5 s. That cost 5,189
+inverter-seconds in fail-safe, where it had cost 85,760 (one run each, on a busy machine).

@@ -1,0 +1,152 @@
+//! Readings stand still, so nothing but the links and the protocol can cause a fail-safe.
+
+use poletop_lakeshore::{Size, generate};
+use poletop_language::Grid;
+use poletop_record::{Record, Report};
+use poletop_scenario::{Conditions, ConditionsChange, Fault, Happening, PlantEvent, ProgramText, Request};
+
+use crate::outcome::Outcome;
+use crate::stage::{KILL, Stage, example, named, seconds};
+
+/// Each feeder is curtailed by its highest voltage.
+const BY_FEEDER: &str = "
+    table feeder(id; controller) at controller.
+    table bus(id; feeder, controller) at controller.
+    table inverter(id; bus, rated_kw: number) at bus.
+    input voltage(bus; pu: number) at bus.
+    output limit(inverter; kw: number) at inverter take min.
+    failsafe limit(I, 1.5) if inverter(I, _, _).
+    peak(F, max V) if voltage(B, V), bus(B, F, _).
+    limit(I, Rated * clamp(10 * (1.15 - V), 0, 1)) if peak(F, V), bus(B, F, _), inverter(I, B, Rated).";
+
+/// This makes the whole grid one scope.
+const AND_BY_TOTAL: &str = "
+    input power(inverter; kw: number) at inverter optional.
+    solar(sum P) if power(_, P).
+    limit(I, clamp(1000000 - Kw, 0, Rated)) if solar(Kw), inverter(I, _, Rated).";
+
+/// Each area has one feeder, which runs from its first substation controller over its poles. Each bus has an inverter.
+fn chains(areas: usize, substations: &str, poles: usize, buses_of_a_pole: usize) -> Grid {
+    let mut controller = "id,substation,kind\n".to_owned();
+    let mut feeder = "id,controller,base_kv,source_pu\n".to_owned();
+    let mut bus = "id,feeder,controller,load_kw,load_kvar\n".to_owned();
+    let mut line = "from_bus,to_bus,r_ohm,x_ohm\n".to_owned();
+    let mut inverter = "id,bus,rated_kw\n".to_owned();
+    for a in 1..=areas {
+        controller.extend(substations.chars().map(|letter| format!("s{a}{letter},s{a},substation\n")));
+        controller.extend((1..=poles).map(|pole| format!("p{a}x{pole},s{a},pole\n")));
+        feeder += &format!("f{a},s{a}a,4.16,1.02\n");
+        bus += &format!("f{a}b0,f{a},s{a}a,0,0\n");
+        for b in 1..=poles * buses_of_a_pole {
+            bus += &format!("f{a}b{b},f{a},p{a}x{},1,0.3\n", b.div_ceil(buses_of_a_pole));
+            line += &format!("f{a}b{},f{a}b{b},0.1,0.1\n", b - 1);
+            inverter += &format!("f{a}i{b},f{a}b{b},5\n");
+        }
+    }
+    let sheets = [("controller", controller), ("feeder", feeder), ("bus", bus), ("line", line), ("inverter", inverter)];
+    Grid::parse(sheets.map(|(table, text)| (table.to_owned(), text))).unwrap()
+}
+
+/// Both hops are standard links.
+fn still(grid: Grid, program: ProgramText, length: f64, seed: u64) -> Stage {
+    let mut stage = Stage::on(grid, program, length);
+    (stage.0.seed, stage.0.device_links, stage.0.trace) = (seed, Conditions::STANDARD, false);
+    stage.0.add(seconds(0.0), Happening::Plant(PlantEvent::Freeze { lasting: None }));
+    stage
+}
+
+fn rules(text: &str) -> ProgramText {
+    ProgramText { name: "still.rules".into(), text: text.into() }
+}
+
+/// Two of its poles have over 25 gateways each.
+fn lakeshore(length: f64, seed: u64) -> Stage {
+    still(generate(Size::of(12), 7).unwrap(), example("curtail"), length, seed)
+}
+
+fn simulate(stage: &Stage) -> Record {
+    poletop_sim::simulate(&stage.0, Default::default()).unwrap()
+}
+
+/// Of 24 inverters, over several draws of two minutes.
+fn share_in_failsafe(draws: u64, change: impl Fn(Stage) -> Stage) -> f64 {
+    let play = |seed| simulate(&change(still(chains(1, "abc", 4, 6), rules(BY_FEEDER), 120.0, seed)));
+    (1..=draws).map(|seed| play(seed).plant.totals.failsafe_inverter_s).sum::<f64>() / (draws * 24 * 120) as f64
+}
+
+/// A pole's link carries several times what a calm needs, but a burst to all its gateways queues for a few round trips.
+#[test]
+fn a_link_that_has_been_filled_empties_again() {
+    let late_packets = |pole_kbit_s, seed| {
+        let mut stage = lakeshore(36.0, seed);
+        (stage.0.sun, stage.0.device_links.pole_kbit_s) = (0.3, pole_kbit_s);
+        let change = ConditionsChange { delay_ms: Some(400.0), ..Default::default() };
+        let (buses, controllers, lasting) = (Vec::new(), Vec::new(), Some(seconds(3.0)));
+        let slow = PlantEvent::Field { buses, controllers, fault: Fault::Links(change), lasting };
+        stage.0.add(seconds(4.0), Happening::Plant(slow));
+        let Outcome { record, verdict } = Outcome::of(&stage.0);
+        let report = Report::new(&record, verdict.violations, verdict.checked);
+        report.controller.packets_by_second[12..].iter().map(|&packets| packets as f64).sum::<f64>()
+    };
+    let [free, capped] = [None, Some(256.0)].map(|cap| (1..=3).map(|seed| late_packets(cap, seed)).sum::<f64>());
+    assert!(capped < 2.0 * free, "{capped} packets, against {free} with no cap");
+}
+
+#[test]
+fn packets_that_are_held_back_on_both_hops_wake_standbys_but_end_no_lease() {
+    for seed in 1..=2 {
+        let mut stage = lakeshore(60.0, seed);
+        let held_back = Conditions { reorder: 0.2, duplicate: 0.1, ..Conditions::STANDARD };
+        (stage.0.links, stage.0.device_links) = (held_back, held_back);
+        Outcome::of(&stage.0);
+    }
+}
+
+/// The benchmark allows as much on harsh links. No design can allow none.
+const RUNS_OF_LOSS: f64 = 0.0025;
+
+#[test]
+fn harsh_links_to_gateways_seldom_end_a_lease() {
+    let share = share_in_failsafe(6, |mut stage| {
+        stage.0.device_links = Conditions::HARSH;
+        stage
+    });
+    assert!(share < RUNS_OF_LOSS, "{share}");
+}
+
+#[test]
+fn short_pauses_end_no_more_leases_on_harsh_links() {
+    let share = share_in_failsafe(6, |mut stage| {
+        stage.0.links = Conditions::HARSH;
+        let pole = |turn: u32| named(&[format!("p1x{}", turn % 4 + 1)]);
+        (0..120).fold(stage, |stage, turn| stage.fault(turn.into(), Fault::Pause, pole(turn), 0.05))
+    });
+    assert!(share < RUNS_OF_LOSS, "{share}");
+}
+
+#[test]
+fn a_tree_of_six_hops_keeps_its_leases() {
+    let stage = still(chains(66, "a", 2, 1), rules(&[BY_FEEDER, AND_BY_TOTAL].concat()), 40.0, 1);
+    assert!(stage.slices().iter().flat_map(|slice| &slice.parts).any(|part| part.depth == 3));
+    Outcome::of(&stage.0).assert_no_failsafe();
+}
+
+#[test]
+fn a_standby_that_is_dropped_and_restored_serves_again() {
+    let mut stage = lakeshore(16.0, 1).fault(2.0, KILL, named(&["p4"]), 14.0);
+    let (grid, mut larger) = (stage.0.grid.clone(), stage.0.grid.clone());
+    let controllers = poletop_scenario::cells(&grid, "controller", ["id", "substation", "kind"]);
+    let rows: String = controllers.iter().map(|row| row.join(",") + "\n").collect();
+    let sheet = format!("id,substation,kind\n{rows}p20,s1,pole\np21,s1,pole\n");
+    larger.sheets.extend(Grid::parse([("controller".to_owned(), sheet)]).unwrap().sheets);
+    for (at, grid) in [(5.0, larger), (6.0, grid)] {
+        let deploy = Request::Deploy { program: example("curtail"), grid: Some(grid), leave: Default::default() };
+        stage = stage.ask(at, deploy);
+    }
+    let outcome = Outcome::with_nothing_to_converge(&stage.0, Default::default());
+    outcome.assert_all_saved();
+    for inverter in outcome.inverters("controller", "p4") {
+        let last = outcome.writes("limit", inverter).last().unwrap();
+        assert!(last.source == poletop_record::Source::Rule && outcome.seconds(last.at) < 11.0, "{last:?}");
+    }
+}
