@@ -13,4 +13,5 @@ or a row is in doubt, and a new metric counts the readings that a feeder's figur
 
 **Cost.** An alarm can outlast its cause, if another sensor that could affect it has died meanwhile.
 
-**Test.** `an_alarm_is_not_cleared_by_the_silence_of_a_sensor_that_it_could_rest_on`. `voltage_alarm_clears_when_its_sensor_dies` says OK.
+**Test.** `an_alarm_is_not_cleared_by_the_silence_of_a_sensor_that_it_could_rest_on` and `an_inverter_whose_limit_cannot_be_written_is_not_known_to_obey_it`.
+`voltage_alarm_clears_when_its_sensor_dies` says OK.

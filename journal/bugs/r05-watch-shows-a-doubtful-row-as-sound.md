@@ -4,7 +4,7 @@
 
 **Found by** a review.
 
-**Cause.** The answer listed the doubtful rows, and only `--json` printed them. The list also lacked three kinds, which SCADA therefore served as valid: rows behind a fault
+**Cause.** The answer listed the doubtful rows, and only `--json` printed them. The list also lacked three kinds, which SCADA therefore served as valid, as a tester also found: rows behind a fault
 in a rule, rows behind a reading that is out of its range, and a setpoint that is only presumed because its gateway is silent.
 
 **Fix.** `watch` marks each doubtful row, and names the keys of those that may be wrongly absent. The list has all three kinds. The console says "presumed" of such a setpoint, and marks

@@ -127,6 +127,13 @@ pub enum Role {
 }
 
 impl Relation {
+    /// Whether these are the values of a reading of this input, each within its range. If not, the reading is missing.
+    pub fn admits(&self, values: &[Number]) -> bool {
+        let mut columns = self.columns[1..].iter().zip(values);
+        1 + values.len() == self.columns.len()
+            && columns.all(|(it, &value)| it.range.is_none_or(|range| range.contains(value)))
+    }
+
     pub fn is_state(&self) -> bool {
         matches!(self.role, Role::State { .. } | Role::Timer)
     }

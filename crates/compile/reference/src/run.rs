@@ -52,13 +52,8 @@ impl<'p> Reference<'p> {
             let Kind::Input { optional } = relation.kind else { continue };
             let table = Arc::make_mut(&mut derivation.tables[input]);
             let heard = readings.inputs.get(&relation.name);
-            let fits = |values: &&Vec<Number>| {
-                let mut columns = relation.columns[1..].iter().zip(*values);
-                1 + values.len() == relation.columns.len()
-                    && columns.all(|(column, &value)| column.range.is_none_or(|range| range.contains(value)))
-            };
             for device in self.devices(input) {
-                match heard.and_then(|heard| heard.get(device)).filter(fits) {
+                match heard.and_then(|heard| heard.get(device)).filter(|values| relation.admits(values)) {
                     Some(values) => table.insert(
                         [Cell::Text(device)].into_iter().chain(values.iter().copied().map(Cell::Number)).collect(),
                     ),

@@ -38,12 +38,14 @@ pub fn run(shared: &Shared) {
     let (mut cursors, mut unfolded): (Cursors, BTreeSet<Date>) = (shared.store.recall(CURSORS), BTreeSet::new());
     // A crash may have left the last dates unfolded.
     unfolded.extend(shared.store.dates().unwrap_or_default().into_iter().rev().take(2));
-    let mut enrolled = None;
+    let (mut enrolled, mut owes_upkeep) = (None, false);
     for round in 0.. {
         let mut outcome = collect(shared, &mut cursors, &mut unfolded, &mut enrolled);
         // This comes even after a failure, since it may be what frees the disk.
-        if round % UPKEEP_EVERY == 0 {
-            outcome = outcome.and(upkeep(shared, &mut unfolded));
+        if round % UPKEEP_EVERY == 0 || owes_upkeep {
+            let kept_up = upkeep(shared, &mut unfolded);
+            owes_upkeep = kept_up.is_err();
+            outcome = outcome.and(kept_up);
         }
         let error = outcome.err().map(|error| format!("{error:#}"));
         error.iter().for_each(|error| tracing::warn!("cannot record history: {error}"));

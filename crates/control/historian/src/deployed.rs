@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock, Mutex};
 use anyhow::{Result, anyhow};
 use poletop_inspect::Prepared;
 use poletop_inspect::api::{Cell, Table};
-use poletop_language::{Gateways, Grid, Kind, Program, Relation, Sheet};
+use poletop_language::{Gateways, Grid, Kind, Program, Sheet};
 use poletop_operator::{Client, Status};
 use rustc_hash::FxHashMap;
 
@@ -86,9 +86,20 @@ impl Deployed {
         *self.place(table, id).gateway == *gateway || self.moves.had(gateway, table, id, time)
     }
 
-    /// Of a device of an input or an output.
-    pub fn place_of(&self, relation: &Relation, id: &str) -> &Place {
-        self.place(relation.device_table().map_or("", |table| &self.prepared.program().relations[table].name), id)
+    /// The table of the devices of an input or an output. The usual inputs are read even if the program has none.
+    pub fn table_of(&self, relation: &str) -> &str {
+        let program = self.prepared.program();
+        match program.relation_named(relation).and_then(|id| program.relations[id].device_table()) {
+            Some(table) => &program.relations[table].name,
+            None if relation == "voltage" => "bus",
+            None if relation == "power" => CUSTOMERS,
+            None => "",
+        }
+    }
+
+    /// The ids of a table, each with its place.
+    pub fn places(&self, table: &str) -> impl Iterator<Item = (&str, &Place)> + use<'_> {
+        self.places.get(table).into_iter().flatten().map(|(id, place)| (id.as_str(), place))
     }
 
     pub fn place(&self, table: &str, id: &str) -> &Place {
@@ -98,7 +109,7 @@ impl Deployed {
 
     /// Each with its feeder.
     pub fn customers(&self) -> impl Iterator<Item = (&str, Option<&str>)> {
-        self.places.get(CUSTOMERS).into_iter().flatten().map(|(id, place)| (id.as_str(), place.feeder.as_deref()))
+        self.places(CUSTOMERS).map(|(id, place)| (id, place.feeder.as_deref()))
     }
 
     pub fn has_device(&self, id: &str) -> bool {

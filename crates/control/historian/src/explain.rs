@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use poletop_inspect::api::Variable;
 use poletop_language::{Kind, Number, Readings, Relation, RelationId, RuleId};
-use poletop_protocol::history::{Control, InputName, InputSummary, OutputSummary};
+use poletop_protocol::history::{Control, InputName, InputSummary, OutputSummary, Spread};
 use poletop_protocol::report::is_clock;
 use poletop_reference::{Explanation, Reference};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -22,6 +22,8 @@ const UNTRUSTED: &str = "its controller had no value that it could trust";
 
 /// By output, and then by device.
 type Reasons = BTreeMap<String, FxHashMap<String, Reason>>;
+
+type Summaries<'a> = Vec<(&'a InputName, &'a InputSummary)>;
 
 enum Reason {
     Explained(Explanation),
@@ -61,8 +63,8 @@ struct Evidence<'a> {
     unbuilt: &'a FxHashSet<&'a str>,
     /// By gateway, the periods that ended with the minute.
     periods: FxHashMap<&'a str, Vec<&'a Opened<'a>>>,
-    /// By gateway, input and device, the last of those periods' summaries, and whether any of them has a gap.
-    summaries: FxHashMap<(&'a str, &'a str, &'a str), (&'a InputName, &'a InputSummary, bool)>,
+    /// By gateway, input and device, the summaries in those periods. The last is the latest.
+    summaries: FxHashMap<(&'a str, &'a str, &'a str), Summaries<'a>>,
 }
 
 pub struct Replay<'d> {
@@ -77,10 +79,9 @@ impl<'a> Evidence<'a> {
         let mut evidence = Evidence { deployed, unbuilt, periods, summaries };
         for opened in opened.iter().filter(|it| it.source.is_aligned) {
             evidence.periods.entry(&opened.source.gateway).or_default().push(opened);
-            for (name, summary) in opened.inputs() {
+            for (name, summary) in opened.inputs().filter(|(it, _)| *it.device.table == *deployed.table_of(&it.name)) {
                 let key = (&*opened.source.gateway, &*name.name, &*name.device.id);
-                let had_gap = evidence.summaries.get(&key).is_some_and(|&(.., has_gap)| has_gap);
-                evidence.summaries.insert(key, (name, summary, had_gap || summary.has_gap));
+                evidence.summaries.entry(key).or_default().push((name, summary));
             }
         }
         evidence
@@ -91,8 +92,8 @@ impl<'a> Evidence<'a> {
         let absent = if self.unbuilt.contains(gateway) { Lack::Missing } else { Lack::Unrecorded };
         let periods = self.periods.get(gateway).ok_or(absent)?;
         let values = match self.summaries.get(&(gateway, &*input.name, device)) {
-            Some((.., true)) if moment == Moment::Worst => None,
-            Some((name, summary, _)) => summary.last.as_ref().and_then(|last| pick(input, &name.columns, last)),
+            Some(all) if moment == Moment::Worst && !all.iter().all(|&(name, it)| is_unbroken(input, name, it)) => None,
+            Some(all) => all.last().and_then(|(name, summary)| pick(input, &name.columns, summary.last.as_ref()?)),
             None if is_clock(&input.name) => {
                 periods.last().and_then(|it| pick(input, &["day", "hour"], &it.period.calendar?))
             }
@@ -110,7 +111,7 @@ impl<'a> Evidence<'a> {
             let Kind::Input { optional } = input.kind else { continue };
             let by_device = readings.inputs.entry(input.name.clone()).or_default();
             for (device, ..) in prepared.devices(id) {
-                let gateway = &self.deployed.place_of(input, device).gateway;
+                let gateway = &self.deployed.place(self.deployed.table_of(&input.name), device).gateway;
                 match self.reading(input, device, gateway, moment) {
                     Ok(values) => _ = by_device.insert(device.clone(), values),
                     Err(Lack::Missing | Lack::CutOff) if optional => {}
@@ -138,6 +139,15 @@ impl<'a> Evidence<'a> {
             outputs.map(|(id, output)| (output.name.clone(), of_output(id))).collect()
         })
     }
+}
+
+/// Whether the program had the reading throughout: with no gap, with all its columns, and within its range.
+fn is_unbroken(input: &Relation, name: &InputName, summary: &InputSummary) -> bool {
+    let admits = |extreme: fn(&Spread) -> Number| {
+        let values: Vec<_> = summary.spreads.iter().map(extreme).collect();
+        pick(input, &name.columns, &values).is_some_and(|values| input.admits(&values))
+    };
+    !summary.has_gap && (summary.spreads.is_empty() || admits(|it| it.least) && admits(|it| it.most))
 }
 
 fn pick(input: &Relation, columns: &[impl AsRef<str>], values: &[Number]) -> Option<Vec<Number>> {

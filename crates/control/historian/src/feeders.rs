@@ -4,7 +4,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use poletop_inspect::api::{Cell, Devices, Table};
-use poletop_language::Relation;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::deployed::{Deployed, Place};
@@ -84,7 +83,7 @@ pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Fig
         }
     }
     for (input, id) in unread(deployed, devices) {
-        feeders.entry(feeder(deployed.place_of(input, id))).or_default().missing_readings += 1;
+        feeders.entry(feeder(deployed.place(deployed.table_of(input), id))).or_default().missing_readings += 1;
     }
     for figures in feeders.values_mut() {
         figures.failsafes.sort();
@@ -93,19 +92,19 @@ pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Fig
     feeders
 }
 
-/// The devices of each input that have no reading.
-pub fn unread<'d>(deployed: &'d Deployed, devices: &Devices) -> Vec<(&'d Relation, &'d str)> {
-    let read = devices.readings.iter().flat_map(|table| rows(deployed, table).map(|(id, ..)| (&*table.name, id)));
-    let (read, relations) = (FxHashSet::from_iter(read), &deployed.prepared.program().relations);
-    let all = deployed.prepared.all_devices().map(|device| (&relations[device.relation], &**device.id));
-    all.filter(|(relation, id)| relation.kind.is_input() && !read.contains(&(&*relation.name, *id))).collect()
+/// The readings that are missing, by input and device.
+pub fn unread<'a>(deployed: &'a Deployed, devices: &'a Devices) -> Vec<(&'a str, &'a str)> {
+    let of_input = |table: &'a Table| {
+        let read = FxHashSet::from_iter(rows(deployed, table).map(|(id, ..)| id));
+        let all = deployed.places(deployed.table_of(&table.name));
+        all.filter(move |(id, _)| !read.contains(id)).map(|(id, _)| (table.name.as_str(), id))
+    };
+    devices.readings.iter().flat_map(of_input).collect()
 }
 
 /// Each row with its device's id and place.
 fn rows<'a>(deployed: &'a Deployed, table: &'a Table) -> impl Iterator<Item = (&'a str, &'a Place, &'a [Cell])> {
-    let program = deployed.prepared.program();
-    let of_devices = program.relation_named(&table.name).and_then(|id| program.relations[id].device_table());
-    let kind = of_devices.map_or("", |id| &program.relations[id].name);
+    let kind = deployed.table_of(&table.name);
     table.rows.iter().filter_map(move |row| match row.first()? {
         Cell::Text(id) => Some((id.as_str(), deployed.place(kind, id), &row[..])),
         Cell::Number(_) => None,
@@ -118,8 +117,8 @@ fn numbers<'a>(
     name: &str,
     column: &str,
 ) -> impl Iterator<Item = (&'a str, &'a Place, f64)> {
-    let table = tables.iter().find(|table| table.name == name);
-    let found = table.and_then(|table| Some((table, table.columns.iter().position(|it| it == column)?)));
+    let mut named = tables.iter().filter(|table| table.name == name);
+    let found = named.find_map(|table| Some((table, table.columns.iter().position(|it| it == column)?)));
     found.into_iter().flat_map(move |(table, at)| {
         rows(deployed, table).filter_map(move |(id, place, row)| match row.get(at)? {
             Cell::Number(value) => Some((id, place, *value)),

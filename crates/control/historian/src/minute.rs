@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::deployed::Deployed;
 use crate::explain::{self, Replay};
-use crate::store::{Batch, DeviceRow, FeederRow, SetpointRow, Time};
+use crate::store::{Batch, CUSTOMERS, DeviceRow, FeederRow, SetpointRow, Time};
 
 /// One period of one gateway. It stays encoded until its minute's turn, since an hour of a large grid may be waiting.
 #[derive(Serialize, Deserialize)]
@@ -71,11 +71,30 @@ struct Device<'o> {
 }
 
 impl Device<'_> {
-    /// With the seconds that it covers.
-    fn spread(&self, input: &str, column: &str) -> Option<(Spread, f64)> {
-        let (name, summary) = self.inputs.iter().find(|(name, _)| *name.name == *input)?;
-        let spread = summary.spreads.get(name.columns.iter().position(|it| **it == *column)?)?;
-        Some((*spread, seconds(summary.covered_ms)))
+    /// Of some columns of an input, over each part of the period in which it had them all, with the seconds of that part.
+    fn spreads<const N: usize>(&self, input: &str, columns: [&str; N]) -> Vec<([Spread; N], f64)> {
+        let part = |(name, summary): &(&InputName, &InputSummary)| {
+            let spread = |column| summary.spreads.get(name.columns.iter().position(|it| &**it == column)?).copied();
+            let spreads: Vec<_> = columns.into_iter().map(spread).collect::<Option<_>>()?;
+            Some((spreads.try_into().ok()?, seconds(summary.covered_ms)))
+        };
+        self.inputs.iter().filter(|(name, _)| *name.name == *input).filter_map(part).collect()
+    }
+
+    /// The lowest and the highest.
+    fn voltages(&self) -> Option<(f64, f64)> {
+        let parts = self.spreads("voltage", ["pu"]).into_iter().map(|([it], _)| (it.least.to_f64(), it.most.to_f64()));
+        parts.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)))
+    }
+
+    /// The kWh of a power that follows from the means of some columns, with the seconds for which it was known.
+    fn energy<const N: usize>(&self, columns: [&str; N], kw: impl Fn([f64; N]) -> f64) -> Option<(f64, f64)> {
+        let kwh = |(spreads, s): ([Spread; N], f64)| (kw(spreads.map(|it| it.mean.to_f64())) * s / 3_600.0, s);
+        self.spreads("power", columns).into_iter().map(kwh).reduce(|one, other| (one.0 + other.0, one.1 + other.1))
+    }
+
+    fn mean_kw(&self, column: &str) -> Option<f64> {
+        self.energy([column], |[kw]| kw).filter(|&(_, s)| s > 0.0).map(|(kwh, s)| kwh * 3_600.0 / s)
     }
 }
 
@@ -122,11 +141,9 @@ fn add_rows(
     let (devices, source) = (opened.devices(), opened.source);
     for (&(table, id), device) in &devices {
         let place = deployed.place(table, id);
-        let at_its_bus = || devices.get(&("bus", place.bus.as_deref()?))?.spread("voltage", "pu");
-        let voltage = device.spread("voltage", "pu").or_else(at_its_bus).map(|(spread, _)| spread);
-        let mean = |column| device.spread("power", column).map(|(spread, _)| spread.mean.to_f64());
-        let (kw, available_kw) = (mean("kw"), mean("available_kw"));
-        let metered_s = device.spread("power", "kw").map_or(0.0, |(_, seconds)| seconds);
+        let voltages = device.voltages().or_else(|| devices.get(&("bus", place.bus.as_deref()?))?.voltages());
+        let (energy_kwh, metered_s) = device.energy(["kw"], |[kw]| kw).unzip();
+        let lost = device.energy(["kw", "available_kw"], |[kw, available]| (available - kw).max(0.0));
         let row = DeviceRow {
             time,
             began: Some(Time(opened.period.began_ms.saturating_add(source.page.to_unix_ms))),
@@ -134,11 +151,11 @@ fn add_rows(
             kind: table.to_owned(),
             device: id.to_owned(),
             feeder: place.feeder.as_deref().map(str::to_owned),
-            metered_s,
-            energy_kwh: kw.map(|kw| kw * metered_s / 3_600.0),
-            lost_kwh: kw.zip(available_kw).map(|(kw, available)| (available - kw).max(0.0) * metered_s / 3_600.0),
-            lowest_pu: voltage.map(|it| it.least.to_f64()),
-            highest_pu: voltage.map(|it| it.most.to_f64()),
+            metered_s: metered_s.unwrap_or(0.0),
+            energy_kwh,
+            lost_kwh: lost.map(|(kwh, _)| kwh),
+            lowest_pu: voltages.map(|(lowest, _)| lowest),
+            highest_pu: voltages.map(|(_, highest)| highest),
             failsafe_s: device.outputs.iter().map(|(_, it)| failsafe_s(it)).fold(0.0, f64::max),
             gateway: source.gateway.to_string(),
             boot: source.page.boot.into(),
@@ -151,7 +168,8 @@ fn add_rows(
         }
         if let Some(feeder) = &row.feeder {
             let limit_kw = device.outputs.iter().find(|it| it.0 == "limit").map(|it| it.1.values.mean.to_f64());
-            let [output_kw, available_kw, limit_kw] = [kw, available_kw, limit_kw].map(|it| it.filter(|_| is_last));
+            let [output_kw, available_kw, limit_kw] = [device.mean_kw("kw"), device.mean_kw("available_kw"), limit_kw]
+                .map(|it| it.filter(|_| is_last && table == CUSTOMERS));
             let (lowest_pu, highest_pu) = (row.lowest_pu, row.highest_pu);
             let first = || FeederRow {
                 time,

@@ -48,6 +48,7 @@ pub fn run(shared: &Shared) {
             findings.of_historian("collect", message);
         }
         drop(seen);
+        findings.of_damage(&shared.store.damaged());
         log_error
             .into_iter()
             .for_each(|error| findings.of_historian("log", format!("Alarms are not being logged: {error:#}")));
@@ -76,7 +77,7 @@ fn look(
     let deployed = shared.deployments.refresh(&shared.client, &shared.store, status)?;
     let views = deployed.prepared.program().relations.iter().enumerate().filter(|(_, it)| it.role == Role::Alarm);
     let (sites, devices, views) = std::thread::scope(|threads| {
-        let (sites, devices) = (threads.spawn(|| client.sites()), threads.spawn(|| client.devices(None)));
+        let (sites, devices) = (threads.spawn(|| client.sites()), threads.spawn(|| client.all_devices()));
         let views: Vec<_> = views.map(|(id, view)| threads.spawn(move || (id, client.rows(&view.name, &[])))).collect();
         let views: Vec<_> = views.into_iter().map(|view| view.join().expect("a call does not panic")).collect();
         (sites.join().expect("a call does not panic"), devices.join().expect("a call does not panic"), views)
@@ -106,8 +107,7 @@ fn look(
 
 /// If the file cannot be written, a restart takes each reading for newly lost, which clears no alarm.
 fn note_unread(shared: &Shared, unread: &mut Unread, deployed: &Deployed, devices: &Devices) {
-    let lacking = feeders::unread(deployed, devices).into_iter().map(|(input, device)| (input.name.as_str(), device));
-    let next = unread.then(now_ms(), lacking);
+    let next = unread.then(now_ms(), feeders::unread(deployed, devices));
     if next != *unread {
         shared.store.remember(Unread::FILE, &next).ok();
         *unread = next;

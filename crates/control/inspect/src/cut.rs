@@ -112,7 +112,7 @@ impl Cut {
 
     /// Each input that could matter to the part at `subject` is either in the cut or missing from it.
     pub fn open(&self, world: &World, scope: &Scope, subject: Position) -> Opened {
-        let mut opened = Opened::default();
+        let (program, mut opened) = (world.in_force.program(), Opened::default());
         for (&position, node) in &scope.nodes {
             let deepest = scope.meeting_depth(position, subject);
             for (place, (gateway, inputs)) in node.gateways.iter().enumerate() {
@@ -121,6 +121,8 @@ impl Cut {
                     let step = self.step(position, wanted.lane);
                     let frame = step.and_then(|step| step.gateways.get(place)?.as_ref());
                     let values = frame.and_then(|(_, rows)| numbers(split_readings(rows, widths()).nth(at)??));
+                    let id = program.relation_named(&wanted.name);
+                    let values = values.filter(|values| id.is_none_or(|id| program.relations[id].admits(values)));
                     let (input, device) = (wanted.name.to_string(), wanted.device.id.to_string());
                     let site = world.name(node.site);
                     let Some((&(age_ms, _), values)) = frame.zip(values) else {
@@ -133,7 +135,7 @@ impl Cut {
                     opened.readings.push(Reading { input, device, site, values: named, age_ms });
                     let reading =
                         poletop_protocol::report::Reading { device: wanted.device.id.clone(), age_ms, values };
-                    if let Some(id) = world.in_force.program().relation_named(&wanted.name) {
+                    if let Some(id) = id {
                         opened.live.0.entry(id).or_default().push(reading);
                     }
                 }

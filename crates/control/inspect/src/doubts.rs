@@ -1,7 +1,6 @@
 //! Which devices an answer needs, and which of its rows are in doubt because some of them were not heard.
 
 use poletop_language::{Kind, Relation, RelationId};
-use poletop_protocol::report::Reading;
 use poletop_reference::Outline;
 use rustc_hash::FxHashSet;
 
@@ -32,8 +31,7 @@ pub fn devices_behind<'w>(prepared: &'w Prepared, id: RelationId, keys: &Keys) -
     })
 }
 
-/// The readings of `devices` that cannot be done without: their site was not heard, or they are required. One that is
-/// outside its declared range is no reading.
+/// The readings of `devices` that cannot be done without: their site was not heard, or they are required.
 pub fn lacking<'w>(
     prepared: &Prepared,
     devices: &[Device<'w>],
@@ -41,19 +39,12 @@ pub fn lacking<'w>(
     live: &Live,
 ) -> Vec<(RelationId, &'w str)> {
     let (relations, unheard) = (&prepared.program().relations, FxHashSet::from_iter(picture.unheard()));
-    let all = live.0.iter().flat_map(|(&id, all)| all.iter().map(move |reading| (id, reading)));
-    let read: FxHashSet<_> =
-        all.filter(|(id, it)| is_in_range(&relations[*id], it)).map(|(id, it)| (id, &*it.device)).collect();
+    let read: FxHashSet<_> = live.0.iter().flat_map(|(&id, all)| all.iter().map(move |it| (id, &*it.device))).collect();
     let is_lacking = |it: &&Device| {
         let Kind::Input { optional } = relations[it.relation].kind else { return false };
         (!optional || unheard.contains(&it.site)) && !read.contains(&(it.relation, &**it.id))
     };
     devices.iter().filter(is_lacking).map(|it| (it.relation, &**it.id)).collect()
-}
-
-fn is_in_range(input: &Relation, reading: &Reading) -> bool {
-    let mut columns = input.columns[1..].iter().zip(&reading.values);
-    columns.all(|(column, &value)| column.range.is_none_or(|range| range.contains(value)))
 }
 
 pub fn doubtful_readings(lacking: &[(RelationId, &str)]) -> Doubtful {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use poletop_controller::inspect::Question;
 use poletop_language::{Readings, RelationId};
 use poletop_plan::NodeId;
-use poletop_protocol::report::Reading;
+use poletop_protocol::report::{Reading, Report};
 
 use crate::Inspector;
 use crate::api::Freshness;
@@ -23,6 +23,15 @@ pub struct Device<'w> {
 }
 
 impl Prepared {
+    /// The reading that this program would get from a gateway that reports this. One that is out of its range is missing.
+    pub fn reading(&self, report: &Report, input: RelationId, device: &Arc<str>) -> Option<Reading> {
+        let relations = &self.program().relations;
+        let (input, table) = (&relations[input], &relations[relations[input].device_table()?].name);
+        let reading =
+            report.reading(&input.name, (table, device), input.columns[1..].iter().map(|it| it.name.as_str()));
+        reading.filter(|reading| input.admits(&reading.values))
+    }
+
     pub fn all_devices(&self) -> impl Iterator<Item = Device<'_>> {
         let of =
             |relation| self.devices(relation).map(move |(id, site, gateway)| Device { relation, id, site, gateway });
@@ -72,7 +81,7 @@ impl Inspector {
             let of_idle = || world.sites[site].label.hosts.iter().find_map(|host| asked.get(host)?.report(gateway));
             let Some(Told { report, asked, .. }) = picture.report(site, gateway).or_else(of_idle) else { continue };
             let input = &relations[relation];
-            let reading = report.reading(&input.name, id, input.columns[1..].iter().map(|column| column.name.as_str()));
+            let reading = prepared.reading(report, relation, id);
             // A state that only this program declares would begin at its starts.
             let is_new = || input.is_state() && world.in_force.program().relation_named(&input.name).is_none();
             let starts = || input.columns[1..].iter().filter_map(|column| column.start).collect();

@@ -1,13 +1,15 @@
 //! The rows of any relation, and of all the devices at once.
 
+use itertools::Itertools;
 use poletop_keeper::Snapshot;
-use poletop_language::Kind;
+use poletop_language::{Kind, Program, Relation, RelationId};
 
 use crate::api::{Devices, Freshness, GridModel, Relations, Rows};
 use crate::doubts::{devices_behind, doubtful_readings, doubtful_setpoints, kind_to_show, lacking};
-use crate::readings::Live;
+use crate::readings::{Device, Live};
 use crate::selection::{Keys, members};
 use crate::tables::{describe, dropped_table, evaluated_table, readings_table, setpoints_table, sheet_table};
+use crate::world::Prepared;
 use crate::{Error, Inspector};
 
 impl Inspector {
@@ -26,7 +28,7 @@ impl Inspector {
             None => Err(Error::unknown("file in the grid model called", name, names())),
         };
         let wanted: Vec<_> = only.map_or_else(|| names().collect(), |only| only.split(',').collect());
-        let tables = itertools::Itertools::unique(wanted.into_iter()).map(table).collect::<Result<_, _>>()?;
+        let tables = wanted.into_iter().unique().map(table).collect::<Result<_, _>>()?;
         Ok(GridModel { revision: world.revision.0, tables })
     }
 
@@ -67,8 +69,8 @@ impl Inspector {
         Ok(Rows { not_current: None, revision, table, doubtful, bad_keys: key.bad, freshness })
     }
 
-    /// `of` is `TABLE:ID`.
-    pub fn devices(&self, snapshot: &Snapshot, of: Option<&str>) -> Result<Devices, Error> {
+    /// `of` is `TABLE:ID`. With `undeclared`, the readings have the usual inputs even if the program does not.
+    pub fn devices(&self, snapshot: &Snapshot, of: Option<&str>, undeclared: bool) -> Result<Devices, Error> {
         let world = self.world(snapshot)?;
         let (prepared, program) = (&world.in_force, world.in_force.program());
         let mut devices: Vec<_> = prepared.all_devices().collect();
@@ -82,7 +84,14 @@ impl Inspector {
         let dropped = world.dropped.iter();
         let dropped =
             dropped.map(|it| dropped_table(&world, it, |id| is_wanted(program.relation_named(&it.table), id)));
-        let picture = self.survey(&world, devices.iter().map(|device| device.site));
+        let usual = undeclared.then(|| world.usual()).flatten();
+        let extra = usual.map_or(Vec::new(), |usual| undeclared_devices(program, usual, is_wanted));
+        let picture = self.survey(&world, devices.iter().chain(&extra).map(|device| device.site));
+        let extra_tables = usual.into_iter().flat_map(|usual| {
+            let live = self.read(&picture, usual, &extra);
+            let inputs = extra.iter().map(|device| device.relation).dedup();
+            inputs.map(|id| readings_table(usual.program(), id, &picture, &extra, &live)).collect::<Vec<_>>()
+        });
         let live: Live = self.read(&picture, prepared, &devices);
         let of_kind = |is: fn(Kind) -> bool| program.relations.iter().enumerate().filter(move |(_, it)| is(it.kind));
         Ok(Devices {
@@ -90,6 +99,7 @@ impl Inspector {
             revision: world.revision.0,
             readings: of_kind(Kind::is_input)
                 .map(|(id, _)| readings_table(program, id, &picture, &devices, &live))
+                .chain(extra_tables)
                 .collect(),
             setpoints: of_kind(Kind::is_output)
                 .filter(|(_, output)| output.has_setpoints())
@@ -99,4 +109,22 @@ impl Inspector {
             freshness: live.freshness(&picture),
         })
     }
+}
+
+/// The devices of those usual inputs that the program does not declare with that column. `is_wanted` takes one of the
+/// program's own tables, and an id.
+fn undeclared_devices<'u>(
+    program: &Program,
+    usual: &'u Prepared,
+    is_wanted: impl Fn(Option<RelationId>, &str) -> bool,
+) -> Vec<Device<'u>> {
+    let relations = &usual.program().relations;
+    let is_declared = |input: &Relation| {
+        let own = program.relation_named(&input.name).map(|id| &program.relations[id]);
+        own.is_some_and(|own| own.kind.is_input() && own.columns.iter().any(|it| it.name == input.columns[1].name))
+    };
+    let own_table = |input: &Relation| program.relation_named(&relations[input.device_table()?].name);
+    let is_extra =
+        |it: &Device| !is_declared(&relations[it.relation]) && is_wanted(own_table(&relations[it.relation]), it.id);
+    usual.all_devices().filter(is_extra).collect()
 }

@@ -50,7 +50,9 @@ fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
         None => SiteState::Idle,
     };
     let unread = gateways.iter().flat_map(|&(gateway, report)| {
-        let read = move |it: &Input| report?.reading(&it.name, &it.device.id, it.columns.iter().map(|name| &**name));
+        let read = move |it: &Input| {
+            world.in_force.reading(report?, world.in_force.program().relation_named(&it.name)?, &it.device.id)
+        };
         gateway.inputs.iter().filter(move |(input, _)| read(input).is_none())
     });
     let silent_gateways = || site.gateways.iter().filter(|gateway| picture.is_silent(index, gateway.id));

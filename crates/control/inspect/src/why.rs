@@ -166,7 +166,9 @@ impl Subject<'_> {
         let relation = program.relation_named(name).map(|id| &program.relations[id]);
         let columns = || relation.iter().flat_map(|it| &it.columns[1..]).map(|column| column.name.as_str());
         let reported = report.and_then(|report| self.output.reported(report));
-        let row = report.filter(|_| self.output.is_state()).and_then(|it| it.reading(name, device, columns()));
+        let row = report
+            .filter(|_| self.output.is_state())
+            .and_then(|it| self.world.in_force.reading(it, program.relation_named(name)?, device));
         let command = reported.and_then(|it| it.obeyed.as_ref()).map(|obeyed| split_command(&obeyed.command));
         Account {
             output: name.to_string(),

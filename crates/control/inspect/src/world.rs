@@ -13,6 +13,12 @@ use crate::Error;
 use crate::api::{Setpoint, Source};
 use crate::scope::{Position, Scope};
 
+/// The readings that the control room watches, whatever the program in force reads.
+const USUAL_INPUTS: &str = "table bus(id; controller) at controller.
+table inverter(id; bus) at bus.
+input voltage(bus; pu: number) at bus optional.
+input power(inverter; kw: number) at inverter optional.";
+
 /// An index into [`World::sites`], and a row of `controller.csv`.
 pub type SiteIndex = usize;
 /// The name of an input or output, and a device's id.
@@ -23,6 +29,7 @@ pub struct World {
     pub grid: Grid,
     pub in_force: Prepared,
     shadow: OnceLock<Result<Prepared, Error>>,
+    usual: OnceLock<Option<Prepared>>,
     pub sites: Vec<Site>,
     by_id: FxHashMap<SiteId, SiteIndex>,
     pub scopes: BTreeMap<PlanName, Scope>,
@@ -155,9 +162,9 @@ impl World {
 
     pub fn new(revision: Revision, program: Program, grid: Grid, slices: Vec<Slice>) -> Result<World, Diagnostics> {
         let in_force = Prepared::on(program, &grid)?;
-        let (shadow, sites, by_id, scopes, dropped) = Default::default();
+        let (shadow, usual, sites, by_id, scopes, dropped) = Default::default();
         let unwritable = unwritable(in_force.program(), &grid);
-        let mut world = World { revision, grid, in_force, shadow, sites, by_id, scopes, unwritable, dropped };
+        let mut world = World { revision, grid, in_force, shadow, usual, sites, by_id, scopes, unwritable, dropped };
         slices.into_iter().for_each(|slice| world.add(slice));
         Ok(world)
     }
@@ -209,6 +216,12 @@ impl World {
             Ok(Prepared::on(program, &grid)?)
         };
         self.shadow.get_or_init(prepare).as_ref().map_err(Error::clone)
+    }
+
+    /// A program of just the usual inputs. `None` on a grid that lacks their tables.
+    pub fn usual(&self) -> Option<&Prepared> {
+        let program = || poletop_language::check("usual.rules", USUAL_INPUTS).expect("it is well formed");
+        self.usual.get_or_init(|| Prepared::on(program(), &self.grid).ok()).as_ref()
     }
 
     /// Hubs are the sites that have no controller of their own. They come last.

@@ -12,8 +12,8 @@ const LINGER: Duration = Duration::from_secs(60);
 pub struct Image {
     stale_after: Duration,
     slots: Mutex<Vec<Slot>>,
-    /// When a master was last connected.
-    wanted: Mutex<Option<Instant>>,
+    /// How many masters are connected, and when one last left.
+    masters: Mutex<(usize, Option<Instant>)>,
 }
 
 /// A value as a poll found it. On is 1, and off is 0.
@@ -43,7 +43,7 @@ struct Slot {
 impl Image {
     pub fn new(points: &Points) -> Image {
         let slots = Mutex::new(vec![Slot::default(); points.all.len()]);
-        Image { stale_after: points.stale_after, slots, wanted: Mutex::default() }
+        Image { stale_after: points.stale_after, slots, masters: Mutex::default() }
     }
 
     /// Says whether the point's problem is new, or has just ended.
@@ -71,11 +71,17 @@ impl Image {
         Value { number: last.map_or(0.0, |it| it.value), is_valid: is_fresh && problem.is_none() }
     }
 
-    pub fn note_a_master(&self, now: Instant) {
-        *lock(&self.wanted) = Some(now);
+    /// Has the values polled for as long as a master's connection is served, however seldom it asks.
+    pub fn while_serving<T>(&self, serve: impl FnOnce() -> T) -> T {
+        lock(&self.masters).0 += 1;
+        let outcome = serve();
+        let mut masters = lock(&self.masters);
+        *masters = (masters.0 - 1, Some(Instant::now()));
+        outcome
     }
 
     pub fn is_wanted(&self, now: Instant) -> bool {
-        lock(&self.wanted).is_some_and(|at| now.saturating_duration_since(at) < LINGER)
+        let (connected, left) = *lock(&self.masters);
+        connected > 0 || left.is_some_and(|at| now.saturating_duration_since(at) < LINGER)
     }
 }

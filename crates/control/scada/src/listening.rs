@@ -40,7 +40,9 @@ pub fn listen(protocol: &'static str, port: &Port, station: &Arc<Station>, serve
                 let (station, number) = (station.clone(), port.station);
                 let work = move || {
                     let prepared = stream.set_nodelay(true).and(stream.set_write_timeout(Some(WRITE_WITHIN)));
-                    if let Err(error) = prepared.and_then(|()| serve(&station, number, stream)) {
+                    if let Err(error) =
+                        prepared.and_then(|()| station.image.while_serving(|| serve(&station, number, stream)))
+                    {
                         tracing::warn!("{protocol}: closed the connection of {master}: {error}");
                     }
                 };

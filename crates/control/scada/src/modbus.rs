@@ -55,7 +55,7 @@ pub fn serve(station: &Station, unit: u16, stream: TcpStream) -> io::Result<()> 
     stream.set_read_timeout(Some(IDLE_FOR_AT_MOST))?;
     let (requests, waiting) = mpsc::sync_channel(MOST_WAITING);
     thread::scope(|scope| {
-        let reading = thread::Builder::new().spawn_scoped(scope, || read_requests(station, &stream, requests))?;
+        let reading = thread::Builder::new().spawn_scoped(scope, || read_requests(&stream, requests))?;
         let answered = waiting.into_iter().try_for_each(|request| reply_to(station, unit, &stream, request));
         // This ends the reading too. It fails if the master has gone already.
         stream.shutdown(Shutdown::Both).ok();
@@ -63,10 +63,9 @@ pub fn serve(station: &Station, unit: u16, stream: TcpStream) -> io::Result<()> 
     })
 }
 
-fn read_requests(station: &Station, mut stream: &TcpStream, requests: mpsc::SyncSender<Request>) -> io::Result<()> {
+fn read_requests(mut stream: &TcpStream, requests: mpsc::SyncSender<Request>) -> io::Result<()> {
     let master = stream.peer_addr()?;
     loop {
-        station.image.note_a_master(Instant::now());
         let mut header = [0; 7];
         match stream.read_exact(&mut header) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(()),

@@ -81,6 +81,14 @@ fn a_point_is_not_off_if_its_key_names_nothing_or_its_keeper_is_not_current() {
 }
 
 #[test]
+fn polling_goes_on_for_as_long_as_a_master_is_connected_and_for_a_minute_after() {
+    let (station, _) = station(saved());
+    let is_wanted_in = |seconds| station.image.is_wanted(Instant::now() + Duration::from_secs(seconds));
+    assert!(!is_wanted_in(0) && station.image.while_serving(|| is_wanted_in(90)));
+    assert!(is_wanted_in(10) && !is_wanted_in(90));
+}
+
+#[test]
 fn a_mistake_in_the_file_is_named() {
     for (right, wrong, complaint) in [
         ("ioa = 1002", "ioa = 1001", "the same `ioa` as `f1 highest voltage`"),

@@ -12,18 +12,24 @@ use poletop_plan::DeviceName;
 use poletop_protocol::history::{
     Control, Cursor, InputName, InputSummary, OutputSummary, PERIODS_KEPT, Pace, Page, Period, Spread, USUAL_PERIOD,
 };
+use poletop_protocol::leaf::Values;
 use poletop_protocol::message::encode;
-use poletop_protocol::timing::LEASE;
+use poletop_protocol::timing::{LEASE, READING_LIFE};
 
 use crate::Instant;
 use crate::devices::Devices;
 use crate::inspect::Inspection;
+use crate::sensors::Columns;
 
 const PAGE_BYTES: usize = 1_000;
 /// The time in a question is late by however long the question took. Later than this, a clock has been set back.
 const LONGEST_DELAY_MS: i64 = 3_000;
 /// More than a crystal gains in a minute.
 const DRIFT_MS: i64 = 20;
+/// A sample stands for no longer than this. Slow equipment still has its energy counted.
+const LONGEST_STAND: Duration = Duration::from_secs(5);
+/// Of one input in one period. Time with any further set of columns is a gap.
+const MOST_SETS_OF_COLUMNS: usize = 4;
 
 pub struct History {
     boot: u32,
@@ -46,12 +52,22 @@ pub struct History {
 
 /// One value over time.
 #[derive(Clone, Copy, Default)]
-pub struct Tally {
+struct Tally {
     /// The least and the most.
     range: Option<(Number, Number)>,
     /// Millionths times microseconds.
     area: i128,
     time: Duration,
+}
+
+/// One input since the period began.
+#[derive(Default)]
+pub struct InputTally {
+    /// The last sample, which stands until the next is taken.
+    standing: Option<(Instant, Columns, Values)>,
+    /// For each set of columns that its samples have had, since equipment may leave a column out for a while.
+    tallies: Vec<(Columns, Vec<Tally>)>,
+    has_gap: bool,
 }
 
 #[derive(Clone, Default)]
@@ -63,20 +79,54 @@ struct OutputTally {
 
 impl Tally {
     /// The value was this for so long.
-    pub fn add(&mut self, value: Number, time: Duration) {
+    fn add(&mut self, value: Number, time: Duration) {
         self.range = Some(self.range.map_or((value, value), |(least, most)| (least.min(value), most.max(value))));
         self.area += i128::from(value.millionths()) * time.as_micros() as i128;
         self.time += time;
     }
 
-    pub fn ms(&self) -> u32 {
+    fn ms(&self) -> u32 {
         rounded_ms(self.time)
     }
 
-    pub fn spread(&self) -> Option<Spread> {
+    fn spread(&self) -> Option<Spread> {
         let (least, most) = self.range?;
         let mean = self.area.checked_div(self.time.as_micros() as i128).and_then(|it| Number::from_millionths(it).ok());
         Some(Spread { least, mean: mean.unwrap_or(least), most })
+    }
+}
+
+impl InputTally {
+    /// If the last sample stood too long before this one, nobody knows what happened in between.
+    pub fn add(&mut self, taken: Instant, columns: &Columns, values: &[Number]) {
+        let last = self.standing.replace((taken, columns.clone(), values.into()));
+        let Some((since, columns, values)) = last.filter(|(since, ..)| taken - *since <= LONGEST_STAND) else {
+            return self.has_gap = true;
+        };
+        let at = self.tallies.iter().position(|(known, _)| *known == columns).unwrap_or(self.tallies.len());
+        self.has_gap |= taken - since >= READING_LIFE || at == MOST_SETS_OF_COLUMNS;
+        if at == self.tallies.len() && at < MOST_SETS_OF_COLUMNS {
+            self.tallies.push((columns, vec![Tally::default(); values.len()]));
+        }
+        let tallies = self.tallies.get_mut(at).into_iter().flat_map(|(_, tallies)| tallies);
+        tallies.zip(values).for_each(|(tally, value)| tally.add(value, taken - since));
+    }
+
+    /// Ends a period, with a summary for each set of columns. That of the reading that it ends with comes last.
+    pub fn close(&mut self, columns: &Columns, last: Option<Values>) -> Vec<(Columns, InputSummary)> {
+        let has_gap = std::mem::replace(&mut self.has_gap, last.is_none()) || last.is_none();
+        let summary = |tallies: &[Tally]| InputSummary {
+            covered_ms: tallies.first().map_or(0, Tally::ms),
+            spreads: tallies.iter().filter_map(Tally::spread).collect(),
+            has_gap,
+            ..InputSummary::default()
+        };
+        let present = self.tallies.iter().position(|(known, _)| known == columns).map(|at| self.tallies.remove(at).1);
+        let mut summaries: Vec<_> = self.tallies.drain(..).map(|(columns, it)| (columns, summary(&it))).collect();
+        if present.is_some() || last.is_some() {
+            summaries.push((columns.clone(), InputSummary { last, ..summary(&present.unwrap_or_default()) }));
+        }
+        summaries
     }
 }
 
@@ -257,6 +307,19 @@ mod tests {
         let Spread { least, mean, most } = whole.spreads[0];
         assert_eq!((whole.covered_ms, [least, mean, most].map(Number::to_f64)), (60_000, [2.0, 3.0, 6.0]));
         assert_eq!((broken.covered_ms, broken.has_gap, broken.spreads[0].mean.to_f64()), (39_800, true, 4.0));
+    }
+
+    #[test]
+    fn no_time_is_lost_when_a_column_comes_and_goes() {
+        let (mut tally, columns): (_, [Columns; 2]) =
+            (InputTally::default(), [["kw".into()].into(), ["kw".into(), "more".into()].into()]);
+        for second in 0..=60 {
+            let columns = &columns[usize::from(second % 4 > 0)];
+            tally.add(Instant(second * 1_000_000), columns, &vec![Number::default(); columns.len()]);
+        }
+        let covered: Vec<_> =
+            tally.close(&columns[0], None).iter().map(|(it, sum)| (it.len(), sum.covered_ms)).collect();
+        assert_eq!(covered, [(2, 45_000), (1, 15_000)]);
     }
 
     #[test]

@@ -75,11 +75,16 @@ impl Gateway {
         };
         for (device, input, columns, taken, values) in devices.sensors.fresh(now) {
             let age_ms = (now - taken).as_millis() as u32;
-            report.add_reading(input, columns, Reading { device: device.id.clone(), age_ms, values: values.clone() });
+            report.add_reading(
+                &device.table,
+                input,
+                columns,
+                Reading { device: device.id.clone(), age_ms, values: values.clone() },
+            );
         }
         for (device, name, spec, values) in devices.states.rows() {
             let columns = spec.columns.iter().map(|column| column.name.clone()).collect();
-            report.add_reading(name, &columns, Reading { device: device.id.clone(), age_ms: 0, values });
+            report.add_reading(&device.table, name, &columns, Reading { device: device.id.clone(), age_ms: 0, values });
         }
         for port in devices.outputs.ports() {
             let written =

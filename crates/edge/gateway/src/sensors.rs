@@ -1,7 +1,6 @@
 //! The latest sample of each input that the equipment offers, and the calendar.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use poletop_number::Number;
 use poletop_plan::{DeviceName, Input};
@@ -12,10 +11,7 @@ use poletop_protocol::timing::READING_LIFE;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Instant;
-use crate::history::Tally;
-
-/// In the history, a sample stands for no longer than this. Slow equipment still has its energy counted.
-const LONGEST_STAND: Duration = Duration::from_secs(5);
+use crate::history::InputTally;
 
 /// Once there are this many sensors, only those that the assignment reads are added. The rest are for the history.
 const MOST_SENSORS: usize = 1_024;
@@ -44,15 +40,13 @@ pub struct Sensors {
     pub edition: u64,
 }
 
-type Columns = Arc<[Arc<str>]>;
+pub type Columns = Arc<[Arc<str>]>;
 
 struct Sensor {
     columns: Columns,
     sample: Option<(Instant, Values)>,
     is_offered: bool,
-    /// For the history: each column since the period began, and whether the reading has been missing since then.
-    tallies: Vec<Tally>,
-    has_gap: bool,
+    tally: InputTally,
 }
 
 impl Sensors {
@@ -75,12 +69,11 @@ impl Sensors {
 
     pub fn find_or_add(&mut self, device: &DeviceName, input: &Arc<str>, columns: &Arc<[Arc<str>]>) -> SensorId {
         let id = *self.ids.entry((device.clone(), input.clone())).or_insert(SensorId(self.sensors.len()));
-        let tallies = vec![Tally::default(); columns.len()];
-        let fresh = Sensor { columns: columns.clone(), sample: None, is_offered: true, tallies, has_gap: true };
+        let fresh = |tally| Sensor { columns: columns.clone(), sample: None, is_offered: true, tally };
         match self.sensors.get_mut(id.0) {
             Some(sensor) if sensor.is_offered && sensor.columns == *columns => {}
-            Some(sensor) => *sensor = fresh,
-            None => self.sensors.push(fresh),
+            Some(sensor) => *sensor = fresh(std::mem::take(&mut sensor.tally)),
+            None => self.sensors.push(fresh(InputTally::default())),
         }
         id
     }
@@ -102,7 +95,7 @@ impl Sensors {
         let sensor = &mut self.sensors[id.0];
         let is_newest = sensor.sample.as_ref().is_none_or(|(last, _)| *last <= taken || *last - now > READING_LIFE);
         if values.len() == sensor.columns.len() && is_newest {
-            sensor.tally(taken);
+            sensor.tally.add(taken, &sensor.columns, values);
             sensor.sample = Some((taken, values.into()));
             self.edition += 1;
         }
@@ -129,13 +122,9 @@ impl Sensors {
         for ((device, name), id) in &self.ids {
             let sensor = &mut self.sensors[id.0];
             let last = sensor.fresh(now).map(|(_, values)| values.clone());
-            let has_gap = std::mem::replace(&mut sensor.has_gap, last.is_none()) || last.is_none();
-            let covered_ms = sensor.tallies.first().map_or(0, Tally::ms);
-            let spreads: Vec<_> = sensor.tallies.iter_mut().filter_map(|it| std::mem::take(it).spread()).collect();
-            if last.is_some() || !spreads.is_empty() {
-                let name = InputName { device: device.clone(), name: name.clone(), columns: sensor.columns.clone() };
-                summaries.push((name, InputSummary { input: 0, covered_ms, has_gap, spreads, last }));
-            }
+            let named =
+                |(columns, summary)| (InputName { device: device.clone(), name: name.clone(), columns }, summary);
+            summaries.extend(sensor.tally.close(&sensor.columns, last).into_iter().map(named));
         }
         summaries
     }
@@ -161,18 +150,6 @@ impl Sensors {
 }
 
 impl Sensor {
-    /// The last sample stood until the next was taken. If that was too long, nobody knows what happened in between.
-    fn tally(&mut self, next: Instant) {
-        let Some((taken, values)) = &self.sample else { return };
-        match next - *taken {
-            stood if stood > LONGEST_STAND => self.has_gap = true,
-            stood => {
-                self.has_gap |= stood >= READING_LIFE;
-                self.tallies.iter_mut().zip(values).for_each(|(tally, &value)| tally.add(value, stood));
-            }
-        }
-    }
-
     fn fresh(&self, now: Instant) -> Option<&(Instant, Values)> {
         self.sample.as_ref().filter(|(taken, _)| *taken <= now && now - *taken < READING_LIFE)
     }

@@ -39,6 +39,8 @@ pub struct Report {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct InputReadings {
+    /// Of its devices. An id is unique only within its table.
+    pub table: Arc<str>,
     pub name: Arc<str>,
     pub columns: Arc<[Arc<str>]>,
     pub readings: Vec<Reading>,
@@ -92,10 +94,11 @@ pub fn is_clock(name: &str) -> bool {
 }
 
 impl Report {
-    pub fn add_reading(&mut self, name: &Arc<str>, columns: &Arc<[Arc<str>]>, reading: Reading) {
-        match self.readings.iter_mut().find(|known| known.name == *name && known.columns == *columns) {
+    pub fn add_reading(&mut self, table: &Arc<str>, name: &Arc<str>, columns: &Arc<[Arc<str>]>, reading: Reading) {
+        match self.readings.iter_mut().find(|it| it.table == *table && it.name == *name && it.columns == *columns) {
             Some(known) => known.readings.push(reading),
             None => self.readings.push(InputReadings {
+                table: table.clone(),
                 name: name.clone(),
                 columns: columns.clone(),
                 readings: vec![reading],
@@ -111,8 +114,13 @@ impl Report {
     }
 
     /// The reading that a program would get, with these columns in this order. `None` if it would be missing.
-    pub fn reading<'a>(&self, name: &str, device: &Arc<str>, wanted: impl Iterator<Item = &'a str>) -> Option<Reading> {
-        let mut of_input = self.readings.iter().filter(|input| *input.name == *name);
+    pub fn reading<'a>(
+        &self,
+        name: &str,
+        (table, device): (&str, &Arc<str>),
+        wanted: impl Iterator<Item = &'a str>,
+    ) -> Option<Reading> {
+        let mut of_input = self.readings.iter().filter(|input| *input.name == *name && *input.table == *table);
         let found = of_input.find_map(|input| Some((input, input.readings.iter().find(|it| it.device == *device)?)));
         let value = |column: &str| match found {
             Some((input, it)) => it.values.get(input.columns.iter().position(|known| **known == *column)?).copied(),

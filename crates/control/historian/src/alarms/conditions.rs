@@ -1,6 +1,7 @@
 //! What is wrong at one look, and what that look could not see.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use itertools::Itertools;
@@ -59,6 +60,17 @@ impl Findings {
     /// The historian's own trouble, which an operator must know of since the other alarms rest on it.
     pub fn of_historian(&mut self, what: &str, message: String) {
         self.add(&["historian", what], Priority::High, None, BRIEFLY_MS, message);
+    }
+
+    pub fn of_damage(&mut self, files: &[PathBuf]) {
+        if let Some(first) = files.first() {
+            let message = format!(
+                "Files of the history are damaged, and count as gaps: {}, such as {}.",
+                files.len(),
+                first.display()
+            );
+            self.add(&["historian", "damage"], Priority::Low, None, 0, message);
+        }
     }
 
     pub fn of_keepers(&mut self, status: Result<&Status, String>) {
@@ -167,12 +179,9 @@ impl Findings {
 
     /// A feeder's voltage has not recovered if a bus that could have been out of its range has since gone silent.
     pub fn of_unread_voltages(&mut self, deployed: &Deployed, unread: &Unread) {
-        for ((input, device), since_ms) in unread.newest_first(deployed) {
-            let input = &deployed.prepared.program().relations[input];
-            if input.name == "voltage" {
-                let feeder = deployed.place_of(input, device).feeder.as_deref().unwrap_or_default();
-                self.cannot_see_since(since_ms, &["voltage", feeder]);
-            }
+        for (device, since_ms) in unread.of("voltage") {
+            let feeder = deployed.place(deployed.table_of("voltage"), device).feeder.as_deref().unwrap_or_default();
+            self.cannot_see_since(since_ms, &["voltage", feeder]);
         }
     }
 

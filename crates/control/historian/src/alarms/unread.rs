@@ -27,12 +27,15 @@ impl Unread {
         next
     }
 
-    /// Each with the time since when. The last to be lost comes first.
+    /// The devices of one input, each with the time since when.
+    pub fn of(&self, input: &str) -> impl Iterator<Item = (&str, i64)> + use<'_> {
+        self.0.get(input).into_iter().flatten().map(|(device, &since_ms)| (device.as_str(), since_ms))
+    }
+
+    /// Those of the program's own inputs. The last to be lost comes first.
     pub fn newest_first(&self, deployed: &Deployed) -> Vec<((RelationId, &str), i64)> {
-        let inputs =
-            self.0.iter().filter_map(|(name, all)| Some((deployed.prepared.program().relation_named(name)?, all)));
-        let readings =
-            inputs.flat_map(|(input, all)| all.iter().map(move |(device, &since)| ((input, &**device), since)));
+        let inputs = deployed.prepared.program().relations.iter().enumerate().filter(|(_, it)| it.kind.is_input());
+        let readings = inputs.flat_map(|(id, input)| self.of(&input.name).map(move |(it, since)| ((id, it), since)));
         readings.sorted_by_key(|&(_, since)| Reverse(since)).collect()
     }
 }

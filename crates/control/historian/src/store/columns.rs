@@ -1,10 +1,13 @@
 //! Reads and writes a list of plain structs as a Parquet file, one column for each field.
 
 use std::fs::{self, File};
+use std::io::Write;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
+use axum::body::Bytes;
 use parquet::basic::{Compression, ZstdLevel};
 use parquet::column::reader::get_typed_column_reader;
 use parquet::data_type::{ByteArray, ByteArrayType, DataType, DoubleType, Int64Type};
@@ -17,6 +20,9 @@ use serde::{Deserialize, Serialize};
 
 /// The key under which a file carries a note of our own.
 const NOTE: &str = "poletop";
+/// The key of its checksum, and how the value begins, so that it is found before anything in the file is believed.
+const CHECKSUM: &str = "poletop-blake3:";
+const HASH_DIGITS: usize = 64;
 
 /// Milliseconds since 1970, which other readers see as a timestamp.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -73,7 +79,7 @@ pub trait Row: Default + Clone {
     /// Of the folder that holds its files.
     const TABLE: &str;
     fn columns() -> Vec<(&'static str, (&'static str, &'static str))>;
-    fn write(rows: &[Self], group: &mut SerializedRowGroupWriter<&File>) -> Result<()>;
+    fn write(rows: &[Self], group: &mut SerializedRowGroupWriter<Vec<u8>>) -> Result<()>;
     fn read(rows: &mut [Self], group: &dyn RowGroupReader) -> Result<()>;
 }
 
@@ -95,7 +101,7 @@ macro_rules! row {
 
             fn write(
                 rows: &[Self],
-                group: &mut parquet::file::writer::SerializedRowGroupWriter<&std::fs::File>,
+                group: &mut parquet::file::writer::SerializedRowGroupWriter<Vec<u8>>,
             ) -> anyhow::Result<()> {
                 $(super::columns::write_column(group, rows.iter().map(|row| &row.$field))?;)*
                 Ok(())
@@ -111,7 +117,7 @@ macro_rules! row {
 pub(super) use row;
 
 pub fn write_column<'a, F: Field + 'a>(
-    group: &mut SerializedRowGroupWriter<&File>,
+    group: &mut SerializedRowGroupWriter<Vec<u8>>,
     fields: impl Iterator<Item = &'a F>,
 ) -> Result<()> {
     let stored: Vec<_> = fields.map(F::store).collect();
@@ -145,30 +151,39 @@ pub fn write<R: Row>(path: &Path, rows: &[R], note: String) -> Result<()> {
     let schema = format!("message {} {{ {} }}", R::TABLE, R::columns().into_iter().map(column).collect::<String>());
     let properties = WriterProperties::builder()
         .set_compression(Compression::ZSTD(ZstdLevel::default()))
-        .set_key_value_metadata(Some(vec![KeyValue::new(NOTE.to_owned(), note)]));
-    replace(path, |file| {
-        let mut writer =
-            SerializedFileWriter::new(file, Arc::new(parse_message_type(&schema)?), Arc::new(properties.build()))?;
-        let mut group = writer.next_row_group()?;
-        R::write(rows, &mut group)?;
-        group.close()?;
-        Ok(writer.close().map(drop)?)
-    })
+        .set_key_value_metadata(Some(vec![
+            KeyValue::new(NOTE.to_owned(), note),
+            KeyValue::new(CHECKSUM.to_owned(), format!("{CHECKSUM}{:HASH_DIGITS$}", "")),
+        ]));
+    let mut writer =
+        SerializedFileWriter::new(Vec::new(), Arc::new(parse_message_type(&schema)?), Arc::new(properties.build()))?;
+    let mut group = writer.next_row_group()?;
+    R::write(rows, &mut group)?;
+    group.close()?;
+    let mut bytes = writer.into_inner()?;
+    let (place, checksum) = checksum(&bytes).context("the file has no place for its checksum")?;
+    bytes[place].copy_from_slice(checksum.as_bytes());
+    replace(path, |mut file| Ok(file.write_all(&bytes)?))
 }
 
-/// With the note that was written with them.
-pub fn read<R: Row>(path: &Path) -> Result<(Vec<R>, String)> {
-    let read = || -> Result<_> {
-        let (reader, mut rows) = (SerializedFileReader::new(File::open(path)?)?, Vec::new());
-        for group in 0..reader.num_row_groups() {
-            let (group, first) = (reader.get_row_group(group)?, rows.len());
-            rows.resize(first + usize::try_from(group.metadata().num_rows())?, R::default());
-            R::read(&mut rows[first..], &*group)?;
-        }
-        let mut notes = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
-        Ok((rows, notes.find(|it| it.key == NOTE).and_then(|it| it.value.clone()).unwrap_or_default()))
-    };
-    read().with_context(|| format!("cannot read {}", path.display()))
+/// Where a file's checksum is, and what it should be: the hash of all its other bytes. `None` for an older file.
+fn checksum(bytes: &[u8]) -> Option<(Range<usize>, String)> {
+    let start = bytes.windows(CHECKSUM.len()).rposition(|it| it == CHECKSUM.as_bytes())? + CHECKSUM.len();
+    let hash = blake3::Hasher::new().update(&bytes[..start]).update(bytes.get(start + HASH_DIGITS..)?).finalize();
+    Some((start..start + HASH_DIGITS, hash.to_string()))
+}
+
+/// The rows of a file, with the note that was written with them. An error means that it is damaged.
+pub fn read<R: Row>(bytes: Vec<u8>) -> Result<(Vec<R>, String)> {
+    ensure!(checksum(&bytes).is_none_or(|(place, it)| bytes[place] == *it.as_bytes()), "its checksum is wrong");
+    let (reader, mut rows) = (SerializedFileReader::new(Bytes::from(bytes))?, Vec::new());
+    for group in 0..reader.num_row_groups() {
+        let (group, first) = (reader.get_row_group(group)?, rows.len());
+        rows.resize(first + usize::try_from(group.metadata().num_rows())?, R::default());
+        R::read(&mut rows[first..], &*group)?;
+    }
+    let mut notes = reader.metadata().file_metadata().key_value_metadata().into_iter().flatten();
+    Ok((rows, notes.find(|it| it.key == NOTE).and_then(|it| it.value.clone()).unwrap_or_default()))
 }
 
 /// Writes a file under another name, syncs it, and then gives it this one.

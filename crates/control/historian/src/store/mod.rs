@@ -14,6 +14,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Mutex;
 
 use anyhow::{Context, Result, anyhow};
 use columns::Row;
@@ -27,6 +28,8 @@ use rustc_hash::FxHashMap;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
+use crate::lock;
+
 /// The table of the grid model whose rows are the customers.
 pub const CUSTOMERS: &str = "inverter";
 const PAGES: &str = "pages";
@@ -36,6 +39,7 @@ pub struct Store {
     /// It says where one date ends and the next begins, so it is chosen once.
     pub zone: TimeZone,
     pub zone_name: String,
+    damaged: Mutex<BTreeSet<PathBuf>>,
     _lock: File,
 }
 
@@ -94,7 +98,7 @@ impl Store {
         }
         let zone_name = fs::read_to_string(&path)?.trim().to_owned();
         let zone = if zone_name == "UTC" { TimeZone::UTC } else { TimeZone::get(&zone_name)? };
-        Ok(Store { folder: folder.to_owned(), zone, zone_name, _lock: lock })
+        Ok(Store { folder: folder.to_owned(), zone, zone_name, damaged: Mutex::default(), _lock: lock })
     }
 
     pub fn date_of(&self, time: Time) -> Result<Date> {
@@ -116,7 +120,29 @@ impl Store {
     }
 
     pub fn read<R: Row>(&self, name: Name) -> Result<Vec<R>> {
-        Ok(columns::read(&self.path::<R>(name)?)?.0)
+        Ok(self.read_file(&self.path::<R>(name)?)?.map_or(Vec::new(), |(rows, _)| rows))
+    }
+
+    /// With its note. A damaged file counts as absent, so it is a gap and stops nothing.
+    fn read_file<R: Row>(&self, path: &Path) -> Result<Option<(Vec<R>, String)>> {
+        let bytes = match fs::read(path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            bytes => bytes.with_context(|| format!("cannot read {}", path.display()))?,
+        };
+        let (read, mut damaged) = (columns::read(bytes), lock(&self.damaged));
+        match &read {
+            Ok(_) => _ = damaged.remove(path),
+            Err(error) if damaged.insert(path.to_owned()) => tracing::warn!("{} is damaged: {error:#}", path.display()),
+            Err(_) => {}
+        }
+        Ok(read.ok())
+    }
+
+    /// The files that were damaged when they were last read, and that are still there.
+    pub fn damaged(&self) -> Vec<PathBuf> {
+        let mut damaged = lock(&self.damaged);
+        damaged.retain(|path| path.exists());
+        damaged.iter().cloned().collect()
     }
 
     /// What a batch was made from, unless that has been forgotten or is damaged.
@@ -156,16 +182,17 @@ impl Store {
     /// Adds a whole date to `totals`: its saved totals, and the batches that they do not cover. Gives all that it added.
     pub fn add_totals(&self, date: Date, totals: &mut Totals) -> Result<BTreeSet<String>> {
         let (path, mut covered) = (self.totals_path(date), BTreeSet::new());
-        if path.exists() {
-            let (rows, note) = columns::read::<TotalRow>(&path)?;
+        if let Some((rows, note)) = self.read_file::<TotalRow>(&path)? {
             rows.into_iter().for_each(|row| totals.add(row));
             covered.extend(note.split_whitespace().map(str::to_owned));
         }
-        for name in
-            self.names(date)?.into_iter().filter(|name| covered.insert(format!("{}-{}", name.time.0, name.part)))
-        {
-            let is_a_customer = |row: &DeviceRow| row.kind == CUSTOMERS || row.energy_kwh.is_some();
-            for row in self.read::<DeviceRow>(name)?.into_iter().filter(is_a_customer) {
+        for name in self.names(date)? {
+            let label = format!("{}-{}", name.time.0, name.part);
+            // A damaged file is not covered, in case it is restored.
+            let read = if covered.contains(&label) { None } else { self.read_file(&self.path::<DeviceRow>(name)?)? };
+            let Some((rows, _)): Option<(Vec<DeviceRow>, _)> = read else { continue };
+            covered.insert(label);
+            for row in rows.into_iter().filter(|row| row.kind == CUSTOMERS) {
                 let DeviceRow { device, feeder, metered_s, energy_kwh, lost_kwh, failsafe_s, .. } = row;
                 totals.add(TotalRow {
                     device,

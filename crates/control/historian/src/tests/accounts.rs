@@ -109,3 +109,28 @@ fn a_device_that_was_moved_while_the_historian_was_down_keeps_its_earlier_minute
     }
     assert_eq!(energy_wh(&store), (50, 33), "its old gateway speaks for the first minute, and not for the second");
 }
+
+/// Of the first minute of f1b1, after a change to it.
+fn total(change: impl Fn(&mut Page, &mut Period)) -> crate::api::ReportRow {
+    let (folder, deployed) = (TempDir::new().unwrap(), village());
+    let store = store(&folder);
+    save(&store, Time(NOON), vec![minute_of("f1b1", change)], (&deployed, None), &mut Cursors::new()).unwrap();
+    past::report(&store, &ReportQuery::default(), Time(NOON + MINUTE)).unwrap().total
+}
+
+#[test]
+fn a_report_has_all_that_is_known_of_inverters_and_nothing_of_meters() {
+    let with_a_meter =
+        total(|page, _| (page.inputs[0].name, page.inputs[0].columns) = ("power".into(), ["kw".into()].into()));
+    assert_eq!((with_a_meter.customers, with_a_meter.energy_kwh), (1, 0.05));
+
+    let unmetered = total(|_, period| (period.inputs, period.outputs[0].ms) = (Vec::new(), [0, 0, 36_000, 0, 0]));
+    assert_eq!(unmetered.failsafe_h, 0.01);
+
+    let in_two_parts = total(|page, period| {
+        page.inputs[0] = InputName { columns: ["kw".into()].into(), ..page.inputs[1].clone() };
+        period.inputs[0].spreads = period.inputs[1].spreads[..1].to_vec();
+        period.inputs.iter_mut().for_each(|part| part.covered_ms /= 2);
+    });
+    assert_eq!((in_two_parts.energy_kwh, in_two_parts.lost_kwh), (0.05, Some(2.0 / 120.0)));
+}

@@ -19,7 +19,7 @@ fn alarms_after(looks: &[&[&str]]) -> Vec<(String, bool)> {
             Devices { not_current: None, revision: 1, readings, setpoints: Vec::new(), freshness: <_>::default() };
         let sagging: Vec<_> = voltages.iter().copied().filter(|row| row.contains("0.8")).collect();
         let rows = Rows { table: table("sagging", "bus,pu", &sagging), ..Rows::default() };
-        unread = unread.then(now_ms, feeders::unread(&deployed, &devices).into_iter().map(|(it, id)| (&*it.name, id)));
+        unread = unread.then(now_ms, feeders::unread(&deployed, &devices));
         let mut findings = Findings::default();
         findings.of_feeders(&deployed, &feeders::figures(&deployed, &devices));
         findings.of_unread_voltages(&deployed, &unread);
@@ -69,4 +69,32 @@ fn a_revocation_is_remembered_and_until_the_leader_is_heard_nobody_is_admitted()
     assert_eq!(admitted_after_restart(status(None, &[])), [false, false]);
     assert_eq!(admitted_after_restart(status(Some("s1b"), &["bob"])), [true, false]);
     assert_eq!(admitted_after_restart(status(None, &[])), [true, false], "a keeper that is behind takes nothing back");
+}
+
+#[test]
+fn a_damaged_file_is_a_gap_and_never_another_figure() {
+    let folder = TempDir::new().unwrap();
+    let store = store(&folder);
+    collect(&store, &mut Cursors::new(), 3);
+    store.fold("2027-01-05".parse().unwrap()).unwrap();
+    let path = folder.path().join("totals/2027-01-05.parquet");
+    let sound = std::fs::read(&path).unwrap();
+    for at in 0..sound.len() {
+        let mut bytes = sound.clone();
+        bytes[at] ^= 1 << (at % 8);
+        std::fs::write(&path, bytes).unwrap();
+        assert_eq!(energy_wh(&store), (150, 100), "the minutes are whole, whatever is at byte {at} of their totals");
+    }
+    std::fs::write(folder.path().join(format!("devices/2027-01-05/{}-0.parquet", NOON / 1_000)), "cut short").unwrap();
+    assert_eq!((energy_wh(&store), store.damaged().len()), ((100, 67), 2));
+    store.expire(Time(NOON + DAY), Time(0)).unwrap();
+    assert_eq!((energy_wh(&store), store.damaged().len()), ((100, 67), 0));
+}
+
+#[test]
+fn an_inverter_whose_limit_cannot_be_written_is_not_known_to_obey_it() {
+    let setpoints = vec![table("limit", "inverter,kw,source", &["f1i0,,unwritten"])];
+    let devices =
+        Devices { not_current: None, revision: 1, readings: Vec::new(), setpoints, freshness: <_>::default() };
+    assert_eq!(feeders::figures(&village(), &devices)["f1"].unmetered, ["f1i0"]);
 }

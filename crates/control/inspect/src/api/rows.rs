@@ -99,6 +99,9 @@ pub struct Freshness {
 pub struct DevicesQuery {
     /// `TABLE:ID`, as in `feeder:f1`: only devices that are this row, or name it through any chain of columns.
     pub of: Option<String>,
+    /// Also give `voltage(bus; pu)` and `power(inverter; kw)` if the program does not declare them.
+    #[serde(default)]
+    pub undeclared: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

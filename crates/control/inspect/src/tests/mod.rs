@@ -234,10 +234,45 @@ fn a_presumed_setpoint_a_reading_out_of_range_and_a_fault_put_rows_in_doubt() {
     until(|| doubtful("limit", Some("f1i11")), Vec::is_empty);
     village.cut_off(&["bus/f1b5"]);
     until(|| doubtful("limit", Some("f1i11")), |rows| *rows == ["f1i11"]);
+}
 
+#[test]
+fn a_required_reading_that_is_out_of_its_range_is_missing_in_every_answer() {
     let village = Village::start(&format!("{LIMIT} input voltage(bus; pu: 2..3) at bus. {FEEDER_SUM}"));
-    let read = || village.inspector.rows(&village.snapshot, "voltage", Some("f1b1")).unwrap();
-    assert_eq!(until(read, |it| it.table.rows.len() == 1).doubtful.len(), 1);
+    village.why("limit", "f1i0", |it| matches!(it.reason, Reason::MissingReading { .. }));
+    village.site("p2", |it| it.silent_gateways.is_empty() && it.missing_readings == 2);
+    let rows = village.inspector.rows(&village.snapshot, "voltage", Some("f1b1")).unwrap();
+    assert_eq!((rows.table.rows.len(), rows.doubtful.len()), (0, 1));
+}
+
+#[test]
+fn a_reading_of_another_table_with_the_same_id_is_not_taken_for_the_buss() {
+    let village = Village::start(&format!(
+        "{LIMIT} input flow(bus; kw: number) at bus optional. limit(I, 2) if inverter(I, B, _), flow(B, _)."
+    ));
+    let sample = |table: &str| {
+        let (mut network, device) = (village.network(), DeviceName { table: table.into(), id: "f1b1".into() });
+        let (now, gateway) = (network.now, network.gateway("bus/f1b1"));
+        let sensor = gateway.sensor(&device, &"flow".into(), &["kw".into()].into());
+        gateway.handle_sample(sensor, now, &[Default::default()]);
+    };
+    let row_with = |table| {
+        sample(table);
+        village.row("flow", "f1b1")
+    };
+    assert!((0..10).all(|_| row_with("inverter").is_empty()));
+    until(|| row_with("bus"), |row| row.len() == 2);
+}
+
+#[test]
+fn voltages_that_the_program_does_not_declare_are_given_to_those_who_ask() {
+    let village = Village::start(&format!("{LIMIT} limit(I, 2) if inverter(I, _, _)."));
+    let undeclared = |wanted| {
+        let tables = village.inspector.devices(&village.snapshot, Some("feeder:f1"), wanted).unwrap().readings;
+        tables.into_iter().map(|table| (table.name, table.rows.len())).collect::<Vec<_>>()
+    };
+    assert_eq!(undeclared(false), []);
+    until(|| undeclared(true), |tables| *tables == [("voltage".to_owned(), 20), ("power".to_owned(), 0)]);
 }
 
 #[test]

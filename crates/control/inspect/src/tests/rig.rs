@@ -34,7 +34,7 @@ pub struct Village {
 }
 
 pub struct Network {
-    now: Instant,
+    pub now: Instant,
     random: fastrand::Rng,
     nodes: Vec<Node>,
     on_the_way: BTreeMap<Instant, Vec<(usize, usize, Parcel)>>,

@@ -45,6 +45,11 @@ impl Client {
         self.look(&Call::get(of.map_or("/v1/devices".to_owned(), |of| format!("/v1/devices?of={}", escape(of)))))
     }
 
+    /// All, with the voltages and powers that the program does not declare.
+    pub fn all_devices(&self) -> Result<Devices, Error> {
+        self.look(&Call::get("/v1/devices?undeclared=true"))
+    }
+
     pub fn model(&self) -> Result<GridModel, Error> {
         self.look(&Call::get("/v1/model"))
     }

@@ -65,7 +65,7 @@ async fn rows(
     (status = 422, body = Answer),
 ))]
 async fn devices(State(api): State<Api>, _: Caller, Query(query): Query<DevicesQuery>) -> Looked {
-    look(api, Question::Devices { of: query.of }).await
+    look(api, Question::Devices { of: query.of, undeclared: query.undeclared }).await
 }
 
 /// The grid model in force.

@@ -37,12 +37,11 @@ pub fn serve(station: &Station, common_address: u16, stream: TcpStream) -> io::R
                 }
             }
         });
-        converse(station, Session::new(station, common_address), stream, orders, verdicts)
+        converse(Session::new(station, common_address), stream, orders, verdicts)
     })
 }
 
 fn converse(
-    station: &Station,
     mut session: Session,
     mut stream: TcpStream,
     orders: mpsc::SyncSender<Order>,
@@ -58,7 +57,6 @@ fn converse(
             Err(error) => return Err(error),
         };
         let now = Instant::now();
-        station.image.note_a_master(now);
         for message in link.receive(now, bytes)? {
             if let Some(order) = session.handle(now, &message)?
                 && let Err(mpsc::TrySendError::Full(order)) = orders.try_send(order)

@@ -19,6 +19,7 @@ pub enum Question {
     },
     Devices {
         of: Option<String>,
+        undeclared: bool,
     },
     Model {
         only: Option<String>,
@@ -43,7 +44,9 @@ impl Question {
             Question::Rows { relation, key } => {
                 encode(inspector.rows(now, relation, key.as_deref()), |rows| rows.freshness.refresh_ms)
             }
-            Question::Devices { of } => encode(inspector.devices(now, of.as_deref()), |it| it.freshness.refresh_ms),
+            Question::Devices { of, undeclared } => {
+                encode(inspector.devices(now, of.as_deref(), *undeclared), |it| it.freshness.refresh_ms)
+            }
             Question::Model { only } => encode(inspector.model(now, only.as_deref()), |_| STATIC_MS),
             Question::Why { device } => encode(inspector.why(now, device), |_| WHY_MS),
             Question::Sites => encode(inspector.sites(now), |sites| sites.refresh_ms),
