@@ -105,7 +105,7 @@ impl Inspector {
         }
         match self.follow(world, output.plan, output.position, *answer) {
             Some(cut) => Account { holder: world.name_of(answer.controller), ..subject.explain(report, command, &cut) },
-            None => untraced("a controller that had a part in it does not reply"),
+            None => untraced("a controller that had a part in it does not reply, or is being asked by too many"),
         }
     }
 }

@@ -5,7 +5,8 @@ mod rig;
 use std::fmt::Debug;
 use std::time::{Duration, Instant};
 
-use poletop_plan::DeviceName;
+use poletop_controller::inspect::Question;
+use poletop_plan::{DeviceName, NodeId};
 use rig::Village;
 
 use crate::api::{Account, Cell, CommandKind, Reason, Site, SiteState, Source};
@@ -280,4 +281,18 @@ fn a_key_that_names_nothing_is_reported_among_others_too() {
     let village = Village::start(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"));
     let rows = village.inspector.rows(&village.snapshot, "total", Some("F2\n_")).unwrap();
     assert_eq!(Vec::from_iter(rows.bad_keys.iter().map(|it| &it.key)), [&["F2"]]);
+}
+
+#[test]
+fn many_who_ask_at_once_cost_a_gateway_a_few_questions() {
+    let village = Village::start(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"));
+    let (world, gateway) = (village.inspector.world(&village.snapshot).unwrap(), NodeId::of("bus/f1b5"));
+    let questions = (0..40).map(|_| (NodeId::of("p2"), Question::Gateways(vec![gateway])));
+    let inquiries = village.inspector.post.ask_all(&world, questions);
+    until(
+        || village.inspector.post.wait(&world, || true),
+        |()| inquiries.iter().all(|it| it.report(gateway).is_some()),
+    );
+    let asked = village.network().questions["bus/f1b5"];
+    assert!((1..=10).contains(&asked), "it was asked {asked} times");
 }

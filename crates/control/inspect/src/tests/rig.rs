@@ -44,6 +44,8 @@ pub struct Network {
     pub broken_link: Option<[&'static str; 2]>,
     /// This gateway hears questions, and nothing else.
     pub starved: Option<&'static str>,
+    /// How many questions each gateway has been sent.
+    pub questions: BTreeMap<String, usize>,
     mailbox: Mailbox,
     errands: mpsc::Receiver<Vec<Errand>>,
 }
@@ -100,9 +102,10 @@ impl Village {
         let nodes = slices.iter().map(|own| Node::controller(own, &slices)).chain(gateways(&grid, &slices)).collect();
         *lock(&inspector.world) = Some(Arc::new(World::new(Revision(1), program, grid, slices).unwrap()));
 
-        let (now, random, (on_the_way, cut_off, broken_link, starved)) =
+        let (now, random, (on_the_way, cut_off, broken_link, starved, questions)) =
             (Instant(0), fastrand::Rng::with_seed(1), <_>::default());
-        let mut network = Network { now, random, nodes, on_the_way, cut_off, broken_link, starved, mailbox, errands };
+        let mut network =
+            Network { now, random, nodes, on_the_way, cut_off, broken_link, starved, questions, mailbox, errands };
         // No gateway writes in its first two seconds.
         (0..4_000).for_each(|_| network.step());
         let network = Arc::new(Mutex::new(network));
@@ -269,6 +272,7 @@ impl Network {
         };
         let ends = [from, to].map(|at| self.nodes[at].name.as_str());
         let is_broken = self.broken_link.is_some_and(|link| ends.iter().all(|end| link.contains(end)));
+        *self.questions.entry(ends[1].to_owned()).or_default() += usize::from(parcel.ends_with_a_question());
         let is_withheld = self.starved == Some(ends[1]) && !parcel.ends_with_a_question();
         if !is_broken && !is_withheld && !ends.iter().any(|&end| self.cut_off.contains(end)) {
             self.on_the_way.entry(self.now + DELAY).or_default().push((from, to, parcel));

@@ -1,4 +1,7 @@
 //! Asks some gateways for their reports, again if a datagram is lost, and replies to the keeper when that is done.
+//!
+//! Reports share a gateway's link with its leases. So however many are looking, a gateway has one question at a time, whose
+//! reply serves all who were waiting when it was sent, and after each reply the gateway has a rest.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,19 +24,36 @@ const LONGEST_WAIT: Duration = Duration::from_millis(300);
 /// Gateways are first asked this far apart, so that their replies never stand in a queue before a frame.
 const GAP: Duration = Duration::from_millis(2);
 const LONGEST_SPREAD: Duration = Duration::from_millis(500);
+/// A quarter of a poor link. A gateway with 40 inverters is asked about once a second.
+const GATEWAY_BYTES_PER_S: f64 = 4_000.0;
+/// A keeper would not wait for much longer.
+const LONGEST_REST: Duration = Duration::from_millis(1_500);
+/// Any further question for gateways is ignored.
+const MOST_GATHERINGS: usize = 64;
 
+#[derive(Default)]
+pub struct Gatherings {
+    all: Vec<Gathering>,
+    /// Until when each gateway is left alone: for its reply to come, or to rest after that.
+    busy: BTreeMap<NodeId, Instant>,
+    /// When there is next anything to do. `None` if that must be worked out.
+    due: Option<Instant>,
+}
+
+/// For one question of a keeper.
 pub struct Gathering {
     pub asker: NodeId,
     /// The keeper's number for its question.
     pub id: u64,
     pub survey: Survey,
-    query: Query,
+    /// Questions with higher numbers were sent after it began.
+    number: u64,
+    wants_answers: bool,
     /// Set if it is the past that is wanted.
     history: Option<(Pace, BTreeMap<NodeId, Cursor>)>,
     began: Instant,
     /// For each gateway that has yet to report: when to ask it next, and how often it has been asked.
     awaited: BTreeMap<NodeId, (Instant, u32)>,
-    due: Instant,
 }
 
 impl Gathering {
@@ -45,38 +65,106 @@ impl Gathering {
         history: Option<(Pace, BTreeMap<NodeId, Cursor>)>,
         out: &mut Outside,
     ) -> Gathering {
-        let query = Query { number: out.links.next_number(), wants_answers: sites.is_none(), history: None };
+        let (number, wants_answers) = (out.links.next_number(), sites.is_none());
         let gap = GAP.min(LONGEST_SPREAD / gateways.len().max(1) as u32);
         let reports = gateways.iter().map(|&gateway| (gateway, None)).collect();
         let awaited = gateways.into_iter().zip(0..).map(|(gateway, place)| (gateway, (out.now + gap * place, 0)));
         let survey = Survey { sites: sites.unwrap_or_default(), reports };
-        Gathering { asker, id, survey, query, history, began: out.now, awaited: awaited.collect(), due: out.now }
+        Gathering { asker, id, survey, number, wants_answers, history, began: out.now, awaited: awaited.collect() }
+    }
+
+    /// The past is asked for from a cursor, so that question is never shared.
+    fn is_served_by(&self, gateway: NodeId, number: u64) -> bool {
+        let fits = if self.history.is_some() { number == self.number } else { number > self.number };
+        fits && self.awaited.contains_key(&gateway)
+    }
+
+    /// Those that are due to be asked. Those that have had their last chance are given up.
+    fn due(&mut self, now: Instant) -> Vec<NodeId> {
+        self.awaited.retain(|_, (due, tries)| *tries < TRIES || now < *due);
+        self.awaited.iter().filter(|(_, (due, _))| *due <= now).map(|(&gateway, _)| gateway).collect()
+    }
+
+    fn put_off(&mut self, gateway: NodeId, until: Instant, was_asked: bool) {
+        if let Some((due, tries)) = self.awaited.get_mut(&gateway).filter(|(_, tries)| *tries < TRIES) {
+            (*due, *tries) = (until, *tries + u32::from(was_asked));
+        }
+    }
+
+    fn ask_for_the_past(&mut self, out: &mut Outside) {
+        for gateway in self.due(out.now) {
+            let history = self.history.as_ref().map(|(pace, cursors)| {
+                let unix_ms = pace.unix_ms.saturating_add((out.now - self.began).as_millis() as i64);
+                (Pace { unix_ms, ..*pace }, cursors[&gateway])
+            });
+            self.put_off(
+                gateway,
+                ask(gateway, Query { number: self.number, wants_answers: false, history }, out),
+                true,
+            );
+        }
+    }
+}
+
+/// Says when to ask again.
+fn ask(gateway: NodeId, query: Query, out: &mut Outside) -> Instant {
+    out.links.send(gateway, Message::Question(encode(&query)));
+    out.now + out.links.timeout(gateway).clamp(REPEAT, LONGEST_WAIT)
+}
+
+impl Gatherings {
+    pub fn is_full(&self) -> bool {
+        self.all.len() >= MOST_GATHERINGS
+    }
+
+    pub fn add(&mut self, gathering: Gathering) {
+        self.all.push(gathering);
+        self.due = None;
     }
 
     pub fn awaits(&self, gateway: NodeId, number: u64) -> bool {
-        self.query.number == number && self.awaited.contains_key(&gateway)
+        self.all.iter().any(|gathering| gathering.is_served_by(gateway, number))
     }
 
-    pub fn hear(&mut self, gateway: NodeId, report: Report) {
-        self.awaited.remove(&gateway);
-        self.survey.reports.insert(gateway, Some(report));
-    }
-
-    /// Asks whoever is due, and says whether each gateway has now reported or been given up.
-    pub fn advance(&mut self, out: &mut Outside) -> bool {
-        if self.due <= out.now {
-            self.awaited.retain(|_, (due, tries)| *tries < TRIES || out.now < *due);
-            for (&gateway, (due, tries)) in self.awaited.iter_mut().filter(|(_, (due, _))| *due <= out.now) {
-                let history = self.history.as_ref().map(|(pace, cursors)| {
-                    let unix_ms = pace.unix_ms.saturating_add((out.now - self.began).as_millis() as i64);
-                    (Pace { unix_ms, ..*pace }, cursors[&gateway])
-                });
-                out.links.send(gateway, Message::Question(encode(&Query { history, ..self.query })));
-                (*due, *tries) = (out.now + out.links.timeout(gateway).clamp(REPEAT, LONGEST_WAIT), *tries + 1);
+    /// `bytes` is the size of the reply.
+    pub fn hear(&mut self, now: Instant, (gateway, number): (NodeId, u64), report: &Report, bytes: usize) {
+        let rested = now + Duration::from_secs_f64(bytes as f64 / GATEWAY_BYTES_PER_S).min(LONGEST_REST);
+        for gathering in self.all.iter_mut().filter(|it| it.history.is_some() == report.history.is_some()) {
+            if gathering.is_served_by(gateway, number) {
+                gathering.awaited.remove(&gateway);
+                gathering.survey.reports.insert(gateway, Some(report.clone()));
             }
-            self.due = self.awaited.values().map(|&(due, _)| due).min().unwrap_or(Instant::NEVER);
+            gathering.put_off(gateway, rested, false);
         }
-        out.wake_by(self.due);
-        self.awaited.is_empty()
+        self.busy.insert(gateway, rested);
+        self.due = self.due.map(|due| due.min(rested));
+    }
+
+    /// Asks whoever is due, and gives the gatherings whose gateways have each reported or been given up.
+    pub fn advance(&mut self, out: &mut Outside) -> Vec<Gathering> {
+        if self.due.is_none_or(|due| due <= out.now) {
+            self.busy.retain(|_, until| *until > out.now);
+            self.all.iter_mut().filter(|it| it.history.is_some()).for_each(|it| it.ask_for_the_past(out));
+            let due: BTreeSet<_> = self.of_the_present().flat_map(|it| it.due(out.now)).collect();
+            due.into_iter().for_each(|gateway| self.ask_unless_busy(gateway, out));
+            let times = self.all.iter().flat_map(|it| it.awaited.values()).map(|&(due, _)| due);
+            self.due = Some(times.min().unwrap_or(Instant::NEVER));
+        }
+        let done = self.all.extract_if(.., |it| it.awaited.is_empty()).collect();
+        self.due.into_iter().filter(|_| !self.all.is_empty()).for_each(|due| out.wake_by(due));
+        done
+    }
+
+    fn ask_unless_busy(&mut self, gateway: NodeId, out: &mut Outside) {
+        let wants_answers = self.of_the_present().any(|it| it.wants_answers && it.awaited.contains_key(&gateway));
+        let is_free = !self.busy.contains_key(&gateway);
+        let until = *self.busy.entry(gateway).or_insert_with(|| {
+            ask(gateway, Query { number: out.links.next_number(), wants_answers, history: None }, out)
+        });
+        self.of_the_present().for_each(|gathering| gathering.put_off(gateway, until, is_free));
+    }
+
+    fn of_the_present(&mut self) -> impl Iterator<Item = &mut Gathering> {
+        self.all.iter_mut().filter(|gathering| gathering.history.is_none())
     }
 }

@@ -13,18 +13,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 pub(crate) use capture::Capture;
-use gathering::Gathering;
+use gathering::{Gathering, Gatherings};
 pub use messages::*;
-use poletop_plan::NodeId;
+use poletop_plan::{NodeId, PlanName};
 use poletop_protocol::message::encode;
 
-use crate::{Action, Controller, Instant};
+use crate::{Action, Controller, Instant, Remote};
 
 /// A relay holds a reply this long for others to join it.
 const BATCH_FOR: Duration = Duration::from_millis(15);
 const REPLY_WITHIN: Duration = Duration::from_secs(10);
-/// Any further question for gateways is ignored.
-const MOST_GATHERINGS: usize = 64;
+/// Steps are told at this rate at most, a quarter of a pole's link on poor LTE, after a first burst of so many seconds' worth.
+const RECALLED_BYTES_PER_S: f64 = 8_000.0;
+const RECALLED_BURST: Duration = Duration::from_secs(4);
 
 #[derive(Default)]
 pub(crate) struct Inquiries {
@@ -36,7 +37,9 @@ pub(crate) struct Inquiries {
     awaited: BTreeMap<(NodeId, u64), (NodeId, Instant)>,
     /// As a relay, by keeper.
     batches: BTreeMap<NodeId, Batch>,
-    gatherings: Vec<Gathering>,
+    gatherings: Gatherings,
+    /// When the steps that have been told will have been paid for.
+    recalled_until: Option<Instant>,
 }
 
 struct Batch {
@@ -120,13 +123,10 @@ impl Controller {
         let mut history = None;
         let (sites, gateways) = match question {
             Question::Recall(plan, wanted) => {
-                let out = &mut self.out;
-                out.capture.start(out.now, plan);
-                let ours = wanted.into_iter().filter(|it| (it.controller, it.boot) == (out.me, out.links.boot()));
-                let steps = ours.filter_map(|it| Some((it, out.capture.recall(plan, it.number)?))).collect();
-                return self.send_inspection(asker, Inspection::Reply(id, Reply::Recalled(steps).pack()));
+                let reply = self.recall(plan, wanted);
+                return self.send_inspection(asker, Inspection::Reply(id, reply));
             }
-            _ if self.inquiries.gatherings.len() >= MOST_GATHERINGS => return,
+            _ if self.inquiries.gatherings.is_full() => return,
             Question::Gateways(gateways) => (None, gateways.into_iter().collect()),
             Question::History(pace, cursors) => {
                 let (_, cursors) = history.insert((pace, BTreeMap::from_iter(cursors)));
@@ -137,7 +137,23 @@ impl Controller {
                 (Some(sites), gateways)
             }
         };
-        self.inquiries.gatherings.push(Gathering::new((asker, id), sites, gateways, history, &mut self.out));
+        self.inquiries.gatherings.add(Gathering::new((asker, id), sites, gateways, history, &mut self.out));
+    }
+
+    /// Over its budget it tells no step, and the keeper tries again a little later.
+    fn recall(&mut self, plan: PlanName, wanted: Vec<Remote>) -> Vec<u8> {
+        let out = &mut self.out;
+        out.capture.start(out.now, plan);
+        let paid_up = self.inquiries.recalled_until.map_or(out.now, |until| until.max(out.now));
+        if wanted.is_empty() || paid_up - out.now > RECALLED_BURST {
+            return Reply::Recalled(Vec::new()).pack();
+        }
+        let ours = wanted.into_iter().filter(|it| (it.controller, it.boot) == (out.me, out.links.boot()));
+        let reply =
+            Reply::Recalled(ours.filter_map(|it| Some((it, out.capture.recall(plan, it.number)?))).collect()).pack();
+        self.inquiries.recalled_until =
+            Some(paid_up + Duration::from_secs_f64(reply.len() as f64 / RECALLED_BYTES_PER_S));
+        reply
     }
 
     /// With the gateways to ask. A standby that is not computing a site leaves its gateways alone.
@@ -159,10 +175,10 @@ impl Controller {
     /// A gateway's reply. One that nobody is waiting for is not even decoded.
     pub(crate) fn hear_report(&mut self, gateway: NodeId, bytes: &[u8]) {
         if let Ok((number, report)) = postcard::take_from_bytes(bytes)
-            && let Some(gathering) = self.inquiries.gatherings.iter_mut().find(|it| it.awaits(gateway, number))
+            && self.inquiries.gatherings.awaits(gateway, number)
         {
             match postcard::from_bytes(report) {
-                Ok(report) => gathering.hear(gateway, report),
+                Ok(report) => self.inquiries.gatherings.hear(self.out.now, (gateway, number), &report, bytes.len()),
                 Err(_) => self.out.counters.malformed += 1,
             }
         }
@@ -175,8 +191,7 @@ impl Controller {
             inquiries.awaited.retain(|_, (_, since)| out.now - *since < REPLY_WITHIN);
             out.capture.forget_the_old(out.now);
         }
-        let done: Vec<_> = inquiries.gatherings.extract_if(.., |gathering| gathering.advance(out)).collect();
-        for Gathering { asker, id, survey, .. } in done {
+        for Gathering { asker, id, survey, .. } in inquiries.gatherings.advance(out) {
             self.send_inspection(asker, Inspection::Reply(id, Reply::Surveyed(survey).pack()));
         }
         let due = self.inquiries.batches.extract_if(.., |_, batch| batch.due <= self.out.now);
