@@ -81,7 +81,7 @@ impl Picture<'_> {
         all
     }
 
-    pub fn failsafes(&self, site: SiteIndex) -> usize {
-        self.setpoints(site).iter().filter(|(_, standing)| standing.source.is_failsafe()).count()
+    pub fn count_setpoints(&self, site: SiteIndex, is_wanted: impl Fn(Source) -> bool) -> usize {
+        self.setpoints(site).iter().filter(|(_, standing)| is_wanted(standing.source)).count()
     }
 }

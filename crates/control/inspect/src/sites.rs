@@ -3,7 +3,7 @@
 use poletop_keeper::Snapshot;
 use poletop_plan::{Input, Label, NodeId, Revision};
 
-use crate::api::{Site, SiteState, Sites};
+use crate::api::{Site, SiteState, Sites, Source};
 use crate::survey::{Holder, Picture};
 use crate::world::SiteIndex;
 use crate::{Error, Inspector};
@@ -30,7 +30,7 @@ fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
     let at_home = picture.surveys_by(home);
     let own = at_home.and_then(|surveys| surveys.iter().find(|survey| survey.site == site.label.site));
     let gateways = site.gateways.iter().map(|it| (it, picture.report(index, it.id).map(|told| told.report)));
-    let gateways: Vec<_> = gateways.filter(|_| picture.is_heard(index)).collect();
+    let gateways: Vec<_> = gateways.collect();
     let at_host = holder.as_ref().map(|holder| holder.survey).or(own).map(|survey| survey.revision);
     let assigned = gateways.iter().filter_map(|&(gateway, report)| Some((report?.revision, &gateway.name)));
     let behind = assigned.min().filter(|&(revision, _)| Some(revision) < at_host);
@@ -72,7 +72,8 @@ fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
         silent_optional_gateways: silent_gateways().filter(|gateway| gateway.is_optional()).count(),
         missing_readings: unread.clone().count(),
         missing_optional_readings: unread.filter(|&&(_, is_optional)| is_optional).count(),
-        failsafes: picture.failsafes(index),
+        failsafes: picture.count_setpoints(index, Source::is_failsafe),
+        presumed: picture.count_setpoints(index, |source| source == Source::Presumed),
         overdue: overdue.filter(|_| site.label.revision <= due),
     }
 }

@@ -38,7 +38,7 @@ pub fn summary(answer: &api::Sites) -> String {
         true => format!("{} {state}", names.len()),
         false => format!("{} {state} ({})", names.len(), some_of(names)),
     };
-    let failsafes: usize = answer.sites.iter().map(|site| site.failsafes).sum();
+    let failsafes = failsafes(&answer.sites);
     let silent: Vec<String> = answer.sites.iter().flat_map(|site| site.silent_gateways.clone()).collect();
     let silent = (!silent.is_empty()).then(|| format!("; silent gateways: {} ({})", silent.len(), some_of(&silent)));
     let states = by_state.iter().map(part).collect::<Vec<_>>().join(", ");
@@ -48,6 +48,14 @@ pub fn summary(answer: &api::Sites) -> String {
         silent.unwrap_or_default(),
         warning.unwrap_or_default()
     )
+}
+
+fn failsafes(sites: &[Site]) -> String {
+    let sum = |of: fn(&Site) -> usize| sites.iter().map(of).sum::<usize>();
+    match (sum(|site| site.failsafes), sum(|site| site.presumed)) {
+        (all, 0) => all.to_string(),
+        (all, presumed) => format!("{all}, of which {presumed} are not heard and only presumed to be"),
+    }
 }
 
 /// One sentence for each reason why live sites still lack a saved revision.
@@ -88,7 +96,7 @@ fn troubles(site: &Site) -> Vec<String> {
         (!site.silent_neighbours.is_empty(), format!("does not hear {}", some_of(&site.silent_neighbours))),
         (lacks_a_gateway, format!("silent gateways: {}", some_of(&site.silent_gateways))),
         (missing > 0, format!("readings missing: {missing}")),
-        (site.failsafes > 0, format!("at fail-safe: {}", site.failsafes)),
+        (site.failsafes > 0, format!("at fail-safe: {}", failsafes(std::slice::from_ref(site)))),
     ];
     remarks.into_iter().filter_map(|(applies, remark)| applies.then_some(remark)).chain(site.overdue.clone()).collect()
 }

@@ -42,12 +42,16 @@ pub struct Site {
     /// Of the silent gateways, those that have nothing but `optional` inputs. They are no sign of trouble.
     #[serde(default)]
     pub silent_optional_gateways: usize,
+    /// All of them, if the site is not heard.
     pub missing_readings: usize,
     /// Of the missing readings, those that the program declares `optional`. They are no sign of trouble.
     #[serde(default)]
     pub missing_optional_readings: usize,
     /// Of its outputs, those at their fail-safe for any reason, or presumed to be.
     pub failsafes: usize,
+    /// Of those, the ones that no gateway speaks for. What is really in force there is not known.
+    #[serde(default)]
+    pub presumed: usize,
     /// If a host answers, and the site still lacks a slice that was saved ten seconds ago: why, as far as can be told.
     #[serde(default)]
     pub overdue: Option<String>,

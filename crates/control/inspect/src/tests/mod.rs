@@ -134,7 +134,8 @@ fn the_gateway_of_an_unmetered_bus_is_no_trouble() {
 fn a_site_with_no_host_is_unreachable_and_others_say_that_they_miss_it() {
     let village = Village::start(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"));
     village.cut_off(&village.site("p2", |_| true).hosts);
-    assert_eq!(village.site("p2", |it| it.state == SiteState::Unreachable).failsafes, 5);
+    let site = village.site("p2", |it| it.state == SiteState::Unreachable);
+    assert_eq!((site.failsafes, site.presumed, site.missing_readings), (5, 5, 2));
     let account = village.why("limit", "f1i11", |it| matches!(it.reason, Reason::Unreachable { .. }));
     assert_eq!(account.setpoint.map(|it| (it.value, it.source)), Some((1.0, Source::Presumed)));
     village.why("limit", "f1i75", |it| it.missing.iter().any(|it| it.site == "p2" && it.site_silent));
