@@ -32,7 +32,7 @@ pub struct Surveys(Mutex<BTreeMap<NodeId, Arc<Inquiry>>>);
 impl Surveys {
     /// How long to wait for a reply from this controller: not long, if it left its last survey unanswered.
     pub fn patience(&self, controller: NodeId) -> Duration {
-        let is_silent = |last: &Arc<Inquiry>| last.reply().is_none() && last.asked.elapsed() > PATIENCE_WITH_THE_SILENT;
+        let is_silent = |last: &Arc<Inquiry>| last.reply().is_none() && !last.is_awaited();
         if lock(&self.0).get(&controller).is_some_and(is_silent) { PATIENCE_WITH_THE_SILENT } else { PATIENCE }
     }
 }

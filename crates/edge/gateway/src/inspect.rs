@@ -2,18 +2,25 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use poletop_plan::{DeviceName, NodeId};
+use poletop_protocol::link::MAX_DATAGRAM;
 use poletop_protocol::message::{Message, encode};
-use poletop_protocol::report::{Obeyed, OutputReport, Query, Reading, Report, Written};
+use poletop_protocol::report::{LONGEST_REST, Obeyed, OutputReport, Query, Reading, Report, Written};
 
 use crate::outputs::Port;
-use crate::{Gateway, Source, Write};
+use crate::{Gateway, Instant, Source, Write};
+
+/// What a poor link has left for replies, beside the frames.
+const LINK_BYTES_PER_S: f64 = 10_000.0;
 
 #[derive(Default)]
 pub struct Inspection {
     /// They are answered at the end of the next `advance`, when leases and states are up to date.
     queries: BTreeMap<(NodeId, u64), Query>,
+    /// Until then a long reply may still be on the link. Another would stand before the frames that renew leases.
+    sending_until: Option<Instant>,
     /// By device and output, why the driver cannot write it.
     failures: BTreeMap<(DeviceName, Arc<str>), String>,
 }
@@ -52,6 +59,9 @@ impl Gateway {
 
     pub(crate) fn answer_questions(&mut self) {
         while let Some(((host, _), query)) = self.inspection.queries.pop_first() {
+            if Some(self.out.now) < self.inspection.sending_until {
+                continue;
+            }
             let report = match query.history {
                 Some((pace, after)) => {
                     self.history.follow(self.out.now, pace);
@@ -61,6 +71,8 @@ impl Gateway {
                 None => self.report(query.wants_answers),
             };
             let reply = encode(&(query.number, report));
+            let on_the_link = Duration::from_secs_f64(reply.len() as f64 / LINK_BYTES_PER_S).min(LONGEST_REST);
+            self.inspection.sending_until = (reply.len() > MAX_DATAGRAM).then(|| self.out.now + on_the_link);
             self.out.links.send(host, Message::Reply(reply));
         }
     }

@@ -1,6 +1,7 @@
 //! What a host asks a gateway for an operator who is looking, and what it is told. Control never depends on either.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use poletop_number::Number;
 pub use poletop_plan::write::Source;
@@ -10,6 +11,9 @@ use serde::{Deserialize, Serialize};
 use crate::Remote;
 use crate::history::{Cursor, Pace, Page};
 use crate::leaf::Values;
+
+/// However long its last reply was, a gateway answers again after this. A keeper would not wait for much longer.
+pub const LONGEST_REST: Duration = Duration::from_millis(1_500);
 
 /// The content of [`Message::Question`](crate::Message::Question). The reply is `number` and then a [`Report`].
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -255,7 +255,7 @@ fn a_reading_of_another_table_with_the_same_id_is_not_taken_for_the_buss() {
     let sample = |table: &str| {
         let (mut network, device) = (village.network(), DeviceName { table: table.into(), id: "f1b1".into() });
         let (now, gateway) = (network.now, network.gateway("bus/f1b1"));
-        let sensor = gateway.sensor(&device, &"flow".into(), &["kw".into()].into());
+        let sensor = gateway.sensor(&device, &"flow".into(), &["kw".into()].into()).unwrap();
         gateway.handle_sample(sensor, now, &[Default::default()]);
     };
     let row_with = |table| {

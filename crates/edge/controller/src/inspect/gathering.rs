@@ -10,7 +10,7 @@ use poletop_plan::NodeId;
 use poletop_protocol::edge::Post;
 use poletop_protocol::history::{Cursor, Pace};
 use poletop_protocol::message::{Message, encode};
-use poletop_protocol::report::{Query, Report};
+use poletop_protocol::report::{LONGEST_REST, Query, Report};
 use poletop_protocol::timing::REPEAT;
 
 use super::{SiteSurvey, Survey};
@@ -26,8 +26,6 @@ const GAP: Duration = Duration::from_millis(2);
 const LONGEST_SPREAD: Duration = Duration::from_millis(500);
 /// A quarter of a poor link. A gateway with 40 inverters is asked about once a second.
 const GATEWAY_BYTES_PER_S: f64 = 4_000.0;
-/// A keeper would not wait for much longer.
-const LONGEST_REST: Duration = Duration::from_millis(1_500);
 /// Any further question for gateways is ignored.
 const MOST_GATHERINGS: usize = 64;
 
@@ -99,17 +97,22 @@ impl Gathering {
             });
             self.put_off(
                 gateway,
-                ask(gateway, Query { number: self.number, wants_answers: false, history }, out),
+                ask(
+                    gateway,
+                    Query { number: self.number, wants_answers: false, history },
+                    self.awaited[&gateway].1,
+                    out,
+                ),
                 true,
             );
         }
     }
 }
 
-/// Says when to ask again.
-fn ask(gateway: NodeId, query: Query, out: &mut Outside) -> Instant {
+/// Says when to ask again. Each wait is twice the last, since a long reply takes more than a round trip.
+fn ask(gateway: NodeId, query: Query, tries: u32, out: &mut Outside) -> Instant {
     out.links.send(gateway, Message::Question(encode(&query)));
-    out.now + out.links.timeout(gateway).clamp(REPEAT, LONGEST_WAIT)
+    out.now + (out.links.timeout(gateway).max(REPEAT) * (1 << tries)).min(LONGEST_WAIT)
 }
 
 impl Gatherings {
@@ -157,9 +160,15 @@ impl Gatherings {
 
     fn ask_unless_busy(&mut self, gateway: NodeId, out: &mut Outside) {
         let wants_answers = self.of_the_present().any(|it| it.wants_answers && it.awaited.contains_key(&gateway));
+        let tries = self.of_the_present().filter_map(|it| Some(it.awaited.get(&gateway)?.1)).max();
         let is_free = !self.busy.contains_key(&gateway);
         let until = *self.busy.entry(gateway).or_insert_with(|| {
-            ask(gateway, Query { number: out.links.next_number(), wants_answers, history: None }, out)
+            ask(
+                gateway,
+                Query { number: out.links.next_number(), wants_answers, history: None },
+                tries.unwrap_or(0),
+                out,
+            )
         });
         self.of_the_present().for_each(|gathering| gathering.put_off(gateway, until, is_free));
     }

@@ -119,6 +119,8 @@ pub struct Host {
     pub old_plans_readings: Option<Arc<Frame>>,
     /// The plan of each note that has wanted this host.
     pub wanted: Vec<PlanName>,
+    /// How many of its questions have been answered.
+    pub replies: usize,
 }
 
 impl Host {
@@ -137,6 +139,7 @@ impl Host {
             readings: None,
             old_plans_readings: None,
             wanted: Vec::new(),
+            replies: 0,
         }
     }
 
@@ -160,6 +163,7 @@ impl Host {
                     };
                     self.links.send(id(GATEWAY), Message::Receipt(receipt));
                 }
+                Event::Message(_, Message::Reply(_)) => self.replies += 1,
                 Event::Message(_, Message::Note(note)) => {
                     self.readings = note.frame.clone().map(|(_, frame)| frame).or(self.readings.take());
                     if note.frame.is_some() && note.channel.plan != PlanName(self.plan.revision as u32) {

@@ -5,6 +5,7 @@ mod holds;
 mod host;
 mod leases;
 mod overload;
+mod questions;
 mod restarts;
 mod rig;
 mod states;
