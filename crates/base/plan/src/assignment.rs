@@ -23,6 +23,11 @@ pub struct Assignment {
     pub duties: Vec<Duty>,
 }
 
+impl Assignment {
+    /// Encoded. It must fit in one message, with every revocation, so the compiler refuses a plan that needs a longer one.
+    pub const LONGEST: usize = 1_000_000;
+}
+
 /// A gateway's place as a leaf of one scope's tree.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Duty {

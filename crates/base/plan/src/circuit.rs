@@ -6,11 +6,11 @@
 
 use std::sync::Arc;
 
-use poletop_number::{Binary, Bounds, Compare, Unary};
+use poletop_number::{Bounds, Compare};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::{Lane, Rows};
+use crate::{Formula, Lane, Rows};
 
 /// A number's millionths, or a text's rank among the texts of its scope.
 pub type Word = i64;
@@ -101,6 +101,13 @@ pub struct Field {
     pub unread: u64,
     /// For a cell that goes up, the lane of the readings behind it.
     pub lane: Lane,
+}
+
+impl Field {
+    /// The most words that it can add to a frame, with its status and its count of rows as one each.
+    pub fn most_words(&self) -> usize {
+        (self.most_rows as usize).saturating_mul(self.width as usize).saturating_add(2)
+    }
 }
 
 /// Computes one cell.
@@ -206,6 +213,18 @@ pub struct Template {
     pub mode: Mode,
 }
 
+impl Template {
+    pub fn formulas(&self) -> impl Iterator<Item = &Formula> {
+        let tested = self.tests.iter().flat_map(|(left, _, right)| [left, right]);
+        let of_mode = match &self.mode {
+            Mode::Plain => None,
+            Mode::Collect { structural_key } => structural_key.as_ref(),
+            Mode::LookUp { threshold, .. } => Some(threshold),
+        };
+        self.assignments.iter().map(|(_, formula)| formula).chain(tested).chain(&self.head).chain(of_mode)
+    }
+}
+
 /// An aggregate over an inequality, `Key <= Threshold`, is planned as two rules. One collects rows into a cell of running
 /// totals by key, and the other looks up each threshold there.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -261,14 +280,6 @@ pub struct Negation {
     pub key: Vec<Register>,
     /// What each measured column is compared with, if anything.
     pub columns: Vec<Option<Register>>,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Formula {
-    Register(Register),
-    Literal(Word),
-    Unary(Unary, Box<Formula>),
-    Binary(Binary, Box<Formula>, Box<Formula>),
 }
 
 /// A skeleton row of a declared view, delivered to its home.

@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 
 use crate::Word;
-use crate::packing::{FEWEST_PACKED, pack, put, take, unpack};
+use crate::packing::{FEWEST_PACKED, most_words, pack, put, take, unpack};
 use crate::repeats::{lengthen, shorten};
 
 type Bytes = SmallVec<[u8; 64]>;
@@ -24,6 +24,11 @@ pub struct Rows {
 }
 
 impl Rows {
+    /// The compiler refuses a plan whose frames it expects to be longer than this.
+    pub const MOST_BYTES: usize = 1_000_000;
+    /// No more are decoded, however well they are packed.
+    pub const MOST_WORDS: usize = 1 << 20;
+
     /// With no words yet.
     pub fn of_shape(bytes: usize) -> Rows {
         Rows { shape: smallvec::smallvec![0; bytes], ..Rows::default() }
@@ -38,17 +43,29 @@ impl Rows {
 
     fn read(shape: &[u8], loose: &[u8], mut tables: &[u8]) -> Option<Rows> {
         let (mut rows, loose) = (Rows { shape: lengthen(shape)?, ..Rows::default() }, lengthen::<Bytes>(loose)?);
-        let (mut loose, mut table) = (&loose[..], SmallVec::new());
+        let mut loose = &loose[..];
         while !tables.is_empty() {
-            (0..take(&mut tables)?).try_for_each(|_| take(&mut loose).map(|word| rows.words.push(word)))?;
-            let count = take(&mut tables)?.try_into().ok()?;
-            unpack(&mut tables, count, &mut table)?;
-            rows.push(table.iter().copied());
+            (0..take(&mut tables)?).try_for_each(|_| rows.read_word(&mut loose))?;
+            rows.read_table(&mut tables)?;
         }
         while !loose.is_empty() {
-            rows.words.push(take(&mut loose)?);
+            rows.read_word(&mut loose)?;
         }
         Some(rows)
+    }
+
+    fn read_word(&mut self, bytes: &mut &[u8]) -> Option<()> {
+        take(bytes).filter(|_| self.words.len() < Rows::MOST_WORDS).map(|word| self.words.push(word))
+    }
+
+    fn read_table(&mut self, bytes: &mut &[u8]) -> Option<()> {
+        let (start, count) = (self.words.len(), usize::try_from(take(bytes)?).ok()?);
+        if !(FEWEST_PACKED..=most_words(bytes.len()).min(Rows::MOST_WORDS - start)).contains(&count) {
+            return None;
+        }
+        self.words.resize(start + count, 0);
+        self.tables.push(start..start + count);
+        unpack(bytes, &mut self.words[start..])
     }
 }
 

@@ -5,6 +5,7 @@
 mod assignment;
 mod circuit;
 mod command;
+mod formula;
 mod frame;
 mod names;
 mod packing;
@@ -18,6 +19,7 @@ pub mod write;
 pub use assignment::{Assignment, Assignments, Duty, SealedAssignment};
 pub use circuit::*;
 pub use command::{Command, OutputKind, StateColumn, StateKind, StateSpec};
+pub use formula::Formula;
 pub use frame::{Band, Interval, Rows};
 pub use names::{Contact, DeviceName, NodeId, PlanName, Revision, SiteId};
 pub use packing::FEWEST_PACKED;

@@ -40,9 +40,10 @@ impl fmt::Display for Revision {
     }
 }
 
-/// A hash of one scope's whole plan and the revision that brought it. Frames carry it.
+/// A hash of one scope's whole plan and the revision that brought it. Frames carry it, and nothing else keeps two plans
+/// apart, so it is too long for any two to share by chance.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub struct PlanName(#[serde(with = "postcard::fixint::le")] pub u32);
+pub struct PlanName(#[serde(with = "postcard::fixint::le")] pub u64);
 
 /// Ids are unique only within their table.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

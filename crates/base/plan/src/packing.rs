@@ -5,8 +5,6 @@
 //! of steps, in a Rice code: the smaller a number is beside the column's mean, the fewer bits it takes. The width is found
 //! by trial, so the caller need not know it, and any words at all come back exactly.
 
-use smallvec::SmallVec;
-
 use crate::Word;
 
 /// Below this many words, the columns' headers would cost more than they save.
@@ -30,10 +28,13 @@ pub fn pack(words: &[Word], bytes: &mut impl Extend<u8>) {
     }
 }
 
-/// Replaces `words` with `count` from the front of `bytes`. Each row costs at least a bit, so a lie cannot cause much work.
-pub fn unpack(bytes: &mut &[u8], count: usize, words: &mut SmallVec<[Word; 8]>) -> Option<()> {
-    words.clear();
-    words.resize(Some(count).filter(|count| count / (8 * MOST_COLUMNS) <= bytes.len())?, 0);
+/// No more words than this can be packed in so many bytes.
+pub fn most_words(bytes: usize) -> usize {
+    (bytes + 1).saturating_mul(8 * MOST_COLUMNS)
+}
+
+/// Fills `words` from the front of `bytes`. Each row costs at least a bit, so a lie cannot cause much work.
+pub fn unpack(bytes: &mut &[u8], words: &mut [Word]) -> Option<()> {
     for block in words.chunks_mut(BLOCK) {
         let columns = usize::from(*bytes.split_off_first()?);
         if !(1..=MOST_COLUMNS.min(block.len())).contains(&columns) {
@@ -155,8 +156,8 @@ mod tests {
     use super::*;
 
     fn unpack(bytes: &mut &[u8], count: usize) -> Option<Vec<Word>> {
-        let mut words = SmallVec::new();
-        super::unpack(bytes, count, &mut words).map(|()| words.to_vec())
+        let mut words = (count <= most_words(bytes.len())).then(|| vec![0; count])?;
+        super::unpack(bytes, &mut words).map(|()| words)
     }
 
     fn packed(words: &[Word]) -> Vec<u8> {

@@ -4,6 +4,8 @@
 
 /// Three bytes never stand for more than this many, so a lie cannot cause much work.
 const LONGEST: usize = 64;
+/// No more than this comes of lengthening anything.
+const MOST_BYTES: usize = 4 << 20;
 
 pub fn shorten<Bytes: Default + Extend<u8>>(bytes: &[u8]) -> Bytes {
     let mut short = Bytes::default();
@@ -16,12 +18,13 @@ pub fn shorten<Bytes: Default + Extend<u8>>(bytes: &[u8]) -> Bytes {
     short
 }
 
-/// `None` if the bytes are damaged.
+/// `None` if the bytes are damaged, or stand for too many.
 pub fn lengthen<Bytes: Default + Extend<u8>>(mut short: &[u8]) -> Option<Bytes> {
-    let mut bytes = Bytes::default();
+    let (mut bytes, mut room) = (Bytes::default(), MOST_BYTES);
     while let Some(&byte) = short.split_off_first() {
         let is_run = short.first() == Some(&byte);
         let count = if is_run { 2 + usize::from(short.split_off(..2)?[1]) } else { 1 };
+        room = room.checked_sub(count)?;
         bytes.extend(std::iter::repeat_n(byte, Some(count).filter(|&count| count <= LONGEST)?));
     }
     Some(bytes)

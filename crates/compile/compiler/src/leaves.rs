@@ -3,12 +3,16 @@
 use std::collections::BTreeMap;
 
 use poletop_language::{Diagnostic, Diagnostics, Gateways};
-use poletop_plan::{DeviceName, Leaf, Part};
+use poletop_plan::{Assignment, DeviceName, Leaf, Part};
 use rustc_hash::FxHashMap;
+use serde::Serialize;
 
 use crate::layout::Layout;
 use crate::site_list::Site;
 use crate::slices::ScopePlan;
+
+/// A duty's plan, revision and position, and the lengths of its two lists.
+const DUTY_HEADING_BYTES: usize = 32;
 
 /// `parts` are those of one scope, by position.
 pub fn attach(parts: &mut [Part], gateways: &Gateways) {
@@ -35,21 +39,48 @@ pub fn attach(parts: &mut [Part], gateways: &Gateways) {
     }
 }
 
-/// A gateway has one assignment, from one site's slice.
+/// For each leaf of the part, no less than its duty takes when encoded.
+pub fn duty_bytes(part: &Part) -> impl Iterator<Item = usize> {
+    part.gateways.iter().map(|leaf| {
+        let inputs = leaf.inputs.iter().map(|&at| encoded_bytes(&part.inputs[at as usize]));
+        let outputs = leaf.outputs.iter().map(|&at| encoded_bytes(&part.outputs[at as usize]));
+        DUTY_HEADING_BYTES + inputs.chain(outputs).sum::<usize>()
+    })
+}
+
+fn encoded_bytes(value: &impl Serialize) -> usize {
+    postcard::serialize_with_flavor(value, postcard::ser_flavors::Size::default()).expect("plans always encode")
+}
+
+/// A gateway has one assignment, from one site's slice, and it must fit in one message.
 pub fn check(layout: &Layout, plans: &[&ScopePlan]) -> Result<(), Diagnostics> {
-    let mut sites = FxHashMap::<&str, Site>::default();
-    for (part, &site) in plans.iter().zip(&layout.scopes).flat_map(|(plan, it)| plan.parts.iter().zip(&it.tree.sites)) {
-        for leaf in &part.gateways {
-            let other = *sites.entry(&leaf.name).or_insert(site);
-            if other != site {
-                let [other, one] = [site.min(other), site.max(other)].map(|it| &layout.site_list.at(it).contact.name);
-                let error =
-                    Diagnostic::error(format!("gateway `{}` has devices at both `{other}` and `{one}`", leaf.name));
-                let help = "a gateway's devices must all live at one controller: put them there, or give some of them \
-                            another gateway in a `gateway` column";
-                return Err(error.help(help).into());
+    let mut gateways = FxHashMap::<&str, (Site, usize)>::default();
+    for (plan, scope) in plans.iter().zip(&layout.scopes) {
+        let parts = plan.parts.iter().zip(&scope.tree.sites);
+        let leaves = parts.flat_map(|(part, &site)| part.gateways.iter().map(move |leaf| (&*leaf.name, site)));
+        for ((name, site), duty_bytes) in leaves.zip(&plan.duty_bytes) {
+            let (other, bytes) = gateways.entry(name).or_insert((site, 0));
+            *bytes += duty_bytes;
+            if *other != site {
+                return Err(at_two_sites(name, [site, *other], layout).into());
             }
         }
     }
-    Ok(())
+    let largest = gateways.into_iter().map(|(name, (_, bytes))| (bytes, name)).max();
+    largest.filter(|&(bytes, _)| bytes > Assignment::LONGEST).map_or(Ok(()), |it| Err(too_large(it).into()))
+}
+
+fn at_two_sites(gateway: &str, mut sites: [Site; 2], layout: &Layout) -> Diagnostic {
+    sites.sort_unstable();
+    let [one, other] = sites.map(|it| &layout.site_list.at(it).contact.name);
+    Diagnostic::error(format!("gateway `{gateway}` has devices at both `{one}` and `{other}`")).help(
+        "a gateway's devices must all live at one controller: put them there, or give some of them another gateway in a \
+         `gateway` column",
+    )
+}
+
+fn too_large((bytes, gateway): (usize, &str)) -> Diagnostic {
+    let [size, most] = [bytes, Assignment::LONGEST].map(|bytes| bytes as f64 / 1e6);
+    Diagnostic::error(format!("gateway `{gateway}` has too many devices: its assignment would take {size:.1} MB"))
+        .help(format!("a gateway can be sent {most:.1} MB: give some of its devices another in a `gateway` column"))
 }

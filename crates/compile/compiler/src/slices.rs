@@ -10,7 +10,7 @@ use serde::Serialize;
 use crate::layout::ScopeLayout;
 use crate::site_list::{DEPOTS, Site, SiteList};
 use crate::tree::{Position, Tree};
-use crate::{Lineage, Options, standbys};
+use crate::{Lineage, Options, leaves, standbys};
 
 /// The parts of one scope, by node.
 #[derive(Debug)]
@@ -18,6 +18,8 @@ pub struct ScopePlan {
     hash: u64,
     revision: Revision,
     pub parts: Vec<Arc<Part>>,
+    /// What each leaf of each part adds to its gateway's assignment, in order.
+    pub duty_bytes: Vec<usize>,
 }
 
 impl ScopePlan {
@@ -25,8 +27,9 @@ impl ScopePlan {
         let each = parts.par_iter().enumerate().map(|(node, part)| hash(&(tree.site_id(node, site_list), part)));
         let hash_of_all = hash(&each.collect::<Vec<u64>>());
         let (plan, revision) = name(hash_of_all, options);
+        let duty_bytes = parts.iter().flat_map(leaves::duty_bytes).collect();
         let parts = parts.into_iter().map(|part| Arc::new(Part { plan, revision, ..part })).collect();
-        ScopePlan { hash: hash_of_all, revision, parts }
+        ScopePlan { hash: hash_of_all, revision, parts, duty_bytes }
     }
 
     /// Makes a plan that was kept bear the revision that the lineage gives it. It has another only if the lineage is not
@@ -42,7 +45,7 @@ impl ScopePlan {
 
 fn name(hash_of_parts: u64, options: &Options) -> (PlanName, Revision) {
     let revision = since(hash_of_parts, options);
-    (PlanName(hash(&(hash_of_parts, revision)) as u32), revision)
+    (PlanName(hash(&(hash_of_parts, revision))), revision)
 }
 
 fn hash(content: &impl Serialize) -> u64 {
@@ -173,5 +176,16 @@ impl<'a> Custody<'a> {
         slice.label.revision = since(hash, self.options);
         slice.parts = parts.into_iter().map(|(_, part, _)| part.clone()).collect();
         (hash, slice)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_two_revisions_of_a_scope_have_one_name() {
+        let named = |revision| name(7, &Options { revision: Revision(revision), ..Options::default() }).0;
+        assert_eq!(BTreeSet::from_iter((0..400_000).map(named)).len(), 400_000);
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use poletop_language::{Diagnostic, Diagnostics, Grid, Kind, Program, RelationId, Role, counted};
-use poletop_plan::Derivation;
+use poletop_plan::{Derivation, Rows};
 
 use crate::cost::constants::OLDEST_INPUT_MS;
 use crate::explain::{DEADLINE_MS, LinkModel, Origin, Outlook, Resource, Verdict};
@@ -148,6 +148,11 @@ pub fn costs(program: &Program, layout: &Layout, warnings: &mut Diagnostics) -> 
             Resource::Link | Resource::Bytes | Resource::Frames => "most is sent for this rule",
         };
         report(format!("{worst}{others}"), &worst.blame, label, worst.resource.is_vital());
+    }
+    if let Some((scope, bytes, blame)) = outlook.overlong_frame() {
+        let [size, most] = [bytes, Rows::MOST_BYTES as f64].map(|bytes| bytes / 1e6);
+        let title = format!("`{scope}` can need a frame of {size:.1} MB, and no link carries one of over {most:.1} MB");
+        report(title, &blame, "most is sent for this rule", true);
     }
     // A board with too little CPU is slow too, and there is no need to say so twice. A narrow link may also be a slow one.
     let slowest = outlook.slowest().filter(|_| !overloaded.iter().any(|it| it.resource == Resource::Cpu));

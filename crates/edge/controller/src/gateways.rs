@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use poletop_plan::{Assignments, NodeId, Revision, SealedAssignment, SealedSlice, SignedRevocation, SiteId, Slice};
+use poletop_protocol::budget::Budget;
 use poletop_protocol::edge::Post;
 use poletop_protocol::message::{BootRecord, CheckIn, Message, QUIET_START, Receipt};
 
@@ -20,10 +21,13 @@ const STORE_GAP: Duration = Duration::from_millis(50);
 /// How long a slice's excerpts are cached after a gateway last asked for one.
 const CACHE_LIFE: Duration = Duration::from_secs(10);
 
+/// An assignment is far longer than the check-in that asks for it. So a gateway that goes on asking gets one a second.
+type Resends = Budget<64, 1_000>;
+
 /// One slice, cut up for its gateways. That takes time in proportion to their number, and after a start or a deploy they
 /// all ask, again and again until they are answered. So it must be done once, and not for each check-in.
 struct Excerpts {
-    by_gateway: BTreeMap<NodeId, SealedAssignment>,
+    by_gateway: BTreeMap<NodeId, (SealedAssignment, Resends)>,
     revocations: Vec<SignedRevocation>,
     used: Instant,
 }
@@ -31,7 +35,8 @@ struct Excerpts {
 impl Excerpts {
     /// There are none if the slice cannot be opened.
     fn of(sealed: &SealedSlice, now: Instant) -> Excerpts {
-        let cut_up = |slice: Slice| (Assignments::of(&slice).excerpts(sealed).collect(), slice.revocations);
+        let unsent = |(gateway, excerpt)| (gateway, (excerpt, Resends::FULL));
+        let cut_up = |slice: Slice| (Assignments::of(&slice).excerpts(sealed).map(unsent).collect(), slice.revocations);
         let (by_gateway, revocations) = sealed.open().map(cut_up).unwrap_or_default();
         Excerpts { by_gateway, revocations, used: now }
     }
@@ -94,8 +99,10 @@ impl Gateways {
             excerpts.used = out.now;
             // Those that it knows need not be the first, since a thief may have chosen which to show it.
             let lacks_any = (check_in.revocations as usize) < excerpts.revocations.len();
-            let unknown = if lacks_any { excerpts.revocations.clone() } else { Vec::new() };
-            if let Some(excerpt) = excerpts.by_gateway.get(&gateway) {
+            if let Some((excerpt, resends)) = excerpts.by_gateway.get_mut(&gateway)
+                && resends.take(out.now)
+            {
+                let unknown = if lacks_any { excerpts.revocations.clone() } else { Vec::new() };
                 // The last one was probably lost. Packets are lost in runs, so it is their number that gets one through.
                 let twice = has_asked_before && !out.links.is_strained();
                 out.links.send_copies(gateway, Message::Assignment(Box::new(excerpt.clone()), unknown), twice);

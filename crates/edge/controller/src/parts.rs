@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use poletop_plan::{NodeId, Part, SiteId, Slice};
 use poletop_protocol::edge::Post;
-use poletop_protocol::link::Sender;
+use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Flags, Message, Note};
 use poletop_protocol::timing::{AWAKE, LATE};
 use rustc_hash::FxHashMap;
@@ -77,6 +77,18 @@ impl Parts {
                 *due = now;
             }
         }
+    }
+
+    /// What each neighbour's host and each gateway has reason to send, under old plans too.
+    pub fn expected(&self) -> BTreeMap<NodeId, Expected> {
+        let mut expected = BTreeMap::<_, Expected>::new();
+        for Slot { part, slice, .. } in self.slots.values() {
+            for port in Port::all(part) {
+                let words = port.most_words(part);
+                port.hosts(part, slice).into_iter().for_each(|host| expected.entry(host).or_default().add_edge(words));
+            }
+        }
+        expected
     }
 
     /// A standby that is computing a site calls the hosts before it that it has not heard lately. One of them may be back

@@ -4,7 +4,10 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use poletop_compiler::{Options, compile};
 use poletop_language::Grid;
-use poletop_plan::{NodeId, Revision, SealedSlice, Signatures};
+use poletop_number::{Binary, Unary};
+use poletop_plan::{
+    Circuit, Derivation, Fold, Formula, NodeId, Pattern, Revision, SealedSlice, Signatures, Step, Template,
+};
 use poletop_protocol::Frame;
 use poletop_protocol::edge::Post;
 use poletop_protocol::link::{Event, Route, Unsecured};
@@ -57,6 +60,13 @@ fn address(port: usize) -> SocketAddr {
     (Ipv4Addr::LOCALHOST, port as u16).into()
 }
 
+fn start(id: NodeId, stored: SealedSlice) -> Controller {
+    let (contacts, keepers, trace) = Default::default();
+    let (check_seal, security) = (Box::new(Seals), Box::new(Unsecured { me: id, is_gateway: false }));
+    let config = Config { id, boot: 7, contacts, keepers, trace, check_seal, security };
+    Controller::new(Instant(0), config, Stored { slices: vec![stored], ..Stored::default() })
+}
+
 impl Victim {
     /// It is the host of this rank, of the root's site or of one below it.
     fn new(is_root: bool, rank: usize) -> Victim {
@@ -70,11 +80,7 @@ impl Victim {
         let is_wanted = |slice: &Slice| slice.parts.first().is_some_and(|part| part.parent.is_none() == is_root);
         let slice = slices.into_iter().find(is_wanted).unwrap();
 
-        let (id, (contacts, keepers, trace, peers, actions)) = (slice.label.hosts[rank], Default::default());
-        let (check_seal, security) = (Box::new(Seals), Box::new(Unsecured { me: id, is_gateway: false }));
-        let config = Config { id, boot: 7, contacts, keepers, trace, check_seal, security };
-        let controller =
-            Controller::new(Instant(0), config, Stored { slices: vec![sealed(&slice)], ..Stored::default() });
+        let (controller, (peers, actions)) = (start(slice.label.hosts[rank], sealed(&slice)), Default::default());
         Victim { controller, slice, now: Instant(0), peers, actions }
     }
 
@@ -237,6 +243,86 @@ fn a_sealed_slice_that_cannot_be_run_is_counted_and_the_old_one_goes_on() {
     assert_eq!((victim.hosted(), victim.controller.counters().malformed), (&victim.slice, 1));
 }
 
+/// Gives the victim a slice whose circuit a thief has changed, restarts it, wakes the part, and sends it a later slice.
+#[track_caller]
+fn assert_it_outlives(sabotage: impl FnOnce(&mut Circuit) + Send) {
+    let mut victim = Victim::new(true, 0);
+    let [mut forged, mut later] = [victim.slice.clone(), victim.slice.clone()];
+    (forged.label.revision, later.label.revision) = (Revision(9), Revision(10));
+    let forge = move || {
+        sabotage(&mut Arc::make_mut(&mut forged.parts[0]).circuit);
+        sealed(&forged)
+    };
+    let with_a_deep_stack = std::thread::Builder::new().stack_size(256 << 20);
+    let forged = std::thread::scope(|scope| with_a_deep_stack.spawn_scoped(scope, forge).unwrap().join().unwrap());
+    victim.controller = start(victim.controller.out.me, forged);
+    victim.is_answered(victim.gateway(), victim.slice.parts[0].gateways[0].position, Flags::UP);
+    victim.wait(AWAKE);
+    victim.receive(sealed(&later));
+    assert_eq!(victim.hosted().label.revision, Revision(10));
+}
+
+#[test]
+fn a_controller_outlives_a_stored_slice_with_a_very_deep_formula() {
+    assert_it_outlives(|circuit| {
+        let deep = (0..300_000).fold(Formula::Literal(1), |it, _| Formula::Unary(Unary::Negate, it.into()));
+        Arc::make_mut(&mut circuit.templates[0]).head = vec![deep];
+    });
+}
+
+/// Adds a last step, with one column that folds in this way. Each rule is given with the cells that it reads, counted back
+/// from the step's own.
+fn add_step(circuit: &mut Circuit, fold: Fold, cycle: u32, rules: impl IntoIterator<Item = (Template, Vec<u32>)>) {
+    let (own, merge) = (circuit.most_rows().len() as u32, circuit.merges.len() as u32);
+    circuit.merges.push([fold].into());
+    circuit.merge_ranges.push([None].into());
+    let derivation = |(template, back): (Template, Vec<u32>)| {
+        circuit.templates.push(Template { ordered: vec![false; back.len()], ..template }.into());
+        let (template, cells) = (circuit.templates.len() as u32 - 1, back.iter().map(|back| own - back).collect());
+        Derivation { template, cells, constants: Default::default(), negated: Vec::new() }
+    };
+    let derivations = rules.into_iter().map(derivation).collect();
+    circuit.down.push(Step { merge, whole: true, cycle, shares: Vec::new(), derivations });
+}
+
+fn constant(word: Word) -> (Template, Vec<u32>) {
+    (Template { head: vec![Formula::Literal(word)], ..Template::default() }, Vec::new())
+}
+
+#[test]
+fn a_controller_outlives_a_stored_slice_with_an_endless_cycle() {
+    let head = vec![Formula::Binary(Binary::Add, Formula::Register(0).into(), Formula::Literal(1).into())];
+    let successor = Template { variables: 1, atoms: vec![vec![Pattern::Bind(0)]], head, ..Template::default() };
+    for fold in [Fold::Max, Fold::Group] {
+        assert_it_outlives(|circuit| add_step(circuit, fold, 1, [constant(0), (successor.clone(), vec![0])]));
+    }
+}
+
+#[test]
+fn a_controller_outlives_a_stored_slice_with_a_vast_join() {
+    for atoms in [64, 200_000] {
+        assert_it_outlives(|circuit| {
+            add_step(circuit, Fold::Group, 0, [constant(0), constant(1)]);
+            let join = Template { atoms: vec![vec![Pattern::Any]; atoms], ..constant(0).0 };
+            add_step(circuit, Fold::Max, 0, [(join, vec![1; atoms])]);
+        });
+    }
+}
+
+#[test]
+fn only_a_few_of_a_peers_bad_seals_are_checked_and_another_peer_is_still_heard() {
+    let mut victim = Victim::new(true, 0);
+    let mut newer = victim.slice.clone();
+    let forgeries = Vec::from_iter((2..1_000).map(|revision| {
+        newer.label.revision = Revision(revision);
+        newer.seal(|_| b"thief".into())
+    }));
+    victim.controller.handle_bulk(victim.now, thief(), &encode(&forgeries));
+    victim.controller.handle_bulk(victim.now, NodeId::of("depot"), &encode(&vec![sealed(&newer)]));
+    assert!(victim.controller.counters().forged < 20);
+    assert_eq!(victim.hosted().label.revision, newer.label.revision);
+}
+
 #[test]
 fn a_host_that_asks_again_and_again_for_a_slice_is_sent_it_only_now_and_then() {
     let mut victim = Victim::new(true, 0);
@@ -254,6 +340,20 @@ fn a_host_that_asks_again_and_again_for_a_slice_is_sent_it_only_now_and_then() {
 
 fn check_in(revocations: u32, boot: Option<BootRecord>) -> Message {
     Message::CheckIn(CheckIn { site: None, revision: Revision(0), revocations, boot })
+}
+
+#[test]
+fn a_gateway_that_checks_in_without_end_draws_only_a_few_replies() {
+    let mut victim = Victim::new(false, 1);
+    let (gateway, me, mut told) = (victim.gateway(), victim.controller.out.me, Vec::new());
+    let place = victim.meet(gateway);
+    for _ in 0..1_000 {
+        (0..100).for_each(|_| victim.peers[place].1.send(me, check_in(0, None)));
+        victim.wait(Duration::from_millis(10));
+        told.extend(std::iter::from_fn(|| victim.peers[place].1.poll_event()));
+    }
+    let assignments = told.iter().filter(|it| matches!(it, Event::Message(_, Message::Assignment(..)))).count();
+    assert!(told.len() < 700 && (10..200).contains(&assignments), "{} replies, {assignments} assignments", told.len());
 }
 
 #[test]

@@ -145,11 +145,13 @@ fn udp([packets_in, packets_out, bytes_in, bytes_out]: [u64; 4]) -> [Metric<u64>
 }
 
 /// What both daemons count of sessions, and of the messages in them.
-fn messages(links: link::Counters, late_answers: u64, malformed: u64, forged: u64) -> [Metric<u64>; 11] {
+fn messages(links: link::Counters, late_answers: u64, malformed: u64, forged: u64) -> [Metric<u64>; 13] {
     [
         ("late_answers", "Answers too old to act on: the links are too slow for the plan", late_answers),
         ("malformed", "Messages from this grid's nodes that could not be decoded", malformed + links.malformed),
         ("forged", "Messages that their sender had no right to send, or with a bad seal", forged),
+        ("excessive", "Packets and messages dropped because one peer sent too many", links.excessive),
+        ("oversized", "Messages that were too long to send", links.oversized),
         ("dials", "Attempts to open a session", links.dials),
         ("connected", "Sessions opened", links.connected),
         ("refused", "Handshakes refused: no certificate, another authority's, or the wrong one", links.refused),

@@ -9,6 +9,7 @@ use std::sync::mpsc::{SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
+use poletop_protocol::link;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -47,7 +48,7 @@ impl Totals {
         let (now, before) = (&self.controller, &before.controller);
         warn_of_late_answers(now.late_answers, before.late_answers);
         warn_of_forgeries(now.forged, before.forged);
-        warn_of_refusals(now.links.refused, before.links.refused);
+        warn_of_links(&now.links, &before.links);
     }
 }
 
@@ -65,8 +66,11 @@ pub(crate) fn warn_of_forgeries(total: u64, before: u64) {
     warn_if_doubled(total, before, "dropped messages that their sender had no right to send");
 }
 
-pub(crate) fn warn_of_refusals(total: u64, before: u64) {
-    warn_if_doubled(total, before, "refused a handshake: another authority's, another build's, or a forgery");
+pub(crate) fn warn_of_links(now: &link::Counters, before: &link::Counters) {
+    let refusal = "refused a handshake: another authority's, another build's, or a forgery";
+    warn_if_doubled(now.refused, before.refused, refusal);
+    warn_if_doubled(now.excessive, before.excessive, "dropped what a peer sent beyond its ration");
+    warn_if_doubled(now.oversized, before.oversized, "a message was too long to send");
 }
 
 /// A slow link stays slow and an intruder keeps trying, so the log thins out.

@@ -4,6 +4,7 @@ use poletop_number::Compare;
 use poletop_plan::{Cell, CellId, Derivation, FAULT, Formula, Mode, Negated, Pattern, Source, Template, Trouble, Word};
 
 use crate::arithmetic::{binary, holds, unary};
+use crate::fuel::Fuel;
 use crate::merge::repeated;
 use crate::search::{FEW_ROWS, Index, running_total};
 
@@ -25,7 +26,6 @@ impl<'a> Cells<'a> {
 }
 
 /// Reused from one derivation to the next, so that firing allocates nothing.
-#[derive(Default)]
 pub struct Scratch {
     registers: Vec<Word>,
     head: Vec<Word>,
@@ -33,6 +33,13 @@ pub struct Scratch {
     indexes: Vec<Index>,
     /// How many rows have been tried or merged, of cells that have several.
     pub rows_read: u64,
+    pub fuel: Fuel,
+}
+
+impl Scratch {
+    pub fn new(fuel: Fuel) -> Scratch {
+        Scratch { registers: Vec::new(), head: Vec::new(), indexes: Vec::new(), rows_read: 0, fuel }
+    }
 }
 
 /// Work is counted in cells, and each row after a cell's first counts as one more.
@@ -41,13 +48,15 @@ pub fn further_rows(cell: &Cell) -> u64 {
 }
 
 /// Calls `emit` with the head's measured columns, once for each binding. For [`Mode::LookUp`] they are a share.
+/// It says how many words it has added to a cell.
 pub fn derive(
     template: &Template,
     derivation: &Derivation,
     cells: Cells,
     scratch: &mut Scratch,
-    mut emit: impl FnMut(&[Word]),
+    mut emit: impl FnMut(&[Word]) -> usize,
 ) -> Result<(), Marked> {
+    scratch.fuel.burn(template.variables as usize + derivation.constants.len() + derivation.cells.len())?;
     scratch.registers.resize(template.variables as usize, 0);
     scratch.registers.extend(derivation.constants.iter().copied());
     let mut is_marked = derivation.reads().any(|cell| cells.get(cell).marked);
@@ -57,8 +66,7 @@ pub fn derive(
             scratch.head.resize(template.head.len(), 0);
             scratch.head[0] = compute(key, &scratch.registers);
             scratch.head[template.head.len() - 1] = Trouble::Mark as Word;
-            emit(&scratch.head);
-            return Ok(());
+            return scratch.fuel.burn_for_words(emit(&scratch.head));
         }
         Mode::LookUp { test, threshold, is_structural: true, .. } => {
             let totals = cells.get(derivation.cells[derivation.cells.len() - 1]);
@@ -89,7 +97,7 @@ struct Firing<'a, Emit> {
     emit: Emit,
 }
 
-impl<Emit: FnMut(&[Word])> Firing<'_, Emit> {
+impl<Emit: FnMut(&[Word]) -> usize> Firing<'_, Emit> {
     fn join(&mut self, atom: usize) -> Result<(), Marked> {
         let Some(patterns) = self.atoms.get(atom) else { return self.conclude() };
         let cell = self.cells.get(self.derivation.cells[atom]);
@@ -104,11 +112,13 @@ impl<Emit: FnMut(&[Word])> Firing<'_, Emit> {
     }
 
     fn try_row(&mut self, atom: usize, row: &[Word]) -> Result<(), Marked> {
+        self.scratch.fuel.burn(1 + row.len())?;
         if bind(&self.atoms[atom], row, &mut self.scratch.registers) { self.join(atom + 1) } else { Ok(()) }
     }
 
     /// A fault counts only if everything that can be computed holds.
     fn conclude(&mut self) -> Result<(), Marked> {
+        self.scratch.fuel.burn_for_conclusion(self.derivation)?;
         let mut faulted = false;
         for (register, formula) in &self.template.assignments {
             let word = compute(formula, &self.scratch.registers);
@@ -126,7 +136,7 @@ impl<Emit: FnMut(&[Word])> Firing<'_, Emit> {
         if (0..self.derivation.negated.len()).any(|at| self.matches(at)) {
             return Ok(());
         }
-        let Scratch { registers, head, .. } = &mut *self.scratch;
+        let Scratch { registers, head, fuel, .. } = &mut *self.scratch;
         head.clear();
         head.extend(self.template.head.iter().map(|formula| compute(formula, registers)));
         faulted |= head.contains(&FAULT);
@@ -143,8 +153,7 @@ impl<Emit: FnMut(&[Word])> Firing<'_, Emit> {
             }
             Mode::Plain | Mode::Collect { .. } => {}
         }
-        (self.emit)(head);
-        Ok(())
+        fuel.burn_for_words((self.emit)(head))
     }
 
     /// Pairs the binding with all the collected rows whose keys pass, at once.
@@ -166,8 +175,7 @@ impl<Emit: FnMut(&[Word])> Firing<'_, Emit> {
                 Source::Repeated(fold) => share.extend(repeated(fold, own, words.next().unwrap_or(0))),
             }
         }
-        (self.emit)(&share);
-        Ok(())
+        self.scratch.fuel.burn_for_words((self.emit)(&share))
     }
 
     /// No row holds [`FAULT`], so a negation that cannot be computed matches nothing.
@@ -175,13 +183,18 @@ impl<Emit: FnMut(&[Word])> Firing<'_, Emit> {
         let Negated { negation, cell, key } = &self.derivation.negated[at];
         let is_ordered = self.template.ordered[self.template.atoms.len() + *negation as usize];
         let (negation, cell) = (&self.template.negations[*negation as usize], self.cells.get(*cell));
-        let Scratch { registers, indexes, .. } = &mut *self.scratch;
+        let Scratch { registers, indexes, fuel, .. } = &mut *self.scratch;
+        if fuel.burn(1 + key.len()).is_err() {
+            // The step is marked, whatever is said here.
+            return true;
+        }
         let equal = |register: u32, word: Word| registers[register as usize] == word;
         if !negation.key.iter().zip(key).all(|(&register, &word)| equal(register, word)) {
             return false;
         }
-        let fits = |row: &[Word]| {
-            negation.columns.iter().zip(row).all(|(column, &word)| column.is_none_or(|it| equal(it, word)))
+        let mut fits = |row: &[Word]| {
+            fuel.burn(row.len()).is_err()
+                || negation.columns.iter().zip(row).all(|(column, &word)| column.is_none_or(|it| equal(it, word)))
         };
         let known = negation.columns.iter().enumerate().find_map(|(column, register)| Some((column, (*register)?)));
         let Some((column, register)) = known.filter(|_| cell.count > FEW_ROWS) else { return cell.rows().any(fits) };

@@ -9,6 +9,7 @@ use poletop_plan::{Cell, CellId, Circuit, Command, Lane, Part, Rows};
 use crate::bands::{self, Allowances, Bands};
 use crate::command::{command, reading_cell};
 use crate::derive::{Cells, Scratch, further_rows};
+use crate::fuel::Fuel;
 use crate::pass::Pass;
 use crate::{Malformed, frame};
 
@@ -52,7 +53,7 @@ impl Evaluator {
             readers: Readers::new(circuit, cells.len()),
             is_stale: vec![true; circuit.up.len() + circuit.down.len()],
             first_stale: 0,
-            scratch: Scratch::default(),
+            scratch: Scratch::new(Fuel::new(circuit)),
             work: 0,
             part,
             cells,
@@ -130,7 +131,17 @@ impl Evaluator {
         if self.cells[id as usize] != cell {
             self.cells[id as usize] = cell;
             self.disturb_readers(id as usize);
+            self.refuel();
         }
+    }
+
+    /// A step that was marked for lack of fuel may do better with what has changed, even if it does not read that.
+    fn refuel(&mut self) {
+        if self.scratch.fuel.has_run_out() {
+            self.is_stale.fill(true);
+            self.first_stale = 0;
+        }
+        self.scratch.fuel.refill();
     }
 
     fn disturb_readers(&mut self, cell: usize) {

@@ -10,6 +10,7 @@ mod command;
 mod derive;
 mod evaluator;
 mod frame;
+mod fuel;
 mod merge;
 mod pass;
 mod search;

@@ -18,6 +18,11 @@ impl<'a> Merger<'a> {
         Merger { folds, cell: Cell::default() }
     }
 
+    /// How many it holds.
+    pub fn words(&self) -> usize {
+        self.cell.words.len()
+    }
+
     /// Adds one binding's values, one for each fold.
     pub fn add_row(&mut self, row: &[Word]) {
         let mut share = SmallVec::<[Word; 8]>::new();

@@ -9,6 +9,9 @@ use crate::command::is_within;
 use crate::derive::{Cells, Marked, Scratch, derive, further_rows};
 use crate::merge::Merger;
 
+/// To start and finish a step, whatever its rows.
+const STEP_OPERATIONS: usize = 10;
+
 pub struct Pass<'a> {
     pub circuit: &'a Circuit,
     pub steps: &'a [Step],
@@ -98,14 +101,24 @@ impl Pass<'_> {
                 return Err(Marked);
             }
             self.scratch.rows_read += further_rows(share);
+            self.scratch.fuel.burn_for_words(share.words.len())?;
             share.rows().for_each(|row| merger.add_share(row));
         }
         for derivation in &step.derivations {
             let template = &self.circuit.templates[derivation.template as usize];
             let gives_shares = matches!(template.mode, Mode::LookUp { .. });
-            let add = |row: &[_]| if gives_shares { merger.add_share(row) } else { merger.add_row(row) };
+            let add = |row: &[_]| {
+                let before = merger.words();
+                if gives_shares {
+                    merger.add_share(row)
+                } else {
+                    merger.add_row(row)
+                }
+                merger.words() - before
+            };
             derive(template, derivation, cells, self.scratch, add)?;
         }
+        self.scratch.fuel.burn(STEP_OPERATIONS + step.shares.len())?;
         if !step.whole {
             return Ok(merger.into_share());
         }

@@ -6,11 +6,13 @@ use crate::frame;
 
 /// Far more than any rule has.
 const MOST_VARIABLES: u32 = 1 << 16;
+/// The same. A join recurses once for each.
+const MOST_ATOMS: usize = 2_048;
 
 /// The width of each cell's rows, or `None` for a constant that has no rows.
 type Widths = Vec<Option<usize>>;
 
-/// Every index is in range, and every row is as wide as its reader expects. It does not say that a cycle settles.
+/// Every index is in range, and every row is as wide as its reader expects. That a pass ends is up to its fuel.
 pub fn is_sound(part: &Part) -> bool {
     let circuit = &part.circuit;
     let Some(widths) = widths(part) else { return false };
@@ -120,15 +122,10 @@ fn fits(template: &Template, derivation: &Derivation) -> bool {
     });
     let negations = template.negations.iter().flat_map(|it| it.key.iter().chain(it.columns.iter().flatten()));
     let assigned = template.assignments.iter().map(|(register, _)| register);
-    let tested = template.tests.iter().flat_map(|(left, _, right)| [left, right]);
-    let formulas = template.assignments.iter().map(|(_, formula)| formula).chain(tested).chain(&template.head);
-    let formulas = formulas.chain(match &template.mode {
-        Mode::Plain => None,
-        Mode::Collect { structural_key } => structural_key.as_ref(),
-        Mode::LookUp { threshold, .. } => Some(threshold),
-    });
-    let mut registers = patterns.chain(negations.chain(assigned).copied()).chain(formulas.filter_map(highest_register));
+    let mut registers =
+        patterns.chain(negations.chain(assigned).copied()).chain(template.formulas().filter_map(highest_register));
     template.variables <= MOST_VARIABLES
+        && template.atoms.len() <= MOST_ATOMS
         && template.ordered.len() == template.atoms.len() + template.negations.len()
         && derivation.cells.len() == template.atoms.len()
         && derivation.negated.iter().all(|negated| (negated.negation as usize) < template.negations.len())

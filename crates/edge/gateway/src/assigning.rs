@@ -1,5 +1,7 @@
 //! Takes a new assignment. Hosts, fail-safes and revisions are believed only under a keeper's seal.
 
+use std::collections::BTreeMap;
+
 use poletop_plan::{Assignment, NodeId, SealedAssignment, SignedRevocation};
 
 use crate::Gateway;
@@ -50,6 +52,9 @@ impl Gateway {
             }
         }
         self.leaves.sort_by_key(Leaf::revision);
+        let mut expected = BTreeMap::new();
+        self.leaves.iter().for_each(|leaf| leaf.expect(&mut expected));
+        out.links.expect(&expected);
         self.assignment = Some(assignment);
     }
 }

@@ -3,13 +3,14 @@
 //! When the plan changes, the old leaf and the new run side by side. Each output moves to the new plan, for good, once
 //! that covers as many gateways as the old. The old leaf then only answers calls, for the gateways that have not moved.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_plan::{Assignment, Band, Command, Contact, Duty, Input, NodeId, OutputKind, Revision, Rows};
 use poletop_protocol::edge::{Edge, Facing, Heard, Post, Stance};
 use poletop_protocol::leaf::{decode_commands, encode_readings, split_readings};
-use poletop_protocol::link::Sender;
+use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Note};
 use poletop_protocol::report::Obeyed;
 use poletop_protocol::timing::{LEASE, READING_LIFE, REPEAT, TICK, answer_life};
@@ -99,6 +100,12 @@ impl Leaf {
     /// The host whose answer is believed, unless that is too old to hold a lease.
     pub fn served_by(&self, now: Instant) -> Option<NodeId> {
         self.edge.as_ref()?.believed().filter(|answer| now - answer.frame.oldest < LEASE).map(|answer| answer.host)
+    }
+
+    /// Adds what its hosts have reason to send.
+    pub fn expect(&self, expected: &mut BTreeMap<NodeId, Expected>) {
+        let words = self.duty.outputs.iter().map(|output| 1 + output.kind.width()).sum();
+        self.hosts.iter().for_each(|host| expected.entry(host.id()).or_default().add_edge(words));
     }
 
     pub fn is_for(&self, duty: &Duty) -> bool {

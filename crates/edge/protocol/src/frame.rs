@@ -39,6 +39,11 @@ impl Frame {
         time.as_millis().try_into().unwrap_or(u16::MAX)
     }
 
+    /// In words, with any other item as one.
+    pub fn size(&self) -> usize {
+        self.rows.words.len() + self.rows.shape.len() + self.stirs.len() + self.answers.len()
+    }
+
     /// For a frame that goes up, the sum of the round trips from its sender to the farthest gateway.
     pub fn depth(&self) -> Duration {
         Duration::from_millis(self.timing_ms.into())

@@ -6,6 +6,7 @@ use poletop_plan::{PlanName, Revision, SealedAssignment, SignedRevocation, SiteI
 use serde::{Deserialize, Serialize};
 
 use crate::Frame;
+use crate::link::{Fragment, Lacking};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Message {
@@ -28,12 +29,9 @@ pub enum Message {
     Ping,
     Pong,
     /// A piece of a message that is too long for a datagram.
-    Fragment {
-        id: u32,
-        index: u16,
-        count: u16,
-        bytes: Vec<u8>,
-    },
+    Fragment(Fragment),
+    /// Answered with those pieces.
+    Lacking(Lacking),
     /// To a gateway: a slice of this revision has it, or has dropped it. It is repeated until it is `Noted`.
     Reminder(Revision),
     Noted(Revision),

@@ -146,7 +146,8 @@ fn a_standby_that_is_dropped_and_restored_serves_again() {
     let outcome = Outcome::with_nothing_to_converge(&stage.0, Default::default());
     outcome.assert_all_saved();
     for inverter in outcome.inverters("controller", "p4") {
-        let last = outcome.writes("limit", inverter).last().unwrap();
+        // If its lease never lapsed, that is from before second 0.
+        let last = outcome.record.plant.writes["limit"][inverter].last().unwrap();
         assert!(last.source == poletop_record::Source::Rule && outcome.seconds(last.at) < 11.0, "{last:?}");
     }
 }

@@ -4,12 +4,14 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 
 use poletop_language::RuleId;
+use poletop_plan::Rows;
 use serde::Serialize;
 
 use super::{Origin, Outlook};
 use crate::cost::constants::{BUDGET_BYTES_PER_S, MOST_FRAMES_IN_PER_S};
 use crate::cost::load::Load;
-use crate::layout::Send;
+use crate::layout::{NodeLayout, Send};
+use crate::place::Pass;
 use crate::site_list::Site;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -64,6 +66,15 @@ impl Outlook<'_> {
         }
         found.sort_by(|a, b| a.resource.cmp(&b.resource).then((b.needs / b.has).total_cmp(&(a.needs / a.has))));
         found
+    }
+
+    /// The scope, the likely bytes and the rule to blame, if the longest frame is too long for one message.
+    pub fn overlong_frame(&self) -> Option<(&str, f64, Origin)> {
+        let nodes = self.scopes.iter().flat_map(|scope| scope.nodes.iter().map(move |node| (scope, node)));
+        let bytes = |node: &NodeLayout| node.frame(Pass::Up).likely_bytes.max(node.frame(Pass::Down).likely_bytes);
+        let overlong = nodes.filter(|(_, node)| bytes(node) > Rows::MOST_BYTES as f64);
+        let (scope, node) = overlong.max_by(|a, b| bytes(a.1).total_cmp(&bytes(b.1)))?;
+        Some((&scope.name, bytes(node), Origin::of(self.program, greatest(node.sends.values().map(sent))?)))
     }
 
     /// The rule for which a site uses most of a resource. `None` if it uses none for any.

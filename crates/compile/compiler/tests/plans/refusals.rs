@@ -1,7 +1,8 @@
 //! What operators are told about programs that only the grid shows to be wrong or unwise.
 
 use poletop_compiler::{Options, compile};
-use poletop_language::check;
+use poletop_language::{Diagnostics, Grid, check};
+use poletop_plan::Assignment;
 
 use crate::{case_grid, example, lakeshore, with_sheet};
 
@@ -81,4 +82,45 @@ fn devices_that_no_rule_can_reach() {
     insta::assert_snapshot!(messages(&[FAILSAFE, ahead, first_has_no_sum]) + &messages(&[FAILSAFE, waits_for_a_fact]));
     assert_eq!(messages(&[FAILSAFE, "limit(I, 1) if inverter(I, B, _), voltage(B, V), V > 9."]), "");
     assert_eq!(messages(&[FAILSAFE]), "");
+}
+
+/// Two controllers, which share these buses and inverters equally.
+fn farm(buses: usize, inverters: usize) -> Grid {
+    let inverters = String::from_iter((0..inverters).map(|it| format!("inverter{it},b{},5\n", it % buses)));
+    let buses = String::from_iter((0..buses).map(|it| format!("b{it},c{}\n", it % 2)));
+    let files = [
+        ("controller", "id,kind\nc0,substation\nc1,substation\n".to_owned()),
+        ("bus", format!("id,controller\n{buses}")),
+        ("inverter", format!("id,bus,rated_kw\n{inverters}")),
+    ];
+    Grid::parse(files.map(|(name, text)| (name.to_owned(), text))).unwrap()
+}
+
+#[test]
+fn a_gateway_whose_assignment_could_not_be_sent_is_refused() {
+    let rules = "input power(inverter; kw: number) at inverter optional.\nlimit(I, 4) if power(I, _).";
+    let program = check("farm.rules", &[DECLARATIONS, FAILSAFE, rules].concat()).unwrap();
+    let longest = |inverters| {
+        let slices = compile(&program, &farm(1, inverters), &Options::default())?.slices;
+        let assignments = slices.iter().flat_map(|slice| slice.assignments());
+        Ok::<_, Diagnostics>(assignments.map(|it| postcard::to_stdvec(&it).unwrap().len()).max().unwrap())
+    };
+    let (size, nearly) = (longest(15_000).unwrap(), Assignment::LONGEST * 9 / 10);
+    assert!((nearly..Assignment::LONGEST).contains(&size), "{size}");
+    assert!(longest(17_000).unwrap_err().to_string().contains("gateway `bus/b0` has too many devices"));
+}
+
+#[test]
+fn a_plan_whose_frames_could_not_be_sent_is_unfit() {
+    let list = |item: fn(usize) -> String| Vec::from_iter((0..200).map(item)).join(", ");
+    let (columns, values) = (list(|it| format!("c{it}: number")), list(|it| format!("V{it}")));
+    let rules = format!(
+        "input wave(inverter; {columns}) at inverter optional.
+        seen({values}) if wave(_, {values}).
+        kinds(count) if seen({values}).
+        limit(I, N) if inverter(I, _, _), kinds(N)."
+    );
+    let program = check("waves.rules", &[DECLARATIONS, FAILSAFE, &rules].concat()).unwrap();
+    let unfit = |inverters| compile(&program, &farm(40, inverters), &Options::default()).unwrap().unfit.to_string();
+    assert_eq!([100, 16_000].map(|inverters| unfit(inverters).contains("can need a frame of")), [false, true]);
 }

@@ -55,9 +55,17 @@ enum State {
 }
 
 impl Awaited {
-    pub fn hear_offer(&mut self, from: NodeId, offer: &Offer, was_asked: bool, out: &Outside) {
+    pub fn hear_offers(&mut self, from: NodeId, offers: &[Offer], was_asked: bool, out: &Outside) {
+        let mut ahead = if offers.iter().any(|offer| offer.is_coming) { self.bytes_coming(out.now) } else { 0 };
+        for offer in offers {
+            self.hear_offer(from, offer, was_asked, ahead, out);
+            ahead = ahead.saturating_add(if offer.is_coming { offer.bytes } else { 0 });
+        }
+    }
+
+    /// `ahead` is the bytes that are coming already.
+    fn hear_offer(&mut self, from: NodeId, offer: &Offer, was_asked: bool, ahead: u32, out: &Outside) {
         let state = State::AskAt { at: if was_asked { out.now } else { out.now + PUSH_TIME }, asks: 0 };
-        let ahead = if offer.is_coming { self.bytes_coming(out.now) } else { 0 };
         let wait = match self.slices.entry(offer.site) {
             Entry::Occupied(known) => known.into_mut(),
             Entry::Vacant(unknown) => {

@@ -217,11 +217,8 @@ impl Stock {
     }
 
     pub fn hear_offers(&mut self, from: NodeId, offers: &[Offer], was_asked: bool, out: &Outside) {
-        for offer in offers {
-            if self.lacks(offer.site, offer.revision) {
-                self.awaited.hear_offer(from, offer, was_asked, out);
-            }
-        }
+        let lacked: Vec<Offer> = offers.iter().copied().filter(|it| self.lacks(it.site, it.revision)).collect();
+        self.awaited.hear_offers(from, &lacked, was_asked, out);
     }
 
     pub fn hear_want(&mut self, now: Instant, from: NodeId, sites: &[SiteId]) {

@@ -42,9 +42,11 @@ fn an_assignment_is_taken_from_anyone_but_only_if_it_is_sealed_newer_and_its_own
         damaged[place] ^= 1;
         if let Ok(damaged) = postcard::from_bytes(&damaged) {
             rig.say(0, Message::Assignment(damaged, Vec::new()));
+            // Any faster, and they would be over the sender's ration, and not looked at.
+            rig.wait(TICK);
         }
     }
-    assert_eq!(revision(&rig), 5);
+    assert_eq!((revision(&rig), rig.gateway.counters().links.excessive), (5, 0));
     rig.say(THIEF, plan(6).message());
     assert_eq!(revision(&rig), 6);
 }

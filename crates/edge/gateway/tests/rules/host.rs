@@ -80,7 +80,7 @@ impl Plan {
         let (revision, all) = (Revision(self.revision), |count| Vec::from_iter(0..count as u32));
         let (inputs, outputs) = (all(self.inputs.len()), all(self.outputs.len()));
         let part = Part {
-            plan: PlanName(self.revision as u32),
+            plan: PlanName(self.revision),
             revision,
             position: 0,
             depth: 0,
@@ -166,7 +166,7 @@ impl Host {
                 Event::Message(_, Message::Reply(_)) => self.replies += 1,
                 Event::Message(_, Message::Note(note)) => {
                     self.readings = note.frame.clone().map(|(_, frame)| frame).or(self.readings.take());
-                    if note.frame.is_some() && note.channel.plan != PlanName(self.plan.revision as u32) {
+                    if note.frame.is_some() && note.channel.plan != PlanName(self.plan.revision) {
                         self.old_plans_readings.clone_from(&self.readings);
                     }
                     self.wanted.extend(note.flags.contains(Flags::WANT).then_some(note.channel.plan));

@@ -178,7 +178,7 @@ impl Rig {
         let (rows, (stirs, answers)) = (encode_commands(commands.into_iter()), Default::default());
         let frame = Frame { id: number, oldest: self.now, missing, news, timing_ms: 1_700, stirs, answers, rows };
         let note = Note {
-            channel: Channel { plan: PlanName(revision.unwrap_or(stub.plan.revision) as u32), child: 1 },
+            channel: Channel { plan: PlanName(revision.unwrap_or(stub.plan.revision)), child: 1 },
             flags: Flags::empty(),
             number,
             echo: stub.note.as_ref().map_or(0, |note| note.number),

@@ -1,85 +1,264 @@
-//! Messages that are longer than a datagram. Nothing is sent again: a second copy fills the gaps of the first.
+//! Messages that are longer than a datagram.
+//!
+//! The sender sends the first few pieces, and keeps the message for a while. The receiver asks for those that it lacks, a
+//! *window* at a time. So only what was lost is sent again, and no faster than it arrives. Nothing is acknowledged: a
+//! message of a few pieces, none of them lost, draws no reply.
+//!
+//! A note is *urgent*. All its pieces go at once, and it is soon given up, since a newer one will have replaced it.
 
-use std::collections::VecDeque;
+use std::time::Duration;
 
-use crate::{Instant, Message};
+use serde::{Deserialize, Serialize};
+
+use crate::Instant;
+use crate::budget::Budget;
+use crate::timing::{LEASE, TICK};
 
 /// Leaves room in a datagram for its stamp and the fragment's own header.
 pub const PIECE: usize = super::MAX_PLAIN - 32;
-const MOST_PIECES: usize = 1_024;
-const MOST_PARTIAL_MESSAGES: usize = 8;
+const MOST_PIECES: usize = 2_048;
+/// No longer message can be sent. The compiler refuses a plan that would need one.
+pub const LONGEST_MESSAGE: usize = MOST_PIECES * PIECE;
+/// What is held for one peer, in each direction.
+const MOST_MESSAGES: usize = 8;
+const MOST_HELD_PIECES: usize = 2 * MOST_PIECES;
 
-pub fn split(id: u32, bytes: &[u8]) -> impl Iterator<Item = Message> + '_ {
-    let count = Some(bytes.len().div_ceil(PIECE)).filter(|&count| count <= MOST_PIECES).unwrap_or(0) as u16;
-    let fragment = move |(index, piece): (u16, &[u8])| Message::Fragment { id, index, count, bytes: piece.to_vec() };
-    (0..count).zip(bytes.chunks(PIECE)).map(fragment)
+/// A quarter of a second at 256 kbit/s.
+const FIRST_WINDOW: usize = 8;
+const LEAST_WINDOW: usize = 4;
+const MOST_WINDOW: usize = 64;
+/// However it is asked for, a message is sent no more often than this, unless its owner sends it again.
+const MOST_COPIES: usize = 4;
+/// How often a receiver asks in vain, before it waits for the message to be sent again.
+const MOST_ASKS: u8 = 6;
+const MOST_URGENT_ASKS: u8 = 2;
+/// How long either end keeps a message that the other has said nothing of.
+const LIFE: Duration = Duration::from_secs(5);
+/// For this long after a piece was asked for, sending the message again adds nothing. And for this long after the message
+/// is whole, a piece of it is taken for a second copy.
+const UNDER_WAY: Duration = Duration::from_millis(500);
+
+const _: () = assert!(poletop_plan::Assignment::LONGEST < LONGEST_MESSAGE / 2, "revocations need room beside it");
+const _: () = assert!(poletop_plan::Rows::MOST_BYTES < LONGEST_MESSAGE / 2, "bands need room beside them");
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Fragment {
+    id: u32,
+    index: u16,
+    count: u16,
+    /// For an urgent message, how many milliseconds ago it was made. The ages in it are as of then.
+    urgent_for_ms: Option<u16>,
+    bytes: Vec<u8>,
+}
+
+/// Asks for some pieces of a message.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Lacking {
+    id: u32,
+    indexes: Vec<u16>,
+}
+
+/// The long messages that have lately been sent to one peer.
+pub struct Outgoing {
+    messages: Vec<Kept>,
+    /// Of pieces that are asked for.
+    pace: Budget<128, 2>,
+}
+
+struct Kept {
+    id: u32,
+    bytes: Vec<u8>,
+    /// When it was made, if it is urgent.
+    urgent_since: Option<Instant>,
+    asked_for: Instant,
+    pieces_left: usize,
+    expires: Instant,
+}
+
+impl Default for Outgoing {
+    fn default() -> Outgoing {
+        Outgoing { messages: Vec::new(), pace: Budget::FULL }
+    }
+}
+
+impl Outgoing {
+    /// Gives the pieces to send now. A message that is still kept goes under its old id, and so fills the same gaps.
+    pub fn begin(&mut self, now: Instant, id: u32, bytes: Vec<u8>, is_urgent: bool) -> Vec<Fragment> {
+        let before = self.messages.extract_if(.., |kept| kept.bytes == bytes).next();
+        let (id, asked_for) = before.map_or((id, Instant::LONG_AGO), |before| (before.id, before.asked_for));
+        let count = bytes.len().div_ceil(PIECE);
+        let (life, first) = match is_urgent {
+            true => (TICK * 2, count),
+            false if now - asked_for < UNDER_WAY => (LIFE, 0),
+            false => (LIFE, count.min(FIRST_WINDOW)),
+        };
+        let (urgent_since, pieces_left) = (is_urgent.then_some(now), count * MOST_COPIES);
+        let kept = Kept { id, bytes, urgent_since, asked_for, pieces_left, expires: now + life };
+        let pieces = (0..first as u16).filter_map(|index| kept.piece(now, index)).collect();
+        make_room(&mut self.messages, count, |kept| (kept.expires, kept.bytes.len().div_ceil(PIECE)));
+        self.messages.push(kept);
+        pieces
+    }
+
+    /// A strained node does not repair its notes, since they may have been lost to a full link.
+    pub fn answer(&mut self, now: Instant, lacking: &Lacking, is_strained: bool) -> Vec<Fragment> {
+        let kept = self.messages.iter_mut().find(|kept| kept.id == lacking.id && now < kept.expires);
+        let Some(kept) = kept.filter(|kept| kept.urgent_since.is_none() || !is_strained) else { return Vec::new() };
+        let indexes = lacking.indexes.iter().take(MOST_WINDOW.min(kept.pieces_left));
+        let pieces: Vec<_> =
+            indexes.map_while(|&index| kept.piece(now, index).filter(|_| self.pace.take(now))).collect();
+        kept.pieces_left -= pieces.len();
+        if kept.urgent_since.is_none() && !pieces.is_empty() {
+            (kept.asked_for, kept.expires) = (now, now + LIFE);
+        }
+        pieces
+    }
+
+    /// Says whether any is left.
+    pub fn forget_the_old(&mut self, now: Instant) -> bool {
+        self.messages.retain(|kept| now < kept.expires);
+        !self.messages.is_empty()
+    }
+}
+
+impl Kept {
+    fn piece(&self, now: Instant, index: u16) -> Option<Fragment> {
+        Some(Fragment {
+            id: self.id,
+            index,
+            count: self.bytes.len().div_ceil(PIECE) as u16,
+            urgent_for_ms: self.urgent_since.map(|since| (now - since).as_micros().div_ceil(1_000) as u16),
+            bytes: self.bytes.chunks(PIECE).nth(index.into())?.to_vec(),
+        })
+    }
+}
+
+/// Drops those that would expire first. `measure` gives when one expires, and its pieces.
+fn make_room<T>(held: &mut Vec<T>, pieces: usize, measure: impl Fn(&T) -> (Instant, usize)) {
+    held.sort_by_key(|it| std::cmp::Reverse(measure(it).0));
+    while held.len() >= MOST_MESSAGES || held.iter().map(|it| measure(it).1).sum::<usize>() + pieces > MOST_HELD_PIECES
+    {
+        held.pop();
+    }
 }
 
 /// What one peer has partly sent.
 #[derive(Default)]
-pub struct Reassembly {
-    partial: VecDeque<Partial>,
+pub struct Incoming {
+    partial: Vec<Partial>,
+    /// The last few messages to be whole, and when. A second copy of one is not worth completing.
+    finished: Vec<(u32, Instant)>,
 }
 
 struct Partial {
     id: u32,
-    sent: Instant,
+    /// No later than the message was made.
+    made: Instant,
     pieces: Vec<Option<Vec<u8>>>,
+    lacking: usize,
+    is_urgent: bool,
+    window: Window,
+    heard: Instant,
+    /// Since then.
+    asks: u8,
+    is_second_copy: bool,
 }
 
-impl Reassembly {
-    /// The whole message once its last piece is here, with the earliest time at which any piece may have been sent.
-    pub fn add(
-        &mut self,
-        sent: Instant,
-        id: u32,
-        index: u16,
-        count: u16,
-        bytes: Vec<u8>,
-    ) -> Option<(Instant, Vec<u8>)> {
+/// The pieces that are on their way. They are the first of those that are lacking.
+struct Window {
+    size: usize,
+    opened: Instant,
+    /// The index after its last piece.
+    end: usize,
+    awaited: usize,
+}
+
+impl Incoming {
+    /// The whole message once its last piece is here, with a time no later than it was made.
+    pub fn add(&mut self, now: Instant, sent: Instant, fragment: Fragment) -> Option<(Instant, Vec<u8>)> {
+        let Fragment { id, index, count, urgent_for_ms, bytes } = fragment;
         let (index, count) = (usize::from(index), usize::from(count));
         if index >= count || count > MOST_PIECES {
             return None;
         }
         let known = self.partial.iter().position(|partial| partial.id == id && partial.pieces.len() == count);
-        let at = known.unwrap_or_else(|| self.begin(Partial { id, sent, pieces: vec![None; count] }));
+        let at = known.unwrap_or_else(|| self.begin(now, id, count, urgent_for_ms.is_some()));
+        let is_second_copy = self.finished.iter().any(|&(it, when)| it == id && now - when < UNDER_WAY);
         let partial = &mut self.partial[at];
-        (partial.pieces[index], partial.sent) = (Some(bytes), partial.sent.min(sent));
-        if partial.pieces.contains(&None) {
-            return None;
+        // The sender's clock may run a little slow.
+        partial.made = partial.made.min(sent - Duration::from_micros(u64::from(urgent_for_ms.unwrap_or(0)) * 1_001));
+        (partial.heard, partial.asks, partial.is_second_copy) = (now, 0, is_second_copy);
+        if partial.pieces[index].replace(bytes).is_none() {
+            partial.lacking -= 1;
+            partial.window.awaited -= usize::from(index < partial.window.end);
         }
-        self.partial.remove(at).map(|whole| (whole.sent, whole.pieces.into_iter().flatten().flatten().collect()))
+        let whole = (partial.lacking == 0).then(|| self.partial.swap_remove(at))?;
+        self.finished.truncate(MOST_MESSAGES - 1);
+        self.finished.insert(0, (id, now));
+        Some((whole.made, whole.pieces.into_iter().flatten().flatten().collect()))
     }
 
-    fn begin(&mut self, partial: Partial) -> usize {
-        let held = |all: &VecDeque<Partial>| all.iter().map(|partial| partial.pieces.len()).sum::<usize>();
-        while self.partial.len() == MOST_PARTIAL_MESSAGES
-            || held(&self.partial) + partial.pieces.len() > 2 * MOST_PIECES
-        {
-            self.partial.pop_front();
-        }
-        self.partial.push_back(partial);
+    fn begin(&mut self, now: Instant, id: u32, count: usize, is_urgent: bool) -> usize {
+        make_room(&mut self.partial, count, |partial| (partial.expires(), partial.pieces.len()));
+        let size = if is_urgent { count } else { count.min(FIRST_WINDOW) };
+        self.partial.push(Partial {
+            id,
+            made: Instant::NEVER,
+            pieces: vec![None; count],
+            lacking: count,
+            is_urgent,
+            window: Window { size, opened: now, end: size, awaited: size },
+            heard: now,
+            asks: 0,
+            is_second_copy: false,
+        });
         self.partial.len() - 1
+    }
+
+    /// When something must next be asked for. `timeout` is how long a reply may take.
+    pub fn next_ask(&self, timeout: Duration) -> Instant {
+        self.partial.iter().map(|partial| partial.next_ask(timeout)).min().unwrap_or(Instant::NEVER)
+    }
+
+    /// Those that are due.
+    pub fn asks(&mut self, now: Instant, timeout: Duration) -> impl Iterator<Item = Lacking> {
+        self.partial.iter_mut().filter(move |it| it.next_ask(timeout) <= now).map(move |it| it.ask(now, timeout))
+    }
+
+    /// Says whether any is left.
+    pub fn forget_the_old(&mut self, now: Instant) -> bool {
+        self.partial.retain(|partial| now < partial.expires());
+        !self.partial.is_empty()
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+impl Partial {
+    fn expires(&self) -> Instant {
+        self.heard + if self.is_urgent { LEASE } else { LIFE }
+    }
 
-    #[test]
-    fn a_second_copy_fills_the_gaps_of_the_first() {
-        let whole: Vec<u8> = (0..5 * PIECE - 7).map(|n| (n % 251) as u8).collect();
-        let mut reassembly = Reassembly::default();
-        let mut deliver = |sent, kept: fn(u16) -> bool| {
-            split(9, &whole).find_map(|message| match message {
-                Message::Fragment { id, index, count, bytes } if kept(index) => {
-                    reassembly.add(Instant(sent), id, index, count, bytes)
-                }
-                _ => None,
-            })
+    fn next_ask(&self, timeout: Duration) -> Instant {
+        if self.is_second_copy || self.asks >= if self.is_urgent { MOST_URGENT_ASKS } else { MOST_ASKS } {
+            Instant::NEVER
+        } else if self.window.awaited == 0 {
+            self.heard
+        } else {
+            self.heard.max(self.window.opened) + timeout * u32::from(self.asks.max(1))
+        }
+    }
+
+    /// The window grows while all of it comes as soon as one reply would, and shrinks at any loss or queue.
+    fn ask(&mut self, now: Instant, timeout: Duration) -> Lacking {
+        let Window { size, opened, awaited, .. } = self.window;
+        let size = match self.is_urgent {
+            true => MOST_WINDOW,
+            false if awaited == 0 && now - opened <= timeout => (size + LEAST_WINDOW).min(MOST_WINDOW),
+            false => (size / 2).max(LEAST_WINDOW),
         };
-        assert_eq!(deliver(1, |index| index != 1), None);
-        assert_eq!(deliver(2, |index| index < 2), Some((Instant(1), whole.clone())));
+        let lacking = (0..).zip(&self.pieces).filter(|(_, piece)| piece.is_none());
+        let indexes: Vec<u16> = lacking.map(|(index, _)| index).take(size).collect();
+        let end = indexes.last().map_or(0, |&last| usize::from(last) + 1);
+        (self.window, self.asks) = (Window { size, opened: now, end, awaited: indexes.len() }, self.asks + 1);
+        Lacking { id: self.id, indexes }
     }
 }

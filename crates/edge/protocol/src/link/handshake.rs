@@ -98,6 +98,9 @@ impl Links {
         let answered = self.security.respond(first, &introduction);
         let Some((second, agreed)) = answered else { return self.counters.refused += 1 };
         let (peer, is_gateway) = (agreed.peer, agreed.is_gateway);
+        if self.peers.get(&peer).is_some_and(|peer| !peer.ration.admits_session(self.now)) {
+            return self.counters.excessive += 1;
+        }
         let Some((session, clock)) = self.admit(agreed, ours, theirs) else { return };
         let welcome = [&[WELCOME][..], &theirs, &ours, &second].concat();
         self.datagrams.push_back(Datagram { to: Route::Origin(origin), bytes: welcome.clone() });
@@ -146,6 +149,7 @@ impl Links {
     pub(super) fn believe(&mut self, call: Unproven, origin: SocketAddr) -> Option<NodeId> {
         let Unproven { session, peer, is_gateway, clock, .. } = call;
         let clock = PeerClock::new(session.opened, clock);
+        self.peers.entry(peer).or_default().ration.charge_for_session(self.now);
         (!self.revoked.contains(&peer)).then(|| {
             self.install(peer, is_gateway, session, clock, origin);
             peer

@@ -3,11 +3,14 @@
 use std::hash::BuildHasher;
 use std::net::Ipv4Addr;
 
+use poletop_plan::{PlanName, Rows};
 use rustc_hash::FxBuildHasher;
 
 use super::session::{LONGEST_SESSION, RESET, WELCOME};
 use super::upkeep::FORGET;
 use super::*;
+use crate::Frame;
+use crate::message::{Channel, Flags};
 use crate::timing::OVERLOADED;
 
 const A: NodeId = NodeId(1);
@@ -255,19 +258,165 @@ fn a_call_that_another_node_answers_makes_no_session() {
     assert_eq!((a.session_count(), a.counters.refused, other.session_count()), (0, 1, 0));
 }
 
+fn long_message(length: usize) -> Vec<u8> {
+    Vec::from_iter((0..length).map(|place| (place % 251) as u8))
+}
+
 #[test]
 fn a_long_message_goes_in_pieces_that_fit_and_arrives_whole_or_not_at_all() {
     let (mut a, mut b) = connected();
     for length in [PIECE - 4, PIECE - 3, PIECE, 3 * PIECE, 100_000] {
-        let message = Vec::from_iter((0..length).map(|place| (place % 251) as u8));
+        let message = long_message(length);
         say(&mut a, message.clone());
-        let pieces = datagrams(&mut a);
-        assert!(pieces.iter().all(|piece| piece.len() <= MAX_DATAGRAM));
+        let mut pieces = datagrams(&mut a);
         deliver(&mut b, pieces[1..].iter().rev());
         assert!(heard(&mut b).1.is_empty());
         deliver(&mut b, &pieces[..1]);
+        for _ in 0..20 {
+            deliver(&mut a, &datagrams(&mut b));
+            let more = datagrams(&mut a);
+            deliver(&mut b, more.iter().rev());
+            pieces.extend(more);
+        }
+        assert!(pieces.iter().all(|piece| piece.len() <= MAX_DATAGRAM));
         assert!(heard(&mut b).1 == message, "{length}");
     }
+}
+
+/// Carries datagrams both ways for 10 ms, and loses this share of them. Says how many `a` sent.
+fn lossy_step(a: &mut Links, b: &mut Links, loss: f64, random: &mut fastrand::Rng) -> usize {
+    let (from_a, from_b) = (datagrams(a), datagrams(b));
+    pass(Duration::from_millis(10), [a, b]);
+    deliver(b, from_a.iter().filter(|_| random.f64() >= loss));
+    deliver(a, from_b.iter().filter(|_| random.f64() >= loss));
+    from_a.len()
+}
+
+#[test]
+fn only_the_lost_pieces_of_a_long_message_are_sent_again_and_a_few_at_a_time() {
+    for (seed, loss) in (0..10).flat_map(|seed| [0.0, 0.05, 0.3].map(|loss| (seed, loss))) {
+        let ((mut a, mut b), mut random) = (connected(), fastrand::Rng::with_seed(seed));
+        let (message, mut sent, mut told) = (long_message(500 * PIECE), Vec::new(), Vec::new());
+        while told.is_empty() && sent.len() < 5_000 {
+            // As a controller does, whose gateway goes on checking in.
+            if sent.len() % 40 == 0 {
+                say(&mut a, message.clone());
+            }
+            sent.push(lossy_step(&mut a, &mut b, loss, &mut random));
+            told = heard(&mut b).1;
+        }
+        assert!(told == message, "it never came, at a loss of {loss}");
+        let total: usize = sent.iter().sum();
+        assert!(total as f64 * (1.0 - loss) < 600.0 && sent.iter().all(|&at_once| at_once <= 72), "{total}: {sent:?}");
+    }
+}
+
+#[test]
+fn a_message_that_is_too_long_is_counted() {
+    let (mut a, _) = connected();
+    say(&mut a, vec![0; LONGEST_MESSAGE]);
+    assert_eq!((datagrams(&mut a).len(), a.counters.oversized), (0, 1));
+}
+
+fn note(words: impl IntoIterator<Item = i64>) -> Message {
+    let (mut rows, stirs, answers) = <(Rows, _, _)>::default();
+    rows.push(words);
+    let frame = Frame { id: 1, oldest: Instant(0), missing: 0, news: 0, timing_ms: 0, stirs, answers, rows };
+    let (channel, frame) = (Channel { plan: PlanName(1), child: 1 }, Some((0, frame.into())));
+    Message::Note(Note { channel, flags: Flags::UP, number: 1, echo: 0, frame, bands: None })
+}
+
+fn expect(links: &mut Links, edges: usize, words: usize) {
+    let mut expected = Expected::default();
+    (0..edges).for_each(|_| expected.add_edge(words));
+    links.expect(&[(A, expected)].into());
+}
+
+fn count_events(links: &mut Links) -> usize {
+    std::iter::from_fn(|| links.poll_event()).count()
+}
+
+#[test]
+fn a_long_note_that_is_repaired_is_dated_from_when_it_was_made() {
+    let (mut a, mut b) = connected();
+    a.send(B, note((0..600).map(|at: i64| (at * at).wrapping_mul(0x5851_f42d_4c95_7f2d))));
+    let (pieces, made) = (datagrams(&mut a), b.now);
+    deliver(&mut b, &pieces[..1]);
+    pass(b.next_timer() - made, [&mut a, &mut b]);
+    deliver(&mut a, &datagrams(&mut b));
+    let repairs = datagrams(&mut a);
+    assert_eq!(repairs.len(), pieces.len() - 1);
+
+    // The receiver may even have dropped the piece that it had, so that it has only later ones to go by.
+    b.connection_mut(A).unwrap().incoming = Incoming::default();
+    deliver(&mut b, &repairs);
+    pass(b.timeout(A), [&mut a, &mut b]);
+    exchange(&mut a, &mut b);
+    let Some(Event::Message(sender, _)) = b.poll_event() else { panic!("not heard") };
+    assert!(sender.sent <= made);
+}
+
+#[test]
+fn a_peer_that_asks_for_pieces_again_and_again_gets_only_a_few_copies() {
+    let (mut a, mut b) = connected();
+    say(&mut a, long_message(10 * PIECE));
+    deliver(&mut b, &datagrams(&mut a)[..1]);
+    let (now, incoming) = (b.next_timer(), &mut b.connection_mut(A).unwrap().incoming);
+    let lacking = incoming.asks(now, Duration::ZERO).next().unwrap();
+    let answers = (0..1_000).map(|_| {
+        pass(Duration::from_millis(10), [&mut a, &mut b]);
+        b.send(A, Message::Lacking(lacking.clone()));
+        deliver(&mut a, &datagrams(&mut b));
+        datagrams(&mut a).len()
+    });
+    assert!((1..50).contains(&answers.sum::<usize>()));
+}
+
+#[test]
+fn a_frame_that_is_larger_than_the_plan_allows_is_dropped_and_a_vast_one_is_not_even_unpacked() {
+    for (allowed, words, is_heard) in
+        [(5, 5, true), (5, 5_000, false), (5_000, 5_000, true), (usize::MAX, Rows::MOST_WORDS + 1, false)]
+    {
+        let (mut a, mut b) = connected();
+        expect(&mut b, 1, allowed);
+        a.send(B, note(std::iter::repeat_n(0, words)));
+        exchange(&mut a, &mut b);
+        assert_eq!((count_events(&mut b), b.counters.malformed > 0), (is_heard.into(), words > Rows::MOST_WORDS));
+    }
+}
+
+/// How many of them `b` hears in ten seconds, if `a` sends so many every 10 ms.
+fn heard_of_a_flood(a: &mut Links, b: &mut Links, message: &Message, at_once: usize) -> usize {
+    let step = |_| {
+        (0..at_once).for_each(|_| a.send(B, message.clone()));
+        lossy_step(a, b, 0.0, &mut fastrand::Rng::with_seed(0));
+        count_events(b)
+    };
+    (0..1_000).map(step).sum()
+}
+
+#[test]
+fn a_peer_is_heard_only_as_often_as_its_edges_need() {
+    let (mut a, mut b) = connected();
+    assert!(heard_of_a_flood(&mut a, &mut b, &note([1]), 500) < 200_000);
+    expect(&mut b, 500, 1);
+    assert!(heard_of_a_flood(&mut a, &mut b, &note([1]), 500) > 499_000);
+}
+
+#[test]
+fn a_peer_that_asks_too_much_gains_nothing_by_restarting_and_is_still_heard_on_its_edges() {
+    let ((mut a, mut b), question) = (connected(), Message::Question(Vec::new()));
+    assert!((400..500).contains(&heard_of_a_flood(&mut a, &mut b, &question, 20)));
+    assert_eq!(heard_of_a_flood(&mut a, &mut b, &note([1]), 1), 1_000);
+    let restart = |boot| {
+        let mut a = node(A, boot);
+        for _ in 0..2 {
+            (0..100).for_each(|_| a.send(B, question.clone()));
+            exchange(&mut a, &mut b);
+        }
+        count_events(&mut b)
+    };
+    assert!((10..100).map(restart).sum::<usize>() < 100);
 }
 
 #[test]

@@ -39,6 +39,6 @@ impl Links {
         }
         to_end.into_iter().for_each(|id| self.hang_up(id));
         to_ping.into_iter().for_each(|id| self.send(id, Message::Ping));
-        self.peers.retain(|_, peer| peer.has_address || peer.connection.is_some());
+        self.peers.retain(|_, peer| peer.has_address || peer.connection.is_some() || peer.ration.has_edges());
     }
 }

@@ -1,0 +1,18 @@
+# B5: a thief's slice could stop a controller at every start
+
+**How it showed.** A slice with a formula 300,000 deep, sealed with a stolen substation's key, overflowed the stack of each depot that had stored it, at
+every start. An endless cycle, or a join of many atoms, hung a host until its watchdog ended it.
+
+**Found by** a review.
+
+**Cause.** Formulas were decoded by recursion, with no bound. Nothing bounded a pass of the engine.
+
+**Fix.** A formula is encoded as a flat list, and one that is over 512 deep does not decode. A rule with over 2,048 atoms is not sound. Each pass has fuel
+for about a second of work and 50 MB of rows. A step that finds it used up gives a mark, so what depends on it fails safe, and the controller lives to take
+the next slice.
+
+**Cost.** The format of slices has changed. The engine counts its work, which was not measured. A valid pass of over 200 million operations now fails
+safe at once. It could not have held a lease before.
+
+**Test.** `a_controller_outlives_a_stored_slice_with_a_very_deep_formula`, `a_controller_outlives_a_stored_slice_with_an_endless_cycle` and
+`a_controller_outlives_a_stored_slice_with_a_vast_join`. The first case passes on real processes.
