@@ -32,11 +32,11 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         if let Some((assignment, _)) = sealed.open(&OnlyThePlan) {
             assert!(PLAN.slices.iter().any(|slice| slice.assignments().contains(&assignment)));
         }
-        // A disk with no boot record, this assignment, no revocations and no states.
-        let saved: Saved = postcard::from_bytes(&encode(&(None::<()>, Some(sealed), 0_u8, 0_u8))).unwrap();
+        // A disk with this assignment and nothing else.
+        let saved: Saved = postcard::from_bytes(&encode(&(Some(sealed), [0_u8; 4]))).unwrap();
         let (name, me) = ("bus/b0".into(), NodeId::of("bus/b0"));
         let (signatures, security) = (Box::new(AnySeal), Box::new(Unsecured { me, is_gateway: true }));
-        let config = Config { name, boot: 1, secret: [0; 32], contacts: Vec::new(), trace: true, signatures, security };
+        let config = Config { name, boot: 1, sign: Box::new(|_| Vec::new()), contacts: Vec::new(), trace: true, signatures, security };
         let mut gateway = Gateway::new(Instant(0), config, saved);
         (0..4).for_each(|second| _ = gateway.advance(Instant(second * 1_000_000)));
     }

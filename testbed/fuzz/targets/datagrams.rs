@@ -11,9 +11,10 @@ use std::sync::LazyLock;
 
 use poletop_controller::inspect::{Letter, Question, Reply};
 use poletop_controller::{Action, Controller, Instant, Stored};
-use poletop_fuzz::{OnlyThePlan, SLICES, damage};
+use poletop_fuzz::{OnlyThePlan, PERMIT_SEAL, PLAN, SLICES, damage};
 use poletop_gateway::{Gateway, Saved, Source};
 use poletop_language::Number;
+use poletop_plan::permit::{ForGateways, SealedPermits, grant_as_planned};
 use poletop_plan::{Contact, NodeId, DeviceName};
 use poletop_protocol::link::{Datagram, Route, TAG_BYTES, Unsecured};
 
@@ -38,14 +39,14 @@ fn controller(at: usize) -> Controller {
         security: Box::new(Unsecured { me: IDS[at], is_gateway: false }),
     };
     let slices = if at == 4 { Vec::new() } else { SLICES.clone() };
-    Controller::new(Instant(0), config, Stored { slices, ..Stored::default() })
+    Controller::new(Instant(0), config, Stored { slices })
 }
 
 fn gateway(at: usize) -> Gateway {
     let config = poletop_gateway::Config {
         name: NAMES[at].into(),
         boot: 1 + at as u64,
-        secret: [0; 32],
+        sign: Box::new(|_| Vec::new()),
         contacts: contacts(&[NAMES[at - CONTROLLERS]]),
         trace: true,
         signatures: Box::new(OnlyThePlan),
@@ -104,8 +105,9 @@ impl World<'_> {
                     self.carry(from, datagram);
                     continue;
                 }
-                Action::StoreBoots(boots) => {
-                    self.controllers[from].handle_boots_synced(now, boots);
+                Action::PermitRequests { relay, requests } if from == 0 => {
+                    let sealed = SealedPermits::new(grant_as_planned(&PLAN.slices, 1, &requests), |_| PERMIT_SEAL.into());
+                    self.controllers[from].send_to_gateways(now, ForGateways::Permits { relay, sealed });
                     continue;
                 }
                 Action::Bulk { to, bytes } => (Controller::handle_bulk, to, bytes),

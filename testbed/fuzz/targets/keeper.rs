@@ -18,7 +18,7 @@ const NAMES: [&str; 3] = ["a", "b", "c"];
 
 fn boot(at: usize, boot: u64, disk: Vec<Vec<u8>>) -> Keeper {
     let keepers = NAMES.map(|name| Contact { name: name.into(), address: "".into() }).into();
-    let config = Config { name: NAMES[at].into(), boot, keepers, seal: Arc::new(|_| Vec::new()) };
+    let config = Config { name: NAMES[at].into(), boot, keepers, seal: Arc::new(|_| Vec::new()), signer: Box::new(|_, _| None) };
     Keeper::new(Instant(0), Duration::ZERO, config, disk)
 }
 

@@ -29,6 +29,8 @@ type Crossings = BTreeMap<Arc<str>, BTreeSet<Arc<str>>>;
 
 pub struct Placed {
     pub area: Arc<str>,
+    /// Any others that later models put it in.
+    pub later_areas: BTreeSet<Arc<str>>,
     /// The controller that it belongs to in the first grid model that has it.
     pub controller: Arc<str>,
     /// Its gateway in that model, and then any others that later models give it.
@@ -152,7 +154,8 @@ fn crossings(feeders: &[Wiring], later_grids: &[&Grid], devices: &BTreeMap<Devic
                 _ => None,
             });
             for feeder in modelled.chain([&wiring.name]) {
-                crossings.entry(feeder.clone()).or_default().insert(devices[&name].area.clone());
+                let Placed { area, later_areas, .. } = &devices[&name];
+                crossings.entry(feeder.clone()).or_default().extend(later_areas.iter().chain([area]).cloned());
             }
         }
     }
@@ -198,8 +201,15 @@ impl Found {
     /// `None` if there is no such controller.
     fn place(&mut self, name: DeviceName, controller: &str, gateways: &Gateways) -> Option<&mut Placed> {
         let (area, gateway) = (self.areas.get(controller)?.clone(), gateways.name(&name.table, &name.id).into());
-        let new = || Placed { area, controller: controller.into(), gateways: Vec::new(), driven: false };
+        let new = || Placed {
+            area: area.clone(),
+            later_areas: BTreeSet::new(),
+            controller: controller.into(),
+            gateways: Vec::new(),
+            driven: false,
+        };
         let placed = self.devices.entry(name).or_insert_with(new);
+        placed.later_areas.extend((area != placed.area).then_some(area));
         if !placed.gateways.contains(&gateway) {
             placed.gateways.push(gateway);
         }

@@ -3,7 +3,6 @@
 //! A [`Record`] holds all that a checker needs. Each plant shard fills a [`PlantRecord`], and the driver adds the rest.
 //! Only the traces come from controllers and gateways, and a checker takes them as claims to confirm.
 
-mod boots;
 mod disk;
 mod merge;
 mod plant;
@@ -15,7 +14,6 @@ mod series;
 mod time;
 mod traces;
 
-pub use boots::{BootChoice, BootCopy, BootLog, Mark};
 pub use merge::Share;
 pub use plant::{
     ByDevice, CommandLine, CommandSpell, Episode, FieldRecord, InputRecord, Lag, PlantRecord, Source, Totals, Write,

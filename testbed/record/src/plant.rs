@@ -10,7 +10,7 @@ use poletop_plan::{NodeId, Revision};
 use poletop_scenario::{Burst, Conditions, Traffic};
 use serde::{Deserialize, Serialize};
 
-use crate::{BootLog, Fault, Quality, Series, Time, Traces};
+use crate::{Fault, Quality, Series, Time, Traces};
 
 /// By device id.
 pub type ByDevice<T> = BTreeMap<Arc<str>, T>;
@@ -28,8 +28,6 @@ pub struct PlantRecord {
     pub faults: Vec<Fault>,
     /// The gateways' own, with their times turned into the plant's. On disk they too are with the controllers'.
     pub traces: Vec<Traces>,
-    #[serde(skip)]
-    pub boots: BootLog,
     pub episodes: Vec<Episode>,
     pub totals: Totals,
 }
@@ -202,8 +200,6 @@ impl PlantRecord {
         self.faults.extend(other.faults);
         self.faults.sort_by_key(|fault| fault.at);
         self.traces.extend(other.traces);
-        self.boots.copies.extend(other.boots.copies);
-        self.boots.choices.extend(other.boots.choices);
         self.episodes.extend(other.episodes);
         self.episodes.sort_by(|a, b| (a.start, &a.feeder).cmp(&(b.start, &b.feeder)));
         self.totals.merge(other.totals);

@@ -1,7 +1,6 @@
 //! The fault search. A seed makes a [`Trial`]: a grid, programs, facts, moving readings, links and faults. The
 //! simulator plays it, everything heals, and the record is judged.
 
-mod copies;
 mod demands;
 mod draws;
 mod faults;
@@ -18,7 +17,7 @@ use std::ops::Range;
 use std::sync::Mutex;
 
 use poletop_record::Promises;
-use poletop_verify::{Effort, Violation};
+use poletop_verify::Effort;
 pub use trial::{Temper, Trial};
 
 #[derive(Default)]
@@ -76,13 +75,7 @@ impl Trial {
         };
         let verdict = poletop_verify::verify_with(&record, Effort::Everything);
         let mut failures = demands::unmet(self, &record, &verdict);
-        // A gateway that has lost every copy of its boot record may go back once, at that start.
-        let is_of_order = |violation: &&Violation| matches!(violation.check, "order" | "duplicate");
-        let within = verdict.examples.iter().find(is_of_order).and_then(|_| copies::within_promise_4(&record));
-        let again = within.map(|record| poletop_verify::verify_with(&record, Effort::Everything));
-        let out_of_order = again.as_ref().unwrap_or(&verdict).examples.iter().find(is_of_order);
-        let broken = verdict.examples.iter().find(|it| !is_of_order(it) && !it.is_relapse);
-        failures.extend(broken.or(out_of_order).map(ToString::to_string));
+        failures.extend(verdict.examples.iter().find(|it| !it.is_relapse).map(ToString::to_string));
         let relapse = verdict.examples.iter().find(|it| it.is_relapse).map(ToString::to_string);
         Outcome { seed, checked: verdict.checked, failures, relapse, excused: verdict.excused }
     }

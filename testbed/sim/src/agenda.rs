@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use poletop_controller::BootRecords;
 use poletop_record::Time;
 
 use crate::board::{Incarnation, KeeperInput};
@@ -21,7 +20,6 @@ pub enum Event {
     /// A bulk message from another region, whose last segment came in the window before.
     Whole(Incarnation, Arrival),
     Keeper(Incarnation, Box<KeeperInput>),
-    Boots(Incarnation, BootRecords),
 }
 
 #[derive(Default)]

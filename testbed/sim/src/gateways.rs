@@ -37,21 +37,31 @@ impl From<SocketAddr> for Address {
     }
 }
 
+/// Stands in for a gateway's signature: its name, and as many bytes as a real one has with its certificate.
+fn signature(gateway: NodeId) -> Vec<u8> {
+    [&gateway.0.to_le_bytes()[..], &[0; 440]].concat()
+}
+
+pub fn signer(_text: &[u8], signature: &[u8]) -> Option<NodeId> {
+    signature.first_chunk().map(|&name| NodeId(u64::from_le_bytes(name)))
+}
+
 /// What `poletop init` would have written for each gateway.
 pub fn configure(membership: Arc<Membership>, trace: bool) -> Configure {
     Box::new(move |GatewayInfo { name, controller, .. }, boot| {
         let home = membership.members.iter().filter(|member| *member.name == **controller);
         let contacts = home.flat_map(|home| membership.gateway_contacts(home));
+        let id = NodeId::of(name);
         Config {
             name: name.clone(),
             boot,
-            secret: blake3::hash(name.as_bytes()).into(),
+            sign: Box::new(move |_| signature(id)),
             contacts: contacts
                 .map(|member| Contact { name: member.name.as_str().into(), address: "".into() })
                 .collect(),
             trace,
             signatures: Box::new(Checksums),
-            security: Box::new(Unsecured { me: NodeId::of(name), is_gateway: true }),
+            security: Box::new(Unsecured { me: id, is_gateway: true }),
         }
     })
 }

@@ -95,7 +95,6 @@ impl Region {
             Event::Round(transfer) => transport.next_round(transfer, agenda),
             Event::Whole(to, arrival) => self.deliver_to_start(to, Input::Whole(arrival)),
             Event::Keeper(to, input) => self.deliver_to_start(to, Input::Keeper(input)),
-            Event::Boots(to, boots) => self.deliver_to_start(to, Input::Boots(boots)),
         }
     }
 

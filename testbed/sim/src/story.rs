@@ -132,7 +132,7 @@ impl Story<'_> {
         match *action {
             Action::Kill(_) => board.kill(around),
             Action::Restart(_, fate) => {
-                board.disk.suffer(around.agenda.now, fate, &mut around.random);
+                board.disk.suffer(fate, &mut around.random);
                 board.start(around);
             }
             Action::Pause(_) => board.pause(around),
@@ -163,10 +163,6 @@ impl Story<'_> {
         self.record.run.bursts = bursts.collect();
         for plant in self.world.regions.iter_mut().filter_map(|region| region.around.plant.take()) {
             self.record.plant.merge(plant.finish(self.record.run.end));
-        }
-        for (row, member) in self.world.rows().zip(&self.record.run.roster.0) {
-            let disk = &self.world.seat(row).0.disk;
-            self.record.plant.boots.copies.extend(disk.boot_copies(poletop_plan::NodeId::of(&member.name)));
         }
         self.record.traces =
             self.world.rows().flat_map(|row| std::mem::take(&mut self.world.seat(row).0.traces)).collect();

@@ -10,6 +10,7 @@ mod frame;
 mod names;
 mod packing;
 mod part;
+pub mod permit;
 pub mod repeats;
 mod revocations;
 mod rows;

@@ -16,7 +16,7 @@ pub struct Write<Time> {
     pub source: Source,
     /// Never goes down. A lapse repeats the revision, version, host and expiry of the write before it.
     pub revision: Revision,
-    /// Always rises, through any restart.
+    /// Always rises, through any restart or move to another gateway. But see [`Write::is_unnumbered`].
     pub version: u64,
     /// The name of the controller whose answer it was. It is the gateway's own for a fail-safe that nobody sent.
     pub host: Arc<str>,
@@ -79,6 +79,12 @@ impl<Time: Copy + Ord> Write<Time> {
     /// Whether it is for an output that is declared `hold`, and no fresh answer asks for it.
     pub fn is_left_alone(&self, now: Time) -> bool {
         self.hold.is_some_and(|hold| hold.asked_until <= now)
+    }
+
+    /// Whether it is the fail-safe of a gateway that can give no version yet. That is written once, and not kept in force,
+    /// since the device may have become another gateway's. It is a lapse, with the version 0.
+    pub fn is_unnumbered(&self) -> bool {
+        (self.source, self.version) == (Source::Lapse, 0)
     }
 
     pub fn failsafe(&self) -> Option<Number> {

@@ -12,12 +12,14 @@ const ED25519_BYTES: usize = 64;
 /// A signature made for one purpose is worthless for another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
-    /// A keeper's, on a slice.
+    /// A keeper's, on a slice or on permits.
     Seal,
     /// An operator's, on a change to the program, the grid or the facts.
     Change,
     /// A controller's or a gateway's, on the key that it opens sessions with.
     SessionKey,
+    /// A gateway's, on its word that it has let go of devices.
+    LetGo,
 }
 
 impl Purpose {
@@ -26,6 +28,7 @@ impl Purpose {
             Purpose::Seal => "poletop 1 seal",
             Purpose::Change => "poletop 1 change",
             Purpose::SessionKey => "poletop 1 session key",
+            Purpose::LetGo => "poletop 1 let go",
         };
         blake3::derive_key(context, message)
     }
@@ -55,6 +58,12 @@ impl Trust {
     /// The substation controller that sealed a slice, if one did.
     pub fn sealer(&self, body: &[u8], seal: &[u8]) -> Option<Identity> {
         self.signer(Purpose::Seal, body, seal).ok().filter(|signer| signer.role == Role::Substation)
+    }
+
+    /// The gateway that signed its word that it has let go, if one did.
+    pub fn gateway_that_let_go(&self, text: &[u8], signature: &[u8]) -> Option<NodeId> {
+        let signer = self.signer(Purpose::LetGo, text, signature).ok()?;
+        (signer.role == Role::Gateway).then(|| NodeId::of(&signer.name))
     }
 }
 

@@ -100,6 +100,11 @@ pub enum Change {
     Revoke { controller: String },
     /// Shuts an operator out for good, by the name in their certificate. What they have saved stays.
     RevokeOperator { operator: String },
+    /// Says that the gateways which hold these devices are off their wires, so that their new gateways may write to them.
+    Release {
+        /// Each as `table/id`.
+        devices: Vec<String>,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -237,6 +242,7 @@ impl Change {
             Change::ReplaceKeeper { old, new } => write!(f, "replace keeper {old} with {new}"),
             Change::Revoke { controller } => write!(f, "revoke {controller}"),
             Change::RevokeOperator { operator } => write!(f, "revoke the operator {operator}"),
+            Change::Release { devices } => write!(f, "release {}", devices.join(", ")),
         }?;
         let mut named = self.leave().into_iter().flatten().filter(|(output, _)| *output != ALL_OTHERS);
         named.try_for_each(|(output, how)| write!(f, ", leaving {output}={how}"))

@@ -18,7 +18,8 @@ use crate::wire::{Entry, Question};
 use crate::{Action, Keeper};
 
 const FORMAT: &str = "poletop keeper disk 3";
-const RETRY: Duration = Duration::from_secs(2);
+/// How soon a disk that has failed is tried again. Gateways that have started may be waiting for the keepers.
+const RETRY: Duration = Duration::from_secs(1);
 /// The log is compacted once it is longer than the ledger, and than this. So a byte is written about twice at most.
 const MIN_LOG_BYTES: usize = 64 * 1024;
 

@@ -2,14 +2,18 @@
 
 use std::sync::Arc;
 
+use poletop_plan::permit::ForGateways;
 use poletop_plan::{Contact, NodeId, Revision, SealedSlice};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::{Job, Record, Snapshot};
 
-/// Signs the body of a slice.
+/// Signs the body of a slice, or permits.
 pub type Seal = Arc<dyn Fn(&[u8]) -> Vec<u8> + Send + Sync>;
+
+/// Given a gateway's word that it has let go and the signature on that, tells which gateway signed it, if any did.
+pub type Signer = Box<dyn Fn(&[u8], &[u8]) -> Option<NodeId> + Send>;
 
 pub struct Config {
     /// Of the controller on this board.
@@ -19,6 +23,7 @@ pub struct Config {
     /// Those that the cluster began with. They matter only while the disk is empty.
     pub keepers: Vec<Contact>,
     pub seal: Seal,
+    pub signer: Signer,
 }
 
 /// The driver's own number for one change or read. Each gets exactly one answer.
@@ -41,6 +46,8 @@ pub enum Action {
     Compile(Job),
     /// For `Controller::publish`: every slice of a saved revision.
     Publish { revision: Revision, slices: Vec<SealedSlice>, push: bool },
+    /// For `Controller::send_to_gateways`. It may be lost.
+    SendToGateways(ForGateways),
     /// To `submit`.
     Answer { ticket: Ticket, answer: Answer },
     /// To `read`.

@@ -37,7 +37,7 @@ use std::io;
 use std::time::Duration;
 
 pub use change::{Change, ProgramText, Request, spell};
-pub use driver::{Action, Answer, Config, Seal, Ticket, Unavailable};
+pub use driver::{Action, Answer, Config, Seal, Signer, Ticket, Unavailable};
 pub use drivers::cannot_write;
 pub use job::{Compiled, Job, Transfer, Work};
 pub use ledger::{DroppedOutput, FactRow, HISTORY_RECORDS, Record, Snapshot};
@@ -45,7 +45,7 @@ pub use poletop_compiler::Planner;
 use poletop_controller::Instant;
 use poletop_plan::{Contact, NodeId, Revision};
 use raft::RawNode;
-pub use status::{Compiling, Deployed, Role, SeatStatus, Status};
+pub use status::{Compiling, Deployed, Held, Role, SeatStatus, Status};
 pub use text::{printable, shortened};
 
 use crate::clock::Clock;
@@ -146,7 +146,7 @@ impl Keeper {
             favourite: None,
             promised: found.promised,
             disk: Disk::default(),
-            desk: Desk::new(config.seal),
+            desk: Desk::new(config.seal, config.signer),
             parcels: Parcels::default(),
             inbox: VecDeque::new(),
             actions: VecDeque::new(),
@@ -227,6 +227,7 @@ impl Keeper {
 
     fn tick(&mut self) {
         self.rollout.note(self.now, self.ledger().revision);
+        self.desk.forget_old_requests(self.now);
         self.tick_raft();
         self.tick_parcels();
         self.tick_disk();

@@ -2,11 +2,11 @@
 
 use std::collections::BTreeSet;
 
-use poletop_plan::{Contact, Revision};
+use poletop_plan::{Contact, DeviceName, Revision};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::ledger::Incarnation;
+use crate::ledger::{Hold, Incarnation};
 use crate::wire::Standing;
 use crate::{Action, Keeper, ProgramText, Record, Snapshot, Unavailable};
 
@@ -31,6 +31,17 @@ pub struct Status {
     /// What this keeper has been compiling for two seconds or more.
     #[serde(default)]
     pub compiling: Vec<Compiling>,
+    /// The devices that no gateway may write to, until the one that had them has let go.
+    #[serde(default)]
+    pub held: Vec<Held>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Held {
+    /// As `table/id`.
+    pub device: String,
+    /// The gateway that a deploy took it from.
+    pub holder: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -111,6 +122,10 @@ impl Keeper {
             role: self.role_shown_for(keeper),
             leaving: !content.keepers.contains(keeper),
         };
+        let held = |(device, hold): (&DeviceName, &Hold)| Held {
+            device: device.to_string(),
+            holder: hold.gateway.to_string(),
+        };
         Status {
             name: self.name.clone(),
             role: self.role(),
@@ -120,6 +135,7 @@ impl Keeper {
             shadow: content.shadow.as_ref().map(|(revision, program)| deployed(*revision, program)),
             keepers: ledger.everyone().filter(|keeper| listed.insert(&keeper.name)).map(seat).collect(),
             compiling: self.desk.compiling(self.now),
+            held: ledger.custody.holds().map(held).collect(),
             revoked: content.revoked_names().map(str::to_owned).collect(),
             revoked_operators: content.revoked_operators.clone(),
             alarms: self.alarms.iter().cloned().chain(ledger.alarms()).collect(),

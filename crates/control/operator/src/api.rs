@@ -74,6 +74,7 @@ pub fn access_needed(change: &Change) -> Access {
         | Change::Rollback { .. }
         | Change::Promote { .. }
         | Change::ReplaceKeeper { .. }
+        | Change::Release { .. }
         | Change::Revoke { .. }
         | Change::RevokeOperator { .. } => Access::Administer,
     }

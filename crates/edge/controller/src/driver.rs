@@ -1,11 +1,10 @@
 //! What the controller asks of whoever drives it: the daemon or the simulator.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
+use poletop_plan::permit::PermitRequests;
 use poletop_plan::{Contact, NodeId, SealedSlice, Signatures, SiteId};
 use poletop_protocol::link::{self, Datagram, Security};
-use poletop_protocol::message::BootRecord;
 
 use crate::Trace;
 use crate::inspect::Letter;
@@ -27,14 +26,10 @@ pub struct Config {
 /// Tells who sealed a slice, and whether an administrator signed each revocation in it.
 pub type SealCheck = Box<dyn Signatures + Send>;
 
-/// By gateway.
-pub type BootRecords = BTreeMap<NodeId, BootRecord>;
-
 /// What the disk held at the start. Any of it may be old or gone.
 #[derive(Default)]
 pub struct Stored {
     pub slices: Vec<SealedSlice>,
-    pub boots: BootRecords,
 }
 
 #[derive(Debug)]
@@ -68,9 +63,11 @@ pub enum Action {
     /// Keep for the next start, in place of the site's last. Nothing waits for it, and it may fail.
     Store(SealedSlice),
     Forget(SiteId),
-    /// Keep for the next start, in place of the last, sync it, and then give it to
-    /// [`handle_boots_synced`](crate::Controller::handle_boots_synced). If that fails, say nothing: it is asked for again.
-    StoreBoots(BootRecords),
+    /// For the keeper on this board, if it has one. `relay` is the controller that the gateways asked.
+    PermitRequests {
+        relay: NodeId,
+        requests: PermitRequests,
+    },
     Trace(Trace),
     /// For the log: something that an operator may want to know of, such as a failover.
     Notice(String),

@@ -1,23 +1,21 @@
-//! What a controller does for gateways besides control: it hands each its assignment, and saves its boot record.
+//! What a controller does for gateways besides control: it hands each its assignment.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use poletop_plan::{Assignments, NodeId, Revision, SealedAssignment, SealedSlice, SignedRevocation, SiteId, Slice};
 use poletop_protocol::budget::Budget;
 use poletop_protocol::edge::Post;
-use poletop_protocol::message::{BootRecord, CheckIn, Message, QUIET_START, Receipt};
+use poletop_protocol::message::{CheckIn, Message, Receipt};
 
+use crate::Instant;
 use crate::outside::Outside;
 use crate::stock::Stock;
-use crate::{Action, BootRecords, Instant};
 
 /// The first host sends new assignments at once. In case that fails, each host in turn mentions them, this far apart.
 const REMINDER_GAP: Duration = Duration::from_millis(250);
 /// A gateway that was paused or cut off has no other way to know that it missed a change, so reminders are repeated.
 const REMINDER_PERIOD: Duration = Duration::from_secs(1);
-/// The records of all the gateways that check in within this time share one write to the disk.
-const STORE_GAP: Duration = Duration::from_millis(50);
 /// How long a slice's excerpts are cached after a gateway last asked for one.
 const CACHE_LIFE: Duration = Duration::from_secs(10);
 
@@ -42,18 +40,9 @@ impl Excerpts {
     }
 }
 
+#[derive(Default)]
 pub struct Gateways {
     cache: BTreeMap<(SiteId, Revision), Excerpts>,
-    boots: BootRecords,
-    /// The gateways that have sent their records since this controller started.
-    first_hand: BTreeSet<NodeId>,
-    /// What the disk is known to have.
-    synced: BootRecords,
-    /// The gateways that are to get a receipt once their records are synced, and the revision for each.
-    waiting: BTreeMap<NodeId, Revision>,
-    /// Whether one of those has checked in since the last write was asked for.
-    must_store: bool,
-    next_store: Instant,
     /// The revision that each gateway has yet to note, and when to remind it.
     reminders: BTreeMap<NodeId, (Revision, Instant)>,
     /// The revision that each gateway last checked in with. It needs no reminder of that.
@@ -61,12 +50,6 @@ pub struct Gateways {
 }
 
 impl Gateways {
-    pub fn new(boots: BootRecords) -> Gateways {
-        let (cache, first_hand, waiting, must_store, reminders, reported) = Default::default();
-        let (synced, next_store) = (boots.clone(), Instant::LONG_AGO);
-        Gateways { cache, first_hand, synced, boots, waiting, must_store, next_store, reminders, reported }
-    }
-
     /// Tells a site's gateways of its new slice. So it does those that the slice before had, which may have moved.
     pub fn announce(&mut self, slice: &Slice, sealed: &SealedSlice, before: Option<&SealedSlice>, out: &mut Outside) {
         let rank = slice.label.hosts.iter().position(|&host| host == out.me).unwrap_or_default();
@@ -90,7 +73,6 @@ impl Gateways {
 
     pub fn hear_check_in(&mut self, gateway: NodeId, check_in: &CheckIn, stock: &Stock, out: &mut Outside) {
         let has_asked_before = self.reported.insert(gateway, check_in.revision) == Some(check_in.revision);
-        let is_new = check_in.boot.is_some_and(|record| self.take_record(gateway, record));
         let current =
             stock.kept().filter(|sealed| sealed.gateways.contains(&gateway)).max_by_key(|it| it.label.revision);
         if let Some(sealed) = current.filter(|sealed| sealed.label.revision > check_in.revision) {
@@ -110,49 +92,8 @@ impl Gateways {
         }
         let former = stock.kept().find(|sealed| Some(sealed.label.site) == check_in.site);
         let revision = current.or(former).map_or(Revision(0), |sealed| sealed.label.revision);
-        if !self.is_synced(gateway) {
-            // A write that failed is tried again for as long as the gateway goes on asking.
-            self.waiting.insert(gateway, revision);
-            self.must_store = true;
-        }
-        if !is_new || self.is_synced(gateway) {
-            self.send_receipt(gateway, revision, out);
-        }
-    }
-
-    /// Says whether it is new. A start sends its record only once it has seen ours, so ours is never needed again,
-    /// unless it is a later one from the same start that overtook this on the way.
-    fn take_record(&mut self, gateway: NodeId, record: BootRecord) -> bool {
-        let is_later = |ours: &BootRecord| {
-            ours.nonce == record.nonce && (ours.number, ours.revision) >= (record.number, record.revision)
-        };
-        let is_new = !self.boots.get(&gateway).is_some_and(is_later);
-        self.first_hand.insert(gateway);
-        self.boots.extend(is_new.then_some((gateway, record)));
-        is_new
-    }
-
-    fn is_synced(&self, gateway: NodeId) -> bool {
-        self.synced.get(&gateway) == self.boots.get(&gateway)
-    }
-
-    pub fn note_synced(&mut self, boots: BootRecords, out: &mut Outside) {
-        self.synced = boots;
-        for (gateway, revision) in std::mem::take(&mut self.waiting) {
-            if self.is_synced(gateway) {
-                self.send_receipt(gateway, revision, out);
-            } else {
-                self.waiting.insert(gateway, revision);
-            }
-        }
-        self.must_store &= !self.waiting.is_empty();
-    }
-
-    fn send_receipt(&self, gateway: NodeId, revision: Revision, out: &mut Outside) {
-        let (boot, is_synced) = (self.boots.get(&gateway).copied(), self.is_synced(gateway));
-        let is_first_hand = self.first_hand.contains(&gateway);
-        let start_before = out.links.start_before(gateway, QUIET_START);
-        out.links.send(gateway, Message::Receipt(Receipt { revision, boot, is_synced, is_first_hand, start_before }));
+        let receipt = Receipt { revision, is_assigned: current.is_some(), is_depot: stock.sources.is_depot() };
+        out.links.send(gateway, Message::Receipt(receipt));
     }
 
     pub fn advance(&mut self, out: &mut Outside) {
@@ -169,13 +110,5 @@ impl Gateways {
             out.wake_by(*due);
             true
         });
-        if !self.must_store {
-            return;
-        }
-        if out.now < self.next_store {
-            return out.wake_by(self.next_store);
-        }
-        (self.must_store, self.next_store) = (false, out.now + STORE_GAP);
-        out.actions.push_back(Action::StoreBoots(self.boots.clone()));
     }
 }

@@ -5,13 +5,14 @@ use std::net::{Ipv4Addr, SocketAddr};
 use poletop_compiler::{Options, compile};
 use poletop_language::Grid;
 use poletop_number::{Binary, Unary};
+use poletop_plan::permit::PermitRequest;
 use poletop_plan::{
     Circuit, Derivation, Fold, Formula, NodeId, Pattern, Revision, SealedSlice, Signatures, Step, Template,
 };
 use poletop_protocol::Frame;
 use poletop_protocol::edge::Post;
 use poletop_protocol::link::{Event, Route, Unsecured};
-use poletop_protocol::message::{BootRecord, Channel, CheckIn, Flags, Message, Note, SliceTalk, encode};
+use poletop_protocol::message::{Channel, CheckIn, Flags, Message, Note, SliceTalk, encode};
 use poletop_protocol::timing::{AWAKE, OVERLOADED, TICK};
 
 use super::*;
@@ -64,7 +65,7 @@ fn start(id: NodeId, stored: SealedSlice) -> Controller {
     let (contacts, keepers, trace) = Default::default();
     let (check_seal, security) = (Box::new(Seals), Box::new(Unsecured { me: id, is_gateway: false }));
     let config = Config { id, boot: 7, contacts, keepers, trace, check_seal, security };
-    Controller::new(Instant(0), config, Stored { slices: vec![stored], ..Stored::default() })
+    Controller::new(Instant(0), config, Stored { slices: vec![stored] })
 }
 
 impl Victim {
@@ -338,8 +339,8 @@ fn a_host_that_asks_again_and_again_for_a_slice_is_sent_it_only_now_and_then() {
     assert_eq!([0, 3, 12].map(copies), [1, 0, 1]);
 }
 
-fn check_in(revocations: u32, boot: Option<BootRecord>) -> Message {
-    Message::CheckIn(CheckIn { site: None, revision: Revision(0), revocations, boot })
+fn check_in(revocations: u32) -> CheckIn {
+    CheckIn { site: None, revision: Revision(0), revocations, request: None, lacks_a_depot: false }
 }
 
 #[test]
@@ -348,7 +349,7 @@ fn a_gateway_that_checks_in_without_end_draws_only_a_few_replies() {
     let (gateway, me, mut told) = (victim.gateway(), victim.controller.out.me, Vec::new());
     let place = victim.meet(gateway);
     for _ in 0..1_000 {
-        (0..100).for_each(|_| victim.peers[place].1.send(me, check_in(0, None)));
+        (0..100).for_each(|_| victim.peers[place].1.send(me, Message::CheckIn(check_in(0))));
         victim.wait(Duration::from_millis(10));
         told.extend(std::iter::from_fn(|| victim.peers[place].1.poll_event()));
     }
@@ -363,7 +364,7 @@ fn a_gateway_that_lacks_any_revocation_is_sent_them_all_with_its_assignment() {
     newer.label.revision = Revision::first_of(2);
     victim.receive(sealed(&newer));
     for (known, sent) in [(0, 2), (1, 2), (2, 0)] {
-        let told = victim.say(victim.gateway(), check_in(known, None));
+        let told = victim.say(victim.gateway(), Message::CheckIn(check_in(known)));
         let [Message::Assignment(assignment, revocations), Message::Receipt(_), ..] = &told[..] else {
             panic!("{told:?}")
         };
@@ -407,48 +408,21 @@ fn the_frame_of_a_revoked_child_or_parent_is_dropped_at_once() {
 }
 
 #[test]
-fn a_boot_record_is_kept_for_the_gateway_that_sent_it_and_for_no_controller() {
-    let mut victim = Victim::new(false, 1);
-    let record = BootRecord { number: 3, revision: Revision(1), nonce: [1; 8], tag: [2; 16] };
-    assert!(victim.say(thief(), check_in(0, Some(record))).is_empty());
-    victim.say(victim.gateway(), check_in(0, Some(record)));
-    let told = victim.say(victim.gateway(), check_in(0, None));
-    assert!(matches!(&told[1], Message::Receipt(receipt) if receipt.boot == Some(record)));
-    victim.wait(CHORES);
-    let expected = BootRecords::from([(victim.gateway(), record)]);
-    assert!(victim.actions.iter().any(|it| matches!(it, Action::StoreBoots(boots) if *boots == expected)));
-}
-
-fn record(number: u32, revision: u64) -> BootRecord {
-    BootRecord { number, revision: Revision(revision), nonce: [1; 8], tag: [2; 16] }
-}
-
-fn says_it_has_saved(told: &[Message], record: BootRecord) -> bool {
-    told.iter().any(|it| matches!(it, Message::Receipt(receipt) if receipt.has_saved(record)))
-}
-
-#[test]
-fn a_boot_record_is_called_saved_only_once_the_disk_has_synced_it() {
-    let mut victim = Victim::new(false, 1);
-    // The first two writes fail.
-    for _ in 0..3 {
-        victim.actions.clear();
-        let told = victim.say(victim.gateway(), check_in(0, Some(record(3, 1))));
-        assert!(!says_it_has_saved(&told, record(3, 1)));
-        victim.wait(CHORES);
-        assert!(victim.actions.iter().any(|it| matches!(it, Action::StoreBoots(_))));
+fn a_request_for_a_permit_is_passed_on_by_a_depot_or_for_a_gateway_that_hears_none() {
+    let request = Some(PermitRequest { nonce: 7, terms: None, let_go: None, search: None });
+    for (is_depot, lacks_a_depot) in [(true, false), (false, true), (false, false)] {
+        let mut victim = Victim::new(false, 1);
+        let depots = Vec::from_iter((!is_depot).then(|| NodeId::of("depot")));
+        victim.controller.stock.sources = Sources::new(victim.now, depots, Vec::new(), 0);
+        let asking = Message::CheckIn(CheckIn { request: request.clone(), lacks_a_depot, ..check_in(0) });
+        for asker in [thief(), victim.gateway()] {
+            victim.say(asker, asking.clone());
+        }
+        let passed = victim.actions.iter().filter_map(|action| match action {
+            Action::PermitRequests { requests, .. } => Some(requests),
+            _ => None,
+        });
+        let expected = Vec::from_iter((is_depot || lacks_a_depot).then(|| victim.gateway()));
+        assert_eq!(Vec::from_iter(passed.flatten().map(|(gateway, _)| *gateway)), expected);
     }
-    // The sync of an earlier record says nothing of this one.
-    for (synced, is_saved) in [(record(2, 1), false), (record(3, 1), true)] {
-        victim.controller.handle_boots_synced(victim.now, BootRecords::from([(victim.gateway(), synced)]));
-        assert_eq!(says_it_has_saved(&victim.say(victim.gateway(), Message::Pong), record(3, 1)), is_saved);
-    }
-}
-
-#[test]
-fn a_boot_record_that_was_overtaken_does_not_replace_the_later_one() {
-    let mut victim = Victim::new(false, 1);
-    victim.say(victim.gateway(), check_in(0, Some(record(3, 2))));
-    let told = victim.say(victim.gateway(), check_in(0, Some(record(3, 1))));
-    assert!(matches!(&told[1], Message::Receipt(receipt) if receipt.boot == Some(record(3, 2))));
 }

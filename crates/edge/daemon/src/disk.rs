@@ -1,25 +1,22 @@
-//! The data folder: a file for each slice and one for the gateways' boot records. They are written by a thread of
-//! their own, so that control never waits for a disk.
+//! The data folder: a file for each slice. They are written by a thread of their own, so that control never waits for a disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::{Arc, Condvar, Mutex, MutexGuard, OnceLock};
+use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
-use poletop_controller::{BootRecords, Stored};
+use poletop_controller::Stored;
 use poletop_plan::{SealedSlice, SiteId};
 
 use crate::stored;
 
 /// Begins each file, so that another build's is taken as absent.
 const SLICE_FORMAT: &[u8] = b"poletop slice 3\n";
-const BOOTS_FORMAT: &[u8] = b"poletop boots 1\n";
-const BOOTS_FILE: &str = "gateway-boots";
 const RETRY: Duration = Duration::from_secs(5);
 /// A copy of another site's slice is replaced at a random time in this, which is after the busiest moment of a deploy.
 /// Until then the disk is merely old, and that site's home has the new slice on its own.
@@ -39,23 +36,14 @@ pub struct Disk {
 struct Shared {
     state: Mutex<State>,
     changed: Condvar,
-    wake: OnceLock<Box<dyn Fn() + Send + Sync>>,
 }
 
 #[derive(Default)]
 struct State {
     /// Only the newest for each file, which bounds it however slow the disk is.
-    pending: BTreeMap<Name, Pending>,
-    /// The last boot records to reach the disk, until the controller has been told.
-    synced_boots: Option<BootRecords>,
+    pending: BTreeMap<SiteId, Pending>,
     errors: u64,
     stopping: bool,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Name {
-    Boots,
-    Slice(SiteId),
 }
 
 struct Pending {
@@ -64,23 +52,20 @@ struct Pending {
 }
 
 enum Change {
-    Boots(BootRecords),
     Store(SealedSlice),
     Forget(SiteId),
 }
 
 impl Change {
-    fn name(&self) -> Name {
+    fn site(&self) -> SiteId {
         match self {
-            Change::Boots(_) => Name::Boots,
-            Change::Store(slice) => Name::Slice(slice.label.site),
-            Change::Forget(site) => Name::Slice(*site),
+            Change::Store(slice) => slice.label.site,
+            Change::Forget(site) => *site,
         }
     }
 
     fn make(&self, data: &Path) -> io::Result<()> {
         match self {
-            Change::Boots(boots) => stored::commit(&data.join(BOOTS_FILE), BOOTS_FORMAT, boots),
             Change::Store(slice) => stored::replace(&path(data, slice.label.site), SLICE_FORMAT, slice),
             Change::Forget(site) if path(data, *site).try_exists()? => fs::remove_file(path(data, *site)),
             Change::Forget(_) => Ok(()),
@@ -92,12 +77,12 @@ impl Disk {
     /// With all that is stored there whole.
     pub fn open(data: &Path, own: SiteId) -> Result<(Disk, Stored)> {
         let lock = stored::lock(data, "controller")?;
-        let (slices, boots) = (load(data), stored::read(&data.join(BOOTS_FILE), BOOTS_FORMAT).unwrap_or_default());
+        let slices = load(data);
         let shared = Arc::new(Shared::default());
         let (theirs, data) = (shared.clone(), data.to_owned());
         let writer = std::thread::Builder::new().name("disk".into()).spawn(move || theirs.write_all(&data))?;
         let filed = slices.iter().map(|slice| slice.label.site).collect();
-        Ok((Disk { own, filed, shared, writer: Some(writer), _lock: lock }, Stored { slices, boots }))
+        Ok((Disk { own, filed, shared, writer: Some(writer), _lock: lock }, Stored { slices }))
     }
 
     pub fn store(&mut self, slice: SealedSlice) {
@@ -112,25 +97,12 @@ impl Disk {
         self.queue(Change::Forget(site), Duration::ZERO);
     }
 
-    pub fn store_boots(&self, boots: BootRecords) {
-        self.queue(Change::Boots(boots), Duration::ZERO);
-    }
-
-    /// `wake` is called whenever there is something for [`Disk::take_synced_boots`].
-    pub fn on_sync(&self, wake: impl Fn() + Send + Sync + 'static) {
-        self.shared.wake.get_or_init(|| Box::new(wake));
-    }
-
-    pub fn take_synced_boots(&self) -> Option<BootRecords> {
-        self.shared.lock().synced_boots.take()
-    }
-
     /// It keeps the turn of one that it replaces, so that a stream of changes cannot put the write off for ever.
     fn queue(&self, change: Change, wait: Duration) {
         let due = Instant::now() + wait;
         self.shared.change(|state| {
-            let due = state.pending.get(&change.name()).map_or(due, |replaced| replaced.due.min(due));
-            state.pending.insert(change.name(), Pending { due, change });
+            let due = state.pending.get(&change.site()).map_or(due, |replaced| replaced.due.min(due));
+            state.pending.insert(change.site(), Pending { due, change });
         });
     }
 
@@ -158,19 +130,13 @@ impl Shared {
 
     fn write_all(&self, data: &Path) {
         while let Some(change) = self.next_due() {
-            let Err(error) = change.make(data) else {
-                if let Change::Boots(boots) = change {
-                    self.lock().synced_boots = Some(boots);
-                    self.wake.get().inspect(|wake| wake());
-                }
-                continue;
-            };
+            let Err(error) = change.make(data) else { continue };
             tracing::warn!(%error, "cannot write to the data folder; control goes on");
             let mut state = self.lock();
             state.errors += 1;
             if !state.stopping {
                 // Where there is a newer one, it takes the place of the one that failed.
-                state.pending.entry(change.name()).or_insert(Pending { due: Instant::now() + RETRY, change });
+                state.pending.entry(change.site()).or_insert(Pending { due: Instant::now() + RETRY, change });
             }
         }
     }
@@ -179,11 +145,11 @@ impl Shared {
     fn next_due(&self) -> Option<Change> {
         let mut state = self.lock();
         loop {
-            let first = state.pending.iter().map(|(&name, pending)| (pending.due, name)).min();
+            let first = state.pending.iter().map(|(&site, pending)| (pending.due, site)).min();
             let now = Instant::now();
             state = match first {
-                Some((due, name)) if due <= now || state.stopping => {
-                    return state.pending.remove(&name).map(|pending| pending.change);
+                Some((due, site)) if due <= now || state.stopping => {
+                    return state.pending.remove(&site).map(|pending| pending.change);
                 }
                 Some((due, _)) => self.changed.wait_timeout(state, due - now).expect("no holder panics").0,
                 None if state.stopping => return None,
@@ -206,7 +172,6 @@ fn load(data: &Path) -> Vec<SealedSlice> {
 #[cfg(test)]
 mod tests {
     use poletop_plan::{Label, NodeId, Revision};
-    use poletop_protocol::message::BootRecord;
 
     use super::*;
 
@@ -243,36 +208,6 @@ mod tests {
         assert_eq!(stored(data.path()), [slice(1, 2)]);
     }
 
-    fn boots() -> BootRecords {
-        let record = BootRecord { number: 7, revision: Revision(0), nonce: [1; 8], tag: [2; 16] };
-        BootRecords::from([(NodeId(9), record)])
-    }
-
-    #[test]
-    fn the_gateways_boot_records_are_there_at_the_next_start() {
-        let data = tempfile::tempdir().unwrap();
-        open(data.path()).unwrap().0.store_boots(boots());
-        assert_eq!(open(data.path()).unwrap().1.boots, boots());
-    }
-
-    #[test]
-    fn boot_records_are_called_synced_only_once_they_are_on_the_disk() {
-        let data = tempfile::tempdir().unwrap();
-        let file = data.path().join(BOOTS_FILE);
-        fs::create_dir(&file).unwrap();
-        let (wake, woken) = std::sync::mpsc::channel();
-        let (disk, _) = open(data.path()).unwrap();
-        disk.on_sync(move || _ = wake.send(()));
-        disk.store_boots(boots());
-        assert!(soon(|| disk.errors() > 0));
-        assert_eq!(disk.take_synced_boots(), None);
-        fs::remove_dir(&file).unwrap();
-        disk.store_boots(boots());
-        assert!(soon(|| woken.try_recv().is_ok()));
-        assert_eq!(disk.take_synced_boots(), Some(boots()));
-        assert_eq!(stored::read(&file, BOOTS_FORMAT), Some(boots()));
-    }
-
     #[test]
     fn only_the_replacing_of_another_sites_slice_is_put_off() {
         let data = tempfile::tempdir().unwrap();
@@ -282,7 +217,7 @@ mod tests {
         let (mut disk, _) = open(data.path()).unwrap();
         let before = Instant::now();
         [slice(2, 2), slice(1, 2), slice(3, 2)].into_iter().for_each(|slice| disk.store(slice));
-        let (after, put_off) = (Instant::now(), Name::Slice(slice(2, 2).label.site));
+        let (after, put_off) = (Instant::now(), slice(2, 2).label.site);
         for (&site, pending) in &disk.shared.lock().pending {
             assert!(if site == put_off { pending.due >= before + LEISURE.start } else { pending.due <= after });
         }

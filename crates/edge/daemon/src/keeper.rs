@@ -8,6 +8,7 @@ use std::sync::mpsc::{Receiver, sync_channel};
 use anyhow::{Context, Result};
 use mio::Waker;
 use poletop_controller::inspect::{Errand, Letter};
+use poletop_plan::permit::{ForGateways, PermitRequests};
 use poletop_plan::{Contact, NodeId, Revision, SealedSlice};
 use poletop_trust::{Credentials, Role};
 
@@ -24,6 +25,9 @@ pub trait Keeper: Send {
     /// The controller's `Action::Inspected`.
     fn deliver_replies(&self, relay: NodeId, replies: Vec<Letter<Vec<u8>>>);
 
+    /// The controller's `Action::PermitRequests`. If the keeper is far behind, they are dropped.
+    fn deliver_permit_requests(&self, relay: NodeId, requests: PermitRequests);
+
     /// The controller's `highest_revision_seen` and `keepers`. It costs next to nothing while they stay the same.
     fn observe(&self, seen: Revision, keepers: &[NodeId]);
 }
@@ -37,6 +41,8 @@ pub enum Output {
     Contact(Contact),
     /// For `Controller::publish`.
     Publish { slices: Vec<SealedSlice>, push: bool },
+    /// For `Controller::send_to_gateways`.
+    SendToGateways(ForGateways),
     /// For `Controller::inquire`, while an operator is looking.
     Inquire(Errand),
     /// For the log, as an error.

@@ -42,6 +42,9 @@ def serve(link, device, battery, write):
             for message in map(json.loads, lines):
                 if message["type"] in ("write", "renew"):
                     write.update(message)
+                elif message["type"] == "failsafe":
+                    if message["revision"] >= write.get("revision", 0):
+                        write.update(message, source="lapse")
                 elif message["type"] != "hello":
                     print(message, file=sys.stderr)
         obey(battery, write)

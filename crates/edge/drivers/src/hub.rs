@@ -15,15 +15,20 @@ use crate::map::MappedDevice;
 use crate::modbus::{Line, Seat, Session};
 use crate::socket::Server;
 use crate::sunspec::Inverter;
-use crate::{Status, Write};
+use crate::{Event, Status, Write};
 
 const NO_DRIVER: &str = "it is not in the gateway's configuration, and no client of the socket offers it";
 /// How often it looks whether something that it waits for has come about.
 const GLANCE: Duration = Duration::from_millis(10);
+/// How long the last writes to a device that has become another gateway's are waited for.
+const LONGEST_FAREWELL: Duration = Duration::from_secs(5);
+/// A Modbus request that has left arrives within this time, or never.
+const LONGEST_REQUEST: Duration = Duration::from_secs(2);
 
 pub enum Command {
     Write(Write),
     Renew(OutputName, Duration),
+    LetGo(DeviceName),
     Units(Vec<Unit>),
     Listen(Option<socket2::Socket>),
     /// Answered once every write has arrived or failed.
@@ -81,6 +86,7 @@ impl Hub {
                     self.ledger.renew(&name, expires);
                     self.announce(&name);
                 }
+                Command::LetGo(device) => self.let_go(device),
                 Command::Units(units) => self.set_units(units),
                 Command::Listen(socket) => {
                     self.server.disconnect_all();
@@ -107,6 +113,19 @@ impl Hub {
             None if self.server.is_offered(&name.0) => {}
             None => self.ledger.settle(name, Status::Unreachable(NO_DRIVER.into())),
         }
+    }
+
+    fn let_go(&self, device: DeviceName) {
+        let is_modbus = self.units.values().chain(&self.leaving).any(|running| running.seat.unit.device == device);
+        let ledger = self.ledger.clone();
+        spawn_local(async move {
+            let _ = tokio::time::timeout(LONGEST_FAREWELL, until(|| ledger.is_settled_for(&device))).await;
+            ledger.forget(&device);
+            if is_modbus {
+                tokio::time::sleep(LONGEST_REQUEST).await;
+            }
+            ledger.report(Event::LetGo(device));
+        });
     }
 
     fn set_units(&mut self, units: Vec<Unit>) {

@@ -26,6 +26,8 @@ pub enum Event {
     Samples(Vec<Sample>),
     /// Sent when the status of an output that has been written changes.
     Status { device: DeviceName, output: Arc<str>, status: Status },
+    /// The answer to [`Drivers::let_go`](crate::Drivers::let_go).
+    LetGo(DeviceName),
 }
 
 /// One reading of one input, such as `power(kw, limit_kw)`.

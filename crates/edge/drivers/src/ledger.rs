@@ -12,6 +12,8 @@ use crate::{Event, Sample, Source, Status, Write, now};
 
 /// A write has failed once this many attempts at it have. It is still tried, but nobody waits for it.
 pub const MOST_FAILURES: u8 = 3;
+/// A device's own timer may end just as its fail-safe is written, and switch that off. A poll or two will show it.
+const CONFIRMATION: Duration = Duration::from_millis(500);
 
 /// Drivers read a write from here just before they send it, and keep no queue. That is why none can go back.
 pub struct Ledger {
@@ -24,14 +26,14 @@ pub struct Ledger {
 struct Entry {
     write: Write,
     status: Option<Status>,
-    /// Whether the equipment has needed nothing more for this write, at some time since it was made.
-    has_arrived: bool,
+    /// When the equipment first needed nothing more for this write.
+    arrived: Option<Duration>,
     failures: u8,
 }
 
 impl Entry {
     fn is_settled(&self) -> bool {
-        self.has_arrived || self.failures >= MOST_FAILURES || self.write.is_left_alone(now())
+        self.arrived.is_some() || self.failures >= MOST_FAILURES || self.write.is_left_alone(now())
     }
 }
 
@@ -43,7 +45,7 @@ impl Ledger {
     pub fn record(&self, name: OutputName, write: Write) {
         let mut outputs = self.outputs.borrow_mut();
         let status = outputs.remove(&name).and_then(|entry| entry.status);
-        outputs.insert(name, Entry { write, status, has_arrived: false, failures: 0 });
+        outputs.insert(name, Entry { write, status, arrived: None, failures: 0 });
     }
 
     pub fn renew(&self, name: &OutputName, expires: Duration) {
@@ -69,8 +71,17 @@ impl Ledger {
         self.outputs.borrow().values().all(Entry::is_settled)
     }
 
+    pub fn is_settled_for(&self, device: &DeviceName) -> bool {
+        self.outputs_of(device).iter().all(|name| self.outputs.borrow()[name].is_settled())
+    }
+
+    /// No driver will send the device anything more, until it is given a new write.
+    pub fn forget(&self, device: &DeviceName) {
+        self.outputs.borrow_mut().retain(|name, _| name.0 != *device);
+    }
+
     pub fn has_arrived(&self, name: &OutputName) -> bool {
-        self.outputs.borrow().get(name).is_some_and(|entry| entry.has_arrived)
+        self.outputs.borrow().get(name).is_some_and(|entry| entry.arrived.is_some())
     }
 
     /// Whether the newest write is a fail-safe that has neither arrived nor failed.
@@ -78,8 +89,19 @@ impl Ledger {
         self.outputs.borrow().get(name).is_some_and(|entry| entry.write.source != Source::Rule && !entry.is_settled())
     }
 
+    /// A Modbus driver says this again after each poll that finds nothing to put right.
     pub fn note_arrival(&self, name: &OutputName) {
-        self.update(name, |entry| entry.has_arrived = true);
+        self.update(name, |entry| _ = entry.arrived.get_or_insert_with(now));
+        self.forget_if_unnumbered(name, CONFIRMATION);
+    }
+
+    /// An unnumbered fail-safe is not kept in force for more than this long after it has arrived.
+    fn forget_if_unnumbered(&self, name: &OutputName, span: Duration) {
+        let is_over = |entry: &Entry| entry.write.is_unnumbered() && entry.arrived.is_some_and(|at| now() >= at + span);
+        if self.outputs.borrow().get(name).is_some_and(is_over) {
+            self.set_status(name, Status::Written);
+            self.outputs.borrow_mut().remove(name);
+        }
     }
 
     pub fn note_failure(&self, name: &OutputName) {
@@ -93,6 +115,7 @@ impl Ledger {
             _ => self.update(name, |entry| entry.failures = MOST_FAILURES),
         }
         self.set_status(name, status);
+        self.forget_if_unnumbered(name, Duration::ZERO);
     }
 
     fn update(&self, name: &OutputName, change: impl FnOnce(&mut Entry)) {
@@ -108,7 +131,11 @@ impl Ledger {
         }
         entry.status = Some(status.clone());
         let (device, output) = name.clone();
-        if self.statuses.send(Event::Status { device, output, status }).is_ok() {
+        self.report(Event::Status { device, output, status });
+    }
+
+    pub fn report(&self, event: Event) {
+        if self.statuses.send(event).is_ok() {
             (self.wake)();
         }
     }

@@ -12,6 +12,7 @@
 //!     match event {
 //!         Event::Samples(samples) => println!("{samples:?}"),
 //!         Event::Status { device, output, status } => println!("{device} {output}: {status}"),
+//!         Event::LetGo(device) => println!("{device} is written no more"),
 //!     }
 //! }
 //! # anyhow::Ok(())
@@ -107,6 +108,12 @@ impl Drivers {
     /// Moves the end of the last write's lease, or of its hold.
     pub fn renew(&self, device: &DeviceName, output: &Arc<str>, expires: Duration) {
         self.send(Command::Renew((device.clone(), output.clone()), expires));
+    }
+
+    /// Gives the device's last writes a chance to arrive, and then writes to it no more, until it is given a new one.
+    /// [`Event::LetGo`] follows once nothing that was sent can still reach it.
+    pub fn let_go(&self, device: DeviceName) {
+        self.send(Command::LetGo(device));
     }
 
     /// Waits until each output's newest write has arrived or failed. False if that takes longer than `patience`.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use poletop_plan::{Assignment, NodeId, SealedAssignment, SignedRevocation};
+use poletop_plan::{Assignment, NodeId, Revision, SealedAssignment, SignedRevocation};
 
 use crate::Gateway;
 use crate::leaf::Leaf;
@@ -25,11 +25,20 @@ impl Gateway {
         }
     }
 
+    /// The keepers say that no slice of this revision has the gateway, so no controller has an assignment to send it.
+    pub(crate) fn give_up_duties(&mut self, revision: Revision) {
+        if let Some(old) = self.assignment.clone().filter(|old| old.revision < revision) {
+            self.out.disk.change(|saved| saved.assignment = None);
+            self.take_up(Assignment { revision, duties: Vec::new(), ..old });
+        }
+    }
+
     fn learn(&mut self, revocation: &SignedRevocation) {
         if self.revocations.learn(std::slice::from_ref(revocation), &*self.signatures) {
             let revoked = NodeId::of(&revocation.name);
             self.out.links.revoke(revoked);
             self.hosts.distrust(revoked);
+            self.permits.distrust(revoked);
             self.leaves.iter_mut().for_each(|leaf| leaf.forget(revoked));
             self.devices.outputs.revoke(revoked, self.out.now);
             self.out.disk.change(|saved| saved.revocations.push(revocation.clone()));
@@ -41,7 +50,6 @@ impl Gateway {
         out.notice(format!("has its assignment of revision {}", assignment.revision));
         self.hosts.follow(&assignment.hosts, out);
         self.devices.follow(&assignment, out);
-        self.devices.outputs.shut_out_older_plans(assignment.revision);
         for leaf in &mut self.leaves {
             let is_current = assignment.duties.iter().any(|duty| leaf.is_for(duty));
             leaf.follow(now, is_current, &assignment);
@@ -55,6 +63,8 @@ impl Gateway {
         let mut expected = BTreeMap::new();
         self.leaves.iter().for_each(|leaf| leaf.expect(&mut expected));
         out.links.expect(&expected);
+        self.permits.note_assignment(self.assignment.as_ref(), &assignment, now);
         self.assignment = Some(assignment);
+        self.follow_permits();
     }
 }

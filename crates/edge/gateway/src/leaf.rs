@@ -156,12 +156,16 @@ impl Leaf {
         out.counters.forged += u64::from(!self.wake().hear(sender, note, &mut out.links));
     }
 
+    /// An output may have entered service since the last answer came, and need not wait for the next.
+    pub fn serve_again(&mut self) {
+        self.served = None;
+    }
+
     /// Hands the answer that is believed to each output.
     pub fn serve(&mut self, devices: &mut Devices, out: &mut Outside) {
         let Some(edge) = &mut self.edge else { return };
         edge.review(&mut out.links);
-        let may_write = devices.outputs.may_write(self.duty.revision);
-        let Some(answer) = edge.believed().filter(|it| Some(it.remote()) != self.served && may_write) else { return };
+        let Some(answer) = edge.believed().filter(|it| Some(it.remote()) != self.served) else { return };
         let Heard { frame, rank, host, .. } = answer;
         self.served = Some(answer.remote());
         let widths = self.duty.outputs.iter().map(|output| match &output.kind {
@@ -183,8 +187,11 @@ impl Leaf {
             if devices.states.obey_if_dropped((output, self.as_of), &command, frame.oldest, out.now) {
                 continue;
             }
+            let Port { right, floor, basis, .. } = *devices.outputs.port(port);
+            if !right.covers(&output.kind) {
+                continue;
+            }
             // An output stays with an older plan that covers more gateways, for as long as its lease allows.
-            let Port { floor, basis, .. } = *devices.outputs.port(port);
             let wait_until = rollout_ends.min(basis.expires - REPEAT);
             if floor < grant.revision && basis.missing < frame.missing && out.now < wait_until {
                 self.served = None;

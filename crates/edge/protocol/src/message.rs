@@ -2,7 +2,8 @@
 
 use std::sync::Arc;
 
-use poletop_plan::{PlanName, Revision, SealedAssignment, SignedRevocation, SiteId};
+use poletop_plan::permit::{PermitRequest, PermitRequests, SealedPermits};
+use poletop_plan::{NodeId, PlanName, Revision, SealedAssignment, SignedRevocation, SiteId};
 use serde::{Deserialize, Serialize};
 
 use crate::Frame;
@@ -35,6 +36,13 @@ pub enum Message {
     /// To a gateway: a slice of this revision has it, or has dropped it. It is repeated until it is `Noted`.
     Reminder(Revision),
     Noted(Revision),
+
+    /// From a controller to each keeper's board.
+    PermitRequests(PermitRequests),
+    /// From the leader's board to that controller, and from there to each of the gateways.
+    Permits(SealedPermits),
+    /// These gateways hold devices that are no longer theirs. From the leader's board to every depot, and on to each.
+    Summons(Vec<NodeId>),
 }
 
 /// An edge of a scope's tree, named by its lower end.
@@ -129,48 +137,20 @@ pub struct CheckIn {
     pub revision: Revision,
     /// How many revocations it knows.
     pub revocations: u32,
-    /// For a host to save in place of the one in its last `Receipt`.
-    pub boot: Option<BootRecord>,
+    /// For the keepers, while the gateway needs a permit.
+    pub request: Option<PermitRequest>,
+    /// No depot answers the gateway, so any controller is to pass the request on.
+    pub lacks_a_depot: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Receipt {
     /// Of the newest slice that has the gateway, or that has dropped it. 0 if the controller knows of none.
     pub revision: Revision,
-    /// The last that the controller has had from this gateway.
-    pub boot: Option<BootRecord>,
-    /// Whether that is on its disk. Only then is it a copy that would survive a crash.
-    pub is_synced: bool,
-    /// Whether the controller has had that from the gateway since it started. One from its disk may be any age.
-    pub is_first_hand: bool,
-    /// The gateway's start before this one, if the controller heard it less than [`QUIET_START`] before this one.
-    pub start_before: Option<u64>,
-}
-
-/// A gateway writes nothing for this long after it starts. That outlasts any lease.
-pub const QUIET_START: std::time::Duration = std::time::Duration::from_secs(2);
-
-impl Receipt {
-    pub fn has_saved(&self, record: BootRecord) -> bool {
-        self.is_synced && self.boot == Some(record)
-    }
-
-    /// Whether its record is of the gateway's last start. Any start in between was too short to have written.
-    pub fn is_of_the_last_start(&self) -> bool {
-        self.boot.is_some_and(|record| Some(u64::from_le_bytes(record.nonce)) == self.start_before)
-    }
-}
-
-/// That a gateway has started this many times. Its versions begin with that number, so they never go back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct BootRecord {
-    pub number: u32,
-    /// It writes under no higher revision than this, and no later start writes until its assignment is as new.
-    pub revision: Revision,
-    /// Random, to tell two starts that chose the same number.
-    pub nonce: [u8; 8],
-    /// Made with a secret of the gateway's own, so that a stolen host cannot make it skip numbers.
-    pub tag: [u8; 16],
+    /// Whether that slice has it.
+    pub is_assigned: bool,
+    /// Whether the controller is a depot, or in an area that has none. It then passes every request on to the keepers.
+    pub is_depot: bool,
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

@@ -53,7 +53,7 @@ impl Field {
         match *action {
             Action::Kill(_) => node.kill(now),
             Action::Restart(_, fate) => {
-                node.suffer(now, fate);
+                node.suffer(fate);
                 self.switch_on(now, gateway);
             }
             Action::Pause(_) => node.pause(),

@@ -10,7 +10,6 @@ use poletop_record::{PlantRecord, Time, Traces};
 use poletop_scenario::{Disk, Scenario};
 use rand::RngExt;
 
-use super::boots::BootWatch;
 use super::clock::Clock;
 use super::commands::CommandWatch;
 use super::{Configure, GatewayInfo, Rival};
@@ -33,7 +32,6 @@ pub struct FieldGateway {
     pub is_disk_full: bool,
     /// If there is one, it runs and no gateway of ours is started.
     pub rival: Option<Box<dyn Rival>>,
-    pub boots: BootWatch,
     is_killed: bool,
     drift_ppm: f64,
     random: Random,
@@ -62,7 +60,6 @@ impl FieldGateway {
             Default::default();
         let (random, drift_ppm) = (random_for(scenario.seed, "gateway", &info.name), scenario.drift_ppm);
         FieldGateway {
-            boots: BootWatch::new(NodeId::of(&info.name)),
             info,
             devices,
             clock,
@@ -102,13 +99,12 @@ impl FieldGateway {
     }
 
     /// A gateway's file has a checksum, so one that is damaged is as good as gone.
-    pub fn suffer(&mut self, now: Time, fate: Disk) {
+    pub fn suffer(&mut self, fate: Disk) {
         match fate {
             Disk::Keep => {}
             Disk::Old => self.disk = self.disk_at_second_zero.clone(),
             Disk::Empty | Disk::Corrupt => self.disk = Saved::default(),
         }
-        self.boots.note_disk(now, &self.disk, true);
     }
 
     pub fn pause(&mut self) {
@@ -205,7 +201,6 @@ impl FieldGateway {
         let process = self.process.as_deref_mut().filter(|process| process.backlog.is_none())?;
         if let Some((saved, edition, _)) = process.saving.take_if(|(.., synced)| *synced <= now) {
             self.disk = saved;
-            self.boots.note_disk(now, &self.disk, false);
             process.gateway.handle_saved(edition);
         }
         if !behind.is_zero() {
@@ -232,9 +227,14 @@ impl FieldGateway {
         }
     }
 
+    /// The plant's equipment takes each write at once, so nothing is under way. Gives a time to be woken.
+    pub fn let_go(&mut self, now: Time, device: &DeviceName) -> Option<Time> {
+        self.running()?.gateway.handle_let_go(device);
+        self.wake_by(now, now)
+    }
+
     /// Gives a time to be woken, as [`Node::advance`] does.
     pub fn save(&mut self, now: Time, edition: u64, saved: Saved) -> Option<Time> {
-        self.boots.note_save(now, &saved);
         let process = self.process.as_mut().filter(|_| !self.is_disk_full)?;
         process.saving = Some((saved, edition, now + SYNC));
         self.wake_by(now, now + SYNC)
@@ -252,8 +252,6 @@ impl FieldGateway {
 
     pub fn finish(self, record: &mut PlantRecord) {
         record.traces.extend(self.traces);
-        record.boots.copies.extend(self.boots.log.copies);
-        record.boots.choices.extend(self.boots.log.choices);
         record.commands.extend(self.commands.finish());
     }
 }

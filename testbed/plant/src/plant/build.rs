@@ -1,6 +1,6 @@
 //! Builds a plant, or one shard of it, from a scenario.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use poletop_language::{Diagnostic, Diagnostics};
@@ -64,10 +64,19 @@ impl Plant {
 
     fn empty(scenario: &Scenario, inventory: &Inventory) -> Plant {
         let mut gateways = BTreeMap::new();
-        for Placed { area, controller, gateways: names, .. } in inventory.served_devices().map(|(_, placed)| placed) {
+        for (_, Placed { area, later_areas, controller, gateways: names, .. }) in inventory.served_devices() {
             for name in names {
-                let info = || GatewayInfo { name: name.clone(), area: area.clone(), controller: controller.clone() };
-                gateways.entry(name).or_insert_with(info);
+                let info = || GatewayInfo {
+                    name: name.clone(),
+                    area: area.clone(),
+                    later_areas: BTreeSet::new(),
+                    controller: controller.clone(),
+                };
+                gateways
+                    .entry(name)
+                    .or_insert_with(info)
+                    .later_areas
+                    .extend(later_areas.intersection(&inventory.areas).cloned());
             }
         }
         Plant {

@@ -4,7 +4,8 @@ use std::net::{Ipv4Addr, SocketAddr};
 
 use poletop_compiler::{Options, compile};
 use poletop_controller::{Action, Controller, Instant, Stored};
-use poletop_plan::{Contact, NodeId, Revision, Signatures};
+use poletop_plan::permit::{ForGateways, SealedPermits, grant_as_planned};
+use poletop_plan::{Contact, NodeId, Revision, Signatures, Slice};
 use poletop_plant::{Outage, Plant};
 use poletop_protocol::link::{Datagram, Route, Unsecured};
 use poletop_record::{FaultKind, PlantRecord, Source, Time, Write};
@@ -33,6 +34,7 @@ impl Signatures for AnySeal {
 struct Field {
     plant: Plant,
     controller: Controller,
+    slices: Vec<Slice>,
     row: usize,
     now: Time,
 }
@@ -53,7 +55,7 @@ impl Field {
         let (id, program) = (NodeId::of("head"), poletop_language::check("", PROGRAM).unwrap());
         let options = Options { revision: Revision(1), keepers: vec!["head".into()], ..Options::default() };
         let plan = compile(&program, &scenario.grid, &options).unwrap();
-        let stored = Stored { slices: vec![plan.slices[0].seal(|_| Vec::new())], ..Stored::default() };
+        let stored = Stored { slices: vec![plan.slices[0].seal(|_| Vec::new())] };
         let (contacts, keepers, trace) = Default::default();
         let (check_seal, security) = (Box::new(AnySeal), Box::new(Unsecured { me: id, is_gateway: false }));
         let config = poletop_controller::Config { id, boot: 1, contacts, keepers, trace, check_seal, security };
@@ -62,14 +64,20 @@ impl Field {
         plant.start_gateways(Box::new(|info, boot| poletop_gateway::Config {
             name: info.name.clone(),
             boot,
-            secret: [7; 32],
+            sign: Box::new(|_| Vec::new()),
             contacts: vec![Contact { name: "head".into(), address: "".into() }],
             trace: false,
             signatures: Box::new(AnySeal),
             security: Box::new(Unsecured { me: NodeId::of(&info.name), is_gateway: true }),
         }));
         plant.begin(Time(0));
-        Field { plant, controller: Controller::new(Instant(0), config, stored), row: 0, now: Time(0) }
+        Field {
+            plant,
+            controller: Controller::new(Instant(0), config, stored),
+            slices: plan.slices,
+            row: 0,
+            now: Time(0),
+        }
     }
 
     /// The controller knows a gateway by a port, which is its place in the plant.
@@ -87,7 +95,11 @@ impl Field {
                     Action::Datagram(Datagram { to: Route::Origin(origin), bytes }) => {
                         self.plant.handle_datagram(self.now, origin.port().into(), self.row, bytes);
                     }
-                    Action::StoreBoots(boots) => self.controller.handle_boots_synced(now, boots),
+                    Action::PermitRequests { relay, requests } => {
+                        let sealed =
+                            SealedPermits::new(grant_as_planned(&self.slices, self.now.0, &requests), |_| vec![]);
+                        self.controller.send_to_gateways(now, ForGateways::Permits { relay, sealed });
+                    }
                     _ => {}
                 }
             }

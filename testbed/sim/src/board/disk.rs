@@ -4,9 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::time::Duration;
 
-use poletop_controller::BootRecords;
-use poletop_plan::{NodeId, SealedSlice, SiteId};
-use poletop_record::{BootCopy, Mark, Time};
+use poletop_plan::{SealedSlice, SiteId};
+use poletop_record::Time;
 use poletop_scenario::Disk as Fate;
 
 /// Nothing waits for a slice to be stored, so it may sit in a cache this long.
@@ -27,14 +26,11 @@ pub struct Disk {
     /// The keeper's write in progress, and whether it replaces all the others.
     cached_record: Option<(Vec<u8>, bool)>,
     at_second_zero: Files,
-    /// Each change to a gateway's record: when, whose, to what, and whether by a fault.
-    boot_changes: Vec<(Time, NodeId, Mark, bool)>,
 }
 
 #[derive(Clone, Default)]
 pub struct Files {
     pub slices: BTreeMap<SiteId, SealedSlice>,
-    pub boots: BootRecords,
     pub records: Vec<Vec<u8>>,
 }
 
@@ -55,35 +51,6 @@ impl Disk {
             return self.write_slice(now, site, Some(slice));
         }
         self.put_off.insert(site, (now, slice));
-    }
-
-    /// Says whether they were written. The daemon replaces the file by a rename, so it is never torn.
-    pub fn sync_boots(&mut self, now: Time, boots: &BootRecords) -> bool {
-        if !self.is_full {
-            let before = std::mem::replace(&mut self.synced.boots, boots.clone());
-            self.note_boots(now, &before, false);
-        }
-        !self.is_full
-    }
-
-    fn note_boots(&mut self, now: Time, before: &BootRecords, is_damage: bool) {
-        let after = &self.synced.boots;
-        let changed = after.iter().filter(|&(gateway, record)| before.get(gateway) != Some(record));
-        let changed = changed.map(|(&gateway, record)| (gateway, (record.number, record.revision)));
-        let gone =
-            before.keys().filter(|gateway| !after.contains_key(gateway)).map(|&gateway| (gateway, Mark::default()));
-        self.boot_changes.extend(changed.chain(gone).map(|(gateway, mark)| (now, gateway, mark, is_damage)));
-    }
-
-    /// What it has had of boot records, as the disk of this controller.
-    pub fn boot_copies(&self, disk: NodeId) -> impl Iterator<Item = BootCopy> {
-        self.boot_changes.iter().map(move |&(at, gateway, mark, is_damage)| BootCopy {
-            at,
-            gateway,
-            disk,
-            mark,
-            is_damage,
-        })
     }
 
     fn sync_slices(&mut self, written_by: Time) {
@@ -135,8 +102,7 @@ impl Disk {
         }
     }
 
-    pub fn suffer(&mut self, now: Time, fate: Fate, random: &mut fastrand::Rng) {
-        let before = self.synced.boots.clone();
+    pub fn suffer(&mut self, fate: Fate, random: &mut fastrand::Rng) {
         self.was_harmed |= fate != Fate::Keep;
         match fate {
             Fate::Keep => {}
@@ -144,7 +110,6 @@ impl Disk {
             Fate::Old => self.synced = self.at_second_zero.clone(),
             Fate::Corrupt => self.synced.corrupt(random),
         }
-        self.note_boots(now, &before, true);
     }
 }
 
@@ -167,7 +132,6 @@ impl Files {
                 *slice = damage(slice.clone(), |body| flip(body, random));
             }
         }
-        self.boots.clear();
         if !self.records.is_empty() {
             let unlucky = random.usize(..self.records.len());
             flip(&mut self.records[unlucky], random);

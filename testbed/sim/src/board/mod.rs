@@ -11,8 +11,9 @@ use std::time::Duration;
 
 use clock::Clock;
 use disk::Disk;
-use poletop_controller::{BootRecords, Controller, Stored};
+use poletop_controller::{Controller, Stored};
 use poletop_keeper::{Compiled, Keeper, Request, Role, Ticket};
+use poletop_plan::permit::PermitRequests;
 use poletop_plan::{Contact, NodeId, Revision, Signatures};
 use poletop_protocol::link::Unsecured;
 use poletop_record::{Time, Traces, Usage};
@@ -22,6 +23,7 @@ use process::Process;
 use processor::Processor;
 
 use crate::agenda::Event;
+use crate::gateways::signer;
 use crate::region::Surroundings;
 use crate::transport::{Arrival, Packet};
 
@@ -37,8 +39,6 @@ pub enum Input {
     Whole(Arrival),
     FromGateway(usize, Vec<u8>),
     Keeper(Box<KeeperInput>),
-    /// The write of these records has had its time.
-    Boots(BootRecords),
 }
 
 pub enum KeeperInput {
@@ -46,6 +46,7 @@ pub enum KeeperInput {
     Compiled(Compiled),
     Submit(Ticket, Request),
     Read(Ticket),
+    PermitRequests(NodeId, PermitRequests),
 }
 
 pub struct Board {
@@ -137,8 +138,8 @@ impl Board {
             trace: *trace,
             check_seal: Box::new(Checksums),
         };
-        let (slices, boots) = (self.disk.synced.slices.values().cloned().collect(), self.disk.synced.boots.clone());
-        let mut controller = Controller::new(now, config, Stored { slices, boots });
+        let slices = self.disk.synced.slices.values().cloned().collect();
+        let mut controller = Controller::new(now, config, Stored { slices });
         wrong_bands.iter().for_each(|&kind| controller.distort_bands(wrong_bands::distortion(kind)));
         let keeper = may_keep.then(|| Box::new(self.keeper_from_disk(time, boot)));
         self.traces.extend(trace.then(|| Traces::new(id, boot)));
@@ -148,7 +149,7 @@ impl Board {
 
     fn keeper_from_disk(&self, time: Time, boot: u64) -> Keeper {
         let (name, keepers) = (self.settings.name.clone(), self.settings.keepers.clone());
-        let config = poletop_keeper::Config { name, boot, keepers, seal: Arc::new(seal) };
+        let config = poletop_keeper::Config { name, boot, keepers, seal: Arc::new(seal), signer: Box::new(signer) };
         Keeper::new(self.clock.monotonic(time), self.clock.wall(time), config, self.disk.synced.records.clone())
     }
 

@@ -20,8 +20,8 @@ use crate::transport::{Addressee, Arrival, Message};
 /// What the socket holds while its process is busy or paused.
 const SOCKET_PACKETS: usize = 256;
 const SYNC_MICROS: std::ops::Range<u64> = 1_000..30_000;
-/// It is the same for each write of boot records, so that they reach the disk in order. A crash before then loses the write.
-const BOOTS_SYNC: Duration = Duration::from_millis(15);
+/// What it takes for the controller to hand something to the keeper on its board.
+const BETWEEN_THREADS: Duration = Duration::from_micros(100);
 
 pub struct Process {
     pub controller: Controller,
@@ -85,13 +85,9 @@ impl Board {
                 KeeperInput::Compiled(compiled) => keeper.handle_compiled(compiled),
                 KeeperInput::Submit(ticket, request) => keeper.submit(ticket, request),
                 KeeperInput::Read(ticket) => keeper.read(ticket),
+                KeeperInput::PermitRequests(relay, requests) => keeper.handle_permit_requests(relay, requests),
             },
             (Input::Keeper(_), None) => {}
-            (Input::Boots(boots), _) => {
-                if self.disk.sync_boots(around.agenda.now, &boots) {
-                    process.controller.handle_boots_synced(self.clock.monotonic(around.agenda.now), boots);
-                }
-            }
         }
     }
 
@@ -152,7 +148,10 @@ impl Board {
             }
             Action::Store(slice) => self.disk.write_slice(now, slice.label.site, Some(slice)),
             Action::Forget(site) => self.disk.write_slice(now, site, None),
-            Action::StoreBoots(boots) => around.agenda.after(BOOTS_SYNC, Event::Boots(self.me, boots)),
+            Action::PermitRequests { relay, requests } if self.settings.may_keep => {
+                self.tell_keeper(BETWEEN_THREADS, KeeperInput::PermitRequests(relay, requests), around);
+            }
+            Action::PermitRequests { .. } => {}
             Action::Trace(trace) if around.plant.is_some() => self.traces[self.me.start as usize].push(&trace),
             Action::Trace(_) => {}
         }
@@ -173,6 +172,9 @@ impl Board {
             }
             KeeperAction::Publish { slices, push, .. } => {
                 controller.publish(self.clock.monotonic(around.agenda.now), slices, push);
+            }
+            KeeperAction::SendToGateways(message) => {
+                controller.send_to_gateways(self.clock.monotonic(around.agenda.now), message);
             }
             KeeperAction::Answer { ticket, answer } => around.replies.push((ticket, Reply::Answer(answer))),
             KeeperAction::Read { ticket, result } => around.replies.push((ticket, Reply::Read(result))),

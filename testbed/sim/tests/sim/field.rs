@@ -1,11 +1,12 @@
 //! Faults of gateways and of their links. The fault search found the first three.
 
+use poletop_record::Source;
 use poletop_scenario::{Conditions, Disk, Fault, Happening, PlantEvent, Who, WrongBands};
 
-use crate::stage::{CUT, KILL, Stage, second_probe, seconds};
+use crate::stage::{CUT, KILL, Stage, named, second_probe, seconds};
 
 /// It befalls the gateway of the inverter f1i1.
-fn with_fault(mut stage: Stage, at: f64, fault: Fault, lasting: f64) -> Stage {
+pub fn with_fault(mut stage: Stage, at: f64, fault: Fault, lasting: f64) -> Stage {
     let (buses, lasting) = (vec!["f1b5".to_owned()], Some(seconds(lasting)));
     stage.0.add(seconds(at), Happening::Plant(PlantEvent::Field { buses, controllers: Vec::new(), fault, lasting }));
     stage
@@ -63,4 +64,23 @@ fn controllers_that_restart_at_new_addresses_are_found_there() {
     let mut stage = Stage::village("probe", 4.0).fault(1.0, KILL, Who::All, 1.0);
     stage.0.new_addresses = true;
     stage.play();
+}
+
+#[test]
+fn versions_and_revisions_rise_whatever_disks_are_harmed_but_the_keepers() {
+    for disk in [Disk::Old, Disk::Empty] {
+        let stage = Stage::village("probe", 12.0).deploy(1.0, second_probe());
+        let (keepers, controllers) = (stage.keepers(), poletop_scenario::Roster::of(&stage.0.grid).0);
+        let others = Vec::from_iter(controllers.into_iter().map(|it| it.name).filter(|it| !keepers.contains(it)));
+        let stage = with_fault(stage, 3.0, KILL, 0.5).fault(8.0, Fault::Kill { disk }, named(&others), 0.5);
+        with_fault(stage.fault(8.0, KILL, Who::Keepers, 3.0), 8.0, Fault::Kill { disk }, 0.5).play();
+    }
+}
+
+#[test]
+fn a_gateway_that_starts_while_its_depots_are_down_gets_its_permit_through_a_pole() {
+    let stage = Stage::village("probe", 16.0).fault(1.0, KILL, named(&["s1a", "s1b"]), 14.0);
+    let outcome = with_fault(stage, 7.0, KILL, 0.5).play();
+    let again = outcome.writes("edition", "f1i1").find(|it| it.source != Source::Lapse && outcome.seconds(it.at) > 7.5);
+    assert!(outcome.seconds(again.unwrap().at) < 10.0, "{again:?}");
 }

@@ -25,6 +25,7 @@ mod node;
 mod plant;
 mod promote;
 mod put;
+mod release;
 mod report;
 mod revoke;
 mod rollback;
@@ -147,6 +148,8 @@ commands! {
         Keeper(keeper::Keeper),
         /// Shut a stolen or broken controller, or an operator, out for good
         Revoke(revoke::Revoke),
+        /// Let moved devices be written by their new gateways, when the old ones are gone and cannot let go
+        Release(release::Release),
         /// Print a script that completes poletop's commands in a shell
         Completions(completions::Completions),
     }

@@ -52,6 +52,9 @@ fn lines(Shown { status, sites, overdue }: &Shown) -> Vec<String> {
     lines.extend(status.compiling.iter().map(|job| format!("compiling {}, since {} s ago", job.what, job.for_s)));
     lines.extend(sites.iter().map(|sites| format!("sites     {sites}")));
     lines.extend(overdue.iter().map(|overdue| format!("OVERDUE   {overdue}")));
+    lines.extend(
+        status.held.iter().map(|it| format!("held      {}, until gateway {} lets go of it", it.device, it.holder)),
+    );
     lines.extend(status.revoked.iter().map(|controller| format!("revoked   {controller}")));
     lines.extend(status.revoked_operators.iter().map(|operator| format!("revoked   the operator {operator}")));
     for alarm in &status.alarms {

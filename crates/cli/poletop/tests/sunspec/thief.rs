@@ -11,7 +11,7 @@ use poletop_edge::noise::Noise;
 use poletop_plan::{Assignments, Command, NodeId, Output, OutputKind, Revision, SealedSlice, Slice};
 use poletop_protocol::leaf::encode_commands;
 use poletop_protocol::link::{Event, Links, Route, is_for_links};
-use poletop_protocol::message::{BootRecord, Flags, Note, Receipt};
+use poletop_protocol::message::{Flags, Note, Receipt};
 use poletop_protocol::{Frame, Instant, Message};
 use poletop_trust::{Credentials, Purpose};
 
@@ -132,7 +132,7 @@ fn honest_controllers() -> impl Iterator<Item = &'static str> {
 }
 
 #[test]
-fn false_news_a_time_in_the_future_and_a_false_boot_record_lock_nothing() {
+fn false_news_a_time_in_the_future_and_a_false_receipt_lock_nothing() {
     let mut rig = take_down_p2();
 
     // A setpoint that is dated in the future must not outlast its lease.
@@ -143,17 +143,10 @@ fn false_news_a_time_in_the_future_and_a_false_boot_record_lock_nothing() {
     rig.wait_for(&["i2"], NORMAL, 0.0);
     assert!(rig.log().last("i2").at < gone + 2.0);
 
-    let boot = Some(BootRecord { number: u32::MAX - 1, revision: Default::default(), nonce: [1; 8], tag: [2; 16] });
-    let receipt = Message::Receipt(Receipt {
-        revision: Revision(u64::MAX),
-        boot,
-        is_synced: true,
-        is_first_hand: true,
-        start_before: None,
-    });
+    let receipt = Message::Receipt(Receipt { revision: Revision(u64::MAX), is_assigned: true, is_depot: true });
     let _thief = Thief::start(&rig, Lies { kw: vec!["0.5"], also: vec![receipt], ..Lies::default() });
     rig.wait_for(&["i2"], 10.0, 0.0);
-    // With no disk, the gateway has only its hosts' word for how often it has started.
+    // With no disk, the gateway has only its hosts' word for which revision is the newest.
     rig.kill("bus/b2");
     rig.empty_disk("bus/b2");
     rig.start("bus/b2");
@@ -161,8 +154,8 @@ fn false_news_a_time_in_the_future_and_a_false_boot_record_lock_nothing() {
 
     rig.run(&["revoke", "p2"]);
     rig.wait_for_steady(&INVERTERS, NORMAL);
-    let starts = rig.write_in_force("bus/b2")["version"].as_u64().unwrap() / 10_000_000_000;
-    assert_eq!(starts, 2);
+    let entries = rig.write_in_force("bus/b2")["version"].as_u64().unwrap() / 10_000_000_000 - 100_000;
+    assert!(entries < 100, "the thief has made its versions leap");
 
     let since = rig.log().now;
     for node in honest_controllers().chain(GATEWAYS) {

@@ -56,6 +56,13 @@ impl<'a> Gateways<'a> {
             .into())
     }
 
+    /// The gateway of every row that some program could use as a device, by its table and id.
+    pub fn of_all_devices(grid: &Grid) -> BTreeMap<(&str, &str), String> {
+        let gateways = Gateways::of(grid);
+        let rows = grid.sheets.iter().flat_map(|(table, sheet)| cells(sheet, "id").map(move |(id, _)| (&**table, id)));
+        rows.map(|(table, id)| ((table, id), gateways.name(table, id))).collect()
+    }
+
     /// The name in the certificate of this device's gateway.
     pub fn name(&self, table: &str, id: &str) -> String {
         let find = |cells: &Cells<'a>| cells.get(table)?.get(id).copied();

@@ -12,6 +12,7 @@ use poletop_controller::{self as controller, Controller, Instant};
 use poletop_gateway::{self as gateway, Gateway};
 use poletop_keeper::Snapshot;
 use poletop_language::{Grid, Number, Program};
+use poletop_plan::permit::{ForGateways, SealedPermits, grant_as_planned};
 use poletop_plan::{DeviceName, NodeId, Revision, Signatures, Slice};
 use poletop_protocol::link::{Datagram, Route, TAG_BYTES, Unsecured};
 use poletop_protocol::message::{Message, encode};
@@ -37,6 +38,8 @@ pub struct Network {
     pub now: Instant,
     random: fastrand::Rng,
     nodes: Vec<Node>,
+    /// Those that it began with, from which the keeper grants permits.
+    slices: Vec<Slice>,
     on_the_way: BTreeMap<Instant, Vec<(usize, usize, Parcel)>>,
     /// Nothing reaches these nodes or leaves them.
     pub cut_off: BTreeSet<String>,
@@ -100,12 +103,23 @@ impl Village {
         let (to_network, errands) = mpsc::channel();
         let (inspector, mailbox) = Inspector::new(NodeId::of(KEEPER), move |all| _ = to_network.send(all));
         let nodes = slices.iter().map(|own| Node::controller(own, &slices)).chain(gateways(&grid, &slices)).collect();
-        *lock(&inspector.world) = Some(Arc::new(World::new(Revision(1), program, grid, slices).unwrap()));
+        *lock(&inspector.world) = Some(Arc::new(World::new(Revision(1), program, grid, slices.clone()).unwrap()));
 
         let (now, random, (on_the_way, cut_off, broken_link, starved, questions)) =
             (Instant(0), fastrand::Rng::with_seed(1), <_>::default());
-        let mut network =
-            Network { now, random, nodes, on_the_way, cut_off, broken_link, starved, questions, mailbox, errands };
+        let mut network = Network {
+            now,
+            random,
+            nodes,
+            slices,
+            on_the_way,
+            cut_off,
+            broken_link,
+            starved,
+            questions,
+            mailbox,
+            errands,
+        };
         // No gateway writes in its first two seconds.
         (0..4_000).for_each(|_| network.step());
         let network = Arc::new(Mutex::new(network));
@@ -152,7 +166,7 @@ fn gateways(grid: &Grid, slices: &[Slice]) -> impl Iterator<Item = Node> {
         let config = gateway::Config {
             name: name.as_str().into(),
             boot: id.0,
-            secret: [0; 32],
+            sign: Box::new(|_| Vec::new()),
             contacts: home.into_iter().cloned().collect(),
             trace: false,
             signatures: Box::new(TrustEverySeal),
@@ -177,7 +191,7 @@ impl Node {
             security: Box::new(Unsecured { me: id, is_gateway: false }),
         };
         let kept = all.iter().filter(|slice| own.keeps.contains(&slice.label.site));
-        let stored = controller::Stored { slices: kept.map(|it| it.seal(|_| Vec::new())).collect(), ..<_>::default() };
+        let stored = controller::Stored { slices: kept.map(|it| it.seal(|_| Vec::new())).collect() };
         let machine = Machine::Controller(Box::new(Controller::new(Instant(0), config, stored)));
         Node { name: own.name(), id, due: Instant(0), machine }
     }
@@ -241,7 +255,10 @@ impl Network {
                         controller::Action::Datagram(datagram) => datagrams.push(datagram),
                         controller::Action::Inspection { to, bytes } => streams.push((to, bytes)),
                         controller::Action::Inspected { relay, replies } => self.mailbox.deliver(relay, replies),
-                        controller::Action::StoreBoots(boots) => controller.handle_boots_synced(self.now, boots),
+                        controller::Action::PermitRequests { relay, requests } if node.name == KEEPER => {
+                            let sealed = SealedPermits::new(grant_as_planned(&self.slices, 1, &requests), |_| vec![]);
+                            controller.send_to_gateways(self.now, ForGateways::Permits { relay, sealed });
+                        }
                         _ => {}
                     }
                 }

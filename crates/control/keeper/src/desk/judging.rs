@@ -1,5 +1,7 @@
 //! The leader judges changes in turn. Facts that have queued up share one compile, so a queue costs little more than one.
 
+use std::collections::BTreeSet;
+
 use poletop_plan::{NodeId, Revision};
 
 use super::Purpose;
@@ -55,6 +57,11 @@ impl Keeper {
                 "{controller} has been replaced, but keeps its seat until its successor answers. Revoke it once `poletop \
                  status` no longer lists it. If the successor cannot be started, `poletop keeper replace` that too"
             )),
+            Change::Release { devices } => {
+                let held: BTreeSet<String> = ahead.custody.holds().map(|(device, _)| device.to_string()).collect();
+                let free = devices.iter().find(|device| !held.contains(*device))?;
+                Some(format!("no gateway holds {free}. `poletop status` lists the devices that wait to be let go"))
+            }
             Change::RevokeOperator { .. } | Change::Deploy { .. } | Change::Rollback { .. } => None,
             // A thief can fake a loss, so shutting it out must not wait. No slices go out until the loss is answered.
             Change::ReplaceKeeper { .. } | Change::Revoke { .. } => None,

@@ -2,10 +2,12 @@
 //!
 //! A change waits in `requests`, is compiled in `judging` against the last that the leader logged, and is answered once
 //! `proposals` has seen it committed and confirmed. `publishing` hands out the slices. One job runs at a time,
-//! apart from that of a shadow program (`shadows`).
+//! apart from that of a shadow program (`shadows`). `permits` answers gateways.
 
+mod directory;
 mod judging;
 mod lifetimes;
+mod permits;
 mod proposals;
 mod publishing;
 mod reads;
@@ -19,6 +21,7 @@ use poletop_controller::Instant;
 use poletop_plan::Revision;
 
 use self::lifetimes::Lifetimes;
+use self::permits::Permits;
 use self::proposals::Proposals;
 use self::publishing::Publishing;
 use self::reads::Reads;
@@ -26,7 +29,7 @@ use self::requests::{Asked, Requests};
 use self::retry::Retry;
 use self::shadows::ShadowJob;
 use crate::job::Task;
-use crate::{Action, Compiled, Compiling, Job, Keeper, Seal, Unavailable};
+use crate::{Action, Compiled, Compiling, Job, Keeper, Seal, Signer, Unavailable};
 
 /// Of each operator's changes, again of their shadow programs, and again of all reads.
 const MAX_WAITING: usize = 64;
@@ -35,6 +38,7 @@ const LONG_COMPILE: Duration = Duration::from_secs(2);
 
 pub struct Desk {
     seal: Seal,
+    signer: Signer,
     /// The term in which this keeper leads.
     office: Option<u64>,
     requests: Requests,
@@ -46,6 +50,7 @@ pub struct Desk {
     lifetimes: Lifetimes,
     publishing: Publishing,
     retry: Retry,
+    permits: Permits,
 }
 
 /// Why a job is running.
@@ -61,10 +66,28 @@ enum Purpose {
 }
 
 impl Desk {
-    pub fn new(seal: Seal) -> Desk {
-        let (office, requests, reads, job, compiled, shadow, proposals, lifetimes, publishing, retry) =
+    pub fn new(seal: Seal, signer: Signer) -> Desk {
+        let (office, requests, reads, job, compiled, shadow, proposals, lifetimes, publishing, retry, permits) =
             Default::default();
-        Desk { seal, office, requests, reads, job, compiled, shadow, proposals, lifetimes, publishing, retry }
+        Desk {
+            seal,
+            signer,
+            office,
+            requests,
+            reads,
+            job,
+            compiled,
+            shadow,
+            proposals,
+            lifetimes,
+            publishing,
+            retry,
+            permits,
+        }
+    }
+
+    pub fn forget_old_requests(&mut self, now: Instant) {
+        self.permits.forget_old_requests(now);
     }
 
     pub fn take_result(&mut self, compiled: Compiled) {
@@ -114,7 +137,11 @@ impl Keeper {
         }
         self.retry_when_due();
         let is_idle = self.desk.job.is_none() && self.desk.proposals.has_room();
-        self.begin_read() || self.confirm() || self.begin_shadow() || (is_idle && (self.publish() || self.judge_next()))
+        self.begin_read()
+            || self.confirm()
+            || self.begin_shadow()
+            || (is_idle && (self.publish() || self.judge_next()))
+            || self.serve_gateways()
     }
 
     /// Sends everyone away if this keeper no longer leads in the term in which they came.
@@ -125,6 +152,7 @@ impl Keeper {
         }
         self.desk.publishing.is_pushed = false;
         self.desk.lifetimes = Lifetimes::default();
+        self.desk.permits.leave_office();
         self.peers.values_mut().for_each(|peer| peer.applicant = None);
         self.abandon_proposals();
         if let Some((purpose, _)) = self.desk.job.as_mut().filter(|(purpose, _)| !matches!(purpose, Purpose::Plan(_)))

@@ -65,6 +65,7 @@ impl Keeper {
         ahead.apply(ahead.tip.term, index, step);
         proposals.uncommitted.push_back(Proposal { index, answers, slices });
         proposals.latest_at = Some(self.now);
+        self.desk.permits.note_new_entry();
         true
     }
 

@@ -90,6 +90,14 @@ impl Keeper {
         true
     }
 
+    /// The slices of all that this leader has logged, if it has them, and its log is not known to lack anything.
+    pub(super) fn newest_plan(&self) -> Option<&[SealedSlice]> {
+        let (ahead, publishing) = (self.ahead(), &self.desk.publishing);
+        let published = (publishing.planned == ahead.content.planned).then_some(&publishing.sealed);
+        let slices = self.desk.proposals.newest_slices().or(published)?;
+        (!slices.is_empty() && ahead.loss.is_none() && !self.lacks_what_was_seen()).then_some(slices)
+    }
+
     fn leaves_it_to_the_leader(&self) -> bool {
         if self.outside.is_some() {
             // Its disk may be old, so it serves only if nobody can bring it up to date.

@@ -20,10 +20,9 @@ pub struct Judge<'a> {
 
 impl Judge<'_> {
     pub fn decide(&self, request: Request) -> Result<Edit, Diagnostics> {
-        match request.change.leave().cloned() {
-            Some(leave) => super::leaving::settle(self.content, self.edit_for(request)?, self.revision, &leave),
-            None => self.edit_for(request),
-        }
+        let Some(leave) = request.change.leave().cloned() else { return self.edit_for(request) };
+        let deploy = super::leaving::settle(self.content, self.edit_for(request)?, self.revision, &leave)?;
+        super::moving::note_moves(self.content, deploy, self.revision)
     }
 
     fn edit_for(&self, Request { id, change, signature, .. }: Request) -> Result<Edit, Diagnostics> {
@@ -56,6 +55,8 @@ impl Judge<'_> {
                 Some(reason) => refuse(reason + " already"),
                 None => Ok(Edit::RevokeOperator(operator)),
             },
+            Change::Release { devices } if devices.is_empty() => refuse("name at least one device to release"),
+            Change::Release { devices } => Ok(Edit::Release(devices)),
         }
     }
 

@@ -3,6 +3,7 @@
 mod decide;
 mod departures;
 mod leaving;
+mod moving;
 mod transfer;
 
 use std::collections::BTreeMap;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use poletop_compiler::Lineage;
 use poletop_language::{Diagnostic, Diagnostics, Grid, NamedRow, Program};
-use poletop_plan::{Contact, Revision, SignedRevocation};
+use poletop_plan::{Contact, DeviceName, Revision, SignedRevocation};
 use serde::{Deserialize, Serialize};
 
 use super::{DroppedOutput, Fact, GridModel, ModelHash, ModelPatch};
@@ -80,6 +80,13 @@ pub enum Edit {
     },
     /// Changes nothing, but gives a revision of its own to the plan that another build of the compiler makes.
     Replan,
+    /// A deploy of any kind, with each device that it takes from a gateway, and that gateway's name.
+    Moving {
+        deploy: Box<Edit>,
+        taken: Vec<(DeviceName, Arc<str>)>,
+    },
+    /// Of held devices, each as `table/id`.
+    Release(Vec<String>),
 }
 
 /// The few scopes and slices that one revision touches, out of thousands.
@@ -140,6 +147,8 @@ impl Content {
                 }
                 self.dropped.extend(dropped.into_iter().map(|output| (output.name.clone(), output)));
             }
+            Edit::Moving { deploy, .. } => self.edit(*deploy, revision),
+            Edit::Release(_) => {}
             Edit::Shadow(program) => self.shadow = program.map(|program| (revision, program)),
             Edit::Fact(new) => self.put(vec![new]),
             Edit::Facts(new) => self.put(new),
@@ -235,7 +244,7 @@ impl Content {
 
 impl Edit {
     pub fn changes_the_plan(&self) -> bool {
-        !matches!(self, Edit::Shadow(_) | Edit::RevokeOperator(_))
+        !matches!(self, Edit::Shadow(_) | Edit::RevokeOperator(_) | Edit::Release(_))
     }
 
     /// The relation and key of the one row that it is about.
@@ -249,7 +258,12 @@ impl Edit {
     pub fn is_deploy(&self) -> bool {
         matches!(
             self,
-            Edit::Deploy { .. } | Edit::Remodel { .. } | Edit::Restore(_) | Edit::Promote | Edit::Leaving { .. }
+            Edit::Deploy { .. }
+                | Edit::Remodel { .. }
+                | Edit::Restore(_)
+                | Edit::Promote
+                | Edit::Leaving { .. }
+                | Edit::Moving { .. }
         )
     }
 }

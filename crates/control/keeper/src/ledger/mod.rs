@@ -1,6 +1,7 @@
 //! What the log adds up to. Applying a step is cheap and cannot fail: the leader has compiled it already.
 
 mod content;
+mod custody;
 mod dropped;
 pub mod facts;
 mod model;
@@ -12,10 +13,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 pub use content::{Content, Edit, LineageChange};
+pub use custody::{Custody, Hold};
 pub use dropped::{DroppedOutput, LeftDevice};
 pub use facts::Fact;
 pub use model::{GridModel, ModelHash, ModelPatch};
-use poletop_plan::{Contact, Revision};
+use poletop_plan::permit::number_at;
+use poletop_plan::{Contact, NodeId, Revision};
 pub use seats::{Incarnation, Seat, Seats};
 use serde::{Deserialize, Serialize};
 pub use snapshot::{FactRow, Record, Snapshot};
@@ -53,6 +56,9 @@ pub struct Ledger {
     /// Where in the history each request is.
     saved: BTreeMap<String, usize>,
     refusals: VecDeque<Refusal>,
+    /// It is encoded after all the rest, and is absent from a ledger that was written before there were permits.
+    #[serde(skip)]
+    pub custody: Arc<Custody>,
 }
 
 /// The end of a log. The greatest is the best.
@@ -88,6 +94,10 @@ pub enum Step {
     Unseat,
     /// This revision has been committed. Whoever has the step can plan it, with no leader to ask.
     Confirm(Revision),
+    /// Permits are granted as of this entry. These gateways are permitted their first devices by it.
+    Permit(Vec<NodeId>),
+    /// Each of these holders has obeyed the permit with that number.
+    LetGo(BTreeMap<NodeId, u64>),
 }
 
 /// Changes that were compiled together. Being one step, they are only ever planned together.
@@ -134,7 +144,17 @@ impl Ledger {
     pub fn without_history(&self) -> Ledger {
         let (seats, content, warned) = (self.seats.clone(), self.content.clone(), self.warned.clone());
         let Ledger { tip, revision, confirmed, loss, .. } = *self;
-        Ledger { tip, seats, revision, confirmed, loss, content, warned, ..Ledger::default() }
+        Ledger {
+            tip,
+            seats,
+            revision,
+            confirmed,
+            loss,
+            content,
+            warned,
+            custody: self.custody.clone(),
+            ..Ledger::default()
+        }
     }
 
     /// Whether a request with this id was saved or refused.
@@ -147,7 +167,7 @@ impl Ledger {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(self).expect("a ledger always encodes")
+        postcard::to_stdvec(&(self, &self.custody)).expect("a ledger always encodes")
     }
 
     /// The grid models are nearly all of a ledger, and a keeper that has only restarted still has them.
@@ -164,7 +184,9 @@ impl Ledger {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Ledger> {
-        postcard::from_bytes(bytes).ok()
+        let (ledger, rest) = postcard::take_from_bytes(bytes).ok()?;
+        let custody = if rest.is_empty() { Arc::default() } else { postcard::from_bytes(rest).ok()? };
+        Some(Ledger { custody, ..ledger })
     }
 
     /// Those who have a seat, and those who are to have one. Some come more than once.
@@ -207,6 +229,9 @@ impl Ledger {
             Step::Seat(voters) => self.seats.outgoing = std::mem::replace(&mut self.seats.voters, voters),
             Step::Unseat => self.seats.outgoing.clear(),
             Step::Confirm(revision) => self.confirmed = revision,
+            Step::Permit(writers) if writers.is_empty() => {}
+            Step::Permit(writers) => Arc::make_mut(&mut self.custody).add_writers(writers),
+            Step::LetGo(obeyed) => Arc::make_mut(&mut self.custody).let_go(&obeyed),
         }
     }
 
@@ -217,6 +242,9 @@ impl Ledger {
         for Saved { id, record, edit } in changes {
             let record = Record { previous: self.revision.0, ..record };
             self.revision = Revision(record.revision);
+            if Custody::is_changed_by(&edit) {
+                Arc::make_mut(&mut self.custody).edit(&edit, number_at(self.tip.index));
+            }
             Arc::make_mut(&mut self.content).edit(edit, self.revision);
             self.saved.extend(id.map(|id| (id, self.history.len())));
             self.record(record);
@@ -304,5 +332,22 @@ impl std::fmt::Display for Loss {
              history`; the next `poletop deploy` or `poletop rollback` puts what the keepers have in force",
             self.kept, self.seen
         )
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A ledger that cannot be decoded counts as an empty disk, so an upgrade must never make one so.
+    #[test]
+    fn a_ledger_from_before_there_were_permits_is_read() {
+        let keeper = Contact { name: "s1".into(), address: "a:1".into() };
+        let mut ledger = Ledger::new(vec![keeper]);
+        ledger.apply(2, 7, Step::Confirm(Revision(3)));
+        let as_written_then = hex::decode(
+            "00020700000000000000000102733103613a3100000000000000000000030000000000000102733103613a31000000000000000000",
+        );
+        assert_eq!(Ledger::decode(&as_written_then.unwrap()).map(|it| it.encode()), Some(ledger.encode()));
     }
 }

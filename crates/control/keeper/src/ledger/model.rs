@@ -64,6 +64,11 @@ impl GridModel {
         if errors.is_empty() { Ok(grid) } else { Err(errors) }
     }
 
+    /// As [`GridModel::grid`], but what is read is not kept. A keeper's own process seldom has a use for it.
+    pub fn read_afresh(&self) -> Result<Grid, Diagnostics> {
+        Grid::parse(self.files.iter().map(|(name, file)| (name.clone(), file.text.clone())))
+    }
+
     pub fn into_texts(self) -> BTreeMap<String, String> {
         let text = |file: Arc<File>| Arc::try_unwrap(file).map_or_else(|shared| shared.text.clone(), |file| file.text);
         self.files.into_iter().map(|(name, file)| (name, text(file))).collect()

@@ -7,10 +7,16 @@ use std::time::Duration;
 
 use poletop_controller::Instant;
 use poletop_keeper::{Action, Answer, Config, Job, Keeper, Role, Snapshot, Ticket, Unavailable};
+use poletop_plan::permit::ForGateways;
 use poletop_plan::{Contact, NodeId, Revision, SealedSlice};
 
 pub const NAMES: [&str; 6] = ["s1a", "s1b", "s2a", "s2b", "s3a", "s3b"];
 const YEAR_2027: Duration = Duration::from_secs(1_800_000_000);
+
+/// A gateway's signature is its name.
+fn signer(_text: &[u8], signature: &[u8]) -> Option<NodeId> {
+    str::from_utf8(signature).ok().map(NodeId::of)
+}
 
 pub const fn seconds(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
@@ -82,6 +88,7 @@ pub struct Cluster {
     /// The id of the request behind each ticket.
     pub requests: Vec<String>,
     pub alarms: Vec<String>,
+    pub for_gateways: Vec<ForGateways>,
     pub messages: u64,
     pub bytes: u64,
     /// For a board in one of its boots, or with no boot, for whichever is running then.
@@ -99,7 +106,7 @@ impl Cluster {
         #[rustfmt::skip]
         let mut cluster = Cluster {
             now, random, boards, links, cuts, first_keepers: keepers, plans, pushes, answers, reads, requests, alarms,
-            messages, bytes, events, scheduled, link_free_at, compile_time, planner: Default::default(),
+            messages, bytes, events, scheduled, link_free_at, compile_time, planner: Default::default(), for_gateways: Vec::new(),
         };
         cluster.start(0..NAMES.len());
         cluster
@@ -109,8 +116,13 @@ impl Cluster {
         for at in boards {
             let contact = |name: &&str| Contact { name: (*name).into(), address: "".into() };
             let keepers = NAMES[..self.first_keepers].iter().map(contact).collect();
-            let config =
-                Config { name: NAMES[at].into(), boot: self.random.u64(..), keepers, seal: Arc::new(|_| vec![]) };
+            let config = Config {
+                name: NAMES[at].into(),
+                boot: self.random.u64(..),
+                keepers,
+                seal: Arc::new(|_| vec![]),
+                signer: Box::new(signer),
+            };
             if self.boards[at].keeper.is_none() {
                 let (now, wall) = self.clocks(at);
                 self.boards[at].keeper = Some(Keeper::new(now, wall, config, self.boards[at].disk.clone()));
@@ -234,6 +246,7 @@ impl Cluster {
                 assert!(self.answers.insert(ticket, answer).is_none(), "two answers to {ticket:?}");
             }
             Action::Read { ticket, result } => assert!(self.reads.insert(ticket, result).is_none()),
+            Action::SendToGateways(message) => self.for_gateways.push(message),
             Action::Alarm(alarm) => self.alarms.push(alarm),
         }
     }

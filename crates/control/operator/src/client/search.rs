@@ -124,6 +124,7 @@ mod tests {
             keepers: Vec::new(),
             revoked: Vec::new(),
             compiling: Vec::new(),
+            held: Vec::new(),
             revoked_operators: Vec::new(),
             alarms: alarms.iter().map(|&alarm| alarm.into()).collect(),
         })

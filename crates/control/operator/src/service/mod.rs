@@ -36,6 +36,7 @@ pub use console::ConsoleFile;
 use poletop_controller::inspect::Letter;
 use poletop_edge::keeper::Keeper;
 pub use poletop_edge::keeper::Output;
+use poletop_plan::permit::PermitRequests;
 use poletop_plan::{Contact, NodeId, Revision};
 use poletop_trust::Credentials;
 pub use routes::openapi;
@@ -100,6 +101,10 @@ impl Keeper for Service {
 
     fn deliver_replies(&self, relay: NodeId, replies: Vec<Letter<Vec<u8>>>) {
         self.inputs.try_send(Input::Replies { relay, replies }).ok();
+    }
+
+    fn deliver_permit_requests(&self, relay: NodeId, requests: PermitRequests) {
+        self.inputs.try_send(Input::PermitRequests { relay, requests }).ok();
     }
 
     fn observe(&self, seen: Revision, keepers: &[NodeId]) {

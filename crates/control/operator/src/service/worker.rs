@@ -13,6 +13,7 @@ use poletop_controller::inspect::{Errand, Letter};
 use poletop_keeper::{
     Action, Answer, Compiled, Config, Job, Keeper, Record, Request, Snapshot, Status, Ticket, Unavailable,
 };
+use poletop_plan::permit::PermitRequests;
 use poletop_plan::{NodeId, Revision};
 use poletop_trust::Purpose;
 use tokio::sync::oneshot;
@@ -51,6 +52,10 @@ pub enum Input {
     Replies {
         relay: NodeId,
         replies: Vec<Letter<Vec<u8>>>,
+    },
+    PermitRequests {
+        relay: NodeId,
+        requests: PermitRequests,
     },
     Stop,
 }
@@ -97,12 +102,13 @@ pub fn run(
     let alarm = |alarm| output(Output::Alarm(alarm));
     let Some(disk) = open_patiently(|| store.read(alarm), alarm, queue) else { return };
     let Some(archive) = open_patiently(|| Archive::open(&config.folder), alarm, queue) else { return };
-    let sealer = config.credentials.clone();
+    let (sealer, trust) = (config.credentials.clone(), config.credentials.trust().clone());
     let keeper_config = Config {
         name: config.credentials.identity().name.clone(),
         boot: crate::random(),
         keepers: config.keepers.clone(),
         seal: Arc::new(move |body| sealer.sign(Purpose::Seal, body)),
+        signer: Box::new(move |text, signature| trust.gateway_that_let_go(text, signature)),
     };
     let keeper = Keeper::new(Instant(0), wall(), keeper_config, disk);
     let errands = inputs.clone();
@@ -192,6 +198,7 @@ impl Worker {
             Input::Snapshot(reply) => drop(reply.send(self.keeper.snapshot())),
             Input::Errands(errands) => errands.into_iter().map(Output::Inquire).for_each(&self.output),
             Input::Replies { relay, replies } => self.inspectors.deliver(relay, &replies),
+            Input::PermitRequests { relay, requests } => self.keeper.handle_permit_requests(relay, requests),
             Input::Stop => return false,
         }
         true
@@ -238,6 +245,7 @@ impl Worker {
             Action::Send { to, bytes } => (self.output)(Output::Send { to, bytes }),
             Action::Contact(contact) => (self.output)(Output::Contact(contact)),
             Action::Publish { slices, push, .. } => (self.output)(Output::Publish { slices, push }),
+            Action::SendToGateways(message) => (self.output)(Output::SendToGateways(message)),
             Action::Alarm(alarm) => (self.output)(Output::Alarm(alarm)),
             // An error comes up again at the next write, which must not take unarchived records off the disk.
             Action::Archive(records) => drop(self.archive.add(records)),

@@ -18,7 +18,7 @@ fn controller() -> Controller {
     let (contacts, keepers, trace) = Default::default();
     let (check_seal, security) = (Box::new(ByName), Box::new(Unsecured { me: ME, is_gateway: false }));
     let config = Config { id: ME, boot: 7, contacts, keepers, trace, check_seal, security };
-    Controller::new(Instant(0), config, Stored { slices: vec![slice.seal(|_| "keeper".into())], ..Stored::default() })
+    Controller::new(Instant(0), config, Stored { slices: vec![slice.seal(|_| "keeper".into())] })
 }
 
 /// Whom it sends anything to within a batch's time. What it gives its own keeper counts as to itself.

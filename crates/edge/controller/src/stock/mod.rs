@@ -8,7 +8,7 @@ mod sources;
 #[cfg(test)]
 pub mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use awaited::Awaited;
@@ -152,6 +152,11 @@ impl Stock {
             self.published.insert(label.site, slice);
         }
         self.published_to(out.me).cloned().collect()
+    }
+
+    /// On a keeper's board: every area's depots, or all its controllers if it has none.
+    pub fn all_depots(&self) -> BTreeSet<NodeId> {
+        self.published.values().flat_map(|slice| first_stops(&slice.label)).copied().collect()
     }
 
     fn published_to(&self, keeper: NodeId) -> impl Iterator<Item = &SealedSlice> {

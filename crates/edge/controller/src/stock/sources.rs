@@ -47,8 +47,8 @@ impl Sources {
     /// `first_turn` spreads the controllers over their sources.
     pub fn new(now: Instant, usual: Vec<NodeId>, keepers: Vec<NodeId>, first_turn: usize) -> Sources {
         Sources {
+            depots: usual.clone(),
             usual: if usual.is_empty() { keepers.clone() } else { usual },
-            depots: Vec::new(),
             started: now,
             keepers,
             has_own_slice: false,
@@ -70,6 +70,16 @@ impl Sources {
         for (turn, host) in others(&own.label.hosts).into_iter().enumerate() {
             self.usual.insert((turn * 3 + 1).min(self.usual.len()), host);
         }
+    }
+
+    /// Whether it has no depot above it: it is one, or its area has none.
+    pub fn is_depot(&self) -> bool {
+        self.depots.is_empty()
+    }
+
+    /// Those on other boards.
+    pub fn keepers(&self) -> &[NodeId] {
+        &self.keepers
     }
 
     pub fn includes(&self, peer: NodeId) -> bool {

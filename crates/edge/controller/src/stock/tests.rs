@@ -74,12 +74,12 @@ fn security(name: &str) -> Box<Unsecured> {
 
 impl Board {
     fn start(name: &str, slices: Vec<SealedSlice>) -> Board {
-        let (contacts, keepers, trace, boots, peers) = Default::default();
+        let (contacts, keepers, trace, peers) = Default::default();
         let (id, check_seal, security) = (id(name), Box::new(ByName), security(name));
         let config = Config { id, boot: BOOT, contacts, keepers, trace, check_seal, security };
         Board {
             id,
-            controller: Controller::new(Instant(0), config, Stored { slices, boots }),
+            controller: Controller::new(Instant(0), config, Stored { slices }),
             now: Instant(0),
             peers,
             deaf: None,

@@ -71,6 +71,10 @@ impl Equipment {
                         }
                     }
                 }
+                Event::LetGo(device) => {
+                    self.failing.retain(|(failing, _)| *failing != device);
+                    gateway.handle_let_go(&device);
+                }
                 Event::Status { device, output, status: Status::Written } => {
                     gateway.handle_status(&device, &output, Ok(()));
                     if self.failing.remove(&(device.clone(), output.clone())) {
@@ -92,6 +96,10 @@ impl Equipment {
 
     pub fn renew(&self, device: &DeviceName, output: &Arc<str>, expires: Instant) {
         self.drivers.renew(device, output, for_drivers(expires));
+    }
+
+    pub fn let_go(&mut self, device: DeviceName) {
+        self.drivers.let_go(device);
     }
 
     /// Ends every lease now, since nobody will be there to end it later, and waits for the equipment to follow.

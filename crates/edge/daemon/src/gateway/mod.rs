@@ -13,7 +13,7 @@ pub use config::{CONFIG_FILE, Config};
 pub use daemon::Daemon;
 pub use poletop_drivers::{DriverConfig, EquipmentConfig};
 use poletop_plan::Contact;
-use poletop_trust::Credentials;
+use poletop_trust::{Credentials, Purpose};
 use serde::{Deserialize, Serialize};
 pub use together::Together;
 
@@ -27,10 +27,11 @@ pub fn core_config(
     boot: u64,
     trace: bool,
 ) -> poletop_gateway::Config {
+    let signer = credentials.clone();
     poletop_gateway::Config {
         name: credentials.identity().name.as_str().into(),
         boot,
-        secret: credentials.derive_secret("poletop 1 boot records"),
+        sign: Box::new(move |text| signer.sign(Purpose::LetGo, text)),
         contacts,
         trace,
         signatures: Box::new(credentials.trust().clone()),

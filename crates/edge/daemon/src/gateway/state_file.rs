@@ -8,11 +8,13 @@ use std::thread::JoinHandle;
 
 use anyhow::Result;
 use mio::Waker;
-use poletop_gateway::Saved;
+use poletop_gateway::{Saved, SavedBeforePermits};
 
 use crate::stored;
 
-const FORMAT: &[u8] = b"poletop gateway 1\n";
+const FORMAT: &[u8] = b"poletop gateway 2\n";
+/// It is still read, so that an upgrade keeps the gateway's states.
+const FORMAT_BEFORE_PERMITS: &[u8] = b"poletop gateway 1\n";
 
 /// Dropping it finishes the pending write and unlocks the folder.
 pub struct StateFile {
@@ -40,7 +42,7 @@ impl StateFile {
     /// With what it holds. That is nothing if it is absent or damaged. `waker` is woken after each save.
     pub fn open(data: &Path, waker: Arc<Waker>) -> Result<(StateFile, Saved)> {
         let (lock, path, shared) = (stored::lock(data, "gateway")?, data.join("state"), Arc::<Shared>::default());
-        let (saved, theirs) = (stored::read(&path, FORMAT).unwrap_or_default(), shared.clone());
+        let (saved, theirs) = (read(&path).unwrap_or_default(), shared.clone());
         let writer = std::thread::Builder::new().name("disk".into()).spawn(move || theirs.write_all(&path, &waker))?;
         Ok((StateFile { shared, writer: Some(writer), _lock: lock }, saved))
     }
@@ -57,6 +59,13 @@ impl StateFile {
     pub fn errors(&self) -> u64 {
         self.shared.errors.load(Ordering::Relaxed)
     }
+}
+
+fn read(path: &Path) -> Option<Saved> {
+    if std::fs::read(path).is_ok_and(|bytes| bytes.starts_with(FORMAT_BEFORE_PERMITS)) {
+        return stored::read::<SavedBeforePermits>(path, FORMAT_BEFORE_PERMITS).map(Saved::from);
+    }
+    stored::read(path, FORMAT)
 }
 
 impl Drop for StateFile {

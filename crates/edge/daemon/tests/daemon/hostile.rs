@@ -131,14 +131,14 @@ fn a_gateway_cannot_speak_as_a_controller_nor_a_controller_as_a_gateway() {
     gateway.connect();
     gateway.send_nonsense();
     let mut pole = connected(&rig, "p", Role::Pole);
-    pole.send(Message::CheckIn(CheckIn { site: None, revision: Revision(0), revocations: 0, boot: None }));
-    pole.send(Message::Receipt(Receipt {
-        revision: Revision(9),
-        boot: None,
-        is_synced: true,
-        is_first_hand: true,
-        start_before: None,
+    pole.send(Message::CheckIn(CheckIn {
+        site: None,
+        revision: Revision(0),
+        revocations: 0,
+        request: None,
+        lacks_a_depot: false,
     }));
+    pole.send(Message::Receipt(Receipt { revision: Revision(9), is_assigned: true, is_depot: true }));
     eventually("all are counted", || rig.totals().controller.forged == 3);
     assert_eq!((rig.totals().controller.malformed, rig.totals().revision), (0, 0));
 }

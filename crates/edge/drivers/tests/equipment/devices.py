@@ -79,6 +79,8 @@ class Inverter(Unit):
         return int.from_bytes(b"".join(self.registers[at].to_bytes(2, "big") for at in self.points[name]), "big", signed=True)
 
     def values(self):
+        if limit := self.settings.pop("limit_from_elsewhere", None):
+            self.registers[self.points["WMaxLimPct"][-1]] = limit
         for timer, end in list(self.ends.items()):
             if end and end <= time.monotonic():
                 del self.ends[timer]

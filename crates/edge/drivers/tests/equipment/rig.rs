@@ -54,6 +54,11 @@ pub fn command(id: &str, output: &str, value: f64, asked_for: Duration, may_be_i
     Write { lease: None, hold, ..rule(id, output, value, LONG) }
 }
 
+/// The fail-safe of a gateway that has no permit yet.
+pub fn unnumbered(id: &str) -> Write {
+    Write { source: Source::Lapse, version: 0, ..rule(id, "limit", 1.5, Duration::ZERO) }
+}
+
 pub fn with_failsafe_of_zero(write: Write) -> Write {
     Write { lease: write.lease.map(|lease| Lease { failsafe: Number::default(), ..lease }), ..write }
 }
@@ -62,12 +67,13 @@ pub struct Gateway {
     pub drivers: Drivers,
     pub samples: Vec<Sample>,
     statuses: BTreeMap<String, Status>,
+    pub let_go: Vec<DeviceName>,
 }
 
 impl Gateway {
     pub fn start(config: &str) -> Gateway {
         let drivers = Drivers::start(&toml::from_str(config).unwrap(), Path::new(CRATE), || ()).unwrap();
-        Gateway { drivers, samples: Vec::new(), statuses: BTreeMap::new() }
+        Gateway { drivers, samples: Vec::new(), statuses: BTreeMap::new(), let_go: Vec::new() }
     }
 
     pub fn reconfigure(&mut self, config: &str) {
@@ -78,6 +84,7 @@ impl Gateway {
         while let Some(event) = self.drivers.poll_event() {
             match event {
                 Event::Samples(samples) => self.samples.extend(samples),
+                Event::LetGo(device) => self.let_go.push(device),
                 Event::Status { device, output, status } => {
                     self.statuses.insert(format!("{} {output}", device.id), status);
                 }

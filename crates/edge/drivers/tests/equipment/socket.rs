@@ -9,7 +9,7 @@ use poletop_drivers::{Source, Write, now};
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::rig::{CRATE, Gateway, LONG, Process, command, name, rule};
+use crate::rig::{CRATE, Gateway, LONG, Process, command, name, rule, unnumbered};
 
 fn start() -> (TempDir, Gateway) {
     let folder = tempfile::tempdir().unwrap();
@@ -159,4 +159,17 @@ fn a_command_to_a_hold_output_is_sent_only_while_the_rules_give_it_and_is_never_
         let line = client.receive();
         assert_eq!((&line["version"], &line["new"]), (&json!(version), &json!(!may_be_in_force)));
     }
+}
+
+#[test]
+fn an_unnumbered_failsafe_is_a_message_of_its_own_and_is_sent_once() {
+    let (folder, mut gateway) = start();
+    gateway.drivers.write(unnumbered("a"));
+    gateway.await_status("a limit", "unreachable");
+    let expected = json!({"type": "failsafe", "device": "d/a", "output": "limit", "value": 1.5, "revision": 3});
+    assert_eq!(Client::offering(&folder, "d/a").receive(), expected);
+
+    let mut later = Client::offering(&folder, "d/a");
+    later.send("nonsense");
+    assert_eq!(later.receive()["type"], "error");
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use poletop_drivers::now;
 use serde_json::{Value, json};
 
-use crate::rig::{Equipment, Gateway, LONG, lapse, name, rule, until, with_failsafe_of_zero};
+use crate::rig::{Equipment, Gateway, LONG, lapse, name, rule, unnumbered, until, with_failsafe_of_zero};
 
 /// Each value that was written to a point, in order.
 fn written(log: &[Value], point: &str) -> Vec<i64> {
@@ -206,4 +206,38 @@ fn an_inverter_that_refuses_its_reversion_value_gets_the_failsafe_and_vars_are_k
     gateway.drivers.write(rule("a", "limit", 4.0, LONG));
     gateway.drivers.write(with_failsafe_of_zero(rule("a", "reactive", -70.0, LONG)));
     line.await_points(1, json!({"WMaxLimPct": 300, "WMaxLimPctEna": 1, "VarSet": -5_000}));
+}
+
+/// Sets a limit of 80%, as another gateway would, and requires that this one leaves it there.
+#[track_caller]
+fn assert_another_gateway_has_its_way(line: &mut Equipment, gateway: &mut Gateway) {
+    line.set(1, "limit_from_elsewhere", json!(80));
+    gateway.await_more("a", 8);
+    assert!(line.holds(1, &json!({"WMaxLimPct": 80})));
+}
+
+#[test]
+fn a_device_that_is_let_go_has_its_failsafe_and_is_then_written_no_more() {
+    let mut line = Equipment::start(false, &["123"]);
+    let mut gateway = Gateway::start(&line.entry("sunspec", "a", 1, ""));
+    gateway.drivers.write(rule("a", "limit", 3.0, LONG));
+    line.await_points(1, json!({"WMaxLimPct": 60}));
+    gateway.drivers.write(lapse("a"));
+    gateway.drivers.let_go(name("a"));
+    until(|| gateway.drain().let_go == [name("a")]);
+    assert!(line.holds(1, &json!({"WMaxLimPct": 30, "WMaxLimPct_RvrtTms": 0})));
+    assert_another_gateway_has_its_way(&mut line, &mut gateway);
+}
+
+#[test]
+fn an_unnumbered_failsafe_is_written_for_good_but_is_not_kept_in_force() {
+    for kind in ["123", "123-sparse"] {
+        let mut line = Equipment::start(false, &[kind]);
+        let mut gateway = Gateway::start(&line.entry("sunspec", "a", 1, ""));
+        gateway.drivers.write(unnumbered("a"));
+        gateway.await_status("a limit", "written");
+        line.await_points(1, json!({"WMaxLim_Ena": 1, "WMaxLimPct": 30, "WMaxLimPct_RvrtTms": 0}));
+        gateway.await_more("a", 8);
+        assert_another_gateway_has_its_way(&mut line, &mut gateway);
+    }
 }

@@ -4,7 +4,6 @@ use std::time::Duration;
 
 use poletop_number::Number;
 use poletop_plan::{Command, DeviceName, Output, OutputKind, Revision};
-use poletop_protocol::message::BootRecord;
 use poletop_protocol::timing::LEASE;
 use stateright::{Model, Property};
 
@@ -58,7 +57,7 @@ impl State {
         let (device, revision) = (DeviceName { table: "t".into(), id: "d".into() }, Revision(self.plans.len() as u64));
         let output = kind.map(|kind| Output { device, name: "o".into(), kind });
         self.outputs.follow(output.iter().map(|output| (revision, output)), self.now());
-        self.outputs.set_boot(Some(BootRecord { number: 1, revision, nonce: [0; 8], tag: [0; 16] }));
+        self.outputs.permit_all(1);
     }
 
     fn require(&mut self, property: &'static str, holds: bool) {

@@ -4,7 +4,6 @@
 //! each flaw leaves one of those calls out.
 
 mod answers;
-mod restarts;
 
 use std::fmt::Debug;
 use std::hash::{Hash, Hasher};

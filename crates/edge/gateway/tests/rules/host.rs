@@ -3,12 +3,13 @@
 use std::sync::Arc;
 
 use poletop_number::Number;
+use poletop_plan::permit::{Permit, PermitRequest, SealedPermits, Terms, number_at};
 use poletop_plan::{
     Assignments, Contact, DeviceName, Input, Label, Leaf, NodeId, Output, OutputKind, Part, PlanName, Revision,
     SealedAssignment, Signatures, SignedRevocation, Slice,
 };
 use poletop_protocol::link::{Event, Links, Unsecured};
-use poletop_protocol::message::{BootRecord, Flags, Message, Note, QUIET_START, Receipt};
+use poletop_protocol::message::{Flags, Message, Note, Receipt};
 use poletop_protocol::{Frame, Instant};
 
 pub const GATEWAY: &str = "bus/b";
@@ -53,6 +54,10 @@ impl Signatures for Seals {
     }
 }
 
+fn seal_of(sealer: &str) -> impl FnOnce(&[u8]) -> Vec<u8> {
+    |body| [blake3::hash(body).as_bytes(), sealer.as_bytes()].concat()
+}
+
 pub fn revocation(name: &str) -> SignedRevocation {
     let unsigned = SignedRevocation { name: name.into(), request: "1".into(), signature: Vec::new() };
     SignedRevocation { signature: unsigned.statement().into(), ..unsigned }
@@ -95,7 +100,7 @@ impl Plan {
         let label = Label { site: id(HOSTS[0]).home_site(), revision, hosts, depots: Vec::new() };
         let (neighbours, keeps, keepers, revocations) = Default::default();
         let slice = Slice { label, parts: vec![Arc::new(part)], neighbours, keeps, keepers, revocations, contacts };
-        let sealed = slice.seal(|body| [blake3::hash(body).as_bytes(), self.sealer.as_bytes()].concat());
+        let sealed = slice.seal(seal_of(self.sealer));
         Assignments::of(&slice).excerpt(id(self.gateway), &sealed).unwrap()
     }
 
@@ -104,15 +109,46 @@ impl Plan {
     }
 }
 
+/// They grant a permit at once, through any host.
+pub struct Keepers {
+    pub has_leader: bool,
+    pub leader: &'static str,
+    /// Of the last entry of their log.
+    pub index: u64,
+    /// Of the gateway's slice.
+    pub revision: u64,
+    pub terms: Terms,
+    /// The last request that reached them.
+    pub request: Option<PermitRequest>,
+    pub last_granted: Option<SealedPermits>,
+}
+
+impl Keepers {
+    pub fn new(revision: u64) -> Keepers {
+        let terms = Terms { devices: vec![device()], holder_since: None };
+        Keepers { has_leader: true, leader: "keeper", index: 0, revision, terms, request: None, last_granted: None }
+    }
+
+    fn answer(&mut self, request: PermitRequest) -> Option<SealedPermits> {
+        let PermitRequest { nonce, terms, .. } = *self.request.insert(request);
+        if !self.has_leader || terms == Some(self.terms.digest()) {
+            return None;
+        }
+        self.index += 1;
+        let (number, revision, terms) = (number_at(self.index), Revision(self.revision), self.terms.clone());
+        let permit =
+            Permit { gateway: id(GATEWAY), nonce, number, revision, terms, is_assigned: true, hosts: Vec::new() };
+        self.last_granted = Some(SealedPermits::new(vec![permit], seal_of(self.leader)));
+        self.last_granted.clone()
+    }
+}
+
 /// It answers check-ins as a controller does, and computes nothing.
 pub struct Host {
     pub name: &'static str,
     pub links: Links,
     pub is_reachable: bool,
-    pub is_disk_full: bool,
     pub plan: Plan,
-    pub boot: Option<BootRecord>,
-    pub is_first_hand: bool,
     /// The newest that the gateway has sent.
     pub note: Option<Note>,
     pub readings: Option<Arc<Frame>>,
@@ -131,10 +167,7 @@ impl Host {
             name,
             links,
             is_reachable: true,
-            is_disk_full: false,
             plan,
-            boot: None,
-            is_first_hand: false,
             note: None,
             readings: None,
             old_plans_readings: None,
@@ -143,7 +176,7 @@ impl Host {
         }
     }
 
-    pub fn reply(&mut self) {
+    pub fn reply(&mut self, keepers: &mut Keepers) {
         while let Some(event) = self.links.poll_event() {
             match event {
                 Event::Message(_, Message::CheckIn(check_in)) => {
@@ -151,16 +184,10 @@ impl Host {
                     if revision > check_in.revision {
                         self.links.send(id(GATEWAY), self.plan.message());
                     }
-                    self.is_first_hand |= check_in.boot.is_some();
-                    self.boot = check_in.boot.or(self.boot);
-                    let start_before = self.links.start_before(id(GATEWAY), QUIET_START);
-                    let receipt = Receipt {
-                        revision,
-                        boot: self.boot,
-                        is_synced: !self.is_disk_full,
-                        is_first_hand: self.is_first_hand,
-                        start_before,
-                    };
+                    if let Some(sealed) = check_in.request.and_then(|request| keepers.answer(request)) {
+                        self.links.send(id(GATEWAY), Message::Permits(sealed));
+                    }
+                    let receipt = Receipt { revision, is_assigned: true, is_depot: true };
                     self.links.send(id(GATEWAY), Message::Receipt(receipt));
                 }
                 Event::Message(_, Message::Reply(_)) => self.replies += 1,

@@ -4,6 +4,7 @@ mod assignments;
 mod holds;
 mod host;
 mod leases;
+mod moves;
 mod overload;
 mod questions;
 mod restarts;

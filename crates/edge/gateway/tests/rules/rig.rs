@@ -14,7 +14,7 @@ use poletop_protocol::link::{Route, Unsecured};
 use poletop_protocol::message::{Channel, Flags, Message, Note};
 use poletop_protocol::timing::{LEASE, TICK};
 
-use crate::host::{GATEWAY, HOSTS, Host, Plan, Seals, contact, id};
+use crate::host::{GATEWAY, HOSTS, Host, Keepers, Plan, Seals, contact, id};
 
 /// The place among the hosts of a controller that the gateway knows, and that no honest plan names.
 pub const THIEF: usize = 3;
@@ -50,11 +50,14 @@ impl<const N: usize> From<[Command; N]> for Answer {
 pub struct Rig {
     pub gateway: Gateway,
     pub hosts: Vec<Host>,
+    pub keepers: Keepers,
     pub now: Instant,
     pub disk: Saved,
     pub is_disk_full: bool,
     /// Through all its starts.
     pub writes: Vec<(Instant, Write)>,
+    /// Whether the driver has been told to let go, and has yet to say that it has.
+    pub is_letting_go: bool,
     /// How many of them `written` has given.
     shown: usize,
     due: Instant,
@@ -68,8 +71,8 @@ fn address(place: usize) -> SocketAddr {
 fn start(now: Instant, boot: u32, disk: Saved) -> Gateway {
     let config = Config {
         name: GATEWAY.into(),
-        boot: boot.into(),
-        secret: [7; 32],
+        boot: u64::from(boot) << 32,
+        sign: Box::new(<[u8]>::to_vec),
         contacts: HOSTS.into_iter().chain(["thief"]).map(contact).collect(),
         trace: false,
         signatures: Box::new(Seals),
@@ -83,8 +86,20 @@ impl Rig {
     pub fn new(plan: Plan) -> Rig {
         let hosts = HOSTS.into_iter().chain(["thief"]).map(|name| Host::new(name, plan.clone())).collect();
         let (now, disk, is_disk_full, writes) = (Instant(0), Saved::default(), false, Vec::new());
-        let gateway = start(now, 1, disk.clone());
-        let mut rig = Rig { gateway, hosts, now, disk, is_disk_full, writes, shown: 0, due: now, counter: 1 };
+        let (gateway, keepers, is_letting_go) = (start(now, 1, disk.clone()), Keepers::new(plan.revision), false);
+        let mut rig = Rig {
+            gateway,
+            hosts,
+            keepers,
+            now,
+            disk,
+            is_disk_full,
+            writes,
+            is_letting_go,
+            shown: 0,
+            due: now,
+            counter: 1,
+        };
         rig.wait(START);
         rig.written();
         rig
@@ -120,7 +135,7 @@ impl Rig {
         let mut is_busy = true;
         while std::mem::take(&mut is_busy) {
             for (place, host) in self.hosts.iter_mut().enumerate() {
-                host.reply();
+                host.reply(&mut self.keepers);
                 for datagram in std::iter::from_fn(|| host.links.poll_datagram()).filter(|_| host.is_reachable) {
                     self.gateway.handle_datagram(self.now, address(place), &datagram.bytes);
                 }
@@ -144,13 +159,14 @@ impl Rig {
                 }
             }
             Action::Write(write) => {
-                let is_same_output = |(_, it): &&(Instant, Write)| it.output == write.output;
-                if let Some((_, last)) = self.writes.iter().rfind(is_same_output) {
+                let is_same_output = |(_, it): &&(Instant, Write)| it.output == write.output && !it.is_unnumbered();
+                if let Some((_, last)) = self.writes.iter().rfind(is_same_output).filter(|_| !write.is_unnumbered()) {
                     let is_in_order = write.version > last.version || write.source == Source::Lapse;
                     assert!(is_in_order && write.revision >= last.revision, "{write:?} came after {last:?}");
                 }
                 self.writes.push((self.now, write));
             }
+            Action::LetGo(_) => self.is_letting_go = true,
             Action::Save { edition, saved } if !self.is_disk_full => {
                 self.disk = *saved;
                 self.gateway.handle_saved(edition);
@@ -166,6 +182,7 @@ impl Rig {
 
     /// Every host gets the plan, and the first that can be reached passes it on.
     pub fn deploy(&mut self, plan: Plan) {
+        self.keepers.revision = plan.revision;
         self.hosts.iter_mut().for_each(|host| host.plan = plan.clone());
         self.say(self.hosts.iter().position(|host| host.is_reachable).unwrap(), plan.message());
         self.wait(TICK);

@@ -163,9 +163,6 @@ impl Links {
         let peer = self.peers.entry(id).or_default();
         let ended = peer.connection.take_if(|connection| connection.boot() != session.boot);
         let is_new_start = peer.connection.is_none();
-        if is_new_start {
-            peer.start_before = ended.as_ref().map(|ended| (ended.boot(), self.now - ended.heard));
-        }
         let connection =
             peer.connection.get_or_insert_with(|| Box::new(Connection::new(clock, origin, is_gateway, self.now)));
         connection.sessions.insert(0, session);

@@ -1,0 +1,153 @@
+//! A gateway's leave to write to its devices, and the number that its versions begin with.
+//!
+//! Any disk may be old after a restart, and only the keepers catch up. So only they can say which number is the highest,
+//! and whose a device is. A gateway asks at each start, and the leader answers once it has committed an entry in its log.
+//!
+//! A deploy that takes a device from a gateway makes that gateway its *holder*. No permit names the device until the holder
+//! has taken a permit without it, and has said so in a [`LetGo`]. `docs/gateway.md` has the rules.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Assignment, Contact, DeviceName, NodeId, Revision, Signatures, Slice};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Permit {
+    pub gateway: NodeId,
+    /// That of the request which it answers.
+    pub nonce: u64,
+    /// From [`number_at`]. All the rest is as of that entry.
+    pub number: u64,
+    /// Of the gateway's slice. An assignment that is older may have plans which its devices have moved past.
+    pub revision: Revision,
+    pub terms: Terms,
+    /// False if it is in no slice. The revision is then that of the whole plan.
+    pub is_assigned: bool,
+    /// Those of its site, if it was searching for them.
+    pub hosts: Vec<Contact>,
+}
+
+/// All of a permit that a running gateway may need a new one for.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Terms {
+    /// The gateway's in the grid model, less any that are held.
+    pub devices: Vec<DeviceName>,
+    /// If it is a holder, the number at the last deploy that made it one.
+    pub holder_since: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PermitRequest {
+    /// Random at each start, and new after each permit, so that no permit from before the request can answer it.
+    pub nonce: u64,
+    /// The digest of the terms that the gateway has. The leader does not answer while it would give the same again.
+    pub terms: Option<u64>,
+    pub let_go: Option<LetGo>,
+    pub search: Option<Search>,
+}
+
+/// No controller that the gateway knows has an assignment for it. Its bus may have moved to another area, or a deploy may
+/// have left it nothing to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Search {
+    /// The newest revision for which it knows its hosts.
+    pub known: Revision,
+    /// Whether its assignment has any.
+    pub has_duties: bool,
+}
+
+/// A gateway's word that it has obeyed the permit with this number, and will not write to any device that it lacks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LetGo {
+    pub number: u64,
+    /// The gateway's own, over [`LetGo::text`], since controllers carry it to the keepers.
+    pub signature: Vec<u8>,
+}
+
+/// Requests, each with its gateway, as a controller passes them on.
+pub type PermitRequests = Vec<(NodeId, PermitRequest)>;
+
+/// As many permits as fit a datagram, under one seal. Each of their gateways is sent them all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SealedPermits {
+    pub permits: Arc<[Permit]>,
+    seal: Arc<[u8]>,
+}
+
+/// What the leader has the controller on its board send towards gateways.
+#[derive(Clone, Debug)]
+pub enum ForGateways {
+    /// By way of the controller that passed their requests on.
+    Permits { relay: NodeId, sealed: SealedPermits },
+    /// These are holders, and must ask for a permit. They may be in any area.
+    Summons(Vec<NodeId>),
+}
+
+/// The number of a permit that is granted by this entry of the keepers' log. Gateways once counted their own starts
+/// instead, and the offset puts their new versions above those.
+pub fn number_at(index: u64) -> u64 {
+    index.saturating_add(100_000)
+}
+
+/// Divides `items`, in order, into lists that each encode to about this many bytes at most, or have one item.
+pub fn in_batches<T: Serialize>(items: impl IntoIterator<Item = T>, bytes: usize) -> Vec<Vec<T>> {
+    let (mut batches, mut room) = (Vec::<Vec<T>>::new(), 0);
+    for item in items {
+        let size = encode(&item).len();
+        match batches.last_mut().filter(|_| size <= room) {
+            Some(batch) => batch.push(item),
+            None => {
+                batches.push(vec![item]);
+                room = bytes;
+            }
+        }
+        room = room.saturating_sub(size);
+    }
+    batches
+}
+
+/// For tests that have no keepers: grants each request all the devices that its gateway has an output of in these slices.
+pub fn grant_as_planned(slices: &[Slice], index: u64, requests: &PermitRequests) -> Vec<Permit> {
+    let grant = |assignment: Assignment| {
+        let (gateway, request) = requests.iter().find(|(gateway, _)| *gateway == NodeId::of(&assignment.gateway))?;
+        let devices = assignment.duties.iter().flat_map(|duty| &duty.outputs).map(|output| output.device.clone());
+        let terms = Terms { devices: devices.collect(), holder_since: None };
+        let (nonce, number, revision) = (request.nonce, number_at(index), assignment.revision);
+        Some(Permit { gateway: *gateway, nonce, number, revision, terms, is_assigned: true, hosts: Vec::new() })
+    };
+    slices.iter().flat_map(Slice::assignments).filter_map(grant).collect()
+}
+
+impl Terms {
+    pub fn digest(&self) -> u64 {
+        u64::from_le_bytes(*blake3::hash(&encode(self)).as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}
+
+impl LetGo {
+    /// What a gateway signs.
+    pub fn text(number: u64) -> [u8; 8] {
+        number.to_le_bytes()
+    }
+}
+
+impl SealedPermits {
+    pub fn new(permits: Vec<Permit>, sign: impl FnOnce(&[u8]) -> Vec<u8>) -> SealedPermits {
+        SealedPermits { seal: sign(&text(&permits)).into(), permits: permits.into() }
+    }
+
+    /// `None` if they are forged or damaged.
+    pub fn sealer(&self, signatures: &dyn Signatures) -> Option<NodeId> {
+        signatures.sealed_by(&text(&self.permits), &self.seal)
+    }
+}
+
+/// What a keeper signs. It is shorter than what it signs for a slice, so neither seal will do for the other.
+fn text(permits: &[Permit]) -> [u8; 32] {
+    blake3::derive_key("poletop 1 permits", &encode(&permits))
+}
+
+fn encode(value: &impl Serialize) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("permits and requests always encode")
+}

@@ -1,0 +1,44 @@
+//! What the leader looks up in the grid model to make a permit.
+
+use std::collections::BTreeMap;
+
+use poletop_language::{Gateways, Grid};
+use poletop_plan::{Contact, DeviceName, NodeId};
+
+use crate::ledger::{GridModel, ModelHash};
+
+pub struct Directory {
+    pub model: ModelHash,
+    /// By gateway.
+    devices: BTreeMap<NodeId, Vec<DeviceName>>,
+    controllers: BTreeMap<NodeId, Contact>,
+}
+
+impl Directory {
+    /// This takes tens of milliseconds for a large grid.
+    pub fn of(model: &GridModel) -> Directory {
+        let (grid, mut devices) = (model.read_afresh().unwrap_or_default(), BTreeMap::<_, Vec<_>>::new());
+        for ((table, id), gateway) in Gateways::of_all_devices(&grid) {
+            devices.entry(NodeId::of(&gateway)).or_default().push(DeviceName { table: table.into(), id: id.into() });
+        }
+        Directory { model: model.hash, devices, controllers: controllers(&grid).unwrap_or_default() }
+    }
+
+    pub fn devices_of(&self, gateway: NodeId) -> impl Iterator<Item = &DeviceName> {
+        self.devices.get(&gateway).into_iter().flatten()
+    }
+
+    pub fn contacts(&self, controllers: &[NodeId]) -> Vec<Contact> {
+        controllers.iter().filter_map(|id| self.controllers.get(id).cloned()).collect()
+    }
+}
+
+fn controllers(grid: &Grid) -> Option<BTreeMap<NodeId, Contact>> {
+    let sheet = grid.sheets.get("controller")?;
+    let (id, address) = (sheet.column("id")?, sheet.column("address"));
+    let contact = |row| Contact {
+        name: sheet.cell(row, id).into(),
+        address: address.map_or("", |address| sheet.cell(row, address)).into(),
+    };
+    Some((0..sheet.row_count()).map(contact).map(|contact| (contact.id(), contact)).collect())
+}

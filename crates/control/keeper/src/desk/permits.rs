@@ -1,0 +1,250 @@
+//! The leader grants gateways their permits, and frees the devices that holders have let go of.
+//!
+//! Every keeper keeps the requests that it has lately heard, so that a new leader can answer at once. The leader logs one
+//! entry for all that need an answer, makes their permits as of that entry, and seals them once it is committed. So a
+//! leader that has been deposed grants nothing, and a later permit always has a higher number.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use poletop_controller::Instant;
+use poletop_plan::permit::{
+    ForGateways, LetGo, Permit, PermitRequest, PermitRequests, SealedPermits, Terms, in_batches, number_at,
+};
+use poletop_plan::{Label, NodeId};
+
+use super::directory::Directory;
+use crate::ledger::Step;
+use crate::{Action, Keeper};
+
+/// A request is forgotten this long after it was last heard. A gateway repeats it twice a second.
+const REQUEST_LIFE: Duration = Duration::from_secs(2);
+/// Of the requests from one controller, so that a stolen one cannot crowd out the others'.
+const MOST_REQUESTS: usize = 8_192;
+/// The least time between entries, which bounds what requests can cost the log.
+const ENTRY_GAP: Duration = Duration::from_millis(40);
+/// Of entries that are not yet committed. The rest of the room is for operators' changes.
+const MOST_UNCOMMITTED: usize = 8;
+/// With a seal and its certificate, this many bytes of permits fit a datagram.
+const PERMIT_BYTES: usize = 600;
+const SUMMONS_BYTES: usize = 1_000;
+/// Holders are summoned this often, for each datagram that it takes to name them.
+const SUMMONS_GAP: Duration = Duration::from_millis(400);
+/// The same, once none has come or gone for [`HOPEFUL`]. Some gateways are gone for good.
+const SLOW_SUMMONS_GAP: Duration = Duration::from_secs(2);
+const HOPEFUL: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Permits {
+    /// By the controller that passed it on, and then by gateway.
+    requests: BTreeMap<NodeId, BTreeMap<NodeId, Asked>>,
+    /// Whether a request or the ledger has changed since the requests were last gone through.
+    must_review: bool,
+    office: Office,
+}
+
+/// What is of use only for as long as this keeper leads in one term.
+#[derive(Default)]
+struct Office {
+    /// The index of each entry that is not yet committed, and its permits by relay.
+    logged: VecDeque<(u64, BTreeMap<NodeId, Vec<Permit>>)>,
+    logged_at: Option<Instant>,
+    directory: Option<Directory>,
+    /// The holders that were last summoned, since when it has been those, and when to summon them again.
+    summoned: Option<(Vec<NodeId>, Instant, Instant)>,
+}
+
+struct Asked {
+    request: PermitRequest,
+    heard: Instant,
+    progress: Progress,
+}
+
+#[derive(PartialEq)]
+enum Progress {
+    Waiting,
+    Logged,
+    /// It is sent again if the request is.
+    Answered(SealedPermits),
+}
+
+impl Permits {
+    /// What was logged may never be committed, so its requests wait again.
+    pub fn leave_office(&mut self) {
+        (self.office, self.must_review) = (Office::default(), true);
+        self.requests.values_mut().flat_map(BTreeMap::values_mut).for_each(|it| it.progress = Progress::Waiting);
+    }
+
+    pub fn note_new_entry(&mut self) {
+        self.must_review = true;
+    }
+
+    pub fn forget_old_requests(&mut self, now: Instant) {
+        self.requests.retain(|_, requests| {
+            requests.retain(|_, asked| now - asked.heard < REQUEST_LIFE);
+            !requests.is_empty()
+        });
+    }
+
+    /// Each with its relay and its gateway.
+    fn waiting(&self) -> impl Iterator<Item = (NodeId, NodeId, &PermitRequest)> {
+        self.requests.iter().flat_map(|(&relay, requests)| {
+            let waiting = requests.iter().filter(|(_, asked)| asked.progress == Progress::Waiting);
+            waiting.map(move |(&gateway, asked)| (relay, gateway, &asked.request))
+        })
+    }
+
+    fn note_progress(&mut self, relay: NodeId, permit: &Permit, progress: Progress) {
+        let asked = self.requests.get_mut(&relay).and_then(|requests| requests.get_mut(&permit.gateway));
+        if let Some(asked) = asked.filter(|asked| asked.request.nonce == permit.nonce) {
+            asked.progress = progress;
+        }
+    }
+}
+
+impl Keeper {
+    /// The `PermitRequests` action of the controller on this board. [`Action::SendToGateways`] has any answers.
+    pub fn handle_permit_requests(&mut self, relay: NodeId, requests: PermitRequests) {
+        if self.is_dormant() {
+            return;
+        }
+        let (now, permits) = (self.now, &mut self.desk.permits);
+        let (known, mut again) = (permits.requests.entry(relay).or_default(), Vec::new());
+        for (gateway, request) in requests {
+            if let Some(asked) = known.get_mut(&gateway).filter(|asked| asked.request == request) {
+                asked.heard = now;
+                match &asked.progress {
+                    Progress::Answered(sealed) if !again.contains(sealed) => again.push(sealed.clone()),
+                    _ => {}
+                }
+            } else if known.len() < MOST_REQUESTS {
+                known.insert(gateway, Asked { request, heard: now, progress: Progress::Waiting });
+                permits.must_review = true;
+            }
+        }
+        again.into_iter().for_each(|sealed| self.send_to_gateways(ForGateways::Permits { relay, sealed }));
+    }
+
+    /// Does one thing, if there is one to do.
+    pub(super) fn serve_gateways(&mut self) -> bool {
+        self.is_in_office() && (self.seal_committed_permits() || self.review_requests() || self.summon_holders())
+    }
+
+    fn review_requests(&mut self) -> bool {
+        let Permits { must_review, office, .. } = &self.desk.permits;
+        let has_room = self.desk.proposals.has_room() && office.logged.len() < MOST_UNCOMMITTED;
+        if !must_review || !has_room || self.is_within(office.logged_at, ENTRY_GAP) || self.newest_plan().is_none() {
+            return false;
+        }
+        self.desk.permits.must_review = false;
+        self.desk.permits.waiting().next().is_some() && (self.log_letting_go() || self.log_permits())
+    }
+
+    fn log_letting_go(&mut self) -> bool {
+        let holders = self.ahead().custody.holders();
+        let is_its_own = |gateway, LetGo { number, signature }: &LetGo| {
+            (self.desk.signer)(&LetGo::text(*number), signature) == Some(gateway)
+        };
+        let said = self.desk.permits.waiting().filter_map(|(_, gateway, it)| Some((gateway, it.let_go.as_ref()?)));
+        let obeyed: BTreeMap<_, _> = said
+            .filter(|(gateway, let_go)| holders.get(gateway).is_some_and(|&since| since < let_go.number))
+            .filter(|&(gateway, let_go)| is_its_own(gateway, let_go))
+            .map(|(gateway, let_go)| (gateway, let_go.number))
+            .collect();
+        !obeyed.is_empty() && self.propose_for(Vec::new(), Step::LetGo(obeyed), None)
+    }
+
+    fn log_permits(&mut self) -> bool {
+        self.update_directory();
+        let index = self.raft.raft.raft_log.last_index() + 1;
+        let granted = self.permits_as_of(index);
+        let (custody, all) = (&self.ahead().custody, granted.values().flatten());
+        let writers = all.filter(|permit| !permit.terms.devices.is_empty()).map(|permit| permit.gateway);
+        let new_writers = BTreeSet::from_iter(writers.filter(|&gateway| !custody.is_a_writer(gateway)));
+        if granted.is_empty() || !self.propose_for(Vec::new(), Step::Permit(Vec::from_iter(new_writers)), None) {
+            return false;
+        }
+        let permits = &mut self.desk.permits;
+        for (&relay, granted) in &granted {
+            granted.iter().for_each(|permit| permits.note_progress(relay, permit, Progress::Logged));
+        }
+        permits.office.logged.push_back((index, granted));
+        permits.office.logged_at = Some(self.now);
+        true
+    }
+
+    fn update_directory(&mut self) {
+        let known = self.desk.permits.office.directory.as_ref().map(|directory| directory.model);
+        if let Some(model) = self.ahead().content.model().filter(|model| Some(model.hash) != known) {
+            self.desk.permits.office.directory = Some(Directory::of(model));
+        }
+    }
+
+    /// By relay, a permit for each request whose gateway it would tell something new, if the next entry has this index.
+    fn permits_as_of(&self, index: u64) -> BTreeMap<NodeId, Vec<Permit>> {
+        let (ledger, mut granted) = (self.ahead(), BTreeMap::<_, Vec<_>>::new());
+        let Some((slices, directory)) = self.newest_plan().zip(self.desk.permits.office.directory.as_ref()) else {
+            return granted;
+        };
+        let labels: BTreeMap<NodeId, &Label> =
+            slices.iter().flat_map(|slice| slice.gateways.iter().map(|&gateway| (gateway, &slice.label))).collect();
+        let revoked: BTreeSet<NodeId> = ledger.content.revoked_names().map(NodeId::of).collect();
+        let (holders, planned) = (ledger.custody.holders(), ledger.content.planned);
+        for (relay, gateway, request) in self.desk.permits.waiting().filter(|(_, it, _)| !revoked.contains(it)) {
+            let devices = directory.devices_of(gateway).filter(|device| !ledger.custody.is_held(device));
+            let terms = Terms { devices: devices.cloned().collect(), holder_since: holders.get(&gateway).copied() };
+            let label = labels.get(&gateway);
+            let sought = label.filter(|label| request.search.is_some_and(|it| it.known < label.revision));
+            let is_dismissed = label.is_none() && request.search.is_some_and(|it| it.has_duties && it.known < planned);
+            if request.terms != Some(terms.digest()) || sought.is_some() || is_dismissed {
+                granted.entry(relay).or_default().push(Permit {
+                    gateway,
+                    nonce: request.nonce,
+                    number: number_at(index),
+                    // A gateway that is in no slice can use only an assignment that is yet to be made.
+                    revision: label.map_or(planned, |label| label.revision),
+                    terms,
+                    is_assigned: label.is_some(),
+                    hosts: sought.map(|label| directory.contacts(&label.hosts)).unwrap_or_default(),
+                });
+            }
+        }
+        granted
+    }
+
+    fn seal_committed_permits(&mut self) -> bool {
+        let committed = self.ledger().tip.index;
+        let logged = &mut self.desk.permits.office.logged;
+        let Some((_, granted)) = logged.pop_front_if(|(index, _)| *index <= committed) else { return false };
+        for (relay, permits) in granted {
+            for batch in in_batches(permits, PERMIT_BYTES) {
+                let sealed = SealedPermits::new(batch, &*self.desk.seal);
+                for permit in sealed.permits.iter() {
+                    self.desk.permits.note_progress(relay, permit, Progress::Answered(sealed.clone()));
+                }
+                self.send_to_gateways(ForGateways::Permits { relay, sealed });
+            }
+        }
+        true
+    }
+
+    /// A holder may be in no slice any more, and then nothing else would tell it to ask.
+    fn summon_holders(&mut self) -> bool {
+        let holders = Vec::from_iter(self.ledger().custody.holders().into_keys());
+        let summoned = &mut self.desk.permits.office.summoned;
+        summoned.take_if(|(before, ..)| *before != holders);
+        let (_, since, due) = summoned.get_or_insert_with(|| (holders.clone(), self.now, self.now));
+        if holders.is_empty() || self.now < *due {
+            return false;
+        }
+        let batches = in_batches(holders, SUMMONS_BYTES);
+        let gap = if self.now - *since < HOPEFUL { SUMMONS_GAP } else { SLOW_SUMMONS_GAP };
+        *due = self.now + gap * batches.len() as u32;
+        batches.into_iter().for_each(|holders| self.send_to_gateways(ForGateways::Summons(holders)));
+        true
+    }
+
+    fn send_to_gateways(&mut self, message: ForGateways) {
+        self.actions.push_back(Action::SendToGateways(message));
+    }
+}

@@ -1,0 +1,84 @@
+//! Which gateways may still be writing to devices that the grid model no longer gives them.
+//!
+//! A gateway that is paused or cut off does not know that a deploy has taken a device from it. So it stays that device's
+//! *holder*, and no permit names the device, until it has said that it has let go, or an administrator has said so for it.
+//! Time never frees a device.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use poletop_plan::{DeviceName, NodeId};
+use serde::{Deserialize, Serialize};
+
+use super::Edit;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Custody {
+    /// The gateways that have ever been permitted a device. No other has written to one, so no other need let go.
+    writers: BTreeSet<NodeId>,
+    holds: BTreeMap<DeviceName, Hold>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Hold {
+    pub gateway: Arc<str>,
+    /// The permit's number at the deploy's entry. The holder must obey a permit with a higher one.
+    pub since: u64,
+}
+
+impl Custody {
+    pub fn is_a_writer(&self, gateway: NodeId) -> bool {
+        self.writers.contains(&gateway)
+    }
+
+    pub fn is_held(&self, device: &DeviceName) -> bool {
+        self.holds.contains_key(device)
+    }
+
+    pub fn holds(&self) -> impl Iterator<Item = (&DeviceName, &Hold)> {
+        self.holds.iter()
+    }
+
+    /// Each holder, with the latest `since` of its holds.
+    pub fn holders(&self) -> BTreeMap<NodeId, u64> {
+        let mut holders = BTreeMap::new();
+        for hold in self.holds.values() {
+            let since = holders.entry(NodeId::of(&hold.gateway)).or_default();
+            *since = hold.since.max(*since);
+        }
+        holders
+    }
+
+    pub fn add_writers(&mut self, gateways: Vec<NodeId>) {
+        self.writers.extend(gateways);
+    }
+
+    /// Each of these gateways has obeyed the permit with that number.
+    pub fn let_go(&mut self, obeyed: &BTreeMap<NodeId, u64>) {
+        self.holds.retain(|_, hold| obeyed.get(&NodeId::of(&hold.gateway)).is_none_or(|&number| number <= hold.since));
+    }
+
+    /// Whether [`Custody::edit`] has anything to do for it.
+    pub fn is_changed_by(edit: &Edit) -> bool {
+        matches!(edit, Edit::Moving { .. } | Edit::Release(_) | Edit::Revoke(_))
+    }
+
+    /// `number` is that of a permit at the edit's entry.
+    pub fn edit(&mut self, edit: &Edit, number: u64) {
+        match edit {
+            Edit::Moving { taken, .. } => {
+                for (device, gateway) in taken.iter().filter(|(_, gateway)| self.writers.contains(&NodeId::of(gateway)))
+                {
+                    // If it is held already, the gateway that loses it now was never permitted it.
+                    self.holds.entry(device.clone()).or_insert(Hold { gateway: gateway.clone(), since: number });
+                }
+            }
+            Edit::Release(devices) => self.holds.retain(|device, _| !devices.contains(&device.to_string())),
+            Edit::Revoke(revocation) => {
+                self.writers.remove(&NodeId::of(&revocation.name));
+                self.holds.retain(|_, hold| *hold.gateway != revocation.name);
+            }
+            _ => {}
+        }
+    }
+}

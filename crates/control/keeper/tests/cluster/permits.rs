@@ -1,0 +1,161 @@
+//! Gateways' permits, and devices that change gateway.
+
+use poletop_keeper::{Change, Role};
+use poletop_plan::NodeId;
+use poletop_plan::permit::{ForGateways, LetGo, Permit, PermitRequest};
+
+use crate::bench::{Cluster, NAMES, seconds};
+use crate::operator::{grid_with, put};
+
+/// The inverter f1i1 begins behind the first, and can be moved to the others.
+const GATEWAYS: [&str; 3] = ["bus/f1b5", "bus/f1b6", "bus/f1b7"];
+const OLD: &str = GATEWAYS[0];
+const NEW: &str = GATEWAYS[1];
+
+impl Cluster {
+    /// Asks every keeper, and gives any permit that comes within a second.
+    fn ask(&mut self, gateway: &str, mut request: PermitRequest) -> Option<Permit> {
+        request.nonce = self.random.u64(..);
+        for at in 0..NAMES.len() {
+            if let Some(keeper) = &mut self.boards[at].keeper {
+                keeper.handle_permit_requests(NodeId::of("depot"), vec![(NodeId::of(gateway), request.clone())]);
+            }
+            self.drive(at);
+        }
+        self.run_for(seconds(1));
+        self.for_gateways.iter().find_map(|message| match message {
+            ForGateways::Permits { sealed, .. } => sealed.permits.iter().find(|it| it.nonce == request.nonce).cloned(),
+            ForGateways::Summons(_) => None,
+        })
+    }
+
+    fn permit(&mut self, gateway: &str) -> Permit {
+        self.ask(gateway, at_a_start()).expect("it is answered")
+    }
+
+    fn may_write(&mut self, gateway: &str) -> bool {
+        self.permit(gateway).terms.devices.iter().any(|device| &*device.id == "f1i1")
+    }
+
+    fn say_let_go(&mut self, gateway: &str, signer: &str, number: u64) {
+        self.ask(gateway, PermitRequest { let_go: Some(LetGo { number, signature: signer.into() }), ..at_a_start() });
+    }
+
+    fn holders(&self) -> Vec<String> {
+        let leader = self.boards[self.with_role(Role::Leader)[0]].keeper.as_ref().unwrap();
+        leader.status().held.into_iter().map(|held| format!("{} {}", held.holder, held.device)).collect()
+    }
+}
+
+fn at_a_start() -> PermitRequest {
+    PermitRequest { nonce: 0, terms: None, let_go: None, search: None }
+}
+
+fn move_to(gateway: &str) -> Change {
+    grid_with("inverter", |text| text.replace("f1i1,f1b5,", &format!("f1i1,{},", &gateway["bus/".len()..])))
+}
+
+/// The old gateway has had a permit for f1i1, which is given, and a deploy has then moved that to the new one.
+fn moved() -> (Cluster, Permit) {
+    let mut cluster = Cluster::of(5);
+    let before = cluster.permit(OLD);
+    cluster.save(move_to(NEW));
+    (cluster, before)
+}
+
+#[test]
+fn numbers_rise_through_power_cuts_in_each_of_which_one_keeper_loses_its_disk() {
+    let mut cluster = Cluster::of(5);
+    let mut numbers = vec![100_000, cluster.permit(OLD).number];
+    for _ in 0..3 {
+        let leader = cluster.settle(5);
+        cluster.crash(0..5);
+        cluster.boards[leader].disk.clear();
+        cluster.start(0..5);
+        cluster.settle(5);
+        numbers.push(cluster.permit(OLD).number);
+    }
+    assert!(numbers.is_sorted_by(|one, next| one < next), "{numbers:?}");
+}
+
+#[test]
+fn a_leader_that_is_cut_off_grants_nothing() {
+    let mut cluster = Cluster::of(5);
+    let leader = cluster.settle(5);
+    cluster.isolate(&[leader]);
+    assert_eq!(cluster.ask(OLD, at_a_start()), None);
+}
+
+#[test]
+fn a_permit_has_the_revision_of_its_own_slice_and_is_not_repeated() {
+    let mut cluster = Cluster::of(5);
+    let revision = cluster.save(put("ceiling feeder=f1 pu=1.03"));
+    let permit = cluster.permit("bus/f1b0");
+    assert_eq!((permit.revision.0, cluster.permit("bus/f3b1").revision.0), (revision, 1));
+    assert_eq!(cluster.ask("bus/f1b0", PermitRequest { terms: Some(permit.terms.digest()), ..at_a_start() }), None);
+}
+
+#[test]
+fn a_moved_device_is_held_until_its_holder_has_obeyed_a_later_permit_and_signed_for_that() {
+    let (mut cluster, before) = moved();
+    cluster.run_for(seconds(600));
+    assert!(matches!(cluster.for_gateways.last(), Some(ForGateways::Summons(all)) if *all == [NodeId::of(OLD)]));
+    cluster.crash(0..5);
+    cluster.start(0..5);
+    cluster.settle(5);
+
+    let after = cluster.permit(OLD);
+    assert!(after.terms.holder_since.is_some() && !cluster.may_write(OLD));
+    for (gateway, signer, number) in [(OLD, OLD, before.number), (OLD, NEW, after.number), (NEW, NEW, after.number)] {
+        cluster.say_let_go(gateway, signer, number);
+        assert!(!cluster.may_write(NEW));
+    }
+    assert_eq!(cluster.holders(), ["bus/f1b5 inverter/f1i1"]);
+    cluster.say_let_go(OLD, OLD, after.number);
+    assert!(cluster.may_write(NEW) && cluster.holders().is_empty());
+}
+
+#[test]
+fn later_deploys_do_not_change_the_holder() {
+    let (mut cluster, _) = moved();
+    for gateway in [NEW, GATEWAYS[2], OLD] {
+        cluster.save(move_to(gateway));
+        assert!(!cluster.may_write(gateway));
+        assert_eq!(cluster.holders(), ["bus/f1b5 inverter/f1i1"]);
+    }
+}
+
+#[test]
+fn a_removal_and_a_rollback_make_holders_too() {
+    let mut cluster = Cluster::of(5);
+    cluster.save(move_to(NEW));
+    assert!(cluster.may_write(NEW), "a gateway that has never had a permit holds nothing");
+    cluster.save(Change::rollback(None));
+    assert_eq!(cluster.holders(), ["bus/f1b6 inverter/f1i1"]);
+
+    cluster.save(Change::Release { devices: vec!["inverter/f1i1".into()] });
+    assert!(cluster.may_write(OLD));
+    cluster.save(grid_with("inverter", |text| text.replace("f1i1,f1b5,5\n", "")));
+    assert_eq!(cluster.holders(), ["bus/f1b5 inverter/f1i1"]);
+}
+
+#[test]
+fn an_administrator_frees_a_device_by_releasing_it_or_by_revoking_its_holder() {
+    let release = |device: &str| Change::Release { devices: vec![device.into()] };
+    for change in [release("inverter/f1i1"), Change::Revoke { controller: OLD.into() }] {
+        let (mut cluster, _) = moved();
+        cluster.assert_refuses(release("inverter/f1i2"), "no gateway holds inverter/f1i2");
+        cluster.save(change);
+        assert!(cluster.may_write(NEW));
+    }
+}
+
+#[test]
+fn a_gateway_that_is_revoked_holds_nothing_and_is_granted_nothing() {
+    let mut cluster = Cluster::of(5);
+    cluster.permit(OLD);
+    cluster.save(Change::Revoke { controller: OLD.into() });
+    assert_eq!(cluster.ask(OLD, at_a_start()), None);
+    cluster.save(move_to(NEW));
+    assert!(cluster.may_write(NEW));
+}

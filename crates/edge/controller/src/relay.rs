@@ -1,0 +1,86 @@
+//! Carries gateways' requests for permits to the keepers, and the leader's answers back.
+//!
+//! Nothing is stored or sent again here. A gateway goes on asking all its hosts and contacts until it is answered. The
+//! depots pass its requests on, and a pole does so only if no depot answers, so that five boards are not called by all.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use poletop_plan::NodeId;
+use poletop_plan::permit::{ForGateways, PermitRequest, SealedPermits, in_batches};
+use poletop_protocol::message::Message;
+
+use crate::outside::Outside;
+use crate::{Action, Controller, Instant};
+
+/// Requests that come within this time of the last batch share the next.
+const BATCH_GAP: Duration = Duration::from_millis(50);
+/// So that a batch fits a datagram.
+const BATCH_BYTES: usize = 1_000;
+/// A signature and a certificate take less than half of this.
+const LONGEST_SIGNATURE: usize = 2_000;
+
+#[derive(Default)]
+pub struct Relay {
+    /// The newest of each gateway that has asked since the last batch.
+    requests: BTreeMap<NodeId, PermitRequest>,
+    last_batch: Option<Instant>,
+}
+
+impl Relay {
+    pub fn hear_request(&mut self, gateway: NodeId, request: PermitRequest, out: &mut Outside) {
+        if request.let_go.as_ref().is_some_and(|let_go| let_go.signature.len() > LONGEST_SIGNATURE) {
+            return out.counters.malformed += 1;
+        }
+        self.requests.insert(gateway, request);
+    }
+
+    pub fn advance(&mut self, keepers: &[NodeId], out: &mut Outside) {
+        if self.requests.is_empty() {
+            return;
+        }
+        if let Some(due) = self.last_batch.map(|last| last + BATCH_GAP).filter(|&due| out.now < due) {
+            return out.wake_by(due);
+        }
+        self.last_batch = Some(out.now);
+        // Any keeper may be the leader, or be about to become it. This board may have one too.
+        for batch in in_batches(std::mem::take(&mut self.requests), BATCH_BYTES) {
+            for &keeper in keepers {
+                out.links.send(keeper, Message::PermitRequests(batch.clone()));
+            }
+            out.actions.push_back(Action::PermitRequests { relay: out.me, requests: batch });
+        }
+    }
+}
+
+/// Sends permits on to those of their gateways that have called here. Each checks the seal for itself.
+pub fn hand_over(sealed: &SealedPermits, out: &mut Outside) {
+    for permit in sealed.permits.iter() {
+        send_if_connected(permit.gateway, Message::Permits(sealed.clone()), out);
+    }
+}
+
+/// Summons those of the holders that have called here.
+pub fn summon(holders: &[NodeId], out: &mut Outside) {
+    holders.iter().for_each(|&holder| send_if_connected(holder, Message::Summons(vec![holder]), out));
+}
+
+fn send_if_connected(gateway: NodeId, message: Message, out: &mut Outside) {
+    if out.links.heard(gateway).is_some() {
+        out.links.send(gateway, message);
+    }
+}
+
+impl Controller {
+    /// The keeper on this board leads, and has this for some gateways.
+    pub fn send_to_gateways(&mut self, now: Instant, message: ForGateways) {
+        self.set_time(now);
+        let links = &mut self.out.links;
+        match message {
+            ForGateways::Permits { relay, sealed } => links.send(relay, Message::Permits(sealed)),
+            ForGateways::Summons(holders) => {
+                self.stock.all_depots().into_iter().for_each(|to| links.send(to, Message::Summons(holders.clone())));
+            }
+        }
+    }
+}

@@ -1,0 +1,100 @@
+//! A device that a deploy takes from the gateway, or gives it.
+
+use poletop_gateway::Source::{Lapse, Rule};
+use poletop_plan::permit::{Terms, number_at};
+use poletop_protocol::message::Message;
+
+use crate::host::{GATEWAY, Plan, device, id, leased};
+use crate::leases::limited;
+use crate::restarts::control;
+use crate::rig::{Answer, Rig, START, ms, set};
+
+/// The gateway is given no new assignment, as when it has no other device.
+fn take_the_device(rig: &mut Rig) {
+    (rig.keepers.index, rig.keepers.revision) = (rig.keepers.index + 1, rig.keepers.revision + 1);
+    rig.keepers.terms = Terms { devices: Vec::new(), holder_since: Some(number_at(rig.keepers.index)) };
+    summon(rig);
+}
+
+fn summon(rig: &mut Rig) {
+    rig.say(0, Message::Summons(vec![id(GATEWAY)]));
+    rig.wait(ms(200));
+}
+
+fn has_let_go(rig: &Rig) -> bool {
+    let let_go = rig.keepers.request.as_ref().and_then(|request| request.let_go.as_ref());
+    let_go.is_some_and(|let_go| Some(let_go.number) > rig.keepers.terms.holder_since)
+}
+
+#[test]
+fn a_holder_ends_the_lease_and_says_that_it_has_let_go_only_once_its_driver_has() {
+    let mut rig = limited();
+    control(&mut rig);
+    take_the_device(&mut rig);
+    assert_eq!((rig.written(), rig.is_letting_go), (vec![(1.5, Lapse)], true));
+    rig.answer(0, [set(7.0)]);
+    rig.wait(ms(10_000));
+    assert_eq!((rig.written(), has_let_go(&rig)), (vec![], false));
+    rig.gateway.handle_let_go(&device());
+    rig.wait(ms(200));
+    assert!(has_let_go(&rig));
+}
+
+#[test]
+fn a_holder_says_that_it_has_let_go_only_once_no_restart_could_write_the_failsafe() {
+    let mut rig = limited();
+    rig.is_disk_full = true;
+    take_the_device(&mut rig);
+    rig.gateway.handle_let_go(&device());
+    rig.wait(ms(10_000));
+    assert!(!has_let_go(&rig));
+    rig.is_disk_full = false;
+    rig.wait(ms(2_500));
+    assert!(has_let_go(&rig));
+
+    rig.written();
+    rig.reach_only(&[]);
+    rig.restart(rig.disk.clone());
+    rig.wait(ms(10_000));
+    assert_eq!(rig.written(), []);
+}
+
+#[test]
+fn a_holder_that_has_just_started_waits_for_the_last_starts_requests_to_arrive() {
+    let mut rig = limited();
+    rig.restart(rig.disk.clone());
+    take_the_device(&mut rig);
+    rig.wait(ms(1_700));
+    assert!(!has_let_go(&rig));
+    rig.wait(ms(300));
+    assert_eq!((rig.written(), has_let_go(&rig)), (vec![], true));
+}
+
+#[test]
+fn a_device_that_is_given_back_takes_no_answer_from_before_it_left() {
+    let mut rig = limited();
+    control(&mut rig);
+    take_the_device(&mut rig);
+    rig.gateway.handle_let_go(&device());
+    (rig.keepers.terms, rig.keepers.revision) = (Terms { devices: vec![device()], holder_since: None }, 3);
+    summon(&mut rig);
+    for deploy in [None, Some(Plan::new(3, [leased("limit", 1.5)]))] {
+        deploy.into_iter().for_each(|plan| rig.deploy(plan));
+        rig.answer(0, Answer { revision: Some(1), ..[set(7.0)].into() });
+        assert!(!rig.written().contains(&(7.0, Rule)));
+    }
+    control(&mut rig);
+}
+
+#[test]
+fn an_assignment_is_no_leave_to_write_to_a_device_that_another_gateway_holds() {
+    let mut rig = limited();
+    rig.keepers.terms.devices.clear();
+    rig.restart(Default::default());
+    rig.wait(START);
+    rig.answer(0, [set(7.0)]);
+    assert_eq!(rig.written(), []);
+    rig.keepers.terms.devices.push(device());
+    rig.wait(ms(500));
+    assert_eq!(rig.written(), [(7.0, Rule)]);
+}

@@ -1,0 +1,62 @@
+//! Grid models that give a device to another gateway, or a gateway to another area.
+
+use poletop_language::{Grid, Sheet};
+use poletop_record::{Source, Write};
+use poletop_scenario::{Fault, Request};
+
+use crate::field::with_fault;
+use crate::outcome::Outcome;
+use crate::stage::{CUT, KILL, Stage};
+
+fn edited(grid: &Grid, table: &str, old: &str, new: &str) -> Grid {
+    let (text, mut grid) = (grid.sheets[table].text().replace(old, new), grid.clone());
+    grid.sheets.insert(table.to_owned(), Sheet::parse(format!("{table}.csv"), text).unwrap().into());
+    grid
+}
+
+fn remodel(stage: Stage, at: f64, grid: Grid) -> Stage {
+    let program = stage.0.program.clone();
+    stage.ask(at, Request::Deploy { program, grid: Some(grid), leave: Default::default() })
+}
+
+/// At second 2 the inverter f1i1 goes from the bus f1b5, whose gateway `with_fault` befalls, to f1b9.
+fn moving_an_inverter(length: f64) -> Stage {
+    let stage = Stage::village("probe", length);
+    let moved = edited(&stage.0.grid, "inverter", "f1i1,f1b5,", "f1i1,f1b9,");
+    remodel(stage, 2.0, moved)
+}
+
+/// When f1i1 was first written under the new model.
+fn handed_over(outcome: &Outcome) -> f64 {
+    let is_new = |write: &&Write| write.revision.0 > 1 && write.source != Source::Lapse;
+    outcome.seconds(outcome.writes("edition", "f1i1").find(is_new).unwrap().at)
+}
+
+#[test]
+fn a_moved_device_is_handed_over_within_two_seconds_and_its_versions_rise() {
+    assert!(handed_over(&moving_an_inverter(4.0).play()) < 4.0);
+}
+
+#[test]
+fn a_moved_device_waits_for_an_old_gateway_that_is_away() {
+    for fault in [CUT, Fault::Pause, KILL] {
+        let outcome = with_fault(moving_an_inverter(9.0), 1.9, fault, 6.0).play();
+        assert!(handed_over(&outcome) > 7.9, "{fault:?}");
+    }
+}
+
+#[test]
+fn a_device_is_moved_on_removed_and_put_back_while_its_first_gateway_is_paused() {
+    let stage = moving_an_inverter(9.0);
+    let first = stage.0.grid.clone();
+    let stage = remodel(stage, 3.0, edited(&first, "inverter", "f1i1,f1b5,5\n", ""));
+    with_fault(remodel(stage, 4.0, first), 1.9, Fault::Pause, 4.0).play();
+}
+
+#[test]
+fn a_bus_that_is_given_to_a_controller_of_another_area_is_served_there() {
+    let stage = Stage::village("probe", 4.0);
+    let moved = edited(&stage.0.grid, "bus", "f1b5,f1,p2,", "f1b5,f1,p7,");
+    let outcome = remodel(stage, 2.0, moved).play();
+    assert_eq!(outcome.writers("f1i1").last(), Some(&"p7"));
+}
