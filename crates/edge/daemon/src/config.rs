@@ -30,7 +30,7 @@ pub struct Config {
     /// TCP, for Prometheus.
     pub metrics: Option<SocketAddr>,
     // Off by default, since a write each second wears flash out. It gives the totals with no open port, so turn it on
-    // for a test rig, or with a path in memory. Neither gain nor cost was measured. See journal/runner.md.
+    // for a test rig, or with a path in memory. Neither gain nor cost was measured, and no journal entry has it.
     /// A file to hold the [`Totals`](crate::Totals), rewritten each second.
     pub counters: Option<PathBuf>,
     // Off by default, since the files grow without end: 194 MB for a minute of Lakeshore. They let `poletop verify`

@@ -21,7 +21,7 @@ pub struct Search {
     #[arg(long, value_name = "DIR")]
     write: Option<PathBuf>,
     // Off by default, since it plays each failing seed many times more. It leaves a scenario small enough to read, so
-    // give it before tracing a failure. Neither gain nor cost was measured. See journal/fault-search.md.
+    // give it before tracing a failure. Neither gain nor cost was measured, and no journal entry has it.
     /// With --write: first take out of each failing seed all that it does not need in order to fail
     #[arg(long, requires = "write")]
     shrink: bool,

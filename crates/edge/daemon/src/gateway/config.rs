@@ -34,7 +34,7 @@ pub struct Config {
     pub time_zone: Option<String>,
     // `true` is off by default, since a board with no time service may boot with any date, and a timetable would then
     // run at the wrong hours. It keeps `clock` inputs from going missing, so set it on a board with a good
-    // battery-backed clock. The gain was not measured. See journal/second-edition.md.
+    // battery-backed clock. The gain was not measured. No journal entry has it: see docs/gateway.md.
     /// Whether programs are given the time of day. By default they are while the system says that it is synchronised.
     pub trust_clock: Option<bool>,
     /// Where to listen for equipment that speaks JSON lines.
