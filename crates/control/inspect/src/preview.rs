@@ -97,14 +97,14 @@ fn effect(pairs: impl Iterator<Item = [Option<Computed>; 2]>) -> Effect {
         let size = old.abs().max(new.abs());
         let fails =
             before.zip(after).is_some_and(|(old, new)| old.source == Source::Rule && new.source != Source::Rule);
-        let is_far = fails || before.is_none() || after.is_none() || (new - old).abs() > SHARE * size;
+        let is_far = fails || before.is_none() != after.is_none() || (new - old).abs() > SHARE * size;
         total += size;
         effect.devices += 1;
         effect.moved += usize::from(before != after);
         effect.moved_far += usize::from(is_far);
         effect.to_failsafe += usize::from(fails);
         if after.is_none() {
-            effect.dropped += 1;
+            effect.dropped += usize::from(before.is_some());
         } else {
             effect.up += (new - old).max(0.0);
             effect.down += (old - new).max(0.0);
@@ -151,6 +151,12 @@ mod tests {
     fn one_feeder_of_a_large_grid_or_one_very_large_device_is_large() {
         assert!(of(50_000, &[(5.0, 0.0); 20]).is_large);
         assert!(of(149, &[(500.0, 0.0)]).is_large);
+    }
+
+    #[test]
+    fn a_held_output_that_neither_program_sets_does_not_move() {
+        let effect = effect([[None, None]].into_iter());
+        assert_eq!((effect.dropped, effect.is_large), (0, false));
     }
 
     #[test]

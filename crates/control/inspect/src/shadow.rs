@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use poletop_keeper::{ProgramText, Snapshot};
 use poletop_language::{CONTROLLER, Column, Gateways, Number, Readings, Role};
 use poletop_plan::NodeId;
-use poletop_reference::{Command, Reference, Setpoint, Source};
+use poletop_reference::{Command, Reference, Run, Setpoint, Source};
 
 use crate::api::{self, Comparison, Computed, Difference, Freshness, OutputChange, OutputTotals};
 use crate::readings::{Device, Live};
@@ -46,34 +46,61 @@ impl Inspector {
     pub(crate) fn compare(&self, world: &World, other: &Prepared) -> Compared {
         let (picture, programs) = (self.survey(world, 0..world.sites.len()), [&world.in_force, other]);
         let live = programs.map(|prepared| self.read(&picture, prepared, &devices_as_placed_now(world, prepared)));
-        let mut pairs = Pairs::new();
-        for (side, prepared) in programs.into_iter().enumerate() {
-            prepared.with_reference(|reference| {
-                let run = reference.evaluate(&after_one_step(reference, live[side].for_reference(prepared)));
-                for it in run.setpoints() {
-                    pairs.entry((it.output.to_owned(), it.device.to_owned())).or_default()[side] = Some(it.into());
-                }
-                // An output that is declared `hold` has a value only while a rule gives it one.
-                let relations = &prepared.program().relations;
-                for device in prepared.all_devices().filter(|it| relations[it.relation].role == Role::Hold) {
-                    let output = &relations[device.relation].name;
-                    let pair = pairs.entry((output.clone(), device.id.to_string())).or_default();
-                    if let Some(Command::Set(value)) = run.command(output, device.id) {
-                        pair[side] = Some(Computed { value: value.to_f64(), source: api::Source::Rule });
-                    }
-                }
-            });
-        }
+        let outlook =
+            |side: usize| programs[side].with_reference(|it| Outlook::of(it, live[side].for_reference(programs[side])));
+        let pairs = pair_up([0, 1].map(outlook));
         Compared { pairs, freshness: live[1].freshness(&picture), live }
     }
 }
 
+/// By output and device. An output that is declared `hold` has a value only while a rule gives it one.
+type Setpoints = BTreeMap<(String, String), Option<Computed>>;
+
+/// What a program would set at once, and after its states' first step.
+struct Outlook([Setpoints; 2]);
+
+impl Outlook {
+    fn of(reference: &Reference, readings: Readings) -> Outlook {
+        let now = reference.evaluate(&readings);
+        let has_states = reference.program().relations.iter().any(|it| it.is_state());
+        let next = has_states.then(|| reference.evaluate(&after_one_step(reference, &now, readings)));
+        Outlook([&now, next.as_ref().unwrap_or(&now)].map(|run| setpoints(reference, run)))
+    }
+}
+
+fn setpoints(reference: &Reference, run: &Run) -> Setpoints {
+    let leased = run.setpoints().map(|it| ((it.output.to_owned(), it.device.to_owned()), Some(it.into())));
+    let mut all: Setpoints = leased.collect();
+    for (id, output) in reference.program().relations.iter().enumerate().filter(|(_, it)| it.role == Role::Hold) {
+        for device in reference.devices(id) {
+            let value = match run.command(&output.name, device) {
+                Some(Command::Set(value)) => Some(Computed { value: value.to_f64(), source: api::Source::Rule }),
+                _ => None,
+            };
+            all.insert((output.name.clone(), device.to_owned()), value);
+        }
+    }
+    all
+}
+
+/// Compares each setpoint at whichever of the two moments the programs differ more.
+fn pair_up(outlooks: [Outlook; 2]) -> Pairs {
+    let gap = |pair: [Option<Computed>; 2]| match pair {
+        [Some(old), Some(new)] if old.source == new.source => (new.value - old.value).abs(),
+        [None, None] => 0.0,
+        _ => f64::INFINITY,
+    };
+    let widest = |key: &(String, String)| {
+        let [now, next] = [0, 1].map(|moment| outlooks.each_ref().map(|it| it.0[moment].get(key).copied().flatten()));
+        (key.clone(), if gap(next) > gap(now) { next } else { now })
+    };
+    outlooks.iter().flat_map(|it| it.0[0].keys()).map(widest).collect()
+}
+
 /// With each state where its command takes it: by its jump, or by a second of its rate. Without this, a program that
 /// acts only through its states would seem to change nothing.
-fn after_one_step(reference: &Reference, mut readings: Readings) -> Readings {
-    let states = Vec::from_iter(reference.program().relations.iter().filter(|it| it.is_state()));
-    let Some(run) = (!states.is_empty()).then(|| reference.evaluate(&readings)) else { return readings };
-    for state in states {
+fn after_one_step(reference: &Reference, run: &Run, mut readings: Readings) -> Readings {
+    for state in reference.program().relations.iter().filter(|it| it.is_state()) {
         for (device, values) in readings.inputs.get_mut(&state.name).into_iter().flatten() {
             let moved = match run.command(&state.name, device) {
                 Some(Command::Next(next)) => next,
@@ -156,22 +183,33 @@ mod tests {
 
     use super::*;
 
+    /// `level` is at 5, and `out` is that times `factor`.
+    fn outlook(rule: &str, factor: u8) -> Outlook {
+        let program = format!(
+            "table unit(id; controller) at controller. state level(unit; x: 0..6 starts 5) at unit. {rule} if unit(C, _).
+            output out(unit; n: number) at unit. failsafe out(C, -1) if unit(C, _). out(C, X * {factor}) if level(C, X)."
+        );
+        let files = [("controller", "id\np"), ("unit", "id,controller\nu,p")];
+        let grid = Grid::parse(files.map(|(name, text)| (name.to_owned(), text.to_owned()))).unwrap();
+        let program = check("level.rules", &program).unwrap();
+        let model = Model::bind(&program, &grid).unwrap();
+        let now = Readings { inputs: [("level".into(), [("u".into(), vec![Number::from_f64(5.0)])].into())].into() };
+        Outlook::of(&Reference::prepare(&program, &model).unwrap(), now)
+    }
+
+    fn compared(outlooks: [Outlook; 2]) -> [f64; 2] {
+        pair_up(outlooks).into_values().next().unwrap().map(|it| it.unwrap().value)
+    }
+
     #[test]
     fn a_comparison_sees_the_first_step_of_each_state() {
         for (rule, expected) in [("next level(C, 0)", 0.0), ("rate level(C, -2)", 3.0), ("rate level(C, 9)", 6.0)] {
-            let program = format!(
-                "table unit(id; controller) at controller. state level(unit; x: 0..6 starts 5) at unit. {rule} if unit(C, _).
-                output out(unit; n: number) at unit. failsafe out(C, -1) if unit(C, _). out(C, X) if level(C, X)."
-            );
-            let files = [("controller", "id\np"), ("unit", "id,controller\nu,p")];
-            let grid = Grid::parse(files.map(|(name, text)| (name.to_owned(), text.to_owned()))).unwrap();
-            let program = check("level.rules", &program).unwrap();
-            let model = Model::bind(&program, &grid).unwrap();
-            let reference = Reference::prepare(&program, &model).unwrap();
-            let now =
-                Readings { inputs: [("level".into(), [("u".into(), vec![Number::from_f64(5.0)])].into())].into() };
-            let run = reference.evaluate(&after_one_step(&reference, now));
-            assert_eq!(run.setpoint("out", "u").unwrap().value.to_f64(), expected, "{rule}");
+            assert_eq!(compared([outlook("rate level(C, 0)", 1), outlook(rule, 1)]), [5.0, expected], "{rule}");
         }
+    }
+
+    #[test]
+    fn a_comparison_sees_what_is_set_before_that_step() {
+        assert_eq!(compared([1, 2].map(|factor| outlook("next level(C, 0)", factor))), [5.0, 10.0]);
     }
 }
