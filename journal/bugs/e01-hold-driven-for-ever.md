@@ -16,3 +16,7 @@ is lost if its device is away for as long as it is given, and its status says so
 
 **Test.** `holds.rs` in the drivers' tests, and
 `a_command_to_a_hold_output_is_sent_only_while_the_rules_give_it_and_is_never_renewed`. The first case now passes.
+
+**Since.** A tester found that a command could still be sent for up to 2 s after the rules had withdrawn it. The driver is now
+told at once, as it is when the output is dropped or its host revoked. So a command that is shorter than a slow device's write gap
+can be lost. The test is `the_driver_is_told_at_once_when_a_command_is_given_no_more`.

@@ -19,3 +19,12 @@ that was given before then does not end by `hold` until the rules have given a v
 
 **Test.** `rules/holds.rs` in the gateway, and `an_output_that_is_declared_hold_is_not_set_again_unless_the_rules_have_let_it_go` in `verify`.
 Both first cases now pass.
+
+**Since.** A tester found that a dead gateway elsewhere in the scope kept a command from ever ending, so that the next one was
+swallowed. The plan now says whether a `hold` output could depend on an optional input, and only then do missing gateways count.
+That changes the format of slices. The test is
+`a_dead_gateway_keeps_no_command_from_ending_unless_the_output_reads_an_optional_input`.
+
+The tester also found that a timer which starts again, or an optional reading that is missing for a while, makes the rules answer `hold`, and so
+ended the command. The first command after a start now stays one that may be in force. So does an equal command after one that ended in doubt.
+A device that cannot be read back is still sent those again. The test is `if_a_fault_may_have_ended_a_command_the_device_decides_on_the_same_value`.

@@ -14,3 +14,7 @@ Writes go on meanwhile, since their answers repeat their address.
 measured. A unit that queues questions, and is much later with the second than with the first, can still be misread.
 
 **Test.** `a_late_answer_on_a_serial_line_is_not_taken_for_another_reading`. The first case now passes.
+
+**Since.** A tester measured about 1 s of fail-safe for each lost frame. An answer is now doubted only if it has the length of one
+that was missed, which an inverter's next one seldom has, and the unit is read again as soon as the doubt ends. A register map
+whose reads are all of one length still loses about a second of readings, and so may fail safe.

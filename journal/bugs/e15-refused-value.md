@@ -13,3 +13,8 @@ that acknowledges a value and still has the one before 2 s later.
 **Cost.** One refusal costs up to a second at the fail-safe.
 
 **Test.** `a_device_that_refuses_or_ignores_a_value_gets_its_failsafe_and_the_value_once_it_takes_it`. The first case now passes.
+
+**Since.** A tester found that a slow device spent every write on the refused value, and that an ignored value got no fail-safe
+after a restart. The fail-safe now arrives before any further try. The tests are
+`a_slow_device_that_refuses_a_value_gets_its_failsafe_before_the_next_try` and
+`a_device_that_ignores_its_first_value_gets_its_failsafe`.

@@ -12,3 +12,6 @@ that.
 **Cost.** A change of address waits for up to three timeouts at the old one.
 
 **Test.** `equipment_that_is_removed_or_given_another_address_is_left_at_its_failsafe`. The first case now passes.
+
+**Since.** A tester found that the connection stayed open until the next write, which shut another gateway out. It now closes with
+the last unit's task, and the same test asks for that.

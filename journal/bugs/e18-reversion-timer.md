@@ -18,3 +18,6 @@ timer, and any register map, keeps its setpoint. Only a fallback that is set in 
 
 **Test.** `the_reversion_timer_follows_the_lease`, and the test in `sunspec/timer.rs`.
 `known_issue_e18_model_123_goes_to_its_failsafe_when_the_gateway_dies` is expected to fail.
+
+**Since.** A tester found that an inverter which takes 400 ms over each request went to full power between two starts of so short a timer. The
+timer is now at least nine times a device's slowest recent answer. The test is `it_leaves_a_device_that_answers_slowly_time_to_start_it_again`.

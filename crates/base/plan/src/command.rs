@@ -12,7 +12,10 @@ pub enum OutputKind {
     /// A setpoint that falls back to this value when its lease ends.
     Leased { failsafe: Number },
     /// A setpoint declared `hold`. The device is left as it is.
-    Hold,
+    Hold {
+        /// Whether it could depend on an `optional` input, so that it may have no candidate only for want of a gateway.
+        reads_optional: bool,
+    },
     /// A state, which the gateway keeps and reports as the input of the same name.
     State(Arc<StateSpec>),
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use poletop_engine::Evaluator;
-use poletop_language::{Column, Gateways, Kind, Number, Relation, Role};
+use poletop_language::{Column, Gateways, Kind, Number, Program, Relation, Role};
 use poletop_plan::{
     CellId, Child, Circuit, DeviceName, Field, Input, Lane, Neighbour, Output, OutputKind, Part, PlanName, Revision,
     StateColumn, StateKind, StateSpec, Step, View,
@@ -30,6 +30,8 @@ pub struct Lowering<'a> {
     columns: Vec<Arc<[Arc<str>]>>,
     /// For the commands of each state.
     states: Vec<Option<Arc<StateSpec>>>,
+    /// Whether each is an `optional` input, or is derived from one.
+    reads_optional: Vec<bool>,
 }
 
 /// A part before its plan is named.
@@ -61,7 +63,8 @@ impl<'a> Lowering<'a> {
         let columns =
             relations.iter().map(|it| measured(it, &it.columns).map(|it| it.name.as_str().into()).collect()).collect();
         let states = relations.iter().map(|relation| state_spec(relations, relation).map(Arc::new)).collect();
-        Lowering { ground, site_list, gateways, failsafes, names, columns, states }
+        let reads_optional = reading_optional(ground.skeleton.program);
+        Lowering { ground, site_list, gateways, failsafes, names, columns, states, reads_optional }
     }
 
     /// The part of each node of a scope's tree, by position.
@@ -145,7 +148,7 @@ impl<'a> Lowering<'a> {
         let relation = self.ground.family(cell).relation;
         let (named, kind) = match (self.ground.relation(cell).role, &self.states[relation]) {
             (Role::Commands { state }, Some(spec)) => (state, OutputKind::State(spec.clone())),
-            (Role::Hold, _) => (relation, OutputKind::Hold),
+            (Role::Hold, _) => (relation, OutputKind::Hold { reads_optional: self.reads_optional[relation] }),
             _ => (relation, OutputKind::Leased { failsafe: self.failsafes[relation][self.ground.row(cell) as usize] }),
         };
         Output { device: self.device(cell), name: self.names[named].clone(), kind }
@@ -155,6 +158,19 @@ impl<'a> Lowering<'a> {
         let alarm = self.ground.relation(id).role == Role::Alarm;
         View { name: self.names[self.ground.family(id).relation].clone(), key: self.ground.show_key(id), cell, alarm }
     }
+}
+
+fn reading_optional(program: &Program) -> Vec<bool> {
+    let mut reads = Vec::from_iter(program.relations.iter().map(|it| it.kind == Kind::Input { optional: true }));
+    let mut has_spread = true;
+    while std::mem::take(&mut has_spread) {
+        for rule in &program.rules {
+            if !reads[rule.head] && rule.reads().any(|atom| reads[atom.relation]) {
+                (reads[rule.head], has_spread) = (true, true);
+            }
+        }
+    }
+    reads
 }
 
 /// The state that these commands are for, if they are a state's.

@@ -52,7 +52,7 @@ impl Output {
             standing = Standing { value, source, version, revision };
         }
         // Such an output keeps its last value whatever happens, so only the last command tells how it is doing.
-        if self.kind == OutputKind::Hold {
+        if matches!(self.kind, OutputKind::Hold { .. }) {
             standing.source = match obeyed.as_ref().map(|obeyed| &obeyed.command) {
                 Some(Command::Set(_)) => Source::Rule,
                 Some(Command::Hold) => Source::Hold,

@@ -176,7 +176,7 @@ impl Subject<'_> {
             holder: None,
             gateway: Some(self.gateway.name.to_string()),
             setpoint: self.output.standing(reported).and_then(|standing| standing.setpoint()),
-            holds: self.output.kind == OutputKind::Hold,
+            holds: matches!(self.output.kind, OutputKind::Hold { .. }),
             state: self.output.is_state().then(|| row.map(|row| named(columns(), &row.values)).unwrap_or_default()),
             command: command.map(|(kind, values)| api::Command { kind, values: named(columns(), values) }),
             reason,

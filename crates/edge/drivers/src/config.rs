@@ -156,8 +156,7 @@ impl EquipmentConfig {
                 ensure!(seconds <= 3_600, "`revert_s` may be 3600 at most");
                 sunspec::Timer::Fixed(seconds)
             }
-            // Two thirds of it must outlast a round of requests, which is three for each of two outputs at worst.
-            None => sunspec::Timer::FollowsLease { least_s: (9 * gap_ms).div_ceil(1_000).clamp(1, 3_600) as u16 },
+            None => sunspec::Timer::FollowsLease { write_gap: Duration::from_millis(gap_ms) },
         };
         let voltage_for = self.voltage_for.as_deref().map(parse_device).transpose()?;
         Ok(Kind::SunSpec(sunspec::Options { nominal_v: self.nominal_v, voltage_for, timer }))

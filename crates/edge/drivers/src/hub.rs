@@ -1,7 +1,7 @@
 //! The drivers' thread. It takes the gateway's commands, and starts and stops a task for each piece of equipment.
 
 use std::collections::BTreeMap;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use poletop_plan::DeviceName;
@@ -53,7 +53,8 @@ impl Drop for Task {
 
 struct RunningUnit {
     seat: Rc<Seat>,
-    line: Rc<Line>,
+    /// It is closed as soon as no task uses it.
+    line: Weak<Line>,
     task: Task,
 }
 
@@ -148,8 +149,9 @@ impl Hub {
 
     fn start(&self, unit: Unit) -> RunningUnit {
         // Some devices take one connection, so all units on a link share it, whenever they were added.
-        let sharing = self.units.values().chain(&self.leaving).find(|other| other.seat.unit.link == unit.link);
-        let line = sharing.map_or_else(|| Rc::new(Line::new(unit.link.clone())), |other| other.line.clone());
+        let sharing = self.units.values().chain(&self.leaving).filter(|other| other.seat.unit.link == unit.link);
+        let line = sharing.filter_map(|other| other.line.upgrade()).next();
+        let line = line.unwrap_or_else(|| Rc::new(Line::new(unit.link.clone())));
         // The fail-safes of a unit that is leaving must not land on top of what its successor writes.
         let have_left = self.departures(&|old| old.device == unit.device || old.is_at_the_address_of(&unit));
         let seat = Rc::new(Seat::new(unit, self.ledger.clone()));
@@ -162,7 +164,7 @@ impl Hub {
                 Kind::Map(map) => Session::new(own_seat, own_line, MappedDevice::new(device, map)).run().await,
             }
         });
-        RunningUnit { seat, line, task }
+        RunningUnit { seat, line: Rc::downgrade(&line), task }
     }
 
     /// Ends once those of the leaving units that are picked have left.

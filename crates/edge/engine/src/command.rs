@@ -30,7 +30,7 @@ pub fn command(part: &Part, output: usize, cells: Cells) -> Command {
     let candidates = cells.get(part.circuit.setpoints[output]);
     let decided = match (&part.outputs[output].kind, candidates.count) {
         _ if candidates.marked => None,
-        (OutputKind::Hold | OutputKind::State(_), 0) => Some(Command::Hold),
+        (OutputKind::Hold { .. } | OutputKind::State(_), 0) => Some(Command::Hold),
         (OutputKind::State(_), _) => state_command(candidates),
         (_, 1) => Number::try_from(candidates.words[0]).ok().map(Command::Set),
         _ => None,

@@ -2,28 +2,37 @@
 //!
 //! A command ends when the rules ask for another value, or for none. Missing data, silence, a failover and a new
 //! revision end nothing, so none of them can actuate a device twice.
+//!
+//! A fault can still make the rules ask for nothing for a while: a timer starts again, or an optional reading is missing.
+//! Where that may be why a command ended, the same value is next given as one that may be in force, and the device decides.
 
 use poletop_number::Number;
 use poletop_plan::Command;
+use poletop_protocol::timing::LEASE;
 
 use crate::Instant;
+use crate::outputs::Grant;
 
 /// What the rules are taken to be asking of one output.
 #[derive(Clone, Copy, Debug)]
 pub struct Asking {
-    asked: Asked,
+    asked: Option<Number>,
     /// When `asked` last changed. Hosts answer out of order, so only younger readings may change it again.
     changed: Instant,
     /// How many gateways the last answer that gave a value lacked.
     missing: u32,
+    /// Until when that answer is good, unless one has come since that could not say.
+    sure_until: Instant,
+    leftover: Leftover,
 }
 
+/// The command that the device may still have, though the rules are not known to give it.
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Asked {
-    /// The output has just entered service here. The device may have a command from before that.
-    Unknown,
-    Nothing,
+enum Leftover {
+    /// The output has not been written since it entered service here.
+    Any,
     Value(Number),
+    None,
 }
 
 /// What an answer does to the command.
@@ -35,34 +44,46 @@ pub enum Effect {
 
 impl Asking {
     pub fn unknown(now: Instant) -> Asking {
-        Asking { asked: Asked::Unknown, changed: now, missing: 0 }
+        Asking { asked: None, changed: now, missing: 0, sure_until: now, leftover: Leftover::Any }
     }
 
     /// The output has been written under a lease, so no earlier command is in force.
     pub fn end(&mut self) {
-        self.asked = Asked::Nothing;
+        (self.asked, self.leftover) = (None, Leftover::None);
     }
 
-    /// Takes an answer that lacked `missing` gateways, and whose oldest reading was taken no sooner than `oldest`.
-    pub fn hear(&mut self, command: &Command, missing: u32, oldest: Instant, now: Instant) -> Option<Effect> {
-        let asked = match *command {
-            Command::Set(value) => Asked::Value(value),
-            // If it lacks more gateways, their optional readings may be all that it lacks for a value.
-            Command::Hold if missing <= self.missing => Asked::Nothing,
-            _ => return None,
-        };
-        let effect = match asked {
-            Asked::Value(_) if asked == self.asked => Effect::Continues,
-            _ if asked == self.asked || oldest <= self.changed => return None,
-            Asked::Value(value) => Effect::Begins { value, may_be_in_force: self.asked == Asked::Unknown },
-            _ => Effect::Ends,
-        };
-        if asked != self.asked {
-            (self.asked, self.changed) = (asked, now);
+    /// `reads_optional` if the output could depend on an optional input.
+    pub fn hear(&mut self, command: &Command, grant: &Grant, reads_optional: bool, now: Instant) -> Option<Effect> {
+        let is_young = grant.expires - LEASE > self.changed;
+        // The optional readings of the gateways that it lacks may be all that it lacks for a value.
+        let is_partial = reads_optional && grant.missing > self.missing;
+        match *command {
+            Command::Set(value) if self.asked == Some(value) => {
+                self.note_value(value, grant);
+                Some(Effect::Continues)
+            }
+            Command::Set(value) => is_young.then(|| {
+                let may_be_in_force = [Leftover::Any, Leftover::Value(value)].contains(&self.leftover);
+                self.changed = now;
+                self.note_value(value, grant);
+                Effect::Begins { value, may_be_in_force }
+            }),
+            Command::Hold if !is_partial => {
+                let value = self.asked.take_if(|_| is_young)?;
+                let is_sure = now < self.sure_until && !reads_optional;
+                (self.changed, self.leftover) = (now, if is_sure { Leftover::None } else { Leftover::Value(value) });
+                Some(Effect::Ends)
+            }
+            _ => {
+                self.sure_until = Instant::LONG_AGO;
+                None
+            }
         }
-        if asked != Asked::Nothing {
-            self.missing = missing;
-        }
-        Some(effect)
+    }
+
+    /// This answer gives the value, or finds it in force under a lease.
+    pub fn note_value(&mut self, value: Number, grant: &Grant) {
+        (self.asked, self.missing, self.leftover) = (Some(value), grant.missing, Leftover::None);
+        self.sure_until = self.sure_until.max(grant.expires);
     }
 }

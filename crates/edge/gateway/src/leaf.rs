@@ -202,8 +202,10 @@ impl Leaf {
                     _ => devices.outputs.obey(port, &output.kind, &command, &grant, out),
                 };
                 // A state, or an output that is declared `hold`, may find that the readings were too old to change it.
-                let needs_young_readings =
-                    matches!((&output.kind, &command), (OutputKind::State(_), _) | (OutputKind::Hold, Command::Set(_)));
+                let needs_young_readings = matches!(
+                    (&output.kind, &command),
+                    (OutputKind::State(_), _) | (OutputKind::Hold { .. }, Command::Set(_))
+                );
                 if version.is_some() || !needs_young_readings {
                     let (command, revision, answer) = (command.clone(), grant.revision, Some(answer.remote()));
                     devices.outputs.note_obeyed(port, Obeyed { command, revision, answer });

@@ -30,7 +30,11 @@ fn story() -> Story {
     let inputs = vec![input("level", device("bus", "a"), 0), input("dial", lamp(), 1), input("wear", lamp(), 1)];
     let column = StateColumn { name: "x".into(), low: number(0), high: number(9999), start: number(0) };
     let wear = OutputKind::State(Arc::new(StateSpec { columns: vec![column], kind: StateKind::Plain }));
-    let mut story = Story::begin(PROGRAM, inputs, vec![lamps("tap", OutputKind::Hold), lamps("wear", wear)]);
+    let mut story = Story::begin(
+        PROGRAM,
+        inputs,
+        vec![lamps("tap", OutputKind::Hold { reads_optional: true }), lamps("wear", wear)],
+    );
     let mut dial = InputRecord { key: "lamp".into(), columns: vec!["x".into()], ..Default::default() };
     let mut worn = dial.clone();
     for round in 1..=ROUNDS {

@@ -1,51 +1,118 @@
 //! What a line remembers of one unit's answers: how long they take, and whether any may still be on its way.
 //!
 //! An answer on a serial line does not say which address it is for. So one that comes after its question was given up
-//! looks just like the answer to the next. The first answer after such a silence is therefore not believed, and the unit
-//! is asked for nothing until any others have had time to come.
+//! looks just like the answer to a later question of the same shape. Such an answer is not believed, and the unit is
+//! not read until any others have had time to come. An answer of another shape shows that none is left, since a unit
+//! answers in order.
 
 use std::time::Duration;
+
+use tokio_modbus::Request;
 
 /// However quick a unit has been, its answer is not overdue before this.
 const LEAST_PATIENCE: Duration = Duration::from_millis(100);
 /// The longest wait for further late answers, once one has come.
 const LONGEST_DOUBT: Duration = Duration::from_secs(2);
 
-#[derive(Clone, Copy, Default)]
+/// All that an answer shows of its question.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Shape {
+    function: u8,
+    /// How many registers it reads.
+    registers: u16,
+    is_write: bool,
+}
+
+impl Shape {
+    pub fn of(request: &Request<'_>) -> Shape {
+        let (registers, is_write) = match *request {
+            Request::ReadHoldingRegisters(_, count) | Request::ReadInputRegisters(_, count) => (count, false),
+            Request::ReadCoils(..) | Request::ReadDiscreteInputs(..) => (0, false),
+            _ => (0, true),
+        };
+        Shape { function: request.function_code().value(), registers, is_write }
+    }
+}
+
+#[derive(Default)]
 pub struct Answers {
-    /// The longest that a recent answer took.
-    slowest: Duration,
-    /// When the last one came.
-    pub last: Duration,
+    /// The longest that a recent read took, and a recent write.
+    pub slowest: [Duration; 2],
+    /// When the last one came, if any has.
+    pub last: Option<Duration>,
+    /// The last question, and when it was asked.
+    question: (Shape, Duration),
     /// When the first of the questions that are still open was asked, and how many they are.
     open: Option<(Duration, u32)>,
+    /// The shapes of all those but the last.
+    given_up: Vec<Shape>,
     /// Until when answers to questions that were given up may still come.
     pub doubted_until: Option<Duration>,
 }
 
 impl Answers {
-    pub fn note_question(&mut self, now: Duration) {
+    pub fn note_question(&mut self, shape: Shape, now: Duration) {
+        let (last, _) = std::mem::replace(&mut self.question, (shape, now));
+        if self.open.is_some() && !self.given_up.contains(&last) {
+            self.given_up.push(last);
+        }
         let (since, count) = self.open.unwrap_or((now, 0));
         self.open = Some((since, count.saturating_add(1)));
     }
 
-    /// `asked` is when the last question was. `is_numbered` if an answer says which question it is for, as on TCP.
-    pub fn note_answer(&mut self, asked: Duration, now: Duration, is_numbered: bool) {
-        (self.last, self.slowest) = (now, (now - asked).max(self.slowest * 15 / 16));
-        if let Some((since, count @ 2..)) = self.open.take().filter(|_| !is_numbered) {
+    /// An answer has come that fits the last question. `is_numbered` if it says which one it is for, as on TCP.
+    pub fn note_answer(&mut self, now: Duration, is_refusal: bool, is_numbered: bool) {
+        let (shape, asked) = self.question;
+        let slowest = &mut self.slowest[usize::from(shape.is_write)];
+        (self.last, *slowest) = (Some(now), (now - asked).max(*slowest * 15 / 16));
+        // A refusal shows only the function.
+        let is_alike = |other: &Shape| *other == shape || is_refusal && other.function == shape.function;
+        let may_be_late = std::mem::take(&mut self.given_up).iter().any(is_alike) && !is_numbered;
+        if let Some((since, count)) = self.open.take().filter(|_| may_be_late) {
             // If this answer is to the first question, each of the others may take as long again, and half more.
             let doubt = ((now - since) * 3 / 2).saturating_mul(count - 1).min(LONGEST_DOUBT);
             self.doubted_until = self.doubted_until.max(Some(now + doubt));
         }
     }
 
-    /// Whether its last question got no answer.
-    pub fn is_silent(&self) -> bool {
-        self.open.is_some()
+    /// Whether it has ever answered, and has answered its last question.
+    pub fn is_answering(&self) -> bool {
+        self.open.is_none() && self.last.is_some()
     }
 
-    /// After this long, an answer is not waited for at the cost of a fail-safe.
+    /// After this long, the answer to the last question is not waited for at the cost of an urgent write.
     pub fn overdue_after(&self) -> Duration {
-        LEAST_PATIENCE.max(self.slowest * 2)
+        LEAST_PATIENCE.max(self.slowest[usize::from(self.question.0.is_write)] * 2)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn read(count: u16) -> Shape {
+        Shape::of(&Request::ReadHoldingRegisters(0, count))
+    }
+
+    #[test]
+    fn after_a_lost_answer_only_one_that_could_be_mistaken_for_it_is_doubted() {
+        for (count, is_refusal, is_doubted) in [(2, false, true), (3, false, false), (3, true, true)] {
+            let mut answers = Answers::default();
+            answers.note_question(read(2), Duration::ZERO);
+            answers.note_question(read(count), Duration::from_millis(350));
+            answers.note_answer(Duration::from_millis(400), is_refusal, false);
+            assert_eq!(answers.doubted_until, is_doubted.then_some(Duration::from_secs(1)));
+        }
+    }
+
+    #[test]
+    fn quick_reads_do_not_make_a_slow_write_overdue() {
+        let (mut answers, write) = (Answers::default(), Shape::of(&Request::WriteSingleRegister(0, 0)));
+        for (shape, took_ms) in [(write, 250)].into_iter().chain([(read(2), 5); 100]) {
+            answers.note_question(shape, Duration::ZERO);
+            answers.note_answer(Duration::from_millis(took_ms), false, true);
+        }
+        answers.note_question(write, Duration::ZERO);
+        assert_eq!(answers.overdue_after(), Duration::from_millis(500));
     }
 }

@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::time::Duration;
 use std::{fmt, io};
 
-use anyhow::{Context as _, Result, bail, ensure};
+use anyhow::{Context as _, Result, bail};
 use serde::Deserialize;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -18,12 +18,11 @@ use tokio_modbus::client::{Client, Context};
 use tokio_modbus::slave::SlaveContext;
 use tokio_modbus::{ExceptionCode, Request, Response, Slave};
 
-use super::answers::Answers;
+use super::answers::{Answers, Shape};
 use super::{Medium, Seat};
 use crate::now;
 
 const WRONG_ANSWER: NoAnswer = NoAnswer::Other("its answer does not fit the question");
-const DOUBTED: NoAnswer = NoAnswer::Other("it has answered late, and its answers cannot be told apart yet");
 /// How long a unit waits for the line before it looks again.
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
 /// How often a unit whose answer is overdue looks for an urgent one that is waiting.
@@ -44,6 +43,8 @@ pub enum Table {
 #[derive(Debug)]
 enum NoAnswer {
     Within(Duration),
+    /// It has answered late, and is not read until then.
+    DoubtedUntil(Duration),
     Other(&'static str),
 }
 
@@ -51,6 +52,7 @@ impl fmt::Display for NoAnswer {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             NoAnswer::Within(patience) => write!(f, "it did not answer within {} ms", patience.as_millis()),
+            NoAnswer::DoubtedUntil(_) => write!(f, "it has answered late, and its answers cannot be told apart yet"),
             NoAnswer::Other(reason) => reason.fmt(f),
         }
     }
@@ -66,6 +68,11 @@ pub fn refusal(error: &anyhow::Error) -> Option<ExceptionCode> {
 /// Whether the device was not heard. Otherwise it answered, with a refusal or with something that makes no sense.
 pub fn is_unanswered(error: &anyhow::Error) -> bool {
     error.is::<NoAnswer>()
+}
+
+/// When to read the device again, if the error is that its answers may be late ones.
+pub fn doubted_until(error: &anyhow::Error) -> Option<Duration> {
+    if let NoAnswer::DoubtedUntil(until) = error.downcast_ref()? { Some(*until) } else { None }
 }
 
 /// For what the driver can do without: it is an error only if the device was not heard.
@@ -102,19 +109,32 @@ impl Line {
             let _ = timeout(LOOK_AGAIN, self.freed.notified()).await;
         }
         self.is_taken.set(true);
-        Turn { line: self, seat, connection: self.connection.take(), is_urgent: seat.is_urgent() }
+        Turn { line: self, seat, connection: self.connection.take(), rank: self.rank(seat), is_firm: false }
     }
 
-    /// Among those that are urgent, a unit that is answering goes before one that is not.
     fn is_next(&self, seat: &Rc<Seat>) -> bool {
-        let rank = |seat: &Seat| seat.is_urgent().then(|| !self.answers_of(seat).is_silent());
-        let waiting = self.waiting.borrow();
-        waiting.iter().min_by_key(|it| Reverse(rank(it))).is_some_and(|next| Rc::ptr_eq(next, seat))
+        self.waiting.borrow().iter().min_by_key(|it| Reverse(self.rank(it))).is_some_and(|next| Rc::ptr_eq(next, seat))
     }
 
-    fn answers_of(&self, seat: &Seat) -> Answers {
-        self.answers.borrow().get(&seat.unit.id).copied().unwrap_or_default()
+    fn rank(&self, seat: &Seat) -> Rank {
+        match seat.is_urgent() {
+            true if self.with_answers(seat, |it| it.is_answering()) => Rank::UrgentAndAnswering,
+            true => Rank::Urgent,
+            false => Rank::Ordinary,
+        }
     }
+
+    fn with_answers<T>(&self, seat: &Seat, work: impl FnOnce(&mut Answers) -> T) -> T {
+        work(self.answers.borrow_mut().entry(seat.unit.id).or_default())
+    }
+}
+
+/// The highest goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Ordinary,
+    Urgent,
+    UrgentAndAnswering,
 }
 
 /// A place in the queue, which is given up even if its task is ended.
@@ -135,7 +155,10 @@ pub struct Turn<'a> {
     line: &'a Line,
     seat: &'a Seat,
     connection: Option<Context>,
-    is_urgent: bool,
+    /// What it was when the turn began.
+    rank: Rank,
+    /// While this is set no request is given up early, because one that is sent again may actuate twice.
+    pub is_firm: bool,
 }
 
 impl Drop for Turn<'_> {
@@ -149,7 +172,7 @@ impl Drop for Turn<'_> {
 impl Turn<'_> {
     /// Decide what to write only after this, as it can take long.
     pub async fn connect(&mut self) -> Result<()> {
-        if self.update_answers(|it| it.doubted_until.take_if(|until| *until <= now())).is_some() {
+        if self.with_answers(|it| it.doubted_until.take_if(|until| *until <= now())).is_some() {
             // Opening the port again throws the late answers away.
             self.connection = None;
         }
@@ -171,18 +194,19 @@ impl Turn<'_> {
             Table::Discrete => Request::ReadDiscreteInputs(address, count),
         };
         let count = usize::from(count);
-        ensure!(!self.is_doubted(), DOUBTED);
-        let answer = self.call(request, count).await;
-        ensure!(!self.is_doubted(), DOUBTED);
-        match answer.with_context(|| format!("cannot read address {address}"))? {
+        let words = |response| match response {
             Response::ReadHoldingRegisters(words) | Response::ReadInputRegisters(words) if words.len() == count => {
-                Ok(words)
+                Some(words)
             }
             Response::ReadCoils(bits) | Response::ReadDiscreteInputs(bits) if bits.len() >= count => {
-                Ok(bits.into_iter().take(count).map(u16::from).collect())
+                Some(bits.into_iter().take(count).map(u16::from).collect())
             }
-            _ => self.give_up(),
-        }
+            _ => None,
+        };
+        self.check_doubt()?;
+        let answer = self.call(request, count, words).await;
+        self.check_doubt()?;
+        answer.with_context(|| format!("cannot read address {address}"))
     }
 
     /// With function 16, which SunSpec requires.
@@ -201,37 +225,42 @@ impl Turn<'_> {
     }
 
     async fn write(&mut self, request: Request<'_>, words: usize, echo: Response) -> Result<()> {
-        if self.call(request, words).await? == echo { Ok(()) } else { self.give_up() }
+        self.call(request, words, |response| (response == echo).then_some(())).await
     }
 
     /// When the unit was last heard.
     pub fn last_answer(&self) -> Duration {
-        self.line.answers_of(self.seat).last
+        self.with_answers(|it| it.last.unwrap_or_default())
     }
 
-    fn is_doubted(&self) -> bool {
-        self.line.answers_of(self.seat).doubted_until.is_some()
+    /// The longest that the unit has lately taken over a request.
+    pub fn slowest_answer(&self) -> Duration {
+        self.with_answers(|it| it.slowest[0].max(it.slowest[1]))
     }
 
-    fn update_answers<T>(&self, update: impl FnOnce(&mut Answers) -> T) -> T {
-        update(self.line.answers.borrow_mut().entry(self.seat.unit.id).or_default())
+    fn check_doubt(&self) -> Result<(), NoAnswer> {
+        self.with_answers(|it| it.doubted_until).map_or(Ok(()), |until| Err(NoAnswer::DoubtedUntil(until)))
     }
 
-    fn give_up<T>(&mut self) -> Result<T> {
-        self.connection = None;
-        // The true answer may be yet to come.
-        self.update_answers(|it| it.note_question(now()));
-        bail!(WRONG_ANSWER)
+    fn with_answers<T>(&self, work: impl FnOnce(&mut Answers) -> T) -> T {
+        self.line.with_answers(self.seat, work)
     }
 
-    /// The connection is put back only after a whole answer. So a failure, or a task that is ended here, closes it.
-    async fn call(&mut self, request: Request<'_>, words: usize) -> Result<Response> {
+    /// `accept` gives `None` for an answer that does not fit. The connection is put back only after one that does. So a
+    /// failure, or a task that is ended here, closes it.
+    async fn call<T>(
+        &mut self,
+        request: Request<'_>,
+        words: usize,
+        accept: impl FnOnce(Response) -> Option<T>,
+    ) -> Result<T> {
         let mut connection = self.connection.take().ok_or(NoAnswer::Other("the connection was lost"))?;
         connection.set_slave(Slave(self.seat.unit.id));
-        let (link, asked) = (&self.line.link, now());
-        self.update_answers(|it| it.note_question(asked));
+        let link = &self.line.link;
+        self.with_answers(|it| it.note_question(Shape::of(&request), now()));
         let answer = match self.await_answer(connection.call(request), link.time_for(17 + 2 * words as u32)).await? {
-            Ok(answer) => answer,
+            Ok(Ok(response)) => Ok(accept(response).ok_or(WRONG_ANSWER)?),
+            Ok(Err(exception)) => Err(exception),
             // When the device hangs up, the library gives whatever error this thread last had, so it is not shown.
             Err(tokio_modbus::Error::Transport(_)) => bail!(NoAnswer::Other("it hung up, or its answer was garbled")),
             Err(_) => bail!(WRONG_ANSWER),
@@ -244,18 +273,18 @@ impl Turn<'_> {
         if let Err(ExceptionCode::GatewayPathUnavailable | ExceptionCode::GatewayTargetDevice) = answer {
             bail!(NoAnswer::Other("the bridge in front of it gets no answer"));
         }
-        self.update_answers(|it| it.note_answer(asked, now(), matches!(link, Medium::Tcp(_))));
+        self.with_answers(|it| it.note_answer(now(), answer.is_err(), matches!(link, Medium::Tcp(_))));
         Ok(answer?)
     }
 
     async fn await_answer<T>(&self, answer: impl Future<Output = T>, on_the_wire: Duration) -> Result<T, NoAnswer> {
         let (mut answer, patience, sent) = (std::pin::pin!(answer), self.seat.unit.timeout, now() + on_the_wire);
-        let mut wait = on_the_wire + patience.min(self.line.answers_of(self.seat).overdue_after());
+        let mut wait = on_the_wire + patience.min(self.with_answers(|it| it.overdue_after()));
         loop {
             match timeout(wait, &mut answer).await {
                 Ok(answer) => return Ok(answer),
                 Err(_) if now() >= sent + patience => return Err(NoAnswer::Within(patience)),
-                Err(_) if self.holds_up_what_is_urgent() => {
+                Err(_) if self.must_give_way() => {
                     return Err(NoAnswer::Other("its answer was overdue, and an urgent write was waiting"));
                 }
                 Err(_) => wait = GLANCE,
@@ -263,8 +292,12 @@ impl Turn<'_> {
         }
     }
 
-    fn holds_up_what_is_urgent(&self) -> bool {
-        let is_own = !self.is_urgent && self.seat.is_urgent();
-        is_own || self.line.waiting.borrow().iter().any(|seat| seat.is_urgent())
+    /// An urgent turn gives way only to a unit that is answering. So a slow one that has been cut short once is not cut
+    /// short again by another like it.
+    fn must_give_way(&self) -> bool {
+        let is_ordinary = self.rank == Rank::Ordinary;
+        let least = if is_ordinary { Rank::Urgent } else { Rank::UrgentAndAnswering };
+        let is_waited_for = || self.line.waiting.borrow().iter().any(|seat| self.line.rank(seat) >= least);
+        !self.is_firm && (is_ordinary && self.seat.is_urgent() || is_waited_for())
     }
 }

@@ -17,6 +17,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 pub struct Output {
     /// The last two values that the device would not take, with when to try each again.
     refused: [Option<(Number, Duration)>; 2],
+    /// It has refused a value, and is to have its fail-safe before any other is tried.
+    is_falling_back: bool,
     /// The last value that it was read back holding.
     confirmed: Option<Number>,
     /// Since when it has been read back holding something else than it was sent.
@@ -41,15 +43,24 @@ impl Output {
             }
         }
         let may_try = |write: &Write| self.refusal_of(write.value_at(now)).is_none_or(|again| again <= now);
-        let lapse = lapse_of(&write);
-        [Some(write), lapse].into_iter().flatten().find(may_try)
+        let mut choices = [lapse_of(&write), Some(write)];
+        if !self.is_falling_back {
+            choices.reverse();
+        }
+        choices.into_iter().flatten().find(may_try)
+    }
+
+    /// The device needs nothing more for what `wanted` gave.
+    pub fn note_arrival(&mut self) {
+        self.is_falling_back = false;
     }
 
     pub fn note_tried(&mut self, write: &Write) {
         self.tried = Some(write.version);
     }
 
-    pub fn note_refused(&mut self, value: Number, now: Duration) {
+    pub fn note_refused(&mut self, write: &Write, value: Number, now: Duration) {
+        self.is_falling_back = write.failsafe().is_some_and(|failsafe| failsafe != value);
         let other = self.refused.into_iter().flatten().find(|&(refused, _)| refused != value);
         self.refused = [Some((value, now + AFTER_REFUSAL)), other];
     }
@@ -89,9 +100,10 @@ impl Output {
         if !self.has_long_differed(now) {
             return None;
         }
-        if self.confirmed.is_some_and(|older| shows(&older)) && Some(wanted) != write.failsafe() && write.hold.is_none()
+        // One that has moved to some value of its own has rounded this one, and keeps nothing older.
+        if self.confirmed.is_none_or(|older| shows(&older)) && Some(wanted) != write.failsafe() && write.hold.is_none()
         {
-            self.note_refused(wanted, now);
+            self.note_refused(write, wanted, now);
         }
         Some(Status::Unsupported("it acknowledges the value, but does not hold it".into()))
     }

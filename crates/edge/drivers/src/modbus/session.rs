@@ -8,7 +8,7 @@ use tokio::time::{sleep, timeout};
 
 use super::freshness::Freshness;
 use super::writer::Writer;
-use super::{Equipment, Line, Poll, Seat, Turn, is_unanswered};
+use super::{Equipment, Line, Poll, Seat, Turn, doubted_until, is_unanswered};
 use crate::ledger::MOST_FAILURES;
 use crate::{Status, now};
 
@@ -180,7 +180,7 @@ impl<E: Equipment> Session<E> {
             ledger.set_status(name, Status::Unreachable(reason.clone()));
         }
         let retry = self.retry.map_or(FIRST_RETRY, |last| (last * 2).min(LONGEST_RETRY));
-        (self.retry, self.next_poll) = (Some(retry), now() + retry);
+        (self.retry, self.next_poll) = (Some(retry), doubted_until(error).unwrap_or(now() + retry));
         sleep(FIRST_RETRY).await;
     }
 

@@ -59,8 +59,11 @@ impl Writer {
         for name in names {
             let Some(write) = self.wanted(equipment, &name) else { continue };
             let value = write.value_at(now());
+            turn.is_firm = write.hold.is_some();
             let outcome = equipment.write(turn, &write).await;
+            turn.is_firm = false;
             if matches!(outcome, Ok(false)) {
+                self.output(&name).note_arrival();
                 self.note_arrival(&name, &write);
                 continue;
             }
@@ -68,7 +71,7 @@ impl Writer {
             match outcome.as_ref().err().and_then(refusal) {
                 Some(ExceptionCode::ServerDeviceBusy) => self.note_busy(&name)?,
                 Some(code) => {
-                    self.output(&name).note_refused(value, now());
+                    self.output(&name).note_refused(&write, value, now());
                     self.give_up(&name, Status::Unsupported(format!("it refused the write: {code}")));
                     self.last_served = Some(name);
                 }

@@ -11,7 +11,7 @@ use tokio_modbus::ExceptionCode;
 
 use super::layout::{Field, Layout};
 use super::models::Block;
-use super::timer::Timer;
+use super::timer::{Pace, Timer};
 use crate::Write;
 use crate::modbus::refusal;
 
@@ -128,8 +128,8 @@ impl Control {
         self.memory.last_written.is_some_and(is_leased)
     }
 
-    pub fn next_request(&mut self, write: &Write, now: Duration) -> Option<Request> {
-        let target = self.target(write, now);
+    pub fn next_request(&mut self, write: &Write, slowest_answer: Duration, now: Duration) -> Option<Request> {
+        let target = self.target(write, Pace { slowest_answer, is_busy: now < self.memory.busy_until }, now);
         let request = self.whole(target).or_else(|| self.single_point(target, now));
         if request.is_none() {
             self.memory.next_step = 0;
@@ -167,13 +167,13 @@ impl Control {
         false
     }
 
-    fn target(&self, write: &Write, now: Duration) -> Target {
+    fn target(&self, write: &Write, pace: Pace, now: Duration) -> Target {
         let (asked, scale) = (write.value_at(now), &self.layout.scale);
         let value = scale.to_steps(asked);
         let failsafe = write.failsafe().map_or(value, |failsafe| scale.to_steps(failsafe));
         let lease = write.deadline().filter(|_| value != failsafe);
         let left = lease.unwrap_or_default().saturating_sub(now);
-        let timer_s = self.timer.seconds(left, self.layout.reversion.is_some(), now < self.memory.busy_until);
+        let timer_s = self.timer.seconds(left, self.layout.reversion.is_some(), pace);
         Target { asked, value, failsafe, lease, timer_s }
     }
 

@@ -154,7 +154,7 @@ impl Equipment for Inverter {
     async fn write(&mut self, turn: &mut Turn<'_>, write: &Write) -> Result<bool> {
         let control = if &*write.output == LIMIT { &mut self.limit } else { &mut self.reactive };
         let (Ok(control), now) = (control, now()) else { return Ok(false) };
-        let Some(request) = control.next_request(write, now) else { return Ok(false) };
+        let Some(request) = control.next_request(write, turn.slowest_answer(), now) else { return Ok(false) };
         match turn.write_registers(request.address, &request.words).await {
             Ok(()) => control.acknowledged(request, now),
             Err(error) if control.failed(&request, &error, now) => {}

@@ -3,27 +3,35 @@
 use std::time::Duration;
 
 /// The timer of a device that has lately been too busy for a write. No lease asks for more.
-const WHILE_BUSY_S: u16 = 3;
+const WHILE_BUSY_S: u64 = 3;
+/// Two thirds of a timer must outlast a round of requests, which is three for each of two outputs at worst.
+const REQUESTS_IN_A_TIMER: u32 = 9;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Timer {
     Fixed(u16),
-    /// `least_s` leaves time to start it again on a device that takes few writes.
-    FollowsLease {
-        least_s: u16,
-    },
+    FollowsLease { write_gap: Duration },
+}
+
+/// How quickly a device has lately taken requests.
+#[derive(Clone, Copy, Default)]
+pub struct Pace {
+    pub slowest_answer: Duration,
+    pub is_busy: bool,
 }
 
 impl Timer {
     /// For a lease that has so long `left`. A timer that leads to the fail-safe may as well end before the lease. One
-    /// that leads to full power must not.
-    pub fn seconds(self, left: Duration, leads_to_failsafe: bool, is_busy: bool) -> u16 {
-        let least_s = match self {
+    /// that leads to full power must not. Either must leave a slow device time to start it again.
+    pub fn seconds(self, left: Duration, leads_to_failsafe: bool, pace: Pace) -> u16 {
+        let write_gap = match self {
             Timer::Fixed(seconds) => return seconds,
-            Timer::FollowsLease { least_s } => least_s,
+            Timer::FollowsLease { write_gap } => write_gap,
         };
-        let following = left.as_secs() + u64::from(!leads_to_failsafe && left.subsec_nanos() > 0);
-        least_s.max(if is_busy { WHILE_BUSY_S } else { following.min(WHILE_BUSY_S.into()) as u16 })
+        let rounded_up = |time: Duration| time.as_secs() + u64::from(time.subsec_nanos() > 0);
+        let following = if leads_to_failsafe { left.as_secs() } else { rounded_up(left) };
+        let wanted = if pace.is_busy { WHILE_BUSY_S } else { following.min(WHILE_BUSY_S) };
+        wanted.max(rounded_up(write_gap.max(pace.slowest_answer) * REQUESTS_IN_A_TIMER)).clamp(1, 3_600) as u16
     }
 }
 
@@ -31,11 +39,19 @@ impl Timer {
 mod tests {
     use super::*;
 
+    fn seconds(left_ms: u64, answer_ms: u64) -> [u16; 2] {
+        let pace = Pace { slowest_answer: Duration::from_millis(answer_ms), is_busy: false };
+        let timer = Timer::FollowsLease { write_gap: Duration::ZERO };
+        [true, false].map(|leads_to_failsafe| timer.seconds(Duration::from_millis(left_ms), leads_to_failsafe, pace))
+    }
+
     #[test]
     fn it_ends_in_the_last_second_of_the_lease_if_it_leads_to_the_failsafe_and_otherwise_in_the_next() {
-        let timer = Timer::FollowsLease { least_s: 1 };
-        let seconds =
-            |left_ms| [true, false].map(|is_safe| timer.seconds(Duration::from_millis(left_ms), is_safe, false));
-        assert_eq!([300, 1_000, 1_700, 2_000].map(seconds), [[1, 1], [1, 1], [1, 2], [2, 2]]);
+        assert_eq!([300, 1_000, 1_700, 2_000].map(|left_ms| seconds(left_ms, 5)), [[1, 1], [1, 1], [1, 2], [2, 2]]);
+    }
+
+    #[test]
+    fn it_leaves_a_device_that_answers_slowly_time_to_start_it_again() {
+        assert_eq!(seconds(700, 400), [4, 4]);
     }
 }

@@ -69,6 +69,7 @@ fn equipment_that_is_removed_or_given_another_address_is_left_at_its_failsafe() 
         let ((device, mut gateway, (register, failsafe)), other) = (limited(kind, ""), Device::over_tcp());
         gateway.reconfigure(&if is_replaced { entry(&other, "a", "") } else { String::new() });
         device.await_value(register, failsafe);
+        until(|| device.state().connections == 0);
         if is_replaced {
             other.await_value(register, 4 * kw);
         }
@@ -121,11 +122,11 @@ fn an_inverter_that_answers_before_it_knows_its_rating_is_written_once_it_does()
 #[test]
 fn the_reversion_timer_follows_the_lease() {
     let (device, gateway, _) = limited(KINDS[1], "");
+    let mut kw = [2.0, 3.0].into_iter().cycle();
     until(|| {
-        gateway.drivers.write(rule("a", "limit", 3.0, Duration::from_millis(1_990)));
-        device.get(PERCENT) == 60
+        gateway.drivers.write(rule("a", "limit", kw.next().unwrap(), Duration::from_millis(1_990)));
+        device.get(TIMER) == 2
     });
-    assert!((1..=2).contains(&device.get(TIMER)), "{}", device.get(TIMER));
 }
 
 #[test]
@@ -134,4 +135,24 @@ fn a_socket_that_cannot_be_made_keeps_no_other_equipment_from_its_failsafe() {
     let gateway = Gateway::start(&format!("socket = '/dev/null/s'\n{}", device.sunspec("a", "")));
     gateway.drivers.write(lapse("a"));
     device.await_value(PERCENT, 30);
+}
+
+#[test]
+fn a_slow_device_that_refuses_a_value_gets_its_failsafe_before_the_next_try() {
+    for kind @ (.., kw) in KINDS {
+        let (device, gateway, (register, failsafe)) = limited(kind, "write_gap_ms = 1000");
+        device.state().refused = Some(kw);
+        gateway.drivers.write(rule("a", "limit", 1.0, LONG));
+        device.await_value(register, failsafe);
+    }
+}
+
+#[test]
+fn a_device_that_ignores_its_first_value_gets_its_failsafe() {
+    let device = Device::over_tcp();
+    device.set(LIMIT, 40);
+    device.state().ignored = Some(10);
+    let gateway = Gateway::start(&device.mapped("a", ""));
+    gateway.drivers.write(rule("a", "limit", 1.0, LONG));
+    device.await_value(LIMIT, 15);
 }

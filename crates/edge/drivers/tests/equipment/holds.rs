@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use poletop_drivers::{Write, now};
 
-use crate::rig::{Gateway, LONG, command, name};
+use crate::rig::{Gateway, LONG, command, lapse, name, until};
 use crate::scripted::*;
 
 /// Polls enough for a device to be put right. Each gives two samples.
@@ -55,4 +55,17 @@ fn each_command_is_sent_once_though_it_equals_the_last() {
     gateway.reconfigure(&device.mapped("a", "timeout_ms = 2000"));
     gateway.await_more("a", A_WHILE);
     assert_eq!([device.written(CLOSE), device.written(PULSE)], [[1, 1]; 2]);
+}
+
+#[test]
+fn a_slow_command_is_not_given_up_for_a_failsafe_and_sent_again() {
+    let device = Device::over_tcp();
+    device.state().write_time = Duration::from_millis(600);
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+    gateway.drivers.write(command("a", "pulse", 1.0, LONG, false));
+    until(|| device.get(PULSE) == 1);
+    gateway.drivers.write(lapse("a"));
+    device.await_value(LIMIT, 15);
+    gateway.await_status("a pulse", "written");
+    assert_eq!(device.written(PULSE), [1]);
 }

@@ -52,6 +52,9 @@ pub struct State {
     /// A value that is refused, and one that is acknowledged and not taken.
     pub refused: Option<u16>,
     pub ignored: Option<u16>,
+    /// Over TCP: how long the answer to a write takes, and how many connections are open.
+    pub write_time: Duration,
+    pub connections: usize,
     /// The next read of this register is answered so late.
     pub late: Option<(u16, Duration)>,
 }
@@ -111,7 +114,13 @@ impl Device {
         let listener = TcpListener::bind("127.0.0.1:0").unwrap();
         let device = Device::new(format!("address = '{}'", listener.local_addr().unwrap()), None);
         let state = device.state.clone();
-        std::thread::spawn(move || listener.incoming().flatten().for_each(|stream| drop(serve_tcp(stream, &state))));
+        std::thread::spawn(move || {
+            for stream in listener.incoming().flatten() {
+                state.lock().unwrap().connections += 1;
+                let _ = serve_tcp(stream, &state);
+                state.lock().unwrap().connections -= 1;
+            }
+        });
         device
     }
 
@@ -165,6 +174,8 @@ fn serve_tcp(mut stream: TcpStream, state: &Mutex<State>) -> io::Result<()> {
         let mut request = vec![0; header[5].into()];
         stream.read_exact(&mut request)?;
         let Some(answer) = state.lock().unwrap().answer(&request) else { continue };
+        let time = if request[1] == 3 { Duration::ZERO } else { state.lock().unwrap().write_time };
+        std::thread::sleep(time);
         header[5] = answer.len() as u8;
         stream.write_all(&[&header, &answer[..]].concat())?;
     }

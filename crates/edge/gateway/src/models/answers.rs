@@ -13,6 +13,7 @@ use crate::{Action, Instant, Saved, Source, Write};
 
 const NEVER_TWICE: &str = "a value that is in force is not written again";
 const NOTHING_OUTLIVES: &str = "no computed value outlives its readings";
+const HOLD: OutputKind = OutputKind::Hold { reads_optional: false };
 const SECONDS: i64 = 3;
 const MOST_WRITES: u64 = 4;
 
@@ -86,13 +87,13 @@ impl Model for Answers {
             state.deploy(kind);
             Printed(state)
         };
-        [leased(0), Some(OutputKind::Hold)].map(start).into()
+        [leased(0), Some(HOLD)].map(start).into()
     }
 
     fn actions(&self, Printed(state): &Self::State, steps: &mut Vec<Step>) {
         steps.extend((state.second < SECONDS).then_some(Step::Tick));
         if state.plans.len() < 2 {
-            steps.extend([leased(0), leased(1), Some(OutputKind::Hold), None].map(Step::Deploy));
+            steps.extend([leased(0), leased(1), Some(HOLD), None].map(Step::Deploy));
         }
         for revision in (1..).zip(&state.plans).filter(|(_, kind)| kind.is_some()).map(|(revision, _)| revision) {
             for value in [None, Some(1), Some(2)] {
@@ -121,7 +122,7 @@ impl Model for Answers {
                 if state.outputs.admit(0, &grant, now) || self.0 == Some(Flaw::ObeysWhatIsNotAdmitted) {
                     state.outputs.obey(0, &kind, &value.map_or(Command::Failsafe, Command::Set), &grant, &mut out);
                     // Leaving a held value as it is is also an answer, and has its time like any other.
-                    allowed = Some(expires).filter(|_| value.is_some() || kind == OutputKind::Hold);
+                    allowed = Some(expires).filter(|_| value.is_some() || kind == HOLD);
                 }
             }
         }

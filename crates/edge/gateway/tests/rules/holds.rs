@@ -4,19 +4,29 @@ use poletop_gateway::Source::Rule;
 use poletop_plan::{Command, OutputKind};
 use poletop_protocol::timing::{LEASE, TICK};
 
-use crate::host::{Plan, output};
+use crate::host::{Plan, output, revocation};
 use crate::rig::{Answer, Rig, START, ms, set};
 
+type Happening = fn(&mut Rig);
+
 fn with_tap(revision: u64) -> Plan {
-    Plan::new(revision, [output("tap", OutputKind::Hold)])
+    Plan::new(revision, [output("tap", OutputKind::Hold { reads_optional: false })])
+}
+
+fn with_optional_input() -> Plan {
+    Plan::new(1, [output("tap", OutputKind::Hold { reads_optional: true })])
 }
 
 /// The rules have asked for 3, and it has been written.
-fn asked() -> Rig {
-    let mut rig = Rig::new(with_tap(1));
+fn asked_under(plan: Plan) -> Rig {
+    let mut rig = Rig::new(plan);
     answer(&mut rig, [set(3.0)]);
     assert_eq!(rig.written(), [(3.0, Rule)]);
     rig
+}
+
+fn asked() -> Rig {
+    asked_under(with_tap(1))
 }
 
 /// On readings that are younger than all that has happened.
@@ -31,14 +41,17 @@ fn may_be_in_force(rig: &Rig) -> bool {
 
 #[test]
 fn missing_data_silence_and_a_new_revision_end_no_command() {
-    let troubles: [fn(&mut Rig); 4] = [
+    let troubles: [Happening; 4] = [
         |rig| answer(rig, [Command::Failsafe]),
-        |rig| answer(rig, Answer { missing: 1, ..[Command::Hold].into() }),
+        |rig| {
+            rig.wait(LEASE);
+            answer(rig, Answer { missing: 1, ..[Command::Hold].into() });
+        },
         |_| {},
         |rig| rig.deploy(with_tap(2)),
     ];
     for trouble in troubles {
-        let mut rig = asked();
+        let mut rig = asked_under(with_optional_input());
         trouble(&mut rig);
         rig.wait(LEASE * 2);
         answer(&mut rig, [set(3.0)]);
@@ -64,17 +77,58 @@ fn a_command_begins_or_ends_only_on_readings_that_are_younger_than_the_last_chan
 
 #[test]
 fn after_a_start_or_a_deploy_that_restores_the_output_the_device_decides() {
-    let breaks: [fn(&mut Rig); 2] = [
+    let breaks: [Happening; 2] = [
         |rig| rig.restart(rig.disk.clone()),
         |rig| [Plan::new(2, []), with_tap(3)].into_iter().for_each(|plan| rig.deploy(plan)),
     ];
-    for (interrupt, missing) in breaks.into_iter().flat_map(|it| [(it, 0), (it, 1)]) {
+    for interrupt in breaks {
         let mut rig = asked();
         interrupt(&mut rig);
         rig.wait(START);
-        // Only an answer that lacks nothing shows that the command from before has ended.
-        answer(&mut rig, Answer { missing, ..[Command::Hold].into() });
+        // A timer that the command rests on has started again too.
+        answer(&mut rig, [Command::Hold]);
         answer(&mut rig, [set(3.0)]);
-        assert_eq!((rig.written(), may_be_in_force(&rig)), (vec![(3.0, Rule)], missing > 0));
+        assert_eq!((rig.written(), may_be_in_force(&rig)), (vec![(3.0, Rule)], true));
+    }
+}
+
+#[test]
+fn if_a_fault_may_have_ended_a_command_the_device_decides_on_the_same_value() {
+    let faults: [(Plan, Happening); 3] = [
+        (with_tap(1), |rig| rig.wait(LEASE)),
+        (with_tap(1), |rig| answer(rig, [Command::Failsafe])),
+        (with_optional_input(), |_| {}),
+    ];
+    for ((plan, fault), value) in faults.into_iter().flat_map(|it| [(it.clone(), 3.0), (it, 4.0)]) {
+        let mut rig = asked_under(plan);
+        fault(&mut rig);
+        answer(&mut rig, [Command::Hold]);
+        answer(&mut rig, [set(value)]);
+        assert_eq!((rig.written(), may_be_in_force(&rig)), (vec![(value, Rule)], value == 3.0));
+    }
+}
+
+#[test]
+fn a_dead_gateway_keeps_no_command_from_ending_unless_the_output_reads_an_optional_input() {
+    let mut rig = asked();
+    // An answer that lacks a gateway is believed only once the whole one is old.
+    rig.wait(LEASE);
+    for command in [Command::Hold, set(3.0)] {
+        answer(&mut rig, Answer { missing: 1, ..[command].into() });
+    }
+    assert_eq!(rig.written(), [(3.0, Rule)]);
+}
+
+#[test]
+fn the_driver_is_told_at_once_when_a_command_is_given_no_more() {
+    let endings: [Happening; 3] = [
+        |rig| answer(rig, [Command::Hold]),
+        |rig| rig.deploy(Plan::new(2, [])),
+        |rig| rig.deploy(Plan { revocations: vec![revocation("first")], ..with_tap(2) }),
+    ];
+    for end in endings {
+        let mut rig = asked();
+        end(&mut rig);
+        assert!(rig.gateway.in_force().all(|write| write.is_left_alone(rig.now)));
     }
 }

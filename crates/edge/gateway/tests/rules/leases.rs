@@ -189,7 +189,7 @@ fn a_dropped_output_is_no_longer_tallied() {
 
 #[test]
 fn an_output_that_is_declared_hold_is_written_when_the_rules_ask_and_otherwise_left() {
-    let mut rig = Rig::new(Plan::new(1, [output("tap", OutputKind::Hold)]));
+    let mut rig = Rig::new(Plan::new(1, [output("tap", OutputKind::Hold { reads_optional: false })]));
     assert!(rig.writes.is_empty());
     for (host, command) in [(0, set(3.0)), (1, set(3.0)), (0, Command::Hold), (0, Command::Failsafe)] {
         rig.answer(host, [command]);
@@ -204,7 +204,7 @@ fn an_output_that_is_declared_hold_is_written_when_the_rules_ask_and_otherwise_l
 
 #[test]
 fn a_held_value_gets_no_more_time_than_a_lease_once_its_output_has_a_failsafe() {
-    let mut rig = Rig::new(Plan::new(1, [output("tap", OutputKind::Hold)]));
+    let mut rig = Rig::new(Plan::new(1, [output("tap", OutputKind::Hold { reads_optional: false })]));
     rig.answer(0, [set(3.0)]);
     let ends = rig.now + LEASE;
     rig.deploy(Plan::new(2, [leased("tap", 0.0)]));
