@@ -6,7 +6,7 @@
 
 **Cause.** The list was only in memory, began empty, and was replaced by that of whichever keeper answered last, even one that was behind.
 
-**Fix.** The list only grows, and is on disk. The historian asks the keepers before it opens its port. With no list it admits nobody until a keeper that has a leader has given it one.
+**Fix.** The list is on disk. The leader's replaces it, and any other keeper can only add to it. The historian asks the keepers before it opens its port. With no list it admits nobody until the leader has given it one.
 
 **Cost.** With no leader a start takes 4 s longer. A historian with a new folder shows nobody anything until it has heard from the keepers.
 

@@ -1,9 +1,9 @@
-//! The operators who are revoked. That is for good, so the list only grows, and it outlasts a restart.
+//! The operators who are revoked. The list outlasts a restart, and only the keepers' leader can shorten it.
 
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 
-use poletop_operator::Status;
+use poletop_operator::{Role, Status};
 
 use crate::lock;
 use crate::store::Store;
@@ -20,12 +20,14 @@ impl Revoked {
         Revoked(Mutex::new(store.recall(FILE)))
     }
 
-    /// A keeper with no leader may know of only some, so it can add to the list but not begin it.
+    /// A keeper that does not lead may know of only some, so it can add to the list but not begin it. It may also be a thief's, so
+    /// the leader's list replaces what it has added.
     pub fn learn(&self, store: &Store, status: &Status) {
         let mut names = lock(&self.0);
-        if names.is_some() || status.leader.is_some() {
-            names.get_or_insert_default().extend(status.revoked_operators.iter().cloned());
+        if status.role == Role::Leader {
+            *names = Some(BTreeSet::new());
         }
+        names.iter_mut().for_each(|names| names.extend(status.revoked_operators.iter().cloned()));
         if store.recall::<Names>(FILE) != *names
             && let Err(error) = store.remember(FILE, &*names)
         {

@@ -2,7 +2,7 @@
 
 use poletop_compiler::explain::{LinkModel, Report};
 use poletop_compiler::{Options, compile};
-use poletop_keeper::{Deployed, ProgramText, Snapshot};
+use poletop_keeper::{Deployed, ProgramText, Snapshot, check_central_run};
 use poletop_language::Diagnostics;
 
 use crate::Error;
@@ -37,7 +37,9 @@ fn try_out(snapshot: &Snapshot, draft: &Draft) -> Result<(Diagnostics, Option<Re
     if !draft.plan {
         return Ok((warnings, None));
     }
-    let plan = compile(&program, &snapshot.grid_for(&program)?, &Options::default())?;
+    let grid = snapshot.grid_for(&program)?;
+    let plan = compile(&program, &grid, &Options::default())?;
+    check_central_run(&program, &grid)?;
     let report = Report::new(&program, &plan, draft.site.as_deref(), LinkModel::STANDARD)?;
     warnings.0.extend(plan.warnings.0);
     Ok((warnings, Some(report)))

@@ -39,7 +39,7 @@ use std::time::Duration;
 pub use change::{Change, ProgramText, Request, spell};
 pub use driver::{Action, Answer, Config, Seal, Signer, Ticket, Unavailable};
 pub use drivers::cannot_write;
-pub use job::{Compiled, Job, Transfer, Work};
+pub use job::{Compiled, Job, Transfer, Work, check_central_run};
 pub use ledger::{DroppedOutput, FactRow, HISTORY_RECORDS, Record, Snapshot};
 pub use poletop_compiler::Planner;
 use poletop_controller::Instant;

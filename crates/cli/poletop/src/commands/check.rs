@@ -45,7 +45,9 @@ impl Check {
         let program = poletop_language::load(&self.program)?;
         warnings.0.extend(program.warnings.0.iter().cloned());
         if let Some(folder) = &self.grid {
-            let plan = compile(&program, &Grid::load(folder)?, &Options::default())?;
+            let grid = Grid::load(folder)?;
+            let plan = compile(&program, &grid, &Options::default())?;
+            poletop_operator::check_central_run(&program, &grid)?;
             if !self.insist && !plan.unfit.is_empty() {
                 return Err(plan.unfit);
             }

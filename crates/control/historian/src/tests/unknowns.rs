@@ -53,9 +53,9 @@ fn a_report_counts_the_customers_that_have_no_record() {
 
 #[test]
 fn a_revocation_is_remembered_and_until_the_leader_is_heard_nobody_is_admitted() {
-    let status = |leader: Option<&str>, revoked: &[&str]| -> Status {
+    let status = |role: Role, revoked: &[&str]| -> Status {
         let status = serde_json::json!({
-            "name": "s1a", "role": Role::Follower, "leader": leader, "revision": 1, "keepers": [], "revoked": [],
+            "name": "s1a", "role": role, "revision": 1, "keepers": [], "revoked": [],
             "revoked_operators": revoked, "alarms": [],
         });
         serde_json::from_value(status).unwrap()
@@ -66,9 +66,11 @@ fn a_revocation_is_remembered_and_until_the_leader_is_heard_nobody_is_admitted()
         Revoked::recall(&store).learn(&store, &news);
         ["ann", "bob"].map(|name| Revoked::recall(&store).bars(name).is_none())
     };
-    assert_eq!(admitted_after_restart(status(None, &[])), [false, false]);
-    assert_eq!(admitted_after_restart(status(Some("s1b"), &["bob"])), [true, false]);
-    assert_eq!(admitted_after_restart(status(None, &[])), [true, false], "a keeper that is behind takes nothing back");
+    assert_eq!(admitted_after_restart(status(Role::Electing, &[])), [false, false]);
+    assert_eq!(admitted_after_restart(status(Role::Leader, &["bob"])), [true, false]);
+    assert_eq!(admitted_after_restart(status(Role::Electing, &[])), [true, false], "a keeper that is behind takes nothing back");
+    assert_eq!(admitted_after_restart(status(Role::Electing, &["ann"])), [false, false]);
+    assert_eq!(admitted_after_restart(status(Role::Leader, &["bob"])), [true, false], "a thief's word does not last");
 }
 
 #[test]

@@ -11,8 +11,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_compiler::{Options, Plan, Planner};
-use poletop_language::{Diagnostic, Diagnostics, Grid, Program};
+use poletop_language::{Diagnostic, Diagnostics, Grid, Model, Program};
 use poletop_plan::{Contact, Revision, SealedSlice, Slice};
+use poletop_reference::Reference;
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -186,7 +187,13 @@ impl Job {
             [edit] if !edit.changes_the_plan() => {}
             _ => {
                 let (program, grid, options) = to_compile(&content)?;
-                let plan = planner.plan(&program, &grid, &options)?;
+                // A rollback may be what an emergency calls for.
+                let is_new = edits.iter().any(|edit| edit.is_deploy() && !matches!(edit, Edit::Restore(_)));
+                let (plan, central_run) = rayon::join(
+                    || planner.plan(&program, &grid, &options),
+                    || if is_new { check_central_run(&program, &grid) } else { Ok(()) },
+                );
+                let plan = plan.and_then(|plan| central_run.map(|()| plan))?;
                 product.lineage = LineageChange::between(&content.lineage, &plan.lineage);
                 let sealed = self.seal_all(&plan.slices, &content);
                 // What is saved already must be planned, and shutting a thief out must never be refused for this.
@@ -226,6 +233,14 @@ impl Job {
         };
         slices.par_iter().map(seal).collect::<Vec<_>>().into()
     }
+}
+
+/// The inspector and the historian run the reference, which can find too large what the compiler plans well: it pairs
+/// the rows that the compiler sorts. With such a program in force, nobody could see the grid.
+pub fn check_central_run(program: &Program, grid: &Grid) -> Result<(), Diagnostics> {
+    let why = "the boards could run this, but `watch`, `why` and the alarms could not, since they run it in one place";
+    let explain = |errors: Diagnostics| Diagnostics(errors.0.into_iter().map(|error| error.help(why)).collect());
+    Reference::prepare(program, &Model::bind(program, grid)?).map(drop).map_err(explain)
 }
 
 /// A slice that cannot be delivered would also keep every later change from its site.
