@@ -20,6 +20,9 @@ pub struct Alarm {
     #[serde(flatten)]
     pub condition: Condition,
     pub raised_ms: i64,
+    /// Earlier than that, if it was raised again while it was still active.
+    #[serde(default)]
+    pub active_since_ms: i64,
     /// More than 1 if it has gone and come back before anybody acknowledged it.
     pub times: u32,
     pub cleared_ms: Option<i64>,

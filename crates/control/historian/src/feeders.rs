@@ -82,7 +82,7 @@ pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Fig
             }
         }
     }
-    for (input, id) in unread(deployed, devices) {
+    for (input, id, _) in readings(deployed, devices).into_iter().filter(|&(.., is_read)| !is_read) {
         feeders.entry(feeder(deployed.place(deployed.table_of(input), id))).or_default().missing_readings += 1;
     }
     for figures in feeders.values_mut() {
@@ -92,12 +92,12 @@ pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Fig
     feeders
 }
 
-/// The readings that are missing, by input and device.
-pub fn unread<'a>(deployed: &'a Deployed, devices: &'a Devices) -> Vec<(&'a str, &'a str)> {
+/// Each input with each of its devices, and whether that was read.
+pub fn readings<'a>(deployed: &'a Deployed, devices: &'a Devices) -> Vec<(&'a str, &'a str, bool)> {
     let of_input = |table: &'a Table| {
         let read = FxHashSet::from_iter(rows(deployed, table).map(|(id, ..)| id));
         let all = deployed.places(deployed.table_of(&table.name));
-        all.filter(move |(id, _)| !read.contains(id)).map(|(id, _)| (table.name.as_str(), id))
+        all.map(move |(id, _)| (table.name.as_str(), id, read.contains(id)))
     };
     devices.readings.iter().flat_map(of_input).collect()
 }

@@ -105,9 +105,9 @@ fn look(
     Ok(feeders)
 }
 
-/// If the file cannot be written, a restart takes each reading for newly lost, which clears no alarm.
+/// A full disk must not stop the alarms. An older file makes a loss seem newer after a restart, which clears none.
 fn note_unread(shared: &Shared, unread: &mut Unread, deployed: &Deployed, devices: &Devices) {
-    let next = unread.then(now_ms(), feeders::unread(deployed, devices));
+    let next = unread.then(now_ms(), feeders::readings(deployed, devices));
     if next != *unread {
         shared.store.remember(Unread::FILE, &next).ok();
         *unread = next;

@@ -332,6 +332,8 @@ fn clients_leave_a_keeper_that_is_cut_off_and_with_no_other_its_answers_say_so()
 
     (0..3).filter(|&at| NAMES[at] != leader).for_each(|at| cluster.stop(at));
     assert!(watched().not_current.is_some_and(|why| why.contains("may lack the newest")));
+    assert_eq!(watcher.program_at(1).unwrap().name, "curtail.rules", "the historian needs it with no leader too");
+    assert!(watcher.model().is_ok() && watcher.deploys().is_ok());
 }
 
 fn is_sound(client: &Client) -> bool {

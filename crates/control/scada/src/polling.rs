@@ -13,8 +13,9 @@ use crate::Station;
 use crate::image::Sample;
 use crate::points::{Kind, Point, PointId, Points};
 
-/// Of the points in one question, so that their keys fit in a URL.
+/// Of one question. Its keys go in a URL, where each byte may take three.
 const MOST_POINTS: usize = 400;
+const MOST_KEY_BYTES: usize = 16_000;
 const LOOK_FOR_MASTERS_EVERY: Duration = Duration::from_millis(100);
 
 pub struct Query {
@@ -27,9 +28,16 @@ type Found = Vec<(PointId, Result<Sample, String>)>;
 pub fn queries(points: &Points) -> Vec<Query> {
     let mut queries = Vec::new();
     for (relation, ids) in (0..points.all.len()).into_group_map_by(|&id| &points.all[id].relation) {
-        queries.extend(ids.chunks(MOST_POINTS).map(|ids| Query { relation: relation.clone(), points: ids.to_vec() }));
+        let longest = ids.iter().map(|&id| key_bytes(&points.all[id])).max().unwrap_or(1);
+        let chunks = ids.chunks((MOST_KEY_BYTES / longest).clamp(1, MOST_POINTS));
+        queries.extend(chunks.map(|ids| Query { relation: relation.clone(), points: ids.to_vec() }));
     }
     queries
+}
+
+/// With quotes and commas, and with the `_` of a command's own column.
+fn key_bytes(point: &Point) -> usize {
+    point.key.iter().chain(point.row.values()).map(|cell| cell.len() + 3).sum::<usize>() + 4
 }
 
 /// Each query has a thread, so that one that waits for a dead pole delays no other.

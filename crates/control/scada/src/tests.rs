@@ -89,6 +89,16 @@ fn polling_goes_on_for_as_long_as_a_master_is_connected_and_for_a_minute_after()
 }
 
 #[test]
+fn points_with_long_keys_are_spread_over_more_questions() {
+    let questions = |note: &str| {
+        let toggle = |at| format!("[[toggle]]\nname = 't'\nfact = 'f'\nrow = {{ note = '{note}' }}\nmodbus = {at}\n");
+        let file = "modbus = { listen = '127.0.0.1:0' }\n".to_owned() + &(0..400).map(toggle).collect::<String>();
+        polling::queries(&Points::parse(&file).unwrap()).len()
+    };
+    assert_eq!([questions("x"), questions(&"x".repeat(93))], [1, 3]);
+}
+
+#[test]
 fn a_mistake_in_the_file_is_named() {
     for (right, wrong, complaint) in [
         ("ioa = 1002", "ioa = 1001", "the same `ioa` as `f1 highest voltage`"),

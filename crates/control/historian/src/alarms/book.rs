@@ -3,7 +3,7 @@
 //! An alarm is listed from when it is raised until it has both cleared and been acknowledged, in either order. So one
 //! that came and went in the night is still there in the morning.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::{File, OpenOptions};
 use std::io::{BufRead, BufReader, Write};
 use std::path::Path;
@@ -28,6 +28,9 @@ pub struct Book {
     listed: BTreeMap<Key, Alarm>,
     /// Conditions that have not yet lasted long enough: when each was first seen, and when it will have.
     pending: BTreeMap<Key, (i64, i64)>,
+    /// Alarms that are active only because a reading is lost. If one is seen while that is so, it has another cause, and
+    /// is raised again.
+    held: BTreeSet<Key>,
     last_id: u64,
     recent: VecDeque<Event>,
 }
@@ -37,8 +40,8 @@ impl Book {
         let log = OpenOptions::new().create(true).read(true).append(true).open(path)?;
         path.parent().filter(|it| it.is_dir()).map(|folder| File::open(folder)?.sync_all()).transpose()?;
         let (mut lines, mut line) = (BufReader::new(log.try_clone()?), Vec::new());
-        let (length, unwritten, listed, pending, last_id, recent) = Default::default();
-        let mut book = Book { log, length, unwritten, listed, pending, last_id, recent };
+        let (length, unwritten, listed, pending, held, last_id, recent) = Default::default();
+        let mut book = Book { log, length, unwritten, listed, pending, held, last_id, recent };
         // A last line with no end was being written at a crash, and nobody was told that it was saved.
         while lines.read_until(b'\n', &mut line)? > 0 && line.ends_with(b"\n") {
             match serde_json::from_slice(&line) {
@@ -65,6 +68,11 @@ impl Book {
         for (key, alarm) in self.listed.iter_mut().filter(|(_, alarm)| alarm.cleared_ms.is_none()) {
             let is_present = present.contains_key(key);
             alarm.is_unseen = !is_present && findings.is_unknown(alarm);
+            if alarm.is_unseen && findings.has_lost_a_reading(alarm) {
+                self.held.insert(key.clone());
+            } else if self.held.contains(key) && !findings.is_unknown(alarm) {
+                self.held.remove(key);
+            }
             events.extend(
                 (!is_present && !alarm.is_unseen).then(|| event(Happening::Cleared, alarm.id, &alarm.condition)),
             );
@@ -73,7 +81,7 @@ impl Book {
         for (&key, (condition, lasting_ms)) in &present {
             let listed = self.listed.get_mut(key);
             let id = listed.as_ref().map(|alarm| alarm.id);
-            if let Some(active) = listed.filter(|alarm| alarm.cleared_ms.is_none()) {
+            if let Some(active) = listed.filter(|alarm| alarm.cleared_ms.is_none() && !self.held.contains(key)) {
                 // One that has grown worse must be looked at again.
                 if condition.priority < active.condition.priority {
                     events.push(event(Happening::Raised, active.id, condition));
@@ -81,6 +89,7 @@ impl Book {
                 active.condition = Condition { priority: active.condition.priority, ..condition.clone() };
             } else if self.pending.entry(key.clone()).or_insert((now_ms, now_ms + lasting_ms)).1 <= now_ms {
                 self.pending.remove(key);
+                self.held.remove(key);
                 self.last_id += u64::from(id.is_none());
                 events.push(event(Happening::Raised, id.unwrap_or(self.last_id), condition));
             }
@@ -103,7 +112,7 @@ impl Book {
         for &id in ids {
             ensure!((1..=self.last_id).contains(&id), "there is no alarm {id}");
         }
-        let ids = std::collections::BTreeSet::from_iter(ids);
+        let ids = BTreeSet::from_iter(ids);
         let wanted = self.listed.values().filter(|alarm| alarm.acknowledged_by.is_none() && ids.contains(&alarm.id));
         let event = |alarm: &Alarm| Event {
             time_ms: now_ms,
@@ -136,12 +145,15 @@ impl Book {
         self.last_id = self.last_id.max(*id);
         match (event.event, self.listed.get_mut(&condition.key)) {
             (Happening::Raised, known) => {
+                let active = known.as_ref().filter(|known| known.cleared_ms.is_none());
+                let active_since_ms = active.map_or(*time_ms, |known| known.active_since_ms);
                 let times = known.map_or(1, |known| known.times + u32::from(known.cleared_ms.is_some()));
                 let (condition, raised_ms) = (condition.clone(), *time_ms);
                 let alarm = Alarm {
                     id: *id,
                     condition,
                     raised_ms,
+                    active_since_ms,
                     times,
                     cleared_ms: None,
                     is_unseen: false,

@@ -52,8 +52,18 @@ impl Findings {
     }
 
     pub fn is_unknown(&self, alarm: &Alarm) -> bool {
-        self.unknown.iter().filter(|it| it.since_ms > alarm.raised_ms).any(|Unknown { start, .. }| {
-            start.iter().zip(&alarm.condition.key).all(|(it, cell)| it.as_ref().is_none_or(|it| it == cell))
+        self.unknown_of(alarm).next().is_some()
+    }
+
+    /// Whether that is for a reading that has been lost, and not only because the look failed.
+    pub fn has_lost_a_reading(&self, alarm: &Alarm) -> bool {
+        self.unknown_of(alarm).any(|unknown| unknown.since_ms < i64::MAX)
+    }
+
+    fn unknown_of(&self, alarm: &Alarm) -> impl Iterator<Item = &Unknown> {
+        self.unknown.iter().filter(|Unknown { start, since_ms }| {
+            let mut cells = start.iter().zip(&alarm.condition.key);
+            *since_ms > alarm.active_since_ms && cells.all(|(it, cell)| it.as_ref().is_none_or(|it| it == cell))
         })
     }
 

@@ -10,26 +10,31 @@ use serde::{Deserialize, Serialize};
 
 use crate::deployed::Deployed;
 
-/// By input and then device, the time of the first look that lacked the reading.
+/// By input and then device, every reading that has ever been had. One that is lost has the time of the first look that
+/// lacked it. So a bus that has never had a meter is not here, and holds up no alarm.
 #[derive(Default, PartialEq, Serialize, Deserialize)]
-pub struct Unread(BTreeMap<String, BTreeMap<String, i64>>);
+pub struct Unread(BTreeMap<String, BTreeMap<String, Option<i64>>>);
 
 impl Unread {
-    pub const FILE: &str = "unread.json";
+    pub const FILE: &str = "readings.json";
 
-    /// After a look that lacked these readings, by input and device.
-    pub fn then<'a>(&self, now_ms: i64, lacking: impl IntoIterator<Item = (&'a str, &'a str)>) -> Unread {
+    /// After a look at these readings: by input and device, whether it had each.
+    pub fn then<'a>(&self, now_ms: i64, readings: impl IntoIterator<Item = (&'a str, &'a str, bool)>) -> Unread {
         let mut next = Unread::default();
-        for (input, device) in lacking {
-            let since_ms = self.0.get(input).and_then(|devices| devices.get(device)).map_or(now_ms, |&since| since);
+        for (input, device, is_read) in readings {
+            let since_ms = match self.0.get(input).and_then(|devices| devices.get(device)) {
+                _ if is_read => None,
+                Some(since_ms) => since_ms.or(Some(now_ms)),
+                None => continue,
+            };
             next.0.entry(input.to_owned()).or_default().insert(device.to_owned(), since_ms);
         }
         next
     }
 
-    /// The devices of one input, each with the time since when.
+    /// The devices of one input whose readings are lost, each with the time since when.
     pub fn of(&self, input: &str) -> impl Iterator<Item = (&str, i64)> + use<'_> {
-        self.0.get(input).into_iter().flatten().map(|(device, &since_ms)| (device.as_str(), since_ms))
+        self.0.get(input).into_iter().flatten().filter_map(|(device, &since_ms)| Some((device.as_str(), since_ms?)))
     }
 
     /// Those of the program's own inputs. The last to be lost comes first.

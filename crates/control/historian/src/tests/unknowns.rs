@@ -5,8 +5,9 @@ use poletop_operator::{Role, Status};
 use super::*;
 use crate::revoked::Revoked;
 
-/// Looks once a second at the voltages of f1 that are given. Gives the active alarms, each with whether it is unseen.
-fn alarms_after(looks: &[&[&str]]) -> Vec<(String, bool)> {
+/// Looks once a second at the voltages of f1 that are given. Gives the active alarms, each with whether it is unseen and
+/// whether it is acknowledged. Each is acknowledged in the fourth second.
+fn alarms_after(looks: &[&[&str]]) -> Vec<(String, bool, bool)> {
     let deployed = deployed(
         &PROGRAM.replace("pu: number) at bus.\ninput", "pu: number) at bus optional.\ninput"),
         &village_grid(),
@@ -19,24 +20,47 @@ fn alarms_after(looks: &[&[&str]]) -> Vec<(String, bool)> {
             Devices { not_current: None, revision: 1, readings, setpoints: Vec::new(), freshness: <_>::default() };
         let sagging: Vec<_> = voltages.iter().copied().filter(|row| row.contains("0.8")).collect();
         let rows = Rows { table: table("sagging", "bus,pu", &sagging), ..Rows::default() };
-        unread = unread.then(now_ms, feeders::unread(&deployed, &devices));
+        unread = unread.then(now_ms, feeders::readings(&deployed, &devices));
         let mut findings = Findings::default();
         findings.of_feeders(&deployed, &feeders::figures(&deployed, &devices));
         findings.of_unread_voltages(&deployed, &unread);
         findings.of_view(&deployed, deployed.prepared.program().relation_named("sagging").unwrap(), &rows, &unread);
         book.review(now_ms, &findings).unwrap();
+        if now_ms == 3_000 {
+            let ids = book.alarms().iter().map(|alarm| alarm.id).collect();
+            book.acknowledge(now_ms, "ann", &Acknowledge { ids, note: None }).unwrap();
+        }
     }
     let active = book.alarms().into_iter().filter(|alarm| alarm.cleared_ms.is_none());
-    active.map(|alarm| (alarm.condition.key.join(" "), alarm.is_unseen)).collect()
+    active.map(|alarm| (alarm.condition.key.join(" "), alarm.is_unseen, alarm.acknowledged_by.is_some())).collect()
 }
 
 #[test]
 fn an_alarm_is_not_cleared_by_the_silence_of_a_sensor_that_it_could_rest_on() {
     let (low, silent, recovered) = (&["f1b1,1", "f1b2,0.88"][..], &["f1b1,1"][..], &["f1b1,1", "f1b2,1"][..]);
-    let unseen = ["voltage f1 low", "program sagging f1b2"].map(|key| (key.to_owned(), true));
+    let unseen = ["voltage f1 low", "program sagging f1b2"].map(|key| (key.to_owned(), true, true));
     assert_eq!(alarms_after(&[low, silent]), unseen);
     // The feeder's other buses have never been read, and hold up nothing.
     assert_eq!(alarms_after(&[low, silent, recovered]), []);
+}
+
+#[test]
+fn an_alarm_that_is_held_for_a_silent_sensor_is_raised_again_for_another_bus() {
+    let (low, silent, other) = (&["f1b1,1", "f1b2,0.88"][..], &["f1b1,1"][..], &["f1b1,0.94"][..]);
+    let of_the_feeder = |looks: &[&[&str]]| {
+        let alarm = alarms_after(looks).into_iter().find(|(key, ..)| key == "voltage f1 low");
+        alarm.map(|(_, is_unseen, is_acknowledged)| (is_unseen, is_acknowledged))
+    };
+    assert_eq!(of_the_feeder(&[low, silent, other]), Some((false, false)));
+    assert_eq!(of_the_feeder(&[low, silent, other, silent]), Some((true, false)), "f1b2 is still not known");
+    assert_eq!(of_the_feeder(&[low, silent, low]), Some((false, true)), "it is the cause that was acknowledged");
+}
+
+#[test]
+fn a_new_bus_with_no_meter_is_no_lost_reading() {
+    let before = Unread::default().then(1, [("voltage", "old", true)]);
+    let after = before.then(2, [("voltage", "old", false), ("voltage", "new", false)]);
+    assert_eq!(Vec::from_iter(after.of("voltage")), [("old", 2)]);
 }
 
 #[test]
@@ -68,7 +92,11 @@ fn a_revocation_is_remembered_and_until_the_leader_is_heard_nobody_is_admitted()
     };
     assert_eq!(admitted_after_restart(status(Role::Electing, &[])), [false, false]);
     assert_eq!(admitted_after_restart(status(Role::Leader, &["bob"])), [true, false]);
-    assert_eq!(admitted_after_restart(status(Role::Electing, &[])), [true, false], "a keeper that is behind takes nothing back");
+    assert_eq!(
+        admitted_after_restart(status(Role::Electing, &[])),
+        [true, false],
+        "a keeper that is behind takes nothing back"
+    );
     assert_eq!(admitted_after_restart(status(Role::Electing, &["ann"])), [false, false]);
     assert_eq!(admitted_after_restart(status(Role::Leader, &["bob"])), [true, false], "a thief's word does not last");
 }

@@ -77,7 +77,13 @@ impl Client {
     }
 
     pub fn program_at(&self, revision: u64) -> Result<ProgramText, Error> {
-        self.look(&Call::get(format!("/v1/programs/{revision}")))
+        /// Unlike a [`ProgramText`], it may have `not_current` too. A past revision's text is right all the same.
+        #[derive(serde::Deserialize)]
+        struct Text {
+            name: String,
+            text: String,
+        }
+        self.look(&Call::get(format!("/v1/programs/{revision}"))).map(|Text { name, text }| ProgramText { name, text })
     }
 
     pub fn check(&self, draft: &Draft) -> Result<Checked, Error> {
