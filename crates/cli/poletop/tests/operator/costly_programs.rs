@@ -72,12 +72,3 @@ fn the_compiler_of_the_plan_in_force_lasts_from_job_to_job_and_is_started_again_
     after.into_iter().for_each(|compiler| kill_process(compiler, Signal::KILL).unwrap());
     assert_eq!(cluster.json("put cap pump=p1 kw=4")["revision"], 3);
 }
-
-#[test]
-fn a_rank_that_the_boards_could_run_and_nobody_could_inspect_is_refused() {
-    let cluster = cluster_with("compile_deadline_s = 100");
-    let rank = "n(0). n(X + 1) if n(X), X < 20000. rank(A, count) if n(A), n(B), B <= A. limit(P, 5) if rank(7, _), pump(P, _).";
-    cluster.write("rank.rules", &format!("{PROGRAM} {rank}"));
-    cluster.assert_fails("deploy rank.rules --yes --timeout 2m", 1, "`watch`, `why` and the alarms could not");
-    cluster.says("sites");
-}

@@ -406,3 +406,15 @@ fn revoking_a_row_that_is_behind_another_gateway_is_warned_of() {
     let answer = Cluster::of(3).try_change(Change::Revoke { controller: "inverter/f1i0".into() });
     assert!(matches!(&answer, Some(Answer::Saved { warnings, .. }) if warnings.contains("gateway bus/")), "{answer:?}");
 }
+
+#[test]
+fn a_rank_that_the_boards_could_run_and_nobody_could_inspect_is_refused() {
+    let rank = "table permit(id; bus) at bus. rank(P, count) if permit(P, _), permit(Q, _), Q <= P.
+        limit(I, 0) if inverter(I, B, _), permit(P, B), rank(P, 7).";
+    let (mut grid, ids) = (grid(), Vec::from_iter((0..16_000).map(|id| id.to_string())));
+    let rows = [["id", "bus"]].into_iter().chain(ids.iter().map(|id| [id, "f1b1"]));
+    let permits = poletop_language::Sheet::from_records("permit.csv".to_owned(), rows).unwrap();
+    grid.sheets.insert("permit".to_owned(), permits.into());
+    let change = Change::deploy(Some(program("rank.rules", &format!("{CURTAIL}\n{rank}"))), Some(&grid));
+    Cluster::of(3).assert_refuses(change, "`watch`, `why` and the alarms could not");
+}
