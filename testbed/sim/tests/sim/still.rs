@@ -1,8 +1,9 @@
 //! Readings stand still, so nothing but the links and the protocol can cause a fail-safe.
 
+use poletop_compiler::explain;
 use poletop_lakeshore::{Size, generate};
 use poletop_language::Grid;
-use poletop_record::{Record, Report};
+use poletop_record::{Record, Report, Source};
 use poletop_scenario::{Conditions, ConditionsChange, Fault, Happening, PlantEvent, ProgramText, Request};
 
 use crate::outcome::Outcome;
@@ -64,6 +65,14 @@ fn lakeshore(length: f64, seed: u64) -> Stage {
     still(generate(Size::of(12), 7).unwrap(), example("curtail"), length, seed)
 }
 
+/// Changes those of some controllers, or of all if none is named.
+fn with_links_to_gateways(mut stage: Stage, at: f64, change: ConditionsChange, of: &[&str], lasting: f64) -> Stage {
+    let (controllers, lasting) = (of.iter().map(|&name| name.to_owned()).collect(), Some(seconds(lasting)));
+    let event = PlantEvent::Field { buses: Vec::new(), controllers, fault: Fault::Links(change), lasting };
+    stage.0.add(seconds(at), Happening::Plant(event));
+    stage
+}
+
 fn simulate(stage: &Stage) -> Record {
     poletop_sim::simulate(&stage.0, Default::default()).unwrap()
 }
@@ -81,9 +90,7 @@ fn a_link_that_has_been_filled_empties_again() {
         let mut stage = lakeshore(36.0, seed);
         (stage.0.sun, stage.0.device_links.pole_kbit_s) = (0.3, pole_kbit_s);
         let change = ConditionsChange { delay_ms: Some(400.0), ..Default::default() };
-        let (buses, controllers, lasting) = (Vec::new(), Vec::new(), Some(seconds(3.0)));
-        let slow = PlantEvent::Field { buses, controllers, fault: Fault::Links(change), lasting };
-        stage.0.add(seconds(4.0), Happening::Plant(slow));
+        let stage = with_links_to_gateways(stage, 4.0, change, &[], 3.0);
         let Outcome { record, verdict } = Outcome::of(&stage.0);
         let report = Report::new(&record, verdict.violations, verdict.checked);
         report.controller.packets_by_second[12..].iter().map(|&packets| packets as f64).sum::<f64>()
@@ -127,7 +134,10 @@ fn short_pauses_end_no_more_leases_on_harsh_links() {
 #[test]
 fn a_tree_of_six_hops_keeps_its_leases() {
     let stage = still(chains(66, "a", 2, 1), rules(&[BY_FEEDER, AND_BY_TOTAL].concat()), 40.0, 1);
-    assert!(stage.slices().iter().flat_map(|slice| &slice.parts).any(|part| part.depth == 3));
+    let program = poletop_language::check("still.rules", &stage.0.program.text).unwrap();
+    let plan = poletop_compiler::compile(&program, &stage.0.grid, &Default::default()).unwrap();
+    let slowest = explain::Report::new(&program, &plan, None, explain::LinkModel::STANDARD).unwrap().slowest.unwrap();
+    assert!(slowest.delay.hops == 6 && slowest.verdict != explain::Verdict::FailsSafe, "it would be refused");
     Outcome::of(&stage.0).assert_no_failsafe();
 }
 
@@ -148,6 +158,31 @@ fn a_standby_that_is_dropped_and_restored_serves_again() {
     for inverter in outcome.inverters("controller", "p4") {
         // If its lease never lapsed, that is from before second 0.
         let last = outcome.record.plant.writes["limit"][inverter].last().unwrap();
-        assert!(last.source == poletop_record::Source::Rule && outcome.seconds(last.at) < 11.0, "{last:?}");
+        assert!(last.source == Source::Rule && outcome.seconds(last.at) < 11.0, "{last:?}");
+    }
+}
+
+#[test]
+fn one_controller_whose_links_become_slow_is_passed_over() {
+    for (slow, delay_ms) in [("s1b", 450.0), ("s1b", 550.0), ("s2a", 350.0), ("p1x2", 350.0)] {
+        let change = ConditionsChange { delay_ms: Some(delay_ms), ..Default::default() };
+        let stage = still(chains(2, "ab", 4, 2), rules(&[BY_FEEDER, AND_BY_TOTAL].concat()), 30.0, 1);
+        let stage = with_links_to_gateways(stage, 2.0, change, &[slow], 28.0);
+        let record = simulate(&stage.fault(2.0, Fault::Links(change), named(&[slow]), 28.0));
+        assert_eq!(record.plant.totals.failsafe_inverter_s, 0.0, "{slow} at {delay_ms} ms");
+    }
+}
+
+/// Each site's standby hears its gateways, and its first host replies to the other's standby.
+#[test]
+fn standbys_find_each_other_when_a_root_and_its_child_have_both_lost_their_gateways() {
+    let dead = ConditionsChange { loss: Some(1.0), ..Default::default() };
+    for child in ["p1x2", "p1x3", "p1x4", "s1a"] {
+        let stage = still(chains(1, "abc", 4, 2), rules(BY_FEEDER), 20.0, 1);
+        let stage = with_links_to_gateways(stage, 2.0, dead, &["p1x1"], 19.0);
+        let record = simulate(&with_links_to_gateways(stage, 6.0, dead, &[child], 15.0));
+        for last in record.plant.writes["limit"].values().filter_map(|writes| writes.last()) {
+            assert!(last.source == Source::Rule && last.at < record.run.zero + seconds(11.0), "{child}: {last:?}");
+        }
     }
 }

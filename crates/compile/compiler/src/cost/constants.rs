@@ -12,8 +12,6 @@ pub const SENDS_DOWN_PER_S: f64 = 6.0;
 /// A link must carry this many times its usual traffic. Silence makes an edge send twice and to four hosts, and a link that
 /// this fills causes more silence.
 pub const LINK_HEADROOM: f64 = 8.0;
-/// A renewal that is only a little fresher is not passed on. So each level can age a reading by this much, beyond its period.
-pub const HELD_BACK_MS: f64 = 100.0;
 /// The packets on a calm edge, both ways together: three for each renewal, which comes about every 0.8 s.
 pub const CALM_PACKETS_PER_S: f64 = 3.8;
 /// What a packet costs on the wire beyond its rows: the headers of IP, UDP and the frame, and its authentication.

@@ -3,7 +3,7 @@
 use serde::Serialize;
 
 use super::boards::{Board, LinkModel};
-use super::constants::{DEADLINE_MS, FRAME_PERIOD_MS, HELD_BACK_MS, OLDEST_INPUT_MS, RESEND_MS};
+use super::constants::{DEADLINE_MS, FRAME_PERIOD_MS, OLDEST_INPUT_MS, RESEND_MS};
 use super::load::{Load, packets};
 use crate::layout::ScopeLayout;
 use crate::place::Pass;
@@ -70,7 +70,7 @@ impl Delay {
     pub fn oldest_reading_ms(self) -> f64 {
         let link = LinkModel::STANDARD;
         let to_gateways_ms = 4.0 * link.delay_ms + 2.0 * link.jitter_ms + FRAME_PERIOD_MS;
-        to_gateways_ms + self.paced_ms + self.doubt_ms + 2.0 * FRAME_PERIOD_MS + (self.hops / 2) as f64 * HELD_BACK_MS
+        to_gateways_ms + self.paced_ms + self.doubt_ms + 2.0 * FRAME_PERIOD_MS
     }
 
     pub fn verdict(self) -> Verdict {

@@ -34,6 +34,8 @@ pub struct Host {
     /// These two are as its last note said.
     pub is_strained: bool,
     pub wants: bool,
+    /// Whether it is slow, and another host is quick. It then counts as silent, however surely it replies.
+    pub is_passed_over: bool,
     /// Whether our last note wanted it.
     pub is_wanted: bool,
 }
@@ -62,6 +64,7 @@ impl Host {
             asks,
             is_strained: false,
             wants: false,
+            is_passed_over: false,
             is_wanted: false,
         }
     }

@@ -26,19 +26,22 @@ impl Links {
         let now = self.now;
         self.unproven.retain(|call| now - call.session.opened < REWARM);
         let (mut to_ping, mut to_end) = (Vec::new(), Vec::new());
-        for (&id, peer) in &mut self.peers {
+        for (&id, peer) in &self.peers {
             let silence = peer.connection.as_ref().map(|connection| now - connection.heard);
-            if peer.is_warm
-                && silence.is_none_or(|it| it >= KEEP_WARM)
-                && peer.tended.is_none_or(|at| now - at >= REWARM)
-            {
-                peer.tended = Some(now);
-                to_ping.push(id);
-            }
+            to_ping.extend((peer.is_warm && silence.is_none_or(|it| it >= KEEP_WARM)).then_some(id));
             to_end.extend(silence.filter(|&silence| silence >= FORGET).map(|_| id));
         }
         to_end.into_iter().for_each(|id| self.hang_up(id));
-        to_ping.into_iter().for_each(|id| self.send(id, Message::Ping));
+        to_ping.into_iter().for_each(|id| self.ping_now_and_then(id));
         self.peers.retain(|_, peer| peer.has_address || peer.connection.is_some() || peer.ration.has_edges());
+    }
+
+    /// Pings or calls a peer, unless that has been done lately.
+    pub(super) fn ping_now_and_then(&mut self, id: NodeId) {
+        let now = self.now;
+        if let Some(peer) = self.peers.get_mut(&id).filter(|peer| peer.tended.is_none_or(|at| now - at >= REWARM)) {
+            peer.tended = Some(now);
+            self.send(id, Message::Ping);
+        }
     }
 }

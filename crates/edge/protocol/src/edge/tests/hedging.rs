@@ -202,3 +202,13 @@ fn a_strained_node_asks_no_standby_while_late_replies_are_still_coming() {
     assert_eq!(wanted(&rig.out.sent[before..]), [0]);
     assert!(wanted(&rig.run(LEASE)).contains(&1), "a host that has stopped replying is still failed over from");
 }
+
+#[test]
+fn a_slow_host_is_passed_over_only_for_one_that_is_known_to_be_quick_and_until_it_is_quick_itself() {
+    let (slow, quick, mut rig) = (Speed::Slow, Speed::Quick, Rig::settled());
+    for (speeds, believed) in [([slow; HOSTS], 0), ([slow, slow, quick, quick], 2), ([quick; HOSTS], 0)] {
+        rig.out.speeds = speeds;
+        rig.run(LEASE * 2);
+        assert_eq!((wanted(&rig.run(LEASE * 2)), rig.believed()), (Vec::from_iter(0..=believed), believed));
+    }
+}

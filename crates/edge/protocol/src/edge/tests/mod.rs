@@ -11,7 +11,7 @@ use std::time::Duration;
 use poletop_plan::{NodeId, PlanName, Rows};
 use smallvec::smallvec;
 
-use super::{Edge, Facing, Post, Stance};
+use super::{Edge, Facing, Post, Speed, Stance};
 use crate::link::Sender;
 use crate::message::{Channel, Flags, Note};
 use crate::timing::{AWAKE, LEASE};
@@ -44,6 +44,7 @@ struct Outbox {
     now: Instant,
     is_overloaded: bool,
     is_strained: bool,
+    speeds: [Speed; HOSTS],
     numbered: u64,
     sent: Vec<Sent>,
 }
@@ -70,6 +71,12 @@ impl Post for Outbox {
         TIMEOUT
     }
 
+    fn speed(&self, host: NodeId) -> Speed {
+        self.speeds[host.0 as usize]
+    }
+
+    fn measure(&mut self, _: NodeId) {}
+
     fn post(&mut self, to: NodeId, note: Note, twice: bool) {
         self.sent.push(Sent { at: self.now, rank: to.0 as usize, note, twice });
     }
@@ -93,7 +100,14 @@ struct Rig {
 impl Rig {
     /// The edge has just begun, and its hosts are all dead.
     fn new() -> Rig {
-        let out = Outbox { now: Instant(0), is_overloaded: false, is_strained: false, numbered: 0, sent: Vec::new() };
+        let out = Outbox {
+            now: Instant(0),
+            is_overloaded: false,
+            is_strained: false,
+            speeds: [Speed::Unknown; HOSTS],
+            numbered: 0,
+            sent: Vec::new(),
+        };
         let edge = Edge::new(CHANNEL, Facing::Parent, (0..HOSTS as u64).map(NodeId));
         let (alive, replies, stuck, asks, echoes, news) = Default::default();
         Rig { edge, out, alive, replies, stuck, asks, echoes, news }
