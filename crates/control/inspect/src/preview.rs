@@ -38,6 +38,11 @@ impl Inspector {
             grid_files: if after.has_the_model_of(snapshot) { Vec::new() } else { changed_files(&world.grid, &grid) },
             ..Preview::default()
         };
+        // The comparison reads each device where it is now, and so cannot show this.
+        for gateway in after.revoked_gateways_back_since(snapshot) {
+            preview.is_large = true;
+            preview.summary.push(format!("Devices would be behind the revoked gateway {gateway}, and fail safe."));
+        }
         let Compared { pairs, live, freshness } = self.compare(&world, &next);
         if live.iter().all(|live| live.0.values().all(Vec::is_empty)) {
             preview.summary.push("There are no live readings, so its effect cannot be shown.".to_owned());
@@ -47,7 +52,7 @@ impl Inspector {
             let unit = [&next, &world.in_force].into_iter().find_map(|it| unit_of(it, output)).unwrap_or_default();
             preview.outputs.push(Effect { output: output.clone(), unit, ..effect(pairs.map(|(_, pair)| *pair)) });
         }
-        preview.is_large = preview.outputs.iter().any(|effect| effect.is_large);
+        preview.is_large |= preview.outputs.iter().any(|effect| effect.is_large);
         preview.summary.extend(preview.outputs.iter().map(sentence));
         preview.summary.extend(missing(&next, &live[1]).into_iter().map(|(input, count)| {
             format!("It was judged without {} of {input}, which could not be had.", counted(count, "reading"))

@@ -24,6 +24,9 @@ impl Keeper {
             let step = Step::Lose { seen: self.seen, unix_s: self.clock.wall.as_secs() };
             return self.desk.proposals.is_empty() && self.propose_for(Vec::new(), step, None);
         }
+        if self.is_hearing_controllers() {
+            return false;
+        }
         if self.end_facts() || self.finish_shadow() {
             return true;
         }

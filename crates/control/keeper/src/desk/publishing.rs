@@ -22,6 +22,8 @@ const LONGEST_REST: Duration = Duration::from_secs(3);
 const HEAD_START: Duration = Duration::from_millis(1_200);
 /// Long enough to hear from the other keepers, if any can be heard.
 const LISTEN: Duration = Duration::from_secs(1);
+/// The controllers answer a keeper's first offer of slices with any newer that they have, in about three round trips.
+const HEARING: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Publishing {
@@ -34,6 +36,8 @@ pub struct Publishing {
     rests_until: Option<Instant>,
     /// Since when there has been a newer revision than that of the plan.
     outdated_at: Option<Instant>,
+    /// Set with this process's first plan. It is a little later only if that plan was saved before.
+    hears_until: Option<Instant>,
 }
 
 impl Publishing {
@@ -78,7 +82,7 @@ impl Keeper {
         if self.desk.publishing.planned != planned {
             self.start_job(Task::Plan, Purpose::Plan(planned));
         } else if self.desk.publishing.is_of_another_build {
-            if !self.is_in_office() {
+            if !self.is_in_office() || self.is_hearing_controllers() {
                 return false;
             }
             self.start_job(Task::Replan, Purpose::Replan);
@@ -98,6 +102,11 @@ impl Keeper {
         (!slices.is_empty() && ahead.loss.is_none() && !self.lacks_what_was_seen()).then_some(slices)
     }
 
+    /// Every disk may be old after a start. A new revision would then take the number of one that was lost, and hide the loss.
+    pub(super) fn is_hearing_controllers(&self) -> bool {
+        self.desk.publishing.hears_until.is_some_and(|until| self.now < until)
+    }
+
     fn leaves_it_to_the_leader(&self) -> bool {
         if self.outside.is_some() {
             // Its disk may be old, so it serves only if nobody can bring it up to date.
@@ -108,6 +117,7 @@ impl Keeper {
     }
 
     pub(super) fn finish_plan(&mut self, revision: Revision, result: Result<Product, String>) {
+        self.desk.publishing.hears_until.get_or_insert(self.now + HEARING);
         if let Err(reason) = &result {
             self.alarm(format!("it cannot compile the saved revision {revision}:\n{reason}"));
         }
@@ -131,6 +141,7 @@ impl Keeper {
         }
         let publishing = &mut self.desk.publishing;
         (publishing.planned, publishing.sealed, publishing.is_pushed) = (revision, sealed, push);
+        publishing.hears_until.get_or_insert(self.now);
         (publishing.outdated_at, publishing.is_of_another_build) = (None, false);
     }
 }

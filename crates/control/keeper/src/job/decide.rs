@@ -171,6 +171,12 @@ pub fn doubt_of_revoking(content: &Content, name: &str) -> Option<Diagnostic> {
     Some(Diagnostic::warning(title).help("check the name against the folder that `poletop init` wrote for the board"))
 }
 
+/// Whether the grid model has devices behind a gateway of this name.
+pub fn has_gateway(model: &Grid, name: &str) -> bool {
+    let is_its_rows = name.split_once('/').is_none_or(|(table, id)| Gateways::of(model).name(table, id) == name);
+    is_its_rows && has_node(model, name) && controller_cell(model, name, "id").is_none()
+}
+
 /// The keepers at their addresses in the grid model, which must not strand any of them.
 pub fn locate_keepers(content: &Content) -> Result<Vec<Contact>, Diagnostics> {
     let (_, model) = content.open()?;

@@ -1,13 +1,40 @@
 //! Warnings of what a new program leaves behind, which `poletop check` cannot give: it sees one program alone.
 
-use poletop_language::{Diagnostic, Program, Relation, closest};
+use poletop_language::{Diagnostic, Program, Relation, closest, counted};
+use poletop_plan::Slice;
 
+use super::decide::has_gateway;
 use crate::ledger::{Content, facts};
 
 pub(super) fn departures(before: &Content, after: &Content) -> Vec<Diagnostic> {
     let (Some(old), Some(new)) = (before.program(), after.program()) else { return Vec::new() };
     let shelved = facts::declared_facts(&old).filter_map(|fact| shelved(fact, &new, after));
-    shelved.chain(devices(&new).filter_map(|relation| renamed(relation, &old, &new))).collect()
+    let renamed = devices(&new).filter_map(|relation| renamed(relation, &old, &new));
+    let cut_off = revoked_gateways_brought_back(before, after).into_iter().map(|gateway| {
+        Diagnostic::warning(format!("this puts devices behind the revoked gateway {gateway}, so they will fail safe"))
+            .help("deploy the grid model that has its replacement")
+    });
+    shelved.chain(renamed).chain(cut_off).collect()
+}
+
+/// As by a rollback to before they were replaced.
+pub fn revoked_gateways_brought_back(before: &Content, after: &Content) -> Vec<String> {
+    let Some((old, new)) = before.model().zip(after.model()).filter(|(old, new)| old.hash != new.hash) else {
+        return Vec::new();
+    };
+    let is_back = |name: &&str| [old, new].map(|it| it.grid().is_ok_and(|it| has_gateway(&it, name))) == [false, true];
+    after.revoked_names().filter(is_back).map(str::to_owned).collect()
+}
+
+/// Only a host tells a gateway of a revocation.
+pub(super) fn hostless(slices: &[Slice]) -> Option<Diagnostic> {
+    let sites = slices.iter().filter(|slice| slice.label.hosts.is_empty()).count();
+    (sites > 0).then(|| {
+        Diagnostic::warning(format!("no controller is left to host {}", counted(sites, "site"))).help(
+            "their gateways are not told of this, and obey the revoked controller for as long as it runs. Switch it off, \
+             and add another controller to that area",
+        )
+    })
 }
 
 /// Whoever put those rows still believes them to be in force.

@@ -19,7 +19,8 @@ use serde::{Deserialize, Serialize};
 
 pub(crate) use self::decide::Judge;
 use self::decide::{doubt_of_revoking, locate_keepers};
-use self::departures::departures;
+pub(crate) use self::departures::revoked_gateways_brought_back;
+use self::departures::{departures, hostless};
 pub use self::transfer::Transfer;
 use crate::ledger::{Content, Edit, LineageChange, facts};
 use crate::{Change, Request, Seal};
@@ -209,6 +210,7 @@ impl Job {
                     warnings.0.retain(|warning| plan.unfit.0.iter().any(|error| error.title == warning.title));
                     if let [Edit::Revoke(revoked)] = edits {
                         warnings.0.extend(doubt_of_revoking(&content, &revoked.name));
+                        warnings.0.extend(hostless(&plan.slices));
                     }
                     product.warnings = warnings.to_string();
                 }

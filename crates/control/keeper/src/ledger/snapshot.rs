@@ -129,6 +129,11 @@ impl Snapshot {
         self.content.model().map(|model| model.hash) == other.content.model().map(|model| model.hash)
     }
 
+    /// The revoked gateways that have devices in this grid model, and had none in the earlier one.
+    pub fn revoked_gateways_back_since(&self, earlier: &Snapshot) -> Vec<String> {
+        crate::job::revoked_gateways_brought_back(&earlier.content, &self.content)
+    }
+
     /// The very plan that the controllers are given, compiled again.
     pub fn plan(&self) -> Result<Plan, Diagnostics> {
         crate::job::compile(&self.content)

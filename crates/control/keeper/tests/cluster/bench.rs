@@ -80,6 +80,8 @@ pub struct Cluster {
     pub first_keepers: usize,
     /// Added to each compile.
     pub compile_time: Duration,
+    /// Until then no keeper hears what the controllers have seen.
+    pub unheard_until: Duration,
     /// Each revision's slices, and when the leader first pushed them.
     pub plans: BTreeMap<Revision, Vec<SealedSlice>>,
     pub pushes: Vec<(Duration, usize, Revision)>,
@@ -107,6 +109,7 @@ impl Cluster {
         let mut cluster = Cluster {
             now, random, boards, links, cuts, first_keepers: keepers, plans, pushes, answers, reads, requests, alarms,
             messages, bytes, events, scheduled, link_free_at, compile_time, planner: Default::default(), for_gateways: Vec::new(),
+            unheard_until: Duration::ZERO,
         };
         cluster.start(0..NAMES.len());
         cluster
@@ -207,7 +210,8 @@ impl Cluster {
     pub fn drive(&mut self, at: usize) {
         let (now, wall) = self.clocks(at);
         // Some controller sees each revision as soon as it is published, and never forgets it.
-        let seen = self.plans.keys().next_back().copied().unwrap_or_default();
+        let seen =
+            self.plans.keys().next_back().copied().filter(|_| self.now >= self.unheard_until).unwrap_or_default();
         let board = &mut self.boards[at];
         let Some(keeper) = board.keeper.as_mut().filter(|_| self.now >= board.paused_until) else { return };
         keeper.handle_controller(seen, &board.slice_keepers);

@@ -418,3 +418,34 @@ fn a_rank_that_the_boards_could_run_and_nobody_could_inspect_is_refused() {
     let change = Change::deploy(Some(program("rank.rules", &format!("{CURTAIL}\n{rank}"))), Some(&grid));
     Cluster::of(3).assert_refuses(change, "`watch`, `why` and the alarms could not");
 }
+
+#[test]
+fn a_rollback_that_brings_a_revoked_gateway_back_says_so() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(Change::Revoke { controller: "bus/f1b0".into() });
+    let gateway = |line: &str| {
+        if line.starts_with("id,") {
+            "gateway"
+        } else if line.starts_with("f1b0,") {
+            "g"
+        } else {
+            ""
+        }
+    };
+    cluster.save(grid_with("bus", |text| text.lines().map(|line| format!("{line},{}\n", gateway(line))).collect()));
+    let now = cluster.read();
+    assert_eq!(now.after(Change::rollback(None)).unwrap().revoked_gateways_back_since(&now), ["bus/f1b0"]);
+    let answer = cluster.try_change(Change::rollback(None));
+    assert!(
+        matches!(&answer, Some(Answer::Saved { warnings, .. }) if warnings.contains("revoked gateway")),
+        "{answer:?}"
+    );
+}
+
+#[test]
+fn revoking_the_last_controller_of_an_area_is_warned_of() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(grid_with("controller", |text| format!("{text}p99,s9,pole\n")));
+    let answer = cluster.try_change(Change::Revoke { controller: "p99".into() });
+    assert!(matches!(&answer, Some(Answer::Saved { warnings, .. }) if warnings.contains("left to host")), "{answer:?}");
+}

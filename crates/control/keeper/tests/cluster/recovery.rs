@@ -256,3 +256,15 @@ fn a_lost_revocation_can_be_repeated_though_its_board_has_been_retired() {
     assert!(matches!(cluster.try_change(revoke()), Some(Answer::Saved { warnings, .. }) if warnings.contains("p99")));
     cluster.assert_refuses(Change::Revoke { controller: "p98".into() }, "no controller p98");
 }
+
+#[test]
+fn keepers_whose_disks_are_all_old_hear_of_the_loss_before_they_use_its_revision() {
+    let mut cluster = Cluster::of(3);
+    let old: Vec<_> = cluster.boards.iter().map(|board| board.disk.clone()).collect();
+    cluster.save(put(LOW));
+    cluster.crash(0..3);
+    cluster.boards.iter_mut().zip(old).for_each(|(board, disk)| board.disk = disk);
+    cluster.unheard_until = cluster.now + seconds(1);
+    cluster.start(0..3);
+    cluster.assert_refuses(put("exempt inverter=f1i0"), "HAVE BEEN LOST");
+}
