@@ -124,6 +124,8 @@ struct Peer {
     has_archive: bool,
     /// The third keeper that last passed on a message from it.
     relay: Option<NodeId>,
+    /// Whether its last message came that way.
+    was_relayed: bool,
 }
 
 impl Keeper {

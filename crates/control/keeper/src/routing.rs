@@ -39,6 +39,7 @@ impl Keeper {
             Route::From(_) | Route::For(_) => return None,
         };
         let peer = self.peers.entry(author).or_default();
+        peer.was_relayed = author != neighbour;
         (peer.hears_us, peer.has_archive) = (envelope.hears_you, envelope.has_archive);
         Some((author, envelope))
     }
@@ -47,7 +48,13 @@ impl Keeper {
         if matches!(body, Body::Ask { .. } | Body::Report { question: None, .. }) && !self.hears(to) {
             return self.peers.keys().copied().filter(|&other| self.hears(other) && self.may_relay(other)).collect();
         }
-        let relay = self.peers.get(&to).filter(|peer| !peer.hears_us).and_then(|peer| peer.relay);
+        // Each copy of a question is answered the way it came. After an outage the transport may bring a queue of them.
+        let is_an_answer = matches!(body, Body::Report { question: Some(_), .. });
+        let relay = self
+            .peers
+            .get(&to)
+            .filter(|peer| !peer.hears_us && (peer.was_relayed || !is_an_answer))
+            .and_then(|peer| peer.relay);
         Vec::from_iter(relay.filter(|&relay| self.may_relay(relay)))
     }
 
