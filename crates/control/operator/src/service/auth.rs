@@ -46,8 +46,8 @@ impl Caller {
 }
 
 impl Changer {
-    pub fn access(&self) -> Access {
-        self.0.access
+    pub fn name(&self) -> &str {
+        &self.0.name
     }
 
     pub fn may_make(&self, change: &Change) -> Result<(), Refusal> {
@@ -78,11 +78,13 @@ impl FromRequestParts<Api> for Caller {
     async fn from_request_parts(parts: &mut Parts, api: &Api) -> Result<Caller, Refusal> {
         let caller = parts.extensions.get::<Option<Caller>>().cloned().flatten();
         let caller = caller.ok_or_else(|| refusal(StatusCode::UNAUTHORIZED, "this needs an operator's certificate"))?;
-        match api.ask(|reply| Input::Bars(caller.name.clone(), reply)).await? {
-            Some(reason) => Err(refusal(StatusCode::UNAUTHORIZED, reason)),
-            None => Ok(caller),
-        }
+        admit(api, &caller.name).await.map(|()| caller)
     }
+}
+
+pub async fn admit(api: &Api, operator: &str) -> Result<(), Refusal> {
+    let bar = api.ask(|reply| Input::Bars(operator.to_owned(), reply)).await?;
+    bar.map_or(Ok(()), |reason| Err(refusal(StatusCode::UNAUTHORIZED, reason)))
 }
 
 impl FromRequestParts<Api> for Changer {

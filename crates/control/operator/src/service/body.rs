@@ -1,16 +1,16 @@
 //! Reads a request's JSON within bounds on memory, since the API shares the controller's process.
 //!
-//! Each value costs some tens of bytes once parsed, however short its text, so the values are counted first. And the large
-//! requests that are under way share a budget, which each holds until the keeper is done with it.
+//! Each value costs some tens of bytes once parsed, however short its text, so the values are counted first. And an
+//! operator's large requests share a budget, which each holds until the keeper is done with it.
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, PoisonError};
 use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use axum::http::StatusCode;
 use http_body_util::BodyExt;
 use poletop_keeper::shortened;
-use poletop_trust::Access;
 use serde::de::DeserializeOwned;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, timeout_at};
@@ -44,30 +44,25 @@ pub struct Share {
     _bytes: OwnedSemaphorePermit,
 }
 
-/// Administrators have one of their own, so that nobody else can keep a deploy waiting.
-pub struct Budget {
-    of_administrators: Arc<Semaphore>,
-    of_others: Arc<Semaphore>,
-}
-
-impl Default for Budget {
-    fn default() -> Budget {
-        let [of_administrators, of_others] = [MAX_BODY_BYTES; 2].map(|bytes| Arc::new(Semaphore::new(bytes)));
-        Budget { of_administrators, of_others }
-    }
-}
+/// Each operator has one of their own, so that none can keep another waiting, even by sending slowly.
+#[derive(Default)]
+pub struct Budget(Mutex<BTreeMap<String, Arc<Semaphore>>>);
 
 impl Budget {
-    pub async fn read<T: DeserializeOwned>(&self, by: Access, body: Body, most: Bounds) -> Result<(T, Share), Refusal> {
+    pub async fn read<T: DeserializeOwned>(&self, by: &str, body: Body, most: Bounds) -> Result<(T, Share), Refusal> {
         let length = body.size_hint().exact().map_or(most.bytes, |length| length.try_into().unwrap_or(usize::MAX));
         if length > most.bytes {
             return Err(too_long(most.bytes));
         }
-        let pool = if by == Access::Administer { &self.of_administrators } else { &self.of_others };
         let wanted = if length > SMALL_BYTES { length as u32 } else { 0 };
-        let share = pool.clone().acquire_many_owned(wanted).await.expect("it is never closed");
+        let share = self.of(by).acquire_many_owned(wanted).await.expect("it is never closed");
         let value = parse(&receive(body, length).await?, most.values);
         Ok((value.map_err(|reason| refusal(StatusCode::BAD_REQUEST, reason))?, Share { _bytes: share }))
+    }
+
+    fn of(&self, operator: &str) -> Arc<Semaphore> {
+        let mut budgets = self.0.lock().unwrap_or_else(PoisonError::into_inner);
+        budgets.entry(operator.to_owned()).or_insert_with(|| Arc::new(Semaphore::new(MAX_BODY_BYTES))).clone()
     }
 }
 
@@ -124,20 +119,18 @@ mod tests {
     }
 
     #[test]
-    fn a_large_request_waits_for_room_and_holds_up_no_small_one_nor_an_administrators() {
+    fn a_large_request_waits_for_room_and_holds_up_no_small_one_nor_another_operators() {
         let (budget, text) = (Budget::default(), |bytes| Body::from(format!("\"{}\"", "a".repeat(bytes))));
         let read = async |by, bytes| {
             let reading = budget.read::<String>(by, text(bytes), CHANGE);
             timeout_at(Instant::now(), reading).await.ok().and_then(Result::ok)
         };
         tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap().block_on(async {
-            let first = read(Access::Operate, MAX_BODY_BYTES - 2).await;
-            assert!(first.is_some() && read(Access::Operate, SMALL_BYTES).await.is_none());
-            assert!(
-                read(Access::Operate, 100).await.is_some() && read(Access::Administer, SMALL_BYTES).await.is_some()
-            );
+            let first = read("ann", MAX_BODY_BYTES - 2).await;
+            assert!(first.is_some() && read("ann", SMALL_BYTES).await.is_none());
+            assert!(read("ann", 100).await.is_some() && read("bob", SMALL_BYTES).await.is_some());
             drop(first);
-            assert!(read(Access::Operate, SMALL_BYTES).await.is_some());
+            assert!(read("ann", SMALL_BYTES).await.is_some());
         });
     }
 }

@@ -18,7 +18,7 @@ use utoipa::openapi::RefOr;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::auth::{Caller, Changer, Refusal, refusal};
+use super::auth::{Caller, Changer, Refusal, admit, refusal};
 use super::body::{self, Bounds, Budget, Share};
 use super::currency::{self, Currency};
 use super::deadline::Deadline;
@@ -155,7 +155,9 @@ impl Api {
         body: Body,
         most: Bounds,
     ) -> Result<(T, Share), Refusal> {
-        self.budget.read(by.access(), body, most).await
+        let parsed = self.budget.read(by.name(), body, most).await?;
+        // They may have been revoked while they were sending it.
+        admit(self, by.name()).await.map(|()| parsed)
     }
 
     pub async fn ask<T>(&self, input: impl FnOnce(oneshot::Sender<T>) -> Input) -> Result<T, Refusal> {
