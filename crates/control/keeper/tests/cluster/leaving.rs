@@ -72,9 +72,10 @@ fn a_deploy_whose_slice_no_pole_could_be_sent_is_refused_even_if_it_insists() {
     let mut cluster = Cluster::of(3);
     // A view's key goes into the slice as it is, and random text does not compress.
     let mut random = fastrand::Rng::with_seed(1);
-    let mut row = || (0..1_000).map(|_| random.alphanumeric()).chain(",f1b1\n".chars()).collect::<String>();
-    let notes: String = (0..6_000).map(|_| row()).collect();
-    cluster.save(grid_with("note", |_| format!("id,bus\n{notes}")));
+    let mut id = || (0..1_000).map(|_| random.alphanumeric()).collect::<String>();
+    // They are behind many gateways, since one gateway's assignment has a lower limit.
+    let notes: String = (0..6_000).map(|nth| format!("{},f1b1,g{}\n", id(), nth % 60)).collect();
+    cluster.save(grid_with("note", |_| format!("id,bus,gateway\n{notes}")));
     let noted = "table note(id; bus) at bus. output shown(note; pu: number) at note hold.
         shown(N, 1) if note(N, _).";
     cluster.assert_refuses(deploy("big.rules", &format!("{CURTAIL}{noted}")).insisting(true), "too large to deliver");
