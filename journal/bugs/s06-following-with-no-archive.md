@@ -11,6 +11,9 @@ new one. And a follower counted as sound unless a message arrived to say otherwi
 **Fix.** Records are lost only when every other keeper has said that it has none of them. A leader with gaps asks the others
 about each id (`archive/finding.rs`). Every message between keepers says whether its author has its archive.
 
+At first the verdict that records are lost was only in memory. A tester showed that every keeper was then needed after each
+restart, so it is now written to the archive, in a table of its own. Those records are not asked for again.
+
 **Cost.** While a leader copies its archive, a change costs one more round trip, and is turned away if no keeper with those
 records answers. The archives' messages have a new format.
 

@@ -32,13 +32,13 @@ impl Store {
     }
 
     /// A damaged store is set aside, and counts as empty. A missing one is not created.
-    pub fn first_read<T>(
+    pub fn first_read<T: Default>(
         &mut self,
-        read: impl FnOnce(&Database) -> Result<Vec<T>, redb::Error>,
+        read: impl FnOnce(&Database) -> Result<T, redb::Error>,
         alarm: impl FnOnce(String),
-    ) -> io::Result<Vec<T>> {
+    ) -> io::Result<T> {
         if !self.path.try_exists()? {
-            return Ok(Vec::new());
+            return Ok(T::default());
         }
         let error = match self.with_database(read) {
             Err(error) if !is_passing(&error) => error,
@@ -47,14 +47,14 @@ impl Store {
         let aside = self.path.with_extension("corrupt");
         fs::rename(&self.path, &aside)?;
         alarm(format!("the keeper's store is damaged ({error}); it is now {}, and counts as empty", aside.display()));
-        Ok(Vec::new())
+        Ok(T::default())
     }
 
     /// Returns once it is synced.
     pub fn write(&mut self, record: &[u8], replace: bool, alarm: impl FnOnce(String)) -> io::Result<()> {
         // After an error the keeper writes all that it has, so nothing is lost with a file that has been damaged meanwhile.
         if replace && self.database.is_none() {
-            self.first_read(|_| Ok(Vec::<()>::new()), alarm)?;
+            self.first_read(|_| Ok(()), alarm)?;
         }
         self.with_database(|database| {
             let transaction = database.begin_write()?;

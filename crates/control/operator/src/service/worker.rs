@@ -186,7 +186,8 @@ impl Worker {
             Input::Change(asked) => self.take_change(*asked),
             Input::Record(id, reply) => drop(reply.send(self.record_of(&id))),
             Input::History(now, query, reply) => {
-                drop(reply.send(history::page(&now, query, &mut self.archive, !self.copying.awaited().is_empty())));
+                let is_copying = !self.awaited().is_empty();
+                drop(reply.send(history::page(&now, query, &mut self.archive, is_copying)));
             }
             Input::Read(reply) => {
                 let ticket = self.next_ticket();

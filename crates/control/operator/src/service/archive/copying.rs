@@ -17,8 +17,6 @@ use super::{Archive, Gaps};
 /// The wait doubles after each round of the keepers that has brought nothing, since an answer may be slow to cross a link.
 const FIRST_WAIT: Duration = Duration::from_secs(1);
 const LONGEST_WAIT: Duration = Duration::from_secs(8);
-/// Records that are lost, as when every disk was, cost one small message in this time.
-const WAIT_FOR_THE_LOST: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub struct Copying {
@@ -26,18 +24,12 @@ pub struct Copying {
     /// Since the gaps last changed: how many questions were sent, and who has said that it has none of the records.
     asked: usize,
     have_none: BTreeSet<NodeId>,
-    are_lost: bool,
     /// Counts through the other keepers.
     turn: usize,
     asks_at: Option<Instant>,
 }
 
 impl Copying {
-    /// The records that are missing, and may yet come.
-    pub fn awaited(&self) -> &[Range<u64>] {
-        if self.are_lost { &[] } else { &self.gaps }
-    }
-
     /// The question to send now, if one is due.
     pub fn ask(&mut self, now: Instant, gaps: Gaps, others: impl FnOnce() -> Vec<NodeId>) -> Option<(NodeId, Message)> {
         if gaps != self.gaps {
@@ -47,10 +39,8 @@ impl Copying {
             return None;
         }
         let others = others();
-        self.are_lost = others.iter().all(|other| self.have_none.contains(other));
         let rounds = self.asked.checked_div(others.len())?.min(8) as u32;
-        let wait = if self.are_lost { WAIT_FOR_THE_LOST } else { (FIRST_WAIT * 2u32.pow(rounds)).min(LONGEST_WAIT) };
-        self.asks_at = Some(now + wait);
+        self.asks_at = Some(now + (FIRST_WAIT * 2u32.pow(rounds)).min(LONGEST_WAIT));
         self.turn += usize::from(self.asked > 0);
         self.asked += 1;
         Some((others[self.turn % others.len()], Message::Want(self.wanted())))
@@ -60,10 +50,13 @@ impl Copying {
         self.gaps.iter().rev().take(MOST_GAPS).cloned().collect()
     }
 
-    pub fn note_has_none(&mut self, keeper: NodeId, gaps: &Gaps) {
-        if *gaps == self.wanted() && self.have_none.insert(keeper) {
+    /// Says whether the records are now known to be lost.
+    pub fn note_has_none(&mut self, keeper: NodeId, gaps: &Gaps, others: &[NodeId]) -> bool {
+        let is_about_them = *gaps == self.wanted();
+        if is_about_them && self.have_none.insert(keeper) {
             self.asks_at = None;
         }
+        is_about_them && others.iter().all(|other| self.have_none.contains(other))
     }
 
     /// What is in the archive already is never replaced.
@@ -83,19 +76,13 @@ mod tests {
 
     #[test]
     fn records_are_awaited_through_any_silence_until_every_other_keeper_has_said_that_it_has_none() {
-        let (mut copying, mut now, gaps) = (Copying::default(), Instant::now(), Vec::from_iter(Some(1..900)));
-        let mut is_awaited_an_hour_later = |copying: &mut Copying| {
-            for _ in 0..3_600 {
-                now += Duration::from_secs(1);
-                copying.ask(now, gaps.clone(), || vec![NodeId(1), NodeId(2)]);
-            }
-            !copying.awaited().is_empty()
-        };
-        assert!(is_awaited_an_hour_later(&mut copying));
-        copying.note_has_none(NodeId(1), &gaps);
-        copying.note_has_none(NodeId(2), &Vec::from_iter(Some(1..20)));
-        assert!(is_awaited_an_hour_later(&mut copying));
-        copying.note_has_none(NodeId(2), &gaps);
-        assert!(!is_awaited_an_hour_later(&mut copying));
+        let (mut copying, gaps, others) = (Copying::default(), Vec::from_iter(Some(1..900)), [NodeId(1), NodeId(2)]);
+        let began = Instant::now();
+        let asked =
+            (0..3_600).filter_map(|s| copying.ask(began + Duration::from_secs(s), gaps.clone(), || others.to_vec()));
+        assert!(asked.count() > 400);
+        assert!(!copying.note_has_none(others[0], &gaps, &others));
+        assert!(!copying.note_has_none(others[1], &Vec::from_iter(Some(1..20)), &others));
+        assert!(copying.note_has_none(others[1], &gaps, &others));
     }
 }

@@ -64,7 +64,7 @@ impl Archive {
 
     pub fn answer_find(&mut self, id: String, now: &Snapshot) -> Option<Message> {
         let recent = now.history().find(|record| record.request_id().as_ref() == Some(&id));
-        let mut lacks = self.gaps(now.history().next().map_or(0, |first| first.previous + 1));
+        let mut lacks = self.awaited(now.history().next().map_or(0, |first| first.previous + 1));
         lacks.push(to_come(now));
         Some(Message::Found { record: recent.or(self.find(&id).ok()?), id, lacks })
     }

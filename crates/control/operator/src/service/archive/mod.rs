@@ -23,6 +23,8 @@ use super::store::Store;
 const RECORDS: TableDefinition<u64, (u64, &[u8])> = TableDefinition::new("records");
 /// The revision of each request, by its id.
 const REQUESTS: TableDefinition<&str, u64> = TableDefinition::new("requests");
+/// The start and end of each run of revisions that every keeper has said it lacks.
+const LOST: TableDefinition<u64, u64> = TableDefinition::new("lost");
 
 /// Runs of revisions whose records are missing.
 pub type Gaps = Vec<Range<u64>>;
@@ -31,6 +33,8 @@ pub struct Archive {
     store: Store,
     /// The revisions that the file accounts for, as runs in rising order. A record accounts for any jump before it.
     held: Vec<Range<u64>>,
+    /// Those that no keeper has. They are on the disk, since some keeper may be away when that is next in question.
+    lost: Gaps,
     /// Records that the disk has refused so far.
     unwritten: Vec<Record>,
     /// From an error until the file has been checked again.
@@ -40,8 +44,8 @@ pub struct Archive {
 
 impl Archive {
     pub fn open(folder: &Path) -> io::Result<Archive> {
-        let (store, (held, unwritten, alarms)) = (Store::at(folder.join("history.redb")), Default::default());
-        let mut archive = Archive { store, held, unwritten, is_in_doubt: true, alarms };
+        let (store, (held, lost, unwritten, alarms)) = (Store::at(folder.join("history.redb")), Default::default());
+        let mut archive = Archive { store, held, lost, unwritten, is_in_doubt: true, alarms };
         archive.check().map(|()| archive)
     }
 
@@ -52,7 +56,8 @@ impl Archive {
     /// Reads the whole of a file that is in doubt. A damaged one is set aside, and counts as empty.
     fn check(&mut self) -> io::Result<()> {
         if self.is_in_doubt {
-            self.held = self.store.first_read(revisions_in, |alarm| self.alarms.push(alarm))?;
+            let read = |database: &Database| Ok((revisions_in(database)?, lost_in(database)?));
+            (self.held, self.lost) = self.store.first_read(read, |alarm| self.alarms.push(alarm))?;
             self.is_in_doubt = false;
         }
         Ok(())
@@ -93,6 +98,25 @@ impl Archive {
         let starts = [1].into_iter().chain(self.held.iter().map(|run| run.end));
         let ends = self.held.iter().map(|run| run.start.min(end)).chain([end]);
         starts.zip(ends).map(|(start, end)| start..end).filter(|gap| !gap.is_empty()).collect()
+    }
+
+    /// Those of its gaps that some other keeper may be able to fill.
+    pub fn awaited(&self, end: u64) -> Gaps {
+        let is_lost = |gap: &Range<u64>| self.lost.iter().any(|lost| lost.start <= gap.start && gap.end <= lost.end);
+        self.gaps(end).into_iter().filter(|gap| !is_lost(gap)).collect()
+    }
+
+    /// Notes that no keeper has these records.
+    pub fn give_up_on(&mut self, gaps: Gaps) -> io::Result<()> {
+        self.with_database(|database| {
+            let transaction = database.begin_write()?;
+            for gap in &gaps {
+                transaction.open_table(LOST)?.insert(gap.start, gap.end)?;
+            }
+            Ok(transaction.commit()?)
+        })?;
+        self.lost.extend(gaps);
+        Ok(())
     }
 
     /// The newest records among these revisions, newest first. It stops at `count`, or once it has passed `bytes`.
@@ -161,6 +185,13 @@ fn revisions_in(database: &Database) -> Result<Vec<Range<u64>>, redb::Error> {
     Ok(runs)
 }
 
+fn lost_in(database: &Database) -> Result<Gaps, redb::Error> {
+    match database.begin_read()?.open_table(LOST) {
+        Err(redb::TableError::TableDoesNotExist(_)) => Ok(Gaps::new()),
+        table => table?.iter()?.map(|row| Ok(row.map(|(start, end)| start.value()..end.value())?)).collect(),
+    }
+}
+
 /// Adds a run that begins no earlier than the last.
 fn join(runs: &mut Vec<Range<u64>>, next: Range<u64>) {
     match runs.last_mut() {
@@ -179,6 +210,17 @@ mod tests {
         let (what, statement) = (format!("change {revision}."), format!("[\"id{revision}\",{}]", "1".repeat(2_000)));
         let (unix_s, operator, signature) = Default::default();
         Record { revision, previous: revision - 1, unix_s, operator, what, statement, signature }
+    }
+
+    #[test]
+    fn records_that_no_keeper_has_are_not_awaited_again_after_a_restart() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut archive = Archive::open(folder.path()).unwrap();
+        archive.add(vec![record(10)]).unwrap();
+        archive.give_up_on(archive.gaps(11)).unwrap();
+        drop(archive);
+        let archive = Archive::open(folder.path()).unwrap();
+        assert_eq!((archive.gaps(20), archive.awaited(20)), (vec![1..10, 11..20], Vec::from_iter(Some(11..20))));
     }
 
     #[test]

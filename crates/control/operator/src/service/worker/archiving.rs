@@ -15,7 +15,7 @@ impl Worker {
         let begins = self.keeper.history_begins();
         let doubtful: Gaps = match self.archived(&asked.request.id) {
             Ok(Some(record)) => return asked.answer_from(&record),
-            Ok(None) => self.copying.awaited().to_vec(),
+            Ok(None) => self.awaited(),
             Err(_) => Vec::from_iter((begins.0 > 1).then_some(1..begins.0)),
         };
         if doubtful.is_empty() || self.keeper.role() != Role::Leader {
@@ -36,7 +36,8 @@ impl Worker {
     }
 
     pub(super) fn take_archive_message(&mut self, from: NodeId, message: Message) {
-        if !self.other_keepers().contains(&from) {
+        let others = self.other_keepers();
+        if !others.contains(&from) {
             return;
         }
         let is_member = matches!(self.keeper.role(), Role::Leader | Role::Follower);
@@ -45,7 +46,13 @@ impl Worker {
             Message::Find(id) if is_member => self.archive.answer_find(id, &self.keeper.snapshot()),
             Message::Want(_) | Message::Find(_) => None,
             Message::Records(records) => return self.copying.take_records(&mut self.archive, records),
-            Message::HasNone(gaps) => return self.copying.note_has_none(from, &gaps),
+            Message::HasNone(gaps) => {
+                if self.copying.note_has_none(from, &gaps, &others) {
+                    // After an error they are still awaited, and are asked for again.
+                    self.archive.give_up_on(gaps).ok();
+                }
+                None
+            }
             Message::Found { id, record, lacks } => {
                 let about_it = self.findings.iter_mut().filter(|(_, asked)| asked.request.id == id);
                 return about_it.for_each(|(finding, _)| finding.hear(from, record.as_ref(), &lacks));
@@ -58,12 +65,12 @@ impl Worker {
     pub(super) fn tend_archive(&mut self) {
         self.archive.take_alarms().into_iter().for_each(|alarm| self.keeper.alarm(alarm));
         let (now, begins) = (Instant::now(), self.keeper.history_begins());
-        let gaps = if self.keeper.is_dormant() { Gaps::new() } else { self.archive.gaps(begins.0) };
+        let gaps = if self.keeper.is_dormant() { Gaps::new() } else { self.awaited() };
+        self.keeper.handle_archived(gaps.first().map_or(begins, |gap| Revision(gap.start)));
         let mut copying = std::mem::take(&mut self.copying);
         if let Some((to, question)) = copying.ask(now, gaps, || self.other_keepers()) {
             self.tell(to, &question);
         }
-        self.keeper.handle_archived(copying.awaited().first().map_or(begins, |gap| Revision(gap.start)));
         self.copying = copying;
         for (finding, asked) in std::mem::take(&mut self.findings) {
             match finding.verdict(now) {
@@ -88,6 +95,10 @@ impl Worker {
             }
             _ => self.submit(asked),
         }
+    }
+
+    pub(super) fn awaited(&self) -> Gaps {
+        self.archive.awaited(self.keeper.history_begins().0)
     }
 
     fn other_keepers(&self) -> Vec<NodeId> {
