@@ -28,3 +28,8 @@ That changes the format of slices. The test is
 The tester also found that a timer which starts again, or an optional reading that is missing for a while, makes the rules answer `hold`, and so
 ended the command. The first command after a start now stays one that may be in force. So does an equal command after one that ended in doubt.
 A device that cannot be read back is still sent those again. The test is `if_a_fault_may_have_ended_a_command_the_device_decides_on_the_same_value`.
+
+**Open.** When an optional reading is missing for a moment, as while its gateway restarts, the command still ends and is then written again
+under a new version, as one that may be in force. Only a device that cannot be read back, or a client that ignores `new`, is actuated twice.
+A gateway cannot tell that `hold` from a true one, since frames count missing gateways and not missing readings. What is left to try is such a
+count, or keeping a gateway that has just started from reporting until it has had time for its readings.

@@ -16,7 +16,8 @@ pub struct Write<Time> {
     pub source: Source,
     /// Never goes down. A lapse repeats the revision, version, host and expiry of the write before it.
     pub revision: Revision,
-    /// Always rises, through any restart or move to another gateway. But see [`Write::is_unnumbered`].
+    /// Always rises, through any restart or move to another gateway. But see [`Write::is_unnumbered`] and
+    /// [`Write::cancels_lease_of`].
     pub version: u64,
     /// The name of the controller whose answer it was. It is the gateway's own for a fail-safe that nobody sent.
     pub host: Arc<str>,
@@ -85,6 +86,12 @@ impl<Time: Copy + Ord> Write<Time> {
     /// since the device may have become another gateway's. It is a lapse, with the version 0.
     pub fn is_unnumbered(&self) -> bool {
         (self.source, self.version) == (Source::Lapse, 0)
+    }
+
+    /// Whether it is that computed write again, with a hold for its lease. Nothing is actuated.
+    pub fn cancels_lease_of(&self, last: &Write<Time>) -> bool {
+        let is_marked = self.hold.is_some_and(|hold| hold.may_be_in_force);
+        is_marked && last.deadline().is_some() && (self.version, self.value) == (last.version, last.value)
     }
 
     pub fn failsafe(&self) -> Option<Number> {

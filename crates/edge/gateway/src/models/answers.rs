@@ -66,6 +66,9 @@ impl State {
     }
 
     fn actuate(&mut self, write: Write) {
+        if let Some((last, _)) = self.held.as_mut().filter(|(last, _)| write.cancels_lease_of(last)) {
+            return *last = write;
+        }
         if let Some((last, _)) = self.held.take() {
             let content = |it: &Write| (it.value, it.source, it.revision);
             self.require(VERSIONS_RISE, write.version > last.version || write.source == Source::Lapse);

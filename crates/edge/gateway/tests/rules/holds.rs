@@ -4,7 +4,7 @@ use poletop_gateway::Source::Rule;
 use poletop_plan::{Command, OutputKind};
 use poletop_protocol::timing::{LEASE, TICK};
 
-use crate::host::{Plan, output, revocation};
+use crate::host::{Plan, leased, output, revocation};
 use crate::rig::{Answer, Rig, START, ms, set};
 
 type Happening = fn(&mut Rig);
@@ -130,5 +130,18 @@ fn the_driver_is_told_at_once_when_a_command_is_given_no_more() {
         let mut rig = asked();
         end(&mut rig);
         assert!(rig.gateway.in_force().all(|write| write.is_left_alone(rig.now)));
+    }
+}
+
+#[test]
+fn an_output_that_is_newly_declared_hold_keeps_its_value_and_is_not_actuated() {
+    for first in [Command::Hold, Command::Failsafe, set(3.0)] {
+        let mut rig = Rig::new(Plan::new(1, [leased("tap", 0.0)]));
+        answer(&mut rig, [set(3.0)]);
+        let leased = rig.last().clone();
+        rig.deploy(with_tap(2));
+        answer(&mut rig, [first]);
+        rig.wait(LEASE * 2);
+        assert!(rig.last().cancels_lease_of(&leased), "{:?}", rig.last());
     }
 }

@@ -161,7 +161,8 @@ impl Rig {
             Action::Write(write) => {
                 let is_same_output = |(_, it): &&(Instant, Write)| it.output == write.output && !it.is_unnumbered();
                 if let Some((_, last)) = self.writes.iter().rfind(is_same_output).filter(|_| !write.is_unnumbered()) {
-                    let is_in_order = write.version > last.version || write.source == Source::Lapse;
+                    let is_in_order =
+                        write.version > last.version || write.cancels_lease_of(last) || write.source == Source::Lapse;
                     assert!(is_in_order && write.revision >= last.revision, "{write:?} came after {last:?}");
                 }
                 self.writes.push((self.now, write));

@@ -1,0 +1,94 @@
+//! States, timers and outputs that are declared `hold`, in a whole cluster.
+
+use poletop_language::Sheet;
+use poletop_record::Source;
+use poletop_scenario::{Conditions, Happening, PlantEvent, ProgramText, Request};
+
+use crate::outcome::Outcome;
+use crate::stage::{Stage, seconds};
+
+/// `hot` is true of a feeder's inverters while any of its buses is far over its limit.
+const HEAD: &str = "
+    table feeder(id; controller) at controller.
+    table bus(id; feeder, controller) at controller.
+    table inverter(id; bus) at bus.
+    input voltage(bus; pu: number) at bus.
+    output limit(inverter; kw: number) at inverter take min.
+    failsafe limit(I, 1) if inverter(I, _).
+    peak(F, max V) if voltage(B, V), bus(B, F, _).
+    hot(I) if inverter(I, B), bus(B, F, _), peak(F, V), V > 1.2.
+";
+
+fn village(rules: &str, length: f64) -> Stage {
+    let mut stage = Stage::village("curtail", length);
+    stage.0.program = ProgramText { name: "states.rules".into(), text: [HEAD, rules].concat() };
+    stage
+}
+
+/// The bus f1b5, which has the inverter f1i1, is far over its limit for a while.
+fn swell(stage: &mut Stage, at: f64, lasting: f64) {
+    let (buses, period, lasting) = (vec!["f1b5".into()], seconds(1.0), Some(seconds(lasting)));
+    let swell = PlantEvent::Oscillate { buses, centre_pu: 1.3, amplitude_pu: 0.0, period, lasting };
+    stage.0.add(seconds(at), Happening::Plant(swell));
+}
+
+/// When a rule cut the inverter to nothing.
+fn cuts(outcome: &Outcome, inverter: &str) -> Vec<f64> {
+    let cuts = outcome.writes("limit", inverter).filter(|it| it.source == Source::Rule && it.value.to_f64() == 0.0);
+    cuts.map(|write| outcome.seconds(write.at)).collect()
+}
+
+#[test]
+fn an_output_that_a_deploy_declares_hold_is_left_as_it_is() {
+    let held = HEAD.replace("take min.", "take min hold.").replace("failsafe limit(I, 1) if inverter(I, _).", "");
+    let program = ProgramText { name: "held.rules".into(), text: held + "limit(I, 0) if hot(I)." };
+    let outcome = village("limit(I, 5) if inverter(I, _).", 6.0).deploy(1.0, program).play();
+    assert_eq!(outcome.writes("limit", "f1i1").find(|write| write.value.to_f64() != 5.0), None);
+}
+
+#[test]
+#[should_panic(expected = "came true on spells of 0.6 s")]
+fn known_issue_a_timer_sees_every_dip() {
+    let mut stage = village("limit(I, 5) if inverter(I, _). limit(I, 0) if hot(I) for 1 s.", 30.0);
+    stage.0.links = Conditions::HARSH;
+    (0..36).for_each(|spell| swell(&mut stage, 0.8 * f64::from(spell), 0.6));
+    let outcome = stage.play();
+    let count = outcome.inverters("feeder", "f1").into_iter().flat_map(|inverter| cuts(&outcome, inverter)).count();
+    assert!(count == 0, "`for 1 s` came true on spells of 0.6 s, {count} times");
+}
+
+const LATCH: &str = "
+    state cut(inverter; on: 0..1 starts 0) at inverter kept.
+    next cut(I, 1) if hot(I).
+    limit(I, 5 - 5 * On) if cut(I, On).
+";
+
+#[test]
+#[should_panic(expected = "the latch starts afresh")]
+fn known_issue_a_kept_state_outlasts_a_move_to_another_gateway() {
+    let mut stage = village(LATCH, 8.0);
+    swell(&mut stage, 0.0, 2.0);
+    let (mut grid, program) = (stage.0.grid.clone(), stage.0.program.clone());
+    let moved = grid.sheets["inverter"].text().replace("f1i1,f1b5,", "f1i1,f1b9,");
+    grid.sheets.insert("inverter".into(), Sheet::parse("inverter.csv".into(), moved).unwrap().into());
+    let outcome = stage.ask(4.0, Request::Deploy { program, grid: Some(grid), leave: Default::default() }).play();
+    let last = |inverter| outcome.writes("limit", inverter).last().unwrap().value.to_f64();
+    assert_eq!(last("f1i0"), 0.0);
+    assert_eq!(last("f1i1"), 0.0, "the latch starts afresh");
+}
+
+#[test]
+#[should_panic(expected = "a cut waited for calm neighbours")]
+fn known_issue_a_state_that_has_just_jumped_acts_as_soon_as_any_other() {
+    let rules = "
+        state cut(inverter; on: 0..1 starts 0) at inverter.
+        next cut(I, 1) if inverter(I, B), voltage(B, V), V > 1.2.
+        next cut(I, 0) if inverter(I, B), voltage(B, V), V < 1.2.
+        limit(I, 5 - 5 * On) if cut(I, On).
+    ";
+    let mut stage = village(rules, 56.0);
+    (0..16).for_each(|spell| swell(&mut stage, 3.5 * f64::from(spell), 3.2));
+    // The first reading of a spell is up to 0.2 s after its start.
+    let slowest = cuts(&stage.play(), "f1i1").into_iter().map(|at| at % 3.5 - 0.2).fold(0.0, f64::max);
+    assert!(slowest <= 0.5, "a cut waited for calm neighbours: {slowest} s");
+}
