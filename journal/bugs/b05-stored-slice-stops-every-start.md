@@ -9,10 +9,10 @@ every start. An endless cycle, or a join of many atoms, hung a host until its wa
 
 **Fix.** A formula is encoded as a flat list, and one that is over 512 deep does not decode. A rule with over 2,048 atoms is not sound. Each pass has fuel
 for about a second of work and 50 MB of rows. A step that finds it used up gives a mark, so what depends on it fails safe, and the controller lives to take
-the next slice.
+the next slice. A start opens the slices that it hosts first. They were opened before they were stored, and with their revocations no other need be.
 
 **Cost.** The format of slices has changed. The engine counts its work, which was not measured. A valid pass of over 200 million operations now fails
 safe at once. It could not have held a lease before.
 
-**Test.** `a_controller_outlives_a_stored_slice_with_a_very_deep_formula`, `a_controller_outlives_a_stored_slice_with_an_endless_cycle` and
+**Test.** `a_start_opens_no_slice_that_was_stored_unopened`, `a_controller_outlives_a_stored_slice_with_a_very_deep_formula`, `a_controller_outlives_a_stored_slice_with_an_endless_cycle` and
 `a_controller_outlives_a_stored_slice_with_a_vast_join`. The first case passes on real processes.

@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Contact, Input, NodeId, Output, PlanName, Revision, SealedSlice, Signatures, SiteId, Slice};
+use crate::{
+    Contact, Input, NodeId, Output, PlanName, Revision, RevokedDigest, SealedSlice, Signatures, SiteId, Slice,
+};
 
 pub(crate) type Hash = [u8; 32];
 
@@ -21,6 +23,8 @@ pub struct Assignment {
     pub hosts: Vec<Contact>,
     /// One for each part of the site that has devices behind this gateway.
     pub duties: Vec<Duty>,
+    /// Of the slice's. A gateway believes no revocation that a keeper has not sealed in this way.
+    pub revocations: RevokedDigest,
 }
 
 impl Assignment {
@@ -69,12 +73,14 @@ impl Slice {
             }
         }
         let (site, revision) = (self.label.site, self.label.revision);
+        let revocations = RevokedDigest::of(&self.revocations);
         let assignment = |(name, duties): (&Arc<str>, _)| Assignment {
             gateway: name.clone(),
             site,
             revision,
             hosts: hosts.clone(),
             duties,
+            revocations,
         };
         duties.into_iter().map(assignment).collect()
     }

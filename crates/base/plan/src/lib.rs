@@ -25,5 +25,5 @@ pub use frame::{Band, Interval, Rows};
 pub use names::{Contact, DeviceName, NodeId, PlanName, Revision, SiteId};
 pub use packing::FEWEST_PACKED;
 pub use part::{DEEPEST, Input, Lane, Leaf, Neighbour, Output, Part};
-pub use revocations::{Revocations, Signatures, SignedRevocation};
+pub use revocations::{Revocations, RevokedDigest, Signatures, SignedRevocation};
 pub use slice::{Label, SealedSlice, Slice};

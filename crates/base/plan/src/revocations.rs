@@ -45,6 +45,18 @@ impl SignedRevocation {
     }
 }
 
+/// Stands for a set of revoked names, in whatever order. That of none is short.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RevokedDigest(Option<[u8; 32]>);
+
+impl RevokedDigest {
+    pub fn of<'a>(revocations: impl IntoIterator<Item = &'a SignedRevocation>) -> RevokedDigest {
+        let names = BTreeSet::from_iter(revocations.into_iter().map(|revocation| &revocation.name));
+        let bytes = postcard::to_stdvec(&names).expect("names always encode");
+        RevokedDigest((!names.is_empty()).then(|| blake3::derive_key("poletop 1 revocations", &bytes)))
+    }
+}
+
 impl Revision {
     const GENERATION: u64 = 1_000_000_000;
 
@@ -89,7 +101,12 @@ impl Revocations {
     /// Whether to believe what `sealer` has sealed as `revision`. The caller must also refuse it if anything inside
     /// has a higher revision than that.
     pub fn admits(&self, sealer: NodeId, revision: Revision) -> bool {
-        !self.contains(sealer) && revision.generation() <= self.revoked.len() as u64
+        !self.contains(sealer) && revision <= self.last_revision()
+    }
+
+    /// The highest revision that it admits.
+    pub fn last_revision(&self) -> Revision {
+        Revision(Revision::first_of(self.revoked.len() as u64 + 1).0 - 1)
     }
 
     pub fn contains(&self, node: NodeId) -> bool {

@@ -18,25 +18,45 @@ const REMINDER_GAP: Duration = Duration::from_millis(250);
 const REMINDER_PERIOD: Duration = Duration::from_secs(1);
 /// How long a slice's excerpts are cached after a gateway last asked for one.
 const CACHE_LIFE: Duration = Duration::from_secs(10);
-
-/// An assignment is far longer than the check-in that asks for it. So a gateway that goes on asking gets one a second.
-type Resends = Budget<64, 1_000>;
+/// A gateway that needs so many tries to enter a new generation is sent every revocation.
+const TRIES_FOR_ALL_REVOCATIONS: u32 = 4;
 
 /// One slice, cut up for its gateways. That takes time in proportion to their number, and after a start or a deploy they
 /// all ask, again and again until they are answered. So it must be done once, and not for each check-in.
 struct Excerpts {
-    by_gateway: BTreeMap<NodeId, (SealedAssignment, Resends)>,
+    by_gateway: BTreeMap<NodeId, Excerpt>,
     revocations: Vec<SignedRevocation>,
+    revision: Revision,
     used: Instant,
+}
+
+struct Excerpt {
+    assignment: SealedAssignment,
+    tries: u32,
+    /// An assignment is far longer than the check-in that asks for it. So a gateway that goes on asking gets one a second.
+    budget: Budget<64, 1_000>,
 }
 
 impl Excerpts {
     /// There are none if the slice cannot be opened.
     fn of(sealed: &SealedSlice, now: Instant) -> Excerpts {
-        let unsent = |(gateway, excerpt)| (gateway, (excerpt, Resends::FULL));
+        let unsent = |(gateway, assignment)| (gateway, Excerpt { assignment, tries: 0, budget: Budget::FULL });
         let cut_up = |slice: Slice| (Assignments::of(&slice).excerpts(sealed).map(unsent).collect(), slice.revocations);
         let (by_gateway, revocations) = sealed.open().map(cut_up).unwrap_or_default();
-        Excerpts { by_gateway, revocations, used: now }
+        Excerpts { by_gateway, revocations, revision: sealed.label.revision, used: now }
+    }
+
+    /// The gateway's assignment, with the revocations that it lacks.
+    fn answer(&mut self, gateway: NodeId, check_in: &CheckIn, now: Instant) -> Option<Message> {
+        self.used = now;
+        let excerpt = self.by_gateway.get_mut(&gateway)?;
+        excerpt.tries += excerpt.budget.take(now).then_some(1)?;
+        // Those that it knows are the first, unless a thief has chosen which to show it.
+        let is_in_doubt = excerpt.tries.is_multiple_of(TRIES_FOR_ALL_REVOCATIONS)
+            && check_in.revision.generation() < self.revision.generation();
+        let known = if is_in_doubt { 0 } else { check_in.revocations as usize };
+        let lacked = self.revocations.iter().skip(known).cloned().collect();
+        Some(Message::Assignment(Box::new(excerpt.assignment.clone()), lacked))
     }
 }
 
@@ -78,20 +98,18 @@ impl Gateways {
         if let Some(sealed) = current.filter(|sealed| sealed.label.revision > check_in.revision) {
             let cached = self.cache.entry((sealed.label.site, sealed.label.revision));
             let excerpts = cached.or_insert_with(|| Excerpts::of(sealed, out.now));
-            excerpts.used = out.now;
-            // Those that it knows need not be the first, since a thief may have chosen which to show it.
-            let lacks_any = (check_in.revocations as usize) < excerpts.revocations.len();
-            if let Some((excerpt, resends)) = excerpts.by_gateway.get_mut(&gateway)
-                && resends.take(out.now)
-            {
-                let unknown = if lacks_any { excerpts.revocations.clone() } else { Vec::new() };
+            if let Some(assignment) = excerpts.answer(gateway, check_in, out.now) {
                 // The last one was probably lost. Packets are lost in runs, so it is their number that gets one through.
-                let twice = has_asked_before && !out.links.is_strained();
-                out.links.send_copies(gateway, Message::Assignment(Box::new(excerpt.clone()), unknown), twice);
+                out.links.send_copies(gateway, assignment, has_asked_before && !out.links.is_strained());
             }
         }
         let former = stock.kept().find(|sealed| Some(sealed.label.site) == check_in.site);
-        let revision = current.or(former).map_or(Revision(0), |sealed| sealed.label.revision);
+        // A revocation makes every slice new. Saying so frees a gateway that a thief has assigned to a site elsewhere.
+        let elsewhere = || {
+            let revoked = Revision::first_of(stock.highest_revision.generation());
+            former.map_or(revoked, |sealed| sealed.label.revision.max(revoked))
+        };
+        let revision = current.map_or_else(elsewhere, |sealed| sealed.label.revision);
         let receipt = Receipt { revision, is_assigned: current.is_some(), is_depot: stock.sources.is_depot() };
         out.links.send(gateway, Message::Receipt(receipt));
     }

@@ -3,11 +3,11 @@
 //! Nothing is stored or sent again here. A gateway goes on asking all its hosts and contacts until it is answered. The
 //! depots pass its requests on, and a pole does so only if no depot answers, so that five boards are not called by all.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use poletop_plan::NodeId;
-use poletop_plan::permit::{ForGateways, PermitRequest, SealedPermits, in_batches};
+use poletop_plan::permit::{ForGateways, PermitRequest, PermitRequests, SealedPermits, in_batches};
 use poletop_protocol::message::Message;
 
 use crate::outside::Outside;
@@ -24,15 +24,26 @@ const LONGEST_SIGNATURE: usize = 2_000;
 pub struct Relay {
     /// The newest of each gateway that has asked since the last batch.
     requests: BTreeMap<NodeId, PermitRequest>,
+    /// The gateways that have asked since they were last sent a permit.
+    asking: BTreeSet<NodeId>,
     last_batch: Option<Instant>,
 }
 
 impl Relay {
     pub fn hear_request(&mut self, gateway: NodeId, request: PermitRequest, out: &mut Outside) {
-        if request.let_go.as_ref().is_some_and(|let_go| let_go.signature.len() > LONGEST_SIGNATURE) {
+        if is_too_long(&request) {
             return out.counters.malformed += 1;
         }
         self.requests.insert(gateway, request);
+        self.asking.insert(gateway);
+    }
+
+    /// Sends permits on to those of their gateways that are asking. Each checks the seal for itself. The leader repeats
+    /// them all for any one gateway, which must not fill the link with copies for the others.
+    pub fn hand_over(&mut self, sealed: &SealedPermits, out: &mut Outside) {
+        for permit in sealed.permits.iter().filter(|permit| self.asking.remove(&permit.gateway)) {
+            send_if_connected(permit.gateway, Message::Permits(sealed.clone()), out);
+        }
     }
 
     pub fn advance(&mut self, keepers: &[NodeId], out: &mut Outside) {
@@ -53,11 +64,16 @@ impl Relay {
     }
 }
 
-/// Sends permits on to those of their gateways that have called here. Each checks the seal for itself.
-pub fn hand_over(sealed: &SealedPermits, out: &mut Outside) {
-    for permit in sealed.permits.iter() {
-        send_if_connected(permit.gateway, Message::Permits(sealed.clone()), out);
+fn is_too_long(request: &PermitRequest) -> bool {
+    request.let_go.as_ref().is_some_and(|let_go| let_go.signature.len() > LONGEST_SIGNATURE)
+}
+
+/// Gives the keeper on this board a batch from another controller, unless no honest one could have made it.
+pub fn hear_batch(relay: NodeId, requests: PermitRequests, out: &mut Outside) {
+    if requests.len() > BATCH_BYTES / size_of::<NodeId>() || requests.iter().any(|(_, it)| is_too_long(it)) {
+        return out.counters.malformed += 1;
     }
+    out.actions.push_back(Action::PermitRequests { relay, requests });
 }
 
 /// Summons those of the holders that have called here.

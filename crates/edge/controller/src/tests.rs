@@ -5,7 +5,7 @@ use std::net::{Ipv4Addr, SocketAddr};
 use poletop_compiler::{Options, compile};
 use poletop_language::Grid;
 use poletop_number::{Binary, Unary};
-use poletop_plan::permit::PermitRequest;
+use poletop_plan::permit::{ForGateways, PermitRequest, SealedPermits, grant_as_planned};
 use poletop_plan::{
     Circuit, Derivation, Fold, Formula, NodeId, Pattern, Revision, SealedSlice, Signatures, Step, Template,
 };
@@ -13,9 +13,11 @@ use poletop_protocol::Frame;
 use poletop_protocol::edge::Post;
 use poletop_protocol::link::{Event, Route, Unsecured};
 use poletop_protocol::message::{Channel, CheckIn, Flags, Message, Note, SliceTalk, encode};
+use poletop_protocol::report::{OutputReports, Query, Report};
 use poletop_protocol::timing::{AWAKE, OVERLOADED, TICK};
 
 use super::*;
+use crate::inspect::{Letter, Question};
 use crate::stock::tests::signed;
 
 const PROGRAM: &str = "table bus(id; controller) at controller.
@@ -344,6 +346,25 @@ fn check_in(revocations: u32) -> CheckIn {
 }
 
 #[test]
+fn a_report_that_is_far_too_long_for_its_gateway_is_not_decoded() {
+    for (outputs, malformed) in [(1_000, 0), (100_000, 1)] {
+        let mut victim = Victim::new(false, 0);
+        let (gateway, me) = (victim.gateway(), victim.controller.out.me);
+        let place = victim.meet(gateway);
+        victim.controller.inquire(victim.now, me, vec![Letter { controller: me, id: 1, content: Question::Survey }]);
+        victim.wait(Duration::from_millis(10));
+        let query = std::iter::from_fn(|| victim.peers[place].1.poll_event()).find_map(|event| match event {
+            Event::Message(_, Message::Question(bytes)) => postcard::from_bytes::<Query>(&bytes).ok(),
+            _ => None,
+        });
+        let outputs = vec![OutputReports { name: "".into(), devices: Vec::new() }; outputs];
+        victim.say(gateway, Message::Reply(encode(&(query.unwrap().number, Report { outputs, ..Report::default() }))));
+        (0..50).for_each(|_| victim.wait(Duration::from_millis(5)));
+        assert_eq!(victim.controller.counters().malformed, malformed);
+    }
+}
+
+#[test]
 fn a_gateway_that_checks_in_without_end_draws_only_a_few_replies() {
     let mut victim = Victim::new(false, 1);
     let (gateway, me, mut told) = (victim.gateway(), victim.controller.out.me, Vec::new());
@@ -357,19 +378,58 @@ fn a_gateway_that_checks_in_without_end_draws_only_a_few_replies() {
     assert!(told.len() < 700 && (10..200).contains(&assignments), "{} replies, {assignments} assignments", told.len());
 }
 
-#[test]
-fn a_gateway_that_lacks_any_revocation_is_sent_them_all_with_its_assignment() {
+fn after_two_revocations() -> Victim {
     let mut victim = Victim::new(false, 1);
     let mut newer = Slice { revocations: vec![signed("one"), signed("two")], ..victim.slice.clone() };
     newer.label.revision = Revision::first_of(2);
     victim.receive(sealed(&newer));
-    for (known, sent) in [(0, 2), (1, 2), (2, 0)] {
+    victim
+}
+
+#[test]
+fn a_gateway_is_sent_the_revocations_that_it_lacks_and_all_of_them_if_it_goes_on_asking() {
+    let mut victim = after_two_revocations();
+    for (known, sent) in [(0, &["one", "two"][..]), (1, &["two"]), (2, &[]), (2, &["one", "two"])] {
         let told = victim.say(victim.gateway(), Message::CheckIn(check_in(known)));
-        let [Message::Assignment(assignment, revocations), Message::Receipt(_), ..] = &told[..] else {
-            panic!("{told:?}")
-        };
-        let (assignment, _) = assignment.open(&Seals).unwrap();
-        assert_eq!((NodeId::of(&assignment.gateway), revocations.len()), (victim.gateway(), sent));
+        let [Message::Assignment(assignment, revocations), ..] = &told[..] else { panic!("{told:?}") };
+        assert_eq!(NodeId::of(&assignment.open(&Seals).unwrap().0.gateway), victim.gateway());
+        assert_eq!(Vec::from_iter(revocations.iter().map(|it| &it.name)), sent);
+    }
+}
+
+#[test]
+fn a_gateway_of_no_site_here_is_told_that_a_revocation_has_replaced_its_assignment() {
+    let mut victim = after_two_revocations();
+    let stranger = ["bus/b1", "bus/b2"].map(NodeId::of).into_iter().find(|&it| it != victim.gateway()).unwrap();
+    let told = victim.say(stranger, Message::CheckIn(check_in(0)));
+    assert!(matches!(&told[..], [Message::Receipt(it)] if it.revision == Revision::first_of(2) && !it.is_assigned));
+}
+
+#[test]
+fn a_gateway_is_sent_no_more_permits_than_it_has_asked_for() {
+    let mut victim = Victim::new(false, 1);
+    let (gateway, relay) = (victim.gateway(), victim.controller.out.me);
+    let request = PermitRequest { nonce: 1, terms: None, let_go: None, search: None };
+    let asking = CheckIn { request: Some(request.clone()), lacks_a_depot: true, ..check_in(0) };
+    victim.say(gateway, Message::CheckIn(asking));
+    let permits = grant_as_planned(std::slice::from_ref(&victim.slice), 1, &vec![(gateway, request)]);
+    let permits = ForGateways::Permits { relay, sealed: SealedPermits::new(permits, |text| text.into()) };
+    (0..5).for_each(|_| victim.controller.send_to_gateways(victim.now, permits.clone()));
+    assert!(matches!(&victim.say(gateway, Message::Pong)[..], [Message::Permits(_)]));
+}
+
+#[test]
+fn a_pole_cannot_flood_a_keeper_with_requests_for_permits() {
+    for (batch, most) in [(1, 4_000), (50, 40_000), (1_000, 0)] {
+        let mut victim = Victim::new(false, 1);
+        let request = PermitRequest { nonce: 1, terms: None, let_go: None, search: None };
+        let (place, me, requests) = (victim.meet(thief()), victim.controller.out.me, vec![(thief(), request); batch]);
+        for _ in 0..1_000 {
+            (0..10).for_each(|_| victim.peers[place].1.send(me, Message::PermitRequests(requests.clone())));
+            victim.wait(Duration::from_millis(1));
+        }
+        let batches = victim.actions.iter().filter(|it| matches!(it, Action::PermitRequests { .. })).count();
+        assert!((most / 4..=most).contains(&(batches * batch)), "{batches} of {batch}");
     }
 }
 

@@ -1,19 +1,21 @@
-//! Takes a new assignment. Hosts, fail-safes and revisions are believed only under a keeper's seal.
+//! Takes a new assignment. Hosts, fail-safes, revisions and revocations are believed only under a keeper's seal.
 
 use std::collections::BTreeMap;
 
-use poletop_plan::{Assignment, NodeId, Revision, SealedAssignment, SignedRevocation};
+use poletop_plan::{Assignment, NodeId, Revision, RevokedDigest, SealedAssignment, SignedRevocation};
 
 use crate::Gateway;
 use crate::leaf::Leaf;
 
 impl Gateway {
     pub(crate) fn hear_assignment(&mut self, sealed: SealedAssignment, revocations: &[SignedRevocation]) {
-        revocations.iter().for_each(|revocation| self.learn(revocation));
         let Some((assignment, sealer)) = sealed.open(&*self.signatures).filter(|(it, _)| it.gateway == self.out.name)
         else {
             return self.out.counters.forged += 1;
         };
+        if !self.revocations.contains(sealer) && self.are_sealed(revocations, &assignment) {
+            self.learn(revocations);
+        }
         // If it follows a revocation that is not known here, the host's reminder will bring a check-in, and then both.
         let is_newer = self.assignment.as_ref().is_none_or(|old| old.revision < assignment.revision);
         if is_newer && self.revocations.admits(sealer, assignment.revision) {
@@ -33,9 +35,23 @@ impl Gateway {
         }
     }
 
-    fn learn(&mut self, revocation: &SignedRevocation) {
-        if self.revocations.learn(std::slice::from_ref(revocation), &*self.signatures) {
+    /// Whether these are the assignment's revocations, or all of them that are not known here. A signature alone is not
+    /// enough, since only the keepers know which administrators have been revoked.
+    fn are_sealed(&self, revocations: &[SignedRevocation], assignment: &Assignment) -> bool {
+        let with_known = revocations.iter().chain(&self.out.disk.saved().revocations);
+        [RevokedDigest::of(revocations), RevokedDigest::of(with_known)].contains(&assignment.revocations)
+    }
+
+    /// Stops at the first that no administrator has signed.
+    pub(crate) fn learn(&mut self, revocations: &[SignedRevocation]) {
+        for revocation in revocations {
             let revoked = NodeId::of(&revocation.name);
+            if self.revocations.contains(revoked) {
+                continue;
+            }
+            if !self.revocations.learn(std::slice::from_ref(revocation), &*self.signatures) {
+                return self.out.counters.forged += 1;
+            }
             self.out.links.revoke(revoked);
             self.hosts.distrust(revoked);
             self.permits.distrust(revoked);

@@ -19,7 +19,7 @@ pub enum Message {
     /// From a gateway to a controller, which answers with `Receipt`, and first with `Assignment` if it has a newer one.
     CheckIn(CheckIn),
     Receipt(Receipt),
-    /// With every revocation, unless the gateway has said that it knows as many.
+    /// With the revocations that the gateway lacks.
     Assignment(Box<SealedAssignment>, Vec<SignedRevocation>),
 
     /// For an operator who is looking. See [`report`](crate::report). Neither is ever on the control path.
@@ -145,7 +145,8 @@ pub struct CheckIn {
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Receipt {
-    /// Of the newest slice that has the gateway, or that has dropped it. 0 if the controller knows of none.
+    /// Of the newest slice that has the gateway, or that has dropped it. A revocation counts as
+    /// dropping every gateway that the controller has no slice for. 0 if it knows of none.
     pub revision: Revision,
     /// Whether that slice has it.
     pub is_assigned: bool,

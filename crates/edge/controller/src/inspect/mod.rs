@@ -23,6 +23,9 @@ use crate::{Action, Controller, Instant, Remote};
 /// A relay holds a reply this long for others to join it.
 const BATCH_FOR: Duration = Duration::from_millis(15);
 const REPLY_WITHIN: Duration = Duration::from_secs(10);
+/// Any gateway may report this much, which is some 3,000 readings, and so much more for each input and output in its plans.
+const REPORT_BYTES: usize = 100_000;
+const REPORT_BYTES_PER_PORT: usize = 500;
 /// Steps are told at this rate at most, a quarter of a pole's link on poor LTE, after a first burst of so many seconds' worth.
 const RECALLED_BYTES_PER_S: f64 = 8_000.0;
 const RECALLED_BURST: Duration = Duration::from_secs(4);
@@ -177,11 +180,18 @@ impl Controller {
         if let Ok((number, report)) = postcard::take_from_bytes(bytes)
             && self.inquiries.gatherings.awaits(gateway, number)
         {
-            match postcard::from_bytes(report) {
-                Ok(report) => self.inquiries.gatherings.hear(self.out.now, (gateway, number), &report, bytes.len()),
-                Err(_) => self.out.counters.malformed += 1,
+            match self.may_report(gateway, report.len()).then(|| postcard::from_bytes(report).ok()).flatten() {
+                Some(report) => self.inquiries.gatherings.hear(self.out.now, (gateway, number), &report, bytes.len()),
+                None => self.out.counters.malformed += 1,
             }
         }
+    }
+
+    /// Whether the gateway has the devices to explain a report of this length. Decoded, one can be forty times as large.
+    fn may_report(&self, gateway: NodeId, bytes: usize) -> bool {
+        let leaves = self.slices.values().flat_map(|slice| &slice.parts).flat_map(|part| &part.gateways);
+        let ports = leaves.filter(|it| NodeId::of(&it.name) == gateway).map(|it| it.inputs.len() + it.outputs.len());
+        bytes <= REPORT_BYTES || bytes <= REPORT_BYTES + REPORT_BYTES_PER_PORT * ports.sum::<usize>()
     }
 
     pub(crate) fn advance_inquiries(&mut self) {

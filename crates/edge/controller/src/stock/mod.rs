@@ -29,6 +29,9 @@ const DATAGRAM_BYTES: usize = 3_300;
 const SAME_WANT: Duration = Duration::from_secs(2);
 /// How often a peer that has missed a revocation is reminded of its slices: about every five seconds.
 const ROUNDS_PER_REMINDER: u64 = 10;
+/// If it has been silent this long, its address is looked up. That takes opening a slice, so it is done for a few at a time.
+const LOST: Duration = Duration::from_secs(4);
+const MOST_SOUGHT_AT_ONCE: usize = 16;
 
 pub struct Stock {
     /// Those that this controller hosts or is a depot for.
@@ -41,6 +44,8 @@ pub struct Stock {
     pub revocations: Revocations,
     /// The newest revision that each peer has said it has, when it last polled.
     polled_with: BTreeMap<NodeId, Revision>,
+    /// The peers whose addresses have been looked up for a reminder, and for which generation.
+    sought: BTreeSet<(NodeId, u64)>,
     pub sources: Sources,
     awaited: Awaited,
     /// What was said of each slice that was lately sent, to whom, and until when it is not sent again.
@@ -56,6 +61,10 @@ fn audience(label: &Label) -> impl Iterator<Item = NodeId> + '_ {
 /// Those that get the slice straight from the keepers.
 pub fn first_stops(label: &Label) -> &[NodeId] {
     if label.depots.is_empty() { &label.hosts } else { &label.depots }
+}
+
+fn is_time_to_remind(out: &Outside) -> bool {
+    out.round.is_some_and(|round| round % ROUNDS_PER_REMINDER == 0)
 }
 
 fn offer(slice: &SealedSlice, is_coming: bool) -> Offer {
@@ -82,6 +91,7 @@ impl Stock {
             highest_revision: Revision(0),
             revocations: Revocations::default(),
             polled_with: BTreeMap::new(),
+            sought: BTreeSet::new(),
             sources,
             awaited: Awaited::default(),
             granted: BTreeMap::new(),
@@ -253,7 +263,7 @@ impl Stock {
 
     pub fn advance(&mut self, out: &mut Outside) {
         self.awaited.ask(out);
-        if out.round.is_some_and(|round| round % ROUNDS_PER_REMINDER == 0) {
+        if is_time_to_remind(out) {
             self.remind(out.me);
         }
         match self.sources.due(out) {
@@ -288,19 +298,40 @@ impl Stock {
         }
     }
 
+    /// Each peer that this controller is upstream of, and that has not polled it with a revision of the newest generation.
+    /// It comes once with each of its slices.
+    fn laggards(&self, me: NodeId) -> impl Iterator<Item = (NodeId, &SealedSlice)> {
+        let from_leader = self.published.values().filter(|_| self.is_pushing).map(|it| (it, first_stops(&it.label)));
+        let as_depot =
+            self.kept.values().filter(move |it| it.label.depots.contains(&me)).map(|it| (it, &*it.label.hosts));
+        let all = from_leader.chain(as_depot).flat_map(|(slice, peers)| peers.iter().map(move |&peer| (peer, slice)));
+        all.filter(move |(peer, slice)| {
+            let shown = self.polled_with.get(peer).copied().unwrap_or_default();
+            *peer != me && shown.generation() < slice.label.revision.generation()
+        })
+    }
+
     /// A thief's slice can tell a controller to poll nobody but the thief. So after a revocation, those upstream go on
     /// offering each slice until the peer has polled them with a revision of the new generation.
     fn remind(&mut self, me: NodeId) {
-        let from_leader = self.published.values().filter(|_| self.is_pushing).map(|it| (it, first_stops(&it.label)));
-        let as_depot = self.kept.values().filter(|it| it.label.depots.contains(&me)).map(|it| (it, &*it.label.hosts));
-        for (slice, peers) in from_leader.chain(as_depot) {
-            for peer in peers {
-                let shown = self.polled_with.get(peer).copied().unwrap_or_default();
-                if shown.generation() < slice.label.revision.generation() {
-                    self.offers.entry(*peer).or_default().push(offer(slice, false));
-                }
-            }
+        let offers: Vec<_> = self.laggards(me).map(|(peer, slice)| (peer, offer(slice, false))).collect();
+        offers.into_iter().for_each(|(peer, offer)| self.offers.entry(peer).or_default().push(offer));
+    }
+
+    /// Some who are about to be reminded and have been silent, each with a slice that has its true address. None is given
+    /// twice in a generation.
+    pub fn take_lost_laggards(&mut self, out: &Outside) -> Vec<(NodeId, SealedSlice)> {
+        if !is_time_to_remind(out) {
+            return Vec::new();
         }
+        let mut sought = std::mem::take(&mut self.sought);
+        let is_silent = |peer| out.links.heard(peer).is_none_or(|heard| out.now - heard > LOST);
+        let lost = self
+            .laggards(out.me)
+            .filter(|&(peer, slice)| is_silent(peer) && sought.insert((peer, slice.label.revision.generation())));
+        let lost = lost.take(MOST_SOUGHT_AT_ONCE).map(|(peer, slice)| (peer, slice.clone())).collect();
+        self.sought = sought;
+        lost
     }
 
     fn poll(&self, peer: NodeId, out: &mut Outside) {

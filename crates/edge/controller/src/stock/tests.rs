@@ -179,6 +179,19 @@ fn a_stored_slice_is_dropped_if_another_revokes_its_sealer() {
 }
 
 #[test]
+fn a_start_opens_no_slice_that_was_stored_unopened() {
+    let revision = Revision::first_of(1).0;
+    let mut own = slice(revision, &[signed("retired")]);
+    own.label = Label { site: id("depot").home_site(), hosts: vec![id("depot")], ..own.label };
+    own.keeps.push(own.label.site);
+    // Only by opening this one could the depot learn of its second revocation.
+    let passed_on = sealed(THIEF, revision, &[signed("retired"), signed("other")]);
+    let mut depot = Board::start("depot", vec![passed_on, own.seal(|_| "keeper".into())]);
+    assert!(depot.controller.admits(id("other")) && !depot.controller.admits(id("retired")));
+    assert_eq!(depot.revision(), 2 * revision);
+}
+
+#[test]
 fn a_depot_reminds_a_pole_of_a_revocation_until_the_pole_polls_with_it() {
     let newest = sealed("keeper", Revision::first_of(1).0, &[signed(THIEF)]);
     let reminder = SliceTalk::Offers(vec![super::offer(&newest, false)]);
@@ -187,6 +200,18 @@ fn a_depot_reminds_a_pole_of_a_revocation_until_the_pole_polls_with_it() {
     assert!((0..100).any(|_| depot.step_sends("pole", &reminder)));
     depot.hear("pole", &SliceTalk::Have(vec![super::version(&newest)]));
     assert!(!(0..100).any(|_| depot.step_sends("pole", &reminder)));
+}
+
+#[test]
+fn a_depot_calls_a_pole_that_a_thief_has_told_not_to_call_it() {
+    let contacts = vec![Contact { name: "pole".into(), address: "p:1".into() }];
+    let newest = Slice { contacts, ..slice(Revision::first_of(1).0, &[signed(THIEF)]) };
+    let depot = &mut Board::start("depot", vec![newest.seal(|_| "keeper".into())]).controller;
+    let is_call = |it| matches!(it, Action::Datagram(Datagram { to, .. }) if to == Route::Contact(id("pole")));
+    assert!((0..100).any(|step| {
+        depot.advance(Instant(step * 100_000));
+        std::iter::from_fn(|| depot.poll_action()).any(is_call)
+    }));
 }
 
 #[test]

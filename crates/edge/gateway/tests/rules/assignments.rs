@@ -2,10 +2,11 @@
 
 use poletop_gateway::Source::{Failsafe, Lapse, Rule};
 use poletop_plan::Revision;
+use poletop_plan::permit::{Permit, SealedPermits};
 use poletop_protocol::message::{Message, Receipt, encode};
 use poletop_protocol::timing::{LEASE, TICK};
 
-use crate::host::{HOSTS, Plan, leased, revocation};
+use crate::host::{GATEWAY, HOSTS, Plan, id, leased, revocation, seal_of};
 use crate::leases::limited;
 use crate::rig::{Answer, Rig, START, THIEF, ms, set};
 
@@ -185,4 +186,49 @@ fn a_revocation_that_no_administrator_signed_shuts_nobody_out() {
     rig.say(THIEF, plan.message());
     rig.answer(0, [set(9.0)]);
     assert_eq!((rig.written(), revision(&rig)), (vec![(9.0, Rule)], 1));
+}
+
+#[test]
+fn a_revocation_that_no_keeper_has_sealed_shuts_nobody_out() {
+    let mut rig = limited();
+    let signed = Vec::from(HOSTS.map(revocation));
+    for sealed in [Plan::new(1, [leased("limit", 1.5)]).sealed(), after_revoking(&["other"]).sealed()] {
+        rig.say(THIEF, Message::Assignment(Box::new(sealed), signed.clone()));
+    }
+    rig.answer(0, [set(9.0)]);
+    assert_eq!((rig.written(), revision(&rig)), (vec![(9.0, Rule)], 1));
+}
+
+#[test]
+fn a_gateway_needs_only_the_revocations_that_it_lacks_and_remembers_them_with_no_assignment() {
+    let mut rig = limited();
+    rig.say(0, after_revoking(&["one"]).message());
+    let plan = after_revoking(&["one", "keeper-stolen"]);
+    rig.say(0, Message::Assignment(Box::new(plan.sealed()), plan.revocations[1..].to_vec()));
+    assert_eq!(revision(&rig), plan.revision);
+
+    dismiss(&mut rig, "keeper", plan.revision + 1);
+    rig.restart(rig.disk.clone());
+    rig.say(THIEF, thiefs(7).message());
+    assert_eq!(revision(&rig), 1, "it has only what the stub hosts have");
+}
+
+/// Answers the gateway's next request with a permit which says that it is in no slice.
+fn dismiss(rig: &mut Rig, sealer: &'static str, revision: u64) {
+    rig.keepers.has_leader = false;
+    rig.say(0, Message::Summons(Vec::new()));
+    rig.wait(ms(1_000));
+    let (gateway, nonce, terms) = (id(GATEWAY), rig.keepers.request.as_ref().unwrap().nonce, Default::default());
+    let (revision, hosts) = (Revision(revision), Vec::new());
+    let permit = Permit { gateway, nonce, number: 1, revision, terms, is_assigned: false, hosts };
+    rig.say(0, Message::Permits(SealedPermits::new(vec![permit], seal_of(sealer))));
+    assert!(rig.gateway.assignment().unwrap().duties.is_empty());
+}
+
+#[test]
+fn a_thiefs_permit_does_not_outlive_its_revocation() {
+    let mut rig = limited();
+    dismiss(&mut rig, "keeper-stolen", u64::MAX);
+    rig.say(0, after_revoking(&["keeper-stolen"]).message());
+    assert_eq!(revision(&rig), Revision::first_of(1).0);
 }

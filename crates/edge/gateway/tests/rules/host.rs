@@ -54,7 +54,7 @@ impl Signatures for Seals {
     }
 }
 
-fn seal_of(sealer: &str) -> impl FnOnce(&[u8]) -> Vec<u8> {
+pub fn seal_of(sealer: &str) -> impl FnOnce(&[u8]) -> Vec<u8> {
     |body| [blake3::hash(body).as_bytes(), sealer.as_bytes()].concat()
 }
 
@@ -98,7 +98,7 @@ impl Plan {
         };
         let (hosts, contacts) = self.hosts.iter().map(|name| (id(name), contact(name))).unzip();
         let label = Label { site: id(HOSTS[0]).home_site(), revision, hosts, depots: Vec::new() };
-        let (neighbours, keeps, keepers, revocations) = Default::default();
+        let ((neighbours, keeps, keepers), revocations) = (Default::default(), self.revocations.clone());
         let slice = Slice { label, parts: vec![Arc::new(part)], neighbours, keeps, keepers, revocations, contacts };
         let sealed = slice.seal(seal_of(self.sealer));
         Assignments::of(&slice).excerpt(id(self.gateway), &sealed).unwrap()

@@ -29,6 +29,8 @@ const SPARE_WORDS: usize = 1_024;
 
 /// A peer may make forty requests a second. A gateway in a hurry makes thirteen.
 const REQUEST: Duration = Duration::from_millis(25);
+/// Each request that a depot passes on. Its gateways may all be asking at once.
+const RELAYED: Duration = Duration::from_micros(100);
 /// A new session makes a node say much of what it knows again.
 const SESSION: Duration = Duration::from_millis(100);
 /// How much of its ration a peer may use ahead of time.
@@ -137,6 +139,7 @@ fn cost_of_request(message: &Message) -> Option<Duration> {
     match message {
         Message::CheckIn(_) | Message::Assignment(..) | Message::Question(_) | Message::Reminder(_) => Some(REQUEST),
         Message::Slices(SliceTalk::Have(_) | SliceTalk::HaveStill { .. } | SliceTalk::Want(_)) => Some(REQUEST),
+        Message::PermitRequests(requests) => Some(RELAYED * (10 + requests.len() as u32)),
         _ => None,
     }
 }
