@@ -31,7 +31,7 @@ pub struct Deployed {
     /// By table and then id.
     places: FxHashMap<String, FxHashMap<String, Place>>,
     ceilings: FxHashMap<String, f64>,
-    moves: Moves,
+    pub moves: Moves,
 }
 
 /// Where a device is, as far as the grid model says.
@@ -75,9 +75,10 @@ impl Deployed {
     }
 
     /// Takes note of the devices that were behind other gateways in the last revision that the store has seen.
-    pub fn following(self, store: &Store, now: Time) -> Deployed {
+    pub fn following(self, store: &Store, deploys: &[u64], now: Time) -> Deployed {
         let devices = self.places.iter().flat_map(|(table, all)| all.iter().map(move |it| (table, it)));
-        let moves = Moves::note(store, devices.map(|(table, (id, place))| (&*place.gateway, &**table, &**id)), now);
+        let moves =
+            Moves::note(store, devices.map(|(table, (id, place))| (&*place.gateway, &**table, &**id)), deploys, now);
         Deployed { moves, ..self }
     }
 
@@ -158,7 +159,9 @@ impl Deployments {
         let text = client.program_at(model.revision)?;
         let program = poletop_language::check(&text.name, &text.text).map_err(|errors| anyhow!("{errors}"))?;
         let grid = Grid { sheets: model.tables.iter().map(sheet).collect::<Result<_>>()? };
-        let deployed = Arc::new(Deployed::new(model.revision, program, &grid)?.following(store, Time(now)));
+        let deploys = client.deploys()?.deploys.into_iter().map(|deploy| deploy.revision);
+        let deploys: Vec<_> = deploys.filter(|&deploy| deploy <= model.revision).collect();
+        let deployed = Arc::new(Deployed::new(model.revision, program, &grid)?.following(store, &deploys, Time(now)));
 
         // With no leader there is no history to read, and the historian claims only what it has seen.
         let records = if status.leader.is_some() { client.history(Some(RECORDS_READ))?.records } else { Vec::new() };

@@ -32,7 +32,7 @@ pub struct Opened<'c> {
 }
 
 impl<'c> Opened<'c> {
-    /// A gateway is believed only about the devices that it `stands_for`, by table and id.
+    /// Without the devices that it does not stand for.
     fn new(batch: usize, source: &'c Collected, stands_for: impl Fn(&str, &str) -> bool) -> Option<Opened<'c>> {
         let (page, mut period) = (&source.page, postcard::from_bytes::<Period>(&source.bytes).ok()?);
         let input = |at: u32| page.inputs.get(at as usize).map(|it| &it.device);
@@ -107,14 +107,14 @@ pub fn rows(
     unbuilt: &FxHashSet<&str>,
 ) -> Vec<Batch> {
     let deployed = in_force.unwrap_or(newest);
-    let sources = batches.iter().enumerate().flat_map(|(batch, all)| all.iter().map(move |source| (batch, source)));
-    let opened = sources.filter_map(|(batch, source)| {
-        let stands_for = |table: &str, id: &str| {
-            [deployed, newest].iter().any(|it| it.stands_for(&source.gateway, (table, id), time))
-        };
-        Opened::new(batch, source, stands_for)
-    });
-    let opened: Vec<Opened> = opened.collect();
+    let is_its_own = |gateway: &str, device: (&str, &str)| deployed.stands_for(gateway, device, time);
+    let mut opened = open(batches, is_its_own);
+    // If nobody knows where the devices were, one that its own gateway did not read may have been behind any other.
+    if in_force.is_none() && newest.moves.are_unknown_at(time) {
+        let devices = opened.iter().flat_map(Opened::inputs).map(|(name, _)| (&*name.device.table, &*name.device.id));
+        let read: FxHashSet<_> = devices.collect();
+        opened = open(batches, |gateway, device| is_its_own(gateway, device) || !read.contains(&device));
+    }
     let replay = in_force.map(|deployed| Replay::of(deployed, &opened, unbuilt));
     // A gateway can have two periods in a minute as it learns the time, and its power must not be counted twice.
     let last_periods: BTreeMap<&str, u32> = opened.iter().map(|it| (&*it.source.gateway, it.source.number)).collect();
@@ -127,6 +127,12 @@ pub fn rows(
     }
     add_peaks(&mut all, deployed, in_force.is_some());
     all
+}
+
+/// A gateway is believed only about the devices that it `stands_for`, by table and id.
+fn open(batches: &[Vec<Collected>], stands_for: impl Fn(&str, (&str, &str)) -> bool) -> Vec<Opened<'_>> {
+    let sources = batches.iter().enumerate().flat_map(|(batch, all)| all.iter().map(move |source| (batch, source)));
+    sources.filter_map(|(batch, it)| Opened::new(batch, it, |table, id| stands_for(&it.gateway, (table, id)))).collect()
 }
 
 /// `is_last` says whether this is its gateway's last period in the minute.

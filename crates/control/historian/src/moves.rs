@@ -13,37 +13,56 @@ const FILE: &str = "devices.json";
 /// A gateway, and the table and id of a device.
 type Tie = (String, String, String);
 
-/// The ties that have ended, each with a time by which it had.
 #[derive(Default)]
-pub struct Moves(BTreeMap<Tie, Time>);
+pub struct Moves {
+    /// The ties that have ended, each with a time by which it had.
+    ended: BTreeMap<Tie, Time>,
+    missed_a_deploy: Option<Time>,
+}
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Saved {
     present: BTreeSet<Tie>,
     ended: Vec<(Tie, Time)>,
+    /// The revision of the deploy that has the present ties.
+    deploy: u64,
+    /// When the historian last found that a deploy had come and gone unseen.
+    missed_a_deploy: Option<Time>,
 }
 
 impl Moves {
-    /// Compares the ties of a new revision with those that the store remembers.
-    pub fn note<'a>(store: &Store, ties: impl Iterator<Item = (&'a str, &'a str, &'a str)>, now: Time) -> Moves {
+    /// Compares the ties of a new revision with those that the store remembers. `deploys` are the revisions of the deploys up to it.
+    pub fn note<'a>(
+        store: &Store,
+        ties: impl Iterator<Item = (&'a str, &'a str, &'a str)>,
+        deploys: &[u64],
+        now: Time,
+    ) -> Moves {
         let before: Saved = store.recall(FILE);
         let present: BTreeSet<Tie> =
             ties.map(|(gateway, table, id)| (gateway.into(), table.into(), id.into())).collect();
         let still_matter = before.ended.iter().filter(|(_, time)| now.0 - time.0 < LONGEST_DELAY.as_millis() as i64);
         let newly_ended = before.present.difference(&present).map(|tie| (tie.clone(), now));
         let ended = still_matter.cloned().chain(newly_ended).collect();
-        let after = Saved { present, ended };
+        let unseen = deploys.iter().filter(|&&deploy| deploy > before.deploy).count();
+        let missed_a_deploy = if unseen > 1 { Some(now) } else { before.missed_a_deploy };
+        let after = Saved { present, ended, deploy: deploys.last().copied().unwrap_or_default(), missed_a_deploy };
         // A full disk must not stop the alarms, which need the new revision too.
         if after != before
             && let Err(error) = store.remember(FILE, &after)
         {
             tracing::warn!("cannot note where the devices are: {error:#}");
         }
-        Moves(after.ended.into_iter().collect())
+        Moves { ended: after.ended.into_iter().collect(), missed_a_deploy }
+    }
+
+    /// Whether a grid model that the historian never saw may have been in force at that time.
+    pub fn are_unknown_at(&self, time: Time) -> bool {
+        self.missed_a_deploy.is_some_and(|found| (0..LONGEST_DELAY.as_millis() as i64).contains(&(found.0 - time.0)))
     }
 
     /// Whether the gateway may still have had the device at that time.
     pub fn had(&self, gateway: &str, table: &str, id: &str, time: Time) -> bool {
-        self.0.get(&(gateway.into(), table.into(), id.into())).is_some_and(|&ended| time <= ended)
+        self.ended.get(&(gateway.into(), table.into(), id.into())).is_some_and(|&ended| time <= ended)
     }
 }

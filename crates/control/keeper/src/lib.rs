@@ -253,6 +253,8 @@ impl Keeper {
             Body::Report { question, report } => self.receive_report(from, question, report),
             Body::Apply(application) => self.receive_application(from, application),
             Body::Receipt(receipt) => self.parcels.handle_receipt(self.now, from, receipt),
+            Body::WhatIsSaved(number) => self.read_for_follower(from, number),
+            Body::Saved { number, revision } => self.finish_following_read(from, number, revision),
             Body::Piece(piece) => {
                 let (receipt, message) = self.parcels.handle_piece(self.now, from, piece);
                 self.send(from, Body::Receipt(receipt));

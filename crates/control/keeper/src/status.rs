@@ -186,7 +186,7 @@ impl Keeper {
         }
     }
 
-    fn leader(&self) -> Option<&Contact> {
+    pub(crate) fn leader(&self) -> Option<&Contact> {
         self.raft.store().ledger.seats.keeper_of(Incarnation(self.raft.raft.leader_id)).filter(|_| self.has_leader())
     }
 

@@ -427,3 +427,13 @@ fn no_change_is_called_saved_on_the_word_of_a_stolen_board() {
     assert!(!matches!(with_thief("revoked", &follower), Outcome::Saved { .. }));
     assert!(!matches!(with_thief(NAMES[leader], &follower), Outcome::Saved { .. }));
 }
+
+#[test]
+fn a_follower_that_hears_its_leader_is_current() {
+    let cluster = Cluster::running();
+    let viewer = cluster.operator(Access::View);
+    for at in 0..3 {
+        let answer = || cluster.exchange_with(at, &viewer, "GET /v1/deploys HTTP/1.1", "");
+        eventually(|| answer().contains("\r\n\r\n{\"revision\":1,"));
+    }
+}

@@ -100,10 +100,10 @@ fn a_gateway_cannot_write_the_history_of_a_device_that_is_not_its_own() {
 fn a_device_that_was_moved_while_the_historian_was_down_keeps_its_earlier_minutes() {
     let (folder, mut grid) = (TempDir::new().unwrap(), village_grid());
     let store = store(&folder);
-    village().following(&store, Time(NOON - MINUTE));
+    village().following(&store, &[1], Time(NOON - MINUTE));
     let moved = Sheet::from_records("inverter.csv".to_owned(), [["id", "bus", "rated_kw"], ["f1i0", "f1b2", "6"]]);
     grid.sheets.insert("inverter".to_owned(), Arc::new(moved.unwrap()));
-    let newest = deployed(PROGRAM, &grid).following(&store, Time(NOON + MINUTE / 2));
+    let newest = deployed(PROGRAM, &grid).following(&store, &[1, 2], Time(NOON + MINUTE / 2));
     for time in [NOON, NOON + MINUTE] {
         save(&store, Time(time), vec![healthy("f1b1")], (&newest, None), &mut Cursors::new()).unwrap();
     }
@@ -133,4 +133,30 @@ fn a_report_has_all_that_is_known_of_inverters_and_nothing_of_meters() {
         period.inputs.iter_mut().for_each(|part| part.covered_ms /= 2);
     });
     assert_eq!((in_two_parts.energy_kwh, in_two_parts.lost_kwh), (0.05, Some(2.0 / 120.0)));
+}
+
+#[test]
+fn under_a_grid_that_the_historian_never_saw_a_device_that_its_own_gateway_lacks_may_be_behind_another() {
+    let energy_of = |deploys: &[u64], pages: &[&str]| {
+        let folder = TempDir::new().unwrap();
+        let store = store(&folder);
+        village().following(&store, &[1], Time(NOON - MINUTE));
+        let (newest, pages) =
+            (village().following(&store, deploys, Time(NOON + MINUTE)), pages.iter().map(|it| healthy(it)));
+        save(&store, Time(NOON), pages.collect(), (&newest, None), &mut Cursors::new()).unwrap();
+        energy_wh(&store).0
+    };
+    assert_eq!(energy_of(&[1, 2, 3], &["f1b2"]), 50, "it was moved there and back");
+    assert_eq!(energy_of(&[1, 2, 3], &["f1b1", "f1b2"]), 50);
+    assert_eq!(energy_of(&[1, 2], &["f1b2"]), 0, "no deploy was missed");
+}
+
+#[test]
+fn a_gateway_that_gets_a_device_back_is_not_believed_about_the_time_without_it() {
+    let (folder, mut grid) = (TempDir::new().unwrap(), village_grid());
+    let moved = Sheet::from_records("inverter.csv".to_owned(), [["id", "bus", "rated_kw"], ["f1i0", "f1b2", "6"]]);
+    grid.sheets.insert("inverter".to_owned(), Arc::new(moved.unwrap()));
+    let (store, then) = (store(&folder), deployed(PROGRAM, &grid));
+    save(&store, Time(NOON), vec![in_failsafe()], (&village(), Some(&then)), &mut Cursors::new()).unwrap();
+    assert!(past::why(&store, "f1i0", Time(NOON)).unwrap().is_gap);
 }

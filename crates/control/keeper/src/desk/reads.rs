@@ -2,13 +2,25 @@
 
 use std::collections::BTreeMap;
 
-use crate::{Action, Keeper, Ticket};
+use poletop_plan::{Contact, NodeId, Revision};
+
+use crate::wire::Body;
+use crate::{Action, Keeper, Role, Ticket, Unavailable};
+
+#[derive(Clone, Copy)]
+enum Reader {
+    Own(Ticket),
+    /// With its number for the answer.
+    Follower(NodeId, u64),
+}
 
 #[derive(Default)]
 pub struct Reads {
-    waiting: Vec<Ticket>,
+    waiting: Vec<Reader>,
     /// Those for which Raft is making sure that this keeper still leads, by a number that it never uses again.
-    begun: BTreeMap<[u8; 8], Ticket>,
+    begun: BTreeMap<[u8; 8], Reader>,
+    /// As a follower: the read that waits for its leader's answer, with that leader and the question's number.
+    following: Option<(Ticket, NodeId, u64)>,
 }
 
 impl Keeper {
@@ -16,30 +28,67 @@ impl Keeper {
     pub fn read(&mut self, ticket: Ticket) {
         match self.why_not(self.desk.reads.waiting.len() + self.desk.reads.begun.len()) {
             Some(unavailable) => self.actions.push_back(Action::Read { ticket, result: Err(unavailable) }),
-            None => self.desk.reads.waiting.push(ticket),
+            None => self.desk.reads.waiting.push(Reader::Own(ticket)),
         }
+    }
+
+    /// As [`Keeper::read`], but a follower can serve it too, by asking its leader what is saved. If that has yet to answer
+    /// when the next is asked for, this one fails.
+    pub fn read_anywhere(&mut self, ticket: Ticket) {
+        let Some(leader) = self.leader().map(Contact::id).filter(|_| self.role() == Role::Follower) else {
+            return self.read(ticket);
+        };
+        let number = self.random.u64(..);
+        if let Some((ticket, ..)) = self.desk.reads.following.replace((ticket, leader, number)) {
+            self.actions.push_back(Action::Read { ticket, result: Err(self.unavailable()) });
+        }
+        self.send(leader, Body::WhatIsSaved(number));
+    }
+
+    /// Each follower has one place in the queue.
+    pub(crate) fn read_for_follower(&mut self, from: NodeId, number: u64) {
+        let is_its = |reader: &Reader| matches!(reader, Reader::Follower(follower, _) if *follower == from);
+        if self.desk.office.is_some() && self.is_active(from) {
+            self.desk.reads.waiting.retain(|reader| !is_its(reader));
+            if !self.desk.reads.begun.values().any(is_its) {
+                self.desk.reads.waiting.push(Reader::Follower(from, number));
+            }
+        }
+    }
+
+    pub(crate) fn finish_following_read(&mut self, from: NodeId, number: u64, saved: Revision) {
+        let Some((ticket, ..)) = self.desk.reads.following.take_if(|it| (it.1, it.2) == (from, number)) else { return };
+        let behind = || Unavailable { reason: format!("{} has yet to catch up", self.name), ..self.unavailable() };
+        let result = if self.ledger().revision >= saved { Ok(self.snapshot()) } else { Err(behind()) };
+        self.actions.push_back(Action::Read { ticket, result });
     }
 
     pub(super) fn begin_read(&mut self) -> bool {
         // A loss is logged before anyone is shown a ledger that lacks what was saved.
         let can_read = self.is_in_office() && !self.lacks_what_was_seen();
-        let Some(ticket) = self.desk.reads.waiting.pop_if(|_| can_read) else { return false };
+        let Some(reader) = self.desk.reads.waiting.pop_if(|_| can_read) else { return false };
         let number = self.random.u64(..).to_le_bytes();
-        self.desk.reads.begun.insert(number, ticket);
+        self.desk.reads.begun.insert(number, reader);
         self.raft.read_index(number.to_vec());
         true
     }
 
     pub(crate) fn finish_read(&mut self, number: &[u8]) {
-        if let Some(ticket) = self.desk.reads.begun.remove(number) {
-            self.actions.push_back(Action::Read { ticket, result: Ok(self.snapshot()) });
+        match self.desk.reads.begun.remove(number) {
+            Some(Reader::Own(ticket)) => self.actions.push_back(Action::Read { ticket, result: Ok(self.snapshot()) }),
+            Some(Reader::Follower(to, number)) => {
+                self.send(to, Body::Saved { number, revision: self.ledger().revision })
+            }
+            None => {}
         }
     }
 
     pub(super) fn turn_reads_away(&mut self) {
-        let Reads { waiting, begun } = std::mem::take(&mut self.desk.reads);
-        for ticket in begun.into_values().chain(waiting) {
-            self.actions.push_back(Action::Read { ticket, result: Err(self.unavailable()) });
+        let Reads { waiting, begun, following } = std::mem::take(&mut self.desk.reads);
+        for reader in begun.into_values().chain(waiting).chain(following.map(|(ticket, ..)| Reader::Own(ticket))) {
+            if let Reader::Own(ticket) = reader {
+                self.actions.push_back(Action::Read { ticket, result: Err(self.unavailable()) });
+            }
         }
     }
 }

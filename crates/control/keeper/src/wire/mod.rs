@@ -53,6 +53,13 @@ pub enum Body {
     Apply(Application),
     Piece(Piece),
     Receipt(Receipt),
+    /// From a follower to its leader, with a number for the answer.
+    WhatIsSaved(u64),
+    /// Nothing later than this revision had been saved when that question came.
+    Saved {
+        number: u64,
+        revision: Revision,
+    },
 }
 
 /// Comes back with the answer.

@@ -1,7 +1,7 @@
-//! Whether this keeper can show that it has all that was saved. Only a leader can, by hearing from a majority.
+//! Whether this keeper can show that it has all that was saved. A leader can by hearing from a majority, and a follower by asking it.
 //!
 //! Any keeper answers those who look, since a grid with no leader must still be seen. But one that is cut off does not
-//! know what it has missed, so the answers of all others say `not_current`.
+//! know what it has missed, so unless it has just shown that, its answers say `not_current`.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ use super::routes::Api;
 use super::worker::Input;
 use crate::api::mark_as_not_current;
 
-/// Two round trips on mesh radio.
+/// Two round trips on mesh radio, which is what a follower needs.
 const ANSWER_WITHIN: Duration = Duration::from_millis(2_500);
 /// So that viewers, however many, cost the keepers' links two round trips a second at most.
 const SHARED_FOR: Duration = Duration::from_millis(500);
@@ -35,7 +35,7 @@ impl Currency {
             return doubt.clone();
         }
         let began = Instant::now();
-        let (until, doubt) = match timeout(ANSWER_WITHIN, api.ask(Input::Read)).await {
+        let (until, doubt) = match timeout(ANSWER_WITHIN, api.ask(Input::ReadAnywhere)).await {
             Ok(Ok(Ok(_))) => (began + SHARED_FOR, None),
             Ok(Ok(Err(unavailable))) => (Instant::now(), Some(because(&unavailable.reason))),
             Ok(Err(_)) | Err(_) => (Instant::now(), Some(because("too few of the other keepers answer this one"))),
@@ -46,7 +46,7 @@ impl Currency {
 
 /// For a status, which is asked for often and must come at once.
 pub fn doubt_of(name: &str, role: Role) -> Doubt {
-    (role != Role::Leader).then(|| because(&format!("{name} is {role}")))
+    (!matches!(role, Role::Leader | Role::Follower)).then(|| because(&format!("{name} is {role}")))
 }
 
 fn because(reason: &str) -> String {

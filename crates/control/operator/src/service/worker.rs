@@ -43,6 +43,8 @@ pub enum Input {
     /// Of the request with this id, if this keeper knows that it is saved.
     Record(String, oneshot::Sender<Option<Record>>),
     Read(oneshot::Sender<Result<Snapshot, Unavailable>>),
+    /// A read that a follower can serve too.
+    ReadAnywhere(oneshot::Sender<Result<Snapshot, Unavailable>>),
     History(Snapshot, HistoryQuery, oneshot::Sender<Result<History, String>>),
     /// Why this operator is to be turned away, if so.
     Bars(String, oneshot::Sender<Option<String>>),
@@ -188,6 +190,11 @@ impl Worker {
             Input::History(now, query, reply) => {
                 let is_copying = !self.awaited().is_empty();
                 drop(reply.send(history::page(&now, query, &mut self.archive, is_copying)));
+            }
+            Input::ReadAnywhere(reply) => {
+                let ticket = self.next_ticket();
+                self.reads.insert(ticket, reply);
+                self.keeper.read_anywhere(ticket);
             }
             Input::Read(reply) => {
                 let ticket = self.next_ticket();
