@@ -161,7 +161,7 @@ export type Alarms = { alarms: Alarm[]; looked_ms: number | null };
 export type AlarmEvent = Condition & { time_ms: number; event: string; operator: string | null; note: string | null };
 
 export type TrendPoint = Record<"highest_pu" | "lowest_pu" | "ceiling_pu" | "output_kw" | "limit_kw", number | null>;
-export type Trend = { period_s: number; points: (TrendPoint & { time: number })[] };
+export type Trend = { period_s: number; points: (TrendPoint & Record<"time" | "recorded" | "inverters", number>)[] };
 
 export type PastSetpoint = Record<"value" | "least" | "most", number> &
   Record<"rule" | "rule_text" | "variables", string | null> &

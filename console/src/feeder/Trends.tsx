@@ -2,7 +2,8 @@ import { useState } from "preact/hooks";
 import type { Trend, TrendPoint } from "../api/types";
 import { useAnswer } from "../api/useAnswer";
 import { type Live, type Summary, total } from "../grid/live";
-import { Panel } from "../parts/basics";
+import { Panel, Tag } from "../parts/basics";
+import { count } from "../parts/format";
 import { Plot, type Trace } from "./Plot";
 
 /** In minutes. */
@@ -30,8 +31,10 @@ export function Trends({ summary, live, atMs, pick }: Props) {
   const output: Trace = { label: "output, kW", colour: "ink", value: summary.outputKw, past: "output_kw" };
   const powers = [...(live.kw ? [output] : []), ...setpoints];
   const shared = { sample: live, trend: trend.value, spanS: 60 * minutes, atMs, pick };
+  const partial = trend.value?.points.filter((point) => point.recorded < point.inverters).length ?? 0;
   const spans = (
     <span class="legend">
+      {partial > 0 && <Tag tone="warning">some inverters have no record in {count(partial, "period")}</Tag>}
       {trend.error ? (
         <span title={trend.error}>No history: no historian answers.</span>
       ) : (

@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use poletop_protocol::history::{Control, InputName, InputSummary, OutputSummary, Page, Period, Spread};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
@@ -126,6 +127,10 @@ pub fn rows(
         add_rows(&mut all[opened.batch], time, opened, deployed, replay, is_last);
     }
     add_peaks(&mut all, deployed, in_force.is_some());
+    let inverters = deployed.customers().filter_map(|(_, feeder)| feeder).counts();
+    for row in all.iter_mut().flat_map(|batch| batch.feeders.values_mut()) {
+        row.inverters = inverters.get(&*row.feeder).map_or(0, |&count| count as i64);
+    }
     all
 }
 
@@ -184,7 +189,16 @@ fn add_rows(
                 ..<_>::default()
             };
             let sums = batch.feeders.entry(feeder.clone()).or_insert_with(first);
-            sums.add(&FeederRow { lowest_pu, highest_pu, output_kw, available_kw, limit_kw, ..<_>::default() });
+            let recorded = (is_last && table == CUSTOMERS).into();
+            sums.add(&FeederRow {
+                lowest_pu,
+                highest_pu,
+                output_kw,
+                available_kw,
+                limit_kw,
+                recorded,
+                ..<_>::default()
+            });
         }
         batch.devices.push(row);
     }

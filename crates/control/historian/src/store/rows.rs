@@ -79,6 +79,9 @@ row! {
         output_kw: Option<f64>,
         available_kw: Option<f64>,
         limit_kw: Option<f64>,
+        /// How many inverters those sums cover, and how many the feeder has.
+        recorded: i64,
+        inverters: i64,
     }
 }
 
@@ -122,6 +125,7 @@ impl FeederRow {
         self.highest_pu = join(self.highest_pu, other.highest_pu, f64::max);
         self.output_kw = plus(self.output_kw, other.output_kw);
         self.available_kw = plus(self.available_kw, other.available_kw);
+        (self.recorded, self.inverters) = (self.recorded + other.recorded, self.inverters.max(other.inverters));
         self.limit_kw = plus(self.limit_kw, other.limit_kw);
     }
 }

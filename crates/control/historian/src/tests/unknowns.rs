@@ -128,3 +128,12 @@ fn an_inverter_whose_limit_cannot_be_written_is_not_known_to_obey_it() {
         Devices { not_current: None, revision: 1, readings: Vec::new(), setpoints, freshness: <_>::default() };
     assert_eq!(feeders::figures(&village(), &devices)["f1"].unmetered, ["f1i0"]);
 }
+
+#[test]
+fn a_trend_says_how_many_of_the_feeders_inverters_its_sums_cover() {
+    let folder = TempDir::new().unwrap();
+    let store = store(&folder);
+    collect(&store, &mut Cursors::new(), 1);
+    let points = past::trend(&store, "f1", Time(NOON), Time(NOON + MINUTE)).unwrap();
+    assert_eq!((points[0].output_kw, points[0].recorded, points[0].inverters), (Some(3.0), 1, 76));
+}
