@@ -16,3 +16,8 @@ safe at once. It could not have held a lease before.
 
 **Test.** `a_start_opens_no_slice_that_was_stored_unopened`, `a_controller_outlives_a_stored_slice_with_a_very_deep_formula`, `a_controller_outlives_a_stored_slice_with_an_endless_cycle` and
 `a_controller_outlives_a_stored_slice_with_a_vast_join`. The first case passes on real processes.
+
+**Open.** A stolen substation's key can still end a running controller, with a small slice that inflates to more memory than the board has, and a keeper with such a
+snapshot. The controller then starts again, since a slice is opened before it is stored, but the thief can repeat it until it is revoked. A bound on the ratio of
+compression was considered, and a thief can pad a slice to meet it. What is left to try is to tell each controller its board's memory in its configuration, and to
+count what is decoded against that. The test is `known_issue_b05_no_slice_is_opened_that_a_board_has_no_memory_for`.

@@ -106,3 +106,20 @@ impl SealedSlice {
         is_as_labelled.then_some(slice)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A board has 64 MB unless the grid says otherwise, and a controller is not told what it has.
+    #[test]
+    #[should_panic(expected = "it took more memory than a board has")]
+    fn known_issue_b05_no_slice_is_opened_that_a_board_has_no_memory_for() {
+        let site = NodeId(0).home_site();
+        let label = Label { site, revision: Revision(1), hosts: Vec::new(), depots: Vec::new() };
+        let ((parts, neighbours, keepers, revocations, contacts), keeps) = (Default::default(), vec![site; 8_100_000]);
+        let sealed = Slice { label, parts, neighbours, keeps, keepers, revocations, contacts }.seal(|_| Vec::new());
+        let bytes = sealed.open().map_or(0, |slice| size_of_val(&slice.keeps[..]));
+        assert!(bytes < 64_000_000, "it took more memory than a board has");
+    }
+}
