@@ -15,5 +15,5 @@ replaces it. A datagram that is dated in the future counts as of any age, and is
 **Cost.** Three readings of the clock in place of one. It was not measured. No format changed. For one round trip after a clock loses time,
 ages can still be wrong by that much.
 
-**Test.** `it_counts_a_suspend_and_no_slew`, and `ages_are_true_again_as_soon_as_the_two_have_talked_after_one_clock_has_lost_any_time`. The
+**Test.** `it_counts_a_suspend_and_no_slew`, and `ages_are_true_again_a_lease_after_one_clock_has_lost_any_time`. The
 first case, on real processes, passes.

@@ -11,7 +11,7 @@ use super::upkeep::FORGET;
 use super::*;
 use crate::Frame;
 use crate::message::{Channel, Flags};
-use crate::timing::OVERLOADED;
+use crate::timing::{LEASE, OVERLOADED};
 
 const A: NodeId = NodeId(1);
 const B: NodeId = NodeId(2);
@@ -555,12 +555,27 @@ fn chat(a: &mut Links, b: &mut Links) {
 }
 
 #[test]
-fn ages_are_true_again_as_soon_as_the_two_have_talked_after_one_clock_has_lost_any_time() {
+fn ages_are_true_again_a_lease_after_one_clock_has_lost_any_time() {
     for lost in [Duration::from_millis(30), Duration::from_millis(200), DAY, DAY * 30, DAY * 49, DAY * 50] {
         let (mut a, mut b) = connected();
         a.set_time(a.now + lost, Instant::NEVER);
         chat(&mut a, &mut b);
+        pass(LEASE, [&mut a, &mut b]);
+        chat(&mut a, &mut b);
         assert_ages_are_true(&mut a, &mut b);
+    }
+}
+
+/// What it held when its clock stopped is older than it thinks, by just that much.
+#[test]
+fn for_a_lease_all_that_a_node_says_looks_older_by_the_time_that_its_clock_has_lost() {
+    for lost in [Duration::from_millis(30), Duration::from_millis(200), DAY] {
+        let (mut a, mut b) = connected();
+        a.set_time(a.now + lost, Instant::NEVER);
+        chat(&mut a, &mut b);
+        pass(LEASE - Duration::from_millis(10), [&mut a, &mut b]);
+        let age = apparent_age(&mut b, &mut a, Duration::ZERO);
+        assert!(age >= Some(lost), "it looks {age:?} old");
     }
 }
 
