@@ -84,3 +84,55 @@ fn a_gateway_that_starts_while_its_depots_are_down_gets_its_permit_through_a_pol
     let again = outcome.writes("edition", "f1i1").find(|it| it.source != Source::Lapse && outcome.seconds(it.at) > 7.5);
     assert!(outcome.seconds(again.unwrap().at) < 10.0, "{again:?}");
 }
+
+/// Every controller is paused for 3 s, and its clock with it.
+fn with_stopped_clocks(seed: u64) -> Stage {
+    let mut stage = Stage::village("probe", 6.0).fault(1.0 + 0.037 * seed as f64, Fault::Pause, Who::All, 3.0);
+    (stage.0.seed, stage.0.clocks_stop_in_pauses) = (seed, true);
+    stage
+}
+
+/// Convergence is left out, since with every clock stopped it comes a little late.
+fn assert_nothing_is_stale(Stage(scenario): Stage) {
+    let verdict = poletop_verify::verify(&poletop_sim::simulate(&scenario, Default::default()).unwrap());
+    assert!(verdict.violations.stale == 0 && verdict.checked.stale > 0, "seed {}:\n{verdict}", scenario.seed);
+}
+
+#[test]
+fn controllers_whose_clocks_have_stood_still_serve_nothing_stale() {
+    (1..=3).map(with_stopped_clocks).for_each(assert_nothing_is_stale);
+}
+
+/// A node has no earlier reading of a new peer's clock, to show it that its own has lost time.
+#[test]
+#[should_panic(expected = "stale at")]
+fn known_issue_a_controller_whose_clock_has_stood_still_serves_nothing_stale_to_a_new_peer() {
+    (1..=40)
+        .map(|seed| with_stopped_clocks(seed).fault(2.6, KILL, named(&["s1a"]), 0.5))
+        .for_each(assert_nothing_is_stale);
+}
+
+/// The words of each miss of promise 1, in some still minutes with no fault and harsh links on both hops.
+fn misses_on_harsh_links(mut stage: Stage) -> impl Iterator<Item = String> {
+    (stage.0.links, stage.0.device_links) = (Conditions::HARSH, Conditions::HARSH);
+    stage.0.add(seconds(0.0), Happening::Plant(PlantEvent::Freeze { lasting: None }));
+    stage.draws(40).flat_map(|Stage(scenario)| {
+        let verdict = poletop_verify::verify(&poletop_sim::simulate(&scenario, Default::default()).unwrap());
+        verdict.examples.into_iter().map(|violation| violation.what)
+    })
+}
+
+#[test]
+#[should_panic(expected = "(failsafe) until")]
+fn known_issue_t03_only_a_long_burst_of_loss_ends_a_lease_on_harsh_links() {
+    assert_eq!(misses_on_harsh_links(Stage::village("probe", 60.0)).find(|it| it.contains("(failsafe) until")), None);
+}
+
+/// The program can do without some readings, and so goes on without those of a gateway that it has given up.
+#[test]
+#[should_panic(expected = "(rule) until")]
+fn known_issue_t03_no_value_is_computed_without_a_living_gateway_on_harsh_links() {
+    let mut stage = Stage::village("backstop", 60.0);
+    stage.0.grid.sheets.extend(poletop_language::Grid::parse([("cap".into(), "kw\n600\n".into())]).unwrap().sheets);
+    assert_eq!(misses_on_harsh_links(stage).find(|it| it.contains("(rule) until")), None);
+}

@@ -69,14 +69,14 @@ impl Outcome {
     }
 
     /// Under `probe.rules`: the longest that any reading on the device's feeder waited to be in its setpoint, of those
-    /// taken in this span. A reading is taken every 200 ms, and the first that is waiting is the first that would move
-    /// `oldest` by over 1%.
+    /// taken in this span. A reading is taken every 200 ms. From 20 s on, the next alone moves `oldest` by under 1%,
+    /// which may wait for a renewal. There the wait counts from the one after, however large `oldest` has grown.
     pub fn slowest_reaction(&self, device: &str, span: impl RangeBounds<f64>) -> f64 {
         let computed = self.record.plant.writes["oldest"][device].iter().filter(|write| write.source == Source::Rule);
         let computed: Vec<_> = computed.collect();
         let waits = computed.windows(2).filter_map(|pair| {
             let oldest = pair[0].value.to_f64();
-            let taken = oldest + 0.2 * ((oldest * 0.01 / 0.2).floor() + 1.0);
+            let taken = oldest + if oldest < 20.0 { 0.2 } else { 0.4 };
             let was_taken = taken <= computed[computed.len() - 1].value.to_f64();
             (was_taken && span.contains(&(taken - self.record.run.zero.seconds())))
                 .then(|| pair[1].at.seconds() - taken)

@@ -60,7 +60,19 @@ impl Stage {
 
     pub fn on(grid: Grid, program: ProgramText, length: f64) -> Stage {
         let plain = Scenario::new(grid, program, seconds(length));
-        Stage(Scenario { seed: 1, sun: 1.0, links: Conditions::STANDARD, drift_ppm: 400.0, ..plain })
+        let (links, device_links) = (Conditions::STANDARD, Conditions::STANDARD);
+        Stage(Scenario { seed: 1, sun: 1.0, links, device_links, drift_ppm: 400.0, ..plain })
+    }
+
+    /// For a test that standard ones fail, now and then. A known issue must then show that.
+    pub fn with_perfect_device_links(mut self) -> Stage {
+        self.0.device_links = Conditions::default();
+        self
+    }
+
+    /// The same story, with other luck each time.
+    pub fn draws(self, count: u64) -> impl Iterator<Item = Stage> {
+        (1..=count).map(move |seed| Stage(Scenario { seed, ..self.0.clone() }))
     }
 
     pub fn fault(mut self, at: f64, fault: Fault, who: Who, lasting: f64) -> Stage {
