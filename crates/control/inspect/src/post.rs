@@ -50,6 +50,10 @@ impl Inquiry {
         self.reply.get().map_or(0, |&(_, bytes)| bytes)
     }
 
+    pub fn patience(&self) -> Duration {
+        self.deadline - self.asked
+    }
+
     pub fn is_awaited(&self) -> bool {
         self.reply().is_none() && Instant::now() < self.deadline
     }

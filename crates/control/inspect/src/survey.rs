@@ -1,11 +1,11 @@
 //! Finds which host serves each site, and what its gateways report. One controller's survey serves everyone who is looking.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use poletop_controller::inspect::{Question, Reply, SiteSurvey, Survey};
-use poletop_plan::NodeId;
+use poletop_plan::{NodeId, SiteId};
 use poletop_protocol::report::Report;
 
 use crate::post::{Inquiry, PATIENCE};
@@ -25,15 +25,19 @@ pub const POLE_BYTES_PER_S: f64 = 8_000.0;
 /// Nor does a controller ask more than a hundred gateways a second.
 const REST_FOR_EACH_GATEWAY: Duration = Duration::from_millis(10);
 
-/// The latest to each controller.
 #[derive(Default)]
-pub struct Surveys(Mutex<BTreeMap<NodeId, Arc<Inquiry>>>);
+pub struct Surveys {
+    /// The latest to each controller.
+    latest: Mutex<BTreeMap<NodeId, Arc<Inquiry>>>,
+    /// The sites that had a holder when they were last looked at.
+    held: Mutex<BTreeSet<SiteId>>,
+}
 
 impl Surveys {
     /// How long to wait for a reply from this controller: not long, if it left its last survey unanswered.
     pub fn patience(&self, controller: NodeId) -> Duration {
         let is_silent = |last: &Arc<Inquiry>| last.reply().is_none() && !last.is_awaited();
-        if lock(&self.0).get(&controller).is_some_and(is_silent) { PATIENCE_WITH_THE_SILENT } else { PATIENCE }
+        if lock(&self.latest).get(&controller).is_some_and(is_silent) { PATIENCE_WITH_THE_SILENT } else { PATIENCE }
     }
 }
 
@@ -43,6 +47,7 @@ pub struct Picture<'w> {
     pub sites: Vec<SiteIndex>,
     /// How often it is worth taking again.
     pub refresh: Duration,
+    began: Instant,
     inquiries: BTreeMap<NodeId, Arc<Inquiry>>,
 }
 
@@ -82,11 +87,18 @@ impl Inspector {
         sites.dedup();
         let refresh = (REFRESH_FOR_EACH_SITE * sites.len() as u32).clamp(FASTEST_REFRESH, SLOWEST_REFRESH);
         let mut unsettled: Vec<&Site> = sites.iter().map(|&site| &world.sites[site]).collect();
-        let mut picture = Picture { world, sites, refresh, inquiries: BTreeMap::new() };
+        let mut picture = Picture { world, sites, refresh, began: Instant::now(), inquiries: BTreeMap::new() };
         self.post.wait(world, || {
             unsettled.retain(|site| !self.settle(site, &mut picture));
             unsettled.is_empty()
         });
+        let mut held = lock(&self.surveys.held);
+        for site in picture.sites.iter().map(|&site| &world.sites[site]) {
+            match picture.holder_of(site) {
+                Some(_) => held.insert(site.label.site),
+                None => held.remove(&site.label.site),
+            };
+        }
         picture
     }
 
@@ -103,7 +115,26 @@ impl Inspector {
             return true;
         }
         let hosts: Vec<_> = site.label.hosts.iter().map(|&host| self.include(host, picture)).collect();
-        !hosts.iter().any(|inquiry| inquiry.is_awaited())
+        if hosts.iter().any(|inquiry| inquiry.is_awaited()) {
+            return false;
+        }
+        // If whoever held it at the last look no longer does, a host that was silent may be back.
+        if picture.holder_of(site).is_none() && lock(&self.surveys.held).contains(&site.label.site) {
+            hosts.iter().filter(|inquiry| inquiry.reply().is_none()).for_each(|inquiry| self.insist(inquiry, picture));
+        }
+        !site.label.hosts.iter().any(|host| picture.inquiries[host].is_awaited())
+    }
+
+    /// Asks a silent host again, unless it has been given its full time since this look began.
+    fn insist(&self, inquiry: &Inquiry, picture: &mut Picture) {
+        let is_enough = |inquiry: &Inquiry| inquiry.asked >= picture.began && inquiry.patience() == PATIENCE;
+        if !is_enough(inquiry) {
+            let mut surveys = lock(&self.surveys.latest);
+            let shared = surveys.get(&inquiry.controller).filter(|last| is_enough(last)).cloned();
+            let again = shared.unwrap_or_else(|| self.post.ask(inquiry.controller, Question::Survey, PATIENCE));
+            surveys.insert(inquiry.controller, again.clone());
+            picture.inquiries.insert(inquiry.controller, again);
+        }
     }
 
     fn include(&self, controller: NodeId, picture: &mut Picture) -> Arc<Inquiry> {
@@ -117,7 +148,7 @@ impl Inspector {
             period.max(rest).max(if is_depot { Duration::ZERO } else { on_the_link })
         };
         let shared = || {
-            let mut surveys = lock(&self.surveys.0);
+            let mut surveys = lock(&self.surveys.latest);
             let patience = match surveys.get(&controller) {
                 Some(last) if last.asked.elapsed() < serves_for(last) => return last.clone(),
                 Some(last) if last.reply().is_none() => PATIENCE_WITH_THE_SILENT,

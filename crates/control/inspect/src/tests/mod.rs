@@ -297,3 +297,18 @@ fn many_who_ask_at_once_cost_a_gateway_a_few_questions() {
     let asked = village.network().questions["bus/f1b5"];
     assert!((1..=10).contains(&asked), "it was asked {asked} times");
 }
+
+#[test]
+fn a_host_that_was_silent_gets_its_full_time_once_its_standby_has_handed_the_site_back() {
+    let village = Village::start(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"));
+    village.cut_off(&["p2"]);
+    village.site("p2", |it| it.state == SiteState::Rehomed && it.failsafes == 0);
+    village.network().unasked = Some("p2");
+    village.network().cut_off.clear();
+    let time_of_a_look = || {
+        let began = Instant::now();
+        village.row("limit", "f1i11");
+        began.elapsed()
+    };
+    until(time_of_a_look, |&time| time >= crate::post::PATIENCE);
+}

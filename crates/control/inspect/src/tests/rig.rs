@@ -47,6 +47,8 @@ pub struct Network {
     pub broken_link: Option<[&'static str; 2]>,
     /// This gateway hears questions, and nothing else.
     pub starved: Option<&'static str>,
+    /// This controller hears everything but questions.
+    pub unasked: Option<&'static str>,
     /// How many questions each gateway has been sent.
     pub questions: BTreeMap<String, usize>,
     mailbox: Mailbox,
@@ -105,7 +107,7 @@ impl Village {
         let nodes = slices.iter().map(|own| Node::controller(own, &slices)).chain(gateways(&grid, &slices)).collect();
         *lock(&inspector.world) = Some(Arc::new(World::new(Revision(1), program, grid, slices.clone()).unwrap()));
 
-        let (now, random, (on_the_way, cut_off, broken_link, starved, questions)) =
+        let (now, random, (on_the_way, cut_off, broken_link, starved, unasked, questions)) =
             (Instant(0), fastrand::Rng::with_seed(1), <_>::default());
         let mut network = Network {
             now,
@@ -116,6 +118,7 @@ impl Village {
             cut_off,
             broken_link,
             starved,
+            unasked,
             questions,
             mailbox,
             errands,
@@ -291,6 +294,7 @@ impl Network {
         let is_broken = self.broken_link.is_some_and(|link| ends.iter().all(|end| link.contains(end)));
         *self.questions.entry(ends[1].to_owned()).or_default() += usize::from(parcel.ends_with_a_question());
         let is_withheld = self.starved == Some(ends[1]) && !parcel.ends_with_a_question();
+        let is_withheld = is_withheld || self.unasked == Some(ends[1]) && matches!(parcel, Parcel::Inspection(_));
         if !is_broken && !is_withheld && !ends.iter().any(|&end| self.cut_off.contains(end)) {
             self.on_the_way.entry(self.now + DELAY).or_default().push((from, to, parcel));
         }
