@@ -29,7 +29,17 @@ The tester also found that a timer which starts again, or an optional reading th
 ended the command. The first command after a start now stays one that may be in force. So does an equal command after one that ended in doubt.
 A device that cannot be read back is still sent those again. The test is `if_a_fault_may_have_ended_a_command_the_device_decides_on_the_same_value`.
 
-**Open.** When an optional reading is missing for a moment, as while its gateway restarts, the command still ends and is then written again
-under a new version, as one that may be in force. Only a device that cannot be read back, or a client that ignores `new`, is actuated twice.
-A gateway cannot tell that `hold` from a true one, since frames count missing gateways and not missing readings. What is left to try is such a
-count, or keeping a gateway that has just started from reporting until it has had time for its readings.
+The tester then showed that an optional reading which was missing for a moment, as while its gateway restarted, still ended the command,
+which was written again under a new version. Frames counted missing gateways, and not missing readings. They now count both: each site counts
+the optional readings that its gateways have not given, by lane so that none is counted twice. A `hold` that lacks more of either than the last
+value did ends nothing yet. If the value returns while just as much is lacking, the lack was not the reason, and it is a new command. So a
+sensor that dies for good swallows none. That first `hold` is traced, so `duplicate` allows for it and `phantom` judges it.
+
+This changes the protocol: a frame has one more byte, and one for each lane while optional readings are missing. The time to count them was
+not measured. The tests are `a_command_is_not_given_again_when_an_optional_reading_comes_back` in the simulator, and
+`an_optional_reading_that_goes_and_comes_back_ends_no_command` and `an_optional_reading_that_is_lost_for_good_swallows_no_command` in the gateway.
+Both of the tester's cases now give one write.
+
+**Limits.** Counts do not say which readings are missing. If one comes back in the very answer in which another goes, the command is given
+again, as one that may be in force. If the rules withdraw a command just as an unrelated optional reading goes, and give it again just as that
+returns, the two are taken for one.

@@ -13,7 +13,7 @@ pub enum OutputKind {
     Leased { failsafe: Number },
     /// A setpoint declared `hold`. The device is left as it is.
     Hold {
-        /// Whether it could depend on an `optional` input, so that it may have no candidate only for want of a gateway.
+        /// Whether it could depend on an `optional` input, so that it may have no candidate only for want of a reading.
         reads_optional: bool,
     },
     /// A state, which the gateway keeps and reports as the input of the same name.

@@ -447,7 +447,17 @@ fn the_frame_of_a_revoked_child_or_parent_is_dropped_at_once() {
         let host = victim.other_host_of(site);
         let (place, (stirs, answers, rows)) = (victim.meet(host), Default::default());
         let number = victim.peers[place].1.next_number();
-        let frame = Frame { id: number, oldest: victim.now, missing: 0, news: 0, timing_ms: 0, stirs, answers, rows };
+        let frame = Frame {
+            id: number,
+            oldest: victim.now,
+            missing: 0,
+            unread: Default::default(),
+            news: 0,
+            timing_ms: 0,
+            stirs,
+            answers,
+            rows,
+        };
         let (channel, frame) = (Channel { plan: part.plan, child }, Some((0, Arc::new(frame))));
         let note = Note { channel, flags: direction | Flags::WANT, number, echo: 0, frame, bands: None };
         victim.say(host, Message::Note(note));

@@ -8,15 +8,22 @@ use crate::derive::Cells;
 
 /// The cell of one input. A reading with the wrong number of values, or with one outside its range, is missing.
 pub fn reading_cell(circuit: &Circuit, input: usize, values: Option<&[Number]>) -> Cell {
-    let ranges = &circuit.reading_ranges[input];
     let words: Option<SmallVec<_>> = values.map(|values| values.iter().map(|value| value.millionths()).collect());
     match words {
-        Some(words) if words.len() == ranges.len() && is_within(ranges, &words) => {
-            Cell { marked: false, count: 1, words }
-        }
+        Some(words) if is_reading(circuit, input, &words) => Cell { marked: false, count: 1, words },
         _ if circuit.optional[input] => Cell::default(),
         _ => Cell::mark(),
     }
+}
+
+/// Whether this input is optional, and these words are no reading of it.
+pub fn is_unread(circuit: &Circuit, input: usize, words: Option<&[Word]>) -> bool {
+    circuit.optional[input] && !words.is_some_and(|words| is_reading(circuit, input, words))
+}
+
+fn is_reading(circuit: &Circuit, input: usize, words: &[Word]) -> bool {
+    let ranges = &circuit.reading_ranges[input];
+    words.len() == ranges.len() && is_within(ranges, words)
 }
 
 /// Whether each word of a row is in its column's range.

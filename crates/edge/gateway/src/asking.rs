@@ -3,7 +3,10 @@
 //! A command ends when the rules ask for another value, or for none. Missing data, silence, a failover and a new
 //! revision end nothing, so none of them can actuate a device twice.
 //!
-//! A fault can still make the rules ask for nothing for a while: a timer starts again, or an optional reading is missing.
+//! The rules may ask for nothing only because an optional reading is missing. So an answer with no value ends nothing if
+//! it lacks more than the last that gave one. If the value then returns though nothing else has, it is a new command.
+//!
+//! A fault can still make the rules ask for nothing for a while, as when a timer starts again.
 //! Where that may be why a command ended, the same value is next given as one that may be in force, and the device decides.
 
 use poletop_number::Number;
@@ -19,11 +22,30 @@ pub struct Asking {
     asked: Option<Number>,
     /// When `asked` last changed. Hosts answer out of order, so only younger readings may change it again.
     changed: Instant,
-    /// How many gateways the last answer that gave a value lacked.
-    missing: u32,
+    /// What the last answer that gave a value lacked.
+    lacked: Lack,
     /// Until when that answer is good, unless one has come since that could not say.
     sure_until: Instant,
+    /// If answers since then have had no value but lacked more: what the last of them lacked, and when the first came.
+    gap: Option<(Lack, Instant)>,
     leftover: Leftover,
+}
+
+/// What an answer was made without. Gateways count too, since nobody counts the readings below a silent controller.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Lack {
+    gateways: u32,
+    optional_readings: u32,
+}
+
+impl Lack {
+    fn of(grant: &Grant) -> Lack {
+        Lack { gateways: grant.missing, optional_readings: grant.unread }
+    }
+
+    fn exceeds(self, other: Lack) -> bool {
+        self.gateways > other.gateways || self.optional_readings > other.optional_readings
+    }
 }
 
 /// The command that the device may still have, though the rules are not known to give it.
@@ -37,14 +59,26 @@ enum Leftover {
 
 /// What an answer does to the command.
 pub enum Effect {
-    Begins { value: Number, may_be_in_force: bool },
+    Begins {
+        value: Number,
+        may_be_in_force: bool,
+    },
     Continues,
+    /// The rules give no value, perhaps only for want of an optional reading. Later answers will tell.
+    MayHaveEnded,
     Ends,
 }
 
 impl Asking {
     pub fn unknown(now: Instant) -> Asking {
-        Asking { asked: None, changed: now, missing: 0, sure_until: now, leftover: Leftover::Any }
+        Asking {
+            asked: None,
+            changed: now,
+            lacked: Lack::default(),
+            sure_until: now,
+            gap: None,
+            leftover: Leftover::Any,
+        }
     }
 
     /// The output has been written under a lease, so no earlier command is in force.
@@ -54,13 +88,16 @@ impl Asking {
 
     /// `reads_optional` if the output could depend on an optional input.
     pub fn hear(&mut self, command: &Command, grant: &Grant, reads_optional: bool, now: Instant) -> Option<Effect> {
-        let is_young = grant.expires - LEASE > self.changed;
-        // The optional readings of the gateways that it lacks may be all that it lacks for a value.
-        let is_partial = reads_optional && grant.missing > self.missing;
+        let (oldest, lack) = (grant.expires - LEASE, Lack::of(grant));
+        let is_young = oldest > self.changed;
+        let is_partial = reads_optional && lack.exceeds(self.lacked);
         match *command {
             Command::Set(value) if self.asked == Some(value) => {
+                // No reading has come back, so the gap was not for want of one.
+                let had_ended = self.gap.is_some_and(|(lacked, since)| lacked == lack && oldest > since);
+                self.changed = if had_ended { now } else { self.changed };
                 self.note_value(value, grant);
-                Some(Effect::Continues)
+                Some(if had_ended { Effect::Begins { value, may_be_in_force: true } } else { Effect::Continues })
             }
             Command::Set(value) => is_young.then(|| {
                 let may_be_in_force = [Leftover::Any, Leftover::Value(value)].contains(&self.leftover);
@@ -74,6 +111,11 @@ impl Asking {
                 (self.changed, self.leftover) = (now, if is_sure { Leftover::None } else { Leftover::Value(value) });
                 Some(Effect::Ends)
             }
+            Command::Hold if is_young && self.asked.is_some() => {
+                let since = self.gap.map(|(_, since)| since);
+                (self.gap, self.sure_until) = (Some((lack, since.unwrap_or(now))), Instant::LONG_AGO);
+                since.is_none().then_some(Effect::MayHaveEnded)
+            }
             _ => {
                 self.sure_until = Instant::LONG_AGO;
                 None
@@ -83,7 +125,7 @@ impl Asking {
 
     /// This answer gives the value, or finds it in force under a lease.
     pub fn note_value(&mut self, value: Number, grant: &Grant) {
-        (self.asked, self.missing, self.leftover) = (Some(value), grant.missing, Leftover::None);
+        (self.asked, self.lacked, self.gap, self.leftover) = (Some(value), Lack::of(grant), None, Leftover::None);
         self.sure_until = self.sure_until.max(grant.expires);
     }
 }

@@ -14,7 +14,7 @@ use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Note};
 use poletop_protocol::report::Obeyed;
 use poletop_protocol::timing::{LEASE, READING_LIFE, REPEAT, TICK, answer_life};
-use poletop_protocol::{Frame, Reading, Remote, Stir};
+use poletop_protocol::{Frame, Reading, Remote, Stir, Unread};
 use smallvec::{SmallVec, smallvec};
 
 use crate::devices::Devices;
@@ -175,8 +175,13 @@ impl Leaf {
         let Some(commands) = decode_commands(&frame.rows, widths) else { return out.counters.malformed += 1 };
         let expires = frame.oldest + LEASE;
         out.counters.late_answers += u64::from(expires <= out.now);
-        let grant =
-            Grant { revision: self.duty.revision, host: &self.hosts[*rank].name, missing: frame.missing, expires };
+        let grant = Grant {
+            revision: self.duty.revision,
+            host: &self.hosts[*rank].name,
+            missing: frame.missing,
+            unread: frame.unread.total(),
+            expires,
+        };
 
         self.fewest_missing = self.fewest_missing.min((frame.missing, out.now));
         let rollout_ends =
@@ -274,7 +279,17 @@ impl Leaf {
             news = last.news.wrapping_add(count_stirs(&self.duty.inputs, &last.rows, &rows, bands, &mut stirs).into());
         }
         let (id, answers) = (out.links.next_number(), SmallVec::new());
-        let frame = Arc::new(Frame { id, oldest, missing: 0, news, timing_ms: 0, stirs, answers, rows });
+        let frame = Arc::new(Frame {
+            id,
+            oldest,
+            missing: 0,
+            unread: Unread::default(),
+            news,
+            timing_ms: 0,
+            stirs,
+            answers,
+            rows,
+        });
         self.wake().offer(now, frame.clone());
         // Samples come each tick, so this timer runs only when there are none: for states, clocks and silent equipment.
         let expires = Some((now + TICK + REPEAT).min(oldest + READING_LIFE));

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use poletop_plan::Rows;
+use poletop_plan::{Lane, Rows};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -20,6 +20,8 @@ pub struct Frame {
     pub oldest: Instant,
     /// How many gateways it should cover and does not.
     pub missing: u32,
+    /// How many optional readings it lacks. A gateway leaves this to its site, which knows what is optional.
+    pub unread: Unread,
     /// The sum of the gateways' counts of news. Of two hosts' frames, the one with more has seen more.
     pub news: u32,
     /// Going up, the round trips from the sender to its farthest gateway. Going down, the sender's
@@ -41,7 +43,7 @@ impl Frame {
 
     /// In words, with any other item as one.
     pub fn size(&self) -> usize {
-        self.rows.words.len() + self.rows.shape.len() + self.stirs.len() + self.answers.len()
+        self.rows.words.len() + self.rows.shape.len() + self.stirs.len() + self.answers.len() + self.unread.0.len()
     }
 
     /// For a frame that goes up, the sum of the round trips from its sender to the farthest gateway.
@@ -57,6 +59,29 @@ impl Frame {
 
 fn long_ago() -> Instant {
     Instant::LONG_AGO
+}
+
+/// Counts optional readings that are missing, by lane. Those below a silent child are not known, and are not counted.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unread(SmallVec<[u32; 2]>);
+
+impl Unread {
+    pub fn add(&mut self, lane: Lane, count: u32) {
+        let lane = usize::from(lane);
+        if count > 0 {
+            self.0.resize(self.0.len().max(lane + 1), 0);
+            self.0[lane] = self.0[lane].saturating_add(count);
+        }
+    }
+
+    /// Adds the other's counts in these lanes.
+    pub fn add_lanes(&mut self, other: &Unread, lanes: impl IntoIterator<Item = Lane>) {
+        lanes.into_iter().for_each(|lane| self.add(lane, other.0.get(usize::from(lane)).copied().unwrap_or(0)));
+    }
+
+    pub fn total(&self) -> u32 {
+        self.0.iter().copied().fold(0, u32::saturating_add)
+    }
 }
 
 /// How often the readings of one lane have left their bands. Only changes in these counts matter, so they wrap.

@@ -5,7 +5,7 @@ use poletop_record::Source;
 use poletop_scenario::{Conditions, Happening, PlantEvent, ProgramText, Request};
 
 use crate::outcome::Outcome;
-use crate::stage::{Stage, seconds};
+use crate::stage::{KILL, Stage, seconds};
 
 /// `hot` is true of a feeder's inverters while any of its buses is far over its limit.
 const HEAD: &str = "
@@ -44,6 +44,24 @@ fn an_output_that_a_deploy_declares_hold_is_left_as_it_is() {
     let program = ProgramText { name: "held.rules".into(), text: held + "limit(I, 0) if hot(I)." };
     let outcome = village("limit(I, 5) if inverter(I, _).", 6.0).deploy(1.0, program).play();
     assert_eq!(outcome.writes("limit", "f1i1").find(|write| write.value.to_f64() != 5.0), None);
+}
+
+#[test]
+fn a_command_is_not_given_again_when_an_optional_reading_comes_back() {
+    let held = HEAD.replace("take min.", "hold.").replace("failsafe limit(I, 1) if inverter(I, _).", "");
+    let (buses, lasting) = (|| vec!["f1b5".to_owned()], Some(seconds(3.0)));
+    let mut stage = village("", 24.0);
+    stage.0.program.text = held.replace("number) at bus.", "number) at bus optional.") + "limit(I, 0) if hot(I).";
+    swell(&mut stage, 1.0, 40.0);
+    let silence = PlantEvent::Mute { buses: buses(), inverters: Vec::new(), lasting };
+    stage.0.add(seconds(4.0), Happening::Plant(silence));
+    let restart = PlantEvent::Field { buses: buses(), controllers: Vec::new(), fault: KILL, lasting };
+    stage.0.add(seconds(12.0), Happening::Plant(restart));
+    let outcome = stage.play();
+    // The gateway that restarts has f1i1, and cannot remember what it wrote.
+    for inverter in outcome.inverters("feeder", "f1").into_iter().filter(|&inverter| inverter != "f1i1") {
+        assert_eq!(cuts(&outcome, inverter).len(), 1, "{inverter}: {:?}", cuts(&outcome, inverter));
+    }
 }
 
 #[test]

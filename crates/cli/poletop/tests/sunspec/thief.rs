@@ -91,6 +91,7 @@ impl Lies {
             id: number,
             oldest: Instant(0),
             missing: 0,
+            unread: Default::default(),
             news: u32::MAX,
             timing_ms: 1_600,
             stirs: note.frame.as_ref().map(|(_, theirs)| theirs.stirs.clone()).unwrap_or_default(),

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use poletop_plan::Lane;
 use poletop_protocol::edge::{Heard, Post};
 use poletop_protocol::timing::LEASE;
-use poletop_protocol::{Frame, Instant, Remote, Stir, Trace};
+use poletop_protocol::{Frame, Instant, Remote, Stir, Trace, Unread};
 use smallvec::{SmallVec, smallvec};
 
 use super::Running;
@@ -37,6 +37,7 @@ struct Basis {
     parent: Option<Remote>,
     oldest: Instant,
     missing: u32,
+    unread: Unread,
     news: u32,
 }
 
@@ -104,7 +105,7 @@ impl Running {
         let own = &mut views[usize::from(self.part.depth)];
         let mut frames = own.frames.clone();
         frames[place] = Some(rival.clone());
-        *own = Arc::new(View::new(frames, &self.below, out));
+        *own = Arc::new(View::new(frames, &self.part, &self.below, out));
         let basis = self.load(views, out);
         if let Some(frame) = self.frame_for(place, Some(rival), &basis, out) {
             self.below[place].edge.offer_to_rival(rival.rank, frame);
@@ -120,15 +121,18 @@ impl Running {
             Some(Heard { frame, .. }) => (frame.oldest, frame.missing, frame.news),
             None => (out.now, if self.parent.is_some() { ORPHANED } else { 0 }, 0),
         };
+        let mut unread = Unread::default();
+        parent.iter().for_each(|parent| unread.add_lanes(&parent.frame.unread, 0..self.part.depth));
         if self.has_own_lane() || parent.is_none() {
             let own = &views[usize::from(self.part.depth)];
+            unread.add_lanes(&own.unread, [self.part.depth]);
             (missing, news) = (missing.saturating_add(own.missing), news.wrapping_add(own.news));
             oldest = oldest.min(own.oldest);
         }
         // The parent's age covers these too, but our own knowledge does not rest on its word.
         let lanes_up = self.part.circuit.to_parent.iter().map(|field| usize::from(field.lane));
         oldest = lanes_up.map(|lane| views[lane].oldest).fold(oldest, Instant::min);
-        Basis { id, views, parent: parent.map(Heard::remote), oldest, missing, news }
+        Basis { id, views, parent: parent.map(Heard::remote), oldest, missing, unread, news }
     }
 
     /// The answer for one child or gateway. It is `None` for a child's host whose frames are not the ones in the cut,
@@ -147,7 +151,17 @@ impl Running {
         let Basis { id, oldest, missing, news, .. } = *basis;
         let timing_ms = Frame::timing(self.patience(out).0);
         let rows = (out.now < below.dismissed).then(|| self.circuit.rows_down(place))?;
-        Some(Arc::new(Frame { id, oldest, missing, news, timing_ms, stirs, answers, rows }))
+        Some(Arc::new(Frame {
+            id,
+            oldest,
+            missing,
+            unread: basis.unread.clone(),
+            news,
+            timing_ms,
+            stirs,
+            answers,
+            rows,
+        }))
     }
 
     /// Traces the answer on offer, if it has now been sent to anyone.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use poletop_protocol::edge::{Heard, Post, Urgency};
 use poletop_protocol::timing::LEASE;
-use poletop_protocol::{Frame, Stir, Trace};
+use poletop_protocol::{Frame, Stir, Trace, Unread};
 use smallvec::{SmallVec, smallvec};
 
 use super::Running;
@@ -39,11 +39,14 @@ impl Running {
         for heard in view.frames.iter().flatten() {
             stirs.iter_mut().zip(&heard.frame.stirs).for_each(|(sum, stir)| *sum = sum.plus(*stir));
         }
+        let mut unread = Unread::default();
+        unread.add_lanes(&view.unread, 0..self.part.depth);
         let id = out.links.next_number();
         let frame = Frame {
             id,
             oldest: view.oldest,
             missing: view.missing,
+            unread,
             news: view.news,
             timing_ms: Frame::timing(view.depth),
             stirs,

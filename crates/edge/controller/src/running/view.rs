@@ -3,11 +3,13 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::NodeId;
+use poletop_engine::is_unread;
+use poletop_plan::{NodeId, Part, Rows};
 use poletop_protocol::edge::Heard;
 use poletop_protocol::timing::FRESHER;
-use poletop_protocol::{Instant, Remote};
+use poletop_protocol::{Instant, Remote, Unread};
 
+use super::circuit::readings;
 use super::{Below, Running};
 use crate::outside::Outside;
 
@@ -18,6 +20,7 @@ pub struct View {
     pub oldest: Instant,
     /// How many gateways they do not cover.
     pub missing: u32,
+    pub unread: Unread,
     /// The sum of their counts of news.
     pub news: u32,
     /// The sum of the round trips from here to the farthest gateway.
@@ -25,8 +28,9 @@ pub struct View {
 }
 
 impl View {
-    pub fn new(frames: Vec<Option<Heard>>, below: &[Below], out: &Outside) -> View {
-        let mut view = View { frames: Vec::new(), oldest: out.now, missing: 0, news: 0, depth: Duration::ZERO };
+    pub fn new(frames: Vec<Option<Heard>>, part: &Part, below: &[Below], out: &Outside) -> View {
+        let unread = count_unread(&frames, part, below);
+        let mut view = View { frames: Vec::new(), oldest: out.now, missing: 0, unread, news: 0, depth: Duration::ZERO };
         for (heard, below) in frames.iter().zip(below) {
             let Some(Heard { frame, host, .. }) = heard else {
                 view.missing += below.gateways;
@@ -44,6 +48,21 @@ impl View {
     pub fn remotes(&self) -> Vec<Remote> {
         self.frames.iter().flatten().map(Heard::remote).collect()
     }
+}
+
+/// The optional readings that the children say they lack, and those that the part's own gateways have not given.
+fn count_unread(frames: &[Option<Heard>], part: &Part, below: &[Below]) -> Unread {
+    let (of_children, of_gateways) = frames.split_at(part.children.len());
+    let (mut unread, silence) = (Unread::default(), Rows::default());
+    for (heard, child) in of_children.iter().zip(below) {
+        heard.iter().for_each(|heard| unread.add_lanes(&heard.frame.unread, child.lanes()));
+    }
+    for (heard, gateway) in of_gateways.iter().zip(&part.gateways) {
+        for (input, words) in readings(part, gateway, heard.as_ref().map_or(&silence, |heard| &heard.frame.rows)) {
+            unread.add(part.inputs[input].lane, is_unread(&part.circuit, input, words).into());
+        }
+    }
+    unread
 }
 
 pub fn is_same(one: Option<&Heard>, other: Option<&Heard>) -> bool {
@@ -73,7 +92,8 @@ impl Running {
                 && (now - view.oldest < FRESHER || view.frames.iter().any(Option::is_some))
         };
         if !self.view.as_ref().is_some_and(is_current) {
-            let view = Arc::new(View::new(frames().map(|heard| heard.cloned()).collect(), &self.below, out));
+            let view =
+                Arc::new(View::new(frames().map(|heard| heard.cloned()).collect(), &self.part, &self.below, out));
             self.stale.is_news |=
                 self.view.as_ref().is_none_or(|old| (old.news, old.missing) != (view.news, view.missing));
             self.stale.report = self.parent.is_some();

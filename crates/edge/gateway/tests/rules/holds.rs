@@ -119,6 +119,25 @@ fn a_dead_gateway_keeps_no_command_from_ending_unless_the_output_reads_an_option
     assert_eq!(rig.written(), [(3.0, Rule)]);
 }
 
+/// Gives a command that is in force these answers, each lacking so many optional readings. Counts the writes.
+fn writes_after<const N: usize>(answers: [(Command, u32); N]) -> usize {
+    let mut rig = asked_under(with_optional_input());
+    answers.into_iter().for_each(|(command, unread)| answer(&mut rig, Answer { unread, ..[command].into() }));
+    rig.written().len()
+}
+
+#[test]
+fn an_optional_reading_that_goes_and_comes_back_ends_no_command() {
+    assert_eq!(writes_after([(Command::Hold, 1), (set(3.0), 0)]), 0);
+    assert_eq!(writes_after([(Command::Hold, 1), (Command::Hold, 2), (set(3.0), 1)]), 0);
+}
+
+#[test]
+fn an_optional_reading_that_is_lost_for_good_swallows_no_command() {
+    assert_eq!(writes_after([(set(3.0), 1), (Command::Hold, 1), (set(3.0), 1)]), 1);
+    assert_eq!(writes_after([(Command::Hold, 1), (set(3.0), 1), (set(3.0), 1)]), 1);
+}
+
 #[test]
 fn the_driver_is_told_at_once_when_a_command_is_given_no_more() {
     let endings: [Happening; 3] = [

@@ -7,12 +7,12 @@ use std::time::Duration;
 use poletop_gateway::{Action, Config, Gateway, Instant, Saved, Source, Write};
 use poletop_number::Number;
 use poletop_plan::{Command, PlanName};
-use poletop_protocol::Frame;
 use poletop_protocol::edge::Post;
 use poletop_protocol::leaf::encode_commands;
 use poletop_protocol::link::{Route, Unsecured};
 use poletop_protocol::message::{Channel, Flags, Message, Note};
 use poletop_protocol::timing::{LEASE, TICK};
+use poletop_protocol::{Frame, Unread};
 
 use crate::host::{GATEWAY, HOSTS, Host, Keepers, Plan, Seals, contact, id};
 
@@ -37,6 +37,7 @@ pub struct Answer {
     /// Of the oldest reading.
     pub age: Duration,
     pub missing: u32,
+    pub unread: u32,
     /// By default there is more than in any answer before, so that it is believed.
     pub news: Option<u32>,
 }
@@ -190,11 +191,15 @@ impl Rig {
     }
 
     pub fn answer(&mut self, host: usize, answer: impl Into<Answer>) {
-        let (Answer { revision, commands, age, missing, news }, stub) = (answer.into(), &mut self.hosts[host]);
+        let (Answer { revision, commands, age, missing, unread: count, news }, stub) =
+            (answer.into(), &mut self.hosts[host]);
         self.counter += 1;
         let (number, news) = (stub.links.next_number(), news.unwrap_or(self.counter));
         let (rows, (stirs, answers)) = (encode_commands(commands.into_iter()), Default::default());
-        let frame = Frame { id: number, oldest: self.now, missing, news, timing_ms: 1_700, stirs, answers, rows };
+        let mut unread = Unread::default();
+        unread.add(0, count);
+        let frame =
+            Frame { id: number, oldest: self.now, missing, unread, news, timing_ms: 1_700, stirs, answers, rows };
         let note = Note {
             channel: Channel { plan: PlanName(revision.unwrap_or(stub.plan.revision)), child: 1 },
             flags: Flags::empty(),

@@ -321,7 +321,17 @@ fn a_message_that_is_too_long_is_counted() {
 fn note(words: impl IntoIterator<Item = i64>) -> Message {
     let (mut rows, stirs, answers) = <(Rows, _, _)>::default();
     rows.push(words);
-    let frame = Frame { id: 1, oldest: Instant(0), missing: 0, news: 0, timing_ms: 0, stirs, answers, rows };
+    let frame = Frame {
+        id: 1,
+        oldest: Instant(0),
+        missing: 0,
+        unread: Default::default(),
+        news: 0,
+        timing_ms: 0,
+        stirs,
+        answers,
+        rows,
+    };
     let (channel, frame) = (Channel { plan: PlanName(1), child: 1 }, Some((0, frame.into())));
     Message::Note(Note { channel, flags: Flags::UP, number: 1, echo: 0, frame, bands: None })
 }

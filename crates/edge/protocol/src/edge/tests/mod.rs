@@ -28,7 +28,17 @@ const fn ms(millis: u64) -> Duration {
 
 fn frame(id: u64, oldest: Instant, news: u32, missing: u32) -> Frame {
     let stirs = smallvec![Stir { news: news as u8, moves: 0 }];
-    Frame { id, oldest, missing, news, timing_ms: 0, stirs, answers: smallvec![], rows: Rows::default() }
+    Frame {
+        id,
+        oldest,
+        missing,
+        unread: Default::default(),
+        news,
+        timing_ms: 0,
+        stirs,
+        answers: smallvec![],
+        rows: Rows::default(),
+    }
 }
 
 /// A note that the edge has posted.
