@@ -7,11 +7,17 @@
 **Cause.** A timer is reset only by a command that arrives. Each frame replaces the one before, so the frame with the dip can be
 lost, or be replaced while it waits for its budget.
 
-**Fix.** None yet.
+**Fix.** A gateway can tell from the counts of news that it has missed some, though not whose. A timer that has been reset twice within 3 s is
+*flapping* for the next 3 s, and then takes missed news for a dip (`gateway/src/flapping.rs`). The first dips of an oscillation seldom need
+that, since the budgets for news still pay for sending them twice. A timer that has ended is reset only by a command.
 
-**Open.** A gateway can tell from the counts of news that it has missed a frame. Starting the timer again whenever it has was
-considered and not built: any other bus that oscillates would then keep a protective timer from ever ending, which is worse.
-Sending every frame would let oscillation multiply traffic. What is left to try is a count of news for each input that a timer
+**Cost.** A timer that has just flapped may end up to 3 s late, if other readings of its scope are making news. No format changes.
+
+**Open.** A dip that is lost while the timer is not flapping still goes unseen, as when a link is cut for half a second around a lone dip.
+Starting again on all missed news was built and measured. It ended the false cuts too, but with two other buses oscillating, `for 3 s` came true
+at none of 70 inverters in 28 s of steady over-voltage, which is worse. What is left to try is a count of news for each input that a timer
 depends on, or timing an atom at the gateway that has its readings.
 
-**Test.** `known_issue_a_timer_sees_every_dip` is expected to fail.
+**Test.** `a_timer_is_not_ended_by_spells_that_are_each_too_short` and `a_timer_ends_though_other_buses_oscillate` in the simulator, and
+`a_timer_takes_missed_news_for_a_dip_only_while_it_is_flapping` in the gateway. RESULT
+`known_issue_a_timer_sees_a_lone_dip_that_its_links_lose` is expected to fail.

@@ -53,6 +53,8 @@ pub struct Leaf {
     ports: Vec<usize>,
     /// The last answer that every output has had its chance to take.
     served: Option<Remote>,
+    /// The count of news in the last answer that was handed to them.
+    news: u32,
     offer: Offer,
 }
 
@@ -85,6 +87,7 @@ impl Leaf {
             as_of: assignment.revision,
             fewest_missing: (u32::MAX, out.now),
             served: None,
+            news: 0,
             offer: Offer::default(),
         }
     }
@@ -187,6 +190,9 @@ impl Leaf {
         let rollout_ends =
             (self.fewest_missing.1 + NEXT_JOINER).clamp(self.started + ROLLOUT, self.started + LONGEST_ROLLOUT);
 
+        // With more than one piece of news between two answers, a reading may have crossed a threshold and come back.
+        let has_missed_news = frame.news.wrapping_sub(std::mem::replace(&mut self.news, frame.news)) > 1;
+
         let mut obeyed = Vec::new();
         for (place, ((output, &port), command)) in self.duty.outputs.iter().zip(&self.ports).zip(commands).enumerate() {
             if devices.states.obey_if_dropped((output, self.as_of), &command, frame.oldest, out.now) {
@@ -206,6 +212,9 @@ impl Leaf {
                     OutputKind::State(_) => devices.states.obey(output, &command, frame.oldest, out).then_some(0),
                     _ => devices.outputs.obey(port, &output.kind, &command, &grant, out),
                 };
+                if has_missed_news {
+                    devices.states.allow_for_missed_news(output, out.now);
+                }
                 // A state, or an output that is declared `hold`, may find that the readings were too old to change it.
                 let needs_young_readings = matches!(
                     (&output.kind, &command),

@@ -5,7 +5,7 @@ use poletop_record::Source;
 use poletop_scenario::{Conditions, Happening, PlantEvent, ProgramText, Request};
 
 use crate::outcome::Outcome;
-use crate::stage::{KILL, Stage, seconds};
+use crate::stage::{CUT, KILL, Stage, seconds};
 
 /// `hot` is true of a feeder's inverters while any of its buses is far over its limit.
 const HEAD: &str = "
@@ -65,14 +65,48 @@ fn a_command_is_not_given_again_when_an_optional_reading_comes_back() {
 }
 
 #[test]
-#[should_panic(expected = "came true on spells of 0.6 s")]
-fn known_issue_a_timer_sees_every_dip() {
+fn a_timer_is_not_ended_by_spells_that_are_each_too_short() {
     let mut stage = village("limit(I, 5) if inverter(I, _). limit(I, 0) if hot(I) for 1 s.", 30.0);
     stage.0.links = Conditions::HARSH;
     (0..36).for_each(|spell| swell(&mut stage, 0.8 * f64::from(spell), 0.6));
     let outcome = stage.play();
     let count = outcome.inverters("feeder", "f1").into_iter().flat_map(|inverter| cuts(&outcome, inverter)).count();
     assert!(count == 0, "`for 1 s` came true on spells of 0.6 s, {count} times");
+}
+
+#[test]
+fn a_timer_ends_though_other_buses_oscillate() {
+    let rules = "
+        lowest(F, min V) if voltage(B, V), bus(B, F, _).
+        limit(I, 5) if inverter(I, _).
+        limit(I, 4) if inverter(I, B), bus(B, F, _), lowest(F, V), V < 0.9.
+        limit(I, 0) if hot(I) for 2 s.
+    ";
+    // Only a timer that has flapped is late, and by no more than 3 s.
+    for (short_spells, earliest, latest) in [(0, 7.0, 8.0), (1, 7.0, 8.0), (4, 7.0, 11.0)] {
+        let mut stage = village(rules, 12.0);
+        (1..=short_spells).for_each(|spell| swell(&mut stage, 5.0 - f64::from(spell), 0.6));
+        swell(&mut stage, 5.0, 30.0);
+        let (buses, period) = (vec!["f1b2".into(), "f1b9".into()], seconds(0.8));
+        let churn = PlantEvent::Oscillate { buses, centre_pu: 0.9, amplitude_pu: 0.02, period, lasting: None };
+        stage.0.add(seconds(0.0), Happening::Plant(churn));
+        let outcome = stage.play();
+        for inverter in outcome.inverters("feeder", "f1") {
+            let cuts = cuts(&outcome, inverter);
+            assert!(matches!(cuts[..], [at] if (earliest..latest).contains(&at)), "{inverter}: {cuts:?}");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "came true across a dip")]
+fn known_issue_a_timer_sees_a_lone_dip_that_its_links_lose() {
+    let mut stage = village("limit(I, 5) if inverter(I, _). limit(I, 0) if hot(I) for 3 s.", 7.0);
+    [1.0, 3.2].into_iter().for_each(|at| swell(&mut stage, at, 2.0));
+    let (buses, lasting) = (vec!["f1b5".into()], Some(seconds(0.6)));
+    let loss = PlantEvent::Field { buses, controllers: Vec::new(), fault: CUT, lasting };
+    stage.0.add(seconds(2.9), Happening::Plant(loss));
+    assert!(cuts(&stage.play(), "f1i0").is_empty(), "`for 3 s` came true across a dip");
 }
 
 const LATCH: &str = "

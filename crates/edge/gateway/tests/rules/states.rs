@@ -303,6 +303,30 @@ fn a_timer_starts_again_once_nobody_has_watched_it_for_a_while() {
 }
 
 #[test]
+fn a_timer_takes_missed_news_for_a_dip_only_while_it_is_flapping() {
+    let (timer, plain) = (StateKind::Timer, StateKind::Plain);
+    for (kind, dips, calm_s, skips, restarts) in [
+        (timer, 2, 1, 1, true),
+        (timer, 2, 1, 0, false),
+        (timer, 1, 1, 1, false),
+        (timer, 2, 3, 1, false),
+        (plain, 2, 1, 1, false),
+    ] {
+        let mut rig = Rig::new(declaring_as(kind, 1, "s", "y", 1_000.0));
+        let mut news = 1_000..;
+        for _ in 0..dips {
+            command(&mut rig, 0, Answer { news: news.next(), ..rate(1.0).into() });
+            command(&mut rig, 0, Answer { news: news.next(), ..[Command::Next(numbers(&[2.0, 0.0]))].into() });
+        }
+        for _ in 0..calm_s * 10 {
+            command(&mut rig, 0, Answer { news: news.next(), ..rate(1.0).into() });
+        }
+        command(&mut rig, 0, Answer { news: news.nth(skips), ..rate(1.0).into() });
+        assert_eq!(x(&rig) == 2.0, restarts, "{kind:?}, {dips} dips, {calm_s} s ago");
+    }
+}
+
+#[test]
 fn a_plan_that_is_still_serving_keeps_the_states_that_a_deploy_has_dropped() {
     for (name, second) in [("other", "y"), ("s", "z")] {
         let mut old = declaring(1, "s", "y", 1_000.0, false);

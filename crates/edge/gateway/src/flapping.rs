@@ -1,0 +1,40 @@
+//! When a timer must allow for a *dip*, in which what it times did not hold, though no answer has told of one.
+//!
+//! Each frame replaces the one before, so the answer with a short dip may never come. That is likeliest while values
+//! oscillate, since the budgets for news are then spent. A gateway can tell that it has missed news, but not whose, and
+//! a timer that started again each time would never end beside a busy neighbour. So it does that only while it is
+//! *flapping*, which only dips that were seen can bring about or prolong.
+
+use std::time::Duration;
+
+use crate::Instant;
+
+/// A timer is flapping for this long after it has seen a dip that came within this long of the one before.
+const MEMORY: Duration = Duration::from_secs(3);
+
+/// What a timer remembers of its dips.
+pub struct Flapping {
+    /// Seen or assumed.
+    last_dip: Instant,
+    until: Instant,
+}
+
+impl Flapping {
+    pub const NEVER: Flapping = Flapping { last_dip: Instant::LONG_AGO, until: Instant::LONG_AGO };
+
+    pub fn see_dip(&mut self, now: Instant) {
+        if now - self.last_dip < MEMORY {
+            self.until = now + MEMORY;
+        }
+        self.last_dip = now;
+    }
+
+    /// Takes news that was missed for a dip, if the timer is flapping. Says whether it has.
+    pub fn assume_dip(&mut self, now: Instant) -> bool {
+        let is_flapping = now < self.until;
+        if is_flapping {
+            self.last_dip = now;
+        }
+        is_flapping
+    }
+}
