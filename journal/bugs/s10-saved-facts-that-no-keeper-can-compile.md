@@ -11,8 +11,9 @@ restart nothing could be changed or revoked.
 its limit. Deletes have more time than puts, and revocations more again. If the saved plan takes too long all the same, the
 limit doubles. Memory is checked only by those same whole compiles.
 
-**Cost.** With a file of rows the plan may take `compile_deadline_s`, and with one row twice that, where both could take four
-times. With the default, one put in each 50 s of compiling compiles the whole grid. A first try gave files and single rows the
-same limit, and the first case showed that a plan filled by files then took no put at all.
+**Cost.** With a file of rows the plan may take twice `compile_deadline_s`, where it could take four times. A stalled compiler
+holds up a revocation for six times that setting, where it was four. With the default, one put in each 100 s of compiling
+compiles the whole grid. A first try gave files and single rows the same limit, and the first case showed that a plan filled
+by files then took no put at all. A second gave files the limit of a deploy, which left them little room.
 
 **Test.** The unit tests of `pace.rs`. The first case now passes.

@@ -52,10 +52,11 @@ impl Pace {
     /// Each kind has room beyond the one before, so that a plan which is at one limit can still be mended on a busy board.
     fn limit(&self, work: Work) -> Duration {
         match work {
-            Work::NewProgram | Work::PutFile => self.deadline,
-            Work::Put => 2 * self.deadline,
-            Work::Delete => 3 * self.deadline * self.patience,
-            Work::Upkeep | Work::Saved => 4 * self.deadline * self.patience,
+            Work::NewProgram => self.deadline,
+            Work::PutFile => 2 * self.deadline,
+            Work::Put => 4 * self.deadline,
+            Work::Delete => 5 * self.deadline * self.patience,
+            Work::Upkeep | Work::Saved => 6 * self.deadline * self.patience,
         }
     }
 }
@@ -92,18 +93,18 @@ mod tests {
     fn quick_puts_never_add_up_to_a_plan_that_cannot_be_made_after_a_restart() {
         let mut board = Board::started_with(0);
         (0..100).for_each(|_| _ = board.does(Work::PutFile, board.saved + 3));
-        assert_eq!(board.saved, 9);
+        assert_eq!(board.saved, 18);
         (0..100).for_each(|_| _ = board.does(Work::Put, board.saved + 1));
-        assert_eq!(board.saved, 20);
+        assert_eq!(board.saved, 40);
         for work in [Work::Saved, Work::Upkeep, Work::Delete] {
-            assert!(Board::started_with(20).does(work, 20));
+            assert!(Board::started_with(40).does(work, 40));
         }
     }
 
     #[test]
     fn a_saved_plan_that_is_too_slow_is_made_in_the_end_and_can_then_be_changed() {
-        let mut board = Board::started_with(100);
-        assert_eq!([(); 3].map(|()| board.does(Work::Saved, 100)), [false, false, true]);
-        assert!(board.does(Work::Delete, 99));
+        let mut board = Board::started_with(200);
+        assert_eq!([(); 3].map(|()| board.does(Work::Saved, 200)), [false, false, true]);
+        assert!(board.does(Work::Delete, 199));
     }
 }
