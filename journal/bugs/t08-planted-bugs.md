@@ -1,0 +1,19 @@
+# T8: planted bugs no longer applied, and two seeds failed by the rig's own fault
+
+**How it showed.** Some patches of `testbed/checks/planted` did not apply. Seeds 3702699 and 3735366 broke promise 4 through a disk that the scenario had not harmed.
+
+**Found by** a review.
+
+**Cause.** The code had moved under the patches. A gateway that a fault named twice kept that fault's damage for its next restart, which
+[has been mended](../boot-records.md).
+
+**Fix.** All 21 patches apply, and they are hunted from seed 20,000,000. Five are new: a relapse on harsh links, a state whose command lapses in the middle
+of a lull, a `hold` output that is written again, an old address, and a clock that has lost time.
+
+**Cost.** None.
+
+**Test.** Both seeds pass. Twenty of the bugs were each caught within 66 seeds. That was with one build which had all of them behind switches, and not
+with `planted/run` itself.
+
+**Open.** `revision-forgotten-at-a-restart` escaped about 750 seeds. It needs a gateway to get an old disk, and an old assignment, after a deploy. What is left to try is a
+longer hunt, or a trial that lines those up on purpose.
