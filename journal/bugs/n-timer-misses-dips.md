@@ -19,5 +19,5 @@ at none of 70 inverters in 28 s of steady over-voltage, which is worse. What is 
 depends on, or timing an atom at the gateway that has its readings.
 
 **Test.** `a_timer_is_not_ended_by_spells_that_are_each_too_short` and `a_timer_ends_though_other_buses_oscillate` in the simulator, and
-`a_timer_takes_missed_news_for_a_dip_only_while_it_is_flapping` in the gateway. RESULT
+`a_timer_takes_missed_news_for_a_dip_only_while_it_is_flapping` in the gateway. The first case now gives no false cut in 100 s, with no loss or with 1%.
 `known_issue_a_timer_sees_a_lone_dip_that_its_links_lose` is expected to fail.

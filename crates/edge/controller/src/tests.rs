@@ -450,6 +450,7 @@ fn the_frame_of_a_revoked_child_or_parent_is_dropped_at_once() {
         let frame = Frame {
             id: number,
             oldest: victim.now,
+            younger_ms: Default::default(),
             missing: 0,
             unread: Default::default(),
             news: 0,

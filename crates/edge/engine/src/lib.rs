@@ -12,6 +12,7 @@ mod evaluator;
 mod frame;
 mod fuel;
 mod merge;
+mod origins;
 mod pass;
 mod search;
 mod soundness;
@@ -21,6 +22,7 @@ pub use command::{is_unread, is_within};
 pub use derive::{bind, known_column};
 pub use evaluator::Evaluator;
 pub use merge::Merger;
+pub use origins::self_contained_states;
 pub use soundness::is_sound;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

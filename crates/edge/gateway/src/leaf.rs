@@ -209,7 +209,10 @@ impl Leaf {
                 out.wake_by(wait_until);
             } else if devices.outputs.admit(port, &grant, out.now) {
                 let version = match output.kind {
-                    OutputKind::State(_) => devices.states.obey(output, &command, frame.oldest, out).then_some(0),
+                    OutputKind::State(_) => devices
+                        .states
+                        .obey(output, &command, frame.oldest_behind(place).min(out.now), expires, out)
+                        .then_some(0),
                     _ => devices.outputs.obey(port, &output.kind, &command, &grant, out),
                 };
                 if has_missed_news {
@@ -291,6 +294,7 @@ impl Leaf {
         let frame = Arc::new(Frame {
             id,
             oldest,
+            younger_ms: SmallVec::new(),
             missing: 0,
             unread: Unread::default(),
             news,

@@ -18,6 +18,9 @@ pub struct Frame {
     /// so this travels as an age, in the note.
     #[serde(skip, default = "long_ago")]
     pub oldest: Instant,
+    /// Going down to a gateway, by output: how many milliseconds later than `oldest` the readings that it could depend on
+    /// were taken, at the least. It may stop short, and the rest are 0.
+    pub younger_ms: SmallVec<[u16; 4]>,
     /// How many gateways it should cover and does not.
     pub missing: u32,
     /// How many optional readings it lacks. A gateway leaves this to its site, which knows what is optional.
@@ -41,9 +44,19 @@ impl Frame {
         time.as_millis().try_into().unwrap_or(u16::MAX)
     }
 
+    /// No reading that the command to this output could depend on was taken before this.
+    pub fn oldest_behind(&self, output: usize) -> Instant {
+        self.oldest + Duration::from_millis(self.younger_ms.get(output).copied().unwrap_or(0).into())
+    }
+
     /// In words, with any other item as one.
     pub fn size(&self) -> usize {
-        self.rows.words.len() + self.rows.shape.len() + self.stirs.len() + self.answers.len() + self.unread.0.len()
+        self.rows.words.len()
+            + self.rows.shape.len()
+            + self.stirs.len()
+            + self.answers.len()
+            + self.unread.0.len()
+            + self.younger_ms.len()
     }
 
     /// For a frame that goes up, the sum of the round trips from its sender to the farthest gateway.

@@ -129,18 +129,31 @@ fn known_issue_a_kept_state_outlasts_a_move_to_another_gateway() {
     assert_eq!(last("f1i1"), 0.0, "the latch starts afresh");
 }
 
-#[test]
-#[should_panic(expected = "a cut waited for calm neighbours")]
-fn known_issue_a_state_that_has_just_jumped_acts_as_soon_as_any_other() {
-    let rules = "
+/// The longest that f1i1 takes to be cut again by a latch that has just been released, and that watches `sensed`.
+fn slowest_cut_after_a_jump(sensed: &str) -> f64 {
+    let rules = format!(
+        "
         state cut(inverter; on: 0..1 starts 0) at inverter.
-        next cut(I, 1) if inverter(I, B), voltage(B, V), V > 1.2.
-        next cut(I, 0) if inverter(I, B), voltage(B, V), V < 1.2.
+        next cut(I, 1) if inverter(I, B), {sensed}, V > 1.2.
+        next cut(I, 0) if inverter(I, B), {sensed}, V < 1.2.
         limit(I, 5 - 5 * On) if cut(I, On).
-    ";
-    let mut stage = village(rules, 56.0);
+    "
+    );
+    let mut stage = village(&rules, 56.0);
     (0..16).for_each(|spell| swell(&mut stage, 3.5 * f64::from(spell), 3.2));
     // The first reading of a spell is up to 0.2 s after its start.
-    let slowest = cuts(&stage.play(), "f1i1").into_iter().map(|at| at % 3.5 - 0.2).fold(0.0, f64::max);
+    cuts(&stage.play(), "f1i1").into_iter().map(|at| at % 3.5 - 0.2).reduce(f64::max).expect("it was cut")
+}
+
+#[test]
+fn a_state_that_has_just_jumped_waits_for_no_reading_that_it_cannot_depend_on() {
+    let slowest = slowest_cut_after_a_jump("voltage(B, V)");
+    assert!(slowest <= 0.5, "a cut waited for calm neighbours: {slowest} s");
+}
+
+#[test]
+#[should_panic(expected = "a cut waited for calm neighbours")]
+fn known_issue_a_state_that_reads_its_feeder_acts_as_soon_after_a_jump_as_at_other_times() {
+    let slowest = slowest_cut_after_a_jump("bus(B, F, _), peak(F, V)");
     assert!(slowest <= 0.5, "a cut waited for calm neighbours: {slowest} s");
 }

@@ -90,6 +90,7 @@ impl Lies {
         let frame = Frame {
             id: number,
             oldest: Instant(0),
+            younger_ms: Default::default(),
             missing: 0,
             unread: Default::default(),
             news: u32::MAX,

@@ -150,10 +150,12 @@ impl Running {
         }
         let Basis { id, oldest, missing, news, .. } = *basis;
         let timing_ms = Frame::timing(self.patience(out).0);
+        let younger_ms = self.younger_ms(place, basis).unwrap_or_default();
         let rows = (out.now < below.dismissed).then(|| self.circuit.rows_down(place))?;
         Some(Arc::new(Frame {
             id,
             oldest,
+            younger_ms,
             missing,
             unread: basis.unread.clone(),
             news,
@@ -162,6 +164,18 @@ impl Running {
             answers,
             rows,
         }))
+    }
+
+    /// For [`Frame::younger_ms`], if this is a gateway with a state that rests on its own readings alone.
+    fn younger_ms(&self, place: usize, basis: &Basis) -> Option<SmallVec<[u16; 4]>> {
+        let outputs = &self.part.gateways[place.checked_sub(self.part.children.len())?].outputs;
+        let is_self_contained = |&output: &u32| self.circuit.is_self_contained[output as usize];
+        let last = outputs.iter().rposition(is_self_contained)?;
+        let taken = |lane| Some(basis.views[usize::from(lane)].frames[place].as_ref()?.frame.oldest);
+        let own_oldest = self.below[place].lanes().map(taken).min()??;
+        // This node's clock may run a little fast.
+        let younger = Frame::timing((own_oldest - basis.oldest).mul_f32(0.998));
+        Some(outputs[..=last].iter().map(|output| if is_self_contained(output) { younger } else { 0 }).collect())
     }
 
     /// Traces the answer on offer, if it has now been sent to anyone.

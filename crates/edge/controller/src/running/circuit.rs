@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use poletop_engine::Evaluator;
+use poletop_engine::{Evaluator, self_contained_states};
 use poletop_plan::{Lane, Leaf, Part, Rows};
 use poletop_protocol::{Frame, leaf};
 
@@ -13,6 +13,8 @@ use crate::Counters;
 pub struct Circuit {
     part: Arc<Part>,
     pub evaluator: Evaluator,
+    /// By output: whether it is a state that could depend on no readings but those of its own gateway.
+    pub is_self_contained: Vec<bool>,
     /// For each child and gateway, and then for each lane.
     loaded: Vec<Option<Arc<Frame>>>,
 }
@@ -20,7 +22,12 @@ pub struct Circuit {
 impl Circuit {
     pub fn new(part: Arc<Part>) -> Circuit {
         let loaded = vec![None; (part.children.len() + part.gateways.len()) * (usize::from(part.depth) + 1)];
-        Circuit { evaluator: Evaluator::new(part.clone()), part, loaded }
+        Circuit {
+            evaluator: Evaluator::new(part.clone()),
+            is_self_contained: self_contained_states(&part),
+            part,
+            loaded,
+        }
     }
 
     /// Gives the evaluator each lane from the view that `view_of` picks for it. A malformed frame counts as silence.

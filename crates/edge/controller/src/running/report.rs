@@ -45,6 +45,7 @@ impl Running {
         let frame = Frame {
             id,
             oldest: view.oldest,
+            younger_ms: SmallVec::new(),
             missing: view.missing,
             unread,
             news: view.news,

@@ -198,8 +198,18 @@ impl Rig {
         let (rows, (stirs, answers)) = (encode_commands(commands.into_iter()), Default::default());
         let mut unread = Unread::default();
         unread.add(0, count);
-        let frame =
-            Frame { id: number, oldest: self.now, missing, unread, news, timing_ms: 1_700, stirs, answers, rows };
+        let frame = Frame {
+            id: number,
+            oldest: self.now,
+            younger_ms: Default::default(),
+            missing,
+            unread,
+            news,
+            timing_ms: 1_700,
+            stirs,
+            answers,
+            rows,
+        };
         let note = Note {
             channel: Channel { plan: PlanName(revision.unwrap_or(stub.plan.revision)), child: 1 },
             flags: Flags::empty(),

@@ -31,6 +31,7 @@ fn frame(id: u64, oldest: Instant, news: u32, missing: u32) -> Frame {
     Frame {
         id,
         oldest,
+        younger_ms: Default::default(),
         missing,
         unread: Default::default(),
         news,
