@@ -14,7 +14,7 @@ the lull. A fail-safe is excused only if all of these hold, and it is then count
 - In the 2 s before the fail-safe, the burst took at least eight packets and half a second.
 - The fail-safe was over within 2 s of the end of the burst.
 
-A wrong computed value is never excused. A lull is now divided where its links get worse, and the search's excuse for deep scopes is deleted.
+A wrong computed value is never excused, nor is a device that did not converge. A lull is now divided where its links get worse, and the search's excuse for deep scopes is deleted.
 Links beyond harsh (over 200 ms or 10% loss) still count as out of reach, and their cases as unchecked.
 
 **Cost.** `run.json` has two new lists, `bursts`. The time of a search was not seen to change.

@@ -13,7 +13,8 @@ use poletop_verify::Verdict;
 use crate::{Temper, Trial, refusals};
 
 /// The states of `jumps.rules`.
-const COUNTS: [&str; 2] = ["jumps", "saved_jumps"];
+const COUNTS: [&str; 2] = ["jumps", KEPT_COUNT];
+const KEPT_COUNT: &str = "saved_jumps";
 
 pub fn unmet(trial: &Trial, record: &Record, verdict: &Verdict) -> Vec<String> {
     let mut unmet = Vec::new();
@@ -52,7 +53,7 @@ fn first_failsafe(record: &Record) -> Option<String> {
 
 /// Under `jumps.rules`, the counts that one start of a gateway is told to reach must rise, until the plant freezes them.
 /// The one exception is a count that begins again at 1, because a deploy has removed its inverter and another has put it back.
-/// A jump that the disk never took is asked for again, but only after the gateway has reported its state as missing.
+/// A kept jump that the disk never took is asked for again, but only after the gateway has reported its state as missing.
 fn first_double_jump(trial: &Trial, record: &Record) -> Option<String> {
     let (frozen, _) = trial.scenario.plant_events().find(|(_, event)| matches!(event, PlantEvent::Freeze { .. }))?;
     let frozen = (record.run.zero + frozen).0 as i64;
@@ -82,7 +83,7 @@ fn first_double_jump(trial: &Trial, record: &Record) -> Option<String> {
                         let state = &duties[&part][place as usize];
                         let (Command::Next(row), true) = (command, COUNTS.contains(&&*state.name)) else { continue };
                         let is_afresh = returned.remove(&key(state)) && row[0] == Number::ONE;
-                        let was_missing = missed.remove(&key(state));
+                        let was_missing = missed.remove(&key(state)) && &*state.name == KEPT_COUNT;
                         if let Some(last) = counts.insert(key(state), row[0])
                             && (last > row[0] || last == row[0] && !was_missing)
                             && !is_afresh

@@ -164,6 +164,16 @@ fn no_loss_excuses_a_wrong_computed_value_or_a_failsafe_on_good_links() {
     assert_eq!(relapse(Conditions::STANDARD, Source::Failsafe, burst(20, 8400, 9100)).violations.convergence, 1);
 }
 
+/// Nothing was sent on the link after the burst, so the record does not say when that ended.
+#[test]
+fn no_loss_excuses_never_converging() {
+    breaks(&["convergence"], |story| {
+        story.record.run.links = vec![(ms(0), Conditions::HARSH)];
+        story.record.run.bursts = vec![Burst { ended: None, ..burst(60, 1000, 6000) }];
+        fall_back(story, 2000);
+    });
+}
+
 #[test]
 fn a_relapse_on_harsh_links_is_a_miss_and_is_told_from_never_converging() {
     let is_relapse = |links, failsafe_at| {

@@ -176,8 +176,8 @@ impl Search {
         cluster.save(put("ceiling feeder=f1 pu=1"));
         let took = cluster.now - healed;
         assert!(took < SOON, "the first save took {took:?}");
-        // A seat may still be moving, and the leader's with it.
-        cluster.run_for(SOON);
+        // With no lull, a seat may still be moving, and the leader's with it.
+        cluster.run_for(SOON.saturating_sub(lull));
         cluster.settle(cluster.first_keepers);
         assert!(!cluster.alarms.iter().any(|alarm| alarm.contains("LOST")), "{:?}", cluster.alarms);
 

@@ -67,7 +67,9 @@ impl State {
 
     fn actuate(&mut self, write: Write) {
         if let Some((last, _)) = self.held.as_mut().filter(|(last, _)| write.cancels_lease_of(last)) {
-            return *last = write;
+            let is_in_order = write.revision >= last.revision;
+            *last = write;
+            return self.require(REVISIONS_NEVER_FALL, is_in_order);
         }
         if let Some((last, _)) = self.held.take() {
             let content = |it: &Write| (it.value, it.source, it.revision);

@@ -168,7 +168,8 @@ fn a_kept_state_is_saved_before_its_jump_is_reported() {
     assert_eq!((x(&rig), reported(&rig, 2).unwrap()[0]), (2.0, 2_000_000));
     for _ in 0..40 {
         command(&mut rig, 0, next(7.0));
-        assert_ne!(reported(&rig, 2).map(|row| row[0]), Some(7_000_000));
+        assert!(reported(&rig, 2).is_none_or(|row| row[0] == 2_000_000));
+        assert!(rig.gateway.read_own(&input("s", &["x"])).is_none_or(|row| row[0].to_f64() == 2.0));
     }
     rig.is_disk_full = false;
     rig.wait(LEASE * 2);
