@@ -1,0 +1,64 @@
+# Changes to tests in the last round, reviewed
+
+The rule is that of [the first review](test-changes.md): a test that is wrong is replaced by one as strict, and someone who did not write
+the change checks it. This covers each test, rig and judge that was changed or deleted after `9b928a3`. It was done by reading the
+differences. Five changes had gone further than their cause. They are tightened, and the tests of `verify`, the search, the simulator,
+the gateway and the keeper passed afterwards, at the first try.
+
+## Tightened
+
+| change | was the old test wrong? | was the new one as strict? | now |
+| --- | --- | --- | --- |
+| `convergence` excuses a fail-safe behind a burst of lost packets | Yes: on harsh links it let any later miss pass. | Mostly stricter. But it also excused a device that never converged, and for any length of time if nothing more was sent on that link. The old judge failed that. | Only a device that did converge is excused. `no_loss_excuses_never_converging` fails without this. |
+| `first_double_jump` lets a count be told twice if its state was missing in between | Yes: a jump that the disk does not take is now given up, and asked for again. | **No.** It excused the plain count too, which never waits for a disk. | Only the kept count is excused. |
+| `a_kept_state_is_saved_before_its_jump_is_reported` | Yes: it demanded that an old row pass for good after 4 s of a full disk, which is the bug. | **Nearly.** It forbade only reporting the new row, and no longer looked at the gateway's own. | Both must be the old row, or missing, all the while. |
+| The gateway's model lets through a write that only cancels a lease | Yes: nothing is actuated. | **No.** That write also skipped the check that revisions never fall. The rig had kept it. | It is checked. |
+| The keepers' fault trials wait 12 s more before they must have settled | No. Only the new trials, which have no lull, need that. | **No**, though the first save has gained a limit. | The old trials have their old timing. |
+
+## Weaker than before, for a reason
+
+| change | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| The model `restarts.rs` and the planted bug `boot-number-from-the-disk-alone` are deleted | Their rule is gone, with the boot record. | **No.** Permits have examples and the search, but no exhaustive model, and no planted bug in their numbering. |
+| The rig exempts a fail-safe with no version from its order check. The plant and the black-box equipment ignore one of a lower revision. Two tests that expected no write expect that one. | Yes: writing nothing left a device with no fail-safe. | For numbered writes, yes. But **no judge sees that write come late**. A client of the socket must ignore it, as the plant does. A Modbus device cannot, and takes it until its own gateway reads it back. [gateway.md](../docs/gateway.md#permits) says so. |
+| The plant drops a `hold` command that may be in force, if the device has that value | It is a new case. | `duplicate` is stricter, since it now judges `hold` outputs. But the plant stands for equipment that can be read back. One with `read_back = false` is written again after a restart, and no run shows that. |
+| The energy in `history_and_alarms_come_through_failures` | Yes: it supposed that a dead gateway's inverters produced what their neighbours did. | In part. The energy offered is held to 0.5%, and the energy lost may be 1% too high where it was 5%. But produced and lost may each be too low by the whole gap, which is more than before. The history cannot know that split. |
+| Ages are true again a lease after a clock has lost time, not at once | Yes: at once is what let old frames look fresh. | It waits longer, and a new test holds what happens meanwhile. |
+
+## As strict, or stricter
+
+| change | was the old test wrong? | is the new one as strict? |
+| --- | --- | --- |
+| The search tells a *relapse* apart, and the tests of seeds do not fail on one | The old judge let all relapses pass. | Stricter: `poletop search` fails on them, and the excuses for deep scopes and lost boot records are gone. But **green tests do not mean that promise 1 holds on harsh links**: two `known_issue_t03` tests show that it does not. No test judges a run of the seeds from 20,000,000. |
+| Tests accept the exit status 3 | No: the status is new. | The same. Those runs gave 0 before, and a broken promise or an error still gives 1. A void run passes, as it did. |
+| `a_standby_that_is_dropped_and_restored_serves_again` takes the last write of the whole record | Yes: it panicked if the lease never lapsed, which is the best outcome. | Yes. A lapse that is not mended by second 11 still fails. |
+| The simulator's tests have standard links to devices | Yes: perfect ones flattered it. | Stricter. Four tests keep their old links. Three have a known issue beside them; `a_pole_that_is_cut_off_while_packets_are_held_back` has none. |
+| `slowest_reaction` allows 0.4 s at most for a reading to count | Yes: its allowance grew with time. | Stricter. |
+| `convergence` judges states all through each lull, and divides a lull where links get worse | Yes | Stricter. |
+| The plant records a former gateway's lapse, lets a gateway reach an area that it moves to, and tells gateways of its backlog | Yes | The first is stricter. The others change the workload to be more like the field. |
+| The tests of boot records in the gateway, the controller, the daemon and the record | Their rule is gone. | Each has a test of permits in its place, or nothing is left to test. The rig still fails a version that does not rise. A start now needs a leader, so no test asks for one without. |
+| The thief's test asks for a permit number within 100 entries, not the boot number 2 | Its rule is gone. | Less exact, but any leap fails. |
+| A change that meets a full disk is `Unknown` | Yes: it may be on the disk. | Yes. A later one must still be refused, and neither may take effect. |
+| The keepers' history may skip a revision at a revocation | It is a new case. | Yes, and each record must name the one before. |
+| The test that keepers tell each other of their copying is deleted | Its rule is gone. | Yes. New tests hold that no id is applied twice, whatever an archive lacks. |
+| A gateway is sent only the revocations that it lacks | Its rule is gone. | Stricter: it checks names, and that all are sent if it goes on asking. |
+| The reversion timer is 1 or 2 s, not 3 | Yes: 3 s outlasts the lease. | Yes. |
+| Long messages are fetched by their receiver; damaged assignments are sent a tick apart | The protocol has changed. | Yes. The second asserts that none was dropped unread. |
+| The IEC 104 master hears its replies 0.25 s late | Yes: its library misses quick ones. | Yes. No assertion changed. |
+| A first deploy gives `--leave`; an undeliverable slice is spread over 60 gateways | Each set-up met a new refusal first. | Yes. |
+| The fuzzer of slices also runs circuits with cycles; a stamp from the future has no date | The rules are stronger. | Stricter. |
+
+The others follow a new name or type, or add cases.
+
+## New tests that may be flaky
+
+None of these was seen to fail. They are where to look first.
+
+| test | why |
+| --- | --- |
+| `an_old_id_is_not_applied_again_by_a_leader_whose_archive_is_lost_or_damaged` | It supposes that the same keeper wins a real election twice. |
+| `clients_leave_a_keeper_that_is_cut_off_and_with_no_other_its_answers_say_so` | It takes the keeper that answered for the leader, and unwraps reads during an election. |
+| `each_command_is_sent_once_though_it_equals_the_last` | A stall that outlasts the driver's timeout makes it send the pulse again, rightly. |
+| `a_late_answer_on_a_serial_line_is_not_taken_for_another_reading` | A busy machine makes its late answers later than it means. |
+| `no_change_is_called_saved_on_the_word_of_a_stolen_board` | The reverse: with 2 s of patience, a slow machine passes it without trying the thief. |
+| The `known_issue_t03` and `known_issue_t07` tests | They are deterministic, but need one bad draw in 30 to 80. Any change of timing may lose it, with nothing fixed. |
