@@ -23,7 +23,7 @@ pub enum Trace {
     /// those of the lanes above as well: the part is the root, or could not reach its parent.
     Answered { answer: u64, lane: Lane, parent: Option<Remote> },
     /// A gateway carried out computed commands, or renewed them, until `expires`. Each comes with its output's place in
-    /// the duty and its version. So does the `hold` that ends a command to an output that is declared `hold`.
+    /// the duty and its version. So does the `hold` that ends, or may end, a command to an output that is declared `hold`.
     Served { part: u64, answer: Remote, expires: Instant, outputs: Vec<(u32, u64, Command)> },
 }
 

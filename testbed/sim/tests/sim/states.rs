@@ -1,6 +1,9 @@
 //! States, timers and outputs that are declared `hold`, in a whole cluster.
 
+use std::collections::BTreeMap;
+
 use poletop_language::Sheet;
+use poletop_protocol::Trace;
 use poletop_record::Source;
 use poletop_scenario::{Conditions, Happening, PlantEvent, ProgramText, Request};
 
@@ -58,9 +61,16 @@ fn a_command_is_not_given_again_when_an_optional_reading_comes_back() {
     let restart = PlantEvent::Field { buses: buses(), controllers: Vec::new(), fault: KILL, lasting };
     stage.0.add(seconds(12.0), Happening::Plant(restart));
     let outcome = stage.play();
-    // The gateway that restarts has f1i1, and cannot remember what it wrote.
-    for inverter in outcome.inverters("feeder", "f1").into_iter().filter(|&inverter| inverter != "f1i1") {
-        assert_eq!(cuts(&outcome, inverter).len(), 1, "{inverter}: {:?}", cuts(&outcome, inverter));
+    assert_eq!(cuts(&outcome, "f1i0").len(), 1);
+    // The plant's devices are read back, which hides a repeat. So ask the gateways what they wrote in each start.
+    for traces in outcome.record.all_traces() {
+        let mut versions = BTreeMap::new();
+        for trace in traces.iter() {
+            let Trace::Served { part, outputs, .. } = trace else { continue };
+            for (place, version, _) in outputs {
+                assert_eq!(*versions.entry((part, place)).or_insert(version), version, "a command was given again");
+            }
+        }
     }
 }
 
