@@ -18,3 +18,7 @@ that acknowledges a value and still has the one before 2 s later.
 after a restart. The fail-safe now arrives before any further try. The tests are
 `a_slow_device_that_refuses_a_value_gets_its_failsafe_before_the_next_try` and
 `a_device_that_ignores_its_first_value_gets_its_failsafe`.
+
+Another tester found that this took a device which only rounds its first value for one that ignores it, and left it at its fail-safe for good if it rounded that
+too. A device now ignores its first value only if its registers have never moved, and a fail-safe that it has rounded counts as having arrived. The test is
+`a_device_that_rounds_its_values_and_its_failsafe_is_not_left_at_that`. One that already holds the rounded value when its gateway starts still has a second of fail-safe.

@@ -55,16 +55,26 @@ fn verify_passes_a_saved_record_until_a_setpoint_in_it_is_changed() {
 #[test]
 fn without_traces_convergence_is_judged_and_the_rest_is_called_unchecked() {
     let folder = tempfile::tempdir().unwrap();
-    let scenario = format!(
+    let calm = format!(
         "grid = '{CASE}/grid'\nprogram = '{CASE}/program.rules'\nseconds = 12\nseed = 1\nsun = 0.3\ntrace = false\n\
-         [[event]]\nat = 1.0\ndo = 'freeze'\nfor = 12.0\n\
-         [[event]]\nat = 1.0\ndo = 'pause'\ncontrollers = 'leader'\nfor = 2.0\n\
+         [[event]]\nat = 1.0\ndo = 'freeze'\nfor = 12.0\n"
+    );
+    fs::write(folder.path().join("calm.toml"), &calm).unwrap();
+    let (code, summary, _) = poletop(folder.path(), "sim calm.toml");
+    assert!(code == 0 && summary.contains("nothing was checked for: stale, mixed revision, phantom."), "{summary}");
+
+    // A lease may or may not outlast this outage. If it lapses, `stale` has that to check.
+    let scenario = format!(
+        "{calm}[[event]]\nat = 1.0\ndo = 'pause'\ncontrollers = 'leader'\nfor = 2.0\n\
          [[event]]\nat = 1.1\ndo = 'kill'\ncontrollers = 'all'\nfor = 1.0\n"
     );
     fs::write(folder.path().join("blind.toml"), scenario).unwrap();
     let (code, summary, error) = poletop(folder.path(), "sim blind.toml --record record");
     assert_eq!(code, 0, "{summary}{error}");
-    assert!(summary.contains("nothing was checked for: stale, mixed revision, phantom."), "{summary}");
+    assert!(
+        summary.contains("nothing was checked for: ") && summary.contains(" mixed revision, phantom."),
+        "{summary}"
+    );
 
     let faults = fs::read_to_string(folder.path().join("record/faults.csv")).unwrap();
     assert_eq!((faults.matches(",pause,").count(), faults.matches(",resume,").count()), (1, 1), "{faults}");

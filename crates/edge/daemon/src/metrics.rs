@@ -77,7 +77,7 @@ impl Page for Totals {
             ("streams_connected", "QUIC connections made", transport.connected),
             ("bulk_dropped", "Long messages dropped for want of room or a connection", transport.bulk_dropped),
             ("misdirected", "Long messages for nobody here, or from a pole to a keeper", self.misdirected),
-            ("disk_errors", "Slices and boot records that could not be stored", self.disk_errors),
+            ("disk_errors", "Slices that could not be stored", self.disk_errors),
             ("keeper_alarms", "Alarms from the keeper on this board: see the log", self.keeper_alarms),
         ];
         let mut links = controller.links;

@@ -14,7 +14,7 @@ use poletop_plan::DeviceName;
 use serde::Deserialize;
 
 use crate::ledger::Ledger;
-use crate::modbus::{Equipment, Poll, Table, Turn, is_unanswered};
+use crate::modbus::{Equipment, Poll, Table, Turn, as_one_number, is_unanswered};
 use crate::{Sample, Write, now};
 
 /// Modbus allows 125 registers in one read. This leaves room to finish the point that crosses the line.
@@ -176,6 +176,10 @@ impl Equipment for MappedDevice {
         let words = self.encode(output, value);
         let is_acknowledged = self.last_sent(output).is_some_and(|sent| self.encode(output, sent) == words);
         self.read_back(output).map(|shown| shown == words).or(is_acknowledged.then_some(true))
+    }
+
+    fn shown(&self, output: &str) -> Option<i64> {
+        Some(as_one_number(&self.read_back(output)?))
     }
 
     fn last_sent(&self, output: &str) -> Option<Number> {

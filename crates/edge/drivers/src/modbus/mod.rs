@@ -39,6 +39,9 @@ pub trait Equipment {
     /// Whether the output has this value, as last read back. `None` if that is not known.
     fn shows(&self, output: &str, value: Number) -> Option<bool>;
 
+    /// What the output's own registers held when they were last read back, as one number.
+    fn shown(&self, output: &str) -> Option<i64>;
+
     /// The last value that the device acknowledged for the output.
     fn last_sent(&self, output: &str) -> Option<Number>;
 
@@ -86,4 +89,9 @@ impl Seat {
         let owes_failsafe = || self.ledger.outputs_of(&self.unit.device).iter().any(|it| self.ledger.owes_failsafe(it));
         self.is_leaving.get() || self.timer_due.get().is_some_and(|due| due <= now()) || owes_failsafe()
     }
+}
+
+/// For [`Equipment::shown`]. No point has over four registers.
+pub fn as_one_number(words: &[u16]) -> i64 {
+    words.iter().fold(0, |all, &word| all << 16 | i64::from(word))
 }

@@ -21,6 +21,9 @@ pub struct Output {
     is_falling_back: bool,
     /// The last value that it was read back holding.
     confirmed: Option<Number>,
+    /// What its registers were first read back holding, and whether they have held anything else since.
+    first_shown: Option<i64>,
+    has_moved: bool,
     /// Since when it has been read back holding something else than it was sent.
     differs_since: Option<Duration>,
     /// The version of the last write that it may have carried out.
@@ -55,6 +58,13 @@ impl Output {
         self.is_falling_back = false;
     }
 
+    /// Called before each write too, so that the first one is seen to move the device.
+    pub fn note_shown(&mut self, shown: Option<i64>) {
+        if let Some(shown) = shown {
+            self.has_moved |= *self.first_shown.get_or_insert(shown) != shown;
+        }
+    }
+
     pub fn note_tried(&mut self, write: &Write) {
         self.tried = Some(write.version);
     }
@@ -81,6 +91,7 @@ impl Output {
         device: &impl Equipment,
         now: Duration,
     ) -> Option<Status> {
+        self.note_shown(device.shown(&write.output));
         let (wanted, sent) = (write.value_at(now), device.last_sent(&write.output));
         let shows = |value: &Number| device.shows(&write.output, *value) == Some(true);
         if write.is_left_alone(now) {
@@ -101,9 +112,12 @@ impl Output {
             return None;
         }
         // One that has moved to some value of its own has rounded this one, and keeps nothing older.
-        if self.confirmed.is_none_or(|older| shows(&older)) && Some(wanted) != write.failsafe() && write.hold.is_none()
-        {
+        let keeps_an_older = self.confirmed.map_or(!self.has_moved, |older| shows(&older));
+        if keeps_an_older && Some(wanted) != write.failsafe() && write.hold.is_none() {
             self.note_refused(write, wanted, now);
+        } else if sent == write.failsafe() {
+            // It has rounded its fail-safe too, and so has had it.
+            self.is_falling_back = false;
         }
         Some(Status::Unsupported("it acknowledges the value, but does not hold it".into()))
     }

@@ -93,6 +93,7 @@ impl Writer {
         }
         let (newest, has_arrived) = (self.seat.ledger.newest(name)?, self.seat.ledger.has_arrived(name));
         let is_held = newest.hold.is_some();
+        self.output(name).note_shown(equipment.shown(&name.1));
         let newest = if self.seat.is_leaving.get() { lapse_of(&newest)? } else { newest };
         let wanted = self.output(name).wanted(newest, has_arrived, now());
         if wanted.is_none() && !is_held {

@@ -13,6 +13,7 @@ use super::layout::{Field, Layout};
 use super::models::Block;
 use super::timer::{Pace, Timer};
 use crate::Write;
+use crate::modbus::as_one_number;
 use crate::modbus::refusal;
 
 const ON: i64 = 1;
@@ -103,6 +104,12 @@ impl Control {
 
     pub fn shows_value(&self, value: Number) -> bool {
         self.shows(self.layout.scale.to_steps(value))
+    }
+
+    /// The registers of its value, as one number.
+    pub fn shown(&self) -> i64 {
+        let Field { offset, length, .. } = self.layout.value;
+        as_one_number(&self.block.words[offset..offset + length])
     }
 
     pub fn last_sent(&self) -> Option<Number> {

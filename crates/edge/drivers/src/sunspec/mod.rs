@@ -139,6 +139,10 @@ impl Equipment for Inverter {
         Some(self.control(output)?.shows_value(value))
     }
 
+    fn shown(&self, output: &str) -> Option<i64> {
+        Some(self.control(output)?.shown())
+    }
+
     fn last_sent(&self, output: &str) -> Option<Number> {
         self.control(output)?.last_sent()
     }

@@ -156,3 +156,22 @@ fn a_device_that_ignores_its_first_value_gets_its_failsafe() {
     gateway.drivers.write(rule("a", "limit", 1.0, LONG));
     device.await_value(LIMIT, 15);
 }
+
+#[test]
+fn a_device_that_rounds_its_values_and_its_failsafe_is_not_left_at_that() {
+    let device = Device::over_tcp();
+    device.set(LIMIT, 50);
+    device.state().step = Some(10);
+    let mut gateway = Gateway::start(&device.mapped("a", ""));
+    gateway.await_more("a", 1);
+    gateway.drivers.write(rule("a", "limit", 4.2, LONG));
+    gateway.await_status("a limit", "unsupported");
+    gateway.await_more("a", 5);
+    assert!(device.written(LIMIT).iter().all(|&it| it == 42), "{:?}", device.written(LIMIT));
+
+    device.state().refused = Some(33);
+    gateway.drivers.write(rule("a", "limit", 3.3, LONG));
+    device.await_value(LIMIT, 10);
+    device.state().refused = None;
+    device.await_value(LIMIT, 30);
+}

@@ -52,6 +52,8 @@ pub struct State {
     /// A value that is refused, and one that is acknowledged and not taken.
     pub refused: Option<u16>,
     pub ignored: Option<u16>,
+    /// It holds each value rounded down to a multiple of this.
+    pub step: Option<u16>,
     /// Over TCP: how long the answer to a write takes, and how many connections are open.
     pub write_time: Duration,
     pub connections: usize,
@@ -83,7 +85,7 @@ impl State {
         }
         if Some(values[0]) != self.ignored {
             self.writes.extend((first..).zip(values.clone()));
-            self.registers.extend((first..).zip(values));
+            self.registers.extend((first..).zip(values.into_iter().map(|it| it - it % self.step.unwrap_or(1))));
         }
         Some(request[..6].to_vec())
     }

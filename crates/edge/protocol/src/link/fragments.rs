@@ -4,7 +4,7 @@
 //! *window* at a time. So only what was lost is sent again, and no faster than it arrives. Nothing is acknowledged: a
 //! message of a few pieces, none of them lost, draws no reply.
 //!
-//! A note is *urgent*. All its pieces go at once, and it is soon given up, since a newer one will have replaced it.
+//! A note or a report is *urgent*. All its pieces go at once, and it is soon given up, since a newer one will have replaced it.
 
 use std::time::Duration;
 

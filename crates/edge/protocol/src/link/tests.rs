@@ -312,6 +312,14 @@ fn only_the_lost_pieces_of_a_long_message_are_sent_again_and_a_few_at_a_time() {
 }
 
 #[test]
+fn a_long_report_takes_no_more_round_trips_than_a_short_one() {
+    let (mut a, mut b) = connected();
+    a.send(B, Message::Reply(long_message(40 * PIECE)));
+    deliver(&mut b, &datagrams(&mut a));
+    assert!(matches!(b.poll_event(), Some(Event::Message(_, Message::Reply(_)))));
+}
+
+#[test]
 fn a_message_that_is_too_long_is_counted() {
     let (mut a, _) = connected();
     say(&mut a, vec![0; LONGEST_MESSAGE]);
