@@ -6,6 +6,8 @@ use poletop_scenario::{ConditionsChange, Disk, Fault, Happening, Roster, Scenari
 
 use crate::draws::Draws;
 
+pub const BAD_DISKS: [Disk; 4] = [Disk::Empty, Disk::Old, Disk::Old, Disk::Corrupt];
+
 pub struct Faults {
     roster: Roster,
     names: Vec<String>,
@@ -53,6 +55,18 @@ impl Faults {
         add(at + SAVING, minority, Fault::Kill { disk: Disk::Keep }, SOON);
         add(at + SAVING, std::slice::from_ref(&self.unlucky), Fault::Kill { disk: Disk::Empty }, SOON);
         add(at + SAVING, holders, Fault::Kill { disk: Disk::Keep }, LATE);
+    }
+
+    /// Any number of controllers lose their disks together, but for the keepers that are spared. Those may lose power.
+    pub fn add_amnesia(&self, at: Duration, scenario: &mut Scenario, draws: &mut Draws) {
+        let others: Vec<_> = self.names.iter().filter(|name| !self.spared.contains(name)).cloned().collect();
+        let victims = if draws.percent(50) { draws.some(&others, others.len()) } else { others };
+        let keepers =
+            Some((self.spared.clone(), Disk::Keep)).filter(|(names, _)| !names.is_empty() && draws.percent(50));
+        for (names, disk) in keepers.into_iter().chain([(victims, draws.pick(&BAD_DISKS))]) {
+            let (who, lasting) = (Who::Named(names), Some(draws.ms(1..5_000)));
+            scenario.add(at, Happening::Fault { who, fault: Fault::Kill { disk }, lasting });
+        }
     }
 
     /// One controller fails outright, for long or for a moment, and so must go unnoticed at the devices.

@@ -6,7 +6,7 @@ use poletop_scenario::{Conditions, Disk, Fault, Happening, PlantEvent, Scenario,
 
 use crate::Temper;
 use crate::draws::Draws;
-use crate::faults::{bad_links, spells};
+use crate::faults::{BAD_DISKS, bad_links, spells};
 use crate::ranges::spares_nothing;
 
 const CELLULAR: Conditions = Conditions { delay_ms: 50.0, jitter_ms: 30.0, loss: 0.03, ..Conditions::STANDARD };
@@ -26,6 +26,13 @@ pub fn set_conditions(scenario: &mut Scenario, temper: Temper, draws: &mut Draws
     if spares_nothing(scenario.seed) {
         (scenario.new_addresses, scenario.clocks_stop_in_pauses) = (draws.percent(30), draws.percent(20));
     }
+}
+
+/// Every gateway loses its disk.
+pub fn add_amnesia(at: Duration, scenario: &mut Scenario, draws: &mut Draws) {
+    let (fault, lasting) = (Fault::Kill { disk: draws.pick(&BAD_DISKS) }, Some(draws.ms(1..2_000)));
+    scenario
+        .add(at, Happening::Plant(PlantEvent::Field { buses: Vec::new(), controllers: Vec::new(), fault, lasting }));
 }
 
 pub fn add_fault(at: Duration, scenario: &mut Scenario, draws: &mut Draws) {

@@ -12,6 +12,8 @@ pub struct Subject {
     /// The model that was last deployed.
     pub grid: Grid,
     kind: Kind,
+    /// The rows of the inverters that have been removed from it.
+    removed: Vec<Vec<String>>,
     editions: u32,
     pub is_second_edition: bool,
 }
@@ -43,6 +45,7 @@ impl Subject {
         Subject {
             grid: world.grid().clone(),
             kind: Kind::Random(world, World::program),
+            removed: Vec::new(),
             editions: 0,
             is_second_edition: false,
         }
@@ -60,7 +63,7 @@ impl Subject {
         let grid = poletop_lakeshore::generate(size, draws.seed()).expect("these sizes can be built");
         let example =
             draws.pick(&[Example::Curtail, Example::Curtail, Example::Thermal, Example::Backstop, Example::Probe]);
-        Subject { grid, kind: Kind::Example(example), editions: 0, is_second_edition: false }
+        Subject { grid, kind: Kind::Example(example), removed: Vec::new(), editions: 0, is_second_edition: false }
     }
 
     /// May turn to programs that have lanes, states, timers, ranges or sweeps.
@@ -182,6 +185,32 @@ impl Subject {
             }
         }
         self.grid.clone()
+    }
+
+    /// Takes one of the last few inverters from its gateway, or puts one back. So a few calls move the same one to and
+    /// fro. Facts name only the first few, and only a random program's can name any.
+    pub fn rewire(&mut self, draws: &mut Draws) -> Grid {
+        let inverters = cells(&self.grid, "inverter", ["id", "bus"]);
+        let may_remove = matches!(self.kind, Kind::Example(_)) && inverters.len() > 7;
+        let [inverter, bus] = draws.pick(&inverters[inverters.len().saturating_sub(3)..]);
+        self.grid = match draws.0.u32(..10) {
+            0..3 if let Some(row) = self.removed.pop() => remodel::restore_inverter(&self.grid, row),
+            0..3 if may_remove => {
+                let (grid, row) = remodel::remove_inverter(&self.grid, inverter);
+                self.removed.extend(row);
+                grid
+            }
+            3..6 => remodel::name_gateway(&self.grid, bus, &draws.pick(&[String::new(), format!("spare/{bus}")])),
+            _ => remodel::move_inverter(&self.grid, inverter, &draws.pick(&self.buses_near(bus))),
+        };
+        self.grid.clone()
+    }
+
+    /// Those of its area.
+    fn buses_near(&self, bus: &str) -> Vec<String> {
+        let buses = cells(&self.grid, "bus", ["id", "controller"]);
+        let area = buses.iter().find(|[id, _]| *id == bus).map(|[_, owner]| self.near(owner)).unwrap_or_default();
+        buses.iter().filter(|[_, owner]| area.iter().any(|it| it == owner)).map(|[id, _]| (*id).to_owned()).collect()
     }
 
     /// The controllers of its area.

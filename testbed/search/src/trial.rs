@@ -81,6 +81,7 @@ impl Trial {
         add_lull(&mut scenario);
         // Chance alone almost never lines these up. They follow the lull, so all before is judged as it would have been.
         match (temper, seed % 10) {
+            (Temper::Rough, 0..4) if spares_nothing(seed) => add_moves(&mut scenario, &mut subject, &faults, draws),
             (Temper::Rough, 6) => add_quick_remodels(&mut scenario, &mut subject, &faults, draws),
             (Temper::Rough, 8) => add_save_and_power_cut(&mut scenario, &mut subject, &faults, draws),
             _ => {}
@@ -136,6 +137,27 @@ fn add_quick_remodels(scenario: &mut Scenario, subject: &mut Subject, faults: &F
         scenario.length += draws.ms(1..within_ms);
     }
     faults.add_single(began + draws.before(scenario.length - began), scenario, draws);
+    add_lull(scenario);
+}
+
+/// Devices change gateway, and are removed and put back, amid faults of every kind and the loss of any number of disks.
+fn add_moves(scenario: &mut Scenario, subject: &mut Subject, faults: &Faults, draws: &mut Draws) {
+    let (program, began) = (subject.program(draws), scenario.length);
+    for _ in 0..draws.0.u32(1..8) {
+        let (program, grid) = (program.clone(), Some(subject.rewire(draws)));
+        scenario
+            .add(scenario.length, Happening::Operator(Request::Deploy { program, grid, leave: Default::default() }));
+        let within_ms = draws.pick(&[300, 4_000]);
+        scenario.length += draws.ms(1..within_ms);
+    }
+    let span = scenario.length - began + Duration::from_secs(2);
+    (0..draws.0.u32(..3)).for_each(|_| faults.add_any(began + draws.before(span), scenario, draws));
+    (0..draws.0.u32(..5)).for_each(|_| field::add_fault(began + draws.before(span), scenario, draws));
+    if draws.percent(50) {
+        let at = began + draws.before(span);
+        faults.add_amnesia(at, scenario, draws);
+        field::add_amnesia(at, scenario, draws);
+    }
     add_lull(scenario);
 }
 

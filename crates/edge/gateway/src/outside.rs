@@ -45,6 +45,11 @@ impl Disk {
         self.edition
     }
 
+    #[cfg(test)]
+    pub fn edition(&self) -> u64 {
+        self.edition
+    }
+
     pub fn note_synced(&mut self, edition: u64) {
         self.synced = self.synced.max(edition);
     }

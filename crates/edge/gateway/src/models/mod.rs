@@ -1,9 +1,10 @@
 //! The gateway's order, checked in every state within small bounds. `--nocapture` shows how many states there are.
 //!
-//! The states hold the real `Outputs`, `Boots` and `Hosts`. Only the few lines that call them are repeated here, and
+//! The states hold the real `Outputs` and `Permits`. Only the few lines that call them are repeated here, and
 //! each flaw leaves one of those calls out.
 
 mod answers;
+mod permits;
 
 use std::fmt::Debug;
 use std::hash::{Hash, Hasher};
