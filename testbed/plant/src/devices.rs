@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use poletop_language::Number;
-use poletop_plan::DeviceName;
+use poletop_plan::{DeviceName, Revision};
 use poletop_record::{Series, Time};
 use poletop_scenario::Devices;
 use rand::RngExt;
@@ -21,6 +21,8 @@ pub struct Device {
     pub name: DeviceName,
     /// The gateway that is wired to its outputs. That changes only if a new grid model puts it behind another.
     pub gateway: usize,
+    /// The gateway that keeps its states: the one with the newest assignment that reads it, and that revision.
+    pub reader: (usize, Revision),
     pub body: Body,
     pub random: Random,
     pub muted_until: Time,

@@ -8,6 +8,7 @@
 
 use std::sync::Arc;
 
+use poletop_number::Number;
 use serde::{Deserialize, Serialize};
 
 use crate::{Assignment, Contact, DeviceName, NodeId, Revision, Signatures, Slice};
@@ -26,6 +27,16 @@ pub struct Permit {
     pub is_assigned: bool,
     /// Those of its site, if it was searching for them.
     pub hosts: Vec<Contact>,
+    /// What the devices' last holders handed over. A gateway takes the rows of those devices that it did not have.
+    pub states: Vec<SavedState>,
+}
+
+/// The row of one `kept` state.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedState {
+    pub device: DeviceName,
+    pub name: Arc<str>,
+    pub columns: Vec<(Arc<str>, Number)>,
 }
 
 /// All of a permit that a running gateway may need a new one for.
@@ -61,6 +72,8 @@ pub struct Search {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LetGo {
     pub number: u64,
+    /// Those that it kept for such devices.
+    pub states: Vec<SavedState>,
     /// The gateway's own, over [`LetGo::text`], since controllers carry it to the keepers.
     pub signature: Vec<u8>,
 }
@@ -114,7 +127,16 @@ pub fn grant_as_planned(slices: &[Slice], index: u64, requests: &PermitRequests)
         let devices = assignment.duties.iter().flat_map(|duty| &duty.outputs).map(|output| output.device.clone());
         let terms = Terms { devices: devices.collect(), holder_since: None };
         let (nonce, number, revision) = (request.nonce, number_at(index), assignment.revision);
-        Some(Permit { gateway: *gateway, nonce, number, revision, terms, is_assigned: true, hosts: Vec::new() })
+        Some(Permit {
+            gateway: *gateway,
+            nonce,
+            number,
+            revision,
+            terms,
+            is_assigned: true,
+            hosts: Vec::new(),
+            states: Vec::new(),
+        })
     };
     slices.iter().flat_map(Slice::assignments).filter_map(grant).collect()
 }
@@ -127,8 +149,8 @@ impl Terms {
 
 impl LetGo {
     /// What a gateway signs.
-    pub fn text(number: u64) -> [u8; 8] {
-        number.to_le_bytes()
+    pub fn text(&self) -> Vec<u8> {
+        encode(&(self.number, &self.states))
     }
 }
 

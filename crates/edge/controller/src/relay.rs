@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use poletop_plan::NodeId;
 use poletop_plan::permit::{ForGateways, PermitRequest, PermitRequests, SealedPermits, in_batches};
-use poletop_protocol::message::Message;
+use poletop_protocol::message::{Message, encode};
 
 use crate::outside::Outside;
 use crate::{Action, Controller, Instant};
@@ -17,8 +17,8 @@ use crate::{Action, Controller, Instant};
 const BATCH_GAP: Duration = Duration::from_millis(50);
 /// So that a batch fits a datagram.
 const BATCH_BYTES: usize = 1_000;
-/// A signature and a certificate take less than half of this.
-const LONGEST_SIGNATURE: usize = 2_000;
+/// Of a gateway's word that it has let go. That has room for a signature and the states of a thousand devices.
+const LONGEST_WORD: usize = 64 << 10;
 
 #[derive(Default)]
 pub struct Relay {
@@ -65,7 +65,7 @@ impl Relay {
 }
 
 fn is_too_long(request: &PermitRequest) -> bool {
-    request.let_go.as_ref().is_some_and(|let_go| let_go.signature.len() > LONGEST_SIGNATURE)
+    request.let_go.as_ref().is_some_and(|let_go| encode(let_go).len() > LONGEST_WORD)
 }
 
 /// Gives the keeper on this board a batch from another controller, unless no honest one could have made it.

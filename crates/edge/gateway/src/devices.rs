@@ -1,5 +1,6 @@
 //! The devices behind a gateway, as its leaves see them: what can be read, and what can be written.
 
+use poletop_plan::permit::SavedState;
 use poletop_plan::{Assignment, Input, Revision};
 use poletop_protocol::Reading;
 use poletop_protocol::leaf::Values;
@@ -8,7 +9,7 @@ use crate::Instant;
 use crate::outputs::Outputs;
 use crate::outside::Outside;
 use crate::sensors::{SensorId, Sensors};
-use crate::states::{SavedState, States};
+use crate::states::States;
 
 /// What all the leaves read and write.
 pub struct Devices {

@@ -45,7 +45,6 @@ impl Disk {
         self.edition
     }
 
-    #[cfg(test)]
     pub fn edition(&self) -> u64 {
         self.edition
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use poletop_gateway::{Action, Calendar, Gateway, Instant, Saved, SensorId, Trace};
 use poletop_language::Number;
-use poletop_plan::{DeviceName, NodeId, Output};
+use poletop_plan::{DeviceName, NodeId, Output, Revision};
 use poletop_record::{PlantRecord, Time, Traces};
 use poletop_scenario::{Disk, Scenario};
 use rand::RngExt;
@@ -184,6 +184,13 @@ impl FieldGateway {
         };
         let values: Vec<Option<Number>> = input.offered.columns.iter().cloned().map(column).collect();
         values.iter().any(Option::is_some).then(|| values.iter().map(|value| value.unwrap_or(Number::ZERO)).collect())
+    }
+
+    /// The revision of its assignment, if that has any input of this device.
+    pub fn reads_as_of(&self, device: &DeviceName) -> Option<Revision> {
+        let assignment = self.process.as_ref()?.gateway.assignment()?;
+        let mut inputs = assignment.duties.iter().flat_map(|duty| &duty.inputs);
+        inputs.any(|input| input.device == *device).then_some(assignment.revision)
     }
 
     /// Whether a program still drives this output. A gateway that is down is taken to have missed nothing.

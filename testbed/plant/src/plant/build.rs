@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use poletop_language::{Diagnostic, Diagnostics};
-use poletop_plan::DeviceName;
+use poletop_plan::{DeviceName, Revision};
 use poletop_record::{Series, Time};
 use poletop_scenario::Scenario;
 use rand::RngExt;
@@ -139,6 +139,7 @@ impl Plant {
             self.devices.push(Device {
                 name: name.clone(),
                 gateway: gateways[0],
+                reader: (gateways[0], Revision(0)),
                 body: bodies.get(name).copied().unwrap_or(Body::None),
                 random: random_for(seed, &name.table, &name.id),
                 muted_until: Time(0),

@@ -25,7 +25,12 @@ impl Plant {
                 node.sample(now, turn, name, input, values.as_ref());
                 turn += 1;
                 if self.keeps_record && input.key.is_some() {
-                    let is_own = input.is_kept && !input.is_offered() && device.gateway == gateway;
+                    let is_kept = input.is_kept && !input.is_offered();
+                    let revision = is_kept.then(|| node.reads_as_of(name)).flatten();
+                    if let Some(revision) = revision.filter(|&revision| revision > device.reader.1) {
+                        device.reader = (gateway, revision);
+                    }
+                    let is_own = is_kept && device.reader.0 == gateway;
                     let values = if is_own { node.read_own(name, input) } else { values };
                     values.into_iter().for_each(|values| sensor.series.push(now, &values));
                 }

@@ -126,8 +126,7 @@ const LATCH: &str = "
 ";
 
 #[test]
-#[should_panic(expected = "the latch starts afresh")]
-fn known_issue_a_kept_state_outlasts_a_move_to_another_gateway() {
+fn a_kept_state_outlasts_a_move_to_another_gateway() {
     let mut stage = village(LATCH, 8.0);
     swell(&mut stage, 0.0, 2.0);
     let (mut grid, program) = (stage.0.grid.clone(), stage.0.program.clone());

@@ -142,14 +142,13 @@ impl Keeper {
 
     fn log_letting_go(&mut self) -> bool {
         let holders = self.ahead().custody.holders();
-        let is_its_own = |gateway, LetGo { number, signature }: &LetGo| {
-            (self.desk.signer)(&LetGo::text(*number), signature) == Some(gateway)
-        };
+        let is_its_own =
+            |gateway, let_go: &LetGo| (self.desk.signer)(&let_go.text(), &let_go.signature) == Some(gateway);
         let said = self.desk.permits.waiting().filter_map(|(_, gateway, it)| Some((gateway, it.let_go.as_ref()?)));
         let obeyed: BTreeMap<_, _> = said
             .filter(|(gateway, let_go)| holders.get(gateway).is_some_and(|&since| since < let_go.number))
             .filter(|&(gateway, let_go)| is_its_own(gateway, let_go))
-            .map(|(gateway, let_go)| (gateway, let_go.number))
+            .map(|(gateway, let_go)| (gateway, LetGo { signature: Vec::new(), ..let_go.clone() }))
             .collect();
         !obeyed.is_empty() && self.propose_for(Vec::new(), Step::LetGo(obeyed), None)
     }
@@ -203,6 +202,7 @@ impl Keeper {
                     number: number_at(index),
                     // A gateway that is in no slice can use only an assignment that is yet to be made.
                     revision: label.map_or(planned, |label| label.revision),
+                    states: terms.devices.iter().flat_map(|device| ledger.custody.states_of(device)).cloned().collect(),
                     terms,
                     is_assigned: label.is_some(),
                     hosts: sought.map(|label| directory.contacts(&label.hosts)).unwrap_or_default(),

@@ -1,6 +1,6 @@
 //! Warnings of what a new program leaves behind, which `poletop check` cannot give: it sees one program alone.
 
-use poletop_language::{Diagnostic, Gateways, Program, Relation, Role, closest, counted};
+use poletop_language::{Diagnostic, Program, Relation, closest, counted};
 use poletop_plan::Slice;
 
 use super::decide::has_gateway;
@@ -10,13 +10,11 @@ pub(super) fn departures(before: &Content, after: &Content) -> Vec<Diagnostic> {
     let (Some(old), Some(new)) = (before.program(), after.program()) else { return Vec::new() };
     let shelved = facts::declared_facts(&old).filter_map(|fact| shelved(fact, &new, after));
     let renamed = devices(&new).filter_map(|relation| renamed(relation, &old, &new));
-    let is_kept = |it: &&Relation| it.role == Role::State { kept: true } && old.relation_named(&it.name).is_some();
-    let left_behind = devices(&new).filter(is_kept).filter_map(|state| left_behind(state, &new, before, after));
     let cut_off = revoked_gateways_brought_back(before, after).into_iter().map(|gateway| {
         Diagnostic::warning(format!("this puts devices behind the revoked gateway {gateway}, so they will fail safe"))
             .help("deploy the grid model that has its replacement")
     });
-    shelved.chain(renamed).chain(left_behind).chain(cut_off).collect()
+    shelved.chain(renamed).chain(cut_off).collect()
 }
 
 /// As by a rollback to before they were replaced.
@@ -37,19 +35,6 @@ pub(super) fn hostless(slices: &[Slice]) -> Option<Diagnostic> {
              and add another controller to that area",
         )
     })
-}
-
-/// A state lives at its device's gateway, and nothing carries its row to another.
-fn left_behind(state: &Relation, program: &Program, before: &Content, after: &Content) -> Option<Diagnostic> {
-    let (old, new) = before.model().zip(after.model()).filter(|(old, new)| old.hash != new.hash)?;
-    let (old, new, table) = (old.grid().ok()?, new.grid().ok()?, &program.relations[state.device_table()?].name);
-    let (was, is) = (Gateways::of_all_devices(&old), Gateways::of_all_devices(&new));
-    let mut moved =
-        is.iter().filter(|(row, gateway)| row.0 == table && was.get(row).is_some_and(|was| was != *gateway));
-    let (((_, first), _), others) = (moved.next()?, moved.count());
-    let which = if others == 0 { format!("`{first}`") } else { format!("`{first}` and {others} more") };
-    let title = format!("the kept state `{}` will start afresh at {which}, with another gateway", state.name);
-    Some(Diagnostic::warning(title).help(format!("`poletop watch {}` shows what will be lost", state.name)))
 }
 
 /// Whoever put those rows still believes them to be in force.

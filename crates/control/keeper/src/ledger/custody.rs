@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use poletop_plan::permit::{LetGo, SavedState};
 use poletop_plan::{DeviceName, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,8 @@ pub struct Custody {
     /// The gateways that have ever been permitted a device. No other has written to one, so no other need let go.
     writers: BTreeSet<NodeId>,
     holds: BTreeMap<DeviceName, Hold>,
+    /// The `kept` states that each device had when its last holder let go of it.
+    states: BTreeMap<DeviceName, Vec<SavedState>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -49,13 +52,23 @@ impl Custody {
         holders
     }
 
+    pub fn states_of(&self, device: &DeviceName) -> &[SavedState] {
+        self.states.get(device).map_or(&[], Vec::as_slice)
+    }
+
     pub fn add_writers(&mut self, gateways: Vec<NodeId>) {
         self.writers.extend(gateways);
     }
 
-    /// Each of these gateways has obeyed the permit with that number.
-    pub fn let_go(&mut self, obeyed: &BTreeMap<NodeId, u64>) {
-        self.holds.retain(|_, hold| obeyed.get(&NodeId::of(&hold.gateway)).is_none_or(|&number| number <= hold.since));
+    pub fn let_go(&mut self, words: &BTreeMap<NodeId, LetGo>) {
+        self.holds.retain(|device, hold| {
+            let Some(word) = words.get(&NodeId::of(&hold.gateway)).filter(|it| it.number > hold.since) else {
+                return true;
+            };
+            let states = Vec::from_iter(word.states.iter().filter(|state| state.device == *device).cloned());
+            self.states.extend((!states.is_empty()).then(|| (device.clone(), states)));
+            false
+        });
     }
 
     /// Whether [`Custody::edit`] has anything to do for it.
@@ -73,12 +86,19 @@ impl Custody {
                     self.holds.entry(device.clone()).or_insert(Hold { gateway: gateway.clone(), since: number });
                 }
             }
-            Edit::Release(devices) => self.holds.retain(|device, _| !devices.contains(&device.to_string())),
+            Edit::Release(devices) => self.free_by_force(|device, _| devices.contains(&device.to_string())),
             Edit::Revoke(revocation) => {
                 self.writers.remove(&NodeId::of(&revocation.name));
-                self.holds.retain(|_, hold| *hold.gateway != revocation.name);
+                self.free_by_force(|_, hold| *hold.gateway == revocation.name);
             }
             _ => {}
+        }
+    }
+
+    /// Their states are lost with their holders, and any from an earlier move are out of date.
+    fn free_by_force(&mut self, is_freed: impl Fn(&DeviceName, &Hold) -> bool) {
+        for (device, _) in self.holds.extract_if(.., |device, hold| is_freed(device, hold)) {
+            self.states.remove(&device);
         }
     }
 }

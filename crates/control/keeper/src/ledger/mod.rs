@@ -17,7 +17,7 @@ pub use custody::{Custody, Hold};
 pub use dropped::{DroppedOutput, LeftDevice};
 pub use facts::Fact;
 pub use model::{GridModel, ModelHash, ModelPatch};
-use poletop_plan::permit::number_at;
+use poletop_plan::permit::{LetGo, number_at};
 use poletop_plan::{Contact, NodeId, Revision};
 pub use seats::{Incarnation, Seat, Seats};
 use serde::{Deserialize, Serialize};
@@ -96,8 +96,8 @@ pub enum Step {
     Confirm(Revision),
     /// Permits are granted as of this entry. These gateways are permitted their first devices by it.
     Permit(Vec<NodeId>),
-    /// Each of these holders has obeyed the permit with that number.
-    LetGo(BTreeMap<NodeId, u64>),
+    /// The word of each of these holders. Its signature has been checked.
+    LetGo(BTreeMap<NodeId, LetGo>),
 }
 
 /// Changes that were compiled together. Being one step, they are only ever planned together.
@@ -231,7 +231,7 @@ impl Ledger {
             Step::Confirm(revision) => self.confirmed = revision,
             Step::Permit(writers) if writers.is_empty() => {}
             Step::Permit(writers) => Arc::make_mut(&mut self.custody).add_writers(writers),
-            Step::LetGo(obeyed) => Arc::make_mut(&mut self.custody).let_go(&obeyed),
+            Step::LetGo(words) => Arc::make_mut(&mut self.custody).let_go(&words),
         }
     }
 

@@ -449,14 +449,3 @@ fn revoking_the_last_controller_of_an_area_is_warned_of() {
     let answer = cluster.try_change(Change::Revoke { controller: "p99".into() });
     assert!(matches!(&answer, Some(Answer::Saved { warnings, .. }) if warnings.contains("left to host")), "{answer:?}");
 }
-
-#[test]
-fn a_move_that_loses_a_kept_state_is_warned_of() {
-    let mut cluster = Cluster::of(3);
-    let latch = "table bus(id; controller) at controller. table inverter(id; bus) at bus.
-        state cut(inverter; on: 0..1 starts 0) at inverter kept. next cut(I, 1) if inverter(I, _).";
-    cluster.save(deploy_instead("latch.rules", latch));
-    let answer = cluster.try_change(grid_with("inverter", |text| text.replace("f1i1,f1b5,", "f1i1,f1b9,")));
-    let is_warned = |warnings: &str| warnings.contains("`cut` will start afresh at `f1i1`,");
-    assert!(matches!(&answer, Some(Answer::Saved { warnings, .. }) if is_warned(warnings)), "{answer:?}");
-}

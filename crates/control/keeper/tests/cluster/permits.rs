@@ -1,8 +1,9 @@
 //! Gateways' permits, and devices that change gateway.
 
 use poletop_keeper::{Change, Role};
-use poletop_plan::NodeId;
-use poletop_plan::permit::{ForGateways, LetGo, Permit, PermitRequest};
+use poletop_language::Number;
+use poletop_plan::permit::{ForGateways, LetGo, Permit, PermitRequest, SavedState, Search};
+use poletop_plan::{DeviceName, NodeId, Revision};
 
 use crate::bench::{Cluster, NAMES, seconds};
 use crate::operator::{grid_with, put};
@@ -38,7 +39,13 @@ impl Cluster {
     }
 
     fn say_let_go(&mut self, gateway: &str, signer: &str, number: u64) {
-        self.ask(gateway, PermitRequest { let_go: Some(LetGo { number, signature: signer.into() }), ..at_a_start() });
+        self.ask(
+            gateway,
+            PermitRequest {
+                let_go: Some(LetGo { number, states: Vec::new(), signature: signer.into() }),
+                ..at_a_start()
+            },
+        );
     }
 
     fn holders(&self) -> Vec<String> {
@@ -158,4 +165,31 @@ fn a_gateway_that_is_revoked_holds_nothing_and_is_granted_nothing() {
     assert_eq!(cluster.ask(OLD, at_a_start()), None);
     cluster.save(move_to(NEW));
     assert!(cluster.may_write(NEW));
+}
+
+#[test]
+fn kept_states_go_from_the_holder_to_the_next_gateway() {
+    let (mut cluster, _) = moved();
+    let state = |id: &str| SavedState {
+        device: DeviceName { table: "inverter".into(), id: id.into() },
+        name: "latch".into(),
+        columns: vec![("x".into(), Number::ONE)],
+    };
+    // It has no say in the states of a device that it does not hold.
+    let states = vec![state("f1i1"), state("f1i3")];
+    let let_go = Some(LetGo { number: cluster.permit(OLD).number, states, signature: OLD.into() });
+    cluster.ask(OLD, PermitRequest { let_go, ..at_a_start() });
+    assert_eq!((cluster.permit(NEW).states, cluster.permit("bus/f1b7").states), (vec![state("f1i1")], vec![]));
+}
+
+#[test]
+fn a_gateway_that_is_in_no_slice_any_more_is_told_so() {
+    let mut cluster = Cluster::of(5);
+    let terms = Some(cluster.permit("feeder/f1").terms.digest());
+    cluster.save(put("ceiling feeder=f1 pu=1.03"));
+    for has_duties in [false, true] {
+        let search = Some(Search { known: Revision(1), has_duties });
+        let permit = cluster.ask("feeder/f1", PermitRequest { terms, search, ..at_a_start() });
+        assert_eq!(permit.map(|it| (it.is_assigned, it.revision)), has_duties.then_some((false, Revision(2))));
+    }
 }

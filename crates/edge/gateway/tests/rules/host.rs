@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use poletop_number::Number;
-use poletop_plan::permit::{Permit, PermitRequest, SealedPermits, Terms, number_at};
+use poletop_plan::permit::{Permit, PermitRequest, SavedState, SealedPermits, Terms, number_at};
 use poletop_plan::{
     Assignments, Contact, DeviceName, Input, Label, Leaf, NodeId, Output, OutputKind, Part, PlanName, Revision,
     SealedAssignment, Signatures, SignedRevocation, Slice,
@@ -118,6 +118,7 @@ pub struct Keepers {
     /// Of the gateway's slice.
     pub revision: u64,
     pub terms: Terms,
+    pub states: Vec<SavedState>,
     /// The last request that reached them.
     pub request: Option<PermitRequest>,
     pub last_granted: Option<SealedPermits>,
@@ -126,7 +127,16 @@ pub struct Keepers {
 impl Keepers {
     pub fn new(revision: u64) -> Keepers {
         let terms = Terms { devices: vec![device()], holder_since: None };
-        Keepers { has_leader: true, leader: "keeper", index: 0, revision, terms, request: None, last_granted: None }
+        Keepers {
+            has_leader: true,
+            leader: "keeper",
+            index: 0,
+            revision,
+            terms,
+            states: Vec::new(),
+            request: None,
+            last_granted: None,
+        }
     }
 
     fn answer(&mut self, request: PermitRequest) -> Option<SealedPermits> {
@@ -136,8 +146,16 @@ impl Keepers {
         }
         self.index += 1;
         let (number, revision, terms) = (number_at(self.index), Revision(self.revision), self.terms.clone());
-        let permit =
-            Permit { gateway: id(GATEWAY), nonce, number, revision, terms, is_assigned: true, hosts: Vec::new() };
+        let permit = Permit {
+            gateway: id(GATEWAY),
+            nonce,
+            number,
+            revision,
+            terms,
+            is_assigned: true,
+            hosts: Vec::new(),
+            states: self.states.clone(),
+        };
         self.last_granted = Some(SealedPermits::new(vec![permit], seal_of(self.leader)));
         self.last_granted.clone()
     }

@@ -1,10 +1,12 @@
 //! A device that a deploy takes from the gateway, or gives it.
 
 use poletop_gateway::Source::{Lapse, Rule};
-use poletop_plan::permit::{Terms, number_at};
+use poletop_number::Number;
+use poletop_plan::permit::{SavedState, Terms, number_at};
+use poletop_plan::{Command, OutputKind, StateColumn, StateKind, StateSpec};
 use poletop_protocol::message::Message;
 
-use crate::host::{GATEWAY, Plan, device, id, leased};
+use crate::host::{GATEWAY, Plan, device, id, input, leased, output};
 use crate::leases::limited;
 use crate::restarts::control;
 use crate::rig::{Answer, Rig, START, ms, set};
@@ -97,4 +99,53 @@ fn an_assignment_is_no_leave_to_write_to_a_device_that_another_gateway_holds() {
     rig.keepers.terms.devices.push(device());
     rig.wait(ms(500));
     assert_eq!(rig.written(), [(7.0, Rule)]);
+}
+
+fn latch() -> Plan {
+    let columns = vec![StateColumn { name: "x".into(), low: Number::ZERO, high: Number::ONE, start: Number::ZERO }];
+    let state = output("latch", OutputKind::State(StateSpec { columns, kind: StateKind::Kept }.into()));
+    Plan { inputs: vec![input("latch", &["x"])], ..Plan::new(1, [state]) }
+}
+
+fn tripped() -> SavedState {
+    SavedState { device: device(), name: "latch".into(), columns: vec![("x".into(), Number::ONE)] }
+}
+
+fn read_latch(rig: &Rig) -> Option<Number> {
+    rig.gateway.read_own(&input("latch", &["x"])).map(|row| row[0])
+}
+
+#[test]
+fn a_kept_state_is_handed_over_even_if_the_assignment_drops_it_first_and_the_gateway_restarts() {
+    for is_dropped_first in [false, true] {
+        let mut rig = Rig::new(latch());
+        rig.answer(0, [Command::Next([Number::ONE].into_iter().collect())]);
+        rig.wait(ms(200));
+        if is_dropped_first {
+            rig.deploy(Plan::new(2, []));
+            rig.restart(rig.disk.clone());
+        }
+        take_the_device(&mut rig);
+        rig.wait(START);
+        assert_eq!(rig.keepers.request.clone().unwrap().let_go.unwrap().states, [tripped()]);
+        assert_eq!(read_latch(&rig), None);
+    }
+}
+
+#[test]
+fn a_kept_state_is_missing_until_its_device_comes_and_takes_its_row_only_then() {
+    let mut rig = Rig::new(latch());
+    rig.keepers.terms.devices.clear();
+    rig.restart(Default::default());
+    rig.wait(START);
+    assert_eq!(read_latch(&rig), None);
+    (rig.keepers.terms.devices, rig.keepers.states) = (vec![device()], vec![tripped()]);
+    rig.wait(ms(700));
+    assert_eq!(read_latch(&rig), Some(Number::ONE));
+
+    rig.answer(0, [Command::Next([Number::ZERO].into_iter().collect())]);
+    rig.wait(ms(200));
+    rig.restart(rig.disk.clone());
+    rig.wait(START);
+    assert_eq!(read_latch(&rig), Some(Number::ZERO));
 }
