@@ -12,7 +12,11 @@ disk names its device. The driver does not keep it in force. A gateway whose dis
 so it writes one fail-safe after the new gateway, if it reaches neither the leader nor a newer slice. Only the device can tell: a Modbus driver that
 reads back puts it right, and a client of the socket ignores it by its revision.
 
-**Cost.** The socket has a new type of message, `failsafe`.
+**Cost.** On the socket this is a `lapse` with the version 0, the one write whose version falls.
+
+**Open.** With no leader, a gateway that starts with an empty disk writes no fail-safe: its host may have a slice from before a move, and it would
+then be a second writer. And equipment that reboots after the one write forgets it. What is left to try is to write whenever a poll finds no limit
+in force at all, which no other gateway would leave so. `known_issue_e10_a_start_with_an_empty_disk_and_no_leader_writes_the_failsafe` is expected to fail.
 
 **Test.** `a_start_with_no_permit_writes_the_failsafe_once_with_no_version` in the gateway, and two tests of `an_unnumbered_failsafe` in the drivers.
 The first case now passes.

@@ -57,7 +57,12 @@ class Equipment(threading.Thread):
         kind, last = message["type"], self.writes[-1] if self.writes else None
         if message.get("output") == "highs":
             return
-        if kind == "write":
+        if kind == "write" and message["version"] == 0:
+            # From a gateway that has started and has no permit yet. It stands for the lapse that the last start owed.
+            if last and last.revision <= message["revision"] and (last.source, last.value) != ("lapse", message["value"]):
+                fields = {"value": message["value"], "failsafe": message["value"], "revision": message["revision"]}
+                self.writes.append(Write(at=now(), leases=last.leases[-1:], source="lapse", version=last.version, **fields))
+        elif kind == "write":
             lease = (now(), float(message["expires"]))
             # A write that is not new tells a client that has just connected what is in force.
             if not message["new"] and last and (last.version, last.source) == (message["version"], message["source"]):
@@ -67,10 +72,5 @@ class Equipment(threading.Thread):
                 self.writes.append(Write(at=now(), leases=[lease], **fields))
         elif kind == "renew" and last and last.version == message["version"]:
             last.leases.append((now(), float(message["expires"])))
-        elif kind == "failsafe":
-            # From a gateway that has started and has no permit yet. It stands for the lapse that the last start owed.
-            if last and last.revision <= message["revision"] and (last.source, last.value) != ("lapse", message["value"]):
-                fields = {"value": message["value"], "failsafe": message["value"], "revision": message["revision"]}
-                self.writes.append(Write(at=now(), leases=last.leases[-1:], source="lapse", version=last.version, **fields))
         elif kind != "hello":
             self.errors.append(f"{self.device} was sent {message}")

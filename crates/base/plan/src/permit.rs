@@ -44,7 +44,9 @@ pub struct SavedState {
 pub struct Terms {
     /// The gateway's in the grid model, less any that are held.
     pub devices: Vec<DeviceName>,
-    /// If it is a holder, the number at the last deploy that made it one.
+    /// Those that it is the holder of.
+    pub held: Vec<DeviceName>,
+    /// If there are any, the number at the last deploy that made it a holder.
     pub holder_since: Option<u64>,
 }
 
@@ -125,7 +127,7 @@ pub fn grant_as_planned(slices: &[Slice], index: u64, requests: &PermitRequests)
     let grant = |assignment: Assignment| {
         let (gateway, request) = requests.iter().find(|(gateway, _)| *gateway == NodeId::of(&assignment.gateway))?;
         let devices = assignment.duties.iter().flat_map(|duty| &duty.outputs).map(|output| output.device.clone());
-        let terms = Terms { devices: devices.collect(), holder_since: None };
+        let terms = Terms { devices: devices.collect(), ..Terms::default() };
         let (nonce, number, revision) = (request.nonce, number_at(index), assignment.revision);
         Some(Permit {
             gateway: *gateway,

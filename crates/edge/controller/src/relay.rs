@@ -1,7 +1,7 @@
 //! Carries gateways' requests for permits to the keepers, and the leader's answers back.
 //!
 //! Nothing is stored or sent again here. A gateway goes on asking all its hosts and contacts until it is answered. The
-//! depots pass its requests on, and a pole does so only if no depot answers, so that five boards are not called by all.
+//! depots pass its requests on, and a pole does so only if they have failed, so that five boards are not called by all.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;

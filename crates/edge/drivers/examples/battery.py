@@ -40,11 +40,10 @@ def serve(link, device, battery, write):
                 return
             *lines, unread = (unread + data).split(b"\n")
             for message in map(json.loads, lines):
+                if message.get("version") == 0 and message["revision"] < write.get("revision", 0):
+                    continue  # The fail-safe of a gateway whose disk is old.
                 if message["type"] in ("write", "renew"):
                     write.update(message)
-                elif message["type"] == "failsafe":
-                    if message["revision"] >= write.get("revision", 0):
-                        write.update(message, source="lapse")
                 elif message["type"] != "hello":
                     print(message, file=sys.stderr)
         obey(battery, write)

@@ -139,7 +139,7 @@ pub struct CheckIn {
     pub revocations: u32,
     /// For the keepers, while the gateway needs a permit.
     pub request: Option<PermitRequest>,
-    /// No depot answers the gateway, so any controller is to pass the request on.
+    /// No depot answers the gateway, or none has brought it a permit, so any controller is to pass the request on.
     pub lacks_a_depot: bool,
 }
 

@@ -146,7 +146,7 @@ impl Keeper {
             |gateway, let_go: &LetGo| (self.desk.signer)(&let_go.text(), &let_go.signature) == Some(gateway);
         let said = self.desk.permits.waiting().filter_map(|(_, gateway, it)| Some((gateway, it.let_go.as_ref()?)));
         let obeyed: BTreeMap<_, _> = said
-            .filter(|(gateway, let_go)| holders.get(gateway).is_some_and(|&since| since < let_go.number))
+            .filter(|(gateway, let_go)| holders.get(gateway).is_some_and(|&(since, _)| since < let_go.number))
             .filter(|&(gateway, let_go)| is_its_own(gateway, let_go))
             .map(|(gateway, let_go)| (gateway, LetGo { signature: Vec::new(), ..let_go.clone() }))
             .collect();
@@ -191,7 +191,8 @@ impl Keeper {
         let (holders, planned) = (ledger.custody.holders(), ledger.content.planned);
         for (relay, gateway, request) in self.desk.permits.waiting().filter(|(_, it, _)| !revoked.contains(it)) {
             let devices = directory.devices_of(gateway).filter(|device| !ledger.custody.is_held(device));
-            let terms = Terms { devices: devices.cloned().collect(), holder_since: holders.get(&gateway).copied() };
+            let (holder_since, held) = holders.get(&gateway).cloned().unzip();
+            let terms = Terms { devices: devices.cloned().collect(), held: held.unwrap_or_default(), holder_since };
             let label = labels.get(&gateway);
             let sought = label.filter(|label| request.search.is_some_and(|it| it.known < label.revision));
             let is_dismissed = label.is_none() && request.search.is_some_and(|it| it.has_duties && it.known < planned);

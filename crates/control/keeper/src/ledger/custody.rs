@@ -42,12 +42,13 @@ impl Custody {
         self.holds.iter()
     }
 
-    /// Each holder, with the latest `since` of its holds.
-    pub fn holders(&self) -> BTreeMap<NodeId, u64> {
-        let mut holders = BTreeMap::new();
-        for hold in self.holds.values() {
-            let since = holders.entry(NodeId::of(&hold.gateway)).or_default();
+    /// Each holder, with the latest `since` of its holds, and their devices.
+    pub fn holders(&self) -> BTreeMap<NodeId, (u64, Vec<DeviceName>)> {
+        let mut holders = BTreeMap::<_, (u64, Vec<_>)>::new();
+        for (device, hold) in &self.holds {
+            let (since, devices) = holders.entry(NodeId::of(&hold.gateway)).or_default();
             *since = hold.since.max(*since);
+            devices.push(device.clone());
         }
         holders
     }

@@ -94,13 +94,6 @@ pub enum ToClient<'a> {
         version: u64,
         expires: Option<f64>,
     },
-    /// From a gateway that can give no version yet.
-    Failsafe {
-        device: String,
-        output: &'a str,
-        value: f64,
-        revision: Revision,
-    },
     Withdrawn {
         device: String,
         reason: &'a str,
@@ -113,10 +106,6 @@ pub enum ToClient<'a> {
 
 impl<'a> ToClient<'a> {
     pub fn write(write: &'a Write, new: bool) -> ToClient<'a> {
-        if write.is_unnumbered() {
-            let (device, value) = (write.device.to_string(), write.value.to_f64());
-            return ToClient::Failsafe { device, output: &write.output, value, revision: write.revision };
-        }
         ToClient::Write {
             device: write.device.to_string(),
             output: &write.output,

@@ -162,12 +162,15 @@ fn a_command_to_a_hold_output_is_sent_only_while_the_rules_give_it_and_is_never_
 }
 
 #[test]
-fn an_unnumbered_failsafe_is_a_message_of_its_own_and_is_sent_once() {
+fn an_unnumbered_failsafe_is_a_lapse_of_version_0_and_is_sent_once() {
     let (folder, mut gateway) = start();
     gateway.drivers.write(unnumbered("a"));
     gateway.await_status("a limit", "unreachable");
-    let expected = json!({"type": "failsafe", "device": "d/a", "output": "limit", "value": 1.5, "revision": 3});
-    assert_eq!(Client::offering(&folder, "d/a").receive(), expected);
+    let line = Client::offering(&folder, "d/a").receive();
+    assert_eq!(
+        json!([line["type"], line["source"], line["version"], line["value"]]),
+        json!(["write", "lapse", 0, 1.5])
+    );
 
     let mut later = Client::offering(&folder, "d/a");
     later.send("nonsense");

@@ -149,6 +149,7 @@ impl Story {
         }
         let terms = Terms {
             devices: Vec::from_iter((self.owner(state.saved) == at && state.hold.is_none()).then(|| output().device)),
+            held: Vec::from_iter(state.hold.filter(|&(holder, _)| holder == at).map(|_| output().device)),
             holder_since: state.hold.filter(|&(holder, _)| holder == at).map(|(_, since)| since),
         };
         if request.terms != Some(terms.digest()) {

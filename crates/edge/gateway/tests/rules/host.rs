@@ -126,7 +126,7 @@ pub struct Keepers {
 
 impl Keepers {
     pub fn new(revision: u64) -> Keepers {
-        let terms = Terms { devices: vec![device()], holder_since: None };
+        let terms = Terms { devices: vec![device()], ..Terms::default() };
         Keepers {
             has_leader: true,
             leader: "keeper",
@@ -169,6 +169,8 @@ pub struct Host {
     pub plan: Plan,
     /// The newest that the gateway has sent.
     pub note: Option<Note>,
+    /// Whether the last check-in asked it to pass a request on, even if it were no depot.
+    pub must_relay: bool,
     pub readings: Option<Arc<Frame>>,
     pub old_plans_readings: Option<Arc<Frame>>,
     /// The plan of each note that has wanted this host.
@@ -187,6 +189,7 @@ impl Host {
             is_reachable: true,
             plan,
             note: None,
+            must_relay: false,
             readings: None,
             old_plans_readings: None,
             wanted: Vec::new(),
@@ -202,6 +205,7 @@ impl Host {
                     if revision > check_in.revision {
                         self.links.send(id(GATEWAY), self.plan.message());
                     }
+                    self.must_relay = check_in.lacks_a_depot;
                     if let Some(sealed) = check_in.request.and_then(|request| keepers.answer(request)) {
                         self.links.send(id(GATEWAY), Message::Permits(sealed));
                     }

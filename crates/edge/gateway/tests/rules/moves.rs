@@ -14,7 +14,8 @@ use crate::rig::{Answer, Rig, START, ms, set};
 /// The gateway is given no new assignment, as when it has no other device.
 fn take_the_device(rig: &mut Rig) {
     (rig.keepers.index, rig.keepers.revision) = (rig.keepers.index + 1, rig.keepers.revision + 1);
-    rig.keepers.terms = Terms { devices: Vec::new(), holder_since: Some(number_at(rig.keepers.index)) };
+    rig.keepers.terms =
+        Terms { devices: Vec::new(), held: vec![device()], holder_since: Some(number_at(rig.keepers.index)) };
     summon(rig);
 }
 
@@ -62,14 +63,31 @@ fn a_holder_says_that_it_has_let_go_only_once_no_restart_could_write_the_failsaf
 }
 
 #[test]
-fn a_holder_that_has_just_started_waits_for_the_last_starts_requests_to_arrive() {
+fn a_holder_that_has_just_started_waits_for_the_last_starts_requests_and_writes_the_failsafe() {
     let mut rig = limited();
     rig.restart(rig.disk.clone());
     take_the_device(&mut rig);
     rig.wait(ms(1_700));
     assert!(!has_let_go(&rig));
     rig.wait(ms(300));
-    assert_eq!((rig.written(), has_let_go(&rig)), (vec![], true));
+    assert_eq!((rig.written(), has_let_go(&rig)), (vec![(1.5, Lapse)], false));
+    rig.gateway.handle_let_go(&device());
+    rig.wait(ms(200));
+    assert!(has_let_go(&rig));
+}
+
+#[test]
+fn an_output_that_was_dropped_while_the_gateway_was_down_gets_its_failsafe_unless_its_device_is_anothers() {
+    for is_its_own in [true, false] {
+        let mut rig = limited();
+        control(&mut rig);
+        rig.hosts.iter_mut().for_each(|host| host.plan = Plan::new(2, []));
+        rig.keepers.revision = 2;
+        rig.keepers.terms.devices.retain(|_| is_its_own);
+        rig.restart(rig.disk.clone());
+        rig.wait(ms(10_000));
+        assert_eq!(rig.written(), Vec::from_iter(is_its_own.then_some((1.5, Lapse))));
+    }
 }
 
 #[test]
@@ -78,7 +96,7 @@ fn a_device_that_is_given_back_takes_no_answer_from_before_it_left() {
     control(&mut rig);
     take_the_device(&mut rig);
     rig.gateway.handle_let_go(&device());
-    (rig.keepers.terms, rig.keepers.revision) = (Terms { devices: vec![device()], holder_since: None }, 3);
+    (rig.keepers.terms, rig.keepers.revision) = (Terms { devices: vec![device()], ..Terms::default() }, 3);
     summon(&mut rig);
     for deploy in [None, Some(Plan::new(3, [leased("limit", 1.5)]))] {
         deploy.into_iter().for_each(|plan| rig.deploy(plan));
