@@ -10,7 +10,8 @@
 log them, and the permit that gives the device to its new gateway has them. In between the state is missing at both gateways, so what depends on it
 fails safe. If the device is released or its holder revoked, the rows are lost with that gateway.
 
-**Cost.** A `kept` state is missing after a start with an empty disk, until the permit comes. Every gateway now asks for a permit at each start. The
+**Cost.** A `kept` state is missing after a start with an empty disk, until the permit comes. So is a new one at a gateway that
+only read before, if that started less than two minutes ago. The
 ledger keeps each moved device's rows until it moves again, so a new gateway that later loses its disk begins from those, and not from the starts.
 
 **Test.** `a_kept_state_outlasts_a_move_to_another_gateway` in the simulator,
