@@ -14,6 +14,9 @@ fails safe. If the device is released or its holder revoked, the rows are lost w
 only read before, if that started less than two minutes ago. The
 ledger keeps each moved device's rows until it moves again, so a new gateway that later loses its disk begins from those, and not from the starts.
 
+**Open.** A holder's word may have 64 KiB, so a move of over a thousand `kept` states from one gateway waits for a `release`. And a device whose
+gateway is revoked before it is moved begins from the rows of any earlier move. Neither has a test yet.
+
 **Test.** `a_kept_state_outlasts_a_move_to_another_gateway` in the simulator,
 `a_kept_state_is_handed_over…` and `a_kept_state_is_missing_until…` in the gateway, and `kept_states_go_from_the_holder_to_the_next_gateway`
 in the keeper. The first cases now pass.

@@ -27,8 +27,9 @@ pub struct Permit {
     pub is_assigned: bool,
     /// Those of its site, if it was searching for them.
     pub hosts: Vec<Contact>,
-    /// What the devices' last holders handed over. A gateway takes the rows of those devices that it did not have.
-    pub states: Vec<SavedState>,
+    /// What the devices' last holders handed over, each with the number of the holder's word. A gateway takes the rows of
+    /// devices that it did not have, and any that are newer than its last permit.
+    pub states: Vec<(u64, SavedState)>,
 }
 
 /// The row of one `kept` state.

@@ -72,7 +72,9 @@ impl Ledger {
     }
 
     pub fn is_settled_for(&self, device: &DeviceName) -> bool {
-        self.outputs_of(device).iter().all(|name| self.outputs.borrow()[name].is_settled())
+        // An unnumbered fail-safe that has arrived is still here only because it is being confirmed.
+        let is_over = |entry: &Entry| entry.is_settled() && !(entry.write.is_unnumbered() && entry.arrived.is_some());
+        self.outputs_of(device).iter().all(|name| is_over(&self.outputs.borrow()[name]))
     }
 
     /// No driver will send the device anything more, until it is given a new write.

@@ -29,6 +29,8 @@ const ROLLOUT: Duration = Duration::from_millis(4_300);
 /// While gateways are still joining it, it is waited for this long after each, but no longer than the most in all.
 const NEXT_JOINER: Duration = Duration::from_secs(2);
 const LONGEST_ROLLOUT: Duration = Duration::from_secs(10);
+/// How long a new plan's leaf says nothing, rather than report a state as missing whose permit is on its way.
+const PERMIT_WAIT: Duration = Duration::from_secs(1);
 /// How long the leaf of an old plan is kept.
 pub const OVERLAP: Duration = Duration::from_secs(30);
 
@@ -240,6 +242,10 @@ impl Leaf {
 
     /// Sends the newest readings up, if they are worth sending.
     pub fn report(&mut self, devices: &Devices, out: &mut Outside) {
+        let awaits_a_permit = |input| devices.states.awaits_a_permit(input, self.as_of);
+        if out.now < self.started + PERMIT_WAIT && self.duty.inputs.iter().any(awaits_a_permit) {
+            return out.wake_by(self.started + PERMIT_WAIT);
+        }
         let (now, wants) = (out.now, self.is_wanted(devices, out));
         if !wants && self.edge.as_ref().is_none_or(|edge| edge.wanted_until() <= now) {
             self.edge.take().into_iter().for_each(|mut edge| edge.close(&mut out.links));

@@ -19,7 +19,7 @@ pub struct Custody {
     writers: BTreeSet<NodeId>,
     holds: BTreeMap<DeviceName, Hold>,
     /// The `kept` states that each device had when its last holder let go of it.
-    states: BTreeMap<DeviceName, Vec<SavedState>>,
+    states: BTreeMap<DeviceName, Vec<(u64, SavedState)>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -53,7 +53,7 @@ impl Custody {
         holders
     }
 
-    pub fn states_of(&self, device: &DeviceName) -> &[SavedState] {
+    pub fn states_of(&self, device: &DeviceName) -> &[(u64, SavedState)] {
         self.states.get(device).map_or(&[], Vec::as_slice)
     }
 
@@ -66,7 +66,8 @@ impl Custody {
             let Some(word) = words.get(&NodeId::of(&hold.gateway)).filter(|it| it.number > hold.since) else {
                 return true;
             };
-            let states = Vec::from_iter(word.states.iter().filter(|state| state.device == *device).cloned());
+            let states = word.states.iter().filter(|state| state.device == *device);
+            let states = Vec::from_iter(states.map(|state| (word.number, state.clone())));
             self.states.extend((!states.is_empty()).then(|| (device.clone(), states)));
             false
         });

@@ -177,9 +177,13 @@ fn kept_states_go_from_the_holder_to_the_next_gateway() {
     };
     // It has no say in the states of a device that it does not hold.
     let states = vec![state("f1i1"), state("f1i3")];
-    let let_go = Some(LetGo { number: cluster.permit(OLD).number, states, signature: OLD.into() });
+    let number = cluster.permit(OLD).number;
+    let let_go = Some(LetGo { number, states, signature: OLD.into() });
     cluster.ask(OLD, PermitRequest { let_go, ..at_a_start() });
-    assert_eq!((cluster.permit(NEW).states, cluster.permit("bus/f1b7").states), (vec![state("f1i1")], vec![]));
+    assert_eq!(
+        (cluster.permit(NEW).states, cluster.permit("bus/f1b7").states),
+        (vec![(number, state("f1i1"))], vec![])
+    );
 }
 
 #[test]

@@ -122,7 +122,14 @@ impl Story {
         let outputs = Vec::from_iter((*self.revisions.get(revision.checked_sub(1)?)? == Some(gateway)).then(output));
         let revision = Revision(revision as u64);
         let duties = vec![Duty { plan: PlanName(0), revision, position: 0, inputs: Vec::new(), outputs }];
-        Some(Assignment { gateway: "".into(), site: NodeId(0).home_site(), revision, hosts: Vec::new(), duties })
+        Some(Assignment {
+            gateway: "".into(),
+            site: NodeId(0).home_site(),
+            revision,
+            hosts: Vec::new(),
+            duties,
+            revocations: Default::default(),
+        })
     }
 
     fn has(&self, flaw: Flaw) -> bool {
@@ -182,7 +189,7 @@ impl Story {
             }
             Step::Answer(_, revision) => {
                 let (revision, Output { kind, .. }) = (Revision(revision as u64), output());
-                let grant = Grant { revision, host: &"host".into(), missing: 0, expires: NOW + LEASE };
+                let grant = Grant { revision, host: &"host".into(), missing: 0, unread: 0, expires: NOW + LEASE };
                 let is_in_service = gateway.outputs.ports().first()?.right.covers(&kind);
                 (is_in_service && gateway.outputs.admit(0, &grant, NOW)).then_some(())?;
                 gateway.outputs.obey(0, &kind, &Command::Set(Number::ONE), &grant, out);

@@ -118,7 +118,7 @@ pub struct Keepers {
     /// Of the gateway's slice.
     pub revision: u64,
     pub terms: Terms,
-    pub states: Vec<SavedState>,
+    pub states: Vec<(u64, SavedState)>,
     /// The last request that reached them.
     pub request: Option<PermitRequest>,
     pub last_granted: Option<SealedPermits>,

@@ -157,7 +157,7 @@ fn a_kept_state_is_missing_until_its_device_comes_and_takes_its_row_only_then() 
     rig.restart(Default::default());
     rig.wait(START);
     assert_eq!(read_latch(&rig), None);
-    (rig.keepers.terms.devices, rig.keepers.states) = (vec![device()], vec![tripped()]);
+    (rig.keepers.terms.devices, rig.keepers.states) = (vec![device()], vec![(0, tripped())]);
     rig.wait(ms(700));
     assert_eq!(read_latch(&rig), Some(Number::ONE));
 
@@ -166,4 +166,48 @@ fn a_kept_state_is_missing_until_its_device_comes_and_takes_its_row_only_then() 
     rig.restart(rig.disk.clone());
     rig.wait(START);
     assert_eq!(read_latch(&rig), Some(Number::ZERO));
+}
+
+#[test]
+fn rows_that_were_handed_over_while_the_gateway_was_away_replace_its_own() {
+    let mut rig = Rig::new(latch());
+    rig.keepers.index += 10;
+    rig.keepers.states = vec![(number_at(rig.keepers.index), tripped())];
+    rig.restart(rig.disk.clone());
+    rig.wait(START);
+    assert_eq!(read_latch(&rig), Some(Number::ONE));
+}
+
+#[test]
+fn rows_are_handed_over_only_once() {
+    let mut rig = Rig::new(latch());
+    rig.deploy(Plan::new(2, []));
+    take_the_device(&mut rig);
+    rig.keepers.terms = Terms::default();
+    rig.wait(ms(1_000));
+    take_the_device(&mut rig);
+    rig.wait(ms(1_000));
+    assert_eq!(rig.keepers.request.clone().unwrap().let_go.unwrap().states, []);
+}
+
+#[test]
+fn with_no_permit_an_output_that_the_new_assignment_lacks_is_not_written() {
+    let mut rig = limited();
+    rig.hosts.iter_mut().for_each(|host| host.plan = Plan::new(2, []));
+    rig.keepers.has_leader = false;
+    rig.restart(rig.disk.clone());
+    rig.wait(ms(10_000));
+    assert_eq!(rig.written(), []);
+}
+
+#[test]
+fn a_new_kept_state_is_not_reported_as_missing_while_its_permit_may_be_on_its_way() {
+    let mut rig = Rig::new(Plan::new(1, []));
+    rig.keepers.has_leader = false;
+    rig.deploy(Plan { revision: 2, ..latch() });
+    let has_reported = |rig: &Rig| rig.hosts[0].note.as_ref().is_some_and(|note| note.channel.plan.0 == 2);
+    rig.wait(ms(700));
+    assert!(!has_reported(&rig));
+    rig.wait(ms(300));
+    assert!(has_reported(&rig));
 }
