@@ -20,15 +20,15 @@ After the deploys, five things grew when the gateways were late, where the calm 
 
 **Fix.** A node measures the queue. Four late replies in a row from gateways stretch its timeouts, and sixteen slow round trips strain it. Between a site and its gateways a timeout
 allows for the slowest recent round trip. An edge is thrifty if any host within its reach is strained. A strained node asks no standby while replies still come. A strained gateway
-wants only the newest plan and the one that its leases rest on, and checks in each 1.5 s. Calls to a gateway that may lack the plan back off, and a gateway that does not want a
+wants only the newest plan and the one that its leases rest on, and checks in each 2.5 s, as any gateway does with a host whose receipt says that it is strained. Calls to a gateway that may lack the plan back off, and a gateway that does not want a
 host gets nothing twice from it. The plant reads its sockets in turn for 2 ms at a time, and tells its gateways of the backlog.
 
 Timeouts of three times the mean on *every* link failed: a pole that was cut off, on links that hold packets back, then took up to 1.17 s to be replaced.
 
 **Cost.** Failover from a gateway is slower on a link that has lately queued: a timeout can be four times the mean round trip, where it was 1.5. A strained node takes
-700 ms, and twice the delay that it has seen, to give a dead host up. No format changed.
+700 ms, and twice the delay that it has seen, to give a dead host up. A gateway may learn of an assignment or a permit 2.5 s later after an overload. A receipt has one more flag.
 
 **Test.** `a_link_that_has_been_filled_empties_again`, `a_strained_node_asks_no_standby_while_late_replies_are_still_coming`,
 `a_gateway_that_is_behind_wants_only_the_newest_plan_and_the_one_that_its_lease_rests_on`, `late_replies_from_gateways_stretch_timeouts…` and `a_slow_plant_reads_its_gateways_in_turn…`.
-On the full link, traffic comes back to 1.3 times that with no cap. After the deploys the plant is 2 s behind at worst, and has caught up within 5 s. That cost 5,189
+On the full link, traffic comes back to 1.3 times that with no cap, though about one draw in a hundred still has a moment's fail-safe when a pole wakes as a standby. After the deploys the plant is 2 s behind at worst, and has caught up within 5 s. That cost 5,189
 inverter-seconds in fail-safe, where it had cost 85,760 (one run each, on a busy machine).

@@ -110,7 +110,8 @@ impl Gateways {
             former.map_or(revoked, |sealed| sealed.label.revision.max(revoked))
         };
         let revision = current.map_or_else(elsewhere, |sealed| sealed.label.revision);
-        let receipt = Receipt { revision, is_assigned: current.is_some(), is_depot: stock.sources.is_depot() };
+        let (is_depot, is_strained) = (stock.sources.is_depot(), out.links.is_strained());
+        let receipt = Receipt { revision, is_assigned: current.is_some(), is_depot, is_strained };
         out.links.send(gateway, Message::Receipt(receipt));
     }
 

@@ -152,6 +152,8 @@ pub struct Receipt {
     pub is_assigned: bool,
     /// Whether the controller is a depot, or in an area that has none. It then passes every request on to the keepers.
     pub is_depot: bool,
+    /// As [`Flags::STRAINED`]. The gateway then asks it seldom.
+    pub is_strained: bool,
 }
 
 pub fn encode(value: &impl Serialize) -> Vec<u8> {

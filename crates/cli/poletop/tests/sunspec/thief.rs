@@ -145,7 +145,12 @@ fn false_news_a_time_in_the_future_and_a_false_receipt_lock_nothing() {
     rig.wait_for(&["i2"], NORMAL, 0.0);
     assert!(rig.log().last("i2").at < gone + 2.0);
 
-    let receipt = Message::Receipt(Receipt { revision: Revision(u64::MAX), is_assigned: true, is_depot: true });
+    let receipt = Message::Receipt(Receipt {
+        revision: Revision(u64::MAX),
+        is_assigned: true,
+        is_depot: true,
+        is_strained: false,
+    });
     let _thief = Thief::start(&rig, Lies { kw: vec!["0.5"], also: vec![receipt], ..Lies::default() });
     rig.wait_for(&["i2"], 10.0, 0.0);
     // With no disk, the gateway has only its hosts' word for which revision is the newest.

@@ -138,7 +138,12 @@ fn a_gateway_cannot_speak_as_a_controller_nor_a_controller_as_a_gateway() {
         request: None,
         lacks_a_depot: false,
     }));
-    pole.send(Message::Receipt(Receipt { revision: Revision(9), is_assigned: true, is_depot: true }));
+    pole.send(Message::Receipt(Receipt {
+        revision: Revision(9),
+        is_assigned: true,
+        is_depot: true,
+        is_strained: false,
+    }));
     eventually("all are counted", || rig.totals().controller.forged == 3);
     assert_eq!((rig.totals().controller.malformed, rig.totals().revision), (0, 0));
 }

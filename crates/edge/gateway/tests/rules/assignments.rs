@@ -64,7 +64,15 @@ fn a_claim_that_there_is_a_newer_slice_stops_nothing() {
     let mut rig = limited();
     rig.restart(rig.disk.clone());
     for claim in 1..=12 {
-        rig.say(1, Message::Receipt(Receipt { revision: Revision(claim << 40), is_assigned: true, is_depot: true }));
+        rig.say(
+            1,
+            Message::Receipt(Receipt {
+                revision: Revision(claim << 40),
+                is_assigned: true,
+                is_depot: true,
+                is_strained: false,
+            }),
+        );
         rig.wait(TICK);
     }
     rig.answer(0, [set(9.0)]);

@@ -175,6 +175,8 @@ pub struct Host {
     pub old_plans_readings: Option<Arc<Frame>>,
     /// The plan of each note that has wanted this host.
     pub wanted: Vec<PlanName>,
+    pub check_ins: u32,
+    pub is_strained: bool,
     /// How many of its questions have been answered.
     pub replies: usize,
 }
@@ -193,6 +195,8 @@ impl Host {
             readings: None,
             old_plans_readings: None,
             wanted: Vec::new(),
+            check_ins: 0,
+            is_strained: false,
             replies: 0,
         }
     }
@@ -201,6 +205,7 @@ impl Host {
         while let Some(event) = self.links.poll_event() {
             match event {
                 Event::Message(_, Message::CheckIn(check_in)) => {
+                    self.check_ins += 1;
                     let revision = Revision(self.plan.revision);
                     if revision > check_in.revision {
                         self.links.send(id(GATEWAY), self.plan.message());
@@ -209,7 +214,8 @@ impl Host {
                     if let Some(sealed) = check_in.request.and_then(|request| keepers.answer(request)) {
                         self.links.send(id(GATEWAY), Message::Permits(sealed));
                     }
-                    let receipt = Receipt { revision, is_assigned: true, is_depot: true };
+                    let receipt =
+                        Receipt { revision, is_assigned: true, is_depot: true, is_strained: self.is_strained };
                     self.links.send(id(GATEWAY), Message::Receipt(receipt));
                 }
                 Event::Message(_, Message::Reply(_)) => self.replies += 1,

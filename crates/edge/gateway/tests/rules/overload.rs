@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use poletop_plan::Revision;
+use poletop_protocol::message::Message;
 use poletop_protocol::timing::{LEASE, OVERLOADED, TICK};
 
 use crate::host::{Plan, leased};
@@ -34,4 +36,23 @@ fn a_gateway_that_is_behind_wants_only_the_newest_plan_and_the_one_that_its_leas
     assert_eq!(wanted_while_behind(&mut rig), [1, 4].into());
     fall_behind(&mut rig, LEASE);
     assert_eq!(wanted_while_behind(&mut rig), [4].into());
+}
+
+#[test]
+fn a_gateway_that_is_waiting_checks_in_seldom_if_either_end_is_behind() {
+    let check_ins = |is_behind, is_host_behind| {
+        let mut rig = Rig::new(Plan::new(1, [leased("limit", 1.5)]));
+        rig.hosts[0].is_strained = is_host_behind;
+        // No host has this revision, so the gateway goes on asking for it.
+        rig.say(1, Message::Reminder(Revision(9)));
+        let before = rig.hosts[0].check_ins;
+        if is_behind {
+            fall_behind(&mut rig, LEASE * 2)
+        } else {
+            rig.wait(LEASE * 2)
+        }
+        rig.hosts[0].check_ins - before
+    };
+    let [usual, behind, host_behind] = [check_ins(false, false), check_ins(true, false), check_ins(false, true)];
+    assert!(usual >= 5 && behind <= 3 && host_behind <= 2, "{usual}, {behind} and {host_behind}");
 }

@@ -1,0 +1,18 @@
+# C17: leases lapsed outside an area that was cut off, and a cold start on a busy core missed promise 1
+
+**How it showed.** Under a grid-wide total, cutting one area off lapsed 25,009 inverters elsewhere. And 100 controllers with their 1,000 gateways, started on one core that other work shared, were not all under control 20 s after the start.
+
+**Found by** a review.
+
+**Cause.** An answer that had given one child up was only a little fresher if another child was as silent, so it was not hurried down.
+In the cold start, most messages are check-ins: each waiting gateway asks four or five controllers twice a second or more, and those compete with the keepers that it is waiting for.
+
+**Fix.** [Such an answer is always hurried](../cheap-hedging.md). A gateway checks in each 2.5 s while it is strained, or with a controller whose receipt says that it is.
+
+**Cost.** After an overload, an assignment or a permit may come 2.5 s later. A receipt has one more flag.
+
+**Test.** `whichever_area_is_cut_off_no_inverter_of_another_fails_safe`. No inverter elsewhere failed safe in 64 further cuts of a tree of four hops, or in 25 of one of six.
+`a_gateway_that_is_waiting_checks_in_seldom_if_either_end_is_behind`.
+
+**Open.** The cold start still misses promise 1 while the core stays busy, though no controller dies. Only real processes show it, since simulated boards share no processor.
+What is left to try is that a waiting gateway asks one controller at a time, and that check-ins which get no answer back off on links that are not slow.
