@@ -8,7 +8,7 @@
 child's standby that was a little fresher, so it had no answer for the first host.
 
 **Fix.** [Cheaper hedging](../cheap-hedging.md) gave every neighbour three round trips, and gave a better host its turn. That left 2 draws in 80 of the second scenario. Now a gateway
-never trades a fuller answer for a thinner one until the fuller is stale, even from the same host. Controllers keep their rule, so that waits do not add up.
+never trades a fuller answer for a thinner one until the fuller is stale, even from the same host, and even if the fuller came from a standby that it never asked. Controllers keep their rule, so that waits do not add up.
 
 **Cost.** A dead gateway's absence takes effect about 350 ms later, and up to 800 ms on harsh links. That is still within 2 s of its last reading.
 

@@ -147,3 +147,13 @@ fn a_gateway_keeps_a_whole_answer_until_it_is_stale_though_its_host_has_given_an
         }
     }
 }
+
+#[test]
+fn a_gateway_keeps_the_whole_answer_of_a_standby_that_it_never_asked_just_as_long() {
+    let mut rig = Rig { edge: Edge::new(CHANNEL, Facing::Site, [0, 1].map(NodeId)), ..listening() };
+    rig.edge.set_ages(rig.out.now, LEASE / 2, answer_life(NEW));
+    rig.say(1, Some((NEW, 0, 0)));
+    rig.run(answer_life(NEW) - ms(1));
+    assert_eq!(rig.say(0, Some((NEW, 0, 1))), 1);
+    rig.run_until(ms(2), |rig| rig.believed() == 0);
+}
