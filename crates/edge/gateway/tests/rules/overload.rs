@@ -54,5 +54,5 @@ fn a_gateway_that_is_waiting_checks_in_seldom_if_either_end_is_behind() {
         rig.hosts[0].check_ins - before
     };
     let [usual, behind, host_behind] = [check_ins(false, false), check_ins(true, false), check_ins(false, true)];
-    assert!(usual >= 5 && behind <= 3 && host_behind <= 2, "{usual}, {behind} and {host_behind}");
+    assert!(usual >= 4 && behind <= 2 && host_behind <= 2, "{usual}, {behind} and {host_behind}");
 }

@@ -212,3 +212,11 @@ fn a_slow_host_is_passed_over_only_for_one_that_is_known_to_be_quick_and_until_i
         assert_eq!((wanted(&rig.run(LEASE * 2)), rig.believed()), (Vec::from_iter(0..=believed), believed));
     }
 }
+
+#[test]
+fn an_edge_that_passes_over_two_hosts_at_once_still_waits_for_a_reply() {
+    let mut rig = Rig::settled();
+    rig.out.speeds = [Speed::Slow, Speed::Slow, Speed::Quick, Speed::Unknown];
+    rig.turn();
+    assert!(rig.edge.hedge.reach == 2 && rig.edge.next_timer(rig.out.now) > rig.out.now);
+}
