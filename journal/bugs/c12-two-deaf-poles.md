@@ -6,8 +6,8 @@
 
 **Cause.** Each site's gateways woke a standby. But each standby talked only to the other site's first host, which replied, so the two never met.
 
-**Fix.** A standby whose answer lacks gateways sends its frame to every host of its parent once a second, without waking any. A host that is awake, and sees that the frame covers more
-than the one that it believes, extends its reach to the sender.
+**Fix.** A standby whose answer lacks gateways sends its frame to every host of its parent once a second, without waking any. A controller that hears a fuller frame from beyond its reach extends its
+reach to the sender. At first only parents did so. The other children then asked nobody for their whole answers, and one lost packet was a moment's fail-safe.
 
 **Cost.** Up to three more packets a second from such a standby. The two can take a second to meet, so the second fault may still cause a moment's fail-safe.
 
