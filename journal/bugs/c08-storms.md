@@ -21,9 +21,9 @@ After the deploys, five things grew when the gateways were late, where the calm 
 **Fix.** A node measures the queue. Four late replies in a row from gateways stretch its timeouts, and sixteen slow round trips strain it. Between a site and its gateways a timeout
 allows for the slowest recent round trip. An edge is thrifty if any host within its reach is strained. A strained node asks no standby while replies still come. A strained gateway
 wants only the newest plan and the one that its leases rest on, and checks in each 2.5 s, as any gateway does with a host whose receipt says that it is strained. Calls to a gateway that may lack the plan back off, and a gateway that does not want a
-host gets nothing twice from it. The plant reads its sockets in turn for 2 ms at a time, and tells its gateways of the backlog.
+host gets nothing twice from it. Routine check-ins are spread over 5 s. The plant reads its sockets in turn for 2 ms at a time, and tells its gateways of the backlog.
 
-Timeouts of three times the mean on *every* link failed: a pole that was cut off, on links that hold packets back, then took up to 1.17 s to be replaced.
+Sending gateways no second copies while a queue is seen failed: it doubled the fail-safe on harsh links. Timeouts of three times the mean on *every* link failed: a pole that was cut off, on links that hold packets back, then took up to 1.17 s to be replaced.
 
 **Cost.** Failover from a gateway is slower on a link that has lately queued: a timeout can be four times the mean round trip, where it was 1.5. A strained node takes
 700 ms, and twice the delay that it has seen, to give a dead host up. A gateway may learn of an assignment or a permit 2.5 s later after an overload. A receipt has one more flag.
