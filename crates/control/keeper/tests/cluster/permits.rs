@@ -167,14 +167,26 @@ fn a_gateway_that_is_revoked_holds_nothing_and_is_granted_nothing() {
     assert!(cluster.may_write(NEW));
 }
 
+fn state(id: &str) -> SavedState {
+    let device = DeviceName { table: "inverter".into(), id: id.into() };
+    SavedState { device, name: "latch".into(), columns: vec![("x".into(), Number::ONE)] }
+}
+
+#[test]
+#[should_panic(expected = "it has the rows of an earlier move")]
+fn known_issue_a_device_whose_gateway_was_revoked_begins_from_its_starts() {
+    let (mut cluster, _) = moved();
+    let let_go = LetGo { number: cluster.permit(OLD).number, states: vec![state("f1i1")], signature: OLD.into() };
+    cluster.ask(OLD, PermitRequest { let_go: Some(let_go), ..at_a_start() });
+    assert!(cluster.may_write(NEW));
+    cluster.save(Change::Revoke { controller: NEW.into() });
+    cluster.save(move_to(GATEWAYS[2]));
+    assert_eq!(cluster.permit(GATEWAYS[2]).states, [], "it has the rows of an earlier move");
+}
+
 #[test]
 fn kept_states_go_from_the_holder_to_the_next_gateway() {
     let (mut cluster, _) = moved();
-    let state = |id: &str| SavedState {
-        device: DeviceName { table: "inverter".into(), id: id.into() },
-        name: "latch".into(),
-        columns: vec![("x".into(), Number::ONE)],
-    };
     // It has no say in the states of a device that it does not hold.
     let states = vec![state("f1i1"), state("f1i3")];
     let number = cluster.permit(OLD).number;
