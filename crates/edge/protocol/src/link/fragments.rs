@@ -247,12 +247,13 @@ impl Partial {
         }
     }
 
-    /// The window grows while all of it comes as soon as one reply would, and shrinks at any loss or queue.
+    /// The window doubles while nearly all of it comes as soon as one reply would. A stray loss says nothing of a full
+    /// link, but a queue does, and so do many losses.
     fn ask(&mut self, now: Instant, timeout: Duration) -> Lacking {
         let Window { size, opened, awaited, .. } = self.window;
         let size = match self.is_urgent {
             true => MOST_WINDOW,
-            false if awaited == 0 && now - opened <= timeout => (size + LEAST_WINDOW).min(MOST_WINDOW),
+            false if awaited <= size / 8 && self.heard - opened <= timeout => (size * 2).min(MOST_WINDOW),
             false => (size / 2).max(LEAST_WINDOW),
         };
         let lacking = (0..).zip(&self.pieces).filter(|(_, piece)| piece.is_none());

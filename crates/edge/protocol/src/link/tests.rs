@@ -312,6 +312,21 @@ fn only_the_lost_pieces_of_a_long_message_are_sent_again_and_a_few_at_a_time() {
 }
 
 #[test]
+fn a_few_stray_losses_do_not_slow_a_long_message_much() {
+    let rounds = |seed| {
+        let ((mut a, mut b), mut random) = (connected(), fastrand::Rng::with_seed(seed));
+        say(&mut a, long_message(130 * PIECE));
+        let mut rounds = 0;
+        while heard(&mut b).1.is_empty() {
+            rounds += usize::from(lossy_step(&mut a, &mut b, 0.03, &mut random) > 0);
+        }
+        rounds
+    };
+    let all: usize = (0..20).map(rounds).sum();
+    assert!(all <= 20 * 8, "{all} round trips for 20");
+}
+
+#[test]
 fn a_long_report_takes_no_more_round_trips_than_a_short_one() {
     let (mut a, mut b) = connected();
     a.send(B, Message::Reply(long_message(40 * PIECE)));
