@@ -3,6 +3,12 @@
 One file for each key decision: the problem, what was tried, the numbers, and the wrong guesses. An entry describes the code as it was
 that day, and [docs/](../docs) says what is true now.
 
+# The last round
+
+- [Each bug: how it showed, its cause, its fix and what that cost](bugs/README.md)
+- [The promises, as an outsider listed them](promises-listed.md), and [their check before and after the fixes](outside-check.md)
+- [Changes to tests, reviewed](test-changes-last-round.md)
+
 # The second round
 
 ## The gateway, and failover

@@ -1,0 +1,168 @@
+# Bugs
+
+One file for each. A letter and a number name a row of the list that was made of commit `88f3375`. [The README](../../README.md#known-issues) says what a user would see
+of those that are open. Where a first case is named as a script, it is the finder's own, and the project has the test that is named beside it.
+
+## The tests
+
+- [T1: `history_and_alarms_come_through_failures` failed more often than it passed](t01-flaky-history-test.md)
+- [T2: fault tests had been loosened after they failed](t02-loosened-fault-tests.md)
+- [T3: on harsh links, `convergence` asked only that a device be right at two moments](t03-harsh-links-were-let-off.md) **Partly open.**
+- [T4: `duplicate` let off every `hold` output](t04-hold-outputs-let-off.md)
+- [T5: the fault search avoided what was known to fail](t05-the-search-avoided-faults.md)
+- [T6: a void run exited with 0, and states were judged only at the end](t06-void-runs-passed.md)
+- [T7: the simulator's tests had perfect links to devices](t07-perfect-links-to-devices.md) **Partly open.**
+- [T8: planted bugs no longer applied, and two seeds failed by the rig's own fault](t08-planted-bugs.md) **Partly open.**
+- [T9: the README claimed more than was so](t09-claims.md)
+
+## At the equipment
+
+- [E1: a `hold` output was driven for ever](e01-hold-driven-for-ever.md)
+- [E2: a moved device had two writers](e02-moved-device-has-two-writers.md)
+- [E3: the versions of a moved device started again](e03-moved-device-versions.md)
+- [E4: one lost disk repeated versions](e04-lost-disk-repeats-versions.md)
+- [E5: a host said that it had saved a boot record before it had](e05-receipt-before-the-sync.md)
+- [E6: a gateway and its area lost their disks, and it looked like a first start](e06-area-loses-its-disks.md)
+- [E7: an output that was dropped and restored took an old revision](e07-restored-output-takes-an-old-revision.md)
+- [E8: a `hold` output was actuated again after a failover or an outage](e08-hold-actuated-again.md)
+- [E9: a device whose measurement failed was never written its fail-safe](e09-bad-reading-blocks-the-failsafe.md)
+- [E10: a gateway that restarted with no host never wrote the fail-safe](e10-restart-with-no-host.md) **Partly open.**
+- [E11: on SIGTERM a gateway exited before it had written the fail-safe](e11-sigterm-before-the-failsafe.md)
+- [E12: a late Modbus RTU answer was taken for the next](e12-late-serial-answer.md)
+- [E13: a full disk froze a `kept` state, which was still reported as good](e13-full-disk-freezes-a-kept-state.md)
+- [E14: a second, equal `hold` command was never sent](e14-hold-command-never-sent.md)
+- [E15: a device that refused a value kept the one before for ever](e15-refused-value.md)
+- [E16: equipment that was taken out of the file kept its setpoint](e16-removed-equipment.md)
+- [E17: silent units on a line held up a healthy one's fail-safe](e17-silent-neighbours.md)
+- [E18: the reversion timer did not follow the lease](e18-reversion-timer.md) **Partly open.**
+- [E19: an inverter that answered before it was ready was never written again](e19-rating-read-once.md)
+- [E20: a deploy that changed a timer wrote the fail-safe to its whole scope](e20-deploy-that-changes-a-timer.md)
+- [E21: after an outage, `for 8 s` was true 0.3 s into a new spell](e21-timer-counts-an-outage.md)
+- [E22: a gateway whose disk was read-only exited at every start](e22-read-only-disk.md)
+- [E23: an old disk brought back the program from before a deploy](e23-old-program-is-back.md)
+
+## Saving
+
+- [S1: retired keepers' new boards founded a second cluster](s01-retired-keepers-found-a-second-cluster.md)
+- [S2: a delete was saved, and the row stayed](s02-delete-is-saved-and-the-row-stays.md)
+- [S3: a deleted row was back after a rollback](s03-deleted-row-is-back.md)
+- [S4: a change that was refused took effect](s04-refused-change-takes-effect.md)
+- [S5: a timed fact never ended after one failed compile](s05-fact-never-ends.md)
+- [S6: a keeper with no archive was shown as sound](s06-following-with-no-archive.md)
+- [S7: a revoked substation answered "saved"](s07-revoked-substation-answers-saved.md)
+- [S8: revoking a keeper that still had its seat ended saves for good](s08-revoking-a-seated-keeper.md)
+- [S9: while a seat changed hands, one lost answer ended saves for good](s09-leaving-keeper-stalls-saves.md)
+- [S10: facts were saved that no keeper could compile after a restart](s10-saved-facts-that-no-keeper-can-compile.md)
+- [S11: keepers that restarted across one dead link never saved again](s11-keepers-across-a-dead-link.md)
+- [S12: a founder that could not win held saves up for 20 s](s12-doomed-founder.md)
+- [S13: `init`, run again, spoiled operators' profiles](s13-init-spoils-profiles.md)
+- [S14: `init`, run again, deleted a `voltage_for` that was set by hand](s14-init-drops-voltage-for.md)
+- [S15: an archive that was damaged while its keeper ran](s15-archive-damaged-while-running.md)
+- [S16: a lost revocation of a retired board could not be repeated](s16-lost-revocation.md)
+
+## Control stops, or does not come back
+
+- [C1: a slew of one clock stopped control for a thousand times as long](c01-slewed-clock.md)
+- [C2: a controller with a new address was never found](c02-moved-controller.md)
+- [C3: a bus that was given to another area was never served](c03-bus-moved-to-another-area.md)
+- [C4: a large assignment never reached its gateway](c04-large-assignment-never-arrives.md)
+- [C5: after 250 revocations, the next stranded gateways on lossy links](c05-many-revocations-strand-gateways.md)
+- [C6: after 25 to 49 days apart, a session was dead for good](c06-a-month-apart.md)
+- [C7: a datagram that was held for 49.7 days looked fresh](c07-held-datagram.md)
+- [C8: a storm kept itself going after its cause had ended](c08-storms.md)
+- [C9: a busy controller went silent, and its watchdog killed it](c09-busy-controller.md)
+- [C10: a standby that a late packet woke caused fail-safes, with no fault](c10-waking-standby.md)
+- [C11: a standby that was dropped and restored never served again](c11-restored-standby.md)
+- [C12: two poles that lost their gateways defeated failover](c12-two-deaf-poles.md)
+- [C13: a tree of six hops failed safe with no fault](c13-six-hops.md)
+- [C14: on harsh links to gateways, a still grid was in fail-safe 2% of the time](c14-harsh-links-to-gateways.md)
+- [C15: deploys on harsh links set off a storm, and a wrong value stood after the deadline](c15-deploys-on-harsh-links.md)
+- [C16: seeds of the search missed promise 1](c16-seeds-that-converge-late.md) **Partly open.**
+- [C17: leases lapsed outside an area that was cut off, and a cold start on a busy core missed promise 1](c17-cut-area-and-cold-start.md) **Partly open.**
+- [C18: on harsh links, pauses of 50 ms made leases lapse 1% of the time](c18-short-pauses.md)
+
+## Bad input, and stolen keys
+
+- [B1: nested division hung every host and keeper](b01-nested-division.md)
+- [B2: one request of 32 MiB ended each keeper's controller](b02-one-request-kills-a-controller.md)
+- [B3: one gateway's key could use up its area's controllers](b03-one-key-uses-up-a-controller.md)
+- [B4: a thief's assignment or slice outlived its revocation](b04-thiefs-work-outlives-its-revocation.md)
+- [B5: a thief's slice could stop a controller at every start](b05-stored-slice-stops-every-start.md) **Partly open.**
+- [B6: a revoked administrator, with a pole's key, could cut a gateway off for good](b06-revoked-administrator-cuts-a-gateway-off.md)
+- [B7: an operator held off their own revocation](b07-operator-holds-off-own-revocation.md)
+- [B8: the historian forgot who was revoked when it restarted](b08-historian-forgets-who-is-revoked.md)
+- [B9: a gateway could falsify any customer's history](b09-gateway-falsifies-any-history.md)
+- [B10: one message took 136 MB](b10-one-message-takes-136-megabytes.md)
+- [B11: forged answers to a call took a whole core](b11-forged-replies.md)
+- [B12: a viewer who asked `why` caused fail-safes](b12-asking-why-causes-failsafes.md)
+- [B13: a recursion with values was said to fit, and swamped its board](b13-recursion-with-values.md)
+- [B14: a grid-wide rank deployed, and then nothing answered `sites`, `watch` or `why`](b14-rank-blinds-every-view.md)
+- [B15: many input names aborted a gateway](b15-many-input-names.md)
+- [B16: `eval` took all memory, and `check` overflowed its stack](b16-eval-and-check-without-limits.md)
+- [B16: `sim` spun for ever on a time with seven decimal places](b16-sim-hangs-on-seven-places.md)
+- [B17: two plans could have one name](b17-two-plans-with-one-name.md)
+- [B18: a replaced keeper went on serving, even to an operator revoked later](b18-replaced-keeper-serves-a-revoked-operator.md)
+- [B19: gateways that were named after their poles stopped control](b19-gateways-named-after-poles.md)
+- [B20: `import` took a wrong base voltage, and left things out with no warning](b20-import-base-voltage.md)
+
+## The control room
+
+- [R1: SCADA confirmed an "off" that it did not save](r01-scada-confirms-an-unsaved-off.md)
+- [R2: the historian, SCADA and the console stayed with a keeper that was cut off](r02-clients-stay-with-a-cut-off-keeper.md)
+- [R3: a voltage alarm cleared when its sensor died](r03-alarm-clears-when-its-sensor-dies.md)
+- [R4: Modbus commands were carried out long after their master gave up](r04-late-modbus-commands.md)
+- [R5: `watch` showed a doubtful row as sound](r05-watch-shows-a-doubtful-row-as-sound.md)
+- [R6: SCADA showed an unknown feeder as off and valid](r06-unknown-feeder-is-off-and-valid.md)
+- [R7: `why --at` blamed a healthy sensor, and answered for a time when the gateway was dead](r07-past-why-blames-a-healthy-sensor.md)
+- [R8: a dropped output was recorded as a fail-safe for ever](r08-dropped-output-recorded-as-failsafe.md)
+- [R9: `report` hid customers with no record](r09-report-hides-customers.md)
+
+## Found while those were being fixed
+
+- [One absent successor kept every other seat from moving](n-absent-successor-blocks-every-seat.md)
+- [No alarm for a voltage or a power that the program did not declare](n-alarms-need-declared-inputs.md)
+- [An area whose depots were down got no change](n-area-without-its-depot.md)
+- [`poletop-edge node --check` passed a file that it could not run](n-check-passes-a-keepers-file.md)
+- [A controller whose clock stood still in a pause served stale setpoints](n-clock-that-stands-still.md) **Partly open.**
+- [A damaged file of the history stopped reports, or falsified them](n-damaged-history-files.md)
+- [One dead gateway held a deploy up for 10 s](n-dead-gateway-holds-up-a-deploy.md)
+- [One dead link denied an area its permits](n-dead-link-denies-permits.md)
+- [The SCADA tests failed now and then on a busy machine](n-flaky-iec-104-master.md)
+- [Three more faults that the fixes of R2, B9 and R9 brought](n-followers-and-unseen-moves.md)
+- [A register map dated a frozen value as fresh](n-frozen-value-dated-as-fresh.md)
+- [A gateway that a deploy left with no duty was never told](n-gateway-left-with-no-duty.md)
+- [`init` seemed to take a role away](n-init-seems-to-demote.md)
+- [`init`, run again on a grid with no addresses, pointed everything at loopback](n-init-without-addresses.md)
+- [An input of the equipment hid a state of the same name](n-input-hides-a-state.md)
+- [A `kept` state started afresh when its device moved](n-kept-state-of-a-moved-device.md) **Partly open.**
+- [A large assignment came too late over a poor link](n-large-assignment-comes-late.md)
+- [A large gateway on a slow link was shown as silent](n-large-gateway-shown-in-failsafe.md)
+- [Model 704: a refused reversion point blocked the fail-safe, and `VarSet` had no bound](n-model-704-refusals.md)
+- [A new area was never served once the first keepers had been replaced](n-new-area-after-the-first-keepers.md)
+- [One bad folder stopped every gateway of a process](n-one-bad-gateway-folder.md)
+- [One slow controller sent its whole scope to fail-safe](n-one-slow-controller.md)
+- [A reading that was out of its range was shown as sound](n-out-of-range-reading-shown-as-sound.md)
+- [An output that a deploy declared `hold` got its old fail-safe](n-output-made-hold.md)
+- [An output that moved to another table needed no `--leave`](n-output-on-another-table.md)
+- [`status` and `sites` stated a fail-safe that they only presumed](n-presumed-counted-as-failsafe.md)
+- [A preview missed an effect that came through a state](n-preview-through-a-state.md)
+- [Two builds that could not understand each other had the same protocol number](n-protocol-not-raised.md)
+- [Three faults that the fixes of R2, R3 and R6 brought](n-regressions-in-the-control-room.md)
+- [Reports lost energy and fail-safe time, and counted meters as customers](n-report-of-meters-and-columns.md)
+- [A gateway that was down during a deploy never wrote the fail-safe to what that took from it](n-restarted-holder-writes-no-failsafe.md)
+- [Restored keepers used a lost revision again, and missed the loss](n-restored-keepers-miss-the-loss.md)
+- [A site seemed lost for a moment when its controller came back](n-returning-host-seems-lost.md)
+- [Revoking a name that no gateway has passed in silence](n-revoking-a-row-behind-another-gateway.md)
+- [Revoking an area's last controller passed in silence](n-revoking-the-last-host.md)
+- [The revocation of an area's only depot never reached the area](n-revoking-the-only-depot.md)
+- [A rollback returned to a revoked gateway unasked](n-rollback-to-a-revoked-gateway.md)
+- [`watch` took an inverter's reading for that of a bus with the same id](n-same-id-in-two-tables.md)
+- [A saved change exited as refused](n-saved-exits-as-refused.md)
+- [A waiting row with a number in its key could not be deleted](n-shelved-row-cannot-be-deleted.md)
+- [A slow inverter with two moving outputs was never switched on](n-slow-inverter-never-switched-on.md)
+- [A Modbus master that scanned less than once a minute got only invalid values](n-slow-modbus-master.md)
+- [A state that has just jumped waits for calm neighbours](n-state-waits-for-calm-neighbours.md) **Partly open.**
+- [A timer can miss dips that last one reading](n-timer-misses-dips.md) **Partly open.**
+- [A total could cross its limit with no gateway saying so](n-total-crosses-unseen.md)
+- [A `counters` file that could not be written stopped every start](n-unwritable-counters-file.md)
+- [An upgrade left the grid in fail-safe](n-upgrade-keeps-old-plans.md)
