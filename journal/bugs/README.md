@@ -131,12 +131,14 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Three more faults that the fixes of R2, B9 and R9 brought](n-followers-and-unseen-moves.md)
 - [A register map dated a frozen value as fresh](n-frozen-value-dated-as-fresh.md)
 - [A gateway that a deploy left with no duty was never told](n-gateway-left-with-no-duty.md)
+- [An idle gateway that is given a bus of another area waits up to 15 s for its hosts](n-idle-gateway-waits-for-its-hosts.md) **Partly open.**
 - [`init` seemed to take a role away](n-init-seems-to-demote.md)
 - [`init`, run again on a grid with no addresses, pointed everything at loopback](n-init-without-addresses.md)
 - [An input of the equipment hid a state of the same name](n-input-hides-a-state.md)
 - [A `kept` state started afresh when its device moved](n-kept-state-of-a-moved-device.md) **Partly open.**
 - [A large assignment came too late over a poor link](n-large-assignment-comes-late.md)
 - [A large gateway on a slow link was shown as silent](n-large-gateway-shown-in-failsafe.md)
+- [With gateways over 400 ms there and back, a dead pole causes fail-safes](n-long-links-defeat-failover.md) **Partly open.**
 - [Model 704: a refused reversion point blocked the fail-safe, and `VarSet` had no bound](n-model-704-refusals.md)
 - [A new area was never served once the first keepers had been replaced](n-new-area-after-the-first-keepers.md)
 - [One bad folder stopped every gateway of a process](n-one-bad-gateway-folder.md)

@@ -12,4 +12,4 @@ safe meanwhile.
 **Cost.** A long message still takes more round trips than when it was sent all at once: about seven for 130 pieces at that loss, where the
 first fix took thirteen.
 
-**Test.** `a_few_stray_losses_do_not_slow_a_long_message_much`. RESULT
+**Test.** `a_few_stray_losses_do_not_slow_a_long_message_much`. The first case passes, with each fact in force within 2.7 to 4.3 s.

@@ -60,3 +60,14 @@ fn a_bus_that_is_given_to_a_controller_of_another_area_is_served_there() {
     let outcome = remodel(stage, 2.0, moved).play();
     assert_eq!(outcome.writers("f1i1").last(), Some(&"p7"));
 }
+
+/// The gateway of f1b5 loses its bus to another, and gets it back under a controller of another area.
+#[test]
+#[should_panic(expected = "convergence at ")]
+fn known_issue_an_idle_gateway_that_is_given_a_bus_of_another_area_finds_its_hosts_in_time() {
+    let stage = Stage::village("probe", 14.0);
+    let with_column = edited(&edited(&stage.0.grid, "bus", "\n", ",\n"), "bus", "kvar,\n", "kvar,gateway\n");
+    let away = edited(&with_column, "bus", "f1b5,f1,p2,8,2,", "f1b5,f1,p2,8,2,spare");
+    let back = edited(&with_column, "bus", "f1b5,f1,p2,", "f1b5,f1,p7,");
+    remodel(remodel(stage, 1.0, away), 11.0, back).play();
+}
