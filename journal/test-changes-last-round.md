@@ -23,6 +23,8 @@ before the lasting one, a timer of 2 s ended at 8.005 s, and the limit is 8. Tha
 not what the rule asks for. The failure is not hidden, though. The old case, with its limit, runs over twelve seeds as
 `known_issue_a_timer_that_has_just_been_reset_ends_within_a_second_of_its_time`. It should become a plain test again when the timer is mended.
 
+*After this review the easier case was taken out again. The other two cases are as they were, and the failing one is unchanged and expected to fail.*
+
 ## Weaker than before, for a reason
 
 | change | was the old test wrong? | is the new one as strict? |

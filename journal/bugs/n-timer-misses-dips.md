@@ -7,11 +7,14 @@
 **Cause.** A timer is reset only by a command that arrives. Each frame replaces the one before, so the frame with the dip can be
 lost, or be replaced while it waits for its budget.
 
-**Fix.** A gateway can tell from the counts of news that it has missed some, though not whose. A timer that has been reset twice within 3 s is
+**Fix.** A gateway can tell from the counts of news that it has missed some, though not whose. A timer that has been reset twice within 3 s, the second time by a dip of under 0.6 s, is
 *flapping* for the next 3 s, and then takes missed news for a dip (`gateway/src/flapping.rs`). The first dips of an oscillation seldom need
 that, since the budgets for news still pay for sending them twice. A timer that has ended is reset only by a command.
 
 **Cost.** A timer that has just flapped may end up to 3 s late, if other readings of its scope are making news. No format changes.
+
+**What the first fix broke.** Any two dips counted, so spells and dips of a second each made `for 2 s` end after 4 s. The outside check found that (P45, in
+2 cases of 11). Such dips are too long to be missed, and no longer count: `dips_that_are_too_long_to_miss_do_not_make_a_timer_late`.
 
 **Open.** A dip that is lost while the timer is not flapping still goes unseen, as when a link is cut for half a second around a lone dip.
 Starting again on all missed news was built and measured. It ended the false cuts too, but with two other buses oscillating, `for 3 s` came true

@@ -3,30 +3,41 @@
 //! Each frame replaces the one before, so the answer with a short dip may never come. That is likeliest while values
 //! oscillate, since the budgets for news are then spent. A gateway can tell that it has missed news, but not whose, and
 //! a timer that started again each time would never end beside a busy neighbour. So it does that only while it is
-//! *flapping*, which only dips that were seen can bring about or prolong.
+//! *flapping*, which only short dips that were seen can bring about or prolong.
 
 use std::time::Duration;
 
+use poletop_protocol::timing::TICK;
+
 use crate::Instant;
 
-/// A timer is flapping for this long after it has seen a dip that came within this long of the one before.
+/// A timer is flapping for this long after it has seen a short dip that came within this long of the one before.
 const MEMORY: Duration = Duration::from_secs(3);
+/// A longer dip is in several frames, which are not all replaced. So it is no sign that others are being missed.
+const SHORT: Duration = TICK.saturating_mul(3);
 
 /// What a timer remembers of its dips.
 pub struct Flapping {
     /// Seen or assumed.
     last_dip: Instant,
+    /// When the present dip began, if it came soon after the one before.
+    repeated_dip: Option<Instant>,
     until: Instant,
 }
 
 impl Flapping {
-    pub const NEVER: Flapping = Flapping { last_dip: Instant::LONG_AGO, until: Instant::LONG_AGO };
+    pub const NEVER: Flapping = Flapping { last_dip: Instant::LONG_AGO, repeated_dip: None, until: Instant::LONG_AGO };
 
     pub fn see_dip(&mut self, now: Instant) {
-        if now - self.last_dip < MEMORY {
-            self.until = now + MEMORY;
-        }
+        self.repeated_dip = (now - self.last_dip < MEMORY).then_some(now);
         self.last_dip = now;
+    }
+
+    /// An answer says that what it times holds.
+    pub fn see_spell(&mut self, now: Instant) {
+        if let Some(began) = self.repeated_dip.take().filter(|&began| now - began < SHORT) {
+            self.until = began + MEMORY;
+        }
     }
 
     /// Takes news that was missed for a dip, if the timer is flapping. Says whether it has.

@@ -110,7 +110,6 @@ fn assert_a_timer_of_2_s_ends_by(latest: f64, short_spells: &[f64], seed: Option
 #[test]
 fn a_timer_ends_though_other_buses_oscillate() {
     assert_a_timer_of_2_s_ends_by(8.0, &[], None);
-    assert_a_timer_of_2_s_ends_by(8.0, &[3.0], None);
     assert_a_timer_of_2_s_ends_by(11.0, &[4.0, 3.0, 2.0, 1.0], None);
 }
 

@@ -304,6 +304,22 @@ fn a_timer_starts_again_once_nobody_has_watched_it_for_a_while() {
 }
 
 #[test]
+fn dips_that_are_too_long_to_miss_do_not_make_a_timer_late() {
+    let mut rig = Rig::new(declaring_as(StateKind::Timer, 1, "s", "y", 1_000.0));
+    let mut news = 1_000..;
+    for _ in 0..3 {
+        command(&mut rig, 0, Answer { news: news.next(), ..rate(1.0).into() });
+        for _ in 0..10 {
+            command(&mut rig, 0, Answer { news: news.next(), ..[Command::Next(numbers(&[2.0, 0.0]))].into() });
+        }
+    }
+    for _ in 0..10 {
+        command(&mut rig, 0, Answer { news: news.nth(1), ..rate(1.0).into() });
+    }
+    assert!(x(&rig) > 2.5, "it has counted only to {}", x(&rig));
+}
+
+#[test]
 fn a_timer_takes_missed_news_for_a_dip_only_while_it_is_flapping() {
     let (timer, plain) = (StateKind::Timer, StateKind::Plain);
     for (kind, dips, calm_s, skips, restarts) in [
