@@ -131,6 +131,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Three more faults that the fixes of R2, B9 and R9 brought](n-followers-and-unseen-moves.md)
 - [A register map dated a frozen value as fresh](n-frozen-value-dated-as-fresh.md)
 - [A gateway that a deploy left with no duty was never told](n-gateway-left-with-no-duty.md)
+- [A revision that is half delivered when every keeper dies sends part of a feeder to fail-safe](n-half-delivered-revision.md) **Open.**
 - [An idle gateway that is given a bus of another area waits up to 15 s for its hosts](n-idle-gateway-waits-for-its-hosts.md) **Partly open.**
 - [`init` seemed to take a role away](n-init-seems-to-demote.md)
 - [`init`, run again on a grid with no addresses, pointed everything at loopback](n-init-without-addresses.md)
