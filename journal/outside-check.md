@@ -21,14 +21,15 @@ faults. They were played before the fixes and after them, on other seeds. No run
 
 All that broke before was explained by known bugs: E2, E3, E5, E6, E8, E10, E23, C2 and C18.
 
-P45 is that a timer ends in time. [The first fix for missed dips](bugs/n-timer-misses-dips.md) broke it. That fix was then narrowed, which is the one
-change to the code since the table, and its author played three of the four runs again:
+P45 is that a timer ends in time. [The first fix for missed dips](bugs/n-timer-misses-dips.md) broke it. That fix was then narrowed twice, which is all
+that has changed in the code since the table. Its author played these runs again after each change:
 
-| schedule | seed | broken |
-| --- | --- | --- |
-| keepers | 502 | P18, once: [a half-delivered revision](bugs/n-half-delivered-revision.md), which is open. P45 was kept. |
-| grid | 506 | none |
-| basic | 508 | P45, twice, which is open |
+| schedule | seed | after the first | after the second |
+| --- | --- | --- | --- |
+| keepers | 502 | P18, once: [a half-delivered revision](bugs/n-half-delivered-revision.md), which is open | not played |
+| grid | 506 | none | none |
+| basic | 508 | P45, twice | none |
+| crashes | 509 | not played | none |
 
 ## What it does not see
 

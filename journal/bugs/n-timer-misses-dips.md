@@ -15,9 +15,10 @@ that, since the budgets for news still pay for sending them twice. A timer that 
 
 **What the first fix broke.** Any two dips counted, so spells and dips of a second each made `for 2 s` end after 4 s. The outside check found that (P45, in
 2 cases of 11). Such dips are too long to be missed, and no longer count: `dips_that_are_too_long_to_miss_do_not_make_a_timer_late`.
-Three of the four runs that had shown it were played again. Two then kept P45. In the third, 4 of 240 long spells ended over a second late, where over 40 of
-235 had, and two of those still broke P45. Both came after two dips of a second, while revisions were being saved. The simulator did not show that in
-64 tries with such dips, saves and deploys, so it has no test. A guess: an answer from before the dip, under another plan, makes the dip look short.
+One run still broke P45 twice, after two dips of a second while revisions were being saved, where the code from before the fix kept it. An answer from
+older readings than the dip's could make the dip seem short, and now cannot: `an_answer_from_before_a_dip_does_not_make_the_dip_seem_short`. That run
+then kept P45. But that this was its cause is not proved, and 2 of its 253 long spells still took about 4 s, where over 40 of 235 had at first. The
+simulator did not show that in 64 tries with such dips, saves and deploys, so it has no test. No tester has tried to break these two mends.
 
 **Open.** A dip that is lost while the timer is not flapping still goes unseen, as when a link is cut for half a second around a lone dip.
 Starting again on all missed news was built and measured. It ended the false cuts too, but with two other buses oscillating, `for 3 s` came true

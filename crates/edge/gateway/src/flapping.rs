@@ -20,23 +20,30 @@ const SHORT: Duration = TICK.saturating_mul(3);
 pub struct Flapping {
     /// Seen or assumed.
     last_dip: Instant,
-    /// When the present dip began, if it came soon after the one before.
-    repeated_dip: Option<Instant>,
+    /// The present dip, if it came soon after the one before.
+    repeated_dip: Option<Dip>,
     until: Instant,
+}
+
+struct Dip {
+    began: Instant,
+    /// When the oldest reading behind the answer that told of it was taken.
+    oldest: Instant,
 }
 
 impl Flapping {
     pub const NEVER: Flapping = Flapping { last_dip: Instant::LONG_AGO, repeated_dip: None, until: Instant::LONG_AGO };
 
-    pub fn see_dip(&mut self, now: Instant) {
-        self.repeated_dip = (now - self.last_dip < MEMORY).then_some(now);
+    pub fn see_dip(&mut self, oldest: Instant, now: Instant) {
+        self.repeated_dip = (now - self.last_dip < MEMORY).then_some(Dip { began: now, oldest });
         self.last_dip = now;
     }
 
-    /// An answer says that what it times holds.
-    pub fn see_spell(&mut self, now: Instant) {
-        if let Some(began) = self.repeated_dip.take().filter(|&began| now - began < SHORT) {
-            self.until = began + MEMORY;
+    /// An answer says that what it times holds. One from older readings than the dip's, as a new plan's first can be,
+    /// tells of the spell before.
+    pub fn see_spell(&mut self, oldest: Instant, now: Instant) {
+        if let Some(dip) = self.repeated_dip.take_if(|dip| oldest >= dip.oldest).filter(|dip| now - dip.began < SHORT) {
+            self.until = dip.began + MEMORY;
         }
     }
 

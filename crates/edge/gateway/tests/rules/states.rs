@@ -320,6 +320,25 @@ fn dips_that_are_too_long_to_miss_do_not_make_a_timer_late() {
 }
 
 #[test]
+fn an_answer_from_before_a_dip_does_not_make_the_dip_seem_short() {
+    let mut rig = Rig::new(declaring_as(StateKind::Timer, 1, "s", "y", 1_000.0));
+    let mut news = 1_000..;
+    let reset = || Answer::from([Command::Next(numbers(&[2.0, 0.0]))]);
+    for _ in 0..3 {
+        command(&mut rig, 0, Answer { news: news.next(), ..rate(1.0).into() });
+        command(&mut rig, 0, Answer { news: news.next(), ..reset() });
+        command(&mut rig, 0, Answer { news: news.next(), age: ms(150), ..rate(1.0).into() });
+        for _ in 0..8 {
+            command(&mut rig, 0, Answer { news: news.next(), ..reset() });
+        }
+    }
+    for _ in 0..10 {
+        command(&mut rig, 0, Answer { news: news.nth(1), ..rate(1.0).into() });
+    }
+    assert!(x(&rig) > 2.5, "it has counted only to {}", x(&rig));
+}
+
+#[test]
 fn a_timer_takes_missed_news_for_a_dip_only_while_it_is_flapping() {
     let (timer, plain) = (StateKind::Timer, StateKind::Plain);
     for (kind, dips, calm_s, skips, restarts) in [
