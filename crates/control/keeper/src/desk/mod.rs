@@ -2,8 +2,10 @@
 //!
 //! A change waits in `requests`, is compiled in `judging` against the last that the leader logged, and is answered once
 //! `proposals` has seen it committed and confirmed. `publishing` hands out the slices. One job runs at a time,
-//! apart from that of a shadow program (`shadows`). `permits` answers gateways.
+//! apart from that of a shadow program (`shadows`). `deadlines` holds back changes that must not be late, and `permits`
+//! answers gateways.
 
+mod deadlines;
 mod directory;
 mod judging;
 mod lifetimes;
@@ -20,6 +22,7 @@ use std::time::Duration;
 use poletop_controller::Instant;
 use poletop_plan::Revision;
 
+use self::deadlines::Held;
 use self::lifetimes::Lifetimes;
 use self::permits::Permits;
 use self::proposals::Proposals;
@@ -45,6 +48,7 @@ pub struct Desk {
     reads: Reads,
     job: Option<(Purpose, Instant)>,
     compiled: Option<Compiled>,
+    held: Option<Held>,
     shadow: Option<ShadowJob>,
     proposals: Proposals,
     lifetimes: Lifetimes,
@@ -77,6 +81,7 @@ impl Desk {
             reads,
             job,
             compiled,
+            held: None,
             shadow,
             proposals,
             lifetimes,
@@ -132,11 +137,11 @@ impl Keeper {
             self.finish_job(compiled);
             return true;
         }
-        if self.drop_late_request() {
+        if self.release_held() || self.drop_late_request() {
             return true;
         }
         self.retry_when_due();
-        let is_idle = self.desk.job.is_none() && self.desk.proposals.has_room();
+        let is_idle = self.desk.job.is_none() && self.desk.held.is_none() && self.desk.proposals.has_room();
         self.begin_read()
             || self.confirm()
             || self.begin_shadow()
@@ -160,6 +165,8 @@ impl Keeper {
         {
             self.desk.requests.put_back(batch);
         }
+        let held = self.desk.held.take();
+        self.desk.requests.put_back(held.map(|held| held.batch).unwrap_or_default());
         let shadow = self.desk.shadow.as_mut().and_then(|shadow| shadow.asked.take());
         self.desk.requests.put_back(Vec::from_iter(shadow));
         self.turn_requests_away();
@@ -201,9 +208,7 @@ impl Keeper {
         }
         match purpose {
             Purpose::Plan(revision) => self.finish_plan(revision, result),
-            // The others were judged on top of the late one, so they must be judged again.
-            Purpose::Judge(batch) if batch.iter().any(|it| self.is_late(it)) => self.desk.requests.put_back(batch),
-            Purpose::Judge(batch) => self.finish_judging(batch, result),
+            Purpose::Judge(batch) => self.log_or_hold(batch, result),
             Purpose::End(facts) => self.finish_ending(facts, result),
             Purpose::Replan => self.finish_replanning(result),
             Purpose::Moot => {}

@@ -6,15 +6,15 @@ use std::collections::{BTreeMap, VecDeque};
 
 use poletop_controller::Instant;
 
-use crate::{Action, Answer, Keeper, Request, Ticket, Unavailable};
+use crate::{Action, Answer, Keeper, Request, Ticket};
 
 pub type Asked = (Ticket, Request);
 
 #[derive(Default)]
 pub struct Requests {
-    waiting: VecDeque<Asked>,
+    pub waiting: VecDeque<Asked>,
     /// Of the unanswered requests that must not be logged after some time.
-    deadlines: BTreeMap<Ticket, Instant>,
+    pub deadlines: BTreeMap<Ticket, Instant>,
     /// The operators whose requests have been taken, the most recent last.
     served: Vec<String>,
 }
@@ -52,26 +52,6 @@ impl Keeper {
             Some(answer) => self.answer(ticket, answer),
             None => self.desk.requests.waiting.push_back((ticket, request)),
         }
-    }
-
-    /// As [`Keeper::submit`], for a change that is better lost than late. Unless it is in the log by then, it never will be.
-    pub fn submit_by(&mut self, deadline: Instant, ticket: Ticket, request: Request) {
-        self.desk.requests.deadlines.insert(ticket, deadline);
-        self.submit(ticket, request);
-    }
-
-    /// A copy of one that was logged in time is not late.
-    pub(super) fn is_late(&self, (ticket, request): &Asked) -> bool {
-        self.desk.requests.deadlines.get(ticket).is_some_and(|&by| by <= self.now) && !self.is_logged(&request.id)
-    }
-
-    /// Sends away one request whose time has run out, and says if there was any.
-    pub(super) fn drop_late_request(&mut self) -> bool {
-        let late = self.desk.requests.waiting.iter().position(|asked| self.is_late(asked));
-        let Some((ticket, _)) = late.and_then(|at| self.desk.requests.waiting.remove(at)) else { return false };
-        let reason = format!("its time ran out while it waited at {}", self.name);
-        self.answer(ticket, Answer::Unavailable(Unavailable { reason, leader: Some(self.name.clone()) }));
-        true
     }
 
     fn settled(&self, request: &Request) -> Option<Answer> {

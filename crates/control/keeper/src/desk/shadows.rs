@@ -50,7 +50,7 @@ impl Keeper {
         if let Ok(product) = &mut result {
             product.keepers.clone_from(&self.ahead().content.keepers);
         }
-        self.finish_judging(vec![(ticket, request)], result);
+        self.log_or_hold(vec![(ticket, request)], result);
         true
     }
 }
