@@ -16,7 +16,7 @@ const MAX_PEERS: usize = 64;
 impl Keeper {
     pub(crate) fn send(&mut self, to: NodeId, body: Body) {
         let relays = self.relays_for(to, &body);
-        let (hears_you, has_archive) = (self.hears(to), self.has_archive());
+        let (hears_you, has_archive) = (self.hears(to), self.outside.is_none() && self.has_archive());
         let mut envelope = Envelope { route: Route::Direct, hears_you, has_archive, seen: self.seen, body };
         self.post(to, &envelope);
         envelope.route = Route::For(to);

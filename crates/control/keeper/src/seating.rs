@@ -115,23 +115,66 @@ impl Keeper {
         if !self.is_in_office() || self.raft.raft.has_pending_conf() {
             return false;
         }
-        let Ledger { seats, content, .. } = self.ledger();
-        let seat = |keeper: &Contact| {
-            let holder = seats.holder_of(keeper.id());
-            let application = self.peers.get(&keeper.id()).and_then(|peer| peer.applicant.as_ref());
-            let applicant = application.filter(|it| it.holder == holder).map(|it| it.applicant);
-            Some(Seat { keeper: keeper.clone(), holder: applicant.or(holder)? })
-        };
-        let voters = fill_seats(&content.keepers, &seats.voters, seat);
+        let seats = &self.ledger().seats;
+        let newcomers = self.ledger().content.keepers.iter().map(Contact::id);
+        let newcomers = newcomers.filter(|&it| seats.holder_of(it).is_none() && self.applicant_of(it).is_some());
+        // One at a time, since each must be judged by those who stay.
+        let (welcome, early): (Vec<_>, Vec<_>) =
+            newcomers.partition(|&it| self.keeps_the_archive(&self.voters_with(Some(it))));
+        let voters = self.voters_with(welcome.first().copied());
+        let is_changing = voters.iter().any(|seat| seats.keeper_of(seat.holder).is_none());
         let step = if !seats.outgoing.is_empty() {
             Step::Unseat
-        } else if voters.iter().any(|seat| seats.keeper_of(seat.holder).is_none()) {
+        } else if is_changing {
             self.peers.values_mut().for_each(|peer| peer.applicant = None);
             Step::Seat(voters)
         } else {
+            // They apply again each time that they are called, for as long as they live.
+            early.into_iter().for_each(|keeper| self.peers.entry(keeper).or_default().applicant = None);
             return false;
         };
         self.propose(&step).is_some()
+    }
+
+    /// The incarnation that has applied for this keeper's seat, as it is held now.
+    fn applicant_of(&self, keeper: NodeId) -> Option<Incarnation> {
+        let application = self.peers.get(&keeper)?.applicant.as_ref()?;
+        (application.holder == self.ledger().seats.holder_of(keeper)).then_some(application.applicant)
+    }
+
+    /// The seats with each keeper's applicant in them. Of the keepers who have no seat yet, only `newcomer` gets one.
+    fn voters_with(&self, newcomer: Option<NodeId>) -> Vec<Seat> {
+        let Ledger { seats, content, .. } = self.ledger();
+        let seat = |keeper: &Contact| {
+            let holder = seats.holder_of(keeper.id());
+            let applicant =
+                self.applicant_of(keeper.id()).filter(|_| holder.is_some() || newcomer == Some(keeper.id()));
+            Some(Seat { keeper: keeper.clone(), holder: applicant.or(holder)? })
+        };
+        fill_seats(&content.keepers, &seats.voters, seat)
+    }
+
+    /// Whether the older records of the history would be safe with these voters. A successor copies them only once it has
+    /// its seat, and only from those who have one. So some keeper that stays must have them. If just one does, a
+    /// predecessor that has them too waits while another is copying.
+    fn keeps_the_archive(&self, voters: &[Seat]) -> bool {
+        let has_archive = |seat: &Seat| match seat.keeper.id() {
+            keeper if keeper == self.me => Some(self.has_archive()),
+            keeper => self.peers.get(&keeper).filter(|_| self.is_active(keeper)).map(|peer| peer.has_archive),
+        };
+        let stays = |old: &&Seat| voters.iter().any(|seat| seat.keeper.name == old.keeper.name);
+        let (staying, leaving): (Vec<_>, Vec<_>) = self.ledger().seats.voters.iter().partition(stays);
+        let count = |seats: &[&Seat], has_it| seats.iter().filter(|seat| has_archive(seat) == Some(has_it)).count();
+        match count(&staying, true) {
+            0 => false,
+            1 => count(&leaving, true) == 0 || count(&staying, false) == 0,
+            _ => true,
+        }
+    }
+
+    /// The other keepers that have a seat. Only they are asked for records of the history.
+    pub fn others_seated(&self) -> Vec<NodeId> {
+        self.ledger().seats.newest().map(|seat| seat.keeper.id()).filter(|&keeper| keeper != self.me).collect()
     }
 }
 

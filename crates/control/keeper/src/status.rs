@@ -61,7 +61,7 @@ pub struct SeatStatus {
     pub name: String,
     /// `None` if it has not been heard lately. Followers hear only the leader.
     pub role: Option<Role>,
-    /// It has been replaced, and keeps its seat until its successor answers.
+    /// It has been replaced, and keeps its seat until its successor answers and the archive is safe without it.
     pub leaving: bool,
 }
 

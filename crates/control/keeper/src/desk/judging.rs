@@ -57,8 +57,9 @@ impl Keeper {
                 Some("an operator cannot revoke themselves: use another administrator's profile".to_owned())
             }
             Change::Revoke { controller } if self.is_leaving(controller) => Some(format!(
-                "{controller} has been replaced, but keeps its seat until its successor answers. Revoke it once `poletop \
-                 status` no longer lists it. If the successor cannot be started, `poletop keeper replace` that too"
+                "{controller} has been replaced, but keeps its seat until its successor answers and others have the \
+                 archive. Revoke it once `poletop status` no longer lists it. \
+                 If the successor cannot be started, `poletop keeper replace` that too"
             )),
             Change::Release { devices } => {
                 let held: BTreeSet<String> = ahead.custody.holds().map(|(device, _)| device.to_string()).collect();

@@ -20,7 +20,7 @@ pub struct Envelope {
     pub route: Route,
     /// Whether its author has lately had anything on the direct link from the keeper that it is for.
     pub hears_you: bool,
-    /// Whether its author lacks no archived record that it could still get.
+    /// Whether its author is a member, and lacks no archived record that it could still get.
     pub has_archive: bool,
     /// The highest revision that the sender knows a controller to have seen.
     pub seen: Revision,

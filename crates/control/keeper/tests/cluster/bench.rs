@@ -48,6 +48,8 @@ pub struct Board {
     pub disk_is_full: bool,
     /// Each write reaches the disk, and is then said to have found no room, as file systems that allocate late do.
     pub syncs_fail: bool,
+    /// It has yet to copy the records that have been trimmed from the history.
+    pub lacks_archive: bool,
     pub calendar_ahead_s: i64,
     pub paused_until: Duration,
     pub published: Revision,
@@ -215,6 +217,7 @@ impl Cluster {
         let board = &mut self.boards[at];
         let Some(keeper) = board.keeper.as_mut().filter(|_| self.now >= board.paused_until) else { return };
         keeper.handle_controller(seen, &board.slice_keepers);
+        keeper.handle_archived(if board.lacks_archive { Revision(1) } else { keeper.history_begins() });
         let wake_at = keeper.advance(now, wall).map(|next| self.now + (next - now));
         let actions: Vec<Action> = std::iter::from_fn(|| keeper.poll_action()).collect();
         if let Some(wake_at) = wake_at.filter(|_| board.wake_at.is_none()) {

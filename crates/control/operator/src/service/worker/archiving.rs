@@ -2,7 +2,7 @@
 
 use std::time::Instant;
 
-use poletop_keeper::{Answer, Change, Record, Role, Status, Unavailable};
+use poletop_keeper::{Answer, Change, Record, Role, Unavailable};
 use poletop_plan::{NodeId, Revision};
 
 use super::{Asked, Worker};
@@ -21,7 +21,7 @@ impl Worker {
         if doubtful.is_empty() || self.keeper.role() != Role::Leader {
             return self.submit(asked);
         }
-        let others = self.other_keepers();
+        let others = self.keeper.others_seated();
         others.iter().for_each(|&to| self.tell(to, &Message::Find(asked.request.id.clone())));
         self.findings.push((Finding::new(Instant::now(), doubtful, &others), asked));
     }
@@ -36,7 +36,7 @@ impl Worker {
     }
 
     pub(super) fn take_archive_message(&mut self, from: NodeId, message: Message) {
-        let others = self.other_keepers();
+        let others = self.keeper.others_seated();
         if !others.contains(&from) {
             return;
         }
@@ -68,7 +68,7 @@ impl Worker {
         let gaps = if self.keeper.is_dormant() { Gaps::new() } else { self.awaited() };
         self.keeper.handle_archived(gaps.first().map_or(begins, |gap| Revision(gap.start)));
         let mut copying = std::mem::take(&mut self.copying);
-        if let Some((to, question)) = copying.ask(now, gaps, || self.other_keepers()) {
+        if let Some((to, question)) = copying.ask(now, gaps, || self.keeper.others_seated()) {
             self.tell(to, &question);
         }
         self.copying = copying;
@@ -99,11 +99,6 @@ impl Worker {
 
     pub(super) fn awaited(&self) -> Gaps {
         self.archive.awaited(self.keeper.history_begins().0)
-    }
-
-    fn other_keepers(&self) -> Vec<NodeId> {
-        let Status { name, keepers, .. } = self.keeper.status();
-        keepers.iter().filter(|seat| seat.name != name).map(|seat| NodeId::of(&seat.name)).collect()
     }
 
     fn tell(&self, to: NodeId, message: &Message) {
