@@ -33,10 +33,13 @@ impl Keepers for Client {
     }
 }
 
-/// Who sent a command, and when it arrived. Its time runs from then, however long it waits its turn.
+/// Who sent a command, and when.
 #[derive(Clone, Copy)]
 pub struct Origin {
     pub master: SocketAddr,
+    /// It came no earlier. Its time runs from then, however long it waits to be read, or for its turn.
+    pub arrived: Instant,
+    /// When it was read. This puts the commands to one point in order.
     pub received: Instant,
 }
 
@@ -70,8 +73,9 @@ impl Commands {
     }
 
     /// Blocks until the outcome is known, or the time for saving is over. For a toggle, on is 1 and off is 0.
-    pub fn execute(&self, points: &Points, id: PointId, value: f32, Origin { master, received }: Origin) -> Verdict {
-        let (point, deadline) = (&points.all[id], received + points.save_within);
+    pub fn execute(&self, points: &Points, id: PointId, value: f32, origin: Origin) -> Verdict {
+        let Origin { master, arrived, received } = origin;
+        let (point, deadline) = (&points.all[id], arrived + points.save_within);
         let Some(change) = change_for(point, value) else {
             tracing::warn!("{master} set `{}` to {value}, which is out of its range", point.name);
             return Verdict::OutOfRange;
@@ -84,7 +88,7 @@ impl Commands {
         }
         last.received = Some(received);
         // Many masters write every output on each scan. Each would be a revision, and a line of the history.
-        if last.saved.as_ref() == Some(&change) && self.is_in_force(&change, received + points.save_within / 2) {
+        if last.saved.as_ref() == Some(&change) && self.is_in_force(&change, arrived + points.save_within / 2) {
             return Verdict::Saved;
         }
         last.saved = None;

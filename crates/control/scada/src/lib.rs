@@ -7,6 +7,7 @@
 mod commands;
 mod iec104;
 mod image;
+mod incoming;
 mod listening;
 mod modbus;
 mod points;

@@ -4,11 +4,12 @@ use std::io;
 use std::net::{SocketAddr, TcpListener, TcpStream};
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 
 use crate::Station;
+use crate::incoming::LOOK_EVERY;
 use crate::points::Port;
 
 /// For each protocol. A control room has a few masters, and their standbys.
@@ -16,20 +17,26 @@ const MOST_CONNECTIONS: usize = 32;
 /// A master that reads nothing for this long is cut off.
 const WRITE_WITHIN: Duration = Duration::from_secs(15);
 
-/// Serves one connection to its end, for the station with this address.
-type Serve = fn(&Station, u16, TcpStream) -> io::Result<()>;
+/// Serves one connection to its end, for the station with this address. The connection did not exist before the given time.
+pub type Serve = fn(&Station, u16, TcpStream, Instant) -> io::Result<()>;
 
 pub fn listen(protocol: &'static str, port: &Port, station: &Arc<Station>, serve: Serve) -> anyhow::Result<SocketAddr> {
-    let listener = TcpListener::bind(port.listen);
+    let (mut emptied, listener) = (Instant::now(), TcpListener::bind(port.listen));
     let listener = listener.with_context(|| format!("cannot listen for {protocol} on {}", port.listen))?;
     let (address, port, station) = (listener.local_addr()?, port.clone(), station.clone());
+    listener.set_nonblocking(true)?;
     thread::spawn(move || {
         let mut open: Vec<JoinHandle<()>> = Vec::new();
         loop {
-            let Ok((stream, master)) = listener.accept() else {
-                // As when the process has no file descriptor left.
-                thread::sleep(Duration::from_millis(100));
-                continue;
+            let began = Instant::now();
+            let (stream, master) = match listener.accept() {
+                Ok(accepted) => accepted,
+                // With any other error, as when the process has no file descriptor left, a connection may be waiting.
+                Err(error) => {
+                    emptied = if error.kind() == io::ErrorKind::WouldBlock { began } else { emptied };
+                    thread::sleep(LOOK_EVERY / 5);
+                    continue;
+                }
             };
             open.retain(|thread| !thread.is_finished());
             if !port.admits(master.ip()) {
@@ -39,9 +46,12 @@ pub fn listen(protocol: &'static str, port: &Port, station: &Arc<Station>, serve
             } else {
                 let (station, number) = (station.clone(), port.station);
                 let work = move || {
-                    let prepared = stream.set_nodelay(true).and(stream.set_write_timeout(Some(WRITE_WITHIN)));
+                    let prepared = stream
+                        .set_nonblocking(false)
+                        .and(stream.set_nodelay(true))
+                        .and(stream.set_write_timeout(Some(WRITE_WITHIN)));
                     if let Err(error) =
-                        prepared.and_then(|()| station.image.while_serving(|| serve(&station, number, stream)))
+                        prepared.and_then(|()| station.image.while_serving(|| serve(&station, number, stream, emptied)))
                     {
                         tracing::warn!("{protocol}: closed the connection of {master}: {error}");
                     }

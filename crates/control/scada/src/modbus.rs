@@ -2,22 +2,21 @@
 //!
 //! The frames are read here, and not by `tokio-modbus`, whose server can be made to panic by one short request.
 
-use std::io::{self, Read, Write};
+use std::io::{self, BufReader, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::sync::mpsc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use crate::Station;
 use crate::commands::{Origin, Verdict};
 use crate::image::Value;
+use crate::incoming::Incoming;
 use crate::listening::violation;
 use crate::points::{Bank, Kind, PointId};
 
 pub const NAME: &str = "Modbus TCP";
 
-/// Modbus has no keep-alive, so this is how a master that has vanished gives up its place.
-const IDLE_FOR_AT_MOST: Duration = Duration::from_secs(120);
 /// Of one master's requests that have not been answered. With more, its connection is closed.
 const MOST_WAITING: usize = 1_024;
 /// The unit id that means "whoever is at this IP address".
@@ -51,11 +50,10 @@ struct Request {
 }
 
 /// Requests are read on a thread of their own, so that one that waits behind a command is known to have waited.
-pub fn serve(station: &Station, unit: u16, stream: TcpStream) -> io::Result<()> {
-    stream.set_read_timeout(Some(IDLE_FOR_AT_MOST))?;
+pub fn serve(station: &Station, unit: u16, stream: TcpStream, opened: Instant) -> io::Result<()> {
     let (requests, waiting) = mpsc::sync_channel(MOST_WAITING);
     thread::scope(|scope| {
-        let reading = thread::Builder::new().spawn_scoped(scope, || read_requests(&stream, requests))?;
+        let reading = thread::Builder::new().spawn_scoped(scope, || read_requests(&stream, opened, requests))?;
         let answered = waiting.into_iter().try_for_each(|request| reply_to(station, unit, &stream, request));
         // This ends the reading too. It fails if the master has gone already.
         stream.shutdown(Shutdown::Both).ok();
@@ -63,8 +61,8 @@ pub fn serve(station: &Station, unit: u16, stream: TcpStream) -> io::Result<()> 
     })
 }
 
-fn read_requests(mut stream: &TcpStream, requests: mpsc::SyncSender<Request>) -> io::Result<()> {
-    let master = stream.peer_addr()?;
+fn read_requests(stream: &TcpStream, opened: Instant, requests: mpsc::SyncSender<Request>) -> io::Result<()> {
+    let (master, mut stream) = (stream.peer_addr()?, BufReader::new(Incoming::new(stream, opened)?));
     loop {
         let mut header = [0; 7];
         match stream.read_exact(&mut header) {
@@ -72,7 +70,8 @@ fn read_requests(mut stream: &TcpStream, requests: mpsc::SyncSender<Request>) ->
             result => result?,
         }
         let [_, _, 0, 0, 0, length @ 2..=254, _] = header else { return Err(violation("not a Modbus TCP header")) };
-        let (origin, mut body) = (Origin { master, received: Instant::now() }, vec![0; usize::from(length) - 1]);
+        let origin = Origin { master, arrived: stream.get_ref().arrived, received: Instant::now() };
+        let mut body = vec![0; usize::from(length) - 1];
         stream.read_exact(&mut body)?;
         requests.try_send(Request { header, body, origin }).map_err(|_| violation("too many requests at once"))?;
     }

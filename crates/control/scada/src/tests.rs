@@ -42,7 +42,7 @@ fn station(outcome: Outcome) -> (Station, Arc<Mutex<Vec<String>>>) {
 }
 
 fn just_now() -> Origin {
-    Origin { master: MASTER, received: Instant::now() }
+    Origin { master: MASTER, arrived: Instant::now(), received: Instant::now() }
 }
 
 fn saved() -> Outcome {

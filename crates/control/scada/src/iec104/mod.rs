@@ -5,61 +5,60 @@
 pub mod link;
 pub mod session;
 
-use std::io::{self, ErrorKind, Read, Write};
+use std::io::{self, Write};
 use std::net::TcpStream;
 use std::sync::mpsc;
 use std::thread;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use self::link::LinkLayer;
 use self::session::{Order, Session};
 use crate::Station;
 use crate::commands::{Origin, Verdict};
+use crate::incoming::Incoming;
 
 pub const NAME: &str = "IEC 104";
 
-/// How often a quiet connection looks for changed values, saved commands and timers that have run out.
-const TICK: Duration = Duration::from_millis(50);
 /// Of one master's commands that wait to be saved. More are refused.
 const MOST_WAITING: usize = 64;
 
-pub fn serve(station: &Station, common_address: u16, stream: TcpStream) -> io::Result<()> {
-    let master = stream.peer_addr()?;
-    let (orders, waiting) = mpsc::sync_channel::<Order>(MOST_WAITING);
+pub fn serve(station: &Station, common_address: u16, stream: TcpStream, opened: Instant) -> io::Result<()> {
+    let (orders, waiting) = mpsc::sync_channel::<(Order, Origin)>(MOST_WAITING);
     let (tell, verdicts) = mpsc::channel();
     thread::scope(|scope| {
         // Saving can take seconds, and the link must be kept up meanwhile.
         scope.spawn(move || {
-            for order in waiting {
-                let verdict = station.execute(order.point, order.value, Origin { master, received: order.received });
+            for (order, origin) in waiting {
+                let verdict = station.execute(order.point, order.value, origin);
                 if tell.send((order, verdict)).is_err() {
                     break;
                 }
             }
         });
-        converse(Session::new(station, common_address), stream, orders, verdicts)
+        converse(Session::new(station, common_address), &stream, opened, orders, verdicts)
     })
 }
 
+/// After each look at the socket it also sees to changed values, saved commands and timers that have run out.
 fn converse(
     mut session: Session,
-    mut stream: TcpStream,
-    orders: mpsc::SyncSender<Order>,
+    mut stream: &TcpStream,
+    opened: Instant,
+    orders: mpsc::SyncSender<(Order, Origin)>,
     verdicts: mpsc::Receiver<(Order, Verdict)>,
 ) -> io::Result<()> {
-    stream.set_read_timeout(Some(TICK))?;
+    let (master, mut incoming) = (stream.peer_addr()?, Incoming::new(stream, opened)?);
     let (mut link, mut buffer) = (LinkLayer::new(Instant::now()), [0; 1024]);
     loop {
-        let bytes = match stream.read(&mut buffer) {
-            Ok(0) => return Ok(()),
-            Ok(length) => &buffer[..length],
-            Err(it) if matches!(it.kind(), ErrorKind::WouldBlock | ErrorKind::TimedOut | ErrorKind::Interrupted) => &[],
-            Err(error) => return Err(error),
+        let bytes = match incoming.look(&mut buffer)? {
+            Some(0) => return Ok(()),
+            length => &buffer[..length.unwrap_or(0)],
         };
         let now = Instant::now();
+        let origin = Origin { master, arrived: incoming.arrived, received: now };
         for message in link.receive(now, bytes)? {
             if let Some(order) = session.handle(now, &message)?
-                && let Err(mpsc::TrySendError::Full(order)) = orders.try_send(order)
+                && let Err(mpsc::TrySendError::Full((order, _))) = orders.try_send((order, origin))
             {
                 session.conclude(&order, Verdict::Refused);
             }

@@ -34,7 +34,6 @@ const FOR_TEST: u8 = 0x80;
 pub struct Order {
     pub point: PointId,
     pub value: f32,
-    pub received: Instant,
     /// The master's own message. Each reply to it is a copy with another cause.
     message: Vec<u8>,
 }
@@ -114,7 +113,7 @@ impl<'s> Session<'s> {
                 self.confirm(message, Cot::ActivationConfirmation);
             }
             (Cot::Activation, Some(value), SelectExecute::Execute) if selected == Some(value) || !settings.select => {
-                return Ok(Some(Order { point, value, received: now, message: message.to_vec() }));
+                return Ok(Some(Order { point, value, message: message.to_vec() }));
             }
             (Cot::Activation, ..) => self.refuse(message, Cot::ActivationConfirmation),
             (Cot::Deactivation, ..) if selected.is_some() => self.confirm(message, Cot::DeactivationConfirmation),

@@ -70,7 +70,8 @@ fn a_repeated_command_is_saved_again_unless_the_row_with_its_key_is_as_it_asks()
 fn a_command_that_has_waited_too_long_or_been_overtaken_is_refused() {
     let (station, changes) = station(saved());
     let sent = |seconds_ago, value| {
-        let origin = Origin { received: Instant::now() - Duration::from_secs(seconds_ago), ..just_now() };
+        let then = Instant::now() - Duration::from_secs(seconds_ago);
+        let origin = Origin { arrived: then, received: then, ..just_now() };
         modbus::answer(&station, origin, &write_ceiling(value))[0]
     };
     assert_eq!([sent(11, 1.01), sent(0, 1.02), sent(3, 1.03)], [0x90, 16, 0x90]);
@@ -86,7 +87,7 @@ fn a_modbus_commands_time_runs_while_it_waits_behind_another_on_its_connection()
     let framed = |value| [&[0, 1, 0, 0, 0, 11, 1][..], &write_ceiling(value)].concat();
     master.write_all(&[framed(1.01), framed(1.02)].concat()).unwrap();
     master.shutdown(std::net::Shutdown::Write).unwrap();
-    modbus::serve(&station, 1, listener.accept().unwrap().0).unwrap();
+    modbus::serve(&station, 1, listener.accept().unwrap().0, Instant::now()).unwrap();
     let mut replies = Vec::new();
     master.read_to_end(&mut replies).unwrap();
     assert!(replies.ends_with(&[0x90, 4]) && !changes.lock().unwrap().concat().contains("1.02"), "{replies:?}");
@@ -103,4 +104,37 @@ fn a_poll_from_before_a_command_is_not_read_back_after_it() {
     };
     assert_eq!(read_back(saved()), Some(1.0));
     assert_eq!(read_back(Outcome::Unknown { id: String::new(), reason: String::new() }), None);
+}
+
+/// The command lies in the socket for longer than its time, as it does while the outstation is paused.
+#[test]
+fn a_commands_time_runs_while_it_lies_unread() {
+    let modbus = [&[0, 1, 0, 0, 0, 11, 1][..], &write_ceiling(1.01)].concat();
+    let iec104 = [&START[..], &[0x68, 18, 0, 0, 0, 0], &set(5001, 1.01, false)].concat();
+    for (serve, bytes) in [(modbus::serve as crate::listening::Serve, modbus), (crate::iec104::serve, iec104)] {
+        let saves = |seconds_ago| {
+            let ((station, changes), listener) = (station(saved()), TcpListener::bind("127.0.0.1:0").unwrap());
+            let mut master = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+            master.write_all(&bytes).and_then(|()| master.shutdown(std::net::Shutdown::Write)).unwrap();
+            serve(&station, 1, listener.accept().unwrap().0, Instant::now() - Duration::from_secs(seconds_ago))
+                .unwrap();
+            changes.lock().unwrap().len()
+        };
+        assert_eq!([0, 11].map(saves), [1, 0]);
+    }
+}
+
+#[test]
+fn bytes_are_dated_from_the_last_look_that_emptied_the_socket() {
+    let (listener, opened) = (TcpListener::bind("127.0.0.1:0").unwrap(), Instant::now());
+    let mut master = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+    let (stream, mut buffer) = (listener.accept().unwrap().0, [0; 2]);
+    let (mut incoming, before) = (crate::incoming::Incoming::new(&stream, opened).unwrap(), Instant::now());
+    assert_eq!(incoming.look(&mut buffer).unwrap(), None);
+    let sent = Instant::now();
+    master.write_all(&[0; 4]).unwrap();
+    for _ in 0..2 {
+        assert_eq!(incoming.read(&mut buffer).unwrap(), 2);
+        assert!((before..=sent).contains(&incoming.arrived));
+    }
 }
