@@ -14,6 +14,8 @@ const MINUTE_MS: i64 = 60_000;
 /// A bus this close to its feeder's limit is worth naming in the sentence.
 const NEAR_PU: f64 = 0.01;
 const ROUNDING_KW: f64 = 0.005;
+/// A limit that moved by more than this share of the rating is not told by its last value alone.
+const NOTABLE_SHARE: f64 = 0.01;
 const ROUNDING_S: f64 = 0.1;
 
 /// `at` is `2027-01-05 14:30`, `14:30` for today, a time with an offset such as `2027-01-05T14:30Z`, or `10m ago`.
@@ -83,29 +85,38 @@ fn unwatched(setpoint: &SetpointRow, measured: &[DeviceRow]) -> Option<String> {
 }
 
 /// What an operator would tell the customer.
-fn sentence(row: &SetpointRow) -> String {
-    let SetpointRow { device, output, value, least, failsafe_s, .. } = row;
+pub fn sentence(row: &SetpointRow) -> String {
+    let SetpointRow { device, output, value, least, most, failsafe_s, .. } = row;
     if let Some(cause) = &row.cause {
         return format!("{device} was in fail-safe for {} s, because {cause}.", (failsafe_s * 10.0).round() / 10.0);
     }
     let Some(rated) = row.rated_kw.filter(|_| output == "limit") else {
-        return format!("The rules had {output} of {device} at {value}.");
+        let was = if least == most { format!("at {value}") } else { format!("between {least} and {most}") };
+        return format!("The rules had {output} of {device} {was}.");
     };
     if *least >= rated - ROUNDING_KW {
         return format!("{device} was free to produce its whole {rated} kW.");
     }
-    let held = match *value < rated - ROUNDING_KW {
+    let is_a_limit = |kw: f64| kw < rated - ROUNDING_KW;
+    let held = match is_a_limit(*value) {
         true => format!("{device} was held to {value:.2} of its {rated} kW"),
         false => format!("{device} was held for a time to as little as {least:.2} of its {rated} kW"),
     };
-    match (&row.peak_bus, row.peak_pu.zip(row.ceiling_pu)) {
-        (Some(bus), Some((pu, ceiling))) if pu > ceiling - NEAR_PU => {
+    // The rule is that of the period's end, so it explains only a limit that was still in force then.
+    let rule = row.rule.as_ref().filter(|_| is_a_limit(*value) && row.rule_value.is_some_and(is_a_limit));
+    let why = match (&row.peak_bus, row.peak_pu.zip(row.ceiling_pu), rule) {
+        (Some(bus), Some((pu, ceiling)), _) if pu > ceiling - NEAR_PU => {
             let how = if pu > ceiling { "over" } else { "close to" };
-            format!("{held}, while bus {bus} reached {pu:.3} pu, {how} its limit of {ceiling}.")
+            format!(", while bus {bus} reached {pu:.3} pu, {how} its limit of {ceiling}")
         }
-        _ => {
-            format!("{held} by {}.", row.rule.as_ref().map_or("the rules".to_owned(), |it| format!("the rule at {it}")))
+        (.., Some(rule)) => format!(" by the rule at {rule}"),
+        (.., None) => " by the rules. Which rule is not known".to_owned(),
+    };
+    match is_a_limit(*value) && most - least > NOTABLE_SHARE * rated {
+        true => {
+            format!("{held}{why}. That is as the period ended: within it the limit was from {least:.2} to {most:.2}.")
         }
+        false => format!("{held}{why}."),
     }
 }
 

@@ -35,9 +35,7 @@ pub fn run(shared: &Shared) {
                     "look",
                     format!("The grid cannot be seen, so no other alarm is up to date: {error:#}"),
                 );
-                ["controller", "gateway", "failsafe", "ignoring", "voltage", "program"]
-                    .iter()
-                    .for_each(|it| findings.cannot_see(&[it]));
+                findings.cannot_see_the_grid();
                 None
             });
         let (now, mut seen) = (now_ms(), lock(&shared.seen));
@@ -88,7 +86,7 @@ fn look(
         if sites.sites.iter().filter(|site| site.home_answers).count() <= 1 {
             bail!("{why}");
         }
-        findings.cannot_see(&["voltage"]);
+        findings.cannot_see_the_grid();
     }
     note_unread(shared, unread, &deployed, &devices);
     findings.of_sites(&deployed, &sites, &status.revoked);

@@ -47,6 +47,12 @@ impl Findings {
         self.cannot_see_since(i64::MAX, key);
     }
 
+    pub fn cannot_see_the_grid(&mut self) {
+        for kind in ["controller", "gateway", "failsafe", "ignoring", "voltage", "program"] {
+            self.cannot_see(&[kind]);
+        }
+    }
+
     fn cannot_see_since(&mut self, since_ms: i64, key: &[&str]) {
         self.unknown.push(Unknown { start: key.iter().map(|&it| Some(it.to_owned())).collect(), since_ms });
     }
@@ -95,6 +101,11 @@ impl Findings {
         };
         if status.leader.is_none() {
             cannot_save("none of them leads. Control goes on.".to_owned());
+            self.cannot_see(&["keeper"]);
+        }
+        // With no leader, the keeper that answers may have an old disk or an empty one, and lack what an alarm is about.
+        if status.leader.is_none() || status.program.is_none() {
+            self.cannot_see_the_grid();
         }
         for keeper in status.keepers.iter().filter(|keeper| keeper.role == Some(Role::DiskFailed)) {
             self.add(

@@ -160,3 +160,24 @@ fn a_gateway_that_gets_a_device_back_is_not_believed_about_the_time_without_it()
     save(&store, Time(NOON), vec![in_failsafe()], (&village(), Some(&then)), &mut Cursors::new()).unwrap();
     assert!(past::why(&store, "f1i0", Time(NOON)).unwrap().is_gap);
 }
+
+#[test]
+fn a_limit_is_not_blamed_on_a_rule_that_won_only_after_it() {
+    // On the last readings the rule of line 7 gives twice the voltage of f1b1. The inverter is rated 6 kW.
+    let summary = |limits: [f64; 3], last_pu: f64| {
+        let [least, most, last] = limits.map(Number::from_f64);
+        let own = minute_of("f1b1", |_, period| {
+            (period.outputs[0].values, period.outputs[0].last.0) = (Spread { least, mean: least, most }, last);
+            period.inputs[0].last = Some([Number::from_f64(last_pu)].into_iter().collect());
+        });
+        let others = ["f1b2", "f1b3", "f1b4"].map(healthy);
+        let mut row = account([[own].into_iter().chain(others).collect()]).setpoints.remove(0);
+        row.peak_bus = None;
+        past::sentence(&row)
+    };
+    assert_eq!(summary([2.0, 2.0, 2.0], 1.0), "f1i0 was held to 2.00 of its 6 kW by the rule at test.rules:7.");
+    for lifted in [summary([0.0, 6.0, 6.0], 3.0), summary([0.0, 0.0, 0.0], 3.0)] {
+        assert!(lifted.ends_with("0.00 of its 6 kW by the rules. Which rule is not known."), "{lifted}");
+    }
+    assert!(summary([0.0, 2.0, 2.0], 1.0).ends_with("within it the limit was from 0.00 to 2.00."));
+}

@@ -137,3 +137,23 @@ fn a_trend_says_how_many_of_the_feeders_inverters_its_sums_cover() {
     let points = past::trend(&store, "f1", Time(NOON), Time(NOON + MINUTE)).unwrap();
     assert_eq!((points[0].output_kw, points[0].recorded, points[0].inverters), (Some(3.0), 1, 76));
 }
+
+#[test]
+fn no_alarm_is_cleared_on_the_word_of_a_keeper_whose_disk_may_be_empty_or_old() {
+    let is_cleared = |leader: Option<&str>, program: serde_json::Value| {
+        let status = serde_json::json!({
+            "name": "s1a", "role": Role::Recovering, "leader": leader, "revision": 0, "program": program,
+            "keepers": [], "revoked": [], "alarms": [],
+        });
+        let (folder, mut findings) = (TempDir::new().unwrap(), Findings::default());
+        let mut book = Book::open(&folder.path().join("log")).unwrap();
+        book.review(0, &found(&["p1"], Priority::High)).unwrap();
+        book.review(9_000, &found(&["p1"], Priority::High)).unwrap();
+        findings.of_keepers(Ok(&serde_json::from_value(status).unwrap()));
+        book.review(10_000, &findings).unwrap();
+        book.alarms()[0].cleared_ms.is_some()
+    };
+    let (none, some) = (serde_json::Value::Null, serde_json::json!({"name": "old.rules", "revision": 1}));
+    assert!(!is_cleared(None, none.clone()) && !is_cleared(None, some.clone()) && !is_cleared(Some("s1a"), none));
+    assert!(is_cleared(Some("s1a"), some));
+}
