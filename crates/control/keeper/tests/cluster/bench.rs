@@ -217,7 +217,7 @@ impl Cluster {
         let board = &mut self.boards[at];
         let Some(keeper) = board.keeper.as_mut().filter(|_| self.now >= board.paused_until) else { return };
         keeper.handle_controller(seen, &board.slice_keepers);
-        keeper.handle_archived(if board.lacks_archive { Revision(1) } else { keeper.history_begins() });
+        keeper.handle_archived(if board.lacks_archive { Revision(0) } else { keeper.history_begins() });
         let wake_at = keeper.advance(now, wall).map(|next| self.now + (next - now));
         let actions: Vec<Action> = std::iter::from_fn(|| keeper.poll_action()).collect();
         if let Some(wake_at) = wake_at.filter(|_| board.wake_at.is_none()) {

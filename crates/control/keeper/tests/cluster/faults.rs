@@ -41,6 +41,12 @@ fn saves_go_on_soon_after_changes_of_seats_revocations_and_failed_syncs_though_a
     search(|seed| run(seed, true).judge(Duration::ZERO));
 }
 
+/// The archive itself is the driver's. Here it is whole or lacking, and is copied in a while from any member that has it.
+#[test]
+fn the_archive_is_kept_too_though_it_is_damaged_and_is_slow_to_copy() {
+    search(|seed| run_with(seed, true, Search::tend_archives).judge(Duration::ZERO));
+}
+
 /// A trial gives how long the first save took once the faults were over. `--nocapture` shows those times.
 fn search(trial: fn(u64) -> Duration) {
     let seeds = std::env::var("KEEPER_SEEDS").unwrap_or("0..120".to_owned());
@@ -67,6 +73,10 @@ fn one_seed_gives_one_run() {
 
 /// In a wide run, seats also change hands often, controllers are revoked, syncs fail, and one link stays dead.
 fn run(seed: u64, is_wide: bool) -> Search {
+    run_with(seed, is_wide, |_, _| {})
+}
+
+fn run_with(seed: u64, is_wide: bool, before_step: fn(&mut Search, usize)) -> Search {
     let links = [Links { echo: 0.05, ..STANDARD }, HARSH, Links { loss: 0.2, jitter_ms: 400, ..STANDARD }];
     let mut cluster = Cluster::running([5, 3, 5, 4][seed as usize % 4], STANDARD, seed);
     cluster.save(deploy_instead("small.rules", SMALL));
@@ -76,7 +86,8 @@ fn run(seed: u64, is_wide: bool) -> Search {
     let dead_link = ends.into_iter().flat_map(|(one, other)| [(one, other), (other, one)]).collect();
     let mut search = Search { cluster, changes, reads, old_disks, damaged: None, dead_link };
     let calm = search.cluster.random.u8(2..16);
-    for _ in 0..STEPS {
+    for step in 0..STEPS {
+        before_step(&mut search, step);
         search.operate();
         let pause = search.cluster.random.choice([5, 30, 100, 500, 2_000]).unwrap();
         search.cluster.run_for(Duration::from_millis(pause));
@@ -153,6 +164,22 @@ impl Search {
         }
     }
 
+    /// An archive is damaged only while every keeper is sound, as the promise has it.
+    fn tend_archives(&mut self, step: usize) {
+        let cluster = &mut self.cluster;
+        if step == 0 {
+            return cluster.boards[cluster.first_keepers..].iter_mut().for_each(|board| board.lacks_archive = true);
+        }
+        let (at, members) = (cluster.random.usize(..NAMES.len()), members(cluster));
+        let is_sound =
+            members.len() == cluster.first_keepers && members.iter().all(|&it| !cluster.boards[it].lacks_archive);
+        match cluster.random.u8(..10) {
+            0 if is_sound => cluster.boards[at].lacks_archive = true,
+            1..=3 => copy_archive(cluster, at),
+            _ => {}
+        }
+    }
+
     fn ask_for(&mut self, change: Change) {
         let Some(leader) = self.cluster.with_role(Role::Leader).pop() else { return };
         let id = format!("<wide {}>", self.changes.len());
@@ -179,6 +206,8 @@ impl Search {
         // With no lull, a seat may still be moving, and the leader's with it.
         cluster.run_for(SOON.saturating_sub(lull));
         cluster.settle(cluster.first_keepers);
+        (0..NAMES.len()).for_each(|at| copy_archive(cluster, at));
+        assert!(members(cluster).iter().all(|&at| !cluster.boards[at].lacks_archive), "the archive is lost");
         assert!(!cluster.alarms.iter().any(|alarm| alarm.contains("LOST")), "{:?}", cluster.alarms);
 
         let history: Vec<_> = cluster.read().history().collect();
@@ -211,6 +240,17 @@ impl Search {
             assert!(read.history().eq(then.cloned()), "a read was undone");
         }
         took
+    }
+}
+
+fn members(cluster: &Cluster) -> Vec<usize> {
+    [Role::Leader, Role::Follower].into_iter().flat_map(|role| cluster.with_role(role)).collect()
+}
+
+fn copy_archive(cluster: &mut Cluster, to: usize) {
+    let members = members(cluster);
+    if members.contains(&to) && members.iter().any(|&from| !cluster.boards[from].lacks_archive) {
+        cluster.boards[to].lacks_archive = false;
     }
 }
 
