@@ -21,8 +21,9 @@ Links beyond harsh (over 200 ms or 10% loss) still count as out of reach, and th
 
 **Test.** `a_failsafe_is_excused_only_by_a_long_burst_of_loss_in_its_scope` and the three tests after it, in `testbed/verify`.
 
+The stricter judge also found [values that lacked a living gateway](n-value-without-a-living-gateway.md).
+
 **Open.** The stricter judge shows that promise 1 is still missed on harsh links, mostly when both hops are harsh. A device that has converged fails safe for
-a moment after less loss than the excuse asks for (`known_issue_t03_only_a_long_burst_of_loss_ends_a_lease_on_harsh_links`). A program with optional inputs
-computes a value without a gateway that it has given up (`known_issue_t03_no_value_is_computed_without_a_living_gateway_on_harsh_links`). A program of several
+a moment after less loss than the excuse asks for (`known_issue_t03_only_a_long_burst_of_loss_ends_a_lease_on_harsh_links`). A program of several
 passes can be in fail-safe for seconds, since its readings are old by the time that they have gone round. More tries and more slack were added, and
 cut the rate. What is left to try is to give a gateway up later when the lease has time left, and to send each frame by two hosts.

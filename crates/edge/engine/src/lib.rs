@@ -18,7 +18,7 @@ mod search;
 mod soundness;
 
 pub use bands::{Allowances, Bands};
-pub use command::{is_unread, is_within};
+pub use command::{is_optional, is_unread, is_within};
 pub use derive::{bind, known_column};
 pub use evaluator::Evaluator;
 pub use merge::Merger;

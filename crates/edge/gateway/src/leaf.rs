@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::{Assignment, Band, Command, Contact, Duty, Input, NodeId, OutputKind, Revision, Rows};
+use poletop_plan::{
+    Assignment, Band, Command, Contact, Duty, Input, NodeId, Output, OutputKind, Revision, Rows, StateKind,
+};
 use poletop_protocol::edge::{Edge, Facing, Heard, Post, Stance};
 use poletop_protocol::leaf::{decode_commands, encode_readings, split_readings};
 use poletop_protocol::link::{Expected, Sender};
@@ -21,6 +23,7 @@ use crate::devices::Devices;
 use crate::outputs::{Grant, Port};
 use crate::outside::Outside;
 use crate::sensors::SensorId;
+use crate::whole::Whole;
 use crate::{Instant, Trace};
 
 /// How long a new plan that covers fewer gateways than the old is waited for. Some of them may be dead, and a deploy is
@@ -57,6 +60,7 @@ pub struct Leaf {
     served: Option<Remote>,
     /// The count of news in the last answer that was handed to them.
     news: u32,
+    whole: Whole,
     offer: Offer,
 }
 
@@ -90,6 +94,7 @@ impl Leaf {
             fewest_missing: (u32::MAX, out.now),
             served: None,
             news: 0,
+            whole: Whole::awaited(out.now),
             offer: Offer::default(),
         }
     }
@@ -178,6 +183,7 @@ impl Leaf {
             _ => 1,
         });
         let Some(commands) = decode_commands(&frame.rows, widths) else { return out.counters.malformed += 1 };
+        self.whole.hear(frame, &commands);
         let expires = frame.oldest + LEASE;
         out.counters.late_answers += u64::from(expires <= out.now);
         let grant = Grant {
@@ -197,6 +203,12 @@ impl Leaf {
 
         let mut obeyed = Vec::new();
         for (place, ((output, &port), command)) in self.duty.outputs.iter().zip(&self.ports).zip(commands).enumerate() {
+            let is_doubted = self.whole.doubts(frame, place, &command, out.now);
+            if is_doubted && resets_a_timer(output, &command) && devices.outputs.port(port).takes(grant.revision) {
+                // The dip may be real, and a timer must not count through one.
+                devices.states.obey(output, &command, frame.oldest_behind(place).min(out.now), expires, out);
+            }
+            let command = if is_doubted { Command::Failsafe } else { command };
             if devices.states.obey_if_dropped((output, self.as_of), &command, frame.oldest, out.now) {
                 continue;
             }
@@ -303,6 +315,7 @@ impl Leaf {
             younger_ms: SmallVec::new(),
             missing: 0,
             unread: Unread::default(),
+            is_frail: false,
             news,
             timing_ms: 0,
             stirs,
@@ -314,6 +327,10 @@ impl Leaf {
         let expires = Some((now + TICK + REPEAT).min(oldest + READING_LIFE));
         self.offer = Offer { frame: Some(frame), taken: Some(taken), expires, ..self.offer };
     }
+}
+
+fn resets_a_timer(output: &Output, command: &Command) -> bool {
+    matches!((&output.kind, command), (OutputKind::State(state), Command::Next(_)) if state.kind == StateKind::Timer)
 }
 
 /// Counts, by lane, each reading that has come, gone or left its bands since the last frame. Says if there is any news.

@@ -25,6 +25,8 @@ pub struct Frame {
     pub missing: u32,
     /// How many optional readings it lacks. A gateway leaves this to its site, which knows what is optional.
     pub unread: Unread,
+    /// Whether any optional readings come over links so poor that a living gateway may be given up.
+    pub is_frail: bool,
     /// The sum of the gateways' counts of news. Of two hosts' frames, the one with more has seen more.
     pub news: u32,
     /// Going up, the round trips from the sender to its farthest gateway. Going down, the sender's
@@ -39,6 +41,14 @@ pub struct Frame {
 }
 
 impl Frame {
+    /// Counted as missing by an answer that was made without the parent, so that any other answer beats it.
+    pub const ORPHANED: u32 = 1 << 27;
+
+    /// Whether anything in it may have been computed without a gateway. Nothing is computed without a parent.
+    pub fn lacks_a_gateway(&self) -> bool {
+        !self.missing.is_multiple_of(Frame::ORPHANED)
+    }
+
     /// For [`Frame::timing_ms`].
     pub fn timing(time: Duration) -> u16 {
         time.as_millis().try_into().unwrap_or(u16::MAX)

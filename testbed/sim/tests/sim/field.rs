@@ -113,10 +113,14 @@ fn known_issue_a_controller_whose_clock_has_stood_still_serves_nothing_stale_to_
 }
 
 /// The words of each miss of promise 1, in some still minutes with no fault and harsh links on both hops.
-fn misses_on_harsh_links(mut stage: Stage) -> impl Iterator<Item = String> {
-    (stage.0.links, stage.0.device_links) = (Conditions::HARSH, Conditions::HARSH);
+fn misses_on_harsh_links(stage: Stage) -> impl Iterator<Item = String> {
+    misses(stage, Conditions::HARSH, 40)
+}
+
+fn misses(mut stage: Stage, links: Conditions, draws: u64) -> impl Iterator<Item = String> {
+    (stage.0.links, stage.0.device_links) = (links, links);
     stage.0.add(seconds(0.0), Happening::Plant(PlantEvent::Freeze { lasting: None }));
-    stage.draws(40).flat_map(|Stage(scenario)| {
+    stage.draws(draws).flat_map(|Stage(scenario)| {
         let verdict = poletop_verify::verify(&poletop_sim::simulate(&scenario, Default::default()).unwrap());
         verdict.examples.into_iter().map(|violation| violation.what)
     })
@@ -128,11 +132,32 @@ fn known_issue_t03_only_a_long_burst_of_loss_ends_a_lease_on_harsh_links() {
     assert_eq!(misses_on_harsh_links(Stage::village("probe", 60.0)).find(|it| it.contains("(failsafe) until")), None);
 }
 
-/// The program can do without some readings, and so goes on without those of a gateway that it has given up.
-#[test]
-#[should_panic(expected = "(rule) until")]
-fn known_issue_t03_no_value_is_computed_without_a_living_gateway_on_harsh_links() {
-    let mut stage = Stage::village("backstop", 60.0);
+/// The program can do without some readings, and each inverter's limit depends on all of them.
+fn backstop(length: f64) -> Stage {
+    let mut stage = Stage::village("backstop", length);
     stage.0.grid.sheets.extend(poletop_language::Grid::parse([("cap".into(), "kw\n600\n".into())]).unwrap().sheets);
-    assert_eq!(misses_on_harsh_links(stage).find(|it| it.contains("(rule) until")), None);
+    stage
+}
+
+#[test]
+fn no_value_is_computed_without_a_living_gateway_on_harsh_links() {
+    assert_eq!(misses_on_harsh_links(backstop(60.0)).find(|it| it.contains("(rule) until")), None);
+}
+
+#[test]
+fn no_value_is_computed_without_a_living_gateway_on_quick_links_that_lose_runs_of_packets() {
+    let links = Conditions { loss: 0.1, burst: 3.0, ..Conditions::STANDARD };
+    assert_eq!(misses(backstop(60.0), links, 6).find(|it| it.contains("(rule) until")), None);
+}
+
+#[test]
+fn a_dead_gateway_is_done_without_at_once_on_standard_links_and_in_seconds_on_harsh_ones() {
+    for (links, within) in [(Conditions::STANDARD, 0.0), (Conditions::HARSH, 8.0)] {
+        let mut stage = with_fault(backstop(16.0), 6.0, KILL, 20.0);
+        stage.0.device_links = links;
+        let outcome = crate::outcome::Outcome::with_nothing_to_converge(&stage.0, Default::default());
+        let computed = |write: &&poletop_record::Write| write.source == Source::Rule;
+        let late = Vec::from_iter(outcome.writes("limit", "f1i9").filter(|it| outcome.seconds(it.at) > 6.0 + within));
+        assert!(late.iter().any(computed) && (within > 0.0 || late.iter().all(computed)), "{late:?}");
+    }
 }

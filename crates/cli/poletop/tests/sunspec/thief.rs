@@ -93,6 +93,7 @@ impl Lies {
             younger_ms: Default::default(),
             missing: 0,
             unread: Default::default(),
+            is_frail: false,
             news: u32::MAX,
             timing_ms: 1_600,
             stirs: note.frame.as_ref().map(|(_, theirs)| theirs.stirs.clone()).unwrap_or_default(),

@@ -15,9 +15,6 @@ use super::Running;
 use super::view::View;
 use crate::outside::Outside;
 
-/// Counted as missing by an answer that was made without the parent, so that any other answer beats it.
-const ORPHANED: u32 = 1 << 27;
-
 /// By lane, from the root's to our own.
 type Views = SmallVec<[Arc<View>; 4]>;
 
@@ -38,6 +35,7 @@ struct Basis {
     oldest: Instant,
     missing: u32,
     unread: Unread,
+    is_frail: bool,
     news: u32,
 }
 
@@ -119,20 +117,20 @@ impl Running {
         let (id, parent) = (out.links.next_number(), self.answered.parent.as_ref());
         let (mut oldest, mut missing, mut news) = match parent {
             Some(Heard { frame, .. }) => (frame.oldest, frame.missing, frame.news),
-            None => (out.now, if self.parent.is_some() { ORPHANED } else { 0 }, 0),
+            None => (out.now, if self.parent.is_some() { Frame::ORPHANED } else { 0 }, 0),
         };
-        let mut unread = Unread::default();
+        let (mut unread, mut is_frail) = (Unread::default(), parent.is_some_and(|parent| parent.frame.is_frail));
         parent.iter().for_each(|parent| unread.add_lanes(&parent.frame.unread, 0..self.part.depth));
         if self.has_own_lane() || parent.is_none() {
             let own = &views[usize::from(self.part.depth)];
             unread.add_lanes(&own.unread, [self.part.depth]);
             (missing, news) = (missing.saturating_add(own.missing), news.wrapping_add(own.news));
-            oldest = oldest.min(own.oldest);
+            (oldest, is_frail) = (oldest.min(own.oldest), is_frail || own.is_frail);
         }
         // The parent's age covers these too, but our own knowledge does not rest on its word.
         let lanes_up = self.part.circuit.to_parent.iter().map(|field| usize::from(field.lane));
         oldest = lanes_up.map(|lane| views[lane].oldest).fold(oldest, Instant::min);
-        Basis { id, views, parent: parent.map(Heard::remote), oldest, missing, unread, news }
+        Basis { id, views, parent: parent.map(Heard::remote), oldest, missing, unread, is_frail, news }
     }
 
     /// The answer for one child or gateway. It is `None` for a child's host whose frames are not the ones in the cut,
@@ -148,7 +146,7 @@ impl Running {
             stirs.resize(lane, Stir::default());
             stirs.push(chosen.frame.stirs.get(lane).copied().unwrap_or_default());
         }
-        let Basis { id, oldest, missing, news, .. } = *basis;
+        let Basis { id, oldest, missing, is_frail, news, .. } = *basis;
         let timing_ms = Frame::timing(self.patience(out).0);
         let younger_ms = self.younger_ms(place, basis).unwrap_or_default();
         let rows = (out.now < below.dismissed).then(|| self.circuit.rows_down(place))?;
@@ -158,6 +156,7 @@ impl Running {
             younger_ms,
             missing,
             unread: basis.unread.clone(),
+            is_frail,
             news,
             timing_ms,
             stirs,

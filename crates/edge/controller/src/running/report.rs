@@ -48,6 +48,7 @@ impl Running {
             younger_ms: SmallVec::new(),
             missing: view.missing,
             unread,
+            is_frail: view.is_frail,
             news: view.news,
             timing_ms: Frame::timing(view.depth),
             stirs,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use poletop_engine::is_unread;
 use poletop_plan::{NodeId, Part, Rows};
 use poletop_protocol::edge::Heard;
-use poletop_protocol::timing::FRESHER;
+use poletop_protocol::timing::{FRESHER, LONG_WAY};
 use poletop_protocol::{Instant, Remote, Unread};
 
 use super::circuit::readings;
@@ -21,6 +21,8 @@ pub struct View {
     /// How many gateways they do not cover.
     pub missing: u32,
     pub unread: Unread,
+    /// See [`Frame::is_frail`](poletop_protocol::Frame::is_frail).
+    pub is_frail: bool,
     /// The sum of their counts of news.
     pub news: u32,
     /// The sum of the round trips from here to the farthest gateway.
@@ -30,7 +32,8 @@ pub struct View {
 impl View {
     pub fn new(frames: Vec<Option<Heard>>, part: &Part, below: &[Below], out: &Outside) -> View {
         let unread = count_unread(&frames, part, below);
-        let mut view = View { frames: Vec::new(), oldest: out.now, missing: 0, unread, news: 0, depth: Duration::ZERO };
+        let (missing, is_frail, news, depth) = Default::default();
+        let mut view = View { frames: Vec::new(), oldest: out.now, missing, unread, is_frail, news, depth };
         for (heard, below) in frames.iter().zip(below) {
             let Some(Heard { frame, host, .. }) = heard else {
                 view.missing += below.gateways;
@@ -38,9 +41,12 @@ impl View {
             };
             view.oldest = view.oldest.min(frame.oldest);
             view.missing += frame.missing.min(below.gateways);
+            view.is_frail |= frame.is_frail;
             view.news = view.news.wrapping_add(frame.news);
             view.depth = view.depth.max(frame.depth() + out.links.round_trip(*host));
         }
+        let is_poor = view.depth >= LONG_WAY || out.links.is_lossy();
+        view.is_frail |= is_poor && below.iter().any(|below| below.is_optional);
         View { frames, ..view }
     }
 

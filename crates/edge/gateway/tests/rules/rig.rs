@@ -38,6 +38,7 @@ pub struct Answer {
     pub age: Duration,
     pub missing: u32,
     pub unread: u32,
+    pub is_frail: bool,
     /// By default there is more than in any answer before, so that it is believed.
     pub news: Option<u32>,
 }
@@ -191,7 +192,7 @@ impl Rig {
     }
 
     pub fn answer(&mut self, host: usize, answer: impl Into<Answer>) {
-        let (Answer { revision, commands, age, missing, unread: count, news }, stub) =
+        let (Answer { revision, commands, age, missing, unread: count, is_frail, news }, stub) =
             (answer.into(), &mut self.hosts[host]);
         self.counter += 1;
         let (number, news) = (stub.links.next_number(), news.unwrap_or(self.counter));
@@ -204,6 +205,7 @@ impl Rig {
             younger_ms: Default::default(),
             missing,
             unread,
+            is_frail,
             news,
             timing_ms: 1_700,
             stirs,

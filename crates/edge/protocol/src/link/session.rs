@@ -32,6 +32,8 @@ pub struct Session {
     /// The highest counter received, and a bit for it and each of the 127 before.
     highest: u32,
     seen: u128,
+    /// The highest counter at the last [tally](Session::tally), and at the one before.
+    tallied: [u32; 2],
 }
 
 pub enum Refusal {
@@ -41,7 +43,7 @@ pub enum Refusal {
 
 impl Session {
     pub fn new(ours: Index, theirs: Index, boot: u64, opened: Instant, cipher: Box<dyn Cipher>) -> Session {
-        Session { ours, theirs, boot, opened, cipher, sent: 0, highest: 0, seen: 1 }
+        Session { ours, theirs, boot, opened, cipher, sent: 0, highest: 0, seen: 1, tallied: [0; 2] }
     }
 
     /// Whether it is time for new keys. There are as many counters again, and as much time again, to use meanwhile.
@@ -60,6 +62,14 @@ impl Session {
         datagram.extend(self.theirs.into_iter().chain(self.sent.to_le_bytes()));
         self.cipher.encrypt(self.sent, plain, &mut datagram);
         Some(datagram)
+    }
+
+    /// Says of each datagram whether it came, for those that were sent before the last tally and have not been told of.
+    /// Any that was only held back has come by now.
+    pub fn tally(&mut self) -> impl Iterator<Item = bool> + use<> {
+        let ([last, before], highest, seen) = (self.tallied, self.highest, self.seen);
+        self.tallied = [highest, last];
+        (highest - last..(highest - before).min(u128::BITS)).rev().map(move |behind| seen >> behind & 1 == 1)
     }
 
     /// `rest` is what follows the index.

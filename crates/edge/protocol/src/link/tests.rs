@@ -350,6 +350,7 @@ fn note(words: impl IntoIterator<Item = i64>) -> Message {
         younger_ms: Default::default(),
         missing: 0,
         unread: Default::default(),
+        is_frail: false,
         news: 0,
         timing_ms: 0,
         stirs,

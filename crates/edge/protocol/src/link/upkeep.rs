@@ -21,10 +21,12 @@ impl Links {
         self.peers.iter_mut().for_each(|(id, peer)| peer.is_warm = warm.contains(id));
     }
 
-    /// Keeps warm sessions warm, and ends silent ones. Call it every second or so.
+    /// Keeps warm sessions warm, ends silent ones, and counts what has been lost. Call it every second or so.
     pub fn upkeep(&mut self) {
         let now = self.now;
         self.unproven.retain(|call| now - call.session.opened < REWARM);
+        let connections = self.peers.values_mut().filter_map(|peer| peer.connection.as_mut());
+        connections.flat_map(|it| &mut it.sessions).for_each(|session| self.loss.note(session.tally()));
         let (mut to_ping, mut to_end) = (Vec::new(), Vec::new());
         for (&id, peer) in &self.peers {
             let silence = peer.connection.as_ref().map(|connection| now - connection.heard);

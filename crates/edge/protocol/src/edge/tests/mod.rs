@@ -34,6 +34,7 @@ fn frame(id: u64, oldest: Instant, news: u32, missing: u32) -> Frame {
         younger_ms: Default::default(),
         missing,
         unread: Default::default(),
+        is_frail: false,
         news,
         timing_ms: 0,
         stirs,
