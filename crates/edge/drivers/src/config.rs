@@ -104,7 +104,8 @@ impl DriverConfig {
         let mapped = self.modbus.iter().map(|entry| ("modbus", entry, entry.mapped(folder)));
         let mut units: Vec<Unit> = Vec::new();
         for (section, entry, kind) in sunspec.chain(mapped) {
-            let unit = kind.and_then(|kind| entry.checked(kind, folder));
+            let is_shared = self.sunspec.iter().chain(&self.modbus).any(|other| entry.is_on_the_bridge_of(other));
+            let unit = kind.and_then(|kind| entry.checked(kind, is_shared, folder));
             let unit = unit.and_then(|unit| units.iter().try_for_each(|other| unit.fits_beside(other)).map(|()| unit));
             units.push(unit.with_context(|| format!("in the [[{section}]] entry for {}", entry.device))?);
         }
@@ -170,16 +171,25 @@ impl EquipmentConfig {
         Ok(Kind::Map(map))
     }
 
-    fn checked(&self, kind: Kind, folder: &Path) -> Result<Unit> {
+    fn is_on_the_bridge_of(&self, other: &EquipmentConfig) -> bool {
+        self.address == other.address && self.unit.unwrap_or(1) != other.unit.unwrap_or(1)
+    }
+
+    fn checked(&self, kind: Kind, is_shared: bool, folder: &Path) -> Result<Unit> {
         let (link, id) = (self.link(folder)?, self.unit.unwrap_or(1));
         let is_serial = matches!(link, Medium::Serial { .. });
         ensure!(!is_serial || (1..=247).contains(&id), "on a serial line `unit` must be from 1 to 247");
         ensure!(self.timeout_ms != Some(0), "`timeout_ms` must be above 0");
         let millis = |setting: Option<u32>, default| Duration::from_millis(setting.unwrap_or(default).into());
+        // Every unit on a line waits while one is silent, and its readings must outlive two such waits.
+        let timeout_ms = match link {
+            Medium::Serial { .. } => 300,
+            Medium::Tcp(_) if is_shared => 400,
+            Medium::Tcp(_) => 1_000,
+        };
         Ok(Unit {
             device: parse_device(&self.device)?,
-            // Every unit on a serial line waits while one is silent, so patience there is shorter.
-            timeout: millis(self.timeout_ms, if is_serial { 300 } else { 1_000 }),
+            timeout: millis(self.timeout_ms, timeout_ms),
             write_gap: millis(self.write_gap_ms, 0),
             steady: millis(self.steady_ms, 0),
             link,
@@ -206,5 +216,18 @@ impl EquipmentConfig {
             }
             _ => bail!("give either `address`, for Modbus TCP, or `serial`, for Modbus RTU"),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_unit_that_shares_a_bridge_is_waited_for_less_long() {
+        let entry = |(id, port)| format!("[[sunspec]]\ndevice = 'd/{id}'\nunit = {id}\naddress = 'bridge:{port}'\n");
+        let config: DriverConfig = toml::from_str(&[(1, 502), (2, 502), (3, 503)].map(entry).concat()).unwrap();
+        let units = config.units(Path::new("")).unwrap();
+        assert_eq!(Vec::from_iter(units.iter().map(|unit| unit.timeout.as_millis())), [400, 400, 1_000]);
     }
 }

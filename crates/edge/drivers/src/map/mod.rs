@@ -14,7 +14,7 @@ use poletop_plan::DeviceName;
 use serde::Deserialize;
 
 use crate::ledger::Ledger;
-use crate::modbus::{Equipment, Poll, Table, Turn, as_one_number, is_unanswered};
+use crate::modbus::{Equipment, Poll, ROUNDING, Table, Turn, as_one_number, if_given, is_unanswered, may_have_acted};
 use crate::{Sample, Write, now};
 
 /// Modbus allows 125 registers in one read. This leaves room to finish the point that crosses the line.
@@ -134,7 +134,8 @@ impl MappedDevice {
             _ if write.hold.is_some_and(|hold| !hold.may_be_in_force) && !is_sent => true,
             Some(shown) if is_sent => shown != words && !is_recent,
             Some(shown) => shown != words || is_recent && !has_words,
-            None => !is_sent,
+            // One that has stopped showing its value may have lost it.
+            None => !is_sent || write.hold.is_none() && self.reads_back(&write.output) && !is_recent,
         }
     }
 }
@@ -178,6 +179,20 @@ impl Equipment for MappedDevice {
         self.read_back(output).map(|shown| shown == words).or(is_acknowledged.then_some(true))
     }
 
+    fn is_near(&self, output: &str, value: Number) -> bool {
+        let shown = self.map.output[output].decode(&self.registers, self.map.word_order);
+        shown.is_some_and(|shown| (shown.to_f64() - value.to_f64()).abs() < ROUNDING * value.to_f64().abs())
+    }
+
+    fn reads_back(&self, output: &str) -> bool {
+        self.map.output[output].reads_back()
+    }
+
+    async fn knock(&mut self, turn: &mut Turn<'_>, output: &str) -> Result<()> {
+        let point = &self.map.output[output];
+        if_given(turn.read(point.table, point.address, point.length()).await).map(drop)
+    }
+
     fn shown(&self, output: &str) -> Option<i64> {
         Some(as_one_number(&self.read_back(output)?))
     }
@@ -203,7 +218,7 @@ impl Equipment for MappedDevice {
         }
         // Unless it refuses, the device may hold either value until it has answered and has been read again.
         let outcome = point.write(turn, &words).await;
-        if outcome.as_ref().err().is_none_or(is_unanswered) {
+        if outcome.as_ref().err().is_none_or(may_have_acted) {
             self.written.remove(output);
             point.addresses().for_each(|address| _ = self.registers.remove(&(point.table, address)));
         }

@@ -1,7 +1,8 @@
 //! One TCP connection or serial port, which its units take turns to use. Every answer is checked against its question.
 //!
 //! Turns go in order of arrival, except that a unit goes first if it has a fail-safe to write, or a reversion timer that is
-//! about to end. While one waits, a question whose answer is overdue is given up.
+//! about to end. While one waits, a question whose answer is overdue is given up. And a unit that answers waits behind only
+//! one that does not, so that its readings stay fresh however many are silent.
 
 use std::cell::{Cell, RefCell};
 use std::cmp::Reverse;
@@ -70,6 +71,12 @@ pub fn is_unanswered(error: &anyhow::Error) -> bool {
     error.is::<NoAnswer>()
 }
 
+/// Whether a write that failed with this error may have been carried out all the same.
+pub fn may_have_acted(error: &anyhow::Error) -> bool {
+    use ExceptionCode::*;
+    !matches!(refusal(error), Some(IllegalFunction | IllegalDataAddress | IllegalDataValue | ServerDeviceBusy))
+}
+
 /// When to read the device again, if the error is that its answers may be late ones.
 pub fn doubted_until(error: &anyhow::Error) -> Option<Duration> {
     if let NoAnswer::DoubtedUntil(until) = error.downcast_ref()? { Some(*until) } else { None }
@@ -109,11 +116,14 @@ impl Line {
             let _ = timeout(LOOK_AGAIN, self.freed.notified()).await;
         }
         self.is_taken.set(true);
+        seat.was_held_up.set(false);
         Turn { line: self, seat, connection: self.connection.take(), rank: self.rank(seat), is_firm: false }
     }
 
     fn is_next(&self, seat: &Rc<Seat>) -> bool {
-        self.waiting.borrow().iter().min_by_key(|it| Reverse(self.rank(it))).is_some_and(|next| Rc::ptr_eq(next, seat))
+        let place =
+            |it: &&Rc<Seat>| Reverse((self.rank(it) == Rank::UrgentAndAnswering, it.was_held_up.get(), self.rank(it)));
+        self.waiting.borrow().iter().min_by_key(place).is_some_and(|next| Rc::ptr_eq(next, seat))
     }
 
     fn rank(&self, seat: &Seat) -> Rank {
@@ -163,6 +173,11 @@ pub struct Turn<'a> {
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
+        if !self.with_answers(|it| it.is_answering()) {
+            for seat in self.line.waiting.borrow().iter() {
+                seat.was_held_up.set(self.line.with_answers(seat, |it| it.is_answering()));
+            }
+        }
         self.line.connection.set(self.connection.take());
         self.line.is_taken.set(false);
         self.line.freed.notify_waiters();
@@ -225,7 +240,16 @@ impl Turn<'_> {
     }
 
     async fn write(&mut self, request: Request<'_>, words: usize, echo: Response) -> Result<()> {
-        self.call(request, words, |response| (response == echo).then_some(())).await
+        match self.call(request, words, |response| (response == echo).then_some(())).await {
+            // It has accepted the write, which will take a while.
+            Err(error) if refusal(&error) == Some(ExceptionCode::Acknowledge) => Ok(()),
+            outcome => outcome,
+        }
+    }
+
+    /// Whether the unit has answered its last question, and within this long.
+    pub fn has_answered_within(&self, span: Duration) -> bool {
+        self.with_answers(|it| it.is_answering()) && now() < self.last_answer() + span
     }
 
     /// When the unit was last heard.

@@ -15,7 +15,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
-pub use line::{Line, Table, Turn, doubted_until, if_given, is_unanswered, refusal};
+pub use line::{Line, Table, Turn, doubted_until, if_given, is_unanswered, may_have_acted, refusal};
 pub use medium::Medium;
 use poletop_number::Number;
 pub use session::Session;
@@ -24,6 +24,9 @@ use tokio::sync::Notify;
 use crate::config::Unit;
 use crate::ledger::Ledger;
 use crate::{Sample, Write, now};
+
+/// A device that is nearer to its value than this share may only have rounded it.
+pub const ROUNDING: f64 = 0.01;
 
 /// A kind of Modbus device.
 pub trait Equipment {
@@ -38,6 +41,19 @@ pub trait Equipment {
 
     /// Whether the output has this value, as last read back. `None` if that is not known.
     fn shows(&self, output: &str, value: Number) -> Option<bool>;
+
+    /// Whether it was read back so near to this value that it may only have rounded it.
+    fn is_near(&self, output: &str, value: Number) -> bool;
+
+    /// Whether the output is one that can be read back.
+    fn reads_back(&self, _output: &str) -> bool {
+        true
+    }
+
+    /// Asks for the output's registers, only to hear an answer of any kind.
+    async fn knock(&mut self, _turn: &mut Turn<'_>, _output: &str) -> Result<()> {
+        Ok(())
+    }
 
     /// What the output's own registers held when they were last read back, as one number.
     fn shown(&self, output: &str) -> Option<i64>;
@@ -78,11 +94,14 @@ pub struct Seat {
     pub is_leaving: Cell<bool>,
     /// From when it must have a turn, because a reversion timer would otherwise end a setpoint that is still good.
     timer_due: Cell<Option<Duration>>,
+    /// It is waiting for the line, and has already waited for a unit that did not answer.
+    was_held_up: Cell<bool>,
 }
 
 impl Seat {
     pub fn new(unit: Unit, ledger: Rc<Ledger>) -> Seat {
-        Seat { unit, ledger, changed: Notify::new(), is_leaving: Cell::new(false), timer_due: Cell::new(None) }
+        let (changed, is_leaving, timer_due, was_held_up) = Default::default();
+        Seat { unit, ledger, changed, is_leaving, timer_due, was_held_up }
     }
 
     fn is_urgent(&self) -> bool {

@@ -19,7 +19,7 @@ pub struct Output {
     refused: [Option<(Number, Duration)>; 2],
     /// It has refused a value, and is to have its fail-safe before any other is tried.
     is_falling_back: bool,
-    /// The last value that it was read back holding.
+    /// The last value that it was read back holding, unless it has held one of its own since.
     confirmed: Option<Number>,
     /// What its registers were first read back holding, and whether they have held anything else since.
     first_shown: Option<i64>,
@@ -28,11 +28,17 @@ pub struct Output {
     differs_since: Option<Duration>,
     /// The version of the last write that it may have carried out.
     tried: Option<u64>,
+    /// The version of a command that it has neither acknowledged nor plainly refused, and when that was sent.
+    in_doubt: Option<(u64, Duration)>,
 }
 
 /// The write that ends this one's lease.
 pub fn lapse_of(write: &Write) -> Option<Write> {
     Some(Write { value: write.failsafe()?, source: Source::Lapse, ..write.clone() })
+}
+
+pub fn in_doubt() -> Status {
+    Status::Unreachable("it may or may not have carried out its last command".into())
 }
 
 impl Output {
@@ -53,6 +59,15 @@ impl Output {
         choices.into_iter().flatten().find(may_try)
     }
 
+    /// Whether a command must not be sent again, because the device may have carried it out and cannot show that yet, or ever.
+    pub fn is_held_back(&self, write: &Write, reads_back: bool, now: Duration) -> bool {
+        self.in_doubt.is_some_and(|(version, sent)| version == write.version && (!reads_back || now < sent + PATIENCE))
+    }
+
+    pub fn note_doubt(&mut self, write: &Write, now: Duration) {
+        self.in_doubt = Some((write.version, now));
+    }
+
     /// The device needs nothing more for what `wanted` gave.
     pub fn note_arrival(&mut self) {
         self.is_falling_back = false;
@@ -66,7 +81,7 @@ impl Output {
     }
 
     pub fn note_tried(&mut self, write: &Write) {
-        self.tried = Some(write.version);
+        (self.tried, self.in_doubt) = (Some(write.version), None);
     }
 
     pub fn note_refused(&mut self, write: &Write, value: Number, now: Duration) {
@@ -94,9 +109,16 @@ impl Output {
         self.note_shown(device.shown(&write.output));
         let (wanted, sent) = (write.value_at(now), device.last_sent(&write.output));
         let shows = |value: &Number| device.shows(&write.output, *value) == Some(true);
+        if self.in_doubt.is_some_and(|(version, _)| version == write.version) && !has_arrived && !shows(&wanted) {
+            return Some(in_doubt());
+        }
         if write.is_left_alone(now) {
             self.differs_since = None;
             return self.judge_ended(wanted, has_arrived || shows(&wanted));
+        }
+        if device.reads_back(&write.output) && device.shown(&write.output).is_none() {
+            self.differs_since = None;
+            return Some(Status::Unsupported("it refuses to be read back".into()));
         }
         // A slow device is rightly a value or two behind.
         if let Some(shown) = Some(wanted).into_iter().chain(sent).find(shows) {
@@ -104,6 +126,8 @@ impl Output {
             self.refused.iter_mut().for_each(|refused| _ = refused.take_if(|(value, _)| *value == shown));
             return self.refusal_of(wanted).is_none().then_some(Status::Written);
         }
+        // One that has moved to some value of its own has rounded one, and keeps nothing older.
+        self.confirmed = self.confirmed.filter(shows);
         // A device that has not been written to has not yet failed to obey.
         if device.shows(&write.output, wanted).is_some() && (has_arrived || sent.is_some()) {
             self.differs_since.get_or_insert(now);
@@ -111,8 +135,7 @@ impl Output {
         if !self.has_long_differed(now) {
             return None;
         }
-        // One that has moved to some value of its own has rounded this one, and keeps nothing older.
-        let keeps_an_older = self.confirmed.map_or(!self.has_moved, |older| shows(&older));
+        let keeps_an_older = (self.confirmed.is_some() || !self.has_moved) && !device.is_near(&write.output, wanted);
         if keeps_an_older && Some(wanted) != write.failsafe() && write.hold.is_none() {
             self.note_refused(write, wanted, now);
         } else if sent == write.failsafe() {

@@ -7,8 +7,8 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tokio_modbus::ExceptionCode;
 
-use super::output::{Output, lapse_of};
-use super::{Equipment, Seat, Turn, refusal};
+use super::output::{Output, in_doubt, lapse_of};
+use super::{Equipment, Seat, Turn, may_have_acted, refusal};
 use crate::interface::OutputName;
 use crate::{Status, Write, now};
 
@@ -18,6 +18,8 @@ const MOST_WRITES_IN_A_TURN: usize = 8;
 const AFTER_BUSY: Duration = Duration::from_millis(200);
 /// A device that answers "busy" this many times running counts as unreachable.
 const MOST_BUSY_ANSWERS: u32 = 25;
+/// A command that can be sent only once goes only to a device that has answered as lately as this.
+const LATELY: Duration = Duration::from_millis(500);
 
 pub struct Writer {
     seat: Rc<Seat>,
@@ -58,6 +60,11 @@ impl Writer {
         names.sort_by_key(|name| (!ledger.owes_failsafe(name), !equipment.is_midway(&name.1), has_had_its_turn(name)));
         for name in names {
             let Some(write) = self.wanted(equipment, &name) else { continue };
+            if write.hold.is_some() && !equipment.reads_back(&name.1) && !turn.has_answered_within(LATELY) {
+                let outcome = equipment.knock(turn, &name.1).await;
+                self.note_outcome(name, outcome)?;
+                return Ok(true);
+            }
             let value = write.value_at(now());
             turn.is_firm = write.hold.is_some();
             let outcome = equipment.write(turn, &write).await;
@@ -71,11 +78,15 @@ impl Writer {
             match outcome.as_ref().err().and_then(refusal) {
                 Some(ExceptionCode::ServerDeviceBusy) => self.note_busy(&name)?,
                 Some(code) => {
+                    self.note_tried(&name, &write, &outcome);
                     self.output(&name).note_refused(&write, value, now());
                     self.give_up(&name, Status::Unsupported(format!("it refused the write: {code}")));
                     self.last_served = Some(name);
                 }
-                None => self.note_sent(name, &write, outcome)?,
+                None => {
+                    self.note_tried(&name, &write, &outcome);
+                    self.note_outcome(name, outcome.map(drop))?;
+                }
             }
             return Ok(true);
         }
@@ -92,6 +103,12 @@ impl Writer {
             return None;
         }
         let (newest, has_arrived) = (self.seat.ledger.newest(name)?, self.seat.ledger.has_arrived(name));
+        if self.output(name).is_held_back(&newest, equipment.reads_back(&name.1), now()) {
+            if !equipment.reads_back(&name.1) {
+                self.give_up(name, in_doubt());
+            }
+            return None;
+        }
         let is_held = newest.hold.is_some();
         self.output(name).note_shown(equipment.shown(&name.1));
         let newest = if self.seat.is_leaving.get() { lapse_of(&newest)? } else { newest };
@@ -129,15 +146,22 @@ impl Writer {
         Ok(())
     }
 
-    /// The request was acknowledged, or may have been carried out all the same.
-    fn note_sent(&mut self, name: OutputName, write: &Write, outcome: Result<bool>) -> Result<()> {
-        self.output(&name).note_tried(write);
+    /// Whatever the device has answered, a command is not sent again without a look at it.
+    fn note_tried(&mut self, name: &OutputName, write: &Write, outcome: &Result<bool>) {
+        self.output(name).note_tried(write);
+        if write.hold.is_some() && outcome.as_ref().is_err_and(may_have_acted) {
+            self.output(name).note_doubt(write, now());
+        }
+    }
+
+    /// The request was acknowledged, or got no answer.
+    fn note_outcome(&mut self, name: OutputName, outcome: Result<()>) -> Result<()> {
         (self.busy_answers, self.is_failing) = (0, outcome.is_err());
         if self.is_failing {
             self.seat.ledger.note_failure(&name);
         }
         self.last_served = Some(name);
-        outcome.map(drop)
+        outcome
     }
 
     /// Gives each output the status that a poll has shown.

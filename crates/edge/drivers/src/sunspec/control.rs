@@ -19,6 +19,8 @@ use crate::modbus::refusal;
 const ON: i64 = 1;
 /// For how long a device that has answered "busy" is expected to do so again.
 const BUSY_MEMORY: Duration = Duration::from_secs(60);
+/// A control that cannot be read is sent its value this often, in case it has lost it.
+const RESEND: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
@@ -65,6 +67,8 @@ pub struct Control {
     block: Block,
     /// A write has got no answer since `block` was read, so the device may hold anything.
     is_unsure: bool,
+    /// If the device has refused a read since then: when it is next to be taken for one that has lost its value.
+    unread: Option<Duration>,
     timer: Timer,
     memory: Memory,
 }
@@ -87,7 +91,26 @@ impl Control {
     /// `last` is the same control at the previous poll.
     pub fn new(layout: Layout, block: Block, timer: Timer, last: Option<Control>) -> Control {
         let memory = last.filter(|last| last.layout == layout).map(|last| last.memory).unwrap_or_default();
-        Control { layout, block, is_unsure: false, timer, memory }
+        Control { layout, block, is_unsure: false, unread: None, timer, memory }
+    }
+
+    /// The device has refused to say what it holds.
+    pub fn note_unread(&mut self, now: Duration) {
+        if self.unread.is_none_or(|due| due <= now) {
+            self.block.words[self.layout.switch.offset] = 0;
+            (self.is_unsure, self.unread) = (true, Some(now + RESEND));
+        }
+    }
+
+    pub fn is_read(&self) -> bool {
+        self.unread.is_none()
+    }
+
+    /// What the registers of its value mean, whether or not it is switched on.
+    pub fn value(&self) -> Number {
+        let (scale, unused_bits) = (&self.layout.scale, 64 - 16 * self.layout.value.length);
+        let is_signed = *scale.range.start() < 0;
+        scale.to_value(if is_signed { self.shown() << unused_bits >> unused_bits } else { self.shown() })
     }
 
     /// The value that the device holds, or `None` if the control is switched off.

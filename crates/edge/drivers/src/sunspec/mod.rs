@@ -15,7 +15,7 @@ use poletop_plan::DeviceName;
 pub use timer::Timer;
 
 use crate::ledger::Ledger;
-use crate::modbus::{Equipment, Poll, Turn, if_given};
+use crate::modbus::{Equipment, Poll, ROUNDING, Turn, if_given};
 use crate::{Sample, Write, now};
 
 const LIMIT: &str = "limit";
@@ -59,13 +59,21 @@ impl Inverter {
         }
     }
 
-    /// Reads all that a write needs. What the device will not give stays as it was.
+    /// The control, if the last poll could read it.
+    fn read_back(&self, output: &str) -> Option<&Control> {
+        self.control(output).filter(|control| control.is_read())
+    }
+
+    /// Reads all that a write needs. Ratings that the device will not give stay as they were.
     async fn read_controls(&mut self, turn: &mut Turn<'_>) -> Result<()> {
         if now() >= self.ratings_due || self.models.max_kw.is_none() {
             self.models.read_ratings(turn).await?;
             self.ratings_due = now() + RATINGS_PERIOD;
         }
-        let Some(block) = if_given(self.models.read_controls(turn).await)? else { return Ok(()) };
+        let Some(block) = if_given(self.models.read_controls(turn).await)? else {
+            [&mut self.limit, &mut self.reactive].into_iter().flatten().for_each(|it| it.note_unread(now()));
+            return Ok(());
+        };
         let limit = layout::limit(block.as_ref(), self.models.max_kw);
         let reactive = layout::reactive(block.as_ref(), self.models.max_kw, self.models.max_kvar);
         for (control, layout) in [(&mut self.limit, limit), (&mut self.reactive, reactive)] {
@@ -89,7 +97,7 @@ impl Inverter {
         let mut samples = Vec::new();
         if measured.kw.is_some() {
             let write = ledger.newest(&(self.device.clone(), LIMIT.into()));
-            let limit_kw = self.limit.as_ref().ok().and_then(|limit| limit.in_force(write).or(self.models.max_kw));
+            let limit_kw = self.read_back(LIMIT).and_then(|limit| limit.in_force(write).or(self.models.max_kw));
             let columns = [("kw", measured.kw), ("limit_kw", limit_kw), ("available_kw", measured.available_kw)];
             samples.push(sample(&self.device, "power", &columns));
         }
@@ -136,11 +144,18 @@ impl Equipment for Inverter {
     }
 
     fn shows(&self, output: &str, value: Number) -> Option<bool> {
-        Some(self.control(output)?.shows_value(value))
+        Some(self.read_back(output)?.shows_value(value))
+    }
+
+    fn is_near(&self, output: &str, value: Number) -> bool {
+        let is_near = |(control, max_kw): (&Control, Number)| {
+            (control.value().to_f64() - value.to_f64()).abs() < ROUNDING * max_kw.to_f64()
+        };
+        self.read_back(output).zip(self.models.max_kw).is_some_and(is_near)
     }
 
     fn shown(&self, output: &str) -> Option<i64> {
-        Some(self.control(output)?.shown())
+        Some(self.read_back(output)?.shown())
     }
 
     fn last_sent(&self, output: &str) -> Option<Number> {

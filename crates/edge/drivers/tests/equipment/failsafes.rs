@@ -175,3 +175,43 @@ fn a_device_that_rounds_its_values_and_its_failsafe_is_not_left_at_that() {
     device.state().refused = None;
     device.await_value(LIMIT, 30);
 }
+
+#[test]
+fn a_device_that_rounds_a_new_value_to_the_last_comes_to_rest_there() {
+    let device = Device::over_tcp();
+    device.state().step = Some(10);
+    let mut gateway = Gateway::start(&device.mapped("a", ""));
+    gateway.drivers.write(rule("a", "limit", 4.0, LONG));
+    gateway.await_status("a limit", "written");
+    gateway.drivers.write(rule("a", "limit", 4.2, LONG));
+    until(|| device.written(LIMIT).contains(&15) && device.get(LIMIT) == 40);
+    let tried = device.written(LIMIT).len();
+    gateway.await_more("a", 2 * 20);
+    assert!(!device.written(LIMIT)[tried..].contains(&15), "{:?}", device.written(LIMIT));
+}
+
+#[test]
+fn a_device_that_is_within_a_hundredth_of_its_value_is_not_sent_its_failsafe() {
+    let device = Device::over_tcp();
+    device.state().step = Some(10);
+    let mut gateway = Gateway::start(&device.mapped("a", ""));
+    gateway.drivers.write(rule("a", "limit", 80.0, LONG));
+    gateway.await_status("a limit", "written");
+    gateway.drivers.write(rule("a", "limit", 80.4, LONG));
+    gateway.await_status("a limit", "unsupported");
+    gateway.await_more("a", 2 * 5);
+    assert!(!device.written(LIMIT).contains(&15), "{:?}", device.written(LIMIT));
+}
+
+#[test]
+fn a_limit_that_cannot_be_read_back_is_not_shown_as_written_and_is_sent_again() {
+    for kind in KINDS {
+        let (device, mut gateway, (register, failsafe)) = limited(kind, "");
+        gateway.drivers.write(lapse("a"));
+        device.await_value(register, failsafe);
+        device.state().broken.insert(register);
+        gateway.await_status("a limit", "unsupported: it refuses to be read back");
+        device.set(register, 100);
+        device.await_value(register, failsafe);
+    }
+}

@@ -69,3 +69,44 @@ fn a_slow_command_is_not_given_up_for_a_failsafe_and_sent_again() {
     gateway.await_status("a pulse", "written");
     assert_eq!(device.written(PULSE), [1]);
 }
+
+/// The exceptions are "failure" and "acknowledge".
+#[test]
+fn a_command_that_was_carried_out_is_not_sent_again_whatever_the_answer() {
+    for answer in [None, Some(4), Some(5)] {
+        let device = Device::over_tcp();
+        device.state().after_write = Some(answer);
+        let mut gateway = Gateway::start(&device.mapped("a", answer.map_or("", |_| "timeout_ms = 600000")));
+        ["close", "pulse"].into_iter().for_each(|it| gateway.drivers.write(command("a", it, 1.0, LONG, false)));
+        device.await_value(PULSE, 1);
+        gateway.await_more("a", A_WHILE);
+        assert_eq!([device.written(CLOSE), device.written(PULSE)], [[1]; 2], "{answer:?}");
+        gateway.await_status("a close", "written");
+        gateway.await_status("a pulse", if answer == Some(5) { "written" } else { "unreachable: it may or may not" });
+    }
+}
+
+#[test]
+fn a_command_whose_answer_is_lost_is_sent_again_only_if_it_does_not_show_in_time() {
+    let device = Device::over_tcp();
+    device.state().after_write = Some(None);
+    // The register stays at 0.
+    device.state().step = Some(2);
+    let gateway = Gateway::start(&device.mapped("a", "timeout_ms = 200"));
+    let began = now();
+    gateway.drivers.write(command("a", "close", 1.0, LONG, false));
+    until(|| device.written(CLOSE).len() >= 2);
+    assert!(now() >= began + Duration::from_secs(2));
+}
+
+#[test]
+fn a_command_that_cannot_be_read_back_waits_for_a_device_that_is_away() {
+    let device = Device::over_tcp();
+    device.state().is_off = true;
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 3000"));
+    gateway.drivers.write(command("a", "pulse", 1.0, LONG, false));
+    until(|| device.state().asked.len() >= 3);
+    device.state().is_off = false;
+    gateway.await_status("a pulse", "written");
+    assert_eq!(device.written(PULSE), [1]);
+}

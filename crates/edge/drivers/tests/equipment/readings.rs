@@ -38,3 +38,25 @@ fn an_inverter_that_is_first_reached_at_night_reports_its_available_power_by_day
     device.set(AVAILABLE_WATTS, 4_000);
     gateway.await_sample("a power kw=3 limit_kw=5 available_kw=4");
 }
+
+#[test]
+fn a_limit_that_cannot_be_read_is_not_reported() {
+    let device = Device::over_tcp();
+    let mut gateway = Gateway::start(&device.sunspec("a", ""));
+    gateway.await_sample("a power kw=3 limit_kw=5");
+    device.state().broken.insert(PERCENT);
+    until(|| gateway.drain().samples.last().is_some_and(|it| !it.columns.contains(&"limit_kw".into())));
+}
+
+#[test]
+fn silent_units_pass_a_healthy_one_only_once_between_its_polls() {
+    let device = Device::over_tcp();
+    let silent = (2..6).map(|unit| device.mapped(&format!("{unit}"), &format!("unit = {unit}")));
+    let mut gateway = Gateway::start(&(device.mapped("a", "timeout_ms = 600000") + &silent.collect::<String>()));
+    gateway.await_more("a", 2);
+    device.state().asked.clear();
+    until(|| device.state().asked.iter().filter(|&&unit| unit != 1).count() >= 8);
+    let asked = device.state().asked.clone();
+    // One may begin just before its poll is due, and so is not waited behind until it has ended.
+    assert!(asked.split(|&unit| unit == 1).all(|others| others.len() <= 2), "{asked:?}");
+}

@@ -52,6 +52,8 @@ pub struct State {
     /// A value that is refused, and one that is acknowledged and not taken.
     pub refused: Option<u16>,
     pub ignored: Option<u16>,
+    /// Writes are carried out, and then get this exception, or with `Some(None)` no answer.
+    pub after_write: Option<Option<u8>>,
     /// It holds each value rounded down to a multiple of this.
     pub step: Option<u16>,
     /// Over TCP: how long the answer to a write takes, and how many connections are open.
@@ -87,7 +89,7 @@ impl State {
             self.writes.extend((first..).zip(values.clone()));
             self.registers.extend((first..).zip(values.into_iter().map(|it| it - it % self.step.unwrap_or(1))));
         }
-        Some(request[..6].to_vec())
+        self.after_write.map_or(Some(request[..6].to_vec()), |code| exception(code?))
     }
 }
 
