@@ -8,16 +8,19 @@ after its oldest reading. In one seed a state jumped twice.
 **Cause.** The frames that it held were dated by its own clock, and so were older than they seemed. Its idea of each peer's clock was behind by as much, which
 hid that. But the peer's next datagram put that right, and the old frames then looked fresh to the peer.
 
-**Fix.** When a peer's clock is seen to leap ahead, datagrams to that peer go on being dated as before for one lease. By then the old frames have
-expired. A leap is a rise that is more than any recent round trip, or one that comes in a datagram dated in our future. Of 600 seeds, 21 were stale
-before. Of 400 after, 3 were.
+**Fix.** What is known of a peer's clock may be carried forwards in time, and never backwards. A frame is dated by what was known when its oldest reading
+was taken, so any time that has been lost since is added to its age. A peer that was not known by then is not sent that frame. Nothing has to be detected, and a
+stolen key can spoil only what is sent to itself. This replaces a first fix, which watched each peer's clock for leaps, and so missed every peer that was new.
 
-**Cost.** The controller is of no use for 2 s after such a pause, and its standbys serve. If every controller's clock stops at once, control is back 5.3 s after
-the pause, which misses promise 1. No format changed.
+A gateway's clock may stand still too, and its leases with it. A host then dates its next datagram in the gateway's future. The gateway ends every lease, starts its
+timers again, and takes no answer with a reading from before that moment.
 
-**Test.** `for_a_lease_all_that_a_node_says_looks_older_by_the_time_that_its_clock_has_lost`, and `controllers_whose_clocks_have_stood_still_serve_nothing_stale`.
+**Cost.** A new peer waits for readings that were taken after its handshake, which in a calm scope can take until the next renewal. Sessions for failover are kept open, so this
+falls on restarts and on new hosts. Each session remembers up to six more readings of its peer's clock. No format changed.
 
-**Open.** The old frames can still reach a peer that is new, or has restarted, since there is no earlier reading of its clock:
-`known_issue_a_controller_whose_clock_has_stood_still_serves_nothing_stale_to_a_new_peer`. A loss of less than a round trip may go unseen too. Taking
-every rise of over the mean round trip for a leap caught more, but caused fail-safes at a cold start. What is left to try is to let a leap at one peer count for
-new ones as well, in a way that a stolen key cannot abuse. A gateway's own clock is never stopped in the simulator.
+**Test.** `all_that_a_node_held_looks_older_by_the_time_that_its_clock_has_lost`, `nothing_can_be_dated_for_a_peer_that_was_met_since`,
+`controllers_whose_clocks_have_stood_still_serve_nothing_stale`, `a_controller_whose_clock_has_stood_still_serves_nothing_stale_to_a_new_peer`, and the gateway's `rules/clocks.rs`.
+
+**Open.** Two cases have no fix, since all that the node can see is the same as in a run with no pause. A gateway that hears no host after its pause lets its leases run on, for 2 s at most:
+`known_issue_a_gateway_whose_clock_has_stood_still_and_that_hears_no_host_ends_its_leases`. The equipment's own timer has ended them meanwhile, but the driver puts the value back.
+And a loss of less than a round trip looks like a link that has become quicker, so it can make a reading look up to that much younger.

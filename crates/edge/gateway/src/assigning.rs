@@ -56,7 +56,7 @@ impl Gateway {
             self.hosts.distrust(revoked);
             self.permits.distrust(revoked);
             self.leaves.iter_mut().for_each(|leaf| leaf.forget(revoked));
-            self.devices.outputs.revoke(revoked, self.out.now);
+            self.devices.outputs.void_grants(|host| host == revoked, self.out.now);
             self.out.disk.change(|saved| saved.revocations.push(revocation.clone()));
         }
     }

@@ -178,6 +178,9 @@ impl Leaf {
         let Some(answer) = edge.believed().filter(|it| Some(it.remote()) != self.served) else { return };
         let Heard { frame, rank, host, .. } = answer;
         self.served = Some(answer.remote());
+        if frame.oldest < out.lost_time_before {
+            return out.counters.late_answers += 1;
+        }
         let widths = self.duty.outputs.iter().map(|output| match &output.kind {
             OutputKind::State(state) => state.columns.len(),
             _ => 1,

@@ -16,6 +16,8 @@ pub struct Outside {
     pub now: Instant,
     /// When the gateway must next be advanced.
     pub wake: Instant,
+    /// When the clock was last found to have lost time. An answer with a reading from before then may be of any age.
+    pub lost_time_before: Instant,
     pub links: Links,
     pub disk: Disk,
     pub actions: VecDeque<Action>,
@@ -65,6 +67,7 @@ impl Outside {
             name,
             now,
             wake: now,
+            lost_time_before: Instant::LONG_AGO,
             links,
             disk,
             actions: VecDeque::new(),

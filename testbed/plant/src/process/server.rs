@@ -128,7 +128,10 @@ impl Server {
         sockets.receive(plant.next_time() - clock.now(), |gateway, controller, bytes| {
             let now = clock.now();
             plant.catch_up(now, backlog);
-            plant.handle_datagram(now, gateway, controller, bytes.to_vec());
+            // One that comes after the end would show its gateway that the clock has stood still.
+            if now < clock.end {
+                plant.handle_datagram(now, gateway, controller, bytes.to_vec());
+            }
         })
     }
 

@@ -105,11 +105,21 @@ fn controllers_whose_clocks_have_stood_still_serve_nothing_stale() {
 
 /// A node has no earlier reading of a new peer's clock, to show it that its own has lost time.
 #[test]
-#[should_panic(expected = "stale at")]
-fn known_issue_a_controller_whose_clock_has_stood_still_serves_nothing_stale_to_a_new_peer() {
+fn a_controller_whose_clock_has_stood_still_serves_nothing_stale_to_a_new_peer() {
     (1..=40)
         .map(|seed| with_stopped_clocks(seed).fault(2.6, KILL, named(&["s1a"]), 0.5))
         .for_each(assert_nothing_is_stale);
+}
+
+#[test]
+fn a_clock_that_stands_still_for_less_than_a_lease_stretches_none() {
+    for (seed, lost) in (1..=12).zip([0.1, 0.3, 0.8, 1.5].into_iter().cycle()) {
+        let at = 1.0 + 0.137 * seed as f64;
+        let mut stage = Stage::village("probe", 7.0).fault(at, Fault::Pause, Who::All, lost);
+        (stage.0.seed, stage.0.clocks_stop_in_pauses) = (seed, true);
+        // Leases then run to their ends.
+        assert_nothing_is_stale(stage.fault(at + lost + 0.3, KILL, Who::All, 3.0));
+    }
 }
 
 /// The words of each miss of promise 1, in some still minutes with no fault and harsh links on both hops.

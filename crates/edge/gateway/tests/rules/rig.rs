@@ -60,6 +60,8 @@ pub struct Rig {
     pub writes: Vec<(Instant, Write)>,
     /// Whether the driver has been told to let go, and has yet to say that it has.
     pub is_letting_go: bool,
+    /// How far the hosts' clocks are ahead, because the gateway's has stood still.
+    lost: Duration,
     /// How many of them `written` has given.
     shown: usize,
     due: Instant,
@@ -98,6 +100,7 @@ impl Rig {
             is_disk_full,
             writes,
             is_letting_go,
+            lost: Duration::ZERO,
             shown: 0,
             due: now,
             counter: 1,
@@ -132,8 +135,18 @@ impl Rig {
         self.settle();
     }
 
+    /// The same, if its clock had been stopped with it. It has yet to notice anything.
+    pub fn pause_with_its_clock(&mut self, time: Duration) {
+        self.lost += time;
+        self.set_the_hosts_clocks();
+    }
+
+    fn set_the_hosts_clocks(&mut self) {
+        self.hosts.iter_mut().for_each(|host| host.links.set_time(self.now + self.lost, self.now + self.lost));
+    }
+
     fn settle(&mut self) {
-        self.hosts.iter_mut().for_each(|host| host.links.set_time(self.now, self.now));
+        self.set_the_hosts_clocks();
         let mut is_busy = true;
         while std::mem::take(&mut is_busy) {
             for (place, host) in self.hosts.iter_mut().enumerate() {

@@ -304,6 +304,17 @@ fn a_timer_starts_again_once_nobody_has_watched_it_for_a_while() {
 }
 
 #[test]
+fn a_timer_starts_again_once_the_gateways_clock_is_found_to_have_stood_still() {
+    let mut rig = Rig::new(declaring_as(StateKind::Timer, 1, "s", "y", 1_000.0));
+    command(&mut rig, 0, rate(10.0));
+    rig.wait(ms(300));
+    rig.pause_with_its_clock(ms(4_000));
+    rig.say(0, poletop_protocol::message::Message::Ping);
+    rig.wait(ms(300));
+    assert_eq!(x(&rig), 2.0);
+}
+
+#[test]
 fn dips_that_are_too_long_to_miss_do_not_make_a_timer_late() {
     let mut rig = Rig::new(declaring_as(StateKind::Timer, 1, "s", "y", 1_000.0));
     let mut news = 1_000..;

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::clock::PeerClock;
 use crate::Instant;
 use crate::budget::Budget;
 use crate::timing::{LEASE, TICK};
@@ -94,19 +95,21 @@ impl Outgoing {
         };
         let (urgent_since, pieces_left) = (is_urgent.then_some(now), count * MOST_COPIES);
         let kept = Kept { id, bytes, urgent_since, asked_for, pieces_left, expires: now + life };
-        let pieces = (0..first as u16).filter_map(|index| kept.piece(now, index)).collect();
+        let pieces =
+            (0..first as u16).filter_map(|index| kept.piece(is_urgent.then_some(Duration::ZERO), index)).collect();
         make_room(&mut self.messages, count, |kept| (kept.expires, kept.bytes.len().div_ceil(PIECE)));
         self.messages.push(kept);
         pieces
     }
 
     /// A strained node does not repair its notes, since they may have been lost to a full link.
-    pub fn answer(&mut self, now: Instant, lacking: &Lacking, is_strained: bool) -> Vec<Fragment> {
+    pub fn answer(&mut self, now: Instant, lacking: &Lacking, clock: &PeerClock, is_strained: bool) -> Vec<Fragment> {
         let kept = self.messages.iter_mut().find(|kept| kept.id == lacking.id && now < kept.expires);
         let Some(kept) = kept.filter(|kept| kept.urgent_since.is_none() || !is_strained) else { return Vec::new() };
+        let age = kept.urgent_since.map(|since| clock.age(since, now).unwrap_or(Duration::MAX));
         let indexes = lacking.indexes.iter().take(MOST_WINDOW.min(kept.pieces_left));
         let pieces: Vec<_> =
-            indexes.map_while(|&index| kept.piece(now, index).filter(|_| self.pace.take(now))).collect();
+            indexes.map_while(|&index| kept.piece(age, index).filter(|_| self.pace.take(now))).collect();
         kept.pieces_left -= pieces.len();
         if kept.urgent_since.is_none() && !pieces.is_empty() {
             (kept.asked_for, kept.expires) = (now, now + LIFE);
@@ -122,12 +125,13 @@ impl Outgoing {
 }
 
 impl Kept {
-    fn piece(&self, now: Instant, index: u16) -> Option<Fragment> {
+    /// `age` is that of an urgent message.
+    fn piece(&self, age: Option<Duration>, index: u16) -> Option<Fragment> {
         Some(Fragment {
             id: self.id,
             index,
             count: self.bytes.len().div_ceil(PIECE) as u16,
-            urgent_for_ms: self.urgent_since.map(|since| (now - since).as_micros().div_ceil(1_000) as u16),
+            urgent_for_ms: age.map(|age| age.as_micros().div_ceil(1_000).try_into().unwrap_or(u16::MAX)),
             bytes: self.bytes.chunks(PIECE).nth(index.into())?.to_vec(),
         })
     }

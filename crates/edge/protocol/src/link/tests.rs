@@ -11,7 +11,7 @@ use super::upkeep::FORGET;
 use super::*;
 use crate::Frame;
 use crate::message::{Channel, Flags};
-use crate::timing::{LEASE, OVERLOADED};
+use crate::timing::{LEASE, OVERLOADED, TICK};
 
 const A: NodeId = NodeId(1);
 const B: NodeId = NodeId(2);
@@ -603,15 +603,35 @@ fn ages_are_true_again_a_lease_after_one_clock_has_lost_any_time() {
 
 /// What it held when its clock stopped is older than it thinks, by just that much.
 #[test]
-fn for_a_lease_all_that_a_node_says_looks_older_by_the_time_that_its_clock_has_lost() {
+fn all_that_a_node_held_looks_older_by_the_time_that_its_clock_has_lost() {
     for lost in [Duration::from_millis(30), Duration::from_millis(200), DAY] {
-        let (mut a, mut b) = connected();
-        a.set_time(a.now + lost, Instant::NEVER);
-        chat(&mut a, &mut b);
-        pass(LEASE - Duration::from_millis(10), [&mut a, &mut b]);
-        let age = apparent_age(&mut b, &mut a, Duration::ZERO);
-        assert!(age >= Some(lost), "it looks {age:?} old");
+        // If it speaks first, it may never be sent a datagram that is dated in its future.
+        for speaks_first in [false, true] {
+            let (mut a, mut b) = connected();
+            pass(TICK, [&mut a, &mut b]);
+            let taken = b.now - Duration::from_millis(1);
+            a.set_time(a.now + lost, Instant::NEVER);
+            if speaks_first {
+                chat(&mut b, &mut a)
+            } else {
+                chat(&mut a, &mut b)
+            }
+            let step = (LEASE - Duration::from_millis(10)) / 10;
+            for passed in (1..=10).map(|turn| turn * step) {
+                pass(step, [&mut a, &mut b]);
+                chat(&mut a, &mut b);
+                let age = b.age_for(A, taken).unwrap() + apparent_age(&mut b, &mut a, Duration::ZERO).unwrap();
+                assert!(age >= lost + passed, "it looks {age:?} old");
+            }
+        }
     }
+}
+
+#[test]
+fn nothing_can_be_dated_for_a_peer_that_was_met_since() {
+    let (mut a, mut b) = connected();
+    pass(TICK, [&mut a, &mut b]);
+    assert_eq!([TICK, TICK * 2].map(|age| a.age_for(B, a.now - age)), [Some(TICK), None]);
 }
 
 #[test]

@@ -43,7 +43,7 @@ impl Links {
 
     pub(super) fn hear_lacking(&mut self, from: NodeId, lacking: &Lacking) {
         let (now, is_strained) = (self.now, self.is_strained());
-        let pieces = self.connection_mut(from).map(|it| it.outgoing.answer(now, lacking, is_strained));
+        let pieces = self.connection_mut(from).map(|it| it.outgoing.answer(now, lacking, &it.clock, is_strained));
         pieces.into_iter().flatten().for_each(|piece| self.send(from, Message::Fragment(piece)));
     }
 
