@@ -37,6 +37,7 @@ pub struct Permit {
 pub struct SavedState {
     pub device: DeviceName,
     pub name: Arc<str>,
+    /// There are none if a program has dropped the state since. That replaces any row from an earlier move.
     pub columns: Vec<(Arc<str>, Number)>,
 }
 

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use poletop_plan::NodeId;
 use poletop_plan::permit::{ForGateways, PermitRequest, PermitRequests, SealedPermits, in_batches};
-use poletop_protocol::message::{Message, encode};
+use poletop_protocol::message::Message;
 
 use crate::outside::Outside;
 use crate::{Action, Controller, Instant};
@@ -17,8 +17,6 @@ use crate::{Action, Controller, Instant};
 const BATCH_GAP: Duration = Duration::from_millis(50);
 /// So that a batch fits a datagram.
 const BATCH_BYTES: usize = 1_000;
-/// Of a gateway's word that it has let go. That has room for a signature and the states of a thousand devices.
-const LONGEST_WORD: usize = 64 << 10;
 
 #[derive(Default)]
 pub struct Relay {
@@ -30,10 +28,7 @@ pub struct Relay {
 }
 
 impl Relay {
-    pub fn hear_request(&mut self, gateway: NodeId, request: PermitRequest, out: &mut Outside) {
-        if is_too_long(&request) {
-            return out.counters.malformed += 1;
-        }
+    pub fn hear_request(&mut self, gateway: NodeId, request: PermitRequest) {
         self.requests.insert(gateway, request);
         self.asking.insert(gateway);
     }
@@ -64,13 +59,9 @@ impl Relay {
     }
 }
 
-fn is_too_long(request: &PermitRequest) -> bool {
-    request.let_go.as_ref().is_some_and(|let_go| encode(let_go).len() > LONGEST_WORD)
-}
-
 /// Gives the keeper on this board a batch from another controller, unless no honest one could have made it.
 pub fn hear_batch(relay: NodeId, requests: PermitRequests, out: &mut Outside) {
-    if requests.len() > BATCH_BYTES / size_of::<NodeId>() || requests.iter().any(|(_, it)| is_too_long(it)) {
+    if requests.len() > BATCH_BYTES / size_of::<NodeId>() {
         return out.counters.malformed += 1;
     }
     out.actions.push_back(Action::PermitRequests { relay, requests });

@@ -500,8 +500,7 @@ fn a_request_for_a_permit_is_passed_on_by_a_depot_or_for_a_gateway_that_hears_no
 }
 
 #[test]
-#[should_panic(expected = "the holder's word is dropped")]
-fn known_issue_a_holder_hands_over_thousands_of_kept_states() {
+fn a_holder_hands_over_thousands_of_kept_states() {
     use poletop_plan::permit::{LetGo, SavedState};
 
     let state = |row: u32| SavedState {
@@ -512,6 +511,8 @@ fn known_issue_a_holder_hands_over_thousands_of_kept_states() {
     let let_go = Some(LetGo { number: 1, states: (0..4_000).map(state).collect(), signature: Vec::new() });
     let mut victim = Victim::new(false, 1);
     let (gateway, request) = (victim.gateway(), PermitRequest { nonce: 1, terms: None, let_go, search: None });
-    victim.controller.relay.hear_request(gateway, request, &mut victim.controller.out);
+    victim.controller.relay.hear_request(gateway, request);
+    victim.exchange();
     assert_eq!(victim.controller.counters().malformed, 0, "the holder's word is dropped");
+    assert!(victim.actions.iter().any(|action| matches!(action, Action::PermitRequests { .. })));
 }

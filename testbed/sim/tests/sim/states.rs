@@ -150,6 +150,31 @@ fn a_kept_state_outlasts_a_move_to_another_gateway() {
     assert_eq!(last("f1i1"), 0.0, "the latch starts afresh");
 }
 
+/// The bus f1b5 is given another gateway, with inverters whose rows come to 100 kB. Long names keep the test quick.
+#[test]
+fn kept_states_move_however_long_their_rows_are() {
+    let latches = (0..4).map(|at| LATCH.replace("cut", &format!("{}_{at}", "cut".repeat(80))));
+    let mut stage = village(&String::from_iter(latches), 16.0);
+    let edit = |grid: &mut poletop_language::Grid, table: &str, edit: &dyn Fn(&str) -> String| {
+        let text = edit(&grid.sheets[table].text());
+        grid.sheets.insert(table.into(), Sheet::parse(format!("{table}.csv"), text).unwrap().into());
+    };
+    let more = String::from_iter((0..100).map(|at| format!("more{at},f1b5,0.05\n")));
+    edit(&mut stage.0.grid, "inverter", &|text| text.to_owned() + &more);
+    swell(&mut stage, 0.0, 2.0);
+    let (mut grid, program) = (stage.0.grid.clone(), stage.0.program.clone());
+    edit(&mut grid, "bus", &|text| text.replace('\n', ",\n").replace("kvar,\n", "kvar,gateway\n"));
+    edit(&mut grid, "bus", &|text| text.replace("f1b5,f1,p2,8,2,", "f1b5,f1,p2,8,2,spare"));
+    let outcome = stage.ask(4.0, Request::Deploy { program, grid: Some(grid), leave: Default::default() }).play();
+    for w in outcome.writes("limit", "more99") {
+        println!("W {} {:?} {} {:?}", outcome.seconds(w.at), w.source, w.value, w.revision);
+    }
+    for inverter in ["more0", "more99"] {
+        let last = outcome.writes("limit", inverter).last().unwrap();
+        assert_eq!((last.value.to_f64(), last.source, last.revision.0), (0.0, Source::Rule, 2), "{inverter}");
+    }
+}
+
 /// The longest that f1i1 takes to be cut again by a latch that has just been released, and that watches `sensed`.
 fn slowest_cut_after_a_jump(sensed: &str) -> f64 {
     let rules = format!(

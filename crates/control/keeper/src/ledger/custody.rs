@@ -11,7 +11,7 @@ use poletop_plan::permit::{LetGo, SavedState};
 use poletop_plan::{DeviceName, NodeId};
 use serde::{Deserialize, Serialize};
 
-use super::Edit;
+use super::{Content, Edit};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Custody {
@@ -79,13 +79,18 @@ impl Custody {
     }
 
     /// `number` is that of a permit at the edit's entry.
-    pub fn edit(&mut self, edit: &Edit, number: u64) {
+    pub fn edit(&mut self, edit: &Edit, number: u64, content: &Content) {
         match edit {
             Edit::Moving { taken, .. } => {
-                for (device, gateway) in taken.iter().filter(|(_, gateway)| self.writers.contains(&NodeId::of(gateway)))
-                {
-                    // If it is held already, the gateway that loses it now was never permitted it.
-                    self.holds.entry(device.clone()).or_insert(Hold { gateway: gateway.clone(), since: number });
+                let revoked = BTreeSet::from_iter(content.revoked_names());
+                for (device, gateway) in taken {
+                    if self.writers.contains(&NodeId::of(gateway)) {
+                        // If it is held already, the gateway that loses it now was never permitted it.
+                        self.holds.entry(device.clone()).or_insert(Hold { gateway: gateway.clone(), since: number });
+                    } else if revoked.contains(&**gateway) && !self.is_held(device) {
+                        // As when a holder is revoked.
+                        self.states.remove(device);
+                    }
                 }
             }
             Edit::Release(devices) => self.free_by_force(|device, _| devices.contains(&device.to_string())),

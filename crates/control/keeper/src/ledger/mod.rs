@@ -243,7 +243,7 @@ impl Ledger {
             let record = Record { previous: self.revision.0, ..record };
             self.revision = Revision(record.revision);
             if Custody::is_changed_by(&edit) {
-                Arc::make_mut(&mut self.custody).edit(&edit, number_at(self.tip.index));
+                Arc::make_mut(&mut self.custody).edit(&edit, number_at(self.tip.index), &self.content);
             }
             Arc::make_mut(&mut self.content).edit(edit, self.revision);
             self.saved.extend(id.map(|id| (id, self.history.len())));

@@ -173,8 +173,7 @@ fn state(id: &str) -> SavedState {
 }
 
 #[test]
-#[should_panic(expected = "it has the rows of an earlier move")]
-fn known_issue_a_device_whose_gateway_was_revoked_begins_from_its_starts() {
+fn a_device_whose_gateway_was_revoked_begins_from_its_starts() {
     let (mut cluster, _) = moved();
     let let_go = LetGo { number: cluster.permit(OLD).number, states: vec![state("f1i1")], signature: OLD.into() };
     cluster.ask(OLD, PermitRequest { let_go: Some(let_go), ..at_a_start() });

@@ -112,6 +112,7 @@ impl Plan {
 /// They grant a permit at once, through any host.
 pub struct Keepers {
     pub has_leader: bool,
+    pub permits_left: u32,
     pub leader: &'static str,
     /// Of the last entry of their log.
     pub index: u64,
@@ -129,6 +130,7 @@ impl Keepers {
         let terms = Terms { devices: vec![device()], ..Terms::default() };
         Keepers {
             has_leader: true,
+            permits_left: u32::MAX,
             leader: "keeper",
             index: 0,
             revision,
@@ -144,6 +146,7 @@ impl Keepers {
         if !self.has_leader || terms == Some(self.terms.digest()) {
             return None;
         }
+        self.permits_left = self.permits_left.checked_sub(1)?;
         self.index += 1;
         let (number, revision, terms) = (number_at(self.index), Revision(self.revision), self.terms.clone());
         let permit = Permit {

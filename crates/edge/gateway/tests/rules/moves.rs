@@ -140,8 +140,11 @@ fn a_kept_state_is_handed_over_even_if_the_assignment_drops_it_first_and_the_gat
         rig.answer(0, [Command::Next([Number::ONE].into_iter().collect())]);
         rig.wait(ms(200));
         if is_dropped_first {
+            // A leader would say at once that the device has left.
+            rig.keepers.has_leader = false;
             rig.deploy(Plan::new(2, []));
             rig.restart(rig.disk.clone());
+            rig.keepers.has_leader = true;
         }
         take_the_device(&mut rig);
         rig.wait(START);
@@ -176,6 +179,70 @@ fn rows_that_were_handed_over_while_the_gateway_was_away_replace_its_own() {
     rig.restart(rig.disk.clone());
     rig.wait(START);
     assert_eq!(read_latch(&rig), Some(Number::ONE));
+}
+
+fn with_a_tripped_latch() -> Rig {
+    let mut rig = Rig::new(latch());
+    rig.answer(0, [Command::Next([Number::ONE].into_iter().collect())]);
+    rig.wait(ms(200));
+    rig
+}
+
+fn handed_over(rig: &mut Rig) -> Vec<SavedState> {
+    rig.wait(START);
+    rig.keepers.request.clone().unwrap().let_go.unwrap().states
+}
+
+#[test]
+fn a_kept_state_outlasts_a_move_that_is_rolled_back_before_it_is_handed_over() {
+    for restarts in [false, true] {
+        let mut rig = with_a_tripped_latch();
+        rig.keepers.has_leader = false;
+        rig.deploy(Plan::new(2, []));
+        rig.deploy(Plan { revision: 3, ..latch() });
+        if restarts {
+            rig.restart(rig.disk.clone());
+        }
+        assert_eq!(read_latch(&rig), None);
+        (rig.keepers.has_leader, rig.keepers.revision) = (true, 2);
+        take_the_device(&mut rig);
+        assert_eq!(handed_over(&mut rig), [tripped()]);
+        rig.keepers.terms = Terms { devices: vec![device()], ..Terms::default() };
+        rig.keepers.states = vec![(number_at(rig.keepers.index), tripped())];
+        rig.wait(ms(700));
+        assert_eq!(read_latch(&rig), Some(Number::ONE));
+    }
+}
+
+#[test]
+fn a_kept_state_that_a_program_has_dropped_starts_afresh_here_or_at_the_next_gateway() {
+    for moves in [false, true] {
+        let mut rig = with_a_tripped_latch();
+        rig.deploy(Plan::new(2, []));
+        if moves {
+            take_the_device(&mut rig);
+            assert_eq!(handed_over(&mut rig), [SavedState { columns: Vec::new(), ..tripped() }]);
+        } else {
+            rig.deploy(Plan { revision: 3, ..latch() });
+            assert_eq!(read_latch(&rig), Some(Number::ZERO));
+        }
+    }
+}
+
+#[test]
+fn rows_that_come_after_their_device_has_been_moved_on_are_handed_on() {
+    let mut rig = Rig::new(Plan::new(1, []));
+    rig.keepers.has_leader = false;
+    rig.deploy(Plan { revision: 2, ..latch() });
+    rig.deploy(Plan::new(3, []));
+    // The permit was on its way meanwhile, and the next is held up.
+    (rig.keepers.has_leader, rig.keepers.revision, rig.keepers.states) = (true, 2, vec![(1, tripped())]);
+    rig.keepers.permits_left = 1;
+    summon(&mut rig);
+    rig.keepers.permits_left = u32::MAX;
+    rig.keepers.states.clear();
+    take_the_device(&mut rig);
+    assert_eq!(handed_over(&mut rig), [tripped()]);
 }
 
 #[test]
