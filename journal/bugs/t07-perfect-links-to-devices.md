@@ -13,11 +13,10 @@
 
 **Test.** Every test of `testbed/sim` that uses `Stage`.
 
-**Open.** Four tests keep their perfect links, since they fail with standard ones in some draws. Three tests show what goes wrong in them:
+**Open.** Four tests keep their perfect links, since they fail with standard ones in some draws. Two tests show what goes wrong in them:
 
 - When a site's first three hosts are cut off from its reserve, or a pole is cut off while packets are held back, a reading can wait up to 1.05 s to be
   in the setpoints: `known_issue_t07_the_slowest_failovers_take_under_a_second`.
 - When only a site's reserve can serve it, a few devices can fail safe: `known_issue_t07_a_reserve_serves_a_site_alone_with_no_failsafe`.
-- A pole that wakes from a pause loses its site once more before it keeps it, though no device notices: `known_issue_t07_a_pole_that_wakes_from_a_pause_takes_its_site_back_once`.
 
-No fix has been tried. The first two call for asking the reserve sooner.
+No fix has been tried. They call for asking the reserve sooner.
