@@ -27,7 +27,9 @@ const LONGEST_REQUEST: Duration = Duration::from_secs(2);
 
 pub enum Command {
     Write(Write),
+    WriteIfVacant(Write),
     Renew(OutputName, Duration),
+    LeaveAlone(OutputName),
     LetGo(DeviceName),
     Units(Vec<Unit>),
     Listen(Option<socket2::Socket>),
@@ -83,6 +85,10 @@ impl Hub {
                     self.ledger.record(name.clone(), write);
                     self.announce(&name);
                 }
+                Command::WriteIfVacant(write) => {
+                    self.ledger.record_if_vacant((write.device.clone(), write.output.clone()), write);
+                }
+                Command::LeaveAlone(name) => self.ledger.leave_alone(&name, self.units.contains_key(&name.0)),
                 Command::Renew(name, expires) => {
                     self.ledger.renew(&name, expires);
                     self.announce(&name);
@@ -118,9 +124,9 @@ impl Hub {
 
     fn let_go(&self, device: DeviceName) {
         let is_modbus = self.units.values().chain(&self.leaving).any(|running| running.seat.unit.device == device);
-        let ledger = self.ledger.clone();
+        let (ledger, is_polled) = (self.ledger.clone(), self.units.contains_key(&device));
         spawn_local(async move {
-            let _ = tokio::time::timeout(LONGEST_FAREWELL, until(|| ledger.is_settled_for(&device))).await;
+            let _ = tokio::time::timeout(LONGEST_FAREWELL, until(|| ledger.is_settled_for(&device, is_polled))).await;
             ledger.forget(&device);
             if is_modbus {
                 tokio::time::sleep(LONGEST_REQUEST).await;

@@ -29,11 +29,22 @@ struct Entry {
     /// When the equipment first needed nothing more for this write.
     arrived: Option<Duration>,
     failures: u8,
+    /// Once it has arrived, the output is written no more.
+    is_last: bool,
+    /// An unnumbered fail-safe is not kept in force. It is sent only if the device shows no setpoint at all, which no other
+    /// gateway would leave so.
+    is_resting: bool,
 }
 
 impl Entry {
     fn is_settled(&self) -> bool {
-        self.arrived.is_some() || self.failures >= MOST_FAILURES || self.write.is_left_alone(now())
+        let is_tried = self.arrived.is_some() || self.failures >= MOST_FAILURES;
+        is_tried || self.is_resting || self.write.is_left_alone(now())
+    }
+
+    /// Whether it is still sent only because it is being confirmed.
+    fn is_ending(&self) -> bool {
+        (self.is_last || self.write.is_unnumbered()) && self.arrived.is_some() && !self.is_resting
     }
 }
 
@@ -45,7 +56,31 @@ impl Ledger {
     pub fn record(&self, name: OutputName, write: Write) {
         let mut outputs = self.outputs.borrow_mut();
         let status = outputs.remove(&name).and_then(|entry| entry.status);
-        outputs.insert(name, Entry { write, status, arrived: None, failures: 0 });
+        outputs.insert(name, Entry { write, status, arrived: None, failures: 0, is_last: false, is_resting: false });
+    }
+
+    pub fn record_if_vacant(&self, name: OutputName, write: Write) {
+        self.record(name.clone(), write);
+        self.update(&name, |entry| entry.is_resting = true);
+    }
+
+    /// Whether the newest write is to be sent only if the device shows no setpoint.
+    pub fn is_resting(&self, name: &OutputName) -> bool {
+        self.outputs.borrow().get(name).is_some_and(|entry| entry.is_resting)
+    }
+
+    /// The device shows no setpoint.
+    pub fn rouse(&self, name: &OutputName) {
+        self.update(name, |entry| (entry.is_resting, entry.arrived, entry.failures) = (false, None, 0));
+    }
+
+    /// The newest write is the output's last. It `is_polled` if a Modbus driver has it.
+    pub fn leave_alone(&self, name: &OutputName, is_polled: bool) {
+        self.update(name, |entry| entry.is_last = true);
+        if self.is_resting(name) {
+            self.outputs.borrow_mut().remove(name);
+        }
+        self.end_if_confirmed(name, if is_polled { CONFIRMATION } else { Duration::ZERO });
     }
 
     pub fn renew(&self, name: &OutputName, expires: Duration) {
@@ -71,9 +106,10 @@ impl Ledger {
         self.outputs.borrow().values().all(Entry::is_settled)
     }
 
-    pub fn is_settled_for(&self, device: &DeviceName) -> bool {
-        // An unnumbered fail-safe that has arrived is still here only because it is being confirmed.
-        let is_over = |entry: &Entry| entry.is_settled() && !(entry.write.is_unnumbered() && entry.arrived.is_some());
+    /// Failures are quick, so if the device `is_polled` they do not end the wait for a fail-safe.
+    pub fn is_settled_for(&self, device: &DeviceName, is_polled: bool) -> bool {
+        let is_owed = |entry: &Entry| entry.write.lease.is_some() && entry.arrived.is_none() && !entry.is_resting;
+        let is_over = |entry: &Entry| entry.is_settled() && !entry.is_ending() && !(is_polled && is_owed(entry));
         self.outputs_of(device).iter().all(|name| is_over(&self.outputs.borrow()[name]))
     }
 
@@ -94,15 +130,19 @@ impl Ledger {
     /// A Modbus driver says this again after each poll that finds nothing to put right.
     pub fn note_arrival(&self, name: &OutputName) {
         self.update(name, |entry| _ = entry.arrived.get_or_insert_with(now));
-        self.forget_if_unnumbered(name, CONFIRMATION);
+        self.end_if_confirmed(name, CONFIRMATION);
     }
 
-    /// An unnumbered fail-safe is not kept in force for more than this long after it has arrived.
-    fn forget_if_unnumbered(&self, name: &OutputName, span: Duration) {
-        let is_over = |entry: &Entry| entry.write.is_unnumbered() && entry.arrived.is_some_and(|at| now() >= at + span);
+    /// An unnumbered fail-safe, or a last write, is not kept in force for more than this long after it has arrived.
+    fn end_if_confirmed(&self, name: &OutputName, span: Duration) {
+        let is_over = |entry: &Entry| entry.is_ending() && entry.arrived.is_some_and(|at| now() >= at + span);
         if self.outputs.borrow().get(name).is_some_and(is_over) {
             self.set_status(name, Status::Written);
-            self.outputs.borrow_mut().remove(name);
+            self.update(name, |entry| entry.is_resting = true);
+            let outputs = &mut *self.outputs.borrow_mut();
+            if outputs[name].is_last {
+                outputs.remove(name);
+            }
         }
     }
 
@@ -117,7 +157,7 @@ impl Ledger {
             _ => self.update(name, |entry| entry.failures = MOST_FAILURES),
         }
         self.set_status(name, status);
-        self.forget_if_unnumbered(name, Duration::ZERO);
+        self.end_if_confirmed(name, Duration::ZERO);
     }
 
     fn update(&self, name: &OutputName, change: impl FnOnce(&mut Entry)) {

@@ -105,6 +105,16 @@ impl Drivers {
         self.send(Command::Write(write));
     }
 
+    /// The same, for an unnumbered fail-safe that is to be sent only when the device shows that it has no setpoint at all.
+    pub fn write_if_vacant(&self, write: Write) {
+        self.send(Command::WriteIfVacant(write));
+    }
+
+    /// Once the last write has arrived, the output is written no more, until it is given a new one.
+    pub fn leave_alone(&self, device: DeviceName, output: Arc<str>) {
+        self.send(Command::LeaveAlone((device, output)));
+    }
+
     /// Moves the end of the last write's lease, or of its hold.
     pub fn renew(&self, device: &DeviceName, output: &Arc<str>, expires: Duration) {
         self.send(Command::Renew((device.clone(), output.clone()), expires));

@@ -156,7 +156,7 @@ fn kept_states_move_however_long_their_rows_are() {
     let latches = (0..4).map(|at| LATCH.replace("cut", &format!("{}_{at}", "cut".repeat(80))));
     let mut stage = village(&String::from_iter(latches), 16.0);
     let edit = |grid: &mut poletop_language::Grid, table: &str, edit: &dyn Fn(&str) -> String| {
-        let text = edit(&grid.sheets[table].text());
+        let text = edit(grid.sheets[table].text());
         grid.sheets.insert(table.into(), Sheet::parse(format!("{table}.csv"), text).unwrap().into());
     };
     let more = String::from_iter((0..100).map(|at| format!("more{at},f1b5,0.05\n")));
@@ -166,9 +166,6 @@ fn kept_states_move_however_long_their_rows_are() {
     edit(&mut grid, "bus", &|text| text.replace('\n', ",\n").replace("kvar,\n", "kvar,gateway\n"));
     edit(&mut grid, "bus", &|text| text.replace("f1b5,f1,p2,8,2,", "f1b5,f1,p2,8,2,spare"));
     let outcome = stage.ask(4.0, Request::Deploy { program, grid: Some(grid), leave: Default::default() }).play();
-    for w in outcome.writes("limit", "more99") {
-        println!("W {} {:?} {} {:?}", outcome.seconds(w.at), w.source, w.value, w.revision);
-    }
     for inverter in ["more0", "more99"] {
         let last = outcome.writes("limit", inverter).last().unwrap();
         assert_eq!((last.value.to_f64(), last.source, last.revision.0), (0.0, Source::Rule, 2), "{inverter}");

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Result;
 use mio::Waker;
 use poletop_drivers::{Drivers, Event, Status};
-use poletop_gateway::{Gateway, Instant, Source, Write};
+use poletop_gateway::{Gateway, Instant, Write};
 use poletop_plan::DeviceName;
 
 use super::Config;
@@ -94,6 +94,14 @@ impl Equipment {
         self.drivers.write(write.map_expiry(for_drivers));
     }
 
+    pub fn write_if_vacant(&self, write: Write) {
+        self.drivers.write_if_vacant(write.map_expiry(for_drivers));
+    }
+
+    pub fn leave_alone(&mut self, device: DeviceName, output: Arc<str>) {
+        self.drivers.leave_alone(device, output);
+    }
+
     pub fn renew(&self, device: &DeviceName, output: &Arc<str>, expires: Instant) {
         self.drivers.renew(device, output, for_drivers(expires));
     }
@@ -102,13 +110,8 @@ impl Equipment {
         self.drivers.let_go(device);
     }
 
-    /// Ends every lease now, since nobody will be there to end it later, and waits for the equipment to follow.
-    pub fn release<'a>(&self, in_force: impl Iterator<Item = &'a Write>) {
-        for write in in_force.filter(|write| write.source == Source::Rule) {
-            if let Some(lease) = write.lease {
-                self.write(Write { value: lease.failsafe, source: Source::Lapse, ..write.clone() });
-            }
-        }
+    /// Waits for the equipment to take its last writes.
+    pub fn flush(&self) {
         if !self.drivers.flush(LONGEST_FLUSH) {
             tracing::warn!("some equipment has not taken its last write, and is left to its own timer");
         }

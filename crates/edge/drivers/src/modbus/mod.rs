@@ -61,6 +61,11 @@ pub trait Equipment {
     /// The last value that the device acknowledged for the output.
     fn last_sent(&self, output: &str) -> Option<Number>;
 
+    /// Whether the output was last read back as switched off, so that nobody's setpoint is in force.
+    fn is_vacant(&self, _output: &str) -> bool {
+        false
+    }
+
     /// Whether the output has been sent a value that will be lost unless its next request goes soon.
     fn is_midway(&self, _output: &str) -> bool {
         false

@@ -12,6 +12,8 @@ const AFTER_REFUSAL: Duration = Duration::from_secs(1);
 /// A device may take this long to show a value. It is also the life of a lease. So if a command is still given after its
 /// device has differed for this long, it rests on readings from after the device began to differ.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// A gateway that has the device would have written it within this long of its showing no setpoint.
+const LONG_VACANT: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Output {
@@ -26,6 +28,8 @@ pub struct Output {
     has_moved: bool,
     /// Since when it has been read back holding something else than it was sent.
     differs_since: Option<Duration>,
+    /// Since when it has been read back with no setpoint at all.
+    vacant_since: Option<Duration>,
     /// The version of the last write that it may have carried out.
     tried: Option<u64>,
     /// The version of a command that it has neither acknowledged nor plainly refused, and when that was sent.
@@ -82,6 +86,12 @@ impl Output {
 
     pub fn note_tried(&mut self, write: &Write) {
         (self.tried, self.in_doubt) = (Some(write.version), None);
+    }
+
+    /// After each poll. Says whether the device has shown no setpoint for long.
+    pub fn note_vacancy(&mut self, is_vacant: bool, now: Duration) -> bool {
+        self.vacant_since = self.vacant_since.or(Some(now)).filter(|_| is_vacant);
+        self.vacant_since.is_some_and(|since| now >= since + LONG_VACANT)
     }
 
     pub fn note_refused(&mut self, write: &Write, value: Number, now: Duration) {

@@ -98,6 +98,9 @@ impl Writer {
     }
 
     fn wanted(&mut self, equipment: &impl Equipment, name: &OutputName) -> Option<Write> {
+        if self.seat.ledger.is_resting(name) {
+            return None;
+        }
         if let Some(reason) = equipment.lacks(&name.1) {
             self.give_up(name, Status::Unsupported(reason));
             return None;
@@ -168,7 +171,12 @@ impl Writer {
     pub fn judge(&mut self, equipment: &impl Equipment) {
         let ledger = self.seat.ledger.clone();
         for name in ledger.outputs_of(&self.seat.unit.device) {
-            if let Some(write) = ledger.newest(&name).filter(|_| equipment.lacks(&name.1).is_none())
+            let has_long_been_vacant = self.output(&name).note_vacancy(equipment.is_vacant(&name.1), now());
+            if ledger.is_resting(&name) {
+                if has_long_been_vacant {
+                    ledger.rouse(&name);
+                }
+            } else if let Some(write) = ledger.newest(&name).filter(|_| equipment.lacks(&name.1).is_none())
                 && let Some(status) = self.output(&name).judge(&write, ledger.has_arrived(&name), equipment, now())
             {
                 ledger.set_status(&name, status);

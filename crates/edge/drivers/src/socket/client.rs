@@ -158,7 +158,7 @@ impl Client {
         // the rules no longer give.
         let is_current = |write: &Write| !write.has_expired(now()) && !write.is_left_alone(now());
         let Some(write) = self.ledger.newest(output).filter(is_current) else { return Ok(()) };
-        if !state.accepts(output) && !state.is_watching {
+        if !state.accepts(output) && !state.is_watching || self.ledger.is_resting(output) {
             return Ok(());
         }
         // A write that differs only in when it expires is a renewal.

@@ -162,6 +162,10 @@ impl Equipment for Inverter {
         self.control(output)?.last_sent()
     }
 
+    fn is_vacant(&self, output: &str) -> bool {
+        self.read_back(output).is_some_and(|control| control.in_force(None).is_none())
+    }
+
     fn is_midway(&self, output: &str) -> bool {
         self.control(output).is_some_and(|control| control.awaits_switch(now()))
     }

@@ -6,11 +6,11 @@ use crate::rig::{Gateway, LONG, lapse, rule, until};
 use crate::scripted::*;
 
 /// One way to drive the device: its entry, the register of its limit, and what 1 kW is there.
-type Kind = (fn(&Device, &str, &str) -> String, u16, u16);
-const KINDS: [Kind; 2] = [(Device::mapped, LIMIT, 10), (Device::sunspec, PERCENT, 20)];
+pub type Kind = (fn(&Device, &str, &str) -> String, u16, u16);
+pub const KINDS: [Kind; 2] = [(Device::mapped, LIMIT, 10), (Device::sunspec, PERCENT, 20)];
 
 /// A device that has been limited to 4 kW, and what its register must hold for the fail-safe.
-fn limited((entry, register, kw): Kind, more: &str) -> (Device, Gateway, (u16, u16)) {
+pub fn limited((entry, register, kw): Kind, more: &str) -> (Device, Gateway, (u16, u16)) {
     let device = Device::over_tcp();
     let mut gateway = Gateway::start(&entry(&device, "a", more));
     gateway.drivers.write(rule("a", "limit", 4.0, LONG));

@@ -4,6 +4,7 @@ mod babble;
 mod config;
 mod failsafes;
 mod holds;
+mod leaving;
 mod map;
 mod readings;
 mod rig;

@@ -33,6 +33,7 @@ const HERTZ: u16 = 40_004 + 14;
 pub const MOST_WATTS: u16 = 40_056;
 pub const AVAILABLE_WATTS: u16 = 40_088 + 29;
 pub const PERCENT: u16 = 40_134 + 3;
+pub const SWITCH: u16 = 40_134 + 7;
 pub const TIMER: u16 = 40_134 + 5;
 pub const NOT_IMPLEMENTED: u16 = 0xffff;
 

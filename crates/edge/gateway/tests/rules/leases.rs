@@ -212,3 +212,16 @@ fn a_held_value_gets_no_more_time_than_a_lease_once_its_output_has_a_failsafe() 
     rig.assert_written_by(ends);
     assert_eq!(rig.written(), [(3.0, Rule), (0.0, Failsafe)]);
 }
+
+#[test]
+fn the_failsafe_of_an_output_that_is_dropped_or_declared_hold_is_not_kept_in_force_until_it_is_leased_again() {
+    for outputs in [vec![], vec![output("limit", OutputKind::Hold { reads_optional: false })]] {
+        let mut rig = limited();
+        rig.deploy(Plan::new(2, outputs));
+        rig.wait(LEASE);
+        assert_eq!((rig.written(), rig.is_driven), (vec![(1.5, Lapse)], false));
+        rig.deploy(Plan::new(3, [leased("limit", 1.5)]));
+        rig.wait(LEASE);
+        assert_eq!((rig.written()[0], rig.is_driven), ((1.5, Failsafe), true));
+    }
+}

@@ -12,7 +12,7 @@ use crate::restarts::control;
 use crate::rig::{Answer, Rig, START, ms, set};
 
 /// The gateway is given no new assignment, as when it has no other device.
-fn take_the_device(rig: &mut Rig) {
+pub fn take_the_device(rig: &mut Rig) {
     (rig.keepers.index, rig.keepers.revision) = (rig.keepers.index + 1, rig.keepers.revision + 1);
     rig.keepers.terms =
         Terms { devices: Vec::new(), held: vec![device()], holder_since: Some(number_at(rig.keepers.index)) };
@@ -277,4 +277,21 @@ fn a_new_kept_state_is_not_reported_as_missing_while_its_permit_may_be_on_its_wa
     assert!(!has_reported(&rig));
     rig.wait(ms(300));
     assert!(has_reported(&rig));
+}
+
+#[test]
+fn a_running_gateway_writes_nothing_unnumbered_to_a_device_whose_permit_is_newer_than_its_assignment() {
+    for had_a_permit in [false, true] {
+        let mut rig = Rig::new(Plan::new(1, []));
+        rig.keepers.terms.devices.clear();
+        rig.keepers.has_leader = had_a_permit;
+        rig.restart(Default::default());
+        rig.wait(START);
+        rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
+        (rig.keepers.has_leader, rig.keepers.revision, rig.keepers.terms.devices) = (true, 3, vec![device()]);
+        rig.wait(START);
+        assert_eq!(rig.written(), []);
+        rig.deploy(Plan::new(3, [leased("limit", 1.5)]));
+        control(&mut rig);
+    }
 }

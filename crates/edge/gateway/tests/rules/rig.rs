@@ -58,6 +58,10 @@ pub struct Rig {
     pub is_disk_full: bool,
     /// Through all its starts.
     pub writes: Vec<(Instant, Write)>,
+    /// The fail-safe that the driver has for if the device shows no setpoint.
+    pub if_vacant: Option<f64>,
+    /// Whether the driver keeps the last write in force.
+    pub is_driven: bool,
     /// Whether the driver has been told to let go, and has yet to say that it has.
     pub is_letting_go: bool,
     /// How far the hosts' clocks are ahead, because the gateway's has stood still.
@@ -101,6 +105,8 @@ impl Rig {
             writes,
             is_letting_go,
             lost: Duration::ZERO,
+            if_vacant: None,
+            is_driven: false,
             shown: 0,
             due: now,
             counter: 1,
@@ -114,6 +120,14 @@ impl Rig {
         self.counter += 1;
         (self.gateway, self.disk) = (start(self.now, self.counter, disk.clone()), disk);
         self.settle();
+    }
+
+    /// As on SIGTERM.
+    pub fn stop(&mut self) {
+        self.gateway.stop(self.now);
+        while let Some(action) = self.gateway.poll_action() {
+            self.carry_out(action);
+        }
     }
 
     pub fn reach_only(&mut self, places: &[usize]) {
@@ -181,8 +195,11 @@ impl Rig {
                     assert!(is_in_order && write.revision >= last.revision, "{write:?} came after {last:?}");
                 }
                 self.writes.push((self.now, write));
+                (self.is_driven, self.if_vacant) = (true, None);
             }
-            Action::LetGo(_) => self.is_letting_go = true,
+            Action::WriteIfVacant(write) => self.if_vacant = Some(write.value.to_f64()),
+            Action::LeaveAlone { .. } => (self.is_driven, self.if_vacant) = (false, None),
+            Action::LetGo(_) => (self.is_letting_go, self.if_vacant) = (true, None),
             Action::Save { edition, saved } if !self.is_disk_full => {
                 self.disk = *saved;
                 self.gateway.handle_saved(edition);
