@@ -455,6 +455,7 @@ fn the_frame_of_a_revoked_child_or_parent_is_dropped_at_once() {
             unread: Default::default(),
             is_frail: false,
             news: 0,
+            route: 0,
             timing_ms: 0,
             stirs,
             answers,

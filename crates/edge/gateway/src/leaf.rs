@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use poletop_number::Number;
 use poletop_plan::{
     Assignment, Band, Command, Contact, Duty, Input, NodeId, Output, OutputKind, Revision, Rows, StateKind,
 };
@@ -23,6 +24,7 @@ use crate::devices::Devices;
 use crate::outputs::{Grant, Port};
 use crate::outside::Outside;
 use crate::sensors::SensorId;
+use crate::trail::Trail;
 use crate::whole::Whole;
 use crate::{Instant, Trace};
 
@@ -61,6 +63,8 @@ pub struct Leaf {
     /// The count of news in the last answer that was handed to them.
     news: u32,
     whole: Whole,
+    /// By output.
+    trails: Vec<Trail>,
     offer: Offer,
 }
 
@@ -84,6 +88,7 @@ impl Leaf {
         Leaf {
             sensors: vec![None; inputs.len()],
             ports: outputs.iter().map(|output| devices.outputs.find_or_add(output, out.now)).collect(),
+            trails: vec![Trail::default(); outputs.len()],
             duty,
             number,
             hosts: assignment.hosts.clone(),
@@ -219,12 +224,19 @@ impl Leaf {
             if !right.covers(&output.kind) {
                 continue;
             }
+            let (value, last_moment) = (leased_value(output, &command), basis.expires - REPEAT);
+            let goes_back =
+                basis.missing <= frame.missing && value.is_some_and(|it| self.trails[place].goes_back(it, frame));
             // An output stays with an older plan that covers more gateways, for as long as its lease allows.
-            let wait_until = rollout_ends.min(basis.expires - REPEAT);
+            let wait_until = rollout_ends.min(last_moment);
             if floor < grant.revision && basis.missing < frame.missing && out.now < wait_until {
                 self.served = None;
                 out.wake_by(wait_until);
+            } else if goes_back && out.now < last_moment {
+                self.served = None;
+                out.wake_by(last_moment);
             } else if devices.outputs.admit(port, &grant, out.now) {
+                value.into_iter().for_each(|value| self.trails[place].follow(value, frame, out.now));
                 let version = match output.kind {
                     OutputKind::State(_) => devices
                         .states
@@ -320,6 +332,7 @@ impl Leaf {
             unread: Unread::default(),
             is_frail: false,
             news,
+            route: 0,
             timing_ms: 0,
             stirs,
             answers,
@@ -330,6 +343,10 @@ impl Leaf {
         let expires = Some((now + TICK + REPEAT).min(oldest + READING_LIFE));
         self.offer = Offer { frame: Some(frame), taken: Some(taken), expires, ..self.offer };
     }
+}
+
+fn leased_value(output: &Output, command: &Command) -> Option<Number> {
+    if let (OutputKind::Leased { .. }, Command::Set(value)) = (&output.kind, command) { Some(*value) } else { None }
 }
 
 fn resets_a_timer(output: &Output, command: &Command) -> bool {

@@ -1,5 +1,6 @@
 //! Silence that is no failure wakes standbys. That must disturb no device, and the standbys must go back to sleep.
 
+use poletop_record::Source;
 use poletop_scenario::{Conditions, ConditionsChange, Fault, Who};
 
 use crate::outcome::Outcome;
@@ -55,6 +56,30 @@ fn controllers_that_are_all_held_up_together_go_on_as_before() {
         } else {
             // A pause is longer than the time allowed, so only what follows the last one can be judged.
             assert_at_home(&outcome, &POLES, 0.55 + (lasting + 0.45) * 5.0);
+        }
+    }
+}
+
+/// Each value is the sum of readings that only step up, so one that falls is an old actuation over again.
+#[test]
+fn no_change_of_hosts_takes_a_device_back_to_its_last_setpoint() {
+    let mut stage = Stage::village("probe", 60.0);
+    stage.0.program.text += "
+        output steps(inverter; n: number) at inverter.
+        failsafe steps(I, -1) if inverter(I, _).
+        steps(I, floor(First) + floor(Sum / N + 0.5)) if times(F, First, Sum, N), on(I, F).";
+    (stage.0.links, stage.0.device_links) = (UNRELIABLE, UNRELIABLE);
+    let pause = |stage: Stage, turn: u32| {
+        stage.fault(1.0 + 1.37 * f64::from(turn), Fault::Pause, named(&[POLES[turn as usize % 6]]), 0.5)
+    };
+    for stage in (0..42).fold(stage, pause).draws(4) {
+        let outcome = stage.play();
+        for device in outcome.record.plant.writes["steps"].keys() {
+            let values = Vec::from_iter(outcome.writes("steps", device).filter(|it| it.source == Source::Rule));
+            for (at, pair) in values.windows(2).enumerate() {
+                let has_had = values[..at].iter().any(|earlier| earlier.value == pair[1].value);
+                assert!(pair[0].value <= pair[1].value || !has_had, "seed {}: {pair:?}", outcome.record.run.seed);
+            }
         }
     }
 }

@@ -95,6 +95,7 @@ impl Lies {
             unread: Default::default(),
             is_frail: false,
             news: u32::MAX,
+            route: 0,
             timing_ms: 1_600,
             stirs: note.frame.as_ref().map(|(_, theirs)| theirs.stirs.clone()).unwrap_or_default(),
             answers: Default::default(),

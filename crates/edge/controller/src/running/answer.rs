@@ -37,6 +37,7 @@ struct Basis {
     unread: Unread,
     is_frail: bool,
     news: u32,
+    route: u16,
 }
 
 impl Running {
@@ -130,7 +131,10 @@ impl Running {
         // The parent's age covers these too, but our own knowledge does not rest on its word.
         let lanes_up = self.part.circuit.to_parent.iter().map(|field| usize::from(field.lane));
         oldest = lanes_up.map(|lane| views[lane].oldest).fold(oldest, Instant::min);
-        Basis { id, views, parent: parent.map(Heard::remote), oldest, missing, unread, is_frail, news }
+        let route = views
+            .iter()
+            .fold(parent.map_or(0, |it| it.frame.route), |sum, view| sum.wrapping_mul(3).wrapping_add(view.route));
+        Basis { id, views, parent: parent.map(Heard::remote), oldest, missing, unread, is_frail, news, route }
     }
 
     /// The answer for one child or gateway. It is `None` for a child's host whose frames are not the ones in the cut,
@@ -146,7 +150,7 @@ impl Running {
             stirs.resize(lane, Stir::default());
             stirs.push(chosen.frame.stirs.get(lane).copied().unwrap_or_default());
         }
-        let Basis { id, oldest, missing, is_frail, news, .. } = *basis;
+        let Basis { id, oldest, missing, is_frail, news, route, .. } = *basis;
         let timing_ms = Frame::timing(self.patience(out).0);
         let younger_ms = self.younger_ms(place, basis).unwrap_or_default();
         let rows = (out.now < below.dismissed).then(|| self.circuit.rows_down(place))?;
@@ -158,6 +162,7 @@ impl Running {
             unread: basis.unread.clone(),
             is_frail,
             news,
+            route,
             timing_ms,
             stirs,
             answers,

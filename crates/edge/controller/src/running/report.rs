@@ -50,6 +50,7 @@ impl Running {
             unread,
             is_frail: view.is_frail,
             news: view.news,
+            route: view.route,
             timing_ms: Frame::timing(view.depth),
             stirs,
             answers: SmallVec::new(),

@@ -25,6 +25,8 @@ pub struct View {
     pub is_frail: bool,
     /// The sum of their counts of news.
     pub news: u32,
+    /// See [`Frame::route`](poletop_protocol::Frame::route).
+    pub route: u16,
     /// The sum of the round trips from here to the farthest gateway.
     pub depth: Duration,
 }
@@ -33,7 +35,8 @@ impl View {
     pub fn new(frames: Vec<Option<Heard>>, part: &Part, below: &[Below], out: &Outside) -> View {
         let unread = count_unread(&frames, part, below);
         let (missing, is_frail, news, depth) = Default::default();
-        let mut view = View { frames: Vec::new(), oldest: out.now, missing, unread, is_frail, news, depth };
+        let route = out.links.boot() as u16;
+        let mut view = View { frames: Vec::new(), oldest: out.now, missing, unread, is_frail, news, route, depth };
         for (heard, below) in frames.iter().zip(below) {
             let Some(Heard { frame, host, .. }) = heard else {
                 view.missing += below.gateways;
@@ -43,6 +46,7 @@ impl View {
             view.missing += frame.missing.min(below.gateways);
             view.is_frail |= frame.is_frail;
             view.news = view.news.wrapping_add(frame.news);
+            view.route = view.route.wrapping_mul(3).wrapping_add(frame.route);
             view.depth = view.depth.max(frame.depth() + out.links.round_trip(*host));
         }
         let is_poor = view.depth >= LONG_WAY || out.links.is_lossy();

@@ -76,6 +76,18 @@ fn a_failover_and_a_failback_write_nothing() {
 }
 
 #[test]
+fn another_host_takes_an_output_back_to_its_last_value_only_on_readings_from_after_the_change() {
+    for (host, age, goes_back) in [(0, 300, false), (0, 0, true), (1, 300, true)] {
+        let mut rig = limited();
+        rig.answer(0, [set(9.0)]);
+        rig.answer(1, [set(8.0)]);
+        rig.wait(TICK);
+        rig.answer(host, Answer { age: ms(age), ..[set(9.0)].into() });
+        assert_eq!(rig.written().len(), 2 + usize::from(goes_back), "from host {host}, {age} ms old");
+    }
+}
+
+#[test]
 fn a_host_that_is_cut_off_from_the_tree_does_not_fight_its_standby() {
     let mut rig = limited();
     rig.answer(1, [set(0.0)]);

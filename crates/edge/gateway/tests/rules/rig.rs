@@ -237,6 +237,7 @@ impl Rig {
             unread,
             is_frail,
             news,
+            route: host as u16,
             timing_ms: 1_700,
             stirs,
             answers,

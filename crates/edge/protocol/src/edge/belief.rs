@@ -1,6 +1,7 @@
 //! Which host's frame to believe. Parents, children and gateways all use this one rule.
 //!
-//! Every frame is right for some cut of real readings, so the choice is a matter of time and never of safety.
+//! Every frame is right for some cut of real readings, so the choice is a matter of time. Another host's cut may have
+//! some older readings, and the gateway sees to it that this actuates no device twice.
 
 use std::sync::Arc;
 use std::time::Duration;

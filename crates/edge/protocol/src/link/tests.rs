@@ -352,6 +352,7 @@ fn note(words: impl IntoIterator<Item = i64>) -> Message {
         unread: Default::default(),
         is_frail: false,
         news: 0,
+        route: 0,
         timing_ms: 0,
         stirs,
         answers,

@@ -36,6 +36,7 @@ fn frame(id: u64, oldest: Instant, news: u32, missing: u32) -> Frame {
         unread: Default::default(),
         is_frail: false,
         news,
+        route: 0,
         timing_ms: 0,
         stirs,
         answers: smallvec![],

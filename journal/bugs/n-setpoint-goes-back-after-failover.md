@@ -1,0 +1,19 @@
+# After a failover a device got its last setpoint again
+
+**How it showed.** Readings only stepped up, and a pole was paused or killed. About once in 50 failovers a device got 125, then 126 from a standby, then 125 from
+the pole, and then 126 again. A cut was so undone for up to 0.4 s. Loss of 3% did the same.
+
+**Found by** a tester, on real processes.
+
+**Cause.** Two hosts' frames are compared by their oldest readings. That does not show that one has every reading of the other, and each is right for some cut.
+
+**Fix.** Each frame has a digest of the hosts that computed it, its *route*. A gateway remembers the values that each leased output has left in the last 2 s.
+An answer by another route than gave the present value may bring one of those back only if all its readings were taken after that value was left.
+Until then the present value stays. Two things override that: an answer that covers more gateways, and the end of the lease.
+
+Holding back every change from a new route would slow each failover by a trip round the tree. Holding back every return, by any route, would delay a cut that is needed again by over a second.
+
+**Cost.** A frame has up to three more bytes. A value that truly returns within 2 s, just as hosts change, waits for the next renewal.
+Another host can still give a value from older readings that the device has never had. That is a right answer, and no repeat.
+
+**Test.** `no_change_of_hosts_takes_a_device_back_to_its_last_setpoint`, and `another_host_takes_an_output_back_to_its_last_value_only_on_readings_from_after_the_change`.
