@@ -14,10 +14,14 @@ tells the gateway how much younger those are than its oldest, and such a state i
 **Cost.** The protocol changes: a frame has one more byte, and an answer to a gateway with such a state has up to two more for each output. A part
 goes through its circuit once more when it wakes. That was not measured.
 
-**Open.** A state that reads other gateways, as through a feeder's peak, still waits for every calm gateway of its scope, and so does the second
-change of a `hold` output. Those readings may really be behind the command, so only fresher ones can help. What is left to try is a flag by
-which a waiting gateway has its whole scope renew early. It was not built: one oscillating bus would then have a scope polled five times a second,
-unless a budget stopped it, and the wait would come back with the budget.
+**Since.** A state that reads other gateways, a timer that had just been reset, and the second change of a `hold` output still waited. Those readings
+may really be behind the command, so only younger ones can help. A gateway that has to ignore a command for the age of its readings now says in its notes how young it
+needs them. Each part passes that on to all its neighbours, and each edge sends as soon as it has them (`protocol/src/edge/awaiting.rs`).
+A [timer](n-timer-misses-dips.md) does not wait after a reset at all, and asks in this way just before its end.
 
-**Test.** `a_state_that_has_just_jumped_waits_for_no_reading_that_it_cannot_depend_on`. In the first case the slowest of 16 cuts now takes 0.4 s.
-`known_issue_a_state_that_reads_its_feeder_acts_as_soon_after_a_jump_as_at_other_times` is expected to fail.
+Each such wait costs the scope one more round, of news. It is paid from a budget of four, and then one a second. Beyond that the frames go in their regular
+turn, so a state that jumps all the time makes its scope busy, and no more than that. Every note has one more byte, and up to three while it waits.
+
+**Test.** `a_state_that_has_just_jumped_waits_for_no_reading_that_it_cannot_depend_on`, `a_state_that_reads_its_feeder_acts_as_soon_after_a_jump_as_at_other_times`,
+`a_timer_that_has_just_been_reset_ends_within_a_second_of_its_time` and `the_second_change_of_a_hold_output_does_not_wait_for_calm_neighbours`. The slowest of 16 cuts
+by a latch on the feeder's peak now takes 0.3 s.

@@ -1,30 +1,34 @@
-# A timer can miss dips that last one reading
+# A timer missed short dips, and counted time that nobody had seen
 
-**How it showed.** A voltage was high for 0.6 s and normal for 0.2 s, over and over. `for 1 s` came true about once in 100 spells.
+**How it showed.** A voltage was high for 0.6 s and normal for 0.2 s, over and over, and `for 1 s` came true about once in 100 spells. A lone dip
+went unseen if a link was cut around it. `for 8 s` came true on a spell of 6.9 s when the sensor's gateway died at its end, and 1.5 s into
+a second spell when that gateway was down for the dip.
 
-**Found by** a tester.
+**Found by** testers, and the outside check (P45).
 
-**Cause.** A timer is reset only by a command that arrives. Each frame replaces the one before, so the frame with the dip can be
-lost, or be replaced while it waits for its budget.
+**Cause.** A timer was reset by an event, the one answer that told of the dip, though each frame replaces the one before. And it ran on by itself
+for as long as a lease lasted, which is 2 s beyond the last reading.
 
-**Fix.** A gateway can tell from the counts of news that it has missed some, though not whose. A timer that has been reset twice within 3 s, the second time by a dip of under 0.6 s, is
-*flapping* for the next 3 s, and then takes missed news for a dip (`gateway/src/flapping.rs`). The first dips of an oscillation seldom need
-that, since the budgets for news still pay for sending them twice. A timer that has ended is reset only by a command.
+**The first fix** had a timer that had just seen two short dips take any missed news for another. It still missed a lone dip. It made timers 2 to 3 s late, broke P45 twice, and
+about once in 100 spells was late for a reason that was never found. It is deleted.
 
-**Cost.** A timer that has just flapped may end up to 3 s late, if other readings of its scope are making news. No format changes.
+**Fix.** A dip is now state. The compiler marks the inputs and fields that a timer could depend on. A gateway's frame carries their last 3.3 s
+(`protocol/src/past.rs`), and each part runs the timers' steps on every moment of that (`controller/src/running/replay.rs`). Going down, each moment is joined with the
+ones that it answers, as the present is, so each is one cut. The answer says since when each timer's atom has held. The timer shows the time from then to
+the answer's oldest reading, and has no rate of its own. Just before its end it [asks for younger readings](n-state-waits-for-calm-neighbours.md). No controller remembers anything, so a
+failover needs no rule of its own.
 
-**What the first fix broke.** Any two dips counted, so spells and dips of a second each made `for 2 s` end after 4 s. The outside check found that (P45, in
-2 cases of 11). Such dips are too long to be missed, and no longer count: `dips_that_are_too_long_to_miss_do_not_make_a_timer_late`.
-One run still broke P45 twice, after two dips of a second while revisions were being saved, where the code from before the fix kept it. An answer from
-older readings than the dip's could make the dip seem short, and now cannot: `an_answer_from_before_a_dip_does_not_make_the_dip_seem_short`. That run
-then kept P45. But that this was its cause is not proved, and 2 of its 253 long spells still took about 4 s, where over 40 of 235 had at first. The
-simulator did not show that in 64 tries with such dips, saves and deploys, so it has no test. No tester has tried to break these two mends.
+**Designs that were turned down.** A count of interruptions at the node that tests the atom cannot see a reading that never left its gateway, and is lost
+in a failover. A count of readings that have left their bands would make bands a matter of safety, which they are too rough for, and a timer on
+a noisy sum would never end. Sending each value's least and greatest needs a second evaluator, for intervals, which cannot decide a join on equal values.
 
-**Open.** A dip that is lost while the timer is not flapping still goes unseen, as when a link is cut for half a second around a lone dip.
-Starting again on all missed news was built and measured. It ended the false cuts too, but with two other buses oscillating, `for 3 s` came true
-at none of 70 inverters in 28 s of steady over-voltage, which is worse. What is left to try is a count of news for each input that a timer
-depends on, or timing an atom at the gateway that has its readings.
+**Cost.** The protocol and the format of slices change. A gateway still reads its saved assignment. Every frame has a byte more. What a timer could depend on is
+sent and computed up to twenty times over, unless it stands still, and `explain` counts that, so a plan that times a long table may now be refused. A timer on a feeder's peak ends
+0.3 to 0.7 s after its time on standard links, about 1 s if the links between controllers are harsh, and about 2 s if those to gateways are too. It shows whole seconds.
+A required reading that is missing now starts a timer again at once.
 
-**Test.** `a_timer_is_not_ended_by_spells_that_are_each_too_short` and `a_timer_ends_though_other_buses_oscillate` in the simulator, and
-`a_timer_takes_missed_news_for_a_dip_only_while_it_is_flapping` in the gateway. The first case now gives no false cut in 100 s, with no loss or with 1%.
-`known_issue_a_timer_sees_a_lone_dip_that_its_links_lose` is expected to fail.
+**Limits.** Readings of different gateways are lined up to within a tick or two, and a time is known to within the difference between two routes'
+delays. A sensor that changes more than twice in 180 ms has some samples left out.
+
+**Test.** In the simulator, `a_timer_sees_a_lone_dip_that_its_links_lose`, `a_timer_counts_from_a_dip_that_any_fault_has_hidden`,
+`a_timer_does_not_end_while_the_end_of_its_spell_is_on_its_way` and `a_timer_that_has_ended_starts_again_after_a_dip_that_its_links_lose`.

@@ -10,7 +10,7 @@ links that is after a few tries, which chance can lose.
 
 **Fix.** Each frame says whether it is *frail*: whether optional readings come over round trips that add up to 200 ms, or to a node that has lately lost packets in runs.
 A gateway keeps the commands of the last answer that lacked no gateway. For 6 s from that answer's oldest reading, in a frail scope, an answer that lacks a gateway
-can only renew those commands. Any other counts as the fail-safe. A timer that is told to reset still does so, since the dip may be real.
+can only renew those commands. Any other counts as the fail-safe. A timer counts nothing meanwhile, and the next whole answer shows it any dip.
 
 Marking the missing readings as if they were required would have been simpler. But one unlucky gateway would then send a whole grid to its fail-safe under a cap that does not bind.
 

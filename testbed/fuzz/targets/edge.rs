@@ -24,13 +24,13 @@ fn play(facing: Facing, mut bytes: &[u8]) {
         links.set_time(now, now);
         let (id, mut rows, (stirs, answers)) = (links.next_number(), Rows::default(), Default::default());
         rows.push(words);
-        edge.offer(now, Arc::new(Frame { id, oldest: now, younger_ms: Default::default(), missing: 0, unread: Default::default(), is_frail: false, news: 0, route: 0, timing_ms: 0, stirs, answers, rows }));
+        edge.offer(now, Arc::new(Frame { id, oldest: now, younger_ms: Default::default(), missing: 0, unread: Default::default(), is_frail: false, news: 0, route: 0, timing_ms: 0, stirs, answers, rows, past: Default::default() }));
         edge.send(Stance { wants: true, is_stuck: false }, &mut links);
 
         let sender =
             Sender { id: NodeId((host % 4).into()), is_gateway: false, boot: (host / 128).into(), sent: now };
         let (flags, bands) = (Flags::from_bits_retain(flags), Some((id, bands.into())));
-        edge.hear(sender, Note { channel, flags, number: id, echo, frame, bands }, &mut links);
+        edge.hear(sender, Note { channel, flags, number: id, echo, frame, bands, awaits_ms: None }, &mut links);
         edge.review(&mut links);
         // The bands that were decoded go back through the encoder, around the host's own words.
         let allowed = edge.allowed().to_vec();

@@ -101,6 +101,8 @@ pub struct Field {
     pub unread: u64,
     /// For a cell that goes up, the lane of the readings behind it.
     pub lane: Lane,
+    /// Whether a timer could depend on it, so that frames carry its last few seconds too.
+    pub is_timed: bool,
 }
 
 impl Field {

@@ -33,7 +33,7 @@ pub enum StateKind {
     Plain,
     /// It returns to its last saved row.
     Kept,
-    /// The hidden state of a `for`. It also returns to its start when nobody has watched what it times.
+    /// The hidden state of a `for`. It counts only the seconds for which answers have shown its atom to hold.
     Timer,
 }
 
@@ -63,6 +63,11 @@ impl OutputKind {
     /// The value that a leased output falls back to. The other kinds have none.
     pub fn failsafe(&self) -> Option<Number> {
         if let OutputKind::Leased { failsafe } = self { Some(*failsafe) } else { None }
+    }
+
+    /// Whether it is the hidden state of a `for`.
+    pub fn is_timer(&self) -> bool {
+        matches!(self, OutputKind::State(state) if state.kind == StateKind::Timer)
     }
 
     /// The width of a candidate. A state's has one more word than it has columns: 0 for `rate`, else `next`.

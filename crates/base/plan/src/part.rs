@@ -59,12 +59,33 @@ pub struct Leaf {
 
 /// One reading of one of the site's devices.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredInput", into = "StoredInput")]
 pub struct Input {
     pub device: DeviceName,
     pub name: Arc<str>,
     /// The value columns, in the order that the engine takes them.
     pub columns: Arc<[Arc<str>]>,
     pub lane: Lane,
+    /// Whether a timer could depend on it, so that its gateway sends its last few seconds too.
+    pub is_timed: bool,
+}
+
+/// The flag shares the lane's byte, so that a gateway can still read an assignment that it saved before there was one.
+#[derive(Serialize, Deserialize)]
+struct StoredInput(DeviceName, Arc<str>, Arc<[Arc<str>]>, u8);
+
+const TIMED: u8 = 1 << 7;
+
+impl From<Input> for StoredInput {
+    fn from(Input { device, name, columns, lane, is_timed }: Input) -> StoredInput {
+        StoredInput(device, name, columns, lane | if is_timed { TIMED } else { 0 })
+    }
+}
+
+impl From<StoredInput> for Input {
+    fn from(StoredInput(device, name, columns, byte): StoredInput) -> Input {
+        Input { device, name, columns, lane: byte & !TIMED, is_timed: byte & TIMED != 0 }
+    }
 }
 
 /// One setpoint or state of one of the site's devices. Each is in exactly one part of a plan.

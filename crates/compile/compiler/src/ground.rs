@@ -8,14 +8,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use poletop_engine::Merger;
-use poletop_language::{Atom, Diagnostic, Expr, Relation, RelationId, Rule, RuleId, Term, Type};
+use poletop_language::{Atom, Diagnostic, Expr, Relation, RelationId, Role, Rule, RuleId, Term, Type};
 use poletop_plan::{Cell, CellId, Derivation, FAULT, Fold, Negated, Ranges, Word};
 use rayon::prelude::*;
 
 use crate::lists::Lists;
 use crate::residual::Residual;
 use crate::skeleton::{Binding, Join, Probe, Skeleton, Table};
-use crate::syntax::{contributions, has_cells, is_live, measured, measured_variable, structural};
+use crate::syntax::{contributions, has_cells, is_live, measured, measured_variable, read_by, structural};
 
 pub struct Ground<'a> {
     /// Its tables give the cells' keys.
@@ -30,6 +30,8 @@ pub struct Ground<'a> {
     pub derivations: Lists<Derivation>,
     /// By rule.
     pub residuals: Vec<Residual>,
+    /// By relation: whether a timer could depend on it.
+    timed: Vec<bool>,
 }
 
 /// The cells of one relation; or of one negated static atom, which are the values that it forbids.
@@ -67,6 +69,8 @@ enum Lookup {
 impl<'a> Ground<'a> {
     pub fn new(skeleton: Skeleton<'a>) -> Result<Self, Diagnostic> {
         let program = skeleton.program;
+        let is_a_timers =
+            |it: &Relation| matches!(it.role, Role::Commands { state } if program.relations[state].role == Role::Timer);
         let mut ground = Ground {
             skeleton,
             families: Vec::new(),
@@ -74,6 +78,7 @@ impl<'a> Ground<'a> {
             constants: Vec::new(),
             derivations: Lists::new(),
             residuals: program.rules.iter().map(|rule| Residual::of(program, rule)).collect(),
+            timed: read_by(program, is_a_timers),
         };
         (0..program.relations.len()).for_each(|relation| ground.add_relation(relation));
         let rules = program.rules.iter().enumerate();
@@ -100,6 +105,11 @@ impl<'a> Ground<'a> {
 
     pub fn relation(&self, cell: CellId) -> &'a Relation {
         &self.skeleton.program.relations[self.family(cell).relation]
+    }
+
+    /// Whether a timer could depend on the cell's relation.
+    pub fn is_timed(&self, cell: CellId) -> bool {
+        self.timed[self.family(cell).relation]
     }
 
     /// The cell's place in its table of the skeleton.

@@ -7,6 +7,7 @@ use poletop_language::{RelationId, RuleId};
 
 use crate::cost::boards::Board;
 use crate::cost::constants::STATUS_BYTES;
+use crate::cost::copies;
 use crate::cost::effort::Effort;
 use crate::cost::sizes::Sizes;
 use crate::ground::Ground;
@@ -111,8 +112,9 @@ impl ScopeLayout {
                 let (rows, value_bytes) = (crossing.rows, crossing.value_bytes());
                 let frame = &mut node.frames[crossing.way.pass() as usize];
                 frame.rows += rows;
-                frame.most_bytes += STATUS_BYTES + value_bytes;
-                frame.likely_bytes += STATUS_BYTES + crossing.likely_bytes();
+                let copies = copies(ground, scope, crossing.cell);
+                frame.most_bytes += copies * (STATUS_BYTES + value_bytes);
+                frame.likely_bytes += copies * (STATUS_BYTES + crossing.likely_bytes());
                 let send = Send { rule: crossing.rule as RuleId, cells: 1, rows, value_bytes, unread: crossing.unread };
                 node.sends.entry((family.relation, crossing.way)).and_modify(|sum| sum.add(send)).or_insert(send);
             }

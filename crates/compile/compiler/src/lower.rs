@@ -97,9 +97,20 @@ impl<'a> Lowering<'a> {
         let numbering = Numbering::new(scope, local, children);
         let (setpoints, views): (Vec<usize>, Vec<usize>) =
             local.wanted.iter().partition(|cell| ground.relation(id(cell)).kind.is_output());
+        let fields = |crossings: &[Crossing], cell: &dyn Fn(usize, &Crossing) -> CellId| {
+            let field = |(at, it): (usize, &Crossing)| Field {
+                cell: cell(at, it),
+                width: it.width,
+                most_rows: 0,
+                unread: it.unread,
+                lane: 0,
+                is_timed: ground.is_timed(id(&it.cell)),
+            };
+            crossings.iter().enumerate().map(field).collect()
+        };
         let child = |(at, child): (usize, &&Local)| Child {
-            up: fields(&child.to_parent, |field, _| numbering.children[at] + field as CellId),
-            down: fields(&child.from_parent, |_, crossing| numbering.whole[&crossing.cell]),
+            up: fields(&child.to_parent, &|field, _| numbering.children[at] + field as CellId),
+            down: fields(&child.from_parent, &|_, crossing| numbering.whole[&crossing.cell]),
             silent: Default::default(),
         };
         let is_optional = |cell| ground.relation(id(cell)).kind == Kind::Input { optional: true };
@@ -110,8 +121,8 @@ impl<'a> Lowering<'a> {
             constants: numbering.constants.iter().map(|&cell| scope.constants[cell].clone()).collect(),
             children: children.iter().enumerate().map(child).collect(),
             up: local.up.iter().map(|task| steps.step(task)).collect(),
-            to_parent: fields(&local.to_parent, |_, crossing| numbering.outgoing(crossing)),
-            from_parent: fields(&local.from_parent, |_, crossing| numbering.whole[&crossing.cell]),
+            to_parent: fields(&local.to_parent, &|_, crossing| numbering.outgoing(crossing)),
+            from_parent: fields(&local.from_parent, &|_, crossing| numbering.whole[&crossing.cell]),
             down: local.down.iter().map(|task| steps.step(task)).collect(),
             setpoints: setpoints.iter().map(|cell| numbering.whole[cell]).collect(),
             views: views.iter().map(|cell| self.view(id(cell), numbering.whole[cell])).collect(),
@@ -141,6 +152,7 @@ impl<'a> Lowering<'a> {
             name: self.names[relation].clone(),
             columns: self.columns[relation].clone(),
             lane: 0,
+            is_timed: self.ground.is_timed(cell),
         }
     }
 
@@ -211,17 +223,6 @@ fn bound_rows(parts: &mut [Part], children: &[Vec<Position>]) {
             copy(&parent.circuit.children[at].down, &mut child.circuit.from_parent);
         }
     }
-}
-
-fn fields(crossings: &[Crossing], cell: impl Fn(usize, &Crossing) -> CellId) -> Vec<Field> {
-    let field = |(at, it): (usize, &Crossing)| Field {
-        cell: cell(at, it),
-        width: it.width,
-        most_rows: 0,
-        unread: it.unread,
-        lane: 0,
-    };
-    crossings.iter().enumerate().map(field).collect()
 }
 
 /// From a cell's place in the scope to its numbers in one circuit.

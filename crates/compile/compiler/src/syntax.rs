@@ -5,6 +5,22 @@ use poletop_language::{
 };
 use poletop_plan::Fold;
 
+/// By relation: whether one of the `readers` is it, or could depend on it.
+pub fn read_by(program: &Program, readers: impl Fn(&Relation) -> bool) -> Vec<bool> {
+    let mut is_read = Vec::from_iter(program.relations.iter().map(readers));
+    let mut has_spread = true;
+    while std::mem::take(&mut has_spread) {
+        for rule in &program.rules {
+            for atom in rule.reads() {
+                if is_read[rule.head] && !is_read[atom.relation] {
+                    (is_read[atom.relation], has_spread) = (true, true);
+                }
+            }
+        }
+    }
+    is_read
+}
+
 /// Its variables and literals, left to right.
 pub fn leaves(expr: &Expr) -> Vec<&Expr> {
     match expr {

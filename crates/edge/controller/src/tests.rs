@@ -147,7 +147,10 @@ impl Victim {
     fn is_answered(&mut self, from: NodeId, child: u32, direction: Flags) -> bool {
         let (place, channel) = (self.meet(from), Channel { plan: self.slice.parts[0].plan, child });
         let (flags, number) = (direction | Flags::WANT | Flags::ASK, self.peers[place].1.next_number());
-        let told = self.say(from, Message::Note(Note { channel, flags, number, echo: 0, frame: None, bands: None }));
+        let told = self.say(
+            from,
+            Message::Note(Note { channel, flags, number, echo: 0, frame: None, bands: None, awaits_ms: None }),
+        );
         told.iter().any(|it| matches!(it, Message::Note(note) if note.channel == channel && note.echo == number))
     }
 
@@ -451,6 +454,7 @@ fn the_frame_of_a_revoked_child_or_parent_is_dropped_at_once() {
             id: number,
             oldest: victim.now,
             younger_ms: Default::default(),
+            past: Default::default(),
             missing: 0,
             unread: Default::default(),
             is_frail: false,
@@ -462,7 +466,8 @@ fn the_frame_of_a_revoked_child_or_parent_is_dropped_at_once() {
             rows,
         };
         let (channel, frame) = (Channel { plan: part.plan, child }, Some((0, Arc::new(frame))));
-        let note = Note { channel, flags: direction | Flags::WANT, number, echo: 0, frame, bands: None };
+        let note =
+            Note { channel, flags: direction | Flags::WANT, number, echo: 0, frame, bands: None, awaits_ms: None };
         victim.say(host, Message::Note(note));
         let is_silent = |it: &Victim| {
             let part = it.controller.parts.awake().next().expect("the part is awake");

@@ -93,12 +93,24 @@ impl Evaluator {
 
     pub fn rows_up(&mut self) -> Rows {
         self.run_steps(self.part.circuit.up.len());
-        frame::encode(&self.part.circuit.to_parent, &self.cells)
+        frame::encode(&self.part.circuit.to_parent, &self.cells, |_| true)
     }
 
     pub fn rows_down(&mut self, child: usize) -> Rows {
         self.run_steps(self.is_stale.len());
-        frame::encode(&self.part.circuit.children[child].down, &self.cells)
+        frame::encode(&self.part.circuit.children[child].down, &self.cells, |_| true)
+    }
+
+    /// Only the cells of this lane that a timer could depend on.
+    pub fn timed_rows_up(&mut self, lane: Lane) -> Rows {
+        self.run_steps(self.part.circuit.up.len());
+        frame::encode(&self.part.circuit.to_parent, &self.cells, |field| field.is_timed && field.lane == lane)
+    }
+
+    /// Only the cells that a timer could depend on.
+    pub fn timed_rows_down(&mut self, child: usize) -> Rows {
+        self.run_steps(self.is_stale.len());
+        frame::encode(&self.part.circuit.children[child].down, &self.cells, |field| field.is_timed)
     }
 
     /// What to tell the gateway of one of the part's outputs.

@@ -10,9 +10,10 @@ const ONE: u8 = 1;
 const MANY: u8 = 2;
 const MARKED: u8 = 3;
 
-pub fn encode(fields: &[Field], cells: &[Cell]) -> Rows {
+/// The fields that are not `is_sent` go as empty.
+pub fn encode(fields: &[Field], cells: &[Cell], is_sent: impl Fn(&Field) -> bool) -> Rows {
     let mut rows = Rows::of_shape(fields.len().div_ceil(4));
-    for (index, field) in fields.iter().enumerate() {
+    for (index, field) in fields.iter().enumerate().filter(|(_, field)| is_sent(field)) {
         let cell = &cells[field.cell as usize];
         rows.shape[index / 4] |= status(cell) << (index % 4 * 2);
         rows.push((status(cell) == MANY).then_some(cell.count.into()));

@@ -16,6 +16,7 @@ mod origins;
 mod pass;
 mod search;
 mod soundness;
+mod timed;
 
 pub use bands::{Allowances, Bands};
 pub use command::{is_optional, is_unread, is_within};
@@ -24,6 +25,7 @@ pub use evaluator::Evaluator;
 pub use merge::Merger;
 pub use origins::self_contained_states;
 pub use soundness::is_sound;
+pub use timed::timed_part;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the rows in a frame do not fit the plan")]

@@ -29,6 +29,8 @@ pub struct Asking {
     /// If answers since then have had no value but lacked more: what the last of them lacked, and when the first came.
     gap: Option<(Lack, Instant)>,
     leftover: Leftover,
+    /// Whether the last answer would have changed `asked`, but for the age of its readings.
+    is_waiting: bool,
 }
 
 /// What an answer was made without. Gateways count too, since nobody counts the readings below a silent controller.
@@ -78,7 +80,13 @@ impl Asking {
             sure_until: now,
             gap: None,
             leftover: Leftover::Any,
+            is_waiting: false,
         }
+    }
+
+    /// If it cannot go on until it has an answer from younger readings: how young.
+    pub fn awaits(&self) -> Option<Instant> {
+        self.is_waiting.then_some(self.changed)
     }
 
     /// The output has been written under a lease, so no earlier command is in force.
@@ -91,6 +99,12 @@ impl Asking {
         let (oldest, lack) = (grant.expires - LEASE, Lack::of(grant));
         let is_young = oldest > self.changed;
         let is_partial = reads_optional && lack.exceeds(self.lacked);
+        self.is_waiting = !is_young
+            && match *command {
+                Command::Set(value) => self.asked != Some(value),
+                Command::Hold => self.asked.is_some(),
+                _ => false,
+            };
         match *command {
             Command::Set(value) if self.asked == Some(value) => {
                 // No reading has come back, so the gap was not for want of one.

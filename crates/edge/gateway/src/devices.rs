@@ -8,6 +8,7 @@ use poletop_protocol::leaf::Values;
 use crate::Instant;
 use crate::outputs::Outputs;
 use crate::outside::Outside;
+use crate::recent::Stay;
 use crate::sensors::{SensorId, Sensors};
 use crate::states::States;
 
@@ -41,11 +42,30 @@ impl Devices {
         now: Instant,
     ) -> Option<(Reading, Values)> {
         *sensor = sensor.or_else(|| self.sensors.find(input));
-        let counts = |&it: &SensorId| self.sensors.stands_in(it) || !self.states.has(input, as_of);
-        match sensor.filter(|&sensor| self.sensors.is_offered(sensor)).filter(counts) {
+        match sensor.filter(|&sensor| self.counts(sensor, input, as_of)) {
             Some(sensor) => self.sensors.read(sensor, input, now).map(|(taken, it)| (Reading { taken, own: None }, it)),
             None => self.read_own(input, as_of, now).map(|it| (Reading { taken: now, own: Some(it.clone()) }, it)),
         }
+    }
+
+    /// The same over the last few seconds, newest first.
+    pub fn read_recent(&self, input: &Input, sensor: Option<SensorId>, as_of: Revision, now: Instant) -> Vec<Stay> {
+        match sensor.filter(|&sensor| self.counts(sensor, input, as_of)) {
+            Some(sensor) => self.sensors.read_recent(sensor, input, now),
+            None if self.states.has(input, as_of) => self.states.read_recent(input, as_of, now),
+            None => self.sensors.read_recent_clock(input, now),
+        }
+    }
+
+    /// Whether the input is to be read from this sensor.
+    fn counts(&self, sensor: SensorId, input: &Input, as_of: Revision) -> bool {
+        self.sensors.is_offered(sensor) && (self.sensors.stands_in(sensor) || !self.states.has(input, as_of))
+    }
+
+    /// States and clocks have no samples, so they are noted whenever they may have changed.
+    pub fn note_own_readings(&mut self, now: Instant) {
+        self.states.note_rows(now);
+        self.sensors.note_clock(now);
     }
 
     /// Reads a state or a clock, which the gateway supplies itself.

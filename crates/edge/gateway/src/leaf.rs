@@ -8,13 +8,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_number::Number;
-use poletop_plan::{
-    Assignment, Band, Command, Contact, Duty, Input, NodeId, Output, OutputKind, Revision, Rows, StateKind,
-};
+use poletop_plan::{Assignment, Band, Command, Contact, Duty, Input, Lane, NodeId, Output, OutputKind, Revision, Rows};
 use poletop_protocol::edge::{Edge, Facing, Heard, Post, Stance};
 use poletop_protocol::leaf::{decode_commands, encode_readings, split_readings};
 use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Note};
+use poletop_protocol::past::{Cut, Moment, Moments, Past, Since, line_up};
 use poletop_protocol::report::Obeyed;
 use poletop_protocol::timing::{LEASE, READING_LIFE, REPEAT, TICK, answer_life};
 use poletop_protocol::{Frame, Reading, Remote, Stir, Unread};
@@ -24,6 +23,7 @@ use crate::devices::Devices;
 use crate::outputs::{Grant, Port};
 use crate::outside::Outside;
 use crate::sensors::SensorId;
+use crate::states::Evidence;
 use crate::trail::Trail;
 use crate::whole::Whole;
 use crate::{Instant, Trace};
@@ -36,6 +36,8 @@ const NEXT_JOINER: Duration = Duration::from_secs(2);
 const LONGEST_ROLLOUT: Duration = Duration::from_secs(10);
 /// How long a new plan's leaf says nothing, rather than report a state as missing whose permit is on its way.
 const PERMIT_WAIT: Duration = Duration::from_secs(1);
+/// How long before the readings that will end a timer the scope is asked for them, so that every gateway has heard.
+const WARNING: Duration = Duration::from_millis(300);
 /// How long the leaf of an old plan is kept.
 pub const OVERLAP: Duration = Duration::from_secs(30);
 
@@ -60,8 +62,9 @@ pub struct Leaf {
     ports: Vec<usize>,
     /// The last answer that every output has had its chance to take.
     served: Option<Remote>,
-    /// The count of news in the last answer that was handed to them.
-    news: u32,
+    /// The soonest that any output needs readings from, as of that answer: the gateway's own, and the whole scope's.
+    awaits_own: Option<Instant>,
+    awaits_all: Option<Instant>,
     whole: Whole,
     /// By output.
     trails: Vec<Trail>,
@@ -98,7 +101,8 @@ impl Leaf {
             as_of: assignment.revision,
             fewest_missing: (u32::MAX, out.now),
             served: None,
-            news: 0,
+            awaits_own: None,
+            awaits_all: None,
             whole: Whole::awaited(out.now),
             offer: Offer::default(),
         }
@@ -119,7 +123,7 @@ impl Leaf {
 
     /// Adds what its hosts have reason to send.
     pub fn expect(&self, expected: &mut BTreeMap<NodeId, Expected>) {
-        let words = self.duty.outputs.iter().map(|output| 1 + output.kind.width()).sum();
+        let words = self.duty.outputs.iter().map(|output| 3 + output.kind.width()).sum();
         self.hosts.iter().for_each(|host| expected.entry(host.id()).or_default().add_edge(words));
     }
 
@@ -206,18 +210,15 @@ impl Leaf {
         let rollout_ends =
             (self.fewest_missing.1 + NEXT_JOINER).clamp(self.started + ROLLOUT, self.started + LONGEST_ROLLOUT);
 
-        // With more than one piece of news between two answers, a reading may have crossed a threshold and come back.
-        let has_missed_news = frame.news.wrapping_sub(std::mem::replace(&mut self.news, frame.news)) > 1;
-
+        let mut spells = if let Past::Spells(spells) = &frame.past { spells.iter() } else { Default::default() };
+        (self.awaits_own, self.awaits_all) = (None, None);
         let mut obeyed = Vec::new();
         for (place, ((output, &port), command)) in self.duty.outputs.iter().zip(&self.ports).zip(commands).enumerate() {
-            let is_doubted = self.whole.doubts(frame, place, &command, out.now);
-            if is_doubted && resets_a_timer(output, &command) && devices.outputs.port(port).takes(grant.revision) {
-                // The dip may be real, and a timer must not count through one.
-                devices.states.obey(output, &command, frame.oldest_behind(place).min(out.now), expires, out);
-            }
-            let command = if is_doubted { Command::Failsafe } else { command };
-            if devices.states.obey_if_dropped((output, self.as_of), &command, frame.oldest, out.now) {
+            let command = if self.whole.doubts(frame, place, &command, out.now) { Command::Failsafe } else { command };
+            let spell = output.kind.is_timer().then(|| *spells.next()?).flatten();
+            let (oldest, held_since) = (frame.oldest_behind(place).min(out.now), spell.map(|it| it.time(frame.oldest)));
+            let evidence = Evidence { oldest, expires, held_since, planned: self.started };
+            if devices.states.obey_if_dropped((output, self.as_of), &command, evidence, out) {
                 continue;
             }
             let Port { right, floor, basis, .. } = *devices.outputs.port(port);
@@ -238,15 +239,16 @@ impl Leaf {
             } else if devices.outputs.admit(port, &grant, out.now) {
                 value.into_iter().for_each(|value| self.trails[place].follow(value, frame, out.now));
                 let version = match output.kind {
-                    OutputKind::State(_) => devices
-                        .states
-                        .obey(output, &command, frame.oldest_behind(place).min(out.now), expires, out)
-                        .then_some(0),
+                    OutputKind::State(_) => devices.states.obey(output, &command, evidence, out).then_some(0),
                     _ => devices.outputs.obey(port, &output.kind, &command, &grant, out),
                 };
-                if has_missed_news {
-                    devices.states.allow_for_missed_news(output, out.now);
-                }
+                let needed = match output.kind {
+                    OutputKind::State(_) => devices.states.awaits(output),
+                    OutputKind::Hold { .. } => devices.outputs.port(port).asking.awaits(),
+                    OutputKind::Leased { .. } => None,
+                };
+                let awaits = if frame.is_self_contained(place) { &mut self.awaits_own } else { &mut self.awaits_all };
+                *awaits = needed.into_iter().chain(*awaits).min();
                 // A state, or an output that is declared `hold`, may find that the readings were too old to change it.
                 let needs_young_readings = matches!(
                     (&output.kind, &command),
@@ -285,7 +287,9 @@ impl Leaf {
             self.offer.editions = editions;
             self.make_frame(devices, out);
         }
+        let awaits = self.awaits_all.filter(|&after| out.has_come(after - WARNING));
         let edge = self.wake();
+        awaits.into_iter().for_each(|after| edge.await_readings(after, &out.links));
         edge.send(Stance { wants, is_stuck: false }, &mut out.links);
         out.wake_by(edge.next_timer(now));
         if edge.has_sent_offer()
@@ -323,6 +327,10 @@ impl Leaf {
             stirs.clone_from(&last.stirs);
             news = last.news.wrapping_add(count_stirs(&self.duty.inputs, &last.rows, &rows, bands, &mut stirs).into());
         }
+        // Readings that an output of this gateway is waiting for are hurried along like any that have moved.
+        if self.awaits_own.is_some_and(|after| (after..after + LEASE).contains(&oldest)) {
+            stirs.iter_mut().for_each(|stir| *stir = stir.plus(Stir { news: 0, moves: 1 }));
+        }
         let (id, answers) = (out.links.next_number(), SmallVec::new());
         let frame = Arc::new(Frame {
             id,
@@ -337,20 +345,37 @@ impl Leaf {
             stirs,
             answers,
             rows,
+            past: self.past(devices, oldest, now),
         });
         self.wake().offer(now, frame.clone());
         // Samples come each tick, so this timer runs only when there are none: for states, clocks and silent equipment.
         let expires = Some((now + TICK + REPEAT).min(oldest + READING_LIFE));
         self.offer = Offer { frame: Some(frame), taken: Some(taken), expires, ..self.offer };
     }
+
+    /// The last few seconds of each reading that a timer could depend on, for a frame with this `oldest`.
+    fn past(&self, devices: &Devices, oldest: Instant, now: Instant) -> Past {
+        let inputs = &self.duty.inputs;
+        let of_lane = |lane: Lane| {
+            let read = |(input, &sensor): (&Input, _)| match input.is_timed && input.lane == lane {
+                true => devices.read_recent(input, sensor, self.as_of, now),
+                false => Vec::new(),
+            };
+            let stays: Vec<_> = inputs.iter().zip(&self.sensors).map(read).collect();
+            let times: Vec<_> = stays.iter().map(|stays| stays.iter().map(|stay| stay.0).collect()).collect();
+            let moment = |Cut { since, picks }| {
+                let readings = stays.iter().zip(picks).map(|(stays, pick)| stays.get(usize::from(pick))?.1.as_deref());
+                Moment { since: Since::new(since, oldest), rows: encode_readings(readings) }
+            };
+            Moments(line_up(&times, now).into_iter().map(moment).collect())
+        };
+        let last_lane = inputs.iter().filter(|input| input.is_timed).map(|input| input.lane).max();
+        last_lane.map_or(Past::Untimed, |last| Past::Choices((0..=last).map(of_lane).collect()))
+    }
 }
 
 fn leased_value(output: &Output, command: &Command) -> Option<Number> {
     if let (OutputKind::Leased { .. }, Command::Set(value)) = (&output.kind, command) { Some(*value) } else { None }
-}
-
-fn resets_a_timer(output: &Output, command: &Command) -> bool {
-    matches!((&output.kind, command), (OutputKind::State(state), Command::Next(_)) if state.kind == StateKind::Timer)
 }
 
 /// Counts, by lane, each reading that has come, gone or left its bands since the last frame. Says if there is any news.

@@ -12,6 +12,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::Instant;
 use crate::history::InputTally;
+use crate::recent::{Recent, Stay};
 
 /// Once there are this many sensors, only those that the assignment reads are added. The rest are for the history.
 const MOST_SENSORS: usize = 1_024;
@@ -33,9 +34,12 @@ pub struct Sensors {
     ids: FxHashMap<(DeviceName, Arc<str>), SensorId>,
     /// The inputs of the newest assignment.
     assigned: FxHashSet<(DeviceName, Arc<str>)>,
+    /// Those of them that a timer could depend on.
+    timed: FxHashSet<(DeviceName, Arc<str>)>,
     /// Those that take the place of any state of their name.
     stand_ins: FxHashSet<SensorId>,
     pub calendar: Option<Calendar>,
+    recent_clock: Recent,
     /// Counts samples, so that a leaf can tell whether there have been any.
     pub edition: u64,
 }
@@ -45,13 +49,23 @@ pub type Columns = Arc<[Arc<str>]>;
 struct Sensor {
     columns: Columns,
     sample: Option<(Instant, Values)>,
+    /// Kept once a timer could depend on it.
+    recent: Option<Recent>,
     is_offered: bool,
     tally: InputTally,
 }
 
 impl Sensors {
     pub fn follow<'a>(&mut self, inputs: impl Iterator<Item = &'a Input>) {
-        self.assigned = inputs.map(|input| (input.device.clone(), input.name.clone())).collect();
+        (self.assigned, self.timed) = Default::default();
+        for input in inputs {
+            let key = (input.device.clone(), input.name.clone());
+            if input.is_timed {
+                self.ids.get(&key).into_iter().for_each(|id| self.sensors[id.0].remember());
+                self.timed.insert(key.clone());
+            }
+            self.assigned.insert(key);
+        }
     }
 
     pub fn has_room_for(&self, device: &DeviceName, input: &Arc<str>) -> bool {
@@ -69,11 +83,14 @@ impl Sensors {
 
     pub fn find_or_add(&mut self, device: &DeviceName, input: &Arc<str>, columns: &Arc<[Arc<str>]>) -> SensorId {
         let id = *self.ids.entry((device.clone(), input.clone())).or_insert(SensorId(self.sensors.len()));
-        let fresh = |tally| Sensor { columns: columns.clone(), sample: None, is_offered: true, tally };
+        let fresh = |tally| Sensor { columns: columns.clone(), sample: None, recent: None, is_offered: true, tally };
         match self.sensors.get_mut(id.0) {
             Some(sensor) if sensor.is_offered && sensor.columns == *columns => {}
             Some(sensor) => *sensor = fresh(std::mem::take(&mut sensor.tally)),
             None => self.sensors.push(fresh(InputTally::default())),
+        }
+        if self.timed.contains(&(device.clone(), input.clone())) {
+            self.sensors[id.0].remember();
         }
         id
     }
@@ -96,6 +113,11 @@ impl Sensors {
         let is_newest = sensor.sample.as_ref().is_none_or(|(last, _)| *last <= taken || *last - now > READING_LIFE);
         if values.len() == sensor.columns.len() && is_newest {
             sensor.tally.add(taken, &sensor.columns, values);
+            if let Some(recent) = &mut sensor.recent {
+                let expired = sensor.sample.as_ref().map(|(last, _)| *last + READING_LIFE);
+                expired.into_iter().filter(|&it| it < taken).for_each(|expired| recent.note(expired, None));
+                recent.note(taken, Some(values.into()));
+            }
             sensor.sample = Some((taken, values.into()));
             self.edition += 1;
         }
@@ -106,6 +128,17 @@ impl Sensors {
         let (columns, (taken, values)) = (&self.sensors[id.0].columns, self.sensors[id.0].fresh(now)?);
         let value = |wanted| Some(values[columns.iter().position(|column| column == wanted)?]);
         Some((*taken, input.columns.iter().map(value).collect::<Option<_>>()?))
+    }
+
+    /// What [`read`](Sensors::read) has given over the last few seconds, newest first.
+    pub fn read_recent(&self, id: SensorId, input: &Input, now: Instant) -> Vec<Stay> {
+        let sensor = &self.sensors[id.0];
+        let places = input.columns.iter().map(|wanted| sensor.columns.iter().position(|column| column == wanted));
+        let mut stays = sensor.recent.as_ref().map_or(Vec::new(), |recent| recent.read(places, now));
+        if let Some((taken, _)) = sensor.sample.as_ref().filter(|_| sensor.fresh(now).is_none()) {
+            stays.insert(0, (now.min(*taken + READING_LIFE), None));
+        }
+        stays
     }
 
     /// Each sample that would count as a reading now: its device, input and columns, when it was taken, and its values.
@@ -140,6 +173,21 @@ impl Sensors {
         input.columns.iter().map(value).collect()
     }
 
+    /// The gateway's clock has left out a time in which nothing was read, so no timer may count across it.
+    pub fn forget_recent(&mut self) {
+        self.sensors.iter_mut().filter_map(|sensor| sensor.recent.as_mut()).for_each(|it| *it = Recent::default());
+    }
+
+    pub fn note_clock(&mut self, now: Instant) {
+        self.recent_clock.note(now, self.day_and_hour(now).map(Values::from));
+    }
+
+    /// What [`read_clock`](Sensors::read_clock) has given over the last few seconds, newest first.
+    pub fn read_recent_clock(&self, input: &Input, now: Instant) -> Vec<Stay> {
+        let place = |column: &Arc<str>| ["day", "hour"].iter().position(|name| **column == **name);
+        if is_clock(&input.name) { self.recent_clock.read(input.columns.iter().map(place), now) } else { Vec::new() }
+    }
+
     /// In steps of a second.
     pub fn day_and_hour(&self, now: Instant) -> Option<[Number; 2]> {
         let Calendar { at, local_ms } = self.calendar?;
@@ -150,6 +198,11 @@ impl Sensors {
 }
 
 impl Sensor {
+    fn remember(&mut self) {
+        let recent = self.recent.get_or_insert_default();
+        self.sample.iter().for_each(|(taken, values)| recent.note(*taken, Some(values.clone())));
+    }
+
     fn fresh(&self, now: Instant) -> Option<&(Instant, Values)> {
         self.sample.as_ref().filter(|(taken, _)| *taken <= now && now - *taken < READING_LIFE)
     }

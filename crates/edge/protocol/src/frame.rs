@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::Instant;
+use crate::past::Past;
 use crate::timing::Patience;
 
 /// Going up, a frame is a *choice*: one reading, or none, from each device below. Going down it is an *answer*.
@@ -19,8 +20,8 @@ pub struct Frame {
     #[serde(skip, default = "long_ago")]
     pub oldest: Instant,
     /// Going down to a gateway, by output: how many milliseconds later than `oldest` the readings that it could depend on
-    /// were taken, at the least. It may stop short, and the rest are 0.
-    pub younger_ms: SmallVec<[u16; 4]>,
+    /// were taken, at the least, if they are all that gateway's own. It may stop short.
+    pub younger_ms: SmallVec<[Option<u16>; 4]>,
     /// How many gateways it should cover and does not.
     pub missing: u32,
     /// How many optional readings it lacks. A gateway leaves this to its site, which knows what is optional.
@@ -40,6 +41,7 @@ pub struct Frame {
     /// Going down, by lane: the id of the receiver's choice that it answers, or 0 if the receiver has no such lane.
     pub answers: SmallVec<[u64; 1]>,
     pub rows: Rows,
+    pub past: Past,
 }
 
 impl Frame {
@@ -58,7 +60,12 @@ impl Frame {
 
     /// No reading that the command to this output could depend on was taken before this.
     pub fn oldest_behind(&self, output: usize) -> Instant {
-        self.oldest + Duration::from_millis(self.younger_ms.get(output).copied().unwrap_or(0).into())
+        self.oldest + Duration::from_millis(self.younger_ms.get(output).copied().flatten().unwrap_or(0).into())
+    }
+
+    /// Whether the command to this output could depend on no readings but those of the gateway that it is for.
+    pub fn is_self_contained(&self, output: usize) -> bool {
+        self.younger_ms.get(output).is_some_and(Option::is_some)
     }
 
     /// In words, with any other item as one.
@@ -69,6 +76,7 @@ impl Frame {
             + self.answers.len()
             + self.unread.0.len()
             + self.younger_ms.len()
+            + self.past.size()
     }
 
     /// For a frame that goes up, the sum of the round trips from its sender to the farthest gateway.

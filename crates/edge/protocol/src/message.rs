@@ -65,6 +65,8 @@ pub struct Note {
     /// The id of one of the receiver's frames, and the sender's bands around its words. Left out in the same way.
     #[serde(with = "shortened")]
     pub bands: Option<(u64, Arc<[u8]>)>,
+    /// The sender is waiting for a frame whose readings were all taken after this many milliseconds from now.
+    pub awaits_ms: Option<i16>,
 }
 
 /// Neighbouring words mostly have the same kind of band.

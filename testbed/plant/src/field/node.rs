@@ -180,7 +180,9 @@ impl FieldGateway {
         let gateway = &self.running()?.gateway;
         let column = |column| {
             let (device, name, columns) = (device.clone(), input.offered.name.clone(), [column].into());
-            gateway.read_own(&poletop_plan::Input { device, name, columns, lane: 0 }).map(|values| values[0])
+            gateway
+                .read_own(&poletop_plan::Input { device, name, columns, lane: 0, is_timed: false })
+                .map(|values| values[0])
         };
         let values: Vec<Option<Number>> = input.offered.columns.iter().cloned().map(column).collect();
         values.iter().any(Option::is_some).then(|| values.iter().map(|value| value.unwrap_or(Number::ZERO)).collect())

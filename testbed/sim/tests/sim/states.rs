@@ -8,7 +8,7 @@ use poletop_record::Source;
 use poletop_scenario::{Conditions, Happening, PlantEvent, ProgramText, Request};
 
 use crate::outcome::Outcome;
-use crate::stage::{CUT, KILL, Stage, seconds};
+use crate::stage::{CUT, KILL, SILENCE, Stage, named, seconds};
 
 /// `hot` is true of a feeder's inverters while any of its buses is far over its limit.
 const HEAD: &str = "
@@ -106,29 +106,104 @@ fn assert_a_timer_of_2_s_ends_by(latest: f64, short_spells: &[f64], seed: Option
     }
 }
 
-/// Only a timer that has flapped is late, and by no more than 3 s.
 #[test]
 fn a_timer_ends_though_other_buses_oscillate() {
     assert_a_timer_of_2_s_ends_by(8.0, &[], None);
     assert_a_timer_of_2_s_ends_by(11.0, &[4.0, 3.0, 2.0, 1.0], None);
 }
 
-/// The reset is a jump, after which the timer waits for every calm gateway of its feeder before it counts again.
 #[test]
-#[should_panic(expected = "ended at [8.")]
-fn known_issue_a_timer_that_has_just_been_reset_ends_within_a_second_of_its_time() {
+fn a_timer_that_has_just_been_reset_ends_within_a_second_of_its_time() {
     (1..=12).for_each(|seed| assert_a_timer_of_2_s_ends_by(8.0, &[4.0], Some(seed)));
 }
 
 #[test]
-#[should_panic(expected = "came true across a dip")]
-fn known_issue_a_timer_sees_a_lone_dip_that_its_links_lose() {
+fn a_timer_sees_a_lone_dip_that_its_links_lose() {
     let mut stage = village("limit(I, 5) if inverter(I, _). limit(I, 0) if hot(I) for 3 s.", 7.0);
     [1.0, 3.2].into_iter().for_each(|at| swell(&mut stage, at, 2.0));
     let (buses, lasting) = (vec!["f1b5".into()], Some(seconds(0.6)));
     let loss = PlantEvent::Field { buses, controllers: Vec::new(), fault: CUT, lasting };
     stage.0.add(seconds(2.9), Happening::Plant(loss));
     assert!(cuts(&stage.play(), "f1i0").is_empty(), "`for 3 s` came true across a dip");
+}
+
+/// Ways to say that `over` is true of f1i1 while f1b5 swells.
+const ATOMS: [&str; 5] = [
+    "over(I) if inverter(I, B), voltage(B, V), V > 1.2.",
+    "over(I) if hot(I).",
+    "excess(F, sum max(0, V - 1.1)) if voltage(B, V), bus(B, F, _).
+     over(I) if inverter(I, B), bus(B, F, _), excess(F, X), X > 0.1.",
+    "fine(F) if peak(F, V), V < 1.2.
+     over(I) if inverter(I, B), bus(B, F, _), not fine(F).",
+    // Each reading is compared with itself on its way down, so a past that mixed two cuts would seem to dip.
+    "worst(F, count) if peak(F, V), voltage(B, V), bus(B, F, _).
+     over(I) if inverter(I, B), bus(B, F, _), worst(F, _), hot(I).",
+];
+
+fn timing(atom: &str, length: f64) -> Stage {
+    village(&format!("{atom} limit(I, 5) if inverter(I, _). limit(I, 0) if over(I) for 3 s."), length)
+}
+
+fn cut_off_f1b5(mut stage: Stage, at: f64, lasting: f64) -> Stage {
+    let (buses, lasting) = (vec!["f1b5".into()], Some(seconds(lasting)));
+    stage.0.add(seconds(at), Happening::Plant(PlantEvent::Field { buses, controllers: vec![], fault: CUT, lasting }));
+    stage
+}
+
+#[test]
+fn a_timer_counts_from_a_dip_that_any_fault_has_hidden() {
+    let faults: [fn(Stage) -> Stage; 4] = [
+        |stage| cut_off_f1b5(stage, 2.9, 0.6),
+        |stage| cut_off_f1b5(stage, 2.5, 2.0),
+        |stage| stage.fault(2.95, KILL, named(&["s1a"]), 2.0),
+        |stage| stage.fault(2.95, SILENCE, named(&["p1", "p2", "p3"]), 0.7),
+    ];
+    for (atom, (place, fault)) in ATOMS.iter().flat_map(|atom| faults.iter().enumerate().map(move |it| (atom, it))) {
+        let mut stage = timing(atom, 8.0);
+        [(1.0, 2.0), (3.2, 30.0)].into_iter().for_each(|(at, lasting)| swell(&mut stage, at, lasting));
+        let cuts = cuts(&fault(stage).play(), "f1i1");
+        assert!(matches!(cuts[..], [at] if (6.2..7.2).contains(&at)), "{cuts:?} after fault {place}, with {atom}");
+    }
+}
+
+#[test]
+fn a_timer_does_not_end_while_the_end_of_its_spell_is_on_its_way() {
+    for atom in &ATOMS[..2] {
+        let mut stage = timing(atom, 6.0);
+        swell(&mut stage, 1.0, 2.6);
+        let outcome = cut_off_f1b5(stage, 3.5, 1.2).play();
+        assert_eq!([cuts(&outcome, "f1i0"), cuts(&outcome, "f1i1")], [[0.0; 0]; 2], "with {atom}");
+    }
+}
+
+#[test]
+fn a_timer_that_has_ended_starts_again_after_a_dip_that_its_links_lose() {
+    let mut stage = timing(ATOMS[1], 10.0);
+    [(1.0, 4.0), (5.2, 30.0)].into_iter().for_each(|(at, lasting)| swell(&mut stage, at, lasting));
+    let cuts = cuts(&cut_off_f1b5(stage, 4.9, 0.6).play(), "f1i0");
+    assert!(matches!(cuts[..], [_, again] if (8.2..9.2).contains(&again)), "{cuts:?}");
+}
+
+#[test]
+fn a_timer_runs_on_through_a_deploy_and_counts_nothing_from_before_the_rule_that_makes_its_atom_true() {
+    for (before, expected) in [("over(I) if hot(I).", 4.0..5.0), ("over(I) if hot(I), not hot(I).", 5.0..6.5)] {
+        let mut stage = timing(before, 7.0);
+        swell(&mut stage, 1.0, 30.0);
+        let text = timing(ATOMS[1], 0.0).0.program.text.replace("limit(I, 5)", "limit(I, 6)");
+        let cuts = cuts(&stage.deploy(2.0, ProgramText { name: "next.rules".into(), text }).play(), "f1i0");
+        assert!(matches!(cuts[..], [at] if expected.contains(&at)), "{cuts:?} after {before}");
+    }
+}
+
+#[test]
+fn the_second_change_of_a_hold_output_does_not_wait_for_calm_neighbours() {
+    let held = HEAD.replace("take min.", "hold.").replace("failsafe limit(I, 1) if inverter(I, _).", "");
+    let mut stage = village("", 56.0);
+    stage.0.program.text = held + "limit(I, 0) if hot(I). limit(I, 5) if inverter(I, _), not hot(I).";
+    (0..16).for_each(|spell| swell(&mut stage, 3.5 * f64::from(spell), 3.2));
+    // The first reading of a spell is up to 0.2 s after its start. The first spell begins while the gateways are starting.
+    let slowest = cuts(&stage.play(), "f1i0").into_iter().skip(1).map(|at| at % 3.5 - 0.2).reduce(f64::max);
+    assert!(slowest.expect("it was cut") <= 0.5, "a command waited for calm neighbours: {slowest:?} s");
 }
 
 const LATCH: &str = "
@@ -195,8 +270,7 @@ fn a_state_that_has_just_jumped_waits_for_no_reading_that_it_cannot_depend_on() 
 }
 
 #[test]
-#[should_panic(expected = "a cut waited for calm neighbours")]
-fn known_issue_a_state_that_reads_its_feeder_acts_as_soon_after_a_jump_as_at_other_times() {
+fn a_state_that_reads_its_feeder_acts_as_soon_after_a_jump_as_at_other_times() {
     let slowest = slowest_cut_after_a_jump("bus(B, F, _), peak(F, V)");
     assert!(slowest <= 0.5, "a cut waited for calm neighbours: {slowest} s");
 }

@@ -91,6 +91,7 @@ impl Lies {
             id: number,
             oldest: Instant(0),
             younger_ms: Default::default(),
+            past: Default::default(),
             missing: 0,
             unread: Default::default(),
             is_frail: false,
@@ -102,7 +103,7 @@ impl Lies {
             rows: encode_commands(self.kw.iter().map(|kw| Command::Set(kw.parse().unwrap()))),
         };
         let (channel, echo, frame) = (note.channel, note.number, Some((0, Arc::new(frame))));
-        Some(Message::Note(Note { channel, flags: Flags::empty(), number, echo, frame, bands: None }))
+        Some(Message::Note(Note { channel, flags: Flags::empty(), number, echo, frame, bands: None, awaits_ms: None }))
     }
 }
 

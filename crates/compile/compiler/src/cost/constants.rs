@@ -30,6 +30,8 @@ pub const PACKED_VALUE_BYTES: f64 = 1.0;
 pub const PACKED_KEY_BYTES: f64 = 0.25;
 /// The bound on a share's rows supposes that no two merge. Some usually do, and readings that are gathered never can.
 pub const UNMERGED_ROWS: f64 = 0.75;
+/// What a timer could depend on is sent and computed for the present, and again for each tick of the last few seconds.
+pub const TIMED_COPIES: f64 = 20.0;
 /// The readings that a gateway sends in one frame, on average.
 pub const READINGS_PER_GATEWAY: usize = 5;
 

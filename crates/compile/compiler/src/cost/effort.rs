@@ -6,6 +6,7 @@ use poletop_language::RuleId;
 use rustc_hash::FxHashMap;
 
 use super::constants::{BATCHING_CORES, FRAMES_PER_S, OPERATION_CPU_S, READINGS_PER_GATEWAY, STEP_OPERATIONS};
+use super::copies;
 use super::sizes::{Sizes, merge_operations};
 use crate::ground::Ground;
 use crate::localize::Local;
@@ -60,7 +61,7 @@ impl Effort {
         }
         for edge in children.iter().copied().chain([local]) {
             for crossing in edge.to_parent.iter().chain(&edge.from_parent) {
-                effort.add(crossing.rule, crossing.operations(), 1);
+                effort.add(crossing.rule, copies(ground, scope, crossing.cell) * crossing.operations(), 1);
                 effort.bytes += FIELD_BYTES;
             }
         }
@@ -72,10 +73,15 @@ impl Effort {
             let from = read.filter_map(|cell| senders.get(&cell)).fold(0, |all, it| all | it);
             senders.insert(task.cell, from);
             let merging = shares.get(&task.cell).map_or(0.0, |rows| rows * merge_operations(sizes.rows[task.cell]));
-            effort.add(scope.derivations[task.cell][0].template, STEP_OPERATIONS + merging, from.count_ones());
+            let copies = copies(ground, scope, task.cell);
+            effort.add(
+                scope.derivations[task.cell][0].template,
+                copies * (STEP_OPERATIONS + merging),
+                from.count_ones(),
+            );
             effort.bytes += STEP_BYTES;
             for (at, derivation) in derivations() {
-                effort.add(derivation.template, sizes.derivations[at].operations, from.count_ones());
+                effort.add(derivation.template, copies * sizes.derivations[at].operations, from.count_ones());
                 effort.bytes += DERIVATION_BYTES
                     + CELL_NUMBER_BYTES * derivation.reads().count() as f64
                     + CONSTANT_BYTES * derivation.constants.len() as f64;

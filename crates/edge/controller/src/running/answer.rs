@@ -7,11 +7,13 @@ use std::sync::Arc;
 
 use poletop_plan::Lane;
 use poletop_protocol::edge::{Heard, Post};
+use poletop_protocol::past::Past;
 use poletop_protocol::timing::LEASE;
 use poletop_protocol::{Frame, Instant, Remote, Stir, Trace, Unread};
 use smallvec::{SmallVec, smallvec};
 
 use super::Running;
+use super::replay::Replay;
 use super::view::View;
 use crate::outside::Outside;
 
@@ -38,6 +40,8 @@ struct Basis {
     is_frail: bool,
     news: u32,
     route: u16,
+    /// For each child and gateway, unless no timer depends on the part.
+    pasts: Vec<Past>,
 }
 
 impl Running {
@@ -134,7 +138,9 @@ impl Running {
         let route = views
             .iter()
             .fold(parent.map_or(0, |it| it.frame.route), |sum, view| sum.wrapping_mul(3).wrapping_add(view.route));
-        Basis { id, views, parent: parent.map(Heard::remote), oldest, missing, unread, is_frail, news, route }
+        let replay = |replay: &mut Replay| replay.down(&views, parent.map(|it| &*it.frame), oldest, out.now);
+        let pasts = self.circuit.replay.as_mut().map(replay).unwrap_or_default();
+        Basis { id, views, parent: parent.map(Heard::remote), oldest, missing, unread, is_frail, news, route, pasts }
     }
 
     /// The answer for one child or gateway. It is `None` for a child's host whose frames are not the ones in the cut,
@@ -153,6 +159,12 @@ impl Running {
         let Basis { id, oldest, missing, is_frail, news, route, .. } = *basis;
         let timing_ms = Frame::timing(self.patience(out).0);
         let younger_ms = self.younger_ms(place, basis).unwrap_or_default();
+        if !younger_ms.is_empty() {
+            // Such a gateway may be waiting for the answer to its own readings, though no command changes.
+            let moved =
+                |lane: Lane| basis.views[usize::from(lane)].frames[place].as_ref()?.frame.stirs.get(usize::from(lane));
+            stirs.extend(below.lanes().map(|lane| moved(lane).copied().unwrap_or_default()));
+        }
         let rows = (out.now < below.dismissed).then(|| self.circuit.rows_down(place))?;
         Some(Arc::new(Frame {
             id,
@@ -167,11 +179,12 @@ impl Running {
             stirs,
             answers,
             rows,
+            past: basis.pasts.get(place).cloned().unwrap_or_default(),
         }))
     }
 
     /// For [`Frame::younger_ms`], if this is a gateway with a state that rests on its own readings alone.
-    fn younger_ms(&self, place: usize, basis: &Basis) -> Option<SmallVec<[u16; 4]>> {
+    fn younger_ms(&self, place: usize, basis: &Basis) -> Option<SmallVec<[Option<u16>; 4]>> {
         let outputs = &self.part.gateways[place.checked_sub(self.part.children.len())?].outputs;
         let is_self_contained = |&output: &u32| self.circuit.is_self_contained[output as usize];
         let last = outputs.iter().rposition(is_self_contained)?;
@@ -179,7 +192,7 @@ impl Running {
         let own_oldest = self.below[place].lanes().map(taken).min()??;
         // This node's clock may run a little fast.
         let younger = Frame::timing((own_oldest - basis.oldest).mul_f32(0.998));
-        Some(outputs[..=last].iter().map(|output| if is_self_contained(output) { younger } else { 0 }).collect())
+        Some(outputs[..=last].iter().map(|output| is_self_contained(output).then_some(younger)).collect())
     }
 
     /// Traces the answer on offer, if it has now been sent to anyone.

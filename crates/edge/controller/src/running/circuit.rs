@@ -7,12 +7,15 @@ use poletop_plan::{Lane, Leaf, Part, Rows};
 use poletop_protocol::{Frame, leaf};
 
 use super::Below;
+use super::replay::Replay;
 use super::view::View;
 use crate::Counters;
 
 pub struct Circuit {
     part: Arc<Part>,
     pub evaluator: Evaluator,
+    /// `None` if no timer depends on the part.
+    pub replay: Option<Replay>,
     /// By output: whether it is a state that could depend on no readings but those of its own gateway.
     pub is_self_contained: Vec<bool>,
     /// For each child and gateway, and then for each lane.
@@ -24,6 +27,7 @@ impl Circuit {
         let loaded = vec![None; (part.children.len() + part.gateways.len()) * (usize::from(part.depth) + 1)];
         Circuit {
             evaluator: Evaluator::new(part.clone()),
+            replay: Replay::new(&part),
             is_self_contained: self_contained_states(&part),
             part,
             loaded,
@@ -62,7 +66,7 @@ impl Circuit {
 
     /// Each frame that is built counts as a few cells.
     pub fn take_work(&mut self) -> u64 {
-        match self.evaluator.take_work() {
+        match self.evaluator.take_work() + self.replay.as_mut().map_or(0, Replay::take_work) {
             0 => 0,
             cells => cells + 4 * self.loaded.len() as u64,
         }
@@ -79,7 +83,7 @@ pub fn readings<'a>(
     inputs().zip(leaf::split_readings(rows, inputs().map(|input| part.inputs[input].columns.len())))
 }
 
-fn set_readings(evaluator: &mut Evaluator, part: &Part, gateway: &Leaf, lane: Lane, rows: &Rows) {
+pub fn set_readings(evaluator: &mut Evaluator, part: &Part, gateway: &Leaf, lane: Lane, rows: &Rows) {
     for (input, words) in readings(part, gateway, rows).filter(|&(input, _)| part.inputs[input].lane == lane) {
         evaluator.set_reading(input, words.and_then(leaf::numbers).as_deref());
     }

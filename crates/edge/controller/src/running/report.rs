@@ -55,6 +55,7 @@ impl Running {
             stirs,
             answers: SmallVec::new(),
             rows: self.circuit.evaluator.rows_up(),
+            past: self.circuit.replay.as_mut().map(|replay| replay.up(view)).unwrap_or_default(),
         };
         parent.offer(out.now, Arc::new(frame));
 

@@ -6,6 +6,7 @@ use std::time::Duration;
 use poletop_engine::is_unread;
 use poletop_plan::{NodeId, Part, Rows};
 use poletop_protocol::edge::Heard;
+use poletop_protocol::past::{Cut, Past, line_up};
 use poletop_protocol::timing::{FRESHER, LONG_WAY};
 use poletop_protocol::{Instant, Remote, Unread};
 
@@ -29,14 +30,17 @@ pub struct View {
     pub route: u16,
     /// The sum of the round trips from here to the farthest gateway.
     pub depth: Duration,
+    /// By lane, the moments of their pasts, lined up.
+    cuts: Vec<Vec<Cut>>,
 }
 
 impl View {
     pub fn new(frames: Vec<Option<Heard>>, part: &Part, below: &[Below], out: &Outside) -> View {
         let unread = count_unread(&frames, part, below);
+        let cuts = line_up_lanes(&frames, part, out.now);
         let (missing, is_frail, news, depth) = Default::default();
         let route = out.links.boot() as u16;
-        let mut view = View { frames: Vec::new(), oldest: out.now, missing, unread, is_frail, news, route, depth };
+        let mut view = View { frames: Vec::new(), oldest: out.now, missing, unread, is_frail, news, route, depth, cuts };
         for (heard, below) in frames.iter().zip(below) {
             let Some(Heard { frame, host, .. }) = heard else {
                 view.missing += below.gateways;
@@ -54,10 +58,28 @@ impl View {
         View { frames, ..view }
     }
 
+    /// Each picks one moment from each frame. The present comes first.
+    pub fn cuts(&self, lane: usize) -> &[Cut] {
+        self.cuts.get(lane).map_or(&[], Vec::as_slice)
+    }
+
     /// Names each of its frames, for a trace.
     pub fn remotes(&self) -> Vec<Remote> {
         self.frames.iter().flatten().map(Heard::remote).collect()
     }
+}
+
+fn line_up_lanes(frames: &[Option<Heard>], part: &Part, now: Instant) -> Vec<Vec<Cut>> {
+    if frames.iter().flatten().all(|heard| heard.frame.past == Past::Untimed) {
+        return Vec::new();
+    }
+    let of_lane = |lane: usize| {
+        let times = |Heard { frame, .. }: &Heard| {
+            frame.past.of_lane(lane).iter().map(|moment| moment.since.time(frame.oldest)).collect()
+        };
+        line_up(&Vec::from_iter(frames.iter().map(|heard| heard.as_ref().map_or(Vec::new(), times))), now)
+    };
+    (0..=usize::from(part.depth)).map(of_lane).collect()
 }
 
 /// The optional readings that the children say they lack, and those that the part's own gateways have not given.

@@ -37,7 +37,13 @@ pub fn output(name: &str, kind: OutputKind) -> Output {
 }
 
 pub fn input(name: &str, columns: &[&str]) -> Input {
-    Input { device: device(), name: name.into(), columns: columns.iter().map(|&it| it.into()).collect(), lane: 0 }
+    Input {
+        device: device(),
+        name: name.into(),
+        columns: columns.iter().map(|&it| it.into()).collect(),
+        lane: 0,
+        is_timed: false,
+    }
 }
 
 /// A seal is the hash of what is sealed, and then the sealer's name. That begins with `keeper` if it may seal.

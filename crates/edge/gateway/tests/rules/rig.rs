@@ -11,7 +11,8 @@ use poletop_protocol::edge::Post;
 use poletop_protocol::leaf::encode_commands;
 use poletop_protocol::link::{Route, Unsecured};
 use poletop_protocol::message::{Channel, Flags, Message, Note};
-use poletop_protocol::timing::{LEASE, TICK};
+use poletop_protocol::past::{Past, Since};
+use poletop_protocol::timing::{LEASE, REMEMBERED, TICK};
 use poletop_protocol::{Frame, Unread};
 
 use crate::host::{GATEWAY, HOSTS, Host, Keepers, Plan, Seals, contact, id};
@@ -41,6 +42,8 @@ pub struct Answer {
     pub is_frail: bool,
     /// By default there is more than in any answer before, so that it is believed.
     pub news: Option<u32>,
+    /// For how long the atom of a timer has held. By default, for as long as an answer can show.
+    pub held: Option<Duration>,
 }
 
 impl<const N: usize> From<[Command; N]> for Answer {
@@ -222,7 +225,7 @@ impl Rig {
     }
 
     pub fn answer(&mut self, host: usize, answer: impl Into<Answer>) {
-        let (Answer { revision, commands, age, missing, unread: count, is_frail, news }, stub) =
+        let (Answer { revision, commands, age, missing, unread: count, is_frail, news, held }, stub) =
             (answer.into(), &mut self.hosts[host]);
         self.counter += 1;
         let (number, news) = (stub.links.next_number(), news.unwrap_or(self.counter));
@@ -242,6 +245,7 @@ impl Rig {
             stirs,
             answers,
             rows,
+            past: Past::Spells(vec![Some(Since::new(self.now - held.unwrap_or(REMEMBERED), self.now - age))]),
         };
         let note = Note {
             channel: Channel { plan: PlanName(revision.unwrap_or(stub.plan.revision)), child: 1 },
@@ -250,6 +254,7 @@ impl Rig {
             echo: stub.note.as_ref().map_or(0, |note| note.number),
             frame: Some((age.as_millis() as u16, Arc::new(frame))),
             bands: None,
+            awaits_ms: None,
         };
         self.say(host, Message::Note(note));
     }

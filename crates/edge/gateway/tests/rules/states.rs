@@ -3,11 +3,11 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_gateway::{Calendar, Saved};
+use poletop_gateway::{Calendar, Instant, Saved};
 use poletop_number::Number;
 use poletop_plan::{Command, OutputKind, StateColumn, StateKind, StateSpec};
 use poletop_protocol::leaf::split_readings;
-use poletop_protocol::timing::{LEASE, READING_LIFE, TICK};
+use poletop_protocol::timing::{LEASE, READING_LIFE, REMEMBERED, TICK};
 
 use crate::host::{Plan, device, input, leased, output};
 use crate::rig::{Answer, Rig, START, ms, set};
@@ -314,63 +314,66 @@ fn a_timer_starts_again_once_the_gateways_clock_is_found_to_have_stood_still() {
     assert_eq!(x(&rig), 2.0);
 }
 
-#[test]
-fn dips_that_are_too_long_to_miss_do_not_make_a_timer_late() {
+/// A timer that was reset just now. It starts at 2.
+fn with_timer() -> Rig {
     let mut rig = Rig::new(declaring_as(StateKind::Timer, 1, "s", "y", 1_000.0));
-    let mut news = 1_000..;
-    for _ in 0..3 {
-        command(&mut rig, 0, Answer { news: news.next(), ..rate(1.0).into() });
-        for _ in 0..10 {
-            command(&mut rig, 0, Answer { news: news.next(), ..[Command::Next(numbers(&[2.0, 0.0]))].into() });
-        }
+    command(&mut rig, 0, rate(1.0));
+    command(&mut rig, 0, [Command::Next(numbers(&[2.0, 0.0]))]);
+    rig
+}
+
+/// Answers ten times a second for so long, that the atom has held since this time.
+fn hold(rig: &mut Rig, since: Instant, tenths: u32) {
+    for _ in 0..tenths {
+        let held = Some((rig.now + ms(100) - since).min(REMEMBERED));
+        command(rig, 0, Answer { held, ..rate(1.0).into() });
     }
-    for _ in 0..10 {
-        command(&mut rig, 0, Answer { news: news.nth(1), ..rate(1.0).into() });
-    }
-    assert!(x(&rig) > 2.5, "it has counted only to {}", x(&rig));
 }
 
 #[test]
-fn an_answer_from_before_a_dip_does_not_make_the_dip_seem_short() {
-    let mut rig = Rig::new(declaring_as(StateKind::Timer, 1, "s", "y", 1_000.0));
-    let mut news = 1_000..;
-    let reset = || Answer::from([Command::Next(numbers(&[2.0, 0.0]))]);
-    for _ in 0..3 {
-        command(&mut rig, 0, Answer { news: news.next(), ..rate(1.0).into() });
-        command(&mut rig, 0, Answer { news: news.next(), ..reset() });
-        command(&mut rig, 0, Answer { news: news.next(), age: ms(150), ..rate(1.0).into() });
-        for _ in 0..8 {
-            command(&mut rig, 0, Answer { news: news.next(), ..reset() });
+fn no_dip_makes_a_timer_late_for_the_spell_after_it() {
+    for (dip_tenths, has_late_answer) in [(1, false), (10, false), (9, true)] {
+        let mut rig = with_timer();
+        let reset = || Answer::from([Command::Next(numbers(&[2.0, 0.0]))]);
+        for _ in 0..3 {
+            let since = rig.now;
+            hold(&mut rig, since, 10);
+            command(&mut rig, 0, reset());
+            if has_late_answer {
+                command(&mut rig, 0, Answer { age: ms(150), ..rate(1.0).into() });
+            }
+            (1..dip_tenths).for_each(|_| command(&mut rig, 0, reset()));
+            assert_eq!(x(&rig), 2.0);
         }
+        let since = rig.now;
+        hold(&mut rig, since, 9);
+        assert_eq!(x(&rig), 2.0);
+        hold(&mut rig, since, 2);
+        assert_eq!(x(&rig), 3.0);
     }
-    for _ in 0..10 {
-        command(&mut rig, 0, Answer { news: news.nth(1), ..rate(1.0).into() });
-    }
-    assert!(x(&rig) > 2.5, "it has counted only to {}", x(&rig));
 }
 
 #[test]
-fn a_timer_takes_missed_news_for_a_dip_only_while_it_is_flapping() {
-    let (timer, plain) = (StateKind::Timer, StateKind::Plain);
-    for (kind, dips, calm_s, skips, restarts) in [
-        (timer, 2, 1, 1, true),
-        (timer, 2, 1, 0, false),
-        (timer, 1, 1, 1, false),
-        (timer, 2, 3, 1, false),
-        (plain, 2, 1, 1, false),
-    ] {
-        let mut rig = Rig::new(declaring_as(kind, 1, "s", "y", 1_000.0));
-        let mut news = 1_000..;
-        for _ in 0..dips {
-            command(&mut rig, 0, Answer { news: news.next(), ..rate(1.0).into() });
-            command(&mut rig, 0, Answer { news: news.next(), ..[Command::Next(numbers(&[2.0, 0.0]))].into() });
-        }
-        for _ in 0..calm_s * 10 {
-            command(&mut rig, 0, Answer { news: news.next(), ..rate(1.0).into() });
-        }
-        command(&mut rig, 0, Answer { news: news.nth(skips), ..rate(1.0).into() });
-        assert_eq!(x(&rig) == 2.0, restarts, "{kind:?}, {dips} dips, {calm_s} s ago");
+fn a_timer_starts_again_from_a_dip_that_no_answer_told_of_in_its_time() {
+    for silence_ms in [0, 2_500] {
+        let mut rig = with_timer();
+        let (first, second) = (rig.now, rig.now + ms(10_100));
+        hold(&mut rig, first, 100);
+        rig.wait(ms(silence_ms));
+        hold(&mut rig, second, 1);
+        assert_eq!(x(&rig), 2.0 + (silence_ms / 1_000) as f64);
     }
+}
+
+#[test]
+fn a_timer_counts_a_silence_only_once_an_answer_has_covered_it() {
+    let mut rig = with_timer();
+    let since = rig.now;
+    hold(&mut rig, since, 45);
+    rig.wait(ms(2_700));
+    assert_eq!(x(&rig), 6.0);
+    hold(&mut rig, since, 1);
+    assert_eq!(x(&rig), 9.0);
 }
 
 #[test]

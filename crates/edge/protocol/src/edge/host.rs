@@ -29,6 +29,8 @@ pub struct Host {
     pub ours: Option<Arc<Frame>>,
     pub frame_sent: Carried,
     pub bands_sent: Carried,
+    /// It is waiting for a frame of ours whose readings were all taken after this.
+    pub awaits: Instant,
     /// How many of its asks are waiting for a reply.
     pub asks: u8,
     /// These two are as its last note said.
@@ -61,6 +63,7 @@ impl Host {
             ours,
             frame_sent,
             bands_sent,
+            awaits: Instant::LONG_AGO,
             asks,
             is_strained: false,
             wants: false,

@@ -348,6 +348,7 @@ fn note(words: impl IntoIterator<Item = i64>) -> Message {
         id: 1,
         oldest: Instant(0),
         younger_ms: Default::default(),
+        past: Default::default(),
         missing: 0,
         unread: Default::default(),
         is_frail: false,
@@ -359,7 +360,7 @@ fn note(words: impl IntoIterator<Item = i64>) -> Message {
         rows,
     };
     let (channel, frame) = (Channel { plan: PlanName(1), child: 1 }, Some((0, frame.into())));
-    Message::Note(Note { channel, flags: Flags::UP, number: 1, echo: 0, frame, bands: None })
+    Message::Note(Note { channel, flags: Flags::UP, number: 1, echo: 0, frame, bands: None, awaits_ms: None })
 }
 
 fn expect(links: &mut Links, edges: usize, words: usize) {

@@ -32,6 +32,7 @@ fn frame(id: u64, oldest: Instant, news: u32, missing: u32) -> Frame {
         id,
         oldest,
         younger_ms: Default::default(),
+        past: Default::default(),
         missing,
         unread: Default::default(),
         is_frail: false,
@@ -155,7 +156,7 @@ impl Rig {
         let frame = content.map(|(age, news, missing)| {
             (age.as_millis() as u16, Arc::new(frame(number, Instant::LONG_AGO, news, missing)))
         });
-        Note { channel: CHANNEL, flags, number, echo: self.echoes[rank], frame, bands: None }
+        Note { channel: CHANNEL, flags, number, echo: self.echoes[rank], frame, bands: None, awaits_ms: None }
     }
 
     fn deliver(&mut self, rank: usize, boot: u64, note: Note) -> bool {

@@ -1,0 +1,134 @@
+//! Runs what timers depend on again, on each moment of the [`Past`] that frames carry.
+//!
+//! It follows the two passes. Going up, each lane's moments are lined up and give the moments for the parent. Going down,
+//! each of the parent's moments is joined with just those that it answers, so that it too is one cut.
+
+use std::sync::Arc;
+
+use poletop_engine::{Evaluator, timed_part};
+use poletop_plan::{Child, Command, Field, Lane, Leaf, Part, Rows};
+use poletop_protocol::past::{Cut, Moment, Moments, Past, Picks, Since, line_up};
+use poletop_protocol::{Frame, Instant};
+
+use super::circuit::set_readings;
+use super::view::View;
+
+pub struct Replay {
+    part: Arc<Part>,
+    evaluator: Evaluator,
+    /// For each child and gateway, the lanes in which it sends anything that is timed.
+    lanes: Vec<u32>,
+}
+
+/// The lanes in which any of these fields is timed, as a bit for each.
+fn timed_lanes(fields: &[Field]) -> u32 {
+    fields.iter().filter(|field| field.is_timed).fold(0, |bits, field| bits | 1 << field.lane)
+}
+
+/// How many lanes there are up to the last of these.
+fn count(lanes: u32) -> usize {
+    (u32::BITS - lanes.leading_zeros()) as usize
+}
+
+impl Replay {
+    /// `None` if no timer depends on the part.
+    pub fn new(part: &Part) -> Option<Replay> {
+        let part = Arc::new(timed_part(part)?);
+        let of_gateway = |gateway: &Leaf| {
+            let inputs = gateway.inputs.iter().map(|&input| &part.inputs[input as usize]);
+            inputs.filter(|input| input.is_timed).fold(0, |bits, input| bits | 1 << input.lane)
+        };
+        let of_children = part.circuit.children.iter().map(|child| timed_lanes(&child.up));
+        let lanes = of_children.chain(part.gateways.iter().map(of_gateway)).collect();
+        Some(Replay { evaluator: Evaluator::new(part.clone()), lanes, part })
+    }
+
+    pub fn take_work(&mut self) -> u64 {
+        self.evaluator.take_work()
+    }
+
+    /// For the frame of this view.
+    pub fn up(&mut self, view: &View) -> Past {
+        let lanes = timed_lanes(&self.part.circuit.to_parent);
+        let of_lane = |lane: usize| {
+            let moment = |cut: &Cut| {
+                self.load(lane, view, Some(cut));
+                Moment { since: Since::new(cut.since, view.oldest), rows: self.evaluator.timed_rows_up(lane as Lane) }
+            };
+            Moments(view.cuts(lane).iter().filter(|_| lanes >> lane & 1 == 1).map(moment).collect())
+        };
+        if lanes == 0 { Past::Untimed } else { Past::Choices((0..count(lanes)).map(of_lane).collect()) }
+    }
+
+    /// For the answer to each child and gateway, which has this `oldest`. There is a view for each lane.
+    pub fn down(&mut self, views: &[Arc<View>], parent: Option<&Frame>, oldest: Instant, now: Instant) -> Vec<Past> {
+        let part = self.part.clone();
+        let (above, answered, tied) = match parent {
+            Some(Frame { past: Past::Answers(moments, picks), oldest, .. }) => {
+                let above = moments.0.iter().map(|moment| (moment.since.time(*oldest), &moment.rows));
+                (above.collect(), &picks[..], timed_lanes(&part.circuit.to_parent))
+            }
+            _ => (Vec::new(), &[][..], 0),
+        };
+        // The parent's moments say which to take in the lanes that it has read. The other lanes step back by themselves.
+        let is_tied = |lane: usize| tied >> lane & 1 == 1;
+        let of_lane = |(lane, view): (usize, &Arc<View>)| {
+            view.cuts(lane).iter().filter(|_| !is_tied(lane)).map(|cut| cut.since).collect()
+        };
+        let mut sources: Vec<Vec<Instant>> = views.iter().enumerate().map(of_lane).collect();
+        sources.push(above.iter().map(|&(since, _)| since).collect());
+
+        let mut answers = vec![(Moments::default(), Vec::<Picks>::new()); part.children.len()];
+        let mut spells = vec![None; part.outputs.len()];
+        let is_timer = |&output: &usize| part.outputs[output].kind.is_timer();
+        let mut unbroken = Vec::from_iter((0..part.outputs.len()).filter(is_timer));
+        let is_timed = |child: &Child| child.down.iter().any(|field| field.is_timed);
+        let children = Vec::from_iter(part.circuit.children.iter().enumerate().filter(|(_, child)| is_timed(child)));
+        for Cut { since, picks } in line_up(&sources, now) {
+            if unbroken.is_empty() && children.is_empty() {
+                break;
+            }
+            let (since, of_parent) = (Since::new(since, oldest), usize::from(picks[views.len()]));
+            let cut_of = |lane: usize| {
+                let pick = if is_tied(lane) { answered.get(of_parent)?.get(lane)? } else { &picks[lane] };
+                views[lane].cuts(lane).get(usize::from(*pick))
+            };
+            views.iter().enumerate().for_each(|(lane, view)| self.load(lane, view, cut_of(lane)));
+            if self.evaluator.set_parent(above.get(of_parent).map(|&(_, rows)| rows)).is_err() {
+                self.evaluator.set_parent(None).expect("marks always fit");
+            }
+            for &(place, child) in &children {
+                let pick = |lane| cut_of(lane).map_or(u8::MAX, |cut| cut.picks[place]);
+                answers[place].1.push((0..count(timed_lanes(&child.up))).map(pick).collect());
+                answers[place].0.0.push(Moment { since, rows: self.evaluator.timed_rows_down(place) });
+            }
+            unbroken.retain(|&timer| matches!(self.evaluator.command(timer), Command::Rate(_)));
+            unbroken.iter().for_each(|&timer| spells[timer] = Some(since));
+        }
+
+        let to_child = |((moments, picks), child): (_, &Child)| match is_timed(child) {
+            true => Past::Answers(moments, picks),
+            false => Past::Untimed,
+        };
+        let to_gateway = |gateway: &Leaf| {
+            let timers = gateway.outputs.iter().map(|&output| output as usize).filter(is_timer);
+            Past::Spells(timers.map(|timer| spells[timer]).collect())
+        };
+        let to_children = answers.into_iter().zip(&part.circuit.children).map(to_child);
+        to_children.chain(part.gateways.iter().map(to_gateway)).collect()
+    }
+
+    /// Gives the evaluator one lane as it was in this cut. With none, or with a malformed moment, it is as if silent.
+    fn load(&mut self, lane: usize, view: &View, cut: Option<&Cut>) {
+        let (part, evaluator) = (&self.part, &mut self.evaluator);
+        for (place, heard) in view.frames.iter().enumerate().filter(|&(place, _)| self.lanes[place] >> lane & 1 == 1) {
+            let moment = || heard.as_ref()?.frame.past.of_lane(lane).get(usize::from(cut?.picks[place]));
+            let (rows, lane) = (moment().map(|moment| &moment.rows), lane as Lane);
+            if let Some(gateway) = place.checked_sub(part.children.len()) {
+                set_readings(evaluator, part, &part.gateways[gateway], lane, rows.unwrap_or(&Rows::default()));
+            } else if evaluator.set_child(place, lane, rows).is_err() {
+                evaluator.set_child(place, lane, None).expect("the compiler encoded these rows");
+            }
+        }
+    }
+}

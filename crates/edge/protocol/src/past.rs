@@ -1,0 +1,184 @@
+//! The last few seconds of whatever a timer could depend on, which every frame carries beside its present.
+//!
+//! A frame replaces the one before, so a reading that lasted one tick may never have been sent. `hot(I) for 3 s` must not
+//! miss it. So a gateway sends its recent readings too, each part runs the timers' rules on every one of them, and the
+//! answer says since when each timer's atom has held. Nobody but the gateways remembers anything, so a lost frame, a
+//! failover and a deploy all have the usual repair: the next frame.
+
+use std::time::Duration;
+
+use poletop_plan::Rows;
+use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
+
+use crate::Instant;
+use crate::timing::{REMEMBERED, TICK};
+
+/// No list of moments is longer. Any three in a row span nearly a tick, so that is enough to reach back.
+pub const MOST_MOMENTS: usize = 48;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Past {
+    /// No timer depends on this edge.
+    #[default]
+    Untimed,
+    /// Going up, by lane.
+    Choices(Vec<Moments>),
+    /// Going down to a part. With each moment, by lane: which moment of the receiver's choice it answers.
+    Answers(Moments, Vec<Picks>),
+    /// Going down to a gateway, for each of its timers: since when the atom has held, if it does.
+    Spells(Vec<Option<Since>>),
+}
+
+/// A place in each of several lists of moments. One that is beyond the end of its list stands for silence.
+pub type Picks = SmallVec<[u8; 8]>;
+
+/// What the timed cells of an edge held from some time until the next moment. All other cells are empty.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Moment {
+    pub since: Since,
+    pub rows: Rows,
+}
+
+/// Newest first, beginning with the present.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Differences", into = "Differences")]
+pub struct Moments(pub Vec<Moment>);
+
+/// On the wire each word is its difference from the moment before, which is small.
+#[derive(Serialize, Deserialize)]
+struct Differences(Vec<Moment>);
+
+/// A time, in milliseconds after the frame's [`oldest`](crate::Frame::oldest), so that it crosses links as that does.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Since(i16);
+
+impl Since {
+    /// It is rounded up.
+    pub fn new(time: Instant, oldest: Instant) -> Since {
+        let millis = (time.0.saturating_sub(oldest.0).saturating_add(999)).div_euclid(1_000);
+        Since(millis.clamp(i16::MIN.into(), i16::MAX.into()) as i16)
+    }
+
+    pub fn time(self, oldest: Instant) -> Instant {
+        Instant(oldest.0 + i64::from(self.0) * 1_000)
+    }
+}
+
+impl Past {
+    /// Those of one lane of a frame that goes up.
+    pub fn of_lane(&self, lane: usize) -> &[Moment] {
+        match self {
+            Past::Choices(lanes) => lanes.get(lane).map_or(&[], |moments| &moments.0),
+            _ => &[],
+        }
+    }
+
+    /// In words, with any other item as one.
+    pub fn size(&self) -> usize {
+        let of_moment = |moment: &Moment| 1 + moment.rows.words.len() + moment.rows.shape.len();
+        let of_moments = |moments: &Moments| 1 + moments.0.iter().map(of_moment).sum::<usize>();
+        match self {
+            Past::Untimed => 0,
+            Past::Choices(lanes) => lanes.iter().map(of_moments).sum(),
+            Past::Answers(moments, picks) => of_moments(moments) + picks.iter().map(|it| 1 + it.len()).sum::<usize>(),
+            Past::Spells(spells) => spells.len(),
+        }
+    }
+}
+
+/// One moment of each of several sources.
+#[derive(Debug, PartialEq)]
+pub struct Cut {
+    /// When the last of them began.
+    pub since: Instant,
+    pub picks: Picks,
+}
+
+/// Steps back through several sources together, from the present to [`REMEMBERED`] ago. Each source is the times at which
+/// its moments began, newest first.
+///
+/// No moment of any source is skipped. Sources that changed within a tick of each other step together, so there are hardly
+/// more cuts than the busiest one has moments.
+pub fn line_up(sources: &[Vec<Instant>], now: Instant) -> Vec<Cut> {
+    let (horizon, mut cuts) = (now - REMEMBERED, Vec::new());
+    let mut picks: Picks = smallvec![0; sources.len()];
+    while cuts.len() < MOST_MOMENTS {
+        let began = |(source, &pick): (&Vec<Instant>, &u8)| source.get(usize::from(pick)).copied();
+        let Some(since) = sources.iter().zip(&picks).filter_map(began).max() else { break };
+        cuts.push(Cut { since: since.max(horizon), picks: picks.clone() });
+        if since <= horizon {
+            break;
+        }
+        for (source, pick) in sources.iter().zip(&mut picks) {
+            *pick += u8::from(began((source, pick)).is_some_and(|began| began > horizon && since - began < TOGETHER));
+        }
+    }
+    cuts
+}
+
+/// A little under a tick, so that samples which come on time are never taken for one.
+pub const TOGETHER: Duration = TICK.saturating_sub(Duration::from_millis(20));
+
+impl From<Moments> for Differences {
+    fn from(Moments(mut moments): Moments) -> Differences {
+        (1..moments.len()).rev().for_each(|at| combine(&mut moments, at, i64::wrapping_sub));
+        Differences(moments)
+    }
+}
+
+impl From<Differences> for Moments {
+    fn from(Differences(mut moments): Differences) -> Moments {
+        (1..moments.len()).for_each(|at| combine(&mut moments, at, i64::wrapping_add));
+        Moments(moments)
+    }
+}
+
+fn combine(moments: &mut [Moment], at: usize, operation: fn(i64, i64) -> i64) {
+    let [before, moment] = &mut moments[at - 1..=at] else { unreachable!("the range has two") };
+    if before.rows.shape == moment.rows.shape {
+        moment.rows.words.iter_mut().zip(&before.rows.words).for_each(|(word, &other)| *word = operation(*word, other));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_moment_of_every_source_is_in_some_cut_however_they_are_spaced() {
+        let (mut dice, now) = (fastrand::Rng::with_seed(1), Instant(0));
+        for _ in 0..1_000 {
+            let source = |_| {
+                let mut times = vec![now - Duration::from_millis(dice.u64(..1_500))];
+                let slowest = dice.u64(100..600);
+                while times[times.len() - 1] > now - REMEMBERED {
+                    let next = times[times.len() - 1] - Duration::from_millis(dice.u64(..slowest));
+                    times.push(times.len().checked_sub(2).map_or(next, |at| next.min(times[at] - TOGETHER)));
+                }
+                times
+            };
+            let sources: Vec<_> = (0..6).map(source).collect();
+            let cuts = line_up(&sources, now);
+            assert_eq!(cuts[cuts.len() - 1].since, now - REMEMBERED);
+            for (at, source) in sources.iter().enumerate() {
+                let mut picks = Vec::from_iter(cuts.iter().map(|cut| usize::from(cut.picks[at])));
+                assert!(cuts.iter().zip(&picks).all(|(cut, &pick)| source[pick] <= cut.since));
+                picks.dedup();
+                assert_eq!(picks, Vec::from_iter(0..source.len()));
+            }
+        }
+    }
+
+    #[test]
+    fn moments_come_back_exactly() {
+        let moment = |(at, words): (i16, &[i64])| {
+            let mut rows = Rows::of_shape(words.len() % 2);
+            rows.push(words.iter().copied());
+            Moment { since: Since(-at), rows }
+        };
+        let words: [&[i64]; 5] = [&[5, i64::MIN], &[6, i64::MAX], &[1], &[2, 3, 4], &[]];
+        let moments = Moments((0..).zip(words).map(moment).collect());
+        assert_eq!(postcard::from_bytes(&crate::message::encode(&moments)), Ok(moments));
+    }
+}
