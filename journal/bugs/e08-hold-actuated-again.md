@@ -40,6 +40,24 @@ not measured. The tests are `a_command_is_not_given_again_when_an_optional_readi
 `an_optional_reading_that_goes_and_comes_back_ends_no_command` and `an_optional_reading_that_is_lost_for_good_swallows_no_command` in the gateway.
 Both of the tester's cases now give one write.
 
-**Limits.** Counts do not say which readings are missing. If one comes back in the very answer in which another goes, the command is given
-again, as one that may be in force. If the rules withdraw a command just as an unrelated optional reading goes, and give it again just as that
-returns, the two are taken for one.
+Counts did not say which readings were missing. If one came back in the very answer in which another went, the command was given again. Frames now *name* what
+they lack (`protocol/src/unread.rs`), and only what a `hold` output could depend on. An answer with no value ends nothing if it lacks anything that the last value did not. A name is
+a hash of up to six bytes. More than 32 in a lane go as one digest, so that any change among them counts as a new lack. Programs with no such output now send nothing.
+The tests are `a_command_is_not_given_again_when_one_optional_reading_goes_as_another_returns` in the simulator, and
+`an_optional_reading_that_goes_just_as_others_return_ends_no_command` in the gateway.
+
+`duplicate` could not see such a repeat, since any traced `hold` excused it, and the plant's devices are read back. It now follows the gateways' traces, and fails a
+command that is given again if each `hold` before it lacked an optional reading that both commands had. The test is
+`a_command_that_is_given_again_when_an_optional_reading_comes_back_is_a_duplicate`.
+
+A tester then showed that a command was repeated when its timer started afresh: after a quick restart of the timer's gateway, a deploy that changed its time, or an outage. A state that
+has started afresh is now named in frames as a missing reading is, until the rules have told it to jump or to stand still, or it is a timer and has ended. So is a timer that had ended, and
+starts again for any reason but an answer that says that its atom is false. The test is `a_command_is_not_given_again_when_its_timer_starts_afresh`.
+
+**Limits.** When in doubt, two commands are taken for one. That is so if the rules withdraw a command just as an unrelated optional reading goes, and give it again just as that
+returns. It is so too if they withdraw it and give it again while its timer is counting afresh, or for a dip that the timer hears of only afterwards.
+
+**Open.** After its own gateway restarts, or it moves, a device that cannot be read back is sent the command once more. The gateway could save its last command, but it cannot tell
+a sound disk from an old one. Take a disk that says "closed", and rules that say "close". If the disk is sound, a write is a duplicate. If it is from before an "open", the switch
+stays open for good without one. The gateway sees the same in both cases, so one of promises 1 and 4 must give. What is left to try is to log each command with the keepers
+before it is written, which would put them on the control path. `known_issue_a_gateway_that_restarts_does_not_give_a_command_again_to_a_device_that_cannot_be_read` is expected to fail.

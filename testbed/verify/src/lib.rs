@@ -44,6 +44,7 @@ fn check_devices(record: &Record, cuts: &Cuts) -> Tallies {
         let mut tallies = Tallies::default();
         order::check(history, &mut tallies.order);
         duplicate::check(history, &grants, &mut tallies.duplicate);
+        duplicate::check_resumptions(history, &grants, cuts, &mut tallies.duplicate);
         probe.check(history, &mut tallies);
         for computed in grants.computed(history) {
             stale::check(history, &computed, &mut tallies.stale);

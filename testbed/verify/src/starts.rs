@@ -32,6 +32,8 @@ pub struct Part<'a> {
 
 /// One answer that a gateway obeyed.
 pub struct Serving {
+    /// The gateway's start, and its place among the traces of that.
+    pub order: (u64, usize),
     pub answer: Remote,
     pub expires: Time,
     /// Each output's index in the duty, ascending, with its version and command.
@@ -84,7 +86,7 @@ impl<'a> Start<'a> {
         let (name, parts, choices, answers) = (name.unwrap_or("a gateway"), Vec::new(), <_>::default(), <_>::default());
         let mut start = Start { node: traces.controller, name, boot: traces.boot, parts, choices, answers };
         let mut numbers = FxHashMap::default();
-        for trace in traces.iter() {
+        for (place, trace) in traces.iter().enumerate() {
             match trace {
                 Trace::Started { part, plan, revision, inputs, outputs } => {
                     let series = |input: &Input| record.plant.readings.get(&*input.name)?.devices.get(&input.device.id);
@@ -113,7 +115,13 @@ impl<'a> Start<'a> {
                     let Some(part) = numbers.get(&part).map(|&part| &mut start.parts[part]) else { continue };
                     outputs.retain(|&(index, ..)| (index as usize) < part.outputs.len());
                     outputs.sort_by_key(|&(index, ..)| index);
-                    part.servings.push(Serving { answer, expires: time(expires), outputs, origin: Known::new() });
+                    part.servings.push(Serving {
+                        order: (traces.boot, place),
+                        answer,
+                        expires: time(expires),
+                        outputs,
+                        origin: Known::new(),
+                    });
                 }
             }
         }

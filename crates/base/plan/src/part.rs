@@ -68,23 +68,33 @@ pub struct Input {
     pub lane: Lane,
     /// Whether a timer could depend on it, so that its gateway sends its last few seconds too.
     pub is_timed: bool,
+    /// Whether an output that is declared `hold` could depend on it, so that frames say when they lack it.
+    pub is_held: bool,
 }
 
-/// The flag shares the lane's byte, so that a gateway can still read an assignment that it saved before there was one.
+/// The flags share the lane's byte, so that a gateway can still read an assignment that it saved before there were any.
 #[derive(Serialize, Deserialize)]
 struct StoredInput(DeviceName, Arc<str>, Arc<[Arc<str>]>, u8);
 
 const TIMED: u8 = 1 << 7;
+const HELD: u8 = 1 << 6;
 
 impl From<Input> for StoredInput {
-    fn from(Input { device, name, columns, lane, is_timed }: Input) -> StoredInput {
-        StoredInput(device, name, columns, lane | if is_timed { TIMED } else { 0 })
+    fn from(Input { device, name, columns, lane, is_timed, is_held }: Input) -> StoredInput {
+        StoredInput(device, name, columns, lane | (TIMED * u8::from(is_timed)) | (HELD * u8::from(is_held)))
     }
 }
 
 impl From<StoredInput> for Input {
     fn from(StoredInput(device, name, columns, byte): StoredInput) -> Input {
-        Input { device, name, columns, lane: byte & !TIMED, is_timed: byte & TIMED != 0 }
+        Input {
+            device,
+            name,
+            columns,
+            lane: byte & !(TIMED | HELD),
+            is_timed: byte & TIMED != 0,
+            is_held: byte & HELD != 0,
+        }
     }
 }
 

@@ -16,7 +16,7 @@ use crate::localize::{Local, Task};
 use crate::place::{Crossing, Way};
 use crate::scope::{Scope, renamed};
 use crate::site_list::SiteList;
-use crate::syntax::measured;
+use crate::syntax::{measured, read_by};
 use crate::tree::{Position, Tree};
 use crate::{lanes, leaves};
 
@@ -32,6 +32,8 @@ pub struct Lowering<'a> {
     states: Vec<Option<Arc<StateSpec>>>,
     /// Whether each is an `optional` input, or is derived from one.
     reads_optional: Vec<bool>,
+    /// Whether an output that is declared `hold` could depend on each.
+    is_held: Vec<bool>,
 }
 
 /// A part before its plan is named.
@@ -64,7 +66,8 @@ impl<'a> Lowering<'a> {
             relations.iter().map(|it| measured(it, &it.columns).map(|it| it.name.as_str().into()).collect()).collect();
         let states = relations.iter().map(|relation| state_spec(relations, relation).map(Arc::new)).collect();
         let reads_optional = reading_optional(ground.skeleton.program);
-        Lowering { ground, site_list, gateways, failsafes, names, columns, states, reads_optional }
+        let is_held = read_by(ground.skeleton.program, |it| it.role == Role::Hold);
+        Lowering { ground, site_list, gateways, failsafes, names, columns, states, reads_optional, is_held }
     }
 
     /// The part of each node of a scope's tree, by position.
@@ -97,6 +100,7 @@ impl<'a> Lowering<'a> {
         let numbering = Numbering::new(scope, local, children);
         let (setpoints, views): (Vec<usize>, Vec<usize>) =
             local.wanted.iter().partition(|cell| ground.relation(id(cell)).kind.is_output());
+        let is_held = |relation: usize| self.is_held[relation] && self.reads_optional[relation];
         let fields = |crossings: &[Crossing], cell: &dyn Fn(usize, &Crossing) -> CellId| {
             let field = |(at, it): (usize, &Crossing)| Field {
                 cell: cell(at, it),
@@ -105,6 +109,7 @@ impl<'a> Lowering<'a> {
                 unread: it.unread,
                 lane: 0,
                 is_timed: ground.is_timed(id(&it.cell)),
+                is_held: is_held(ground.family(id(&it.cell)).relation),
             };
             crossings.iter().enumerate().map(field).collect()
         };
@@ -153,6 +158,7 @@ impl<'a> Lowering<'a> {
             columns: self.columns[relation].clone(),
             lane: 0,
             is_timed: self.ground.is_timed(cell),
+            is_held: self.is_held[relation],
         }
     }
 

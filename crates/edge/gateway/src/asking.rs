@@ -3,21 +3,22 @@
 //! A command ends when the rules ask for another value, or for none. Missing data, silence, a failover and a new
 //! revision end nothing, so none of them can actuate a device twice.
 //!
-//! The rules may ask for nothing only because an optional reading is missing. So an answer with no value ends nothing if
-//! it lacks more than the last that gave one. If the value then returns though nothing else has, it is a new command.
+//! The rules may ask for nothing only because an optional reading is missing, or because a state has started afresh. So an
+//! answer with no value ends nothing if it lacks anything that the last one with a value did not. If the value then returns
+//! though no such reading has, it is a new command.
 //!
-//! A fault can still make the rules ask for nothing for a while, as when a timer starts again.
-//! Where that may be why a command ended, the same value is next given as one that may be in force, and the device decides.
+//! Where a fault may still be why a command ended, the same value is next given as one that may be in force, and the device decides.
 
 use poletop_number::Number;
 use poletop_plan::Command;
+use poletop_protocol::Unread;
 use poletop_protocol::timing::LEASE;
 
 use crate::Instant;
 use crate::outputs::Grant;
 
 /// What the rules are taken to be asking of one output.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Asking {
     asked: Option<Number>,
     /// When `asked` last changed. Hosts answer out of order, so only younger readings may change it again.
@@ -33,20 +34,24 @@ pub struct Asking {
     is_waiting: bool,
 }
 
-/// What an answer was made without. Gateways count too, since nobody counts the readings below a silent controller.
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+/// What an answer was made without.
+#[derive(Clone, Debug, Default, PartialEq)]
 struct Lack {
     gateways: u32,
-    optional_readings: u32,
+    unread: Unread,
 }
 
 impl Lack {
     fn of(grant: &Grant) -> Lack {
-        Lack { gateways: grant.missing, optional_readings: grant.unread }
+        Lack { gateways: grant.missing, unread: grant.unread.clone() }
     }
 
-    fn exceeds(self, other: Lack) -> bool {
-        self.gateways > other.gateways || self.optional_readings > other.optional_readings
+    fn has_more_readings_missing_than(&self, other: &Lack) -> bool {
+        self.gateways > other.gateways || self.unread.beyond(&other.unread).any(|absence| !absence.is_state())
+    }
+
+    fn has_more_states_unsure_than(&self, other: &Lack) -> bool {
+        self.unread.beyond(&other.unread).any(|absence| absence.is_state())
     }
 }
 
@@ -66,7 +71,7 @@ pub enum Effect {
         may_be_in_force: bool,
     },
     Continues,
-    /// The rules give no value, perhaps only for want of an optional reading. Later answers will tell.
+    /// The rules give no value, perhaps only for what the answer lacks. Later answers will tell.
     MayHaveEnded,
     Ends,
 }
@@ -98,7 +103,8 @@ impl Asking {
     pub fn hear(&mut self, command: &Command, grant: &Grant, reads_optional: bool, now: Instant) -> Option<Effect> {
         let (oldest, lack) = (grant.expires - LEASE, Lack::of(grant));
         let is_young = oldest > self.changed;
-        let is_partial = reads_optional && lack.exceeds(self.lacked);
+        let is_partial = reads_optional && lack.has_more_readings_missing_than(&self.lacked)
+            || lack.has_more_states_unsure_than(&self.lacked);
         self.is_waiting = !is_young
             && match *command {
                 Command::Set(value) => self.asked != Some(value),
@@ -108,7 +114,11 @@ impl Asking {
         match *command {
             Command::Set(value) if self.asked == Some(value) => {
                 // No reading has come back, so the gap was not for want of one.
-                let had_ended = self.gap.is_some_and(|(lacked, since)| lacked == lack && oldest > since);
+                let had_ended = self.gap.as_ref().is_some_and(|(gap, since)| {
+                    let is_explained =
+                        gap.has_more_readings_missing_than(&lack) || gap.has_more_states_unsure_than(&self.lacked);
+                    !is_explained && oldest > *since
+                });
                 self.changed = if had_ended { now } else { self.changed };
                 self.note_value(value, grant);
                 Some(if had_ended { Effect::Begins { value, may_be_in_force: true } } else { Effect::Continues })
@@ -126,9 +136,10 @@ impl Asking {
                 Some(Effect::Ends)
             }
             Command::Hold if is_young && self.asked.is_some() => {
-                let since = self.gap.map(|(_, since)| since);
-                (self.gap, self.sure_until) = (Some((lack, since.unwrap_or(now))), Instant::LONG_AGO);
-                since.is_none().then_some(Effect::MayHaveEnded)
+                let is_news = self.gap.as_ref().is_none_or(|(gap, _)| *gap != lack);
+                let since = self.gap.take().map_or(now, |(_, since)| since);
+                (self.gap, self.sure_until) = (Some((lack, since)), Instant::LONG_AGO);
+                is_news.then_some(Effect::MayHaveEnded)
             }
             _ => {
                 self.sure_until = Instant::LONG_AGO;

@@ -16,7 +16,7 @@ use poletop_protocol::message::{Channel, Note};
 use poletop_protocol::past::{Cut, Moment, Moments, Past, Since, line_up};
 use poletop_protocol::report::Obeyed;
 use poletop_protocol::timing::{LEASE, READING_LIFE, REPEAT, TICK, answer_life};
-use poletop_protocol::{Frame, Reading, Remote, Stir, Unread};
+use poletop_protocol::{Absence, Frame, Reading, Remote, Stir};
 use smallvec::{SmallVec, smallvec};
 
 use crate::devices::Devices;
@@ -202,7 +202,7 @@ impl Leaf {
             revision: self.duty.revision,
             host: &self.hosts[*rank].name,
             missing: frame.missing,
-            unread: frame.unread.total(),
+            unread: &frame.unread,
             expires,
         };
 
@@ -217,7 +217,7 @@ impl Leaf {
             let command = if self.whole.doubts(frame, place, &command, out.now) { Command::Failsafe } else { command };
             let spell = output.kind.is_timer().then(|| *spells.next()?).flatten();
             let (oldest, held_since) = (frame.oldest_behind(place).min(out.now), spell.map(|it| it.time(frame.oldest)));
-            let evidence = Evidence { oldest, expires, held_since, planned: self.started };
+            let evidence = Evidence { oldest, expires, held_since, planned: self.started, unread: &frame.unread };
             if devices.states.obey_if_dropped((output, self.as_of), &command, evidence, out) {
                 continue;
             }
@@ -331,13 +331,14 @@ impl Leaf {
         if self.awaits_own.is_some_and(|after| (after..after + LEASE).contains(&oldest)) {
             stirs.iter_mut().for_each(|stir| *stir = stir.plus(Stir { news: 0, moves: 1 }));
         }
+        let unsure = self.duty.inputs.iter().filter(|it| it.is_held && devices.states.is_unsure(it, self.as_of));
         let (id, answers) = (out.links.next_number(), SmallVec::new());
         let frame = Arc::new(Frame {
             id,
             oldest,
             younger_ms: SmallVec::new(),
             missing: 0,
-            unread: Unread::default(),
+            unread: unsure.map(|input| (input.lane, Absence::of_state(input))).collect(),
             is_frail: false,
             news,
             route: 0,

@@ -2,13 +2,13 @@
 
 use std::time::Duration;
 
-use poletop_plan::{Lane, Rows};
+use poletop_plan::Rows;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::Instant;
 use crate::past::Past;
 use crate::timing::Patience;
+use crate::{Instant, Unread};
 
 /// Going up, a frame is a *choice*: one reading, or none, from each device below. Going down it is an *answer*.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,7 +24,8 @@ pub struct Frame {
     pub younger_ms: SmallVec<[Option<u16>; 4]>,
     /// How many gateways it should cover and does not.
     pub missing: u32,
-    /// How many optional readings it lacks. A gateway leaves this to its site, which knows what is optional.
+    /// What it lacks that could make a `hold` output seem to have no value. A gateway names only states, since it does not
+    /// know what is optional.
     pub unread: Unread,
     /// Whether any optional readings come over links so poor that a living gateway may be given up.
     pub is_frail: bool,
@@ -74,7 +75,7 @@ impl Frame {
             + self.rows.shape.len()
             + self.stirs.len()
             + self.answers.len()
-            + self.unread.0.len()
+            + self.unread.size()
             + self.younger_ms.len()
             + self.past.size()
     }
@@ -92,29 +93,6 @@ impl Frame {
 
 fn long_ago() -> Instant {
     Instant::LONG_AGO
-}
-
-/// Counts optional readings that are missing, by lane. Those below a silent child are not known, and are not counted.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Unread(SmallVec<[u32; 2]>);
-
-impl Unread {
-    pub fn add(&mut self, lane: Lane, count: u32) {
-        let lane = usize::from(lane);
-        if count > 0 {
-            self.0.resize(self.0.len().max(lane + 1), 0);
-            self.0[lane] = self.0[lane].saturating_add(count);
-        }
-    }
-
-    /// Adds the other's counts in these lanes.
-    pub fn add_lanes(&mut self, other: &Unread, lanes: impl IntoIterator<Item = Lane>) {
-        lanes.into_iter().for_each(|lane| self.add(lane, other.0.get(usize::from(lane)).copied().unwrap_or(0)));
-    }
-
-    pub fn total(&self) -> u32 {
-        self.0.iter().copied().fold(0, u32::saturating_add)
-    }
 }
 
 /// How often the readings of one lane have left their bands. Only changes in these counts matter, so they wrap.

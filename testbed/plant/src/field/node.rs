@@ -181,7 +181,7 @@ impl FieldGateway {
         let column = |column| {
             let (device, name, columns) = (device.clone(), input.offered.name.clone(), [column].into());
             gateway
-                .read_own(&poletop_plan::Input { device, name, columns, lane: 0, is_timed: false })
+                .read_own(&poletop_plan::Input { device, name, columns, lane: 0, is_timed: false, is_held: false })
                 .map(|values| values[0])
         };
         let values: Vec<Option<Number>> = input.offered.columns.iter().cloned().map(column).collect();

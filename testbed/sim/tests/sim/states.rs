@@ -1,6 +1,6 @@
 //! States, timers and outputs that are declared `hold`, in a whole cluster.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_language::Sheet;
 use poletop_protocol::Trace;
@@ -61,7 +61,11 @@ fn a_command_is_not_given_again_when_an_optional_reading_comes_back() {
     let restart = PlantEvent::Field { buses: buses(), controllers: Vec::new(), fault: KILL, lasting };
     stage.0.add(seconds(12.0), Happening::Plant(restart));
     let outcome = stage.play();
-    assert_eq!(cuts(&outcome, "f1i0").len(), 1);
+    assert_one_command(&outcome);
+}
+
+fn assert_one_command(outcome: &Outcome) {
+    assert_eq!(cuts(outcome, "f1i0").len(), 1);
     // The plant's devices are read back, which hides a repeat. So ask the gateways what they wrote in each start.
     for traces in outcome.record.all_traces() {
         let mut versions = BTreeMap::new();
@@ -72,6 +76,97 @@ fn a_command_is_not_given_again_when_an_optional_reading_comes_back() {
             }
         }
     }
+}
+
+/// `limit` is declared `hold`, and `voltage` is followed by `clause`.
+fn holding(clause: &str, rules: &str, length: f64) -> Stage {
+    let held = HEAD.replace("take min.", "hold.").replace("failsafe limit(I, 1) if inverter(I, _).", "");
+    let mut stage = village("", length);
+    stage.0.program.text = held.replace("number) at bus.", &format!("number) at bus {clause}.")) + rules;
+    swell(&mut stage, 1.0, 60.0);
+    stage
+}
+
+fn mute(stage: &mut Stage, bus: &str, at: f64, lasting: f64) {
+    let (buses, lasting) = (vec![bus.to_owned()], Some(seconds(lasting)));
+    stage.0.add(seconds(at), Happening::Plant(PlantEvent::Mute { buses, inverters: Vec::new(), lasting }));
+}
+
+#[test]
+fn a_command_is_not_given_again_when_one_optional_reading_goes_as_another_returns() {
+    // Most of those changes are in one answer, since a reading is missing from 1.05 s after its last sample.
+    for tenths in 0..6 {
+        let mut stage = holding("optional", "limit(I, 0) if hot(I).", 10.0);
+        mute(&mut stage, "f1b4", 1.0, 3.6 + 0.1 * f64::from(tenths));
+        mute(&mut stage, "f1b5", 4.0, 3.0);
+        assert_one_command(&stage.play());
+    }
+}
+
+/// f1b5 has the timer, and all the feeder's inverters are cut by it.
+const TIMED_AT_F1B5: &str = "
+    high(B) if voltage(B, V), V > 1.2.
+    tripped(F) if high(B) for 4 s, bus(B, F, _).
+    limit(I, 0) if inverter(I, B), bus(B, F, _), tripped(F).
+";
+
+#[test]
+fn a_command_is_not_given_again_when_its_timer_starts_afresh() {
+    type Trouble = fn(Stage) -> Stage;
+    let troubles: [(&str, Trouble); 5] = [
+        ("", |mut stage| {
+            let (buses, lasting) = (vec!["f1b5".into()], Some(seconds(0.1)));
+            let restart = PlantEvent::Field { buses, controllers: Vec::new(), fault: KILL, lasting };
+            stage.0.add(seconds(8.0), Happening::Plant(restart));
+            stage
+        }),
+        ("", |stage| {
+            let text = stage.0.program.text.replace("for 4 s", "for 5 s");
+            stage.deploy(8.0, ProgramText { name: "longer.rules".into(), text })
+        }),
+        ("", |stage| cut_off_f1b5(stage, 8.0, 5.0)),
+        ("", |mut stage| {
+            mute(&mut stage, "f1b5", 8.0, 2.0);
+            stage
+        }),
+        ("optional", |mut stage| {
+            mute(&mut stage, "f1b5", 8.0, 2.0);
+            stage
+        }),
+    ];
+    for (clause, trouble) in troubles {
+        let outcome = trouble(holding(clause, TIMED_AT_F1B5, 20.0)).play();
+        assert_eq!(commands(&outcome, "f1i0"), 1);
+    }
+}
+
+#[test]
+fn a_command_is_given_again_when_its_timer_has_been_reset_by_a_dip() {
+    let mut stage = holding("", TIMED_AT_F1B5, 16.0);
+    stage.0.events.clear();
+    [(1.0, 7.0), (9.0, 30.0)].into_iter().for_each(|(at, lasting)| swell(&mut stage, at, lasting));
+    assert_eq!(commands(&stage.play(), "f1i0"), 2);
+}
+
+/// How many its gateway has given, including any that the device was found to have already.
+fn commands(outcome: &Outcome, inverter: &str) -> usize {
+    let mut versions = BTreeSet::new();
+    for traces in outcome.record.all_traces() {
+        let mut places = BTreeMap::new();
+        for trace in traces.iter() {
+            match trace {
+                Trace::Started { part, outputs, .. } => {
+                    let place = outputs.iter().position(|it| &*it.name == "limit" && &*it.device.id == inverter);
+                    places.extend(place.map(|place| (part, place as u32)));
+                }
+                Trace::Served { part, outputs, .. } => {
+                    versions.extend(outputs.iter().filter(|it| places.get(&part) == Some(&it.0)).map(|it| it.1));
+                }
+                _ => {}
+            }
+        }
+    }
+    versions.into_iter().filter(|&version| version > 0).count()
 }
 
 #[test]

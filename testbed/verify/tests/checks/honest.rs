@@ -132,7 +132,7 @@ pub fn device(table: &str, id: &str) -> DeviceName {
 }
 
 pub fn input(name: &str, device: DeviceName, lane: Lane) -> Input {
-    Input { device, name: name.into(), columns: ["x".into()].into(), lane, is_timed: false }
+    Input { device, name: name.into(), columns: ["x".into()].into(), lane, is_timed: false, is_held: false }
 }
 
 /// An output of the one lamp.

@@ -247,3 +247,29 @@ fn an_output_that_is_declared_hold_is_not_set_again_unless_the_rules_have_let_it
         outputs[0].2 = Command::Hold;
     });
 }
+
+/// The tap has no value in the last round but one, which is made without bus `b`. Then it is given 515 again, which the device has.
+#[test]
+fn a_command_that_is_given_again_when_an_optional_reading_comes_back_is_a_duplicate() {
+    let without_b = |story: &mut Story, round: u64| {
+        let children = story.head.iter_mut().filter_map(|trace| match trace {
+            Trace::Chose { choice, children, .. } if *choice == 2 * round + 1 => Some(children),
+            _ => None,
+        });
+        children.for_each(|children| children.truncate(1));
+    };
+    let interrupt = |story: &mut Story, version| {
+        let saved = story.record.revisions.values_mut().next().unwrap();
+        saved.program.text = PROGRAM.replace("tap(L, X + D) if", "tap(L, X + D) if X > 10,");
+        without_b(story, ROUNDS - 2);
+        let [Trace::Served { outputs: held, .. }, _, Trace::Served { outputs: last, .. }] =
+            story.a.last_chunk_mut().unwrap()
+        else {
+            panic!("not served")
+        };
+        *held = vec![(0, 6, Command::Hold)];
+        last[0].1 = version;
+    };
+    breaks(&[], |story| interrupt(story, 6));
+    breaks(&["duplicate"], |story| interrupt(story, 7));
+}

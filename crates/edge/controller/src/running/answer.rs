@@ -124,11 +124,12 @@ impl Running {
             Some(Heard { frame, .. }) => (frame.oldest, frame.missing, frame.news),
             None => (out.now, if self.parent.is_some() { Frame::ORPHANED } else { 0 }, 0),
         };
-        let (mut unread, mut is_frail) = (Unread::default(), parent.is_some_and(|parent| parent.frame.is_frail));
-        parent.iter().for_each(|parent| unread.add_lanes(&parent.frame.unread, 0..self.part.depth));
+        let (depth, mut is_frail) = (self.part.depth, parent.is_some_and(|parent| parent.frame.is_frail));
+        let above = parent.iter().flat_map(|parent| parent.frame.unread.within(|lane| lane < depth));
+        let is_own = |lane| lane == depth || parent.is_none();
+        let unread = above.chain(views[usize::from(depth)].unread.within(is_own)).collect();
         if self.has_own_lane() || parent.is_none() {
             let own = &views[usize::from(self.part.depth)];
-            unread.add_lanes(&own.unread, [self.part.depth]);
             (missing, news) = (missing.saturating_add(own.missing), news.wrapping_add(own.news));
             (oldest, is_frail) = (oldest.min(own.oldest), is_frail || own.is_frail);
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use poletop_protocol::edge::{Heard, Post, Urgency};
 use poletop_protocol::timing::LEASE;
-use poletop_protocol::{Frame, Stir, Trace, Unread};
+use poletop_protocol::{Frame, Stir, Trace};
 use smallvec::{SmallVec, smallvec};
 
 use super::Running;
@@ -39,8 +39,7 @@ impl Running {
         for heard in view.frames.iter().flatten() {
             stirs.iter_mut().zip(&heard.frame.stirs).for_each(|(sum, stir)| *sum = sum.plus(*stir));
         }
-        let mut unread = Unread::default();
-        unread.add_lanes(&view.unread, 0..self.part.depth);
+        let unread = view.unread.within(|lane| lane < self.part.depth).collect();
         let id = out.links.next_number();
         let frame = Frame {
             id,

@@ -1,5 +1,6 @@
 //! One frame, or none, from each child and gateway of a part.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,7 +9,7 @@ use poletop_plan::{NodeId, Part, Rows};
 use poletop_protocol::edge::Heard;
 use poletop_protocol::past::{Cut, Past, line_up};
 use poletop_protocol::timing::{FRESHER, LONG_WAY};
-use poletop_protocol::{Instant, Remote, Unread};
+use poletop_protocol::{Absence, Instant, Remote, Unread};
 
 use super::circuit::readings;
 use super::{Below, Running};
@@ -36,7 +37,7 @@ pub struct View {
 
 impl View {
     pub fn new(frames: Vec<Option<Heard>>, part: &Part, below: &[Below], out: &Outside) -> View {
-        let unread = count_unread(&frames, part, below);
+        let unread = find_unread(&frames, part, below);
         let cuts = line_up_lanes(&frames, part, out.now);
         let (missing, is_frail, news, depth) = Default::default();
         let route = out.links.boot() as u16;
@@ -82,19 +83,29 @@ fn line_up_lanes(frames: &[Option<Heard>], part: &Part, now: Instant) -> Vec<Vec
     (0..=usize::from(part.depth)).map(of_lane).collect()
 }
 
-/// The optional readings that the children say they lack, and those that the part's own gateways have not given.
-fn count_unread(frames: &[Option<Heard>], part: &Part, below: &[Below]) -> Unread {
+/// What the frames say that they lack, each silent child, and the optional readings that the part's gateways have not given.
+/// Only what an output that is declared `hold` could depend on is named.
+fn find_unread(frames: &[Option<Heard>], part: &Part, below: &[Below]) -> Unread {
+    let (mut unread, silence) = (Vec::new(), Rows::default());
+    for (heard, below) in frames.iter().zip(below) {
+        let is_its_lane = |lane| below.lanes().any(|own| own == lane);
+        unread.extend(heard.iter().flat_map(|heard| heard.frame.unread.within(is_its_lane)));
+    }
     let (of_children, of_gateways) = frames.split_at(part.children.len());
-    let (mut unread, silence) = (Unread::default(), Rows::default());
-    for (heard, child) in of_children.iter().zip(below) {
-        heard.iter().for_each(|heard| unread.add_lanes(&heard.frame.unread, child.lanes()));
+    for ((heard, child), fields) in of_children.iter().zip(&part.children).zip(&part.circuit.children) {
+        let hidden = fields.up.iter().filter(|field| heard.is_none() && field.is_held);
+        let lanes = BTreeSet::from_iter(hidden.map(|field| field.lane));
+        unread.extend(lanes.into_iter().map(|lane| (lane, Absence::of_site(child.site))));
     }
     for (heard, gateway) in of_gateways.iter().zip(&part.gateways) {
-        for (input, words) in readings(part, gateway, heard.as_ref().map_or(&silence, |heard| &heard.frame.rows)) {
-            unread.add(part.inputs[input].lane, is_unread(&part.circuit, input, words).into());
+        for (place, words) in readings(part, gateway, heard.as_ref().map_or(&silence, |heard| &heard.frame.rows)) {
+            let input = &part.inputs[place];
+            if input.is_held && is_unread(&part.circuit, place, words) {
+                unread.push((input.lane, Absence::of_reading(input)));
+            }
         }
     }
-    unread
+    unread.into_iter().collect()
 }
 
 pub fn is_same(one: Option<&Heard>, other: Option<&Heard>) -> bool {

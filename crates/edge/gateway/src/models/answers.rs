@@ -123,8 +123,13 @@ impl Model for Answers {
                 }
                 let value = value.map(|value| Number::from_integer(value).unwrap());
                 let expires = now - Duration::from_secs(age_s) + LEASE;
-                let grant =
-                    Grant { revision: Revision(revision), host: &"host".into(), missing: 0, unread: 0, expires };
+                let grant = Grant {
+                    revision: Revision(revision),
+                    host: &"host".into(),
+                    missing: 0,
+                    unread: &Default::default(),
+                    expires,
+                };
                 if state.outputs.admit(0, &grant, now) || self.0 == Some(Flaw::ObeysWhatIsNotAdmitted) {
                     state.outputs.obey(0, &kind, &value.map_or(Command::Failsafe, Command::Set), &grant, &mut out);
                     // Leaving a held value as it is is also an answer, and has its time like any other.

@@ -189,7 +189,13 @@ impl Story {
             }
             Step::Answer(_, revision) => {
                 let (revision, Output { kind, .. }) = (Revision(revision as u64), output());
-                let grant = Grant { revision, host: &"host".into(), missing: 0, unread: 0, expires: NOW + LEASE };
+                let grant = Grant {
+                    revision,
+                    host: &"host".into(),
+                    missing: 0,
+                    unread: &Default::default(),
+                    expires: NOW + LEASE,
+                };
                 let is_in_service = gateway.outputs.ports().first()?.right.covers(&kind);
                 (is_in_service && gateway.outputs.admit(0, &grant, NOW)).then_some(())?;
                 gateway.outputs.obey(0, &kind, &Command::Set(Number::ONE), &grant, out);

@@ -2,6 +2,7 @@
 
 use poletop_gateway::Source::Rule;
 use poletop_plan::{Command, OutputKind};
+use poletop_protocol::Absence::{self, Optional};
 use poletop_protocol::timing::{LEASE, TICK};
 
 use crate::host::{Plan, leased, output, revocation};
@@ -136,6 +137,59 @@ fn an_optional_reading_that_goes_and_comes_back_ends_no_command() {
 fn an_optional_reading_that_is_lost_for_good_swallows_no_command() {
     assert_eq!(writes_after([(set(3.0), 1), (Command::Hold, 1), (set(3.0), 1)]), 1);
     assert_eq!(writes_after([(Command::Hold, 1), (set(3.0), 1), (set(3.0), 1)]), 1);
+}
+
+/// The same, where each answer lacks these.
+fn writes_after_lacking<const N: usize>(plan: Plan, answers: [(Command, Vec<Absence>); N]) -> usize {
+    let mut rig = asked_under(plan);
+    answers.into_iter().for_each(|(command, absences)| answer(&mut rig, Answer { absences, ..[command].into() }));
+    rig.written().len()
+}
+
+#[test]
+fn an_optional_reading_that_goes_just_as_others_return_ends_no_command() {
+    for others in [1, 2, 100] {
+        let others = || (1..=others).map(Optional).collect();
+        let answers = [(set(3.0), others()), (Command::Hold, vec![Optional(0)]), (set(3.0), vec![])];
+        assert_eq!(writes_after_lacking(with_optional_input(), answers), 0);
+    }
+    let many = |first| (first..first + 100).map(Optional).collect();
+    let answers = [(set(3.0), many(0)), (Command::Hold, many(1)), (set(3.0), many(0))];
+    assert_eq!(writes_after_lacking(with_optional_input(), answers), 0);
+}
+
+#[test]
+fn an_optional_reading_that_returns_just_as_another_goes_begins_no_command() {
+    let answers = [(Command::Hold, vec![Optional(0)]), (set(3.0), vec![Optional(1)])];
+    assert_eq!(writes_after_lacking(with_optional_input(), answers), 0);
+}
+
+#[test]
+fn a_command_that_rests_on_a_reading_being_missing_is_given_each_time_that_it_goes() {
+    let answers = [(set(3.0), vec![Optional(0)]), (Command::Hold, vec![]), (set(3.0), vec![Optional(0)])];
+    assert_eq!(writes_after_lacking(with_optional_input(), answers), 1);
+}
+
+#[test]
+fn a_state_that_has_started_afresh_ends_no_command_until_it_is_sure_of_its_row() {
+    let unsure = || vec![Absence::State(0)];
+    for after in [vec![], unsure()] {
+        assert_eq!(writes_after_lacking(with_tap(1), [(Command::Hold, unsure()), (set(3.0), after)]), 0);
+    }
+    let ended = [(Command::Hold, unsure()), (Command::Hold, vec![]), (set(3.0), vec![])];
+    let unrelated = [(set(3.0), unsure()), (Command::Hold, unsure()), (set(3.0), unsure())];
+    assert_eq!([ended, unrelated].map(|answers| writes_after_lacking(with_tap(1), answers)), [1, 1]);
+}
+
+/// Its disk could be an old one, from before another command. See the journal.
+#[test]
+#[should_panic(expected = "the command was given again")]
+fn known_issue_a_gateway_that_restarts_does_not_give_a_command_again_to_a_device_that_cannot_be_read() {
+    let mut rig = asked();
+    rig.restart(rig.disk.clone());
+    rig.wait(START);
+    answer(&mut rig, [set(3.0)]);
+    assert!(rig.written().is_empty(), "the command was given again");
 }
 
 #[test]

@@ -43,6 +43,7 @@ pub fn input(name: &str, columns: &[&str]) -> Input {
         columns: columns.iter().map(|&it| it.into()).collect(),
         lane: 0,
         is_timed: false,
+        is_held: false,
     }
 }
 

@@ -13,7 +13,7 @@ use poletop_protocol::link::{Route, Unsecured};
 use poletop_protocol::message::{Channel, Flags, Message, Note};
 use poletop_protocol::past::{Past, Since};
 use poletop_protocol::timing::{LEASE, REMEMBERED, TICK};
-use poletop_protocol::{Frame, Unread};
+use poletop_protocol::{Absence, Frame};
 
 use crate::host::{GATEWAY, HOSTS, Host, Keepers, Plan, Seals, contact, id};
 
@@ -38,7 +38,9 @@ pub struct Answer {
     /// Of the oldest reading.
     pub age: Duration,
     pub missing: u32,
+    /// It lacks the first so many optional readings, and the `absences`.
     pub unread: u32,
+    pub absences: Vec<Absence>,
     pub is_frail: bool,
     /// By default there is more than in any answer before, so that it is believed.
     pub news: Option<u32>,
@@ -225,13 +227,12 @@ impl Rig {
     }
 
     pub fn answer(&mut self, host: usize, answer: impl Into<Answer>) {
-        let (Answer { revision, commands, age, missing, unread: count, is_frail, news, held }, stub) =
+        let (Answer { revision, commands, age, missing, unread: count, absences, is_frail, news, held }, stub) =
             (answer.into(), &mut self.hosts[host]);
         self.counter += 1;
         let (number, news) = (stub.links.next_number(), news.unwrap_or(self.counter));
         let (rows, (stirs, answers)) = (encode_commands(commands.into_iter()), Default::default());
-        let mut unread = Unread::default();
-        unread.add(0, count);
+        let unread = (0..count).map(Absence::Optional).chain(absences).map(|absence| (0, absence)).collect();
         let frame = Frame {
             id: number,
             oldest: self.now,

@@ -377,6 +377,17 @@ fn a_timer_counts_a_silence_only_once_an_answer_has_covered_it() {
 }
 
 #[test]
+fn a_clean_stop_saves_what_a_rate_has_added_to_a_kept_state() {
+    let mut rig = with_state(true);
+    command(&mut rig, 0, rate(10.0));
+    command(&mut rig, 0, [Command::Hold]);
+    rig.stop();
+    rig.restart(rig.disk.clone());
+    rig.wait(START);
+    assert_eq!(x(&rig), 3.0);
+}
+
+#[test]
 fn a_plan_that_is_still_serving_keeps_the_states_that_a_deploy_has_dropped() {
     for (name, second) in [("other", "y"), ("s", "z")] {
         let mut old = declaring(1, "s", "y", 1_000.0, false);
