@@ -41,7 +41,8 @@ impl View {
         let cuts = line_up_lanes(&frames, part, out.now);
         let (missing, is_frail, news, depth) = Default::default();
         let route = out.links.boot() as u16;
-        let mut view = View { frames: Vec::new(), oldest: out.now, missing, unread, is_frail, news, route, depth, cuts };
+        let mut view =
+            View { frames: Vec::new(), oldest: out.now, missing, unread, is_frail, news, route, depth, cuts };
         for (heard, below) in frames.iter().zip(below) {
             let Some(Heard { frame, host, .. }) = heard else {
                 view.missing += below.gateways;

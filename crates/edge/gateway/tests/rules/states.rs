@@ -412,6 +412,22 @@ fn a_plan_that_is_still_serving_keeps_the_states_that_a_deploy_has_dropped() {
 }
 
 #[test]
+fn a_plan_that_is_still_serving_does_not_read_a_row_that_a_deploy_has_clamped() {
+    let with_limit = |mut plan: Plan| {
+        plan.outputs.push(leased("limit", 1.5));
+        plan
+    };
+    let mut rig = Rig::new(with_limit(declaring(1, "s", "y", 1_000.0, false)));
+    let [jump] = next(7.0);
+    command(&mut rig, 0, [jump, set(9.0)]);
+    rig.deploy(with_limit(declaring(2, "s", "y", 3.0, false)));
+    rig.wait(LEASE);
+    let sent = rig.hosts[0].old_plans_readings.take().unwrap();
+    assert_eq!(split_readings(&sent.rows, [2].into_iter()).next().flatten(), Some(&[7_000_000, 1_000_000][..]));
+    assert_eq!(x(&rig), 3.0);
+}
+
+#[test]
 fn an_input_of_the_equipment_does_not_hide_a_state_of_its_name() {
     let mut rig = with_state(false);
     let sensor = rig.gateway.sensor(&device(), &"s".into(), &input("s", &["x", "y"]).columns).unwrap();
