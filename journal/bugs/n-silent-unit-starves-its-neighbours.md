@@ -6,8 +6,11 @@
 
 **Cause.** The silent unit held the line for 1 s at each try, and a reading lives hardly longer. [E17](e17-silent-neighbours.md) had made room for fail-safes, but not for polls.
 
-**Fix.** Units that share an address wait 400 ms for an answer by default. A unit that answers waits behind only one that does not, however many are silent.
+**Fix.** On a shared bridge a unit is waited for 400 ms by default, or twice what it has lately taken. A unit that answers waits behind only one that does not, however many are silent.
 
-**Cost.** A unit behind a shared bridge that needs over 400 ms to answer must now be given a `timeout_ms`.
+**Cost.** A unit that has never answered gets the whole second on its first, second, fourth try and so on, which can cost its neighbours a reading.
+A quick unit that becomes slower than 400 ms all at once needs a `timeout_ms`.
+
+**What the first fix broke.** It gave every such unit 400 ms, and a tester found that one which takes 450 was never read: `a_slow_unit_on_a_shared_bridge_is_read`.
 
 **Test.** `silent_units_pass_a_healthy_one_only_once_between_its_polls` and `a_unit_that_shares_a_bridge_is_waited_for_less_long`. The first case now passes.

@@ -11,3 +11,6 @@
 **Cost.** A program that requires `limit_kw` fails safe while the block is refused.
 
 **Test.** `a_limit_that_cannot_be_read_is_not_reported` and `a_limit_that_cannot_be_read_back_is_not_shown_as_written_and_is_sent_again`. The first case now passes.
+
+**What the first fix broke.** A tester found that one "busy" answer took `limit_kw` away, and that one failed poll wrote a value again. The last reading now stands for 0.3 s, and
+a value is sent again only after 2 s of refusals: `one_poll_that_fails_writes_nothing_and_takes_no_column_away`.

@@ -81,6 +81,8 @@ pub(crate) struct Unit {
     pub link: Medium,
     pub id: u8,
     pub timeout: Duration,
+    /// It shares a bridge, so it gets the whole of `timeout` only if it may need that.
+    pub is_hurried: bool,
     pub write_gap: Duration,
     pub steady: Duration,
     pub kind: Kind,
@@ -181,15 +183,11 @@ impl EquipmentConfig {
         ensure!(!is_serial || (1..=247).contains(&id), "on a serial line `unit` must be from 1 to 247");
         ensure!(self.timeout_ms != Some(0), "`timeout_ms` must be above 0");
         let millis = |setting: Option<u32>, default| Duration::from_millis(setting.unwrap_or(default).into());
-        // Every unit on a line waits while one is silent, and its readings must outlive two such waits.
-        let timeout_ms = match link {
-            Medium::Serial { .. } => 300,
-            Medium::Tcp(_) if is_shared => 400,
-            Medium::Tcp(_) => 1_000,
-        };
         Ok(Unit {
             device: parse_device(&self.device)?,
-            timeout: millis(self.timeout_ms, timeout_ms),
+            // Every unit on a line waits while one is silent, so patience there is shorter.
+            timeout: millis(self.timeout_ms, if is_serial { 300 } else { 1_000 }),
+            is_hurried: is_shared && !is_serial && self.timeout_ms.is_none(),
             write_gap: millis(self.write_gap_ms, 0),
             steady: millis(self.steady_ms, 0),
             link,
@@ -228,6 +226,6 @@ mod tests {
         let entry = |(id, port)| format!("[[sunspec]]\ndevice = 'd/{id}'\nunit = {id}\naddress = 'bridge:{port}'\n");
         let config: DriverConfig = toml::from_str(&[(1, 502), (2, 502), (3, 503)].map(entry).concat()).unwrap();
         let units = config.units(Path::new("")).unwrap();
-        assert_eq!(Vec::from_iter(units.iter().map(|unit| unit.timeout.as_millis())), [400, 400, 1_000]);
+        assert_eq!(Vec::from_iter(units.iter().map(|unit| unit.is_hurried)), [true, true, false]);
     }
 }

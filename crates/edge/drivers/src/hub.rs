@@ -10,7 +10,7 @@ use tokio::task::{AbortHandle, spawn_local};
 
 use crate::config::{Kind, Unit};
 use crate::interface::OutputName;
-use crate::ledger::Ledger;
+use crate::ledger::{LONGEST_FAREWELL, Ledger};
 use crate::map::MappedDevice;
 use crate::modbus::{Line, Seat, Session};
 use crate::socket::Server;
@@ -20,8 +20,6 @@ use crate::{Event, Status, Write};
 const NO_DRIVER: &str = "it is not in the gateway's configuration, and no client of the socket offers it";
 /// How often it looks whether something that it waits for has come about.
 const GLANCE: Duration = Duration::from_millis(10);
-/// How long the last writes to a device that has become another gateway's are waited for.
-const LONGEST_FAREWELL: Duration = Duration::from_secs(5);
 /// A Modbus request that has left arrives within this time, or never.
 const LONGEST_REQUEST: Duration = Duration::from_secs(2);
 
@@ -35,6 +33,8 @@ pub enum Command {
     Listen(Option<socket2::Socket>),
     /// Answered once every write has arrived or failed.
     Flush(std::sync::mpsc::Sender<()>),
+    /// Answered once no Modbus device that is owed a write is out of reach.
+    Linger(std::sync::mpsc::Sender<()>),
     Stop,
 }
 
@@ -104,6 +104,13 @@ impl Hub {
                     spawn_local(async move {
                         have_left.await;
                         until(|| ledger.is_settled()).await;
+                        let _ = done.send(());
+                    });
+                }
+                Command::Linger(done) => {
+                    let (ledger, polled) = (self.ledger.clone(), Vec::from_iter(self.units.keys().cloned()));
+                    spawn_local(async move {
+                        until(|| !polled.iter().any(|device| ledger.is_out_of_reach(device))).await;
                         let _ = done.send(());
                     });
                 }

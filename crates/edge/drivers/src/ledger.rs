@@ -12,6 +12,8 @@ use crate::{Event, Sample, Source, Status, Write, now};
 
 /// A write has failed once this many attempts at it have. It is still tried, but nobody waits for it.
 pub const MOST_FAILURES: u8 = 3;
+/// How long a device's last fail-safe is tried, however quickly each attempt fails.
+pub const LONGEST_FAREWELL: Duration = Duration::from_secs(5);
 /// A device's own timer may end just as its fail-safe is written, and switch that off. A poll or two will show it.
 const CONFIRMATION: Duration = Duration::from_millis(500);
 
@@ -40,6 +42,10 @@ impl Entry {
     fn is_settled(&self) -> bool {
         let is_tried = self.arrived.is_some() || self.failures >= MOST_FAILURES;
         is_tried || self.is_resting || self.write.is_left_alone(now())
+    }
+
+    fn is_owed(&self) -> bool {
+        self.write.lease.is_some() && self.arrived.is_none() && !self.is_resting
     }
 
     /// Whether it is still sent only because it is being confirmed.
@@ -108,9 +114,14 @@ impl Ledger {
 
     /// Failures are quick, so if the device `is_polled` they do not end the wait for a fail-safe.
     pub fn is_settled_for(&self, device: &DeviceName, is_polled: bool) -> bool {
-        let is_owed = |entry: &Entry| entry.write.lease.is_some() && entry.arrived.is_none() && !entry.is_resting;
-        let is_over = |entry: &Entry| entry.is_settled() && !entry.is_ending() && !(is_polled && is_owed(entry));
+        let is_over = |entry: &Entry| entry.is_settled() && !entry.is_ending() && !(is_polled && entry.is_owed());
         self.outputs_of(device).iter().all(|name| is_over(&self.outputs.borrow()[name]))
+    }
+
+    /// Whether a write with a lease is still owed to the device, which has not refused it.
+    pub fn is_out_of_reach(&self, device: &DeviceName) -> bool {
+        let is_missed = |entry: &Entry| entry.is_owed() && !matches!(entry.status, Some(Status::Unsupported(_)));
+        self.outputs_of(device).iter().any(|name| is_missed(&self.outputs.borrow()[name]))
     }
 
     /// No driver will send the device anything more, until it is given a new write.

@@ -133,6 +133,15 @@ impl Drivers {
         is_done.recv_timeout(patience).is_ok()
     }
 
+    /// As [`Drivers::flush`], for the last time. Attempts can fail at once, so a device that is out of reach is given a while more.
+    pub fn finish(&self, patience: Duration) -> bool {
+        let (give_up, (done, is_done)) = (now() + ledger::LONGEST_FAREWELL.min(patience), std::sync::mpsc::channel());
+        let is_settled = self.flush(patience);
+        self.send(Command::Linger(done));
+        // The answer takes a moment, even if there is nothing to wait for.
+        is_done.recv_timeout(give_up.saturating_sub(now()).max(Duration::from_millis(100))).is_ok() && is_settled
+    }
+
     /// Call this after each wake-up, until it gives `None`.
     pub fn poll_event(&mut self) -> Option<Event> {
         self.statuses.try_recv().or_else(|_| self.samples.try_recv().map(Event::Samples)).ok()

@@ -112,7 +112,7 @@ impl Equipment {
 
     /// Waits for the equipment to take its last writes.
     pub fn flush(&self) {
-        if !self.drivers.flush(LONGEST_FLUSH) {
+        if !self.drivers.finish(LONGEST_FLUSH) {
             tracing::warn!("some equipment has not taken its last write, and is left to its own timer");
         }
     }

@@ -93,6 +93,8 @@ pub struct MappedDevice {
     /// Those that the last poll could read, less any that have been written since.
     registers: Registers,
     written: BTreeMap<Arc<str>, Written>,
+    /// Since when each poll that it has answered has had a read refused.
+    refusing_since: Option<Duration>,
 }
 
 /// The last value that the device acknowledged for an output, or was found to hold already.
@@ -105,7 +107,8 @@ struct Written {
 
 impl MappedDevice {
     pub fn new(device: DeviceName, map: RegisterMap) -> MappedDevice {
-        MappedDevice { device, reads: map.reads(), map, registers: Registers::new(), written: BTreeMap::new() }
+        let (registers, written, refusing_since) = Default::default();
+        MappedDevice { device, reads: map.reads(), map, registers, written, refusing_since }
     }
 
     async fn read(&mut self, turn: &mut Turn<'_>, (table, address, count): (Table, u16, u16)) -> Result<()> {
@@ -130,12 +133,13 @@ impl MappedDevice {
         // Just after a value was written, the registers may not show it yet, and so prove nothing.
         let is_recent = last.and_then(|last| last.at).is_some_and(|at| now() < at + REWRITE);
         let is_sent = has_words && (write.hold.is_none() || last.is_some_and(|last| last.version == write.version));
+        let may_have_lost_it =
+            self.reads_back(&write.output) && self.refusing_since.is_some_and(|since| now() >= since + REWRITE);
         match self.read_back(&write.output) {
             _ if write.hold.is_some_and(|hold| !hold.may_be_in_force) && !is_sent => true,
             Some(shown) if is_sent => shown != words && !is_recent,
             Some(shown) => shown != words || is_recent && !has_words,
-            // One that has stopped showing its value may have lost it.
-            None => !is_sent || write.hold.is_none() && self.reads_back(&write.output) && !is_recent,
+            None => !is_sent || may_have_lost_it && write.hold.is_none() && !is_recent,
         }
     }
 }
@@ -148,7 +152,7 @@ impl Equipment for MappedDevice {
 
     /// A read that is refused costs only what needs those registers.
     async fn poll(&mut self, turn: &mut Turn<'_>, _: &Ledger, asked: Duration) -> Result<Poll> {
-        let mut fault = None;
+        let (mut fault, refusing_since) = (None, self.refusing_since.take());
         self.registers.clear();
         for read in self.reads.clone() {
             match self.read(turn, read).await {
@@ -156,6 +160,7 @@ impl Equipment for MappedDevice {
                 outcome => outcome?,
             }
         }
+        self.refusing_since = fault.as_ref().map(|_| refusing_since.unwrap_or(asked));
         let (registers, order, signs) = (&self.registers, self.map.word_order, &self.map.signs_of_life);
         let Some(words) = signs.iter().map(|point| point.words(registers)).collect::<Option<Vec<_>>>() else {
             return Ok(Poll { fault, ..Poll::default() });

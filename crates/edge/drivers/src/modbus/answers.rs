@@ -11,6 +11,8 @@ use tokio_modbus::Request;
 
 /// However quick a unit has been, its answer is not overdue before this.
 const LEAST_PATIENCE: Duration = Duration::from_millis(100);
+/// A neighbour's readings outlive two waits of this length.
+const HURRIED_PATIENCE: Duration = Duration::from_millis(400);
 /// The longest wait for further late answers, once one has come.
 const LONGEST_DOUBT: Duration = Duration::from_secs(2);
 
@@ -80,6 +82,14 @@ impl Answers {
         self.open.is_none() && self.last.is_some()
     }
 
+    /// How long the answer to the last question is waited for on a shared bridge. A unit whose pace is not known gets all
+    /// the time that it may have, but ever more seldom.
+    pub fn hurried_patience(&self) -> Duration {
+        let is_known = !self.slowest[usize::from(self.question.0.is_write)].is_zero();
+        let is_given_time = !is_known && self.open.is_some_and(|(_, count)| count.is_power_of_two());
+        if is_given_time { Duration::MAX } else { HURRIED_PATIENCE.max(self.overdue_after()) }
+    }
+
     /// After this long, the answer to the last question is not waited for at the cost of an urgent write.
     pub fn overdue_after(&self) -> Duration {
         LEAST_PATIENCE.max(self.slowest[usize::from(self.question.0.is_write)] * 2)
@@ -103,6 +113,16 @@ mod tests {
             answers.note_answer(Duration::from_millis(400), is_refusal, false);
             assert_eq!(answers.doubted_until, is_doubted.then_some(Duration::from_secs(1)));
         }
+    }
+
+    #[test]
+    fn a_unit_that_has_been_quick_is_not_waited_for_long_when_it_falls_silent() {
+        let mut answers = Answers::default();
+        answers.note_question(read(2), Duration::ZERO);
+        assert_eq!(answers.hurried_patience(), Duration::MAX);
+        answers.note_answer(Duration::from_millis(20), false, true);
+        answers.note_question(read(2), Duration::from_millis(200));
+        assert_eq!(answers.hurried_patience(), HURRIED_PATIENCE);
     }
 
     #[test]

@@ -302,7 +302,10 @@ impl Turn<'_> {
     }
 
     async fn await_answer<T>(&self, answer: impl Future<Output = T>, on_the_wire: Duration) -> Result<T, NoAnswer> {
-        let (mut answer, patience, sent) = (std::pin::pin!(answer), self.seat.unit.timeout, now() + on_the_wire);
+        let (mut answer, mut patience, sent) = (std::pin::pin!(answer), self.seat.unit.timeout, now() + on_the_wire);
+        if self.seat.unit.is_hurried && !self.is_firm {
+            patience = patience.min(self.with_answers(|it| it.hurried_patience()));
+        }
         let mut wait = on_the_wire + patience.min(self.with_answers(|it| it.overdue_after()));
         loop {
             match timeout(wait, &mut answer).await {

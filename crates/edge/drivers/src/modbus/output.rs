@@ -28,6 +28,8 @@ pub struct Output {
     has_moved: bool,
     /// Since when it has been read back holding something else than it was sent.
     differs_since: Option<Duration>,
+    /// Since when it has refused to be read back.
+    unread_since: Option<Duration>,
     /// Since when it has been read back with no setpoint at all.
     vacant_since: Option<Duration>,
     /// The version of the last write that it may have carried out.
@@ -126,9 +128,11 @@ impl Output {
             self.differs_since = None;
             return self.judge_ended(wanted, has_arrived || shows(&wanted));
         }
-        if device.reads_back(&write.output) && device.shown(&write.output).is_none() {
+        let is_unread = device.reads_back(&write.output) && device.shown(&write.output).is_none();
+        self.unread_since = is_unread.then(|| self.unread_since.unwrap_or(now));
+        if let Some(since) = self.unread_since {
             self.differs_since = None;
-            return Some(Status::Unsupported("it refuses to be read back".into()));
+            return (now >= since + PATIENCE).then(|| Status::Unsupported("it refuses to be read back".into()));
         }
         // A slow device is rightly a value or two behind.
         if let Some(shown) = Some(wanted).into_iter().chain(sent).find(shows) {

@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use super::freshness::Freshness;
 use super::writer::Writer;
 use super::{Equipment, Line, Poll, Seat, Turn, doubted_until, is_unanswered};
-use crate::ledger::MOST_FAILURES;
+use crate::ledger::{LONGEST_FAREWELL, MOST_FAILURES};
 use crate::{Status, now};
 
 const POLL: Duration = Duration::from_millis(200);
@@ -204,14 +204,16 @@ impl<E: Equipment> Session<E> {
         let (line, seat, mut failures) = (self.line.clone(), self.seat.clone(), 0);
         let mut newest = seat.ledger.outputs_of(&seat.unit.device).into_iter().filter_map(|it| seat.ledger.newest(&it));
         let mut is_done = !newest.any(|write| write.lease.is_some());
-        while !is_done && failures < MOST_FAILURES {
+        let (began, mut was_ever_heard) = (now(), false);
+        while !is_done && (failures < MOST_FAILURES || was_ever_heard && now() < began + LONGEST_FAREWELL) {
             let mut turn = line.turn(&seat).await;
+            was_ever_heard = !turn.last_answer().is_zero();
             let outcome = match self.reach(&mut turn).await {
                 Ok(()) => self.write(&mut turn).await,
                 Err(error) => Err(error),
             };
             drop(turn);
-            (is_done, failures) = (matches!(outcome, Ok(true)), failures + u8::from(outcome.is_err()));
+            (is_done, failures) = (matches!(outcome, Ok(true)), failures.saturating_add(outcome.is_err().into()));
             if !is_done {
                 sleep(self.writer.next_write.saturating_sub(now()).max(FIRST_RETRY)).await;
             }

@@ -67,8 +67,8 @@ pub struct Control {
     block: Block,
     /// A write has got no answer since `block` was read, so the device may hold anything.
     is_unsure: bool,
-    /// If the device has refused a read since then: when it is next to be taken for one that has lost its value.
-    unread: Option<Duration>,
+    /// If the device has refused a read since then: when it first did, and when it is next taken to have lost its value.
+    unread: Option<(Duration, Duration)>,
     timer: Timer,
     memory: Memory,
 }
@@ -96,14 +96,14 @@ impl Control {
 
     /// The device has refused to say what it holds.
     pub fn note_unread(&mut self, now: Duration) {
-        if self.unread.is_none_or(|due| due <= now) {
-            self.block.words[self.layout.switch.offset] = 0;
-            (self.is_unsure, self.unread) = (true, Some(now + RESEND));
+        let (_, due) = self.unread.get_or_insert((now, now + RESEND));
+        if *due <= now {
+            (*due, self.is_unsure, self.block.words[self.layout.switch.offset]) = (now + RESEND, true, 0);
         }
     }
 
-    pub fn is_read(&self) -> bool {
-        self.unread.is_none()
+    pub fn unread_since(&self) -> Option<Duration> {
+        self.unread.map(|(since, _)| since)
     }
 
     /// What the registers of its value mean, whether or not it is switched on.

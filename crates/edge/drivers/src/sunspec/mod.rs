@@ -24,6 +24,8 @@ const REACTIVE: &str = "reactive";
 const HIGHEST_PU: f64 = 1.5;
 /// How often the maximum power is read while it is known. It is a setting, which may be changed on the spot.
 const RATINGS_PERIOD: Duration = Duration::from_secs(10);
+/// For this long after the limit has first been refused, the last `power` stands. One without `limit_kw` would replace it.
+const STUMBLE: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Options {
@@ -61,7 +63,7 @@ impl Inverter {
 
     /// The control, if the last poll could read it.
     fn read_back(&self, output: &str) -> Option<&Control> {
-        self.control(output).filter(|control| control.is_read())
+        self.control(output).filter(|control| control.unread_since().is_none())
     }
 
     /// Reads all that a write needs. Ratings that the device will not give stay as they were.
@@ -95,7 +97,8 @@ impl Inverter {
         };
 
         let mut samples = Vec::new();
-        if measured.kw.is_some() {
+        let unread_since = self.control(LIMIT).and_then(Control::unread_since);
+        if measured.kw.is_some() && unread_since.is_none_or(|since| asked >= since + STUMBLE) {
             let write = ledger.newest(&(self.device.clone(), LIMIT.into()));
             let limit_kw = self.read_back(LIMIT).and_then(|limit| limit.in_force(write).or(self.models.max_kw));
             let columns = [("kw", measured.kw), ("limit_kw", limit_kw), ("available_kw", measured.available_kw)];

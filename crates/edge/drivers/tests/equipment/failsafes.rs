@@ -215,3 +215,35 @@ fn a_limit_that_cannot_be_read_back_is_not_shown_as_written_and_is_sent_again() 
         device.await_value(register, failsafe);
     }
 }
+
+#[test]
+fn one_poll_that_fails_writes_nothing_and_takes_no_column_away() {
+    let faults: [fn(&mut State); 2] = [|state| state.busy_reads = 1, |state| state.hang_ups = 1];
+    for ((entry, register, _), fault) in KINDS.into_iter().flat_map(|kind| faults.map(|fault| (kind, fault))) {
+        let device = Device::over_tcp();
+        let mut gateway = Gateway::start(&entry(&device, "a", "timeout_ms = 600000"));
+        gateway.drivers.write(lapse("a"));
+        gateway.await_status("a limit", "written");
+        gateway.await_more("a", 24);
+        let written = device.state().writes.len();
+        fault(&mut device.state());
+        gateway.await_more("a", 8);
+        assert_eq!(device.state().writes.len(), written);
+        assert!(register == LIMIT || gateway.samples.iter().all(|it| it.columns.contains(&"limit_kw".into())));
+    }
+}
+
+#[test]
+fn quick_failures_do_not_end_the_wait_for_a_last_failsafe() {
+    for is_removed in [false, true] {
+        let (device, mut gateway, (register, failsafe)) = limited(KINDS[0], "");
+        device.state().hang_ups = 5;
+        if is_removed {
+            gateway.reconfigure("");
+        } else {
+            gateway.drivers.write(lapse("a"));
+        }
+        gateway.drivers.finish(LONG);
+        assert_eq!(device.get(register), failsafe);
+    }
+}

@@ -60,3 +60,11 @@ fn silent_units_pass_a_healthy_one_only_once_between_its_polls() {
     // One may begin just before its poll is due, and so is not waited behind until it has ended.
     assert!(asked.split(|&unit| unit == 1).all(|others| others.len() <= 2), "{asked:?}");
 }
+
+#[test]
+fn a_slow_unit_on_a_shared_bridge_is_read() {
+    let device = Device::over_tcp();
+    device.state().read_time = Duration::from_millis(450);
+    let mut gateway = Gateway::start(&(device.mapped("a", "") + &device.mapped("b", "unit = 2\ntimeout_ms = 1")));
+    gateway.await_more("a", 2);
+}

@@ -57,7 +57,12 @@ pub struct State {
     pub after_write: Option<Option<u8>>,
     /// It holds each value rounded down to a multiple of this.
     pub step: Option<u16>,
-    /// Over TCP: how long the answer to a write takes, and how many connections are open.
+    /// So many of the next requests are answered by hanging up, over TCP.
+    pub hang_ups: u32,
+    /// So many of the next reads of the limit are answered "busy".
+    pub busy_reads: u32,
+    /// Over TCP: how long the answers to a read and to a write take, and how many connections are open.
+    pub read_time: Duration,
     pub write_time: Duration,
     pub connections: usize,
     /// The next read of this register is answered so late.
@@ -77,6 +82,10 @@ impl State {
         if function == 3 {
             if self.broken.range(first..first + count).count() > 0 {
                 return exception(4);
+            }
+            if [LIMIT, PERCENT].contains(&first) && self.busy_reads > 0 {
+                self.busy_reads -= 1;
+                return exception(6);
             }
             self.registers.insert(HERTZ, self.asked.len() as u16);
             let bytes = (first..first + count).flat_map(|at| self.registers.get(&at).unwrap_or(&0).to_be_bytes());
@@ -178,8 +187,14 @@ fn serve_tcp(mut stream: TcpStream, state: &Mutex<State>) -> io::Result<()> {
         stream.read_exact(&mut header)?;
         let mut request = vec![0; header[5].into()];
         stream.read_exact(&mut request)?;
-        let Some(answer) = state.lock().unwrap().answer(&request) else { continue };
-        let time = if request[1] == 3 { Duration::ZERO } else { state.lock().unwrap().write_time };
+        let mut state = state.lock().unwrap();
+        if state.hang_ups > 0 {
+            state.hang_ups -= 1;
+            return Ok(());
+        }
+        let Some(answer) = state.answer(&request) else { continue };
+        let time = if request[1] == 3 { state.read_time } else { state.write_time };
+        drop(state);
         std::thread::sleep(time);
         header[5] = answer.len() as u8;
         stream.write_all(&[&header, &answer[..]].concat())?;
