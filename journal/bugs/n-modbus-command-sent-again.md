@@ -14,3 +14,6 @@ the device does not show it 2 s later, and never if it cannot be read back. Such
 No driver can do better, since a lost request and a lost answer look the same.
 
 **Test.** `a_command_that_was_carried_out_is_not_sent_again_whatever_the_answer` and the two after it, in the drivers. The first cases now pass.
+
+**What the first fix missed.** A tester found that the doubt was forgotten when the device's entry changed, that 2 s was too little after exception 5, and that no command reached
+a device which takes no read, or passed a bridge that once had no path. The doubt is now kept with the write, and lasts 30 s after exception 5. The last three tests of `holds.rs` show those.

@@ -12,5 +12,7 @@
 A quick unit that becomes slower than 400 ms all at once needs a `timeout_ms`.
 
 **What the first fix broke.** It gave every such unit 400 ms, and a tester found that one which takes 450 was never read: `a_slow_unit_on_a_shared_bridge_is_read`.
+Another found that a bridge which keeps its own bus for a second then made the healthy unit miss its answer too. So a unit that follows a silent one gets its whole time.
+No driver can take such a bridge's bus back, so its own timeout should be set to 400 ms or less.
 
-**Test.** `silent_units_pass_a_healthy_one_only_once_between_its_polls` and `a_unit_that_shares_a_bridge_is_waited_for_less_long`. The first case now passes.
+**Test.** `silent_units_pass_a_healthy_one_only_once_between_its_polls` and `a_unit_that_has_been_quick_is_not_waited_for_long_when_it_falls_silent`. The first case now passes.

@@ -81,8 +81,8 @@ pub(crate) struct Unit {
     pub link: Medium,
     pub id: u8,
     pub timeout: Duration,
-    /// It shares a bridge, so it gets the whole of `timeout` only if it may need that.
-    pub is_hurried: bool,
+    /// If it shares a bridge, it gets the whole of `timeout` only when it may need that.
+    pub may_be_hurried: bool,
     pub write_gap: Duration,
     pub steady: Duration,
     pub kind: Kind,
@@ -106,8 +106,7 @@ impl DriverConfig {
         let mapped = self.modbus.iter().map(|entry| ("modbus", entry, entry.mapped(folder)));
         let mut units: Vec<Unit> = Vec::new();
         for (section, entry, kind) in sunspec.chain(mapped) {
-            let is_shared = self.sunspec.iter().chain(&self.modbus).any(|other| entry.is_on_the_bridge_of(other));
-            let unit = kind.and_then(|kind| entry.checked(kind, is_shared, folder));
+            let unit = kind.and_then(|kind| entry.checked(kind, folder));
             let unit = unit.and_then(|unit| units.iter().try_for_each(|other| unit.fits_beside(other)).map(|()| unit));
             units.push(unit.with_context(|| format!("in the [[{section}]] entry for {}", entry.device))?);
         }
@@ -173,11 +172,7 @@ impl EquipmentConfig {
         Ok(Kind::Map(map))
     }
 
-    fn is_on_the_bridge_of(&self, other: &EquipmentConfig) -> bool {
-        self.address == other.address && self.unit.unwrap_or(1) != other.unit.unwrap_or(1)
-    }
-
-    fn checked(&self, kind: Kind, is_shared: bool, folder: &Path) -> Result<Unit> {
+    fn checked(&self, kind: Kind, folder: &Path) -> Result<Unit> {
         let (link, id) = (self.link(folder)?, self.unit.unwrap_or(1));
         let is_serial = matches!(link, Medium::Serial { .. });
         ensure!(!is_serial || (1..=247).contains(&id), "on a serial line `unit` must be from 1 to 247");
@@ -187,7 +182,7 @@ impl EquipmentConfig {
             device: parse_device(&self.device)?,
             // Every unit on a line waits while one is silent, so patience there is shorter.
             timeout: millis(self.timeout_ms, if is_serial { 300 } else { 1_000 }),
-            is_hurried: is_shared && !is_serial && self.timeout_ms.is_none(),
+            may_be_hurried: !is_serial && self.timeout_ms.is_none(),
             write_gap: millis(self.write_gap_ms, 0),
             steady: millis(self.steady_ms, 0),
             link,
@@ -214,18 +209,5 @@ impl EquipmentConfig {
             }
             _ => bail!("give either `address`, for Modbus TCP, or `serial`, for Modbus RTU"),
         }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_unit_that_shares_a_bridge_is_waited_for_less_long() {
-        let entry = |(id, port)| format!("[[sunspec]]\ndevice = 'd/{id}'\nunit = {id}\naddress = 'bridge:{port}'\n");
-        let config: DriverConfig = toml::from_str(&[(1, 502), (2, 502), (3, 503)].map(entry).concat()).unwrap();
-        let units = config.units(Path::new("")).unwrap();
-        assert_eq!(Vec::from_iter(units.iter().map(|unit| unit.is_hurried)), [true, true, false]);
     }
 }

@@ -31,6 +31,8 @@ struct Entry {
     /// When the equipment first needed nothing more for this write.
     arrived: Option<Duration>,
     failures: u8,
+    /// If it is a command that the device may have carried out without saying so: until when it must not be sent again.
+    in_doubt: Option<Duration>,
     /// Once it has arrived, the output is written no more.
     is_last: bool,
     /// An unnumbered fail-safe is not kept in force. It is sent only if the device shows no setpoint at all, which no other
@@ -40,7 +42,7 @@ struct Entry {
 
 impl Entry {
     fn is_settled(&self) -> bool {
-        let is_tried = self.arrived.is_some() || self.failures >= MOST_FAILURES;
+        let is_tried = self.arrived.is_some() || self.failures >= MOST_FAILURES || self.in_doubt.is_some();
         is_tried || self.is_resting || self.write.is_left_alone(now())
     }
 
@@ -62,7 +64,10 @@ impl Ledger {
     pub fn record(&self, name: OutputName, write: Write) {
         let mut outputs = self.outputs.borrow_mut();
         let status = outputs.remove(&name).and_then(|entry| entry.status);
-        outputs.insert(name, Entry { write, status, arrived: None, failures: 0, is_last: false, is_resting: false });
+        outputs.insert(
+            name,
+            Entry { write, status, arrived: None, failures: 0, in_doubt: None, is_last: false, is_resting: false },
+        );
     }
 
     pub fn record_if_vacant(&self, name: OutputName, write: Write) {
@@ -155,6 +160,23 @@ impl Ledger {
                 outputs.remove(name);
             }
         }
+    }
+
+    /// Whatever the device has answered, a command is not sent again without a look at it.
+    pub fn note_tried(&self, name: &OutputName, version: u64, in_doubt: Option<Duration>) {
+        self.update(name, |entry| {
+            if let Some(hold) = entry.write.hold.as_mut().filter(|_| entry.write.version == version) {
+                (hold.may_be_in_force, entry.in_doubt) = (true, in_doubt);
+            }
+        });
+    }
+
+    pub fn in_doubt(&self, name: &OutputName) -> Option<Duration> {
+        self.outputs.borrow().get(name)?.in_doubt
+    }
+
+    pub fn end_doubt(&self, name: &OutputName) {
+        self.update(name, |entry| entry.in_doubt = None);
     }
 
     pub fn note_failure(&self, name: &OutputName) {

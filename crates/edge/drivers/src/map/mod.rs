@@ -194,6 +194,10 @@ impl Equipment for MappedDevice {
     }
 
     async fn knock(&mut self, turn: &mut Turn<'_>, output: &str) -> Result<()> {
+        if self.reads.is_empty() {
+            // It may take no read at all.
+            return turn.reconnect().await;
+        }
         let point = &self.map.output[output];
         if_given(turn.read(point.table, point.address, point.length()).await).map(drop)
     }

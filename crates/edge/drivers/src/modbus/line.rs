@@ -46,6 +46,8 @@ enum NoAnswer {
     Within(Duration),
     /// It has answered late, and is not read until then.
     DoubtedUntil(Duration),
+    /// The bridge could not pass it on.
+    NoPath,
     Other(&'static str),
 }
 
@@ -54,6 +56,7 @@ impl fmt::Display for NoAnswer {
         match self {
             NoAnswer::Within(patience) => write!(f, "it did not answer within {} ms", patience.as_millis()),
             NoAnswer::DoubtedUntil(_) => write!(f, "it has answered late, and its answers cannot be told apart yet"),
+            NoAnswer::NoPath => write!(f, "the bridge in front of it has no path to it"),
             NoAnswer::Other(reason) => reason.fmt(f),
         }
     }
@@ -74,7 +77,9 @@ pub fn is_unanswered(error: &anyhow::Error) -> bool {
 /// Whether a write that failed with this error may have been carried out all the same.
 pub fn may_have_acted(error: &anyhow::Error) -> bool {
     use ExceptionCode::*;
-    !matches!(refusal(error), Some(IllegalFunction | IllegalDataAddress | IllegalDataValue | ServerDeviceBusy))
+    let is_refused =
+        matches!(refusal(error), Some(IllegalFunction | IllegalDataAddress | IllegalDataValue | ServerDeviceBusy));
+    !is_refused && !matches!(error.downcast_ref(), Some(NoAnswer::NoPath))
 }
 
 /// When to read the device again, if the error is that its answers may be late ones.
@@ -94,6 +99,7 @@ pub struct Line {
     link: Medium,
     connection: Cell<Option<Context>>,
     is_taken: Cell<bool>,
+    ended_in_silence: Cell<bool>,
     /// In order of arrival.
     waiting: RefCell<Vec<Rc<Seat>>>,
     freed: Notify,
@@ -103,8 +109,8 @@ pub struct Line {
 
 impl Line {
     pub fn new(link: Medium) -> Line {
-        let (connection, is_taken, waiting, freed, answers) = Default::default();
-        Line { link, connection, is_taken, waiting, freed, answers }
+        let (connection, is_taken, ended_in_silence, waiting, freed, answers) = Default::default();
+        Line { link, connection, is_taken, ended_in_silence, waiting, freed, answers }
     }
 
     /// Waits for the units ahead.
@@ -116,8 +122,17 @@ impl Line {
             let _ = timeout(LOOK_AGAIN, self.freed.notified()).await;
         }
         self.is_taken.set(true);
+        let follows_silence = self.ended_in_silence.get() && self.with_answers(seat, |it| it.is_answering());
         seat.was_held_up.set(false);
-        Turn { line: self, seat, connection: self.connection.take(), rank: self.rank(seat), is_firm: false }
+        Turn {
+            line: self,
+            seat,
+            connection: self.connection.take(),
+            rank: self.rank(seat),
+            follows_silence,
+            is_firm: false,
+            was_deferred: false,
+        }
     }
 
     fn is_next(&self, seat: &Rc<Seat>) -> bool {
@@ -167,13 +182,18 @@ pub struct Turn<'a> {
     connection: Option<Context>,
     /// What it was when the turn began.
     rank: Rank,
+    /// The unit has been answering, and the last turn on the line ended with no answer.
+    follows_silence: bool,
     /// While this is set no request is given up early, because one that is sent again may actuate twice.
     pub is_firm: bool,
+    /// Whether the device said of the last write that it would take long.
+    pub was_deferred: bool,
 }
 
 impl Drop for Turn<'_> {
     fn drop(&mut self) {
-        if !self.with_answers(|it| it.is_answering()) {
+        self.line.ended_in_silence.set(!self.with_answers(|it| it.is_answering()));
+        if self.line.ended_in_silence.get() {
             for seat in self.line.waiting.borrow().iter() {
                 seat.was_held_up.set(self.line.with_answers(seat, |it| it.is_answering()));
             }
@@ -198,6 +218,12 @@ impl Turn<'_> {
             self.connection = Some(opened.with_context(|| format!("cannot open {link}"))?);
         }
         Ok(())
+    }
+
+    /// A device may have closed a connection that has been idle.
+    pub async fn reconnect(&mut self) -> Result<()> {
+        self.connection = None;
+        self.connect().await
     }
 
     /// A bit is given as a word that is 0 or 1.
@@ -240,11 +266,9 @@ impl Turn<'_> {
     }
 
     async fn write(&mut self, request: Request<'_>, words: usize, echo: Response) -> Result<()> {
-        match self.call(request, words, |response| (response == echo).then_some(())).await {
-            // It has accepted the write, which will take a while.
-            Err(error) if refusal(&error) == Some(ExceptionCode::Acknowledge) => Ok(()),
-            outcome => outcome,
-        }
+        let outcome = self.call(request, words, |response| (response == echo).then_some(())).await;
+        self.was_deferred = outcome.as_ref().err().and_then(refusal) == Some(ExceptionCode::Acknowledge);
+        if self.was_deferred { Ok(()) } else { outcome }
     }
 
     /// Whether the unit has answered its last question, and within this long.
@@ -294,8 +318,12 @@ impl Turn<'_> {
             sleep(link.time_for(4).max(Duration::from_millis(2))).await;
         }
         self.connection = Some(connection);
-        if let Err(ExceptionCode::GatewayPathUnavailable | ExceptionCode::GatewayTargetDevice) = answer {
-            bail!(NoAnswer::Other("the bridge in front of it gets no answer"));
+        match answer {
+            Err(ExceptionCode::GatewayPathUnavailable) => bail!(NoAnswer::NoPath),
+            Err(ExceptionCode::GatewayTargetDevice) => {
+                bail!(NoAnswer::Other("the bridge in front of it gets no answer"))
+            }
+            _ => {}
         }
         self.with_answers(|it| it.note_answer(now(), answer.is_err(), matches!(link, Medium::Tcp(_))));
         Ok(answer?)
@@ -303,7 +331,7 @@ impl Turn<'_> {
 
     async fn await_answer<T>(&self, answer: impl Future<Output = T>, on_the_wire: Duration) -> Result<T, NoAnswer> {
         let (mut answer, mut patience, sent) = (std::pin::pin!(answer), self.seat.unit.timeout, now() + on_the_wire);
-        if self.seat.unit.is_hurried && !self.is_firm {
+        if self.is_hurried() {
             patience = patience.min(self.with_answers(|it| it.hurried_patience()));
         }
         let mut wait = on_the_wire + patience.min(self.with_answers(|it| it.overdue_after()));
@@ -317,6 +345,12 @@ impl Turn<'_> {
                 Err(_) => wait = GLANCE,
             }
         }
+    }
+
+    /// A bridge may still be busy with a question that was given up, so a unit that has been answering is not hurried after one.
+    fn is_hurried(&self) -> bool {
+        let is_shared = self.line.answers.borrow().len() > 1;
+        self.seat.unit.may_be_hurried && is_shared && !self.is_firm && !self.follows_silence
     }
 
     /// An urgent turn gives way only to a unit that is answering. So a slow one that has been cut short once is not cut

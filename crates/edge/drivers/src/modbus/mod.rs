@@ -50,7 +50,7 @@ pub trait Equipment {
         true
     }
 
-    /// Asks for the output's registers, only to hear an answer of any kind.
+    /// Makes sure, as far as it can, that the device is there.
     async fn knock(&mut self, _turn: &mut Turn<'_>, _output: &str) -> Result<()> {
         Ok(())
     }

@@ -11,7 +11,7 @@ use crate::{Source, Status, Write};
 const AFTER_REFUSAL: Duration = Duration::from_secs(1);
 /// A device may take this long to show a value. It is also the life of a lease. So if a command is still given after its
 /// device has differed for this long, it rests on readings from after the device began to differ.
-const PATIENCE: Duration = Duration::from_secs(2);
+pub const PATIENCE: Duration = Duration::from_secs(2);
 /// A gateway that has the device would have written it within this long of its showing no setpoint.
 const LONG_VACANT: Duration = Duration::from_secs(1);
 
@@ -32,10 +32,6 @@ pub struct Output {
     unread_since: Option<Duration>,
     /// Since when it has been read back with no setpoint at all.
     vacant_since: Option<Duration>,
-    /// The version of the last write that it may have carried out.
-    tried: Option<u64>,
-    /// The version of a command that it has neither acknowledged nor plainly refused, and when that was sent.
-    in_doubt: Option<(u64, Duration)>,
 }
 
 /// The write that ends this one's lease.
@@ -43,19 +39,12 @@ pub fn lapse_of(write: &Write) -> Option<Write> {
     Some(Write { value: write.failsafe()?, source: Source::Lapse, ..write.clone() })
 }
 
-pub fn in_doubt() -> Status {
-    Status::Unreachable("it may or may not have carried out its last command".into())
-}
-
 impl Output {
     /// What the device should be brought to, if anything. In place of a value that it will not take, that is the
     /// fail-safe, since it would otherwise keep an older one.
-    pub fn wanted(&self, mut write: Write, has_arrived: bool, now: Duration) -> Option<Write> {
-        if let Some(hold) = &mut write.hold {
-            hold.may_be_in_force |= self.tried == Some(write.version);
-            if write.is_left_alone(now) || has_arrived && !self.has_long_differed(now) {
-                return None;
-            }
+    pub fn wanted(&self, write: Write, has_arrived: bool, now: Duration) -> Option<Write> {
+        if write.hold.is_some() && (write.is_left_alone(now) || has_arrived && !self.has_long_differed(now)) {
+            return None;
         }
         let may_try = |write: &Write| self.refusal_of(write.value_at(now)).is_none_or(|again| again <= now);
         let mut choices = [lapse_of(&write), Some(write)];
@@ -63,15 +52,6 @@ impl Output {
             choices.reverse();
         }
         choices.into_iter().flatten().find(may_try)
-    }
-
-    /// Whether a command must not be sent again, because the device may have carried it out and cannot show that yet, or ever.
-    pub fn is_held_back(&self, write: &Write, reads_back: bool, now: Duration) -> bool {
-        self.in_doubt.is_some_and(|(version, sent)| version == write.version && (!reads_back || now < sent + PATIENCE))
-    }
-
-    pub fn note_doubt(&mut self, write: &Write, now: Duration) {
-        self.in_doubt = Some((write.version, now));
     }
 
     /// The device needs nothing more for what `wanted` gave.
@@ -84,10 +64,6 @@ impl Output {
         if let Some(shown) = shown {
             self.has_moved |= *self.first_shown.get_or_insert(shown) != shown;
         }
-    }
-
-    pub fn note_tried(&mut self, write: &Write) {
-        (self.tried, self.in_doubt) = (Some(write.version), None);
     }
 
     /// After each poll. Says whether the device has shown no setpoint for long.
@@ -121,9 +97,6 @@ impl Output {
         self.note_shown(device.shown(&write.output));
         let (wanted, sent) = (write.value_at(now), device.last_sent(&write.output));
         let shows = |value: &Number| device.shows(&write.output, *value) == Some(true);
-        if self.in_doubt.is_some_and(|(version, _)| version == write.version) && !has_arrived && !shows(&wanted) {
-            return Some(in_doubt());
-        }
         if write.is_left_alone(now) {
             self.differs_since = None;
             return self.judge_ended(wanted, has_arrived || shows(&wanted));

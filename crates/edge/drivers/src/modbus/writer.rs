@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use tokio_modbus::ExceptionCode;
 
-use super::output::{Output, in_doubt, lapse_of};
+use super::output::{Output, PATIENCE, lapse_of};
 use super::{Equipment, Seat, Turn, may_have_acted, refusal};
 use crate::interface::OutputName;
 use crate::{Status, Write, now};
@@ -20,6 +20,8 @@ const AFTER_BUSY: Duration = Duration::from_millis(200);
 const MOST_BUSY_ANSWERS: u32 = 25;
 /// A command that can be sent only once goes only to a device that has answered as lately as this.
 const LATELY: Duration = Duration::from_millis(500);
+/// How long a device may take to show a command that it has said will take long.
+const LONG_PATIENCE: Duration = Duration::from_secs(30);
 
 pub struct Writer {
     seat: Rc<Seat>,
@@ -54,7 +56,7 @@ impl Writer {
 
     /// Returns false if no output needed a request.
     async fn send_one(&mut self, equipment: &mut impl Equipment, turn: &mut Turn<'_>) -> Result<bool> {
-        let ledger = &self.seat.ledger;
+        let ledger = self.seat.ledger.clone();
         let mut names = ledger.outputs_of(&self.seat.unit.device);
         let has_had_its_turn = |name: &OutputName| Some(name) <= self.last_served.as_ref();
         names.sort_by_key(|name| (!ledger.owes_failsafe(name), !equipment.is_midway(&name.1), has_had_its_turn(name)));
@@ -62,8 +64,10 @@ impl Writer {
             let Some(write) = self.wanted(equipment, &name) else { continue };
             if write.hold.is_some() && !equipment.reads_back(&name.1) && !turn.has_answered_within(LATELY) {
                 let outcome = equipment.knock(turn, &name.1).await;
-                self.note_outcome(name, outcome)?;
-                return Ok(true);
+                self.note_outcome(name.clone(), outcome)?;
+                if write.is_left_alone(now()) {
+                    continue;
+                }
             }
             let value = write.value_at(now());
             turn.is_firm = write.hold.is_some();
@@ -75,16 +79,19 @@ impl Writer {
                 continue;
             }
             self.next_write = now() + self.seat.unit.write_gap;
-            match outcome.as_ref().err().and_then(refusal) {
+            let in_doubt = doubt(&outcome, equipment.reads_back(&name.1), std::mem::take(&mut turn.was_deferred));
+            let refusal = outcome.as_ref().err().and_then(refusal);
+            if refusal != Some(ExceptionCode::ServerDeviceBusy) {
+                ledger.note_tried(&name, write.version, in_doubt);
+            }
+            match refusal {
                 Some(ExceptionCode::ServerDeviceBusy) => self.note_busy(&name)?,
                 Some(code) => {
-                    self.note_tried(&name, &write, &outcome);
                     self.output(&name).note_refused(&write, value, now());
                     self.give_up(&name, Status::Unsupported(format!("it refused the write: {code}")));
                     self.last_served = Some(name);
                 }
                 None => {
-                    self.note_tried(&name, &write, &outcome);
                     self.note_outcome(name, outcome.map(drop))?;
                 }
             }
@@ -98,7 +105,7 @@ impl Writer {
     }
 
     fn wanted(&mut self, equipment: &impl Equipment, name: &OutputName) -> Option<Write> {
-        if self.seat.ledger.is_resting(name) {
+        if self.seat.ledger.is_resting(name) || self.seat.ledger.in_doubt(name).is_some_and(|until| now() < until) {
             return None;
         }
         if let Some(reason) = equipment.lacks(&name.1) {
@@ -106,12 +113,6 @@ impl Writer {
             return None;
         }
         let (newest, has_arrived) = (self.seat.ledger.newest(name)?, self.seat.ledger.has_arrived(name));
-        if self.output(name).is_held_back(&newest, equipment.reads_back(&name.1), now()) {
-            if !equipment.reads_back(&name.1) {
-                self.give_up(name, in_doubt());
-            }
-            return None;
-        }
         let is_held = newest.hold.is_some();
         self.output(name).note_shown(equipment.shown(&name.1));
         let newest = if self.seat.is_leaving.get() { lapse_of(&newest)? } else { newest };
@@ -149,14 +150,6 @@ impl Writer {
         Ok(())
     }
 
-    /// Whatever the device has answered, a command is not sent again without a look at it.
-    fn note_tried(&mut self, name: &OutputName, write: &Write, outcome: &Result<bool>) {
-        self.output(name).note_tried(write);
-        if write.hold.is_some() && outcome.as_ref().is_err_and(may_have_acted) {
-            self.output(name).note_doubt(write, now());
-        }
-    }
-
     /// The request was acknowledged, or got no answer.
     fn note_outcome(&mut self, name: OutputName, outcome: Result<()>) -> Result<()> {
         (self.busy_answers, self.is_failing) = (0, outcome.is_err());
@@ -172,7 +165,18 @@ impl Writer {
         let ledger = self.seat.ledger.clone();
         for name in ledger.outputs_of(&self.seat.unit.device) {
             let has_long_been_vacant = self.output(&name).note_vacancy(equipment.is_vacant(&name.1), now());
-            if ledger.is_resting(&name) {
+            let shows = |write: Write| {
+                equipment.lacks(&name.1).is_none() && equipment.shows(&name.1, write.value) == Some(true)
+            };
+            if ledger.in_doubt(&name).is_some() && ledger.newest(&name).is_some_and(shows) {
+                ledger.end_doubt(&name);
+            }
+            if ledger.in_doubt(&name).is_some() {
+                ledger.set_status(
+                    &name,
+                    Status::Unreachable("it may or may not have carried out its last command".into()),
+                );
+            } else if ledger.is_resting(&name) {
                 if has_long_been_vacant {
                     ledger.rouse(&name);
                 }
@@ -182,5 +186,13 @@ impl Writer {
                 ledger.set_status(&name, status);
             }
         }
+    }
+}
+
+/// Until when a command with this outcome must not be sent again, if the device may be carrying it out or have done so.
+fn doubt(outcome: &Result<bool>, reads_back: bool, was_deferred: bool) -> Option<Duration> {
+    match outcome {
+        Ok(_) => (was_deferred && reads_back).then(|| now() + LONG_PATIENCE),
+        Err(error) => may_have_acted(error).then(|| if reads_back { now() + PATIENCE } else { Duration::MAX }),
     }
 }

@@ -110,3 +110,38 @@ fn a_command_that_cannot_be_read_back_waits_for_a_device_that_is_away() {
     gateway.await_status("a pulse", "written");
     assert_eq!(device.written(PULSE), [1]);
 }
+
+#[test]
+fn a_command_in_doubt_is_not_sent_again_when_its_entry_changes() {
+    let device = Device::over_tcp();
+    device.state().after_write = Some(Some(4));
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+    gateway.drivers.write(command("a", "pulse", 1.0, LONG, false));
+    gateway.await_status("a pulse", "unreachable: it may or may not");
+    gateway.reconfigure(&device.mapped("a", "timeout_ms = 500000"));
+    gateway.await_more("a", 6);
+    assert_eq!(device.written(PULSE), [1]);
+}
+
+#[test]
+fn a_command_that_the_device_says_will_take_long_is_given_long() {
+    let device = Device::over_tcp();
+    (device.state().after_write, device.state().step) = (Some(Some(5)), Some(2));
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+    gateway.drivers.write(command("a", "close", 1.0, LONG, false));
+    gateway.await_more("a", A_WHILE);
+    device.set(CLOSE, 1);
+    gateway.await_status("a close", "written");
+    assert_eq!(device.written(CLOSE), [1]);
+}
+
+#[test]
+fn a_command_reaches_a_device_that_answers_no_read_and_passes_a_bridge_that_had_no_path() {
+    let device = Device::over_tcp();
+    device.map_only_the_pulse();
+    device.state().silent.insert(PULSE);
+    device.state().pathless_writes = 1;
+    let gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+    gateway.drivers.write(command("a", "pulse", 1.0, LONG, false));
+    device.await_value(PULSE, 1);
+}

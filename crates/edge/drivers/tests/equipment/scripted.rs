@@ -59,6 +59,8 @@ pub struct State {
     pub step: Option<u16>,
     /// So many of the next requests are answered by hanging up, over TCP.
     pub hang_ups: u32,
+    /// So many of the next writes are answered as by a bridge that has no path to the device.
+    pub pathless_writes: u32,
     /// So many of the next reads of the limit are answered "busy".
     pub busy_reads: u32,
     /// Over TCP: how long the answers to a read and to a write take, and how many connections are open.
@@ -90,6 +92,10 @@ impl State {
             self.registers.insert(HERTZ, self.asked.len() as u16);
             let bytes = (first..first + count).flat_map(|at| self.registers.get(&at).unwrap_or(&0).to_be_bytes());
             return Some([unit, 3, 2 * count as u8].into_iter().chain(bytes).collect());
+        }
+        if self.pathless_writes > 0 {
+            self.pathless_writes -= 1;
+            return exception(10);
         }
         let values = if function == 6 { vec![count] } else { words(&request[7..]) };
         if Some(values[0]) == self.refused {
@@ -151,6 +157,11 @@ impl Device {
     /// An entry of the configuration for `d/ID`, by its register map.
     pub fn mapped(&self, id: &str, more: &str) -> String {
         format!("[[modbus]]\ndevice = 'd/{id}'\n{}\nmap = '{}'\n{more}\n", self.place, self.map.path().display())
+    }
+
+    /// From now on its register map has only what cannot be read.
+    pub fn map_only_the_pulse(&self) {
+        std::fs::write(&self.map, MAP.lines().find(|line| line.contains("pulse")).unwrap()).unwrap();
     }
 
     /// The same, as an inverter.
