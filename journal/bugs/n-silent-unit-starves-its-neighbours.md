@@ -12,7 +12,10 @@
 A quick unit that becomes slower than 400 ms all at once needs a `timeout_ms`.
 
 **What the first fix broke.** It gave every such unit 400 ms, and a tester found that one which takes 450 was never read: `a_slow_unit_on_a_shared_bridge_is_read`.
-Another found that a bridge which keeps its own bus for a second then made the healthy unit miss its answer too. So a unit that follows a silent one gets its whole time.
-No driver can take such a bridge's bus back, so its own timeout should be set to 400 ms or less.
+Another found that a bridge which keeps its own bus for a second then made the healthy unit miss its answer too. So a unit that follows a silent one gets its whole time, and if its answer is
+overdue, nobody on that line is hurried again.
+
+**Open.** Behind such a bridge the bug is as it was: `known_issue_a_bridge_that_waits_long_for_a_silent_unit_leaves_its_neighbour_fresh`. No driver can take the bridge's bus back, and a silent unit must be
+asked if it is ever to be found again. The bridge's own timeout should be 400 ms or less. Several units that fall silent at one moment look like such a bridge.
 
 **Test.** `silent_units_pass_a_healthy_one_only_once_between_its_polls` and `a_unit_that_has_been_quick_is_not_waited_for_long_when_it_falls_silent`. The first case now passes.

@@ -100,6 +100,8 @@ pub struct Line {
     connection: Cell<Option<Context>>,
     is_taken: Cell<bool>,
     ended_in_silence: Cell<bool>,
+    /// Its bridge has been seen to stay busy with a question that was given up, so nothing is gained by hurrying.
+    stays_busy: Cell<bool>,
     /// In order of arrival.
     waiting: RefCell<Vec<Rc<Seat>>>,
     freed: Notify,
@@ -109,8 +111,8 @@ pub struct Line {
 
 impl Line {
     pub fn new(link: Medium) -> Line {
-        let (connection, is_taken, ended_in_silence, waiting, freed, answers) = Default::default();
-        Line { link, connection, is_taken, ended_in_silence, waiting, freed, answers }
+        let (connection, is_taken, ended_in_silence, stays_busy, waiting, freed, answers) = Default::default();
+        Line { link, connection, is_taken, ended_in_silence, stays_busy, waiting, freed, answers }
     }
 
     /// Waits for the units ahead.
@@ -336,7 +338,9 @@ impl Turn<'_> {
         }
         let mut wait = on_the_wire + patience.min(self.with_answers(|it| it.overdue_after()));
         loop {
-            match timeout(wait, &mut answer).await {
+            let outcome = timeout(wait, &mut answer).await;
+            self.line.stays_busy.set(self.line.stays_busy.get() || self.follows_silence && outcome.is_err());
+            match outcome {
                 Ok(answer) => return Ok(answer),
                 Err(_) if now() >= sent + patience => return Err(NoAnswer::Within(patience)),
                 Err(_) if self.must_give_way() => {
@@ -350,7 +354,11 @@ impl Turn<'_> {
     /// A bridge may still be busy with a question that was given up, so a unit that has been answering is not hurried after one.
     fn is_hurried(&self) -> bool {
         let is_shared = self.line.answers.borrow().len() > 1;
-        self.seat.unit.may_be_hurried && is_shared && !self.is_firm && !self.follows_silence
+        self.seat.unit.may_be_hurried
+            && is_shared
+            && !self.is_firm
+            && !self.follows_silence
+            && !self.line.stays_busy.get()
     }
 
     /// An urgent turn gives way only to a unit that is answering. So a slow one that has been cut short once is not cut

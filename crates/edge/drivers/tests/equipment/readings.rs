@@ -68,3 +68,16 @@ fn a_slow_unit_on_a_shared_bridge_is_read() {
     let mut gateway = Gateway::start(&(device.mapped("a", "") + &device.mapped("b", "unit = 2\ntimeout_ms = 1")));
     gateway.await_more("a", 2);
 }
+
+/// The bridge waits a second for the silent unit, whatever the gateway does. A reading lives hardly longer.
+#[test]
+#[should_panic(expected = "between two readings")]
+fn known_issue_a_bridge_that_waits_long_for_a_silent_unit_leaves_its_neighbour_fresh() {
+    let device = Device::over_tcp();
+    device.state().silence_time = Duration::from_secs(1);
+    let mut gateway = Gateway::start(&(device.mapped("a", "timeout_ms = 600000") + &device.mapped("b", "unit = 2")));
+    until(|| device.state().asked.iter().filter(|&&unit| unit == 2).count() >= 4);
+    gateway.await_more("a", 4);
+    let longest = gateway.samples.windows(2).map(|pair| pair[1].taken - pair[0].taken).max().unwrap();
+    assert!(longest < Duration::from_millis(850), "{longest:?} between two readings");
+}

@@ -65,6 +65,8 @@ pub struct State {
     pub busy_reads: u32,
     /// Over TCP: how long the answers to a read and to a write take, and how many connections are open.
     pub read_time: Duration,
+    /// Over TCP: how long a request that gets no answer keeps it from taking another, as a bridge's bus does.
+    pub silence_time: Duration,
     pub write_time: Duration,
     pub connections: usize,
     /// The next read of this register is answered so late.
@@ -203,10 +205,12 @@ fn serve_tcp(mut stream: TcpStream, state: &Mutex<State>) -> io::Result<()> {
             state.hang_ups -= 1;
             return Ok(());
         }
-        let Some(answer) = state.answer(&request) else { continue };
+        let answer = state.answer(&request);
         let time = if request[1] == 3 { state.read_time } else { state.write_time };
+        let time = if answer.is_some() { time } else { state.silence_time };
         drop(state);
         std::thread::sleep(time);
+        let Some(answer) = answer else { continue };
         header[5] = answer.len() as u8;
         stream.write_all(&[&header, &answer[..]].concat())?;
     }
