@@ -9,8 +9,8 @@ program for 10 s, where promise 1 allows 5.
 
 **Fix.** It waits 4.3 s. It waits longer, up to 10 s, only while more gateways keep joining the new plan.
 
-**Cost.** If part of a scope is over 4.3 s behind the rest in getting a new plan, the rest now acts as if that part were down, and
-may fail safe until it has the plan.
+**Cost.** If part of a scope was over 4.3 s behind the rest in getting a new plan, the rest acted as if that part were down.
+That has [since been fixed](n-half-delivered-revision.md).
 
 **Test.** `a_new_plan_that_lacks_a_dead_gateway_is_in_force_within_five_seconds_unless_others_are_still_joining`. The first case
 now passes.

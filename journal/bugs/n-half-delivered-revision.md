@@ -1,4 +1,4 @@
-# A revision that is half delivered when every keeper dies sends part of a feeder to fail-safe
+# A revision that is half delivered when every keeper dies sent part of a feeder to fail-safe
 
 **How it showed.** All five keepers lost power amid saves. Two poles had the last revision, and the rest of their feeder did not. Four seconds later the
 inverters of three gateways failed safe, and stayed so until a leader was back, 12 s later. That breaks P18: with every keeper down, control goes on.
@@ -8,10 +8,18 @@ inverters of three gateways failed safe, and stayed so until a leader was back, 
 **Cause.** Only the leader hands out slices. A gateway stays with an older plan that covers more gateways for 4.3 s (`ROLLOUT`), since a deploy must be
 in force within 5 s even if some gateways are dead. After that it takes the new plan, which only part of the feeder runs, as if the feeder were cut in two.
 
-**Open.** No fix has been tried: it was found too late. Controllers could pass signed slices on to neighbours that are behind. Or a gateway could stay with
-the older plan for as long as there is no leader, though a saved change would then wait for one.
+**Fix.** A gateway could not tell a site that is dead from one that lacks the plan. Now a host that is asked about a part which it does not have says so, and
+frames carry the mark `is_half_delivered` up and down the tree. No output moves to a plan while its answers have that mark, and a new output takes none of them.
+Old plans used to be dropped after 30 s, and by standbys after 10 s. Now they are kept while any output is on them: the host that computes one tells the site's
+other hosts each second. A gateway that has left a site is served by the old plan for as long as others keep that awake.
 
-**Cost.** None so far.
+Passing slices between neighbours would not have been enough, since the only copies may be on the dead boards. Waiting while there is no leader would not have covered dead depots.
 
-**Test.** `known_issue_control_goes_on_when_every_keeper_dies_with_a_revision_half_delivered` in the simulator is expected to fail. It fails for each of the
-six sites that were tried.
+**Cost.** A frame has one more byte, there are two more messages, and the protocol's number is raised. A saved change waits, in a whole scope, for the last living site
+of that scope; `status` shows that site as `OVERDUE`. A stolen pole can use that to keep its scopes on an old plan until it is revoked. If the old plan fails meanwhile, outputs
+fail safe, even those that half of the new plan could have served. A site keeps parts of at most four old slices beyond 30 s.
+[gateway.md](../../docs/gateway.md#changing-plans) has the limits.
+
+**Test.** `control_goes_on_when_every_keeper_dies_with_a_revision_half_delivered`, and `sim/half_delivered.rs` for a long outage, dead depots, an area that is cut off, a moved bus,
+optional inputs and a scope that spans areas. `no_output_moves_to_a_plan_that_a_living_site_lacks…`, `a_plan_from_before_a_revocation_is_not_kept…` and
+`a_gateway_that_wants_every_old_plan_for_ever_keeps_only_a_few_awake` hold the bounds.

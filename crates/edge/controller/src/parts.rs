@@ -1,13 +1,14 @@
 //! Every part that this controller may compute. Most are asleep, and cost nothing until a neighbour wants them.
 //!
 //! A new slice does not stop the old one's parts. Gateways go on wanting an old plan until the new one serves them as
-//! well, and when the last has stopped, the old tree falls asleep by itself.
+//! well, and when the last has stopped, the old tree falls asleep by itself. That can take as long as the keepers are
+//! down, if the new plan has reached only some of a scope's sites.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::{NodeId, Part, SiteId, Slice};
+use poletop_plan::{NodeId, Part, Revision, SiteId, Slice};
 use poletop_protocol::edge::Post;
 use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Flags, Message, Note};
@@ -18,11 +19,18 @@ use crate::Instant;
 use crate::outside::Outside;
 use crate::running::{Port, Running};
 
-/// How long an old plan's part is kept if it is awake, and if it is not.
-const LONGEST_OVERLAP: Duration = Duration::from_secs(30);
+/// How long an old plan's part is kept after any host was last known to compute it.
 const SLEEPING_OVERLAP: Duration = Duration::from_secs(10);
-/// How long an old plan serves a gateway that has left the site. It has moved by then, or has left the grid.
+/// A thief could want every old plan for ever. So beyond this, a site keeps parts of only so many of its oldest slices,
+/// and none from before a revocation.
+const LONG_OVERLAP: Duration = Duration::from_secs(30);
+const MOST_LONG_OVERLAPS: usize = 4;
+/// How long a change of plan usually takes. After that a gateway that has left the site cannot keep an old plan awake,
+/// and no gateway can wake one that is not in use.
 const HANDOVER: Duration = Duration::from_secs(2);
+/// How often a host says that an old plan is still in use, in rounds of chores, and how long that is believed.
+const ROUNDS_PER_WORD: u64 = 2;
+const WORD_LIFE: Duration = Duration::from_secs(4);
 
 /// A part is known by the channel to its parent.
 #[derive(Default)]
@@ -32,6 +40,8 @@ pub struct Parts {
     below: FxHashMap<Channel, (Channel, u32)>,
     /// Those that are awake, with when each must next be advanced.
     awake: BTreeMap<Channel, (Instant, Box<Running>)>,
+    /// Who has been told, in this round of chores, that there is no part for a channel. Once is enough.
+    told: BTreeSet<(NodeId, Channel)>,
 }
 
 struct Slot {
@@ -40,6 +50,22 @@ struct Slot {
     slice: Arc<Slice>,
     /// When a slice came that does not have it.
     superseded: Option<Instant>,
+    /// When it was last known to be awake, here or at another host, though the handover should have been over.
+    in_use: Instant,
+    /// For each of its gateways, the end of the handover if that has left the site. It is empty until the part is old.
+    dismissed: Vec<Instant>,
+}
+
+impl Slot {
+    fn is_older_than(&self, age: Duration, now: Instant) -> bool {
+        self.superseded.is_some_and(|since| now - since > age)
+    }
+
+    fn turns_away(&self, port: Port, now: Instant) -> bool {
+        let is_unused = self.is_older_than(HANDOVER, now) && now - self.in_use > WORD_LIFE;
+        let has_left = |place| self.dismissed.get(place).is_some_and(|&time| time < now);
+        port.gateway_of(&self.part).is_some_and(|place| is_unused || has_left(place))
+    }
 }
 
 fn channels_below(part: &Part) -> impl Iterator<Item = Channel> {
@@ -60,18 +86,24 @@ impl Parts {
 
     /// Takes a site's newest slice, or `None` if this controller may no longer host the site.
     pub fn follow(&mut self, now: Instant, site: SiteId, slice: Option<&Arc<Slice>>) {
+        let gateways = slice.into_iter().flat_map(|slice| &slice.parts).flat_map(|part| &part.gateways);
+        let staying: BTreeSet<&str> = gateways.map(|leaf| &*leaf.name).collect();
         for (key, slot) in self.slots.iter_mut().filter(|(_, slot)| slot.slice.label.site == site) {
             slot.superseded.get_or_insert(now);
+            slot.dismissed.resize(slot.part.gateways.len(), Instant::NEVER);
+            for (time, leaf) in slot.dismissed.iter_mut().zip(&slot.part.gateways) {
+                *time = if staying.contains(&*leaf.name) { Instant::NEVER } else { (now + HANDOVER).min(*time) };
+            }
             if let Some((_, running)) = self.awake.get_mut(key) {
-                let gateways = || slice.into_iter().flat_map(|slice| &slice.parts).flat_map(|part| &part.gateways);
-                running.dismiss_gateways(now + HANDOVER, |name| !gateways().any(|leaf| *leaf.name == *name));
+                running.dismiss_gateways(&slot.dismissed);
             }
         }
         for (slice, part) in slice.into_iter().flat_map(|slice| slice.parts.iter().map(move |part| (slice, part))) {
             let key = Channel { plan: part.plan, child: part.position };
             self.below.extend(channels_below(part).zip(0..).map(|(channel, place)| (channel, (key, place))));
             let part = self.slots.get(&key).map_or(part, |slot| &slot.part).clone();
-            self.slots.insert(key, Slot { part, slice: slice.clone(), superseded: None });
+            let (in_use, dismissed) = (Instant::LONG_AGO, Vec::new());
+            self.slots.insert(key, Slot { part, slice: slice.clone(), superseded: None, in_use, dismissed });
             if let Some((due, running)) = self.awake.get_mut(&key) {
                 running.follow_hosts(slice);
                 *due = now;
@@ -104,11 +136,35 @@ impl Parts {
         }
     }
 
-    /// Forgets the parts of old plans.
-    pub fn retire(&mut self, now: Instant) {
+    /// An old plan that is still awake may be the only whole one, so the site's other hosts must stay ready to compute it.
+    pub fn note_old_plans_in_use(&mut self, out: &mut Outside) {
+        let (now, is_time) = (out.now, out.round.is_some_and(|round| round % ROUNDS_PER_WORD == 0));
+        for &key in self.awake.keys().filter(|key| is_time && self.slots[key].is_older_than(HANDOVER, now)) {
+            self.slots[&key].slice.label.hosts.iter().for_each(|&host| out.links.send(host, Message::InUse(key)));
+        }
+    }
+
+    pub fn hear_in_use(&mut self, from: NodeId, key: Channel, now: Instant) {
+        if let Some(slot) = self.slots.get_mut(&key).filter(|slot| slot.slice.label.hosts.contains(&from)) {
+            slot.in_use = now;
+        }
+    }
+
+    /// Forgets the parts of old plans. `newest` is the highest revision that is known.
+    pub fn retire(&mut self, now: Instant, newest: Revision) {
+        self.told.clear();
+        let version = |slot: &Slot| (slot.slice.label.site, slot.slice.label.revision);
+        let long: BTreeSet<_> =
+            self.slots.values().filter(|slot| slot.is_older_than(LONG_OVERLAP, now)).map(version).collect();
         let is_over = |key: &Channel, slot: &mut Slot| {
-            let overlap = if self.awake.contains_key(key) { LONGEST_OVERLAP } else { SLEEPING_OVERLAP };
-            slot.superseded.is_some_and(|since| now - since > overlap)
+            let is_unused = !self.awake.contains_key(key) && now - slot.in_use > SLEEPING_OVERLAP;
+            let (site, revision) = version(slot);
+            let may_stay_long = || {
+                let older = long.range((site, Revision(0))..(site, revision));
+                revision.generation() == newest.generation() && older.count() < MOST_LONG_OVERLAPS
+            };
+            slot.is_older_than(SLEEPING_OVERLAP, now) && is_unused
+                || slot.is_older_than(LONG_OVERLAP, now) && !may_stay_long()
         };
         for (key, slot) in self.slots.extract_if(.., is_over).collect::<Vec<_>>() {
             self.awake.remove(&key);
@@ -116,14 +172,31 @@ impl Parts {
         }
     }
 
+    /// The part and the port at which something comes in along this channel.
+    fn find(&self, channel: Channel, is_up: bool) -> Option<(Channel, Port)> {
+        match is_up {
+            true => self.below.get(&channel).map(|&(key, place)| (key, Port::Below(place as usize))),
+            false => self.slots.contains_key(&channel).then_some((channel, Port::Parent)),
+        }
+    }
+
+    pub fn hear_no_such_part(&mut self, from: NodeId, channel: Channel, was_up: bool, now: Instant) {
+        if let Some((key, port)) = self.find(channel, !was_up)
+            && let Some((_, running)) = self.awake.get_mut(&key)
+        {
+            running.hear_no_such_part(port, from, now);
+        }
+    }
+
     /// Gives a note to the part that it is for, and first wakes that part if the note wants it.
     pub fn hear(&mut self, sender: Sender, note: Note, out: &mut Outside) {
-        let found = match note.flags.contains(Flags::UP) {
-            true => self.below.get(&note.channel).map(|&(key, place)| (key, Port::Below(place as usize))),
-            false => self.slots.contains_key(&note.channel).then_some((note.channel, Port::Parent)),
-        };
-        let Some((key, port)) = found else {
-            // It may be for a plan that has not come yet.
+        let (channel, was_up) = (note.channel, note.flags.contains(Flags::UP));
+        let Some((key, port)) = self.find(channel, was_up) else {
+            // It may be for a plan that has not come yet. The caller's scope must not take this site for dead.
+            let is_owed_a_reply = note.flags.contains(Flags::ASK) && !sender.is_gateway;
+            if is_owed_a_reply && self.told.insert((sender.id, channel)) {
+                out.links.send(sender.id, Message::NoSuchPart { channel, was_up });
+            }
             return out.behind |= note.flags.contains(Flags::WANT);
         };
         if !self.awake.contains_key(&key) && note.flags.contains(Flags::WANT) {
@@ -138,12 +211,12 @@ impl Parts {
     /// Wakes a part for a neighbour that has the right to call it. An overloaded board does not take on a standby's
     /// work, or one failure could start a storm that never ends.
     fn wake(&mut self, key: Channel, port: Port, caller: Sender, out: &mut Outside) {
-        let Slot { part, slice, superseded } = &self.slots[&key];
+        let slot @ Slot { part, slice, dismissed, .. } = &self.slots[&key];
         let is_first_host = slice.label.hosts.first() == Some(&out.me);
-        let has_left = superseded.is_some_and(|since| out.now - since > HANDOVER) && port.is_gateway_of(part);
+        let is_turned_away = slot.turns_away(port, out.now);
         if !port.hosts(part, slice).contains(&caller.id) {
             out.counters.forged += 1;
-        } else if !has_left && (is_first_host || !out.links.is_overloaded() && out.now - caller.sent < LATE) {
+        } else if !is_turned_away && (is_first_host || !out.links.is_overloaded() && out.now - caller.sent < LATE) {
             if !is_first_host {
                 out.counters.failovers += 1;
                 out.notice(format!(
@@ -151,7 +224,9 @@ impl Parts {
                     slice.name()
                 ));
             }
-            self.awake.insert(key, (out.now, Box::new(Running::wake(part.clone(), slice, is_first_host, out))));
+            let mut running = Box::new(Running::wake(part.clone(), slice, is_first_host, out));
+            running.dismiss_gateways(dismissed);
+            self.awake.insert(key, (out.now, running));
         }
     }
 

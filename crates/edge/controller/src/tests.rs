@@ -224,6 +224,29 @@ fn an_overloaded_board_wakes_for_its_own_site_but_not_as_a_standby_and_sleeps_wh
 }
 
 #[test]
+fn a_gateway_that_wants_every_old_plan_for_ever_keeps_only_a_few_awake() {
+    let mut victim = Victim::new(false, 0);
+    let (gateway, child) = (victim.gateway(), victim.slice.parts[0].gateways[0].position);
+    let mut plans = vec![victim.slice.parts[0].plan];
+    for second in 1..60 {
+        if (2..12).contains(&second) {
+            let (mut slice, plan) = (victim.slice.clone(), poletop_plan::PlanName(second));
+            slice.label.revision = Revision(second);
+            Arc::make_mut(&mut slice.parts[0]).plan = plan;
+            victim.controller.handle_bulk(victim.now, thief(), &encode(&vec![sealed(&slice)]));
+            plans.push(plan);
+        }
+        for &plan in &plans {
+            let (channel, flags) = (Channel { plan, child }, Flags::UP | Flags::WANT);
+            let note = Note { channel, flags, number: second, echo: 0, frame: None, bands: None, awaits_ms: None };
+            victim.say(gateway, Message::Note(note));
+        }
+        victim.wait(TICK * 5);
+    }
+    assert_eq!(victim.controller.counters().parts_awake, 5);
+}
+
+#[test]
 fn a_slice_that_a_pole_sealed_or_relabelled_is_refused_and_counted() {
     let mut victim = Victim::new(true, 0);
     let mut newer = victim.slice.clone();
@@ -457,6 +480,7 @@ fn the_frame_of_a_revoked_child_or_parent_is_dropped_at_once() {
             past: Default::default(),
             missing: 0,
             unread: Default::default(),
+            is_half_delivered: false,
             is_frail: false,
             news: 0,
             route: 0,

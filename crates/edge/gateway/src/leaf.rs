@@ -2,6 +2,9 @@
 //!
 //! When the plan changes, the old leaf and the new run side by side. Each output moves to the new plan, for good, once
 //! that covers as many gateways as the old. The old leaf then only answers calls, for the gateways that have not moved.
+//!
+//! A new plan that lacks dead gateways is waited for only briefly. But no output moves to one that a living site has yet
+//! to get, however long that takes: half a scope would compute as if the other half were dead.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -38,7 +41,7 @@ const LONGEST_ROLLOUT: Duration = Duration::from_secs(10);
 const PERMIT_WAIT: Duration = Duration::from_secs(1);
 /// How long before the readings that will end a timer the scope is asked for them, so that every gateway has heard.
 const WARNING: Duration = Duration::from_millis(300);
-/// How long the leaf of an old plan is kept.
+/// How long the leaf of an old plan is kept after it was last awake. It is wanted beyond this only by outputs that are on it.
 pub const OVERLAP: Duration = Duration::from_secs(30);
 
 /// One duty of the gateway's assignment: the inputs and outputs that it has in one scope, under one plan.
@@ -50,8 +53,14 @@ pub struct Leaf {
     /// `None` while it is asleep.
     edge: Option<Edge>,
     started: Instant,
+    /// When it was last awake.
+    used: Instant,
     /// When an assignment came that does not have it.
     superseded: Option<Instant>,
+    /// When an assignment came that follows a revocation, and does not have it. A thief may have sealed this one.
+    doubted: Option<Instant>,
+    /// When its answer last said that some living site lacks the plan.
+    half_delivered: Instant,
     /// The revision of the last assignment that had it, which says what its states are.
     as_of: Revision,
     /// The fewest gateways that any of its answers has lacked, and since when.
@@ -97,7 +106,10 @@ impl Leaf {
             hosts: assignment.hosts.clone(),
             edge: None,
             started: out.now,
+            used: out.now,
             superseded: None,
+            doubted: None,
+            half_delivered: Instant::LONG_AGO,
             as_of: assignment.revision,
             fewest_missing: (u32::MAX, out.now),
             served: None,
@@ -116,6 +128,10 @@ impl Leaf {
         self.duty.revision
     }
 
+    pub fn as_of(&self) -> Revision {
+        self.as_of
+    }
+
     /// The host whose answer is believed, unless that is too old to hold a lease.
     pub fn served_by(&self, now: Instant) -> Option<NodeId> {
         self.edge.as_ref()?.believed().filter(|answer| now - answer.frame.oldest < LEASE).map(|answer| answer.host)
@@ -132,12 +148,15 @@ impl Leaf {
     }
 
     pub fn is_over(&self, now: Instant) -> bool {
-        self.superseded.is_some_and(|since| now - since > OVERLAP)
+        self.superseded.is_some_and(|since| now - since.max(self.used) > OVERLAP)
+            || self.doubted.is_some_and(|since| now - since > LONGEST_ROLLOUT)
     }
 
     /// An old plan keeps its old hosts, since the gateway may have moved to another site.
     pub fn follow(&mut self, now: Instant, is_current: bool, assignment: &Assignment) {
         self.superseded = if is_current { None } else { self.superseded.or(Some(now)) };
+        let is_doubted = !is_current && self.as_of.generation() < assignment.revision.generation();
+        self.doubted = self.doubted.or(Some(now)).filter(|_| is_doubted);
         if is_current {
             self.as_of = assignment.revision;
             self.hosts.clone_from(&assignment.hosts);
@@ -207,8 +226,10 @@ impl Leaf {
         };
 
         self.fewest_missing = self.fewest_missing.min((frame.missing, out.now));
-        let rollout_ends =
-            (self.fewest_missing.1 + NEXT_JOINER).clamp(self.started + ROLLOUT, self.started + LONGEST_ROLLOUT);
+        self.half_delivered = if frame.is_half_delivered { out.now } else { self.half_delivered };
+        let delivered = self.started.max(self.half_delivered);
+        let rollout_ends = (self.fewest_missing.1.max(delivered) + NEXT_JOINER)
+            .clamp(self.started + ROLLOUT, delivered + LONGEST_ROLLOUT);
 
         let mut spells = if let Past::Spells(spells) = &frame.past { spells.iter() } else { Default::default() };
         (self.awaits_own, self.awaits_all) = (None, None);
@@ -222,7 +243,7 @@ impl Leaf {
                 continue;
             }
             let Port { right, floor, basis, .. } = *devices.outputs.port(port);
-            if !right.covers(&output.kind) {
+            if !right.covers(&output.kind) || frame.is_half_delivered && basis.revision < grant.revision {
                 continue;
             }
             let (value, last_moment) = (leased_value(output, &command), basis.expires - REPEAT);
@@ -281,6 +302,7 @@ impl Leaf {
             self.offer.expires = None;
             return;
         }
+        self.used = now;
         let editions = (devices.sensors.edition, devices.states.edition);
         let is_new = self.offer.editions != editions || self.offer.expires.is_none_or(|expires| expires <= now);
         if is_new || self.wake().offered().is_none() {
@@ -301,13 +323,16 @@ impl Leaf {
     }
 
     /// An old plan is wanted while any output would take its answers. But each plan costs as much as the others, so a
-    /// gateway that is short of time keeps only the newest, and any that an output's lease rests on.
+    /// gateway that is short of time keeps only the newest, and any that an output's lease rests on. And in the long run
+    /// it keeps only those that its outputs are on.
     fn is_wanted(&self, devices: &Devices, out: &Outside) -> bool {
+        let Some(since) = self.superseded else { return true };
         let needs = |port: &Port| {
-            let rests_on_it = port.floor == self.duty.revision && out.now < port.basis.expires;
-            port.takes(self.duty.revision) && (rests_on_it || !out.links.is_strained())
+            let is_on_it = port.floor == self.duty.revision;
+            let may_be_of_use = !out.links.is_strained() && (is_on_it || out.now - since <= OVERLAP);
+            port.takes(self.duty.revision) && (is_on_it && out.now < port.basis.expires || may_be_of_use)
         };
-        self.superseded.is_none() || self.ports.iter().any(|&port| needs(devices.outputs.port(port)))
+        self.ports.iter().any(|&port| needs(devices.outputs.port(port)))
     }
 
     /// Offers the edge a frame of the newest readings, with counts of what has happened since the last one.
@@ -339,6 +364,7 @@ impl Leaf {
             younger_ms: SmallVec::new(),
             missing: 0,
             unread: unsure.map(|input| (input.lane, Absence::of_state(input))).collect(),
+            is_half_delivered: false,
             is_frail: false,
             news,
             route: 0,

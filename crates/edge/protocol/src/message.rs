@@ -43,6 +43,14 @@ pub enum Message {
     Permits(SealedPermits),
     /// These gateways hold devices that are no longer theirs. From the leader's board to every depot, and on to each.
     Summons(Vec<NodeId>),
+
+    /// Between controllers, in reply to a note that asks: the sender has no part for it. `was_up` is the note's direction.
+    NoSuchPart {
+        channel: Channel,
+        was_up: bool,
+    },
+    /// To the other hosts of a site: this part of an old plan is still being computed, so they are to keep it.
+    InUse(Channel),
 }
 
 /// An edge of a scope's tree, named by its lower end.

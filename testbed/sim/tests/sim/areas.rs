@@ -9,14 +9,14 @@ use poletop_scenario::{ProgramText, cells};
 use crate::stage::{CUT, Stage, named, program_at, repository};
 
 /// Four areas, with a cap that never binds.
-fn grid() -> Grid {
+pub fn grid() -> Grid {
     let size = Size { inverters: Some(600), feeders: Some(40), largest: Some(30), ..Size::of(80) };
     let mut grid = generate(size, 1).unwrap();
     grid.sheets.extend(Grid::parse([("ceiling_kw".to_owned(), "kw\n1000000\n".to_owned())]).unwrap().sheets);
     grid
 }
 
-fn suite(name: &str) -> ProgramText {
+pub fn suite(name: &str) -> ProgramText {
     program_at(&repository().join(format!("benches/suite/{name}.rules")))
 }
 

@@ -62,8 +62,7 @@ fn with_every_keeper_down_a_controller_reboots_with_a_bad_disk_and_takes_its_sit
 
 /// A site's two poles miss the revision, and are back in touch with their neighbours by the time that the keepers die.
 #[test]
-#[should_panic(expected = "fail-safes, such as")]
-fn known_issue_control_goes_on_when_every_keeper_dies_with_a_revision_half_delivered() {
+fn control_goes_on_when_every_keeper_dies_with_a_revision_half_delivered() {
     let stage = Stage::village("probe", 20.0).deploy(2.0, second_probe());
     let poles = named(&stage.hosts("p3")[..2]);
     stage.fault(2.0, CUT, poles, 0.4).fault(2.4, KILL, Who::Keepers, 10.0).play().assert_no_failsafe();

@@ -94,6 +94,7 @@ impl Lies {
             past: Default::default(),
             missing: 0,
             unread: Default::default(),
+            is_half_delivered: false,
             is_frail: false,
             news: u32::MAX,
             route: 0,

@@ -36,6 +36,7 @@ struct Basis {
     parent: Option<Remote>,
     oldest: Instant,
     missing: u32,
+    is_half_delivered: bool,
     unread: Unread,
     is_frail: bool,
     news: u32,
@@ -124,6 +125,8 @@ impl Running {
             Some(Heard { frame, .. }) => (frame.oldest, frame.missing, frame.news),
             None => (out.now, if self.parent.is_some() { Frame::ORPHANED } else { 0 }, 0),
         };
+        let lacks_plan = || self.parent.as_ref().is_some_and(|edge| edge.lacks_plan(out.now));
+        let mut is_half_delivered = parent.map_or_else(lacks_plan, |parent| parent.frame.is_half_delivered);
         let (depth, mut is_frail) = (self.part.depth, parent.is_some_and(|parent| parent.frame.is_frail));
         let above = parent.iter().flat_map(|parent| parent.frame.unread.within(|lane| lane < depth));
         let is_own = |lane| lane == depth || parent.is_none();
@@ -132,6 +135,7 @@ impl Running {
             let own = &views[usize::from(self.part.depth)];
             (missing, news) = (missing.saturating_add(own.missing), news.wrapping_add(own.news));
             (oldest, is_frail) = (oldest.min(own.oldest), is_frail || own.is_frail);
+            is_half_delivered |= own.is_half_delivered;
         }
         // The parent's age covers these too, but our own knowledge does not rest on its word.
         let lanes_up = self.part.circuit.to_parent.iter().map(|field| usize::from(field.lane));
@@ -141,7 +145,19 @@ impl Running {
             .fold(parent.map_or(0, |it| it.frame.route), |sum, view| sum.wrapping_mul(3).wrapping_add(view.route));
         let replay = |replay: &mut Replay| replay.down(&views, parent.map(|it| &*it.frame), oldest, out.now);
         let pasts = self.circuit.replay.as_mut().map(replay).unwrap_or_default();
-        Basis { id, views, parent: parent.map(Heard::remote), oldest, missing, unread, is_frail, news, route, pasts }
+        Basis {
+            id,
+            views,
+            parent: parent.map(Heard::remote),
+            oldest,
+            missing,
+            is_half_delivered,
+            unread,
+            is_frail,
+            news,
+            route,
+            pasts,
+        }
     }
 
     /// The answer for one child or gateway. It is `None` for a child's host whose frames are not the ones in the cut,
@@ -157,7 +173,7 @@ impl Running {
             stirs.resize(lane, Stir::default());
             stirs.push(chosen.frame.stirs.get(lane).copied().unwrap_or_default());
         }
-        let Basis { id, oldest, missing, is_frail, news, route, .. } = *basis;
+        let Basis { id, oldest, missing, is_half_delivered, is_frail, news, route, .. } = *basis;
         let timing_ms = Frame::timing(self.patience(out).0);
         let younger_ms = self.younger_ms(place, basis).unwrap_or_default();
         if !younger_ms.is_empty() {
@@ -166,12 +182,13 @@ impl Running {
                 |lane: Lane| basis.views[usize::from(lane)].frames[place].as_ref()?.frame.stirs.get(usize::from(lane));
             stirs.extend(below.lanes().map(|lane| moved(lane).copied().unwrap_or_default()));
         }
-        let rows = (out.now < below.dismissed).then(|| self.circuit.rows_down(place))?;
+        let rows = self.circuit.rows_down(place);
         Some(Arc::new(Frame {
             id,
             oldest,
             younger_ms,
             missing,
+            is_half_delivered,
             unread: basis.unread.clone(),
             is_frail,
             news,

@@ -46,6 +46,7 @@ impl Running {
             oldest: view.oldest,
             younger_ms: SmallVec::new(),
             missing: view.missing,
+            is_half_delivered: view.is_half_delivered,
             unread,
             is_frail: view.is_frail,
             news: view.news,

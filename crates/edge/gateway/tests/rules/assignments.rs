@@ -21,7 +21,7 @@ fn thiefs(revision: u64) -> Plan {
     Plan { sealer: "keeper-stolen", hosts: vec!["thief"], ..Plan::new(revision, outputs) }
 }
 
-fn after_revoking(names: &[&str]) -> Plan {
+pub fn after_revoking(names: &[&str]) -> Plan {
     let revision = Revision::first_of(names.len() as u64).0;
     let revocations = names.iter().map(|name| revocation(name)).collect();
     Plan { revocations, ..Plan::new(revision, [leased("limit", 1.5)]) }

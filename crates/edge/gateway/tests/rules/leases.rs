@@ -1,9 +1,10 @@
 //! Leases, fail-safes, outputs that are declared `hold`, and changes of plan.
 
 use poletop_gateway::Source::{Failsafe, Lapse, Rule};
-use poletop_plan::{Command, OutputKind};
+use poletop_plan::{Command, OutputKind, Revision};
 use poletop_protocol::timing::{LEASE, TICK};
 
+use crate::assignments::after_revoking;
 use crate::host::{GATEWAY, Plan, leased, output};
 use crate::rig::{Answer, Rig, ms, set};
 
@@ -159,6 +160,43 @@ fn a_new_plan_that_lacks_a_dead_gateway_is_in_force_within_five_seconds_unless_o
         }
         assert_eq!(rig.last().value.to_f64(), expected);
     }
+}
+
+/// Its answers alternate with those of plan 1, which sets 9, for this many seconds.
+fn serve_half_delivered(rig: &mut Rig, revision: u64, seconds: u32) {
+    for _ in 0..seconds * 2 {
+        rig.answer(0, under(1, 9.0, 0));
+        rig.answer(0, Answer { is_half_delivered: true, ..under(revision, 5.0, 3) });
+        rig.wait(ms(500));
+    }
+}
+
+#[test]
+fn no_output_moves_to_a_plan_that_a_living_site_lacks_even_when_its_lease_ends() {
+    let mut rig = limited();
+    rig.answer(0, [set(9.0)]);
+    rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
+    serve_half_delivered(&mut rig, 2, 70);
+    assert_eq!(rig.written(), [(9.0, Rule)]);
+    rig.wait(LEASE);
+    serve_half_delivered(&mut rig, 2, 1);
+    assert_eq!(rig.written(), [(1.5, Lapse), (9.0, Rule)]);
+
+    // The site has the plan now, and its gateways are given time to join.
+    rig.answer(0, under(1, 9.0, 0));
+    rig.answer(0, under(2, 5.0, 2));
+    rig.wait(ms(500));
+    rig.answer(0, under(2, 6.0, 0));
+    assert_eq!(rig.written(), [(6.0, Rule)]);
+}
+
+#[test]
+fn a_plan_from_before_a_revocation_is_not_kept_for_the_sake_of_a_site_that_is_behind() {
+    let mut rig = limited();
+    rig.answer(0, [set(9.0)]);
+    rig.deploy(after_revoking(&["a sealer"]));
+    serve_half_delivered(&mut rig, Revision::first_of(1).0, 13);
+    assert_eq!(rig.written(), [(9.0, Rule), (1.5, Lapse)]);
 }
 
 #[test]

@@ -38,6 +38,7 @@ pub struct Answer {
     /// Of the oldest reading.
     pub age: Duration,
     pub missing: u32,
+    pub is_half_delivered: bool,
     /// It lacks the first so many optional readings, and the `absences`.
     pub unread: u32,
     pub absences: Vec<Absence>,
@@ -227,8 +228,21 @@ impl Rig {
     }
 
     pub fn answer(&mut self, host: usize, answer: impl Into<Answer>) {
-        let (Answer { revision, commands, age, missing, unread: count, absences, is_frail, news, held }, stub) =
-            (answer.into(), &mut self.hosts[host]);
+        let (
+            Answer {
+                revision,
+                commands,
+                age,
+                missing,
+                is_half_delivered,
+                unread: count,
+                absences,
+                is_frail,
+                news,
+                held,
+            },
+            stub,
+        ) = (answer.into(), &mut self.hosts[host]);
         self.counter += 1;
         let (number, news) = (stub.links.next_number(), news.unwrap_or(self.counter));
         let (rows, (stirs, answers)) = (encode_commands(commands.into_iter()), Default::default());
@@ -242,6 +256,7 @@ impl Rig {
             is_frail,
             news,
             route: host as u16,
+            is_half_delivered,
             timing_ms: 1_700,
             stirs,
             answers,

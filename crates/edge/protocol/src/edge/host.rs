@@ -21,6 +21,8 @@ pub struct Host {
     pub echoed: u64,
     /// When that last rose, which shows that the link works both ways, however slowly.
     pub replied: Instant,
+    /// When it last said that it does not have the plan.
+    pub lacked_plan: Instant,
     /// Its newest frame, believed or not.
     pub theirs: Option<Heard>,
     /// The bands that it has put on our rows.
@@ -58,6 +60,7 @@ impl Host {
             number,
             echoed,
             replied: Instant::LONG_AGO,
+            lacked_plan: Instant::LONG_AGO,
             theirs,
             allowed,
             ours,

@@ -351,6 +351,7 @@ fn note(words: impl IntoIterator<Item = i64>) -> Message {
         past: Default::default(),
         missing: 0,
         unread: Default::default(),
+        is_half_delivered: false,
         is_frail: false,
         news: 0,
         route: 0,

@@ -35,6 +35,7 @@ fn frame(id: u64, oldest: Instant, news: u32, missing: u32) -> Frame {
         past: Default::default(),
         missing,
         unread: Default::default(),
+        is_half_delivered: false,
         is_frail: false,
         news,
         route: 0,

@@ -1,0 +1,118 @@
+//! A revision that has reached only some of a scope's sites leaves the whole scope on the one before.
+
+use std::collections::BTreeSet;
+
+use poletop_language::Grid;
+use poletop_record::Source;
+use poletop_scenario::{ProgramText, Request, Who, cells};
+
+use crate::areas::{grid, suite};
+use crate::outcome::Outcome;
+use crate::stage::{CUT, KILL, Stage, named, second_probe};
+
+/// The site's two poles miss what is saved at second 2, and are back in touch with their neighbours at 2.4.
+fn missed_by(site: &str, stage: Stage) -> Stage {
+    let poles = named(&stage.hosts(site)[..2]);
+    stage.fault(2.0, CUT, poles, 0.4)
+}
+
+fn new_edition(length: f64) -> Stage {
+    missed_by("p3", Stage::village("probe", length).deploy(2.0, second_probe()))
+}
+
+fn with_grid(stage: Stage, program: ProgramText, sheet: &str, from: &str, to: &str) -> Stage {
+    let mut grid = stage.0.grid.clone();
+    assert!(grid.sheets[sheet].text().contains(from));
+    let text = grid.sheets[sheet].text().replacen(from, to, 1);
+    grid.sheets.extend(Grid::parse([(sheet.to_owned(), text)]).unwrap().sheets);
+    stage.ask(2.0, Request::Deploy { program, grid: Some(grid), leave: Default::default() })
+}
+
+/// When the first inverter of f1 had the new edition. Without this, a test might not have held anything up.
+fn first_switch(outcome: &Outcome) -> f64 {
+    let writes = outcome.inverters("feeder", "f1").into_iter().flat_map(|it| outcome.writes("edition", it));
+    outcome.seconds(writes.filter(|write| write.revision.0 == 2).map(|write| write.at).min().unwrap())
+}
+
+#[test]
+fn the_old_plan_outlasts_a_long_outage_of_the_keepers_and_the_death_of_any_pole() {
+    for pole in ["p1", "p2", "p3", "p4", "p5", "p6"] {
+        let stage = new_edition(52.0).fault(2.4, KILL, Who::Keepers, 45.0);
+        let outcome = stage.fault(40.0, KILL, named(&[pole]), 3.0).play();
+        outcome.assert_no_failsafe();
+        assert!(first_switch(&outcome) > 47.0, "{pole}");
+    }
+}
+
+/// The poles turn to the other keepers sooner or later, as luck has it.
+#[test]
+fn control_goes_on_when_an_areas_depots_die_in_mid_delivery() {
+    let stages = new_edition(16.0).fault(2.4, KILL, named(&["s1a", "s1b"]), 13.0).draws(8);
+    let outcomes = Vec::from_iter(stages.map(Stage::play));
+    outcomes.iter().for_each(Outcome::assert_no_failsafe);
+    assert!(outcomes.iter().any(|outcome| first_switch(outcome) > 6.5));
+}
+
+/// Its depots die too, or they would serve the whole of the new plan by themselves.
+#[test]
+fn control_goes_on_in_an_area_that_is_cut_off_in_mid_delivery() {
+    let area = named(&["s1a", "s1b", "p1", "p2", "p3", "p4", "p5", "p6", "p10", "p11"]);
+    let outcome = new_edition(16.0).fault(2.4, CUT, area, 10.0).fault(2.4, KILL, named(&["s1a", "s1b"]), 10.0).play();
+    outcome.assert_no_failsafe();
+    assert!(first_switch(&outcome) > 12.0);
+}
+
+#[test]
+fn a_bus_that_is_half_moved_is_served_by_its_old_site() {
+    for to in ["p3", "p5"] {
+        let stage = Stage::village("probe", 16.0);
+        let stage = with_grid(stage, second_probe(), "bus", "f1b5,f1,p2", &format!("f1b5,f1,{to}"));
+        let outcome = missed_by("p3", stage).fault(2.4, KILL, Who::Keepers, 10.0).play();
+        outcome.assert_no_failsafe();
+        assert!(first_switch(&outcome) > 12.0);
+    }
+}
+
+/// The deploy also adds an inverter, which has no older plan to stay on.
+#[test]
+fn no_value_is_computed_from_half_a_feeders_optional_readings() {
+    let program = |added: u32| {
+        let text = format!(
+            "table feeder(id; controller) at controller.
+            table bus(id; feeder, controller) at controller.
+            table inverter(id; bus) at bus.
+            input voltage(bus; pu: number) at bus optional.
+            output edition(inverter; n: number) at inverter.
+            failsafe edition(I, -1) if inverter(I, _).
+            heard(F, count) if voltage(B, _), bus(B, F, _).
+            edition(I, N + {added}) if heard(F, N), bus(B, F, _), inverter(I, B)."
+        );
+        ProgramText { name: "heard.rules".into(), text }
+    };
+    let stage = Stage::on(Stage::village("probe", 0.0).0.grid, program(0), 16.0);
+    let buses = cells(&stage.0.grid, "bus", ["feeder"]).iter().filter(|[feeder]| *feeder == "f1").count() as i64;
+    let stage = with_grid(stage, program(1_000), "inverter", "f1i0,", "new,f1b5,5\nf1i0,");
+    let outcome = missed_by("p3", stage).fault(2.4, KILL, Who::Keepers, 10.0).play();
+    let writes = outcome.inverters("feeder", "f1").into_iter().flat_map(|it| outcome.writes("edition", it));
+    let values = writes.filter(|write| write.source == Source::Rule).map(|write| write.value.to_f64() as i64);
+    assert_eq!(BTreeSet::from_iter(values.map(|value| value % 1_000)), [buses].into());
+    assert!(outcome.failsafes().iter().all(|(device, _)| *device == "new"), "{:?}", outcome.failsafes());
+}
+
+/// Each old plan is whole and has all of its slices replaced, so only the new one can tell that an area is behind.
+#[test]
+fn feeders_stay_on_their_plans_while_an_area_lacks_the_one_that_is_to_span_them_all() {
+    let mut spanning = suite("two-teams");
+    spanning.text = spanning.text.replace("at inverter optional", "at inverter");
+    let stage = Stage::on(grid(), suite("one-team"), 18.0).deploy(2.0, spanning);
+    let (keepers, controllers) = (stage.keepers(), cells(&stage.0.grid, "controller", ["id", "substation"]));
+    let area = controllers.last().unwrap()[1];
+    let behind = controllers.iter().filter(|[id, it]| *it == area && !keepers.iter().any(|keeper| keeper == id));
+    let behind = named(&Vec::from_iter(behind.map(|[id, _]| id)));
+    let outcome = stage.fault(1.9, CUT, behind, 0.9).fault(2.8, KILL, Who::Keepers, 10.0).play();
+    outcome.assert_all_saved();
+    outcome.assert_no_failsafe();
+    let writes = outcome.record.plant.writes["limit"].values().flatten();
+    assert!(outcome.seconds(outcome.record.operator[1].answered) < 2.8);
+    assert!(writes.filter(|write| write.revision.0 == 2).all(|write| outcome.seconds(write.at) > 12.8));
+}
