@@ -72,6 +72,8 @@ struct Kept {
     /// When it was made, if it is urgent.
     urgent_since: Option<Instant>,
     asked_for: Instant,
+    /// How often its owner has sent it before.
+    repeats: usize,
     pieces_left: usize,
     expires: Instant,
 }
@@ -84,9 +86,11 @@ impl Default for Outgoing {
 
 impl Outgoing {
     /// Gives the pieces to send now. A message that is still kept goes under its old id, and so fills the same gaps.
+    /// A full queue drops the end of every burst, so each time it begins with another piece.
     pub fn begin(&mut self, now: Instant, id: u32, bytes: Vec<u8>, is_urgent: bool) -> Vec<Fragment> {
         let before = self.messages.extract_if(.., |kept| kept.bytes == bytes).next();
-        let (id, asked_for) = before.map_or((id, Instant::LONG_AGO), |before| (before.id, before.asked_for));
+        let (id, asked_for, repeats) =
+            before.map_or((id, Instant::LONG_AGO, 0), |before| (before.id, before.asked_for, before.repeats + 1));
         let count = bytes.len().div_ceil(PIECE);
         let (life, first) = match is_urgent {
             true => (TICK * 2, count),
@@ -94,9 +98,9 @@ impl Outgoing {
             false => (LIFE, count.min(FIRST_WINDOW)),
         };
         let (urgent_since, pieces_left) = (is_urgent.then_some(now), count * MOST_COPIES);
-        let kept = Kept { id, bytes, urgent_since, asked_for, pieces_left, expires: now + life };
-        let pieces =
-            (0..first as u16).filter_map(|index| kept.piece(is_urgent.then_some(Duration::ZERO), index)).collect();
+        let kept = Kept { id, bytes, urgent_since, asked_for, repeats, pieces_left, expires: now + life };
+        let indexes = (0..first).map(|turn| ((turn + repeats) % first) as u16);
+        let pieces = indexes.filter_map(|index| kept.piece(is_urgent.then_some(Duration::ZERO), index)).collect();
         make_room(&mut self.messages, count, |kept| (kept.expires, kept.bytes.len().div_ceil(PIECE)));
         self.messages.push(kept);
         pieces
@@ -265,5 +269,20 @@ impl Partial {
         let end = indexes.last().map_or(0, |&last| usize::from(last) + 1);
         (self.window, self.asks) = (Window { size, opened: now, end, awaited: indexes.len() }, self.asks + 1);
         Lacking { id: self.id, indexes }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_message_that_is_sent_again_gets_through_a_queue_that_has_room_for_one_piece() {
+        let (mut outgoing, mut incoming, message) = (Outgoing::default(), Incoming::default(), vec![7; 3 * PIECE]);
+        let arrived = [1, 2, 3].map(|second| {
+            let now = Instant(second * 1_000_000);
+            incoming.add(now, now, outgoing.begin(now, second as u32, message.clone(), false).remove(0)).is_some()
+        });
+        assert_eq!(arrived, [false, false, true]);
     }
 }
