@@ -32,3 +32,6 @@ Sending gateways no second copies while a queue is seen failed: it doubled the f
 `a_gateway_that_is_behind_wants_only_the_newest_plan_and_the_one_that_its_lease_rests_on`, `late_replies_from_gateways_stretch_timeouts…` and `a_slow_plant_reads_its_gateways_in_turn…`.
 On the full link, traffic comes back to 1.3 times that with no cap, though about one draw in a hundred still has a moment's fail-safe when a pole wakes as a standby. After the deploys the plant is 2 s behind at worst, and has caught up within 5 s. That cost 5,189
 inverter-seconds in fail-safe, where it had cost 85,760 (one run each, on a busy machine).
+
+**At full size.** On commit d55af29, with 1,000 controllers on real processes, `benches/run quarter-core` recovered by itself: 3 s after a failure healed it sent 0.93 times its usual packets.
+It had 2.04 inverter-seconds in fail-safe, in an area whose poles were nearly all down or cut off. `benches/run deploy` caused no fail-safe. Neither was void, or broke a promise. Each is one run, with seed 562764.

@@ -72,6 +72,11 @@ pub struct Search {
     pub has_duties: bool,
 }
 
+impl Search {
+    /// A gateway that may be idle for good searches only this often.
+    pub const PERIOD: std::time::Duration = std::time::Duration::from_secs(20);
+}
+
 /// A gateway's word that it has obeyed the permit with this number, and will not write to any device that it lacks.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LetGo {

@@ -2,7 +2,7 @@
 
 use poletop_language::{Grid, Sheet};
 use poletop_record::{Source, Write};
-use poletop_scenario::{Fault, Request};
+use poletop_scenario::{Fault, Request, Who};
 
 use crate::field::with_fault;
 use crate::outcome::Outcome;
@@ -63,11 +63,23 @@ fn a_bus_that_is_given_to_a_controller_of_another_area_is_served_there() {
 
 /// The gateway of f1b5 loses its bus to another, and gets it back under a controller of another area.
 #[test]
-#[should_panic(expected = "convergence at ")]
-fn known_issue_an_idle_gateway_that_is_given_a_bus_of_another_area_finds_its_hosts_in_time() {
+fn an_idle_gateway_that_is_given_a_bus_of_another_area_finds_its_hosts_in_time() {
     let stage = Stage::village("probe", 14.0);
     let with_column = edited(&edited(&stage.0.grid, "bus", "\n", ",\n"), "bus", "kvar,\n", "kvar,gateway\n");
     let away = edited(&with_column, "bus", "f1b5,f1,p2,8,2,", "f1b5,f1,p2,8,2,spare");
     let back = edited(&with_column, "bus", "f1b5,f1,p2,", "f1b5,f1,p7,");
     remodel(remodel(stage, 1.0, away), 11.0, back).play();
+}
+
+#[test]
+fn it_does_so_at_any_time_between_its_searches_and_under_a_new_leader() {
+    for at in [9.0, 15.0, 20.0, 27.0] {
+        let stage = Stage::village("probe", at + 3.0).fault(5.0, KILL, Who::Leader, at - 3.0);
+        let with_column = edited(&edited(&stage.0.grid, "bus", "\n", ",\n"), "bus", "kvar,\n", "kvar,gateway\n");
+        let away = edited(&with_column, "bus", "f1b5,f1,p2,8,2,", "f1b5,f1,p2,8,2,spare");
+        let back = edited(&with_column, "bus", "f1b5,f1,p2,", "f1b5,f1,p7,");
+        let outcome = remodel(remodel(stage, 1.0, away), at, back).play();
+        let served = outcome.spells("f1i1").into_iter().find(|(host, _)| *host == "p7").unwrap().1;
+        assert!(served < at + 3.0, "{served}, after a deploy at {at}");
+    }
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use poletop_controller::Instant;
 use poletop_plan::permit::{
-    ForGateways, LetGo, Permit, PermitRequest, PermitRequests, SealedPermits, Terms, in_batches, number_at,
+    ForGateways, LetGo, Permit, PermitRequest, PermitRequests, SealedPermits, Search, Terms, in_batches, number_at,
 };
 use poletop_plan::{Label, NodeId};
 
@@ -68,6 +68,15 @@ enum Progress {
     Answered(SealedPermits),
 }
 
+impl Asked {
+    /// An idle gateway's search stands until its next, so that it is told its hosts as soon as a deploy gives it work.
+    fn life(&self) -> Duration {
+        let is_idle = self.request.search.is_some_and(|search| !search.has_duties) && self.request.let_go.is_none();
+        let stands = is_idle && !matches!(self.progress, Progress::Answered(_));
+        if stands { Search::PERIOD + REQUEST_LIFE } else { REQUEST_LIFE }
+    }
+}
+
 impl Permits {
     /// What was logged may never be committed, so its requests wait again.
     pub fn leave_office(&mut self) {
@@ -81,7 +90,7 @@ impl Permits {
 
     pub fn forget_old_requests(&mut self, now: Instant) {
         self.requests.retain(|_, requests| {
-            requests.retain(|_, asked| now - asked.heard < REQUEST_LIFE);
+            requests.retain(|_, asked| now - asked.heard < asked.life());
             !requests.is_empty()
         });
     }
