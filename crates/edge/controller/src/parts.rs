@@ -12,7 +12,7 @@ use poletop_plan::{NodeId, Part, Revision, SiteId, Slice};
 use poletop_protocol::edge::Post;
 use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Flags, Message, Note};
-use poletop_protocol::timing::{AWAKE, LATE};
+use poletop_protocol::timing::AWAKE;
 use rustc_hash::FxHashMap;
 
 use crate::Instant;
@@ -216,7 +216,7 @@ impl Parts {
         let is_turned_away = slot.turns_away(port, out.now);
         if !port.hosts(part, slice).contains(&caller.id) {
             out.counters.forged += 1;
-        } else if !is_turned_away && (is_first_host || !out.links.is_overloaded() && out.now - caller.sent < LATE) {
+        } else if !is_turned_away && (is_first_host || !out.links.is_overloaded() && !out.links.is_late(caller)) {
             if !is_first_host {
                 out.counters.failovers += 1;
                 out.notice(format!(

@@ -10,7 +10,7 @@ use poletop_plan::NodeId;
 use super::clock::Sample;
 use crate::Instant;
 use crate::budget::Budget;
-use crate::timing::{LATE, LEASE, OVERLOADED, STRAIN};
+use crate::timing::{LEASE, OVERLOADED, STRAIN};
 
 /// Links that merely hold a few packets back seldom give so many late ones in a row.
 const LATE_IN_A_ROW: u8 = 3;
@@ -82,9 +82,9 @@ impl Load {
         }
     }
 
-    /// It is from a controller.
-    pub fn note_datagram(&mut self, now: Instant, from: NodeId, sent: Instant) {
-        self.late.note(from, now - sent >= LATE);
+    /// It is from a controller, along a link on which it is late after that long.
+    pub fn note_datagram(&mut self, now: Instant, from: NodeId, sent: Instant, late: Duration) {
+        self.late.note(from, now - sent >= late);
         if self.late.is_telling(LATE_IN_A_ROW, self.is_strained(now)) {
             self.strain(now, now - sent);
         }
@@ -93,7 +93,7 @@ impl Load {
     /// A round trip shows a queue whichever way that faces. It is slow if a reply would have been given up by then.
     pub fn note_round_trip(&mut self, now: Instant, from: NodeId, is_gateway: bool, sample: Sample) {
         let (is_strained, run) = (self.is_strained(now), &mut self.slow[usize::from(is_gateway)]);
-        run.note(from, sample.took > sample.timeout.min(LATE));
+        run.note(from, sample.took > sample.timeout.min(sample.late));
         if run.is_telling(SLOW_IN_A_ROW, is_strained) {
             self.strain(now, sample.took.saturating_sub(sample.timeout));
         }
@@ -127,6 +127,7 @@ impl Load {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::timing::LATE;
 
     const NOW: Instant = Instant(10_000_000);
 
@@ -134,7 +135,7 @@ mod tests {
     fn after(datagrams: &[(u64, bool)]) -> Load {
         let mut load = Load::NONE;
         for &(from, is_late) in datagrams {
-            load.note_datagram(NOW, NodeId(from), if is_late { NOW - LATE } else { NOW });
+            load.note_datagram(NOW, NodeId(from), if is_late { NOW - LATE } else { NOW }, LATE);
         }
         load
     }
@@ -160,7 +161,7 @@ mod tests {
 
     #[test]
     fn late_replies_from_gateways_stretch_timeouts_and_then_strain_a_node_whose_other_link_is_quick() {
-        let usual = Sample { took: LATE / 8, mean: LATE / 8, timeout: LATE / 4 };
+        let usual = Sample { took: LATE / 8, mean: LATE / 8, timeout: LATE / 4, late: LATE };
         let mut load = Load::NONE;
         for gateway in 0..SLOW_IN_A_ROW {
             assert!(!load.is_strained(NOW));
