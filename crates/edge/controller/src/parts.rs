@@ -12,7 +12,7 @@ use poletop_plan::{NodeId, Part, Revision, SiteId, Slice};
 use poletop_protocol::edge::Post;
 use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Flags, Message, Note};
-use poletop_protocol::timing::AWAKE;
+use poletop_protocol::timing::{AWAKE, READING_LIFE};
 use rustc_hash::FxHashMap;
 
 use crate::Instant;
@@ -54,11 +54,23 @@ struct Slot {
     in_use: Instant,
     /// For each of its gateways, the end of the handover if that has left the site. It is empty until the part is old.
     dismissed: Vec<Instant>,
+    /// The last frame that each of its gateways has sent while it slept, by the gateway's place below it.
+    briefs: BTreeMap<usize, (Sender, Note)>,
 }
 
 impl Slot {
     fn is_older_than(&self, age: Duration, now: Instant) -> bool {
         self.superseded.is_some_and(|since| now - since > age)
+    }
+
+    fn keep_brief(&mut self, port: Port, sender: Sender, note: Note) {
+        let is_its_gateway = sender.is_gateway && port.hosts(&self.part, &self.slice) == [sender.id];
+        if let Port::Below(place) = port
+            && is_its_gateway
+            && note.frame.is_some()
+        {
+            self.briefs.insert(place, (sender, note));
+        }
     }
 
     fn turns_away(&self, port: Port, now: Instant) -> bool {
@@ -102,8 +114,8 @@ impl Parts {
             let key = Channel { plan: part.plan, child: part.position };
             self.below.extend(channels_below(part).zip(0..).map(|(channel, place)| (channel, (key, place))));
             let part = self.slots.get(&key).map_or(part, |slot| &slot.part).clone();
-            let (in_use, dismissed) = (Instant::LONG_AGO, Vec::new());
-            self.slots.insert(key, Slot { part, slice: slice.clone(), superseded: None, in_use, dismissed });
+            let (in_use, (dismissed, briefs)) = (Instant::LONG_AGO, Default::default());
+            self.slots.insert(key, Slot { part, slice: slice.clone(), superseded: None, in_use, dismissed, briefs });
             if let Some((due, running)) = self.awake.get_mut(&key) {
                 running.follow_hosts(slice);
                 *due = now;
@@ -205,6 +217,8 @@ impl Parts {
         if let Some((due, running)) = self.awake.get_mut(&key) {
             running.hear(port, sender, note, out);
             *due = out.now;
+        } else if let Some(slot) = self.slots.get_mut(&key) {
+            slot.keep_brief(port, sender, note);
         }
     }
 
@@ -226,6 +240,12 @@ impl Parts {
             }
             let mut running = Box::new(Running::wake(part.clone(), slice, is_first_host, out));
             running.dismiss_gateways(dismissed);
+            let briefs = self.slots.get_mut(&key).map(|slot| std::mem::take(&mut slot.briefs));
+            for (place, (sender, note)) in briefs.into_iter().flatten() {
+                if out.now - sender.sent < READING_LIFE {
+                    running.hear(Port::Below(place), sender, note, out);
+                }
+            }
             self.awake.insert(key, (out.now, running));
         }
     }
@@ -240,6 +260,7 @@ impl Parts {
 
     /// Drops every frame that came from a revoked node, under old plans too.
     pub fn forget(&mut self, revoked: NodeId) {
+        self.slots.values_mut().for_each(|slot| slot.briefs.retain(|_, (sender, _)| sender.id != revoked));
         for (due, running) in self.awake.values_mut() {
             running.forget(revoked);
             *due = Instant::LONG_AGO;
