@@ -58,6 +58,10 @@ fn audience(label: &Label) -> impl Iterator<Item = NodeId> + '_ {
     label.depots.iter().chain(label.hosts.iter().filter(|host| !label.depots.contains(host))).copied()
 }
 
+fn is_for(peer: NodeId, slice: &SealedSlice) -> bool {
+    audience(&slice.label).any(|keeper| keeper == peer)
+}
+
 /// Those that get the slice straight from the keepers.
 pub fn first_stops(label: &Label) -> &[NodeId] {
     if label.depots.is_empty() { &label.hosts } else { &label.depots }
@@ -175,7 +179,7 @@ impl Stock {
 
     /// The newest here of each slice that the peer is to keep.
     fn meant_for(&self, peer: NodeId) -> BTreeMap<SiteId, &SealedSlice> {
-        let kept = self.kept.values().filter(|slice| audience(&slice.label).any(|keeper| keeper == peer));
+        let kept = self.kept.values().filter(|slice| is_for(peer, slice));
         let mut slices: Vec<_> = self.published_to(peer).chain(kept).collect();
         slices.sort_by_key(|slice| slice.label.revision);
         slices.into_iter().map(|slice| (slice.label.site, slice)).collect()
@@ -244,7 +248,8 @@ impl Stock {
         self.granted.retain(|_, (_, until)| now < *until);
         for slice in wanted.values() {
             match self.granted.get(&(from, version(slice))) {
-                Some((said, _)) => self.offers.entry(from).or_default().push(*said),
+                Some((said, _)) if is_for(from, slice) => self.offers.entry(from).or_default().push(*said),
+                Some(_) => {}
                 None => self.push(from, slice),
             }
         }
@@ -285,7 +290,11 @@ impl Stock {
             }) {
                 let bytes = encode(&slices);
                 let is_stream = bytes.len() > DATAGRAM_BYTES;
-                out.tell_twice(to, SliceTalk::Offers(slices.iter().map(|slice| offer(slice, is_stream)).collect()));
+                // One that is sent as proof is not kept, so a peer that was offered it would ask for it for ever.
+                let offers = Vec::from_iter(slices.iter().filter(|it| is_for(to, it)).map(|it| offer(it, is_stream)));
+                if !offers.is_empty() {
+                    out.tell_twice(to, SliceTalk::Offers(offers));
+                }
                 let until = out.now + if is_stream { SAME_WANT } else { SAME_WANT / 2 };
                 self.granted.retain(|_, (_, until)| out.now < *until);
                 self.granted.extend(slices.iter().map(|it| ((to, version(it)), (offer(it, is_stream), until))));
