@@ -166,8 +166,7 @@ fn standbys_find_each_other_when_a_root_and_its_child_have_both_lost_their_gatew
 }
 
 #[test]
-#[should_panic(expected = "the death of")]
-fn known_issue_a_dead_pole_costs_no_failsafe_where_links_to_gateways_are_long() {
+fn a_dead_pole_costs_no_failsafe_where_links_to_gateways_are_long() {
     for pole in ["p1x1", "p1x2", "p1x3"] {
         let mut stage = still(chains(1, "abc", 4, 2), rules(BY_FEEDER), 20.0, 1);
         stage.0.device_links = Conditions { delay_ms: 225.0, jitter_ms: 0.0, loss: 0.0, ..Conditions::STANDARD };
