@@ -1,7 +1,7 @@
 //! Whom an edge asks, how loudly, and how much it may send.
 
 use super::*;
-use crate::timing::{REPEAT, RETRY, TICK};
+use crate::timing::{LAST_CALL, REPEAT, RETRY, TICK};
 
 const MINUTE: Duration = Duration::from_secs(60);
 
@@ -219,4 +219,32 @@ fn an_edge_that_passes_over_two_hosts_at_once_still_waits_for_a_reply() {
     rig.out.speeds = [Speed::Slow, Speed::Slow, Speed::Quick, Speed::Unknown];
     rig.turn();
     assert!(rig.edge.hedge.reach == 2 && rig.edge.next_timer(rig.out.now) > rig.out.now);
+}
+
+/// A gateway's edge, whose first host has just answered.
+fn gateways_rig() -> Rig {
+    let edge = Edge::new(CHANNEL, Facing::Site, (0..HOSTS as u64).map(NodeId));
+    let mut rig = Rig { edge, alive: [true; HOSTS], ..Rig::new() };
+    rig.offer();
+    rig.run(ROUND_TRIP);
+    rig
+}
+
+#[test]
+fn a_gateway_asks_once_more_before_its_leases_end_however_slow_its_pace() {
+    let mut rig = gateways_rig();
+    (rig.alive, rig.out.is_strained, rig.out.queueing) = ([false; HOSTS], true, LEASE);
+    let oldest = rig.edge.believed().unwrap().frame.oldest;
+    let ages = Vec::from_iter(rig.run(LEASE).into_iter().map(|sent| sent.at - oldest));
+    assert!(matches!(ages[..], [_, LAST_CALL]), "{ages:?}");
+}
+
+#[test]
+fn a_gateway_asks_a_reserve_whose_answers_are_fuller_than_those_of_its_first_host() {
+    let mut rig = gateways_rig();
+    rig.replies.1 = 5;
+    rig.run(LEASE * 2);
+    assert_eq!(rig.say(3, Some((ms(0), 0, 0))), 3);
+    rig.alive[1..].fill(false);
+    assert!(wanted(&rig.run(LEASE * 3 / 4)).contains(&3));
 }

@@ -59,6 +59,7 @@ struct Outbox {
     now: Instant,
     is_overloaded: bool,
     is_strained: bool,
+    queueing: Duration,
     speeds: [Speed; HOSTS],
     numbered: u64,
     sent: Vec<Sent>,
@@ -75,6 +76,10 @@ impl Post for Outbox {
 
     fn is_strained(&self) -> bool {
         self.is_strained || self.is_overloaded
+    }
+
+    fn queueing(&self) -> Duration {
+        self.queueing
     }
 
     fn next_number(&mut self) -> u64 {
@@ -119,6 +124,7 @@ impl Rig {
             now: Instant(0),
             is_overloaded: false,
             is_strained: false,
+            queueing: Duration::ZERO,
             speeds: [Speed::Unknown; HOSTS],
             numbered: 0,
             sent: Vec::new(),
