@@ -10,12 +10,15 @@ use poletop_plan::NodeId;
 use super::clock::Sample;
 use crate::Instant;
 use crate::budget::Budget;
-use crate::timing::{LEASE, OVERLOADED, STRAIN};
+use crate::timing::{LATE, LEASE, OVERLOADED, STRAIN};
 
 /// Links that merely hold a few packets back seldom give so many late ones in a row.
 const LATE_IN_A_ROW: u8 = 3;
 /// The same for slow round trips, which are commoner, since a packet may be held back either way.
 const SLOW_IN_A_ROW: u8 = 16;
+
+/// A node that stops for long more often than this is overloaded.
+const PAUSES_APART: Duration = Duration::from_secs(10);
 
 pub struct Load {
     /// Whether the node was late for its own timer, this time round.
@@ -24,6 +27,8 @@ pub struct Load {
     missed: Instant,
     /// One pause, however long, is over when it is noticed. Only a node that is late again and again is short of time.
     hiccups: Budget<2, 500>,
+    /// When it last came out of a long pause. What was waiting for it then is late, though there is no queue.
+    resumed: Instant,
     strained_until: Instant,
     /// When the worst recent delay will have been forgotten. See [`Load::queueing`].
     drained: Instant,
@@ -64,6 +69,7 @@ impl Load {
         is_overloaded: false,
         missed: Instant::LONG_AGO,
         hiccups: Budget::FULL,
+        resumed: Instant::LONG_AGO,
         strained_until: Instant::LONG_AGO,
         drained: Instant::LONG_AGO,
         late: Run::NONE,
@@ -76,6 +82,9 @@ impl Load {
         self.is_overloaded = now - due > OVERLOADED;
         if self.is_overloaded && std::mem::replace(&mut self.missed, due) != due {
             self.note_delay(now, now - due);
+            if now - due >= LATE && due - self.resumed > PAUSES_APART {
+                self.resumed = now;
+            }
             if !self.hiccups.take(now) {
                 self.strain(now, now - due);
             }
@@ -84,7 +93,7 @@ impl Load {
 
     /// It is from a controller, along a link on which it is late after that long.
     pub fn note_datagram(&mut self, now: Instant, from: NodeId, sent: Instant, late: Duration) {
-        self.late.note(from, now - sent >= late);
+        self.late.note(from, now - sent.max(self.resumed) >= late);
         if self.late.is_telling(LATE_IN_A_ROW, self.is_strained(now)) {
             self.strain(now, now - sent);
         }
@@ -127,7 +136,6 @@ impl Load {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::timing::LATE;
 
     const NOW: Instant = Instant(10_000_000);
 
@@ -157,6 +165,16 @@ mod tests {
         assert_eq!(load.queueing(NOW), pause * 2);
         [NOW + pause, NOW + pause * 2].into_iter().for_each(|now| load.note_turn(now, now - pause));
         assert!(load.is_strained(NOW + pause * 2));
+    }
+
+    #[test]
+    fn what_has_waited_out_a_pause_strains_nobody_unless_pauses_come_often() {
+        let mut load = Load::NONE;
+        for (now, is_strained) in [(NOW, false), (NOW + LEASE * 2, true)] {
+            load.note_turn(now, now - LEASE);
+            (0..10).for_each(|from| load.note_datagram(now, NodeId(from), now - LEASE, LATE));
+            assert_eq!(load.is_strained(now), is_strained);
+        }
     }
 
     #[test]
