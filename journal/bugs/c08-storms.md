@@ -30,8 +30,11 @@ Sending gateways no second copies while a queue is seen failed: it doubled the f
 
 **Test.** `a_link_that_has_been_filled_empties_again`, `a_strained_node_asks_no_standby_while_late_replies_are_still_coming`,
 `a_gateway_that_is_behind_wants_only_the_newest_plan_and_the_one_that_its_lease_rests_on`, `late_replies_from_gateways_stretch_timeouts…` and `a_slow_plant_reads_its_gateways_in_turn…`.
-On the full link, traffic comes back to 1.3 times that with no cap, though about one draw in a hundred still has a moment's fail-safe when a pole wakes as a standby. After the deploys the plant is 2 s behind at worst, and has caught up within 5 s. That cost 5,189
+On the full link, traffic comes back to 1.3 times that with no cap. After the deploys the plant is 2 s behind at worst, and has caught up within 5 s. That cost 5,189
 inverter-seconds in fail-safe, where it had cost 85,760 (one run each, on a busy machine).
+
+**Since.** On the full link about one draw in a hundred still had a moment's fail-safe. A gateway of a strained pole had time for only two asks in a lease, so two lost packets ended it.
+It now asks once more when its answer is 1.75 s old, which is at most one more packet for each answer. Three draws that had failed then passed, and so did 100 others. The test is `a_gateway_asks_once_more_before_its_leases_end…`.
 
 **At full size.** On commit d55af29, with 1,000 controllers on real processes, `benches/run quarter-core` recovered by itself: 3 s after a failure healed it sent 0.93 times its usual packets.
 It had 2.04 inverter-seconds in fail-safe, in an area whose poles were nearly all down or cut off. `benches/run deploy` caused no fail-safe. Neither was void, or broke a promise. Each is one run, with seed 562764.

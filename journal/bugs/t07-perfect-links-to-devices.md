@@ -13,10 +13,14 @@
 
 **Test.** Every test of `testbed/sim` that uses `Stage`.
 
-**Open.** Four tests keep their perfect links, since they fail with standard ones in some draws. Two tests show what goes wrong in them:
+**A reserve that serves alone.** A few devices failed safe in a quarter of the draws. Their first host still replied, so they never asked the reserve, and each of its answers
+came once, unasked. One lost packet then ended a lease. A gateway now reaches for a host whose answers cover more, as a controller does. That keeps up to four hosts awake while it lasts.
+No device failed safe in 240 draws. The tests are `a_reserve_serves_a_site_alone_with_no_failsafe` and `a_gateway_asks_a_reserve_whose_answers_are_fuller…`.
 
-- When a site's first three hosts are cut off from its reserve, or a pole is cut off while packets are held back, a reading can wait up to 1.05 s to be
-  in the setpoints: `known_issue_t07_the_slowest_failovers_take_under_a_second`.
-- When only a site's reserve can serve it, a few devices can fail safe: `known_issue_t07_a_reserve_serves_a_site_alone_with_no_failsafe`.
+**After a pause.** The datagrams that had waited for a paused pole looked like a queue, so it was strained for a second just as it took its site back. A reading then waited up to 1.2 s, in
+over half of the draws, and the site could go back to its standby. One pause in ten seconds now makes nothing late. That left one such wait in 60 draws. The test is `what_has_waited_out_a_pause_strains_nobody…`.
 
-No fix has been tried. They call for asking the reserve sooner.
+**Open.** When a site's first three hosts are cut off from its reserve, or a pole is cut off while packets are held back, a reading can wait up to 1.13 s to be
+in the setpoints: `known_issue_t07_the_slowest_failovers_take_under_a_second`. Two tests keep their perfect links for that. Two failovers come one after the other: the part that is cut off tries
+three hosts of its parent, and the one that wakes then tries those of each child. Asking a silent child after 320 ms, and not 500, changed nothing. What is left to try is that a standby which
+is woken by a loud call asks two hosts of each child at once, which would wake more standbys in every failover.
