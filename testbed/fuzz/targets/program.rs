@@ -59,7 +59,7 @@ fn check_strata(program: &Program) {
     for stratum in &program.strata {
         for rule in stratum.rules.iter().map(|rule| &program.rules[*rule]) {
             let may_recurse =
-                |relation| stratum.recursive && !rule.aggregates() && stratum.relations.contains(relation);
+                |relation| stratum.recursive && (stratum.sweep || !rule.aggregates()) && stratum.relations.contains(relation);
             assert!(rule.negated.iter().all(|atom| ready[atom.relation]));
             assert!(rule.atoms.iter().all(|atom| ready[atom.relation] || may_recurse(&atom.relation)));
         }

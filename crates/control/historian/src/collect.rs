@@ -25,6 +25,8 @@ const SETTLING_MS: i64 = 1_500;
 const RETRY: Duration = Duration::from_secs(5);
 /// No gateway keeps a period for longer.
 pub const LONGEST_DELAY: Duration = USUAL_PERIOD.saturating_mul(PERIODS_KEPT as u32 + 1);
+/// Rounds in a row, before it is an alarm.
+const MOST_MISSED: u32 = 5;
 /// The totals are brought up to date, and old files removed, once in so many rounds.
 const UPKEEP_EVERY: u64 = 10;
 
@@ -32,6 +34,26 @@ const UPKEEP_EVERY: u64 = 10;
 pub type Cursors = BTreeMap<String, [u32; 2]>;
 /// By the start of the minute that they belong to.
 pub type Fetched = BTreeMap<Time, Vec<Collected>>;
+
+/// By gateway, how many questions in a row have brought no page, since it was last seen to be silent.
+#[derive(Default)]
+pub struct Uncollected(BTreeMap<String, u32>);
+
+impl Uncollected {
+    pub fn note(&mut self, query: &PeriodsQuery, answer: &Periods) {
+        for gateway in query.after.keys() {
+            let missed = self.0.entry(gateway.clone()).or_default();
+            *missed = if answer.pages.contains_key(gateway) { 0 } else { *missed + 1 };
+        }
+    }
+
+    /// Those that have long answered every question but the historian's. A silent one has an alarm of its own.
+    pub fn among(&mut self, deployed: &Deployed, is_silent: impl Fn(&str) -> bool) -> Vec<String> {
+        let wanted: FxHashSet<_> = deployed.gateways.iter().map(|(name, _)| name).collect();
+        self.0.retain(|gateway, missed| *missed > 0 && wanted.contains(gateway) && !is_silent(gateway));
+        self.0.iter().filter(|&(_, &missed)| missed >= MOST_MISSED).map(|(gateway, _)| gateway.clone()).collect()
+    }
+}
 
 pub fn run(shared: &Shared) {
     let period_ms = i64::from(shared.options.period_s) * 1_000;
@@ -68,13 +90,17 @@ fn collect(
     let Shared { client, store, options, deployments, .. } = shared;
     let (began_ms, status) = (now_ms(), client.status()?);
     let Some(program) = &status.program else { return Ok(()) };
-    let newest = deployments.refresh(client, store, &status)?;
+    let newest = deployments.refresh(client, store, &status, began_ms)?;
     let today = store.date_of(Time(began_ms))?;
     if *enrolled != Some((today, program.revision)) {
         store.enrol(today, newest.customers())?;
         *enrolled = Some((today, program.revision));
     }
-    let ask = |query: &PeriodsQuery| Ok(client.periods(query)?);
+    let ask = |query: &PeriodsQuery| {
+        let periods = client.periods(query)?;
+        lock(&shared.seen).uncollected.note(query, &periods);
+        Ok(periods)
+    };
     let fetched = fetch(&newest, cursors, (began_ms, options.period_s), ask, |time| shared.rest(time))?;
     for (time, collected) in fetched {
         let in_force = deployments.at(time.0 + i64::from(options.period_s) * 1_000);

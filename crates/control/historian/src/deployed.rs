@@ -7,6 +7,7 @@ use anyhow::{Result, anyhow};
 use poletop_inspect::Prepared;
 use poletop_inspect::api::{Cell, Table};
 use poletop_language::{Gateways, Grid, Kind, Program, Sheet};
+use poletop_operator::api::Record;
 use poletop_operator::{Client, Status};
 use rustc_hash::FxHashMap;
 
@@ -19,6 +20,8 @@ pub const FLOOR_PU: f64 = 0.95;
 const USUAL_CEILING_PU: f64 = 1.05;
 /// Of the keepers' history, when looking for the times of changes.
 const RECORDS_READ: usize = 100;
+/// For the slices of a saved revision to take effect.
+const ROLLOUT_MS: i64 = 1_000;
 /// Enough for a change at every look in a minute.
 const MOST_KEPT: usize = 6;
 
@@ -52,6 +55,8 @@ struct Term {
     deployed: Arc<Deployed>,
     from_ms: i64,
     until_ms: i64,
+    /// False if it was fetched while no keeper led. It may never have been saved, so it explains nothing of the past.
+    is_saved: bool,
 }
 
 impl Deployed {
@@ -148,34 +153,28 @@ fn places(grid: &Grid, gateways: &Gateways) -> FxHashMap<String, FxHashMap<Strin
 }
 
 impl Deployments {
-    /// Fetches the keepers' revision if it is new. `status` is what they said a moment ago.
-    pub fn refresh(&self, client: &Client, store: &Store, status: &Status) -> Result<Arc<Deployed>> {
-        let (mut terms, now) = (lock(&self.0), now_ms());
-        if let Some(last) = terms.last_mut().filter(|last| last.deployed.revision >= status.revision) {
-            last.until_ms = now;
-            return Ok(last.deployed.clone());
+    /// Fetches the keepers' revision if it is new. `status` is their answer to a question of the time `asked_ms`.
+    pub fn refresh(&self, client: &Client, store: &Store, status: &Status, asked_ms: i64) -> Result<Arc<Deployed>> {
+        let (mut terms, is_led) = (lock(&self.0), status.leader.is_some());
+        if let Some(known) = still_serves(&mut terms, status.revision, is_led, asked_ms) {
+            return Ok(known);
         }
-        let model = client.model()?;
+        let model = if is_led { client.leaders_model()? } else { client.model()? };
+        let now = now_ms();
         let text = client.program_at(model.revision)?;
         let program = poletop_language::check(&text.name, &text.text).map_err(|errors| anyhow!("{errors}"))?;
         let grid = Grid { sheets: model.tables.iter().map(sheet).collect::<Result<_>>()? };
+        let deployed = Deployed::new(model.revision, program, &grid)?;
+        if !is_led {
+            let deployed = Arc::new(deployed);
+            terms.push(Term { deployed: deployed.clone(), from_ms: now, until_ms: now, is_saved: false });
+            return Ok(deployed);
+        }
+        let records = client.history(Some(RECORDS_READ))?.records;
         let deploys = client.deploys()?.deploys.into_iter().map(|deploy| deploy.revision);
         let deploys: Vec<_> = deploys.filter(|&deploy| deploy <= model.revision).collect();
-        let deployed = Arc::new(Deployed::new(model.revision, program, &grid)?.following(store, &deploys, Time(now)));
-
-        // With no leader there is no history to read, and the historian claims only what it has seen.
-        let records = if status.leader.is_some() { client.history(Some(RECORDS_READ))?.records } else { Vec::new() };
-        let time = |unix_s: u64| (unix_s as i64).saturating_mul(1_000).min(now);
-        if let Some(last) = terms.last_mut()
-            && let Some(next) = records.iter().find(|record| record.previous == last.deployed.revision)
-        {
-            last.until_ms = last.until_ms.max(time(next.unix_s));
-        }
-        let from_ms = records.iter().find(|record| record.revision == model.revision).map_or(now, |it| time(it.unix_s));
-        if terms.len() == MOST_KEPT {
-            terms.remove(0);
-        }
-        terms.push(Term { deployed: deployed.clone(), from_ms, until_ms: now });
+        let deployed = Arc::new(deployed.following(store, &deploys, Time(now)));
+        begin_term(&mut terms, deployed.clone(), &records, now);
         Ok(deployed)
     }
 
@@ -186,8 +185,39 @@ impl Deployments {
 
     /// `None` if the historian did not see the revision that was in force then.
     pub fn at(&self, time_ms: i64) -> Option<Arc<Deployed>> {
-        lock(&self.0).iter().rfind(|it| (it.from_ms..=it.until_ms).contains(&time_ms)).map(|it| it.deployed.clone())
+        let holds = |it: &&Term| it.is_saved && (it.from_ms..=it.until_ms).contains(&time_ms);
+        lock(&self.0).iter().rfind(holds).map(|it| it.deployed.clone())
     }
+}
+
+/// The last revision that was fetched, unless a leader has a better one. A keeper with no leader may have changes that
+/// were never saved, so it is believed only when there is nothing else.
+fn still_serves(terms: &mut Vec<Term>, revision: u64, is_led: bool, asked_ms: i64) -> Option<Arc<Deployed>> {
+    terms.retain(|term| term.is_saved || !is_led);
+    let last = terms.last_mut()?;
+    if last.deployed.revision == revision {
+        last.until_ms = last.until_ms.max(asked_ms);
+    }
+    (last.deployed.revision >= revision || !is_led).then(|| last.deployed.clone())
+}
+
+/// A record's time is in whole seconds, by a calendar that nothing checks. So it is used only if it lies between the last
+/// sight of the revision before and `now`, and a moment that is in doubt belongs to neither revision.
+fn begin_term(terms: &mut Vec<Term>, deployed: Arc<Deployed>, records: &[Record], now: i64) {
+    let last_seen = terms.last().map_or(0, |last| last.until_ms);
+    let time_of = |is_it: &dyn Fn(&&Record) -> bool| {
+        let second = records.iter().find(is_it).map(|record| (record.unix_s as i64).saturating_mul(1_000));
+        second.filter(|second| (last_seen - 1_000..=now).contains(second))
+    };
+    if let Some(last) = terms.last_mut() {
+        last.until_ms = last_seen.max(time_of(&|record| record.previous == last.deployed.revision).unwrap_or(0));
+    }
+    let saved_by =
+        time_of(&|record| record.revision == deployed.revision).map_or(now, |second| now.min(second + 1_000));
+    if terms.len() == MOST_KEPT {
+        terms.remove(0);
+    }
+    terms.push(Term { deployed, from_ms: saved_by + ROLLOUT_MS, until_ms: now, is_saved: true });
 }
 
 fn sheet(table: &Table) -> Result<(String, Arc<Sheet>)> {
@@ -196,4 +226,39 @@ fn sheet(table: &Table) -> Result<(String, Arc<Sheet>)> {
     let sheet =
         Sheet::from_records(format!("{}.csv", table.name), records.iter().map(|it| it.iter().map(String::as_str)));
     Ok((table.name.clone(), Arc::new(sheet.map_err(|errors| anyhow!("{errors}"))?)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn revision(revision: u64) -> Arc<Deployed> {
+        let mut deployed = crate::tests::village();
+        deployed.revision = revision;
+        Arc::new(deployed)
+    }
+
+    #[test]
+    fn a_moment_is_explained_only_by_a_revision_that_was_surely_in_force() {
+        // Revision 1 was last seen at 98 s, and revision 2 at 105 s.
+        let in_force = |unix_s| {
+            let (operator, what, statement, signature) = Default::default();
+            let record = Record { revision: 2, previous: 1, unix_s, operator, what, statement, signature };
+            let mut terms = vec![Term { deployed: revision(1), from_ms: 0, until_ms: 98_000, is_saved: true }];
+            begin_term(&mut terms, revision(2), &[record], 105_000);
+            still_serves(&mut terms, 2, true, 110_000);
+            let deployments = Deployments(Mutex::new(terms));
+            [90_000, 100_000, 100_900, 103_000, 109_000].map(|time| deployments.at(time).map_or(0, |it| it.revision))
+        };
+        assert_eq!(in_force(100), [1, 1, 0, 2, 2]);
+        assert_eq!([40, 500].map(in_force), [[1, 0, 0, 0, 2]; 2], "the keeper's calendar is out");
+    }
+
+    #[test]
+    fn a_revision_that_may_never_have_been_saved_gives_way_to_any_of_a_leaders() {
+        let term = |number, is_saved| Term { deployed: revision(number), from_ms: 0, until_ms: 9, is_saved };
+        let serves = |term, revision, is_led| still_serves(&mut vec![term], revision, is_led, 9).map(|it| it.revision);
+        assert_eq!([serves(term(2, true), 3, false), serves(term(2, true), 3, true)], [Some(2), None]);
+        assert_eq!([serves(term(3, false), 3, false), serves(term(3, false), 3, true)], [Some(3), None]);
+    }
 }

@@ -93,6 +93,7 @@ struct Seen {
     feeders: BTreeMap<Arc<str>, Figures>,
     /// Why the last round of collection failed.
     collection_error: Option<String>,
+    uncollected: collect::Uncollected,
 }
 
 impl Historian {

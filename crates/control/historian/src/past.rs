@@ -16,6 +16,8 @@ const NEAR_PU: f64 = 0.01;
 const ROUNDING_KW: f64 = 0.005;
 /// A limit that moved by more than this share of the rating is not told by its last value alone.
 const NOTABLE_SHARE: f64 = 0.01;
+/// A rule that gives a limit further than this share of the rating from the one in force is not what set it.
+const NEAR_SHARE: f64 = 0.1;
 const ROUNDING_S: f64 = 0.1;
 
 /// `at` is `2027-01-05 14:30`, `14:30` for today, a time with an offset such as `2027-01-05T14:30Z`, or `10m ago`.
@@ -103,7 +105,8 @@ pub fn sentence(row: &SetpointRow) -> String {
         false => format!("{device} was held for a time to as little as {least:.2} of its {rated} kW"),
     };
     // The rule is that of the period's end, so it explains only a limit that was still in force then.
-    let rule = row.rule.as_ref().filter(|_| is_a_limit(*value) && row.rule_value.is_some_and(is_a_limit));
+    let agrees = |gives: f64| is_a_limit(gives) && (gives - value).abs() <= NEAR_SHARE * rated;
+    let rule = row.rule.as_ref().filter(|_| is_a_limit(*value) && row.rule_value.is_some_and(agrees));
     let why = match (&row.peak_bus, row.peak_pu.zip(row.ceiling_pu), rule) {
         (Some(bus), Some((pu, ceiling)), _) if pu > ceiling - NEAR_PU => {
             let how = if pu > ceiling { "over" } else { "close to" };

@@ -1,6 +1,6 @@
 //! Looks at the live cluster every few seconds, and brings the alarms and the metrics up to date.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -23,12 +23,12 @@ pub fn run(shared: &Shared) {
     let mut unread: Unread = shared.store.recall(Unread::FILE);
     loop {
         let mut findings = Findings::default();
-        let status = client.status();
+        let (asked_ms, status) = (now_ms(), client.status());
         status.iter().for_each(|status| shared.revoked.learn(&shared.store, status));
         findings.of_keepers(status.as_ref().map_err(ToString::to_string));
         let deployed = status.as_ref().ok().filter(|status| status.program.is_some());
         let feeders = deployed
-            .map(|status| look(shared, &client, status, &mut unread, &mut findings))
+            .map(|status| look(shared, &client, (status, asked_ms), &mut unread, &mut findings))
             .transpose()
             .unwrap_or_else(|error| {
                 findings.of_historian(
@@ -68,11 +68,11 @@ pub fn run(shared: &Shared) {
 fn look(
     shared: &Shared,
     client: &Client,
-    status: &Status,
+    (status, asked_ms): (&Status, i64),
     unread: &mut Unread,
     findings: &mut Findings,
 ) -> Result<BTreeMap<Arc<str>, Figures>> {
-    let deployed = shared.deployments.refresh(&shared.client, &shared.store, status)?;
+    let deployed = shared.deployments.refresh(&shared.client, &shared.store, status, asked_ms)?;
     let views = deployed.prepared.program().relations.iter().enumerate().filter(|(_, it)| it.role == Role::Alarm);
     let (sites, devices, views) = std::thread::scope(|threads| {
         let (sites, devices) = (threads.spawn(|| client.sites()), threads.spawn(|| client.all_devices()));
@@ -90,6 +90,12 @@ fn look(
     }
     note_unread(shared, unread, &deployed, &devices);
     findings.of_sites(&deployed, &sites, &status.revoked);
+    let silent: BTreeSet<&str> = sites.sites.iter().flat_map(|it| &it.silent_gateways).map(String::as_str).collect();
+    let uncollected = lock(&shared.seen).uncollected.among(&deployed, |gateway| silent.contains(gateway));
+    if let Some(first) = uncollected.first() {
+        let message = format!("The history of {} gateways, such as {first}, is not being fetched.", uncollected.len());
+        findings.of_historian("fetch", message + " They keep only an hour.");
+    }
     let feeders = feeders::figures(&deployed, &devices);
     findings.of_feeders(&deployed, &feeders);
     findings.of_unread_voltages(&deployed, unread);

@@ -76,7 +76,7 @@ impl Inspector {
     /// Prepared once for each revision, while the other callers wait.
     fn world(&self, snapshot: &Snapshot) -> Result<Arc<World>, Error> {
         let mut known = lock(&self.world);
-        match known.take().filter(|world| world.revision >= snapshot.revision) {
+        match known.take().filter(|world| world.copy == snapshot.copy && world.revision >= snapshot.revision) {
             Some(world) => Ok(known.insert(world).clone()),
             None => Ok(known.insert(Arc::new(World::prepare(snapshot)?)).clone()),
         }

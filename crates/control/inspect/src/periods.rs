@@ -40,8 +40,9 @@ impl Inspector {
             }
             let unix_ms = unix_ms.saturating_add(began.elapsed().as_millis() as i64);
             let pace = Pace { unix_ms, period_s: query.period_s };
-            let ask =
-                |(host, gateways)| self.post.ask(host, Question::History(pace, gateways), self.surveys.patience(host));
+            let ask = |(host, gateways)| {
+                self.post.ask(host, Question::History(pace, gateways), self.surveys.patience(&world, host))
+            };
             let inquiries: Vec<_> = by_host.into_iter().map(ask).collect();
             self.post.wait(&world, || !inquiries.iter().any(|inquiry| inquiry.is_awaited()));
             for inquiry in inquiries {

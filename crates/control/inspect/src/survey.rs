@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use poletop_controller::inspect::{Question, Reply, SiteSurvey, Survey};
 use poletop_plan::{NodeId, SiteId};
-use poletop_protocol::report::Report;
+use poletop_protocol::report::{LONGEST_REST, Report};
 
 use crate::post::{Inquiry, PATIENCE};
 use crate::world::{Site, SiteIndex, World};
@@ -35,10 +35,19 @@ pub struct Surveys {
 
 impl Surveys {
     /// How long to wait for a reply from this controller: not long, if it left its last survey unanswered.
-    pub fn patience(&self, controller: NodeId) -> Duration {
+    pub fn patience(&self, world: &World, controller: NodeId) -> Duration {
         let is_silent = |last: &Arc<Inquiry>| last.reply().is_none() && !last.is_awaited();
-        if lock(&self.latest).get(&controller).is_some_and(is_silent) { PATIENCE_WITH_THE_SILENT } else { PATIENCE }
+        if lock(&self.latest).get(&controller).is_some_and(is_silent) {
+            PATIENCE_WITH_THE_SILENT
+        } else {
+            full_patience(world, controller)
+        }
     }
+}
+
+/// A large gateway rests after each reply, and the historian's question may come before a viewer's, or the reverse.
+fn full_patience(world: &World, controller: NodeId) -> Duration {
+    if world.hosts_of_the_large.contains(&controller) { PATIENCE + LONGEST_REST } else { PATIENCE }
 }
 
 /// What the hosts of some sites have said.
@@ -127,11 +136,12 @@ impl Inspector {
 
     /// Asks a silent host again, unless it has been given its full time since this look began.
     fn insist(&self, inquiry: &Inquiry, picture: &mut Picture) {
-        let is_enough = |inquiry: &Inquiry| inquiry.asked >= picture.began && inquiry.patience() == PATIENCE;
+        let is_enough = |inquiry: &Inquiry| inquiry.asked >= picture.began && inquiry.patience() >= PATIENCE;
         if !is_enough(inquiry) {
             let mut surveys = lock(&self.surveys.latest);
             let shared = surveys.get(&inquiry.controller).filter(|last| is_enough(last)).cloned();
-            let again = shared.unwrap_or_else(|| self.post.ask(inquiry.controller, Question::Survey, PATIENCE));
+            let patience = full_patience(picture.world, inquiry.controller);
+            let again = shared.unwrap_or_else(|| self.post.ask(inquiry.controller, Question::Survey, patience));
             surveys.insert(inquiry.controller, again.clone());
             picture.inquiries.insert(inquiry.controller, again);
         }
@@ -141,8 +151,9 @@ impl Inspector {
         // Under a whole period, or a viewer who asks once a period would get each survey twice.
         let period = picture.refresh * 3 / 4;
         let is_depot = picture.world.site_of(controller).is_some_and(|site| site.label.depots.contains(&controller));
+        let patience = full_patience(picture.world, controller);
         let serves_for = |last: &Inquiry| {
-            let Some(survey) = last.survey() else { return PATIENCE };
+            let Some(survey) = last.survey() else { return patience };
             let on_the_link = Duration::from_secs_f64(last.reply_bytes() as f64 / POLE_BYTES_PER_S);
             let rest = REST_FOR_EACH_GATEWAY * survey.reports.len() as u32;
             period.max(rest).max(if is_depot { Duration::ZERO } else { on_the_link })
@@ -152,7 +163,7 @@ impl Inspector {
             let patience = match surveys.get(&controller) {
                 Some(last) if last.asked.elapsed() < serves_for(last) => return last.clone(),
                 Some(last) if last.reply().is_none() => PATIENCE_WITH_THE_SILENT,
-                _ => PATIENCE,
+                _ => patience,
             };
             let inquiry = self.post.ask(controller, Question::Survey, patience);
             surveys.insert(controller, inquiry.clone());

@@ -19,6 +19,9 @@ table inverter(id; bus) at bus.
 input voltage(bus; pu: number) at bus optional.
 input power(inverter; kw: number) at inverter optional.";
 
+/// In inputs and outputs.
+const LARGE_GATEWAY: usize = 50;
+
 /// An index into [`World::sites`], and a row of `controller.csv`.
 pub type SiteIndex = usize;
 /// The name of an input or output, and a device's id.
@@ -26,12 +29,16 @@ pub type Port = (Arc<str>, Arc<str>);
 
 pub struct World {
     pub revision: Revision,
+    /// See [`Snapshot::copy`].
+    pub copy: u64,
     pub grid: Grid,
     pub in_force: Prepared,
     shadow: OnceLock<Result<Prepared, Error>>,
     usual: OnceLock<Option<Prepared>>,
     pub sites: Vec<Site>,
     by_id: FxHashMap<SiteId, SiteIndex>,
+    /// The hosts of gateways whose replies are long enough to need a rest.
+    pub hosts_of_the_large: FxHashSet<NodeId>,
     pub scopes: BTreeMap<PlanName, Scope>,
     /// Of the outputs, those that the device's driver cannot write.
     pub unwritable: FxHashSet<Port>,
@@ -156,15 +163,29 @@ impl World {
     pub fn prepare(snapshot: &Snapshot) -> Result<World, Diagnostics> {
         let (program, grid) = snapshot.in_force()?;
         let mut world = World::new(snapshot.revision, program, grid, snapshot.plan()?.slices)?;
+        world.copy = snapshot.copy;
         snapshot.dropped_outputs().for_each(|output| world.add_dropped(output));
         Ok(world)
     }
 
     pub fn new(revision: Revision, program: Program, grid: Grid, slices: Vec<Slice>) -> Result<World, Diagnostics> {
         let in_force = Prepared::on(program, &grid)?;
-        let (shadow, usual, sites, by_id, scopes, dropped) = Default::default();
+        let (copy, shadow, usual, sites, by_id, hosts_of_the_large, scopes, dropped) = Default::default();
         let unwritable = unwritable(in_force.program(), &grid);
-        let mut world = World { revision, grid, in_force, shadow, usual, sites, by_id, scopes, unwritable, dropped };
+        let mut world = World {
+            revision,
+            copy,
+            grid,
+            in_force,
+            shadow,
+            usual,
+            sites,
+            by_id,
+            hosts_of_the_large,
+            scopes,
+            unwritable,
+            dropped,
+        };
         slices.into_iter().for_each(|slice| world.add(slice));
         Ok(world)
     }
@@ -195,6 +216,9 @@ impl World {
         let name = row.and_then(|row| row[0].as_text().cloned()).unwrap_or_else(|| slice.name().into());
         let home = slice.contacts.into_iter().find(|contact| contact.id() == slice.label.site.home());
         self.by_id.insert(slice.label.site, site);
+        if gateways.iter().any(|gateway| gateway.inputs.len() + gateway.outputs.len() > LARGE_GATEWAY) {
+            self.hosts_of_the_large.extend(&slice.label.hosts);
+        }
         let home = home.unwrap_or(Contact { name, address: "".into() });
         let (label, has_work) = (slice.label, !slice.parts.is_empty());
         self.sites.push(Site { home, label, has_work, gateways, dropped: Vec::new() });

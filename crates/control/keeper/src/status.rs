@@ -144,7 +144,9 @@ impl Keeper {
 
     /// What this keeper has, with no check that it is the newest. It is for looking at a grid that has no leader.
     pub fn snapshot(&self) -> Snapshot {
-        self.ledger().snapshot(self.clock.time, self.rollout.due)
+        // An incarnation's ledger is replaced only as it comes in.
+        let copy = self.incarnation().0 ^ u64::from(self.outside.is_some());
+        self.ledger().snapshot(self.clock.time, self.rollout.due, copy)
     }
 
     /// The records before this revision are only in the keepers' archives.

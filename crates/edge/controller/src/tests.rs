@@ -390,6 +390,40 @@ fn a_report_that_is_far_too_long_for_its_gateway_is_not_decoded() {
     }
 }
 
+/// The gateway here is a large one: after each reply it hears no question until it has rested.
+#[test]
+fn a_gateway_that_is_watched_without_pause_is_asked_for_its_past_too() {
+    use poletop_protocol::history::{Pace, Page};
+    use poletop_protocol::report::LONGEST_REST;
+
+    let mut victim = Victim::new(false, 0);
+    let (gateway, me) = (victim.gateway(), victim.controller.out.me);
+    let (place, mut rested, mut replies) = (victim.meet(gateway), victim.now, Vec::new());
+    let ask = |victim: &mut Victim, content| {
+        victim.controller.inquire(victim.now, me, vec![Letter { controller: me, id: victim.now.0 as u64, content }]);
+    };
+    ask(&mut victim, Question::Survey);
+    for step in 0..800 {
+        victim.wait(Duration::from_millis(10));
+        if step == 5 {
+            ask(&mut victim, Question::History(Pace { unix_ms: 0, period_s: 60 }, vec![(gateway, Default::default())]));
+        }
+        while let Some(event) = victim.peers[place].1.poll_event() {
+            let Event::Message(_, Message::Question(bytes)) = event else { continue };
+            let query: Query = postcard::from_bytes(&bytes).unwrap();
+            if victim.now >= rested {
+                rested = victim.now + LONGEST_REST;
+                replies.push(query.history.is_some());
+                let outputs = vec![OutputReports { name: "".into(), devices: Vec::new() }; 4_000];
+                let report = Report { outputs, history: query.history.map(|_| Page::default()), ..Report::default() };
+                victim.say(gateway, Message::Reply(encode(&(query.number, report))));
+                ask(&mut victim, Question::Survey);
+            }
+        }
+    }
+    assert!(replies[..3].contains(&true) && replies.iter().filter(|&&it| !it).count() >= 4, "{replies:?}");
+}
+
 #[test]
 fn a_gateway_that_checks_in_without_end_draws_only_a_few_replies() {
     let mut victim = Victim::new(false, 1);

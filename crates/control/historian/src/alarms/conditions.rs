@@ -51,6 +51,7 @@ impl Findings {
         for kind in ["controller", "gateway", "failsafe", "ignoring", "voltage", "program"] {
             self.cannot_see(&[kind]);
         }
+        self.cannot_see(&["historian", "fetch"]);
     }
 
     fn cannot_see_since(&mut self, since_ms: i64, key: &[&str]) {

@@ -176,7 +176,7 @@ fn a_limit_is_not_blamed_on_a_rule_that_won_only_after_it() {
         past::sentence(&row)
     };
     assert_eq!(summary([2.0, 2.0, 2.0], 1.0), "f1i0 was held to 2.00 of its 6 kW by the rule at test.rules:7.");
-    for lifted in [summary([0.0, 6.0, 6.0], 3.0), summary([0.0, 0.0, 0.0], 3.0)] {
+    for lifted in [summary([0.0, 6.0, 6.0], 3.0), summary([0.0; 3], 3.0), summary([0.0; 3], 1.0)] {
         assert!(lifted.ends_with("0.00 of its 6 kW by the rules. Which rule is not known."), "{lifted}");
     }
     assert!(summary([0.0, 2.0, 2.0], 1.0).ends_with("within it the limit was from 0.00 to 2.00."));

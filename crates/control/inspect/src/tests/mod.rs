@@ -312,3 +312,12 @@ fn a_host_that_was_silent_gets_its_full_time_once_its_standby_has_handed_the_sit
     };
     until(time_of_a_look, |&time| time >= crate::post::PATIENCE);
 }
+
+#[test]
+fn what_was_prepared_from_one_copy_of_the_log_does_not_answer_for_another() {
+    let mut village = Village::start(&format!("{LIMIT} {REQUIRED} {FEEDER_SUM}"));
+    assert!(village.inspector.relations(&village.snapshot).is_ok());
+    // This one has the same revision, and no program.
+    village.snapshot.copy += 1;
+    assert!(village.inspector.relations(&village.snapshot).is_err());
+}

@@ -20,6 +20,10 @@ pub struct Snapshot {
     pub revision: Revision,
     /// This keeper has had this revision for so long that every live site should have it too.
     pub due: Revision,
+    /// Names the copy of the log that it is from. Within one copy a revision always means the same. A keeper that has
+    /// restarted may have changes that were never saved, and their revisions are then used again.
+    #[serde(default)]
+    pub copy: u64,
     #[serde(skip)]
     pub(crate) content: Arc<Content>,
     #[serde(skip)]
@@ -77,9 +81,9 @@ impl Record {
 }
 
 impl Ledger {
-    pub fn snapshot(&self, time: Duration, due: Revision) -> Snapshot {
+    pub fn snapshot(&self, time: Duration, due: Revision, copy: u64) -> Snapshot {
         let (history, certificates) = (self.history.clone(), self.certificates.clone());
-        Snapshot { revision: self.revision, due, content: self.content.clone(), history, certificates, time }
+        Snapshot { revision: self.revision, due, copy, content: self.content.clone(), history, certificates, time }
     }
 }
 
@@ -121,8 +125,8 @@ impl Snapshot {
         let edit = Judge { content: &self.content, revision, time }.decide(Request::unsigned("", change))?;
         let mut content = Content::clone(&self.content);
         content.edit(edit, revision);
-        let (history, certificates, due) = Default::default();
-        Ok(Snapshot { revision, content: Arc::new(content), history, certificates, time, due })
+        let (history, certificates, due, copy) = Default::default();
+        Ok(Snapshot { revision, content: Arc::new(content), history, certificates, time, due, copy })
     }
 
     pub fn has_the_model_of(&self, other: &Snapshot) -> bool {

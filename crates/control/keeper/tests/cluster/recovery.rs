@@ -1,5 +1,7 @@
 //! Restarts, with whatever is left of a disk.
 
+use std::time::Duration;
+
 use poletop_keeper::{Answer, Change, Role};
 use poletop_plan::Revision;
 
@@ -22,6 +24,26 @@ fn saved_at_a_bare_majority(seed: u64) -> (Cluster, [usize; 5]) {
 fn forget_low(disk: &mut Vec<Vec<u8>>) {
     let has_low = |record: &Vec<u8>| record.windows(LOW.len()).any(|words| words == LOW.as_bytes());
     disk.truncate(disk.iter().position(has_low).unwrap());
+}
+
+#[test]
+fn a_revision_that_was_never_saved_is_told_apart_from_the_one_that_takes_its_number() {
+    let mut cluster = Cluster::of(5);
+    let first = cluster.settle(5);
+    let others = || (0..5).filter(|&at| at != first);
+    cluster.crash(others());
+    cluster.send_to(first, "<unsaved>", Some(put("ceiling feeder=f1 pu=1.2")));
+    cluster.run_for(Duration::from_millis(500));
+    cluster.crash([first]);
+    cluster.isolate(&[first]);
+    cluster.start(0..5);
+    let shown = |cluster: &Cluster| cluster.boards[first].keeper.as_ref().unwrap().snapshot();
+    let unsaved = shown(&cluster);
+    assert_eq!(cluster.save(put("ceiling feeder=f1 pu=1.04")), unsaved.revision.0);
+    cluster.cuts.clear();
+    cluster.settle(5);
+    let saved = shown(&cluster);
+    assert!(saved.revision == unsaved.revision && saved.facts() != unsaved.facts() && saved.copy != unsaved.copy);
 }
 
 #[test]

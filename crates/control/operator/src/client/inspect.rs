@@ -54,6 +54,11 @@ impl Client {
         self.look(&Call::get("/v1/model"))
     }
 
+    /// Unlike another keeper's, it has nothing that was not saved.
+    pub fn leaders_model(&self) -> Result<GridModel, Error> {
+        self.call(&Call::get("/v1/model"))
+    }
+
     /// The model with only this one of its files. It is the leader's, so that a change can be based on it.
     pub fn model_file(&self, name: &str) -> Result<GridModel, Error> {
         self.call(&Call::get(format!("/v1/model?only={}", escape(name))))

@@ -60,7 +60,8 @@ impl Inspectors {
             Question::Preview(_) => &self.previews,
             _ => &self.in_force,
         };
-        let (key, asked, idle) = (format!("{} {question:?}", snapshot.revision), process.clone(), process.clone());
+        let (key, asked, idle) =
+            (format!("{} {} {question:?}", snapshot.copy, snapshot.revision), process.clone(), process.clone());
         let refuse = |reason| Encoded::of::<()>(Err(Error::Refused(reason)));
         let work = move || asked.ask(&snapshot, &question).unwrap_or_else(refuse);
         answers.clone().share(key, work, move || idle.stop()).await

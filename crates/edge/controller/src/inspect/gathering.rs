@@ -89,23 +89,11 @@ impl Gathering {
         }
     }
 
-    fn ask_for_the_past(&mut self, out: &mut Outside) {
-        for gateway in self.due(out.now) {
-            let history = self.history.as_ref().map(|(pace, cursors)| {
-                let unix_ms = pace.unix_ms.saturating_add((out.now - self.began).as_millis() as i64);
-                (Pace { unix_ms, ..*pace }, cursors[&gateway])
-            });
-            self.put_off(
-                gateway,
-                ask(
-                    gateway,
-                    Query { number: self.number, wants_answers: false, history },
-                    self.awaited[&gateway].1,
-                    out,
-                ),
-                true,
-            );
-        }
+    /// Its question for this gateway, if it is about the past.
+    fn query_of_the_past(&self, gateway: NodeId, now: Instant) -> Option<Query> {
+        let (pace, cursors) = self.history.as_ref()?;
+        let pace = Pace { unix_ms: pace.unix_ms.saturating_add((now - self.began).as_millis() as i64), ..*pace };
+        Some(Query { number: self.number, wants_answers: false, history: Some((pace, cursors[&gateway])) })
     }
 }
 
@@ -132,8 +120,8 @@ impl Gatherings {
     /// `bytes` is the size of the reply.
     pub fn hear(&mut self, now: Instant, (gateway, number): (NodeId, u64), report: &Report, bytes: usize) {
         let rested = now + Duration::from_secs_f64(bytes as f64 / GATEWAY_BYTES_PER_S).min(LONGEST_REST);
-        for gathering in self.all.iter_mut().filter(|it| it.history.is_some() == report.history.is_some()) {
-            if gathering.is_served_by(gateway, number) {
+        for gathering in &mut self.all {
+            if gathering.history.is_some() == report.history.is_some() && gathering.is_served_by(gateway, number) {
                 gathering.awaited.remove(&gateway);
                 gathering.survey.reports.insert(gateway, Some(report.clone()));
             }
@@ -147,8 +135,7 @@ impl Gatherings {
     pub fn advance(&mut self, out: &mut Outside) -> Vec<Gathering> {
         if self.due.is_none_or(|due| due <= out.now) {
             self.busy.retain(|_, until| *until > out.now);
-            self.all.iter_mut().filter(|it| it.history.is_some()).for_each(|it| it.ask_for_the_past(out));
-            let due: BTreeSet<_> = self.of_the_present().flat_map(|it| it.due(out.now)).collect();
+            let due: BTreeSet<_> = self.all.iter_mut().flat_map(|it| it.due(out.now)).collect();
             due.into_iter().for_each(|gateway| self.ask_unless_busy(gateway, out));
             let times = self.all.iter().flat_map(|it| it.awaited.values()).map(|&(due, _)| due);
             self.due = Some(times.min().unwrap_or(Instant::NEVER));
@@ -158,22 +145,22 @@ impl Gatherings {
         done
     }
 
+    /// The gathering that has waited longest has the turn. One about the present shares it with all others that are.
     fn ask_unless_busy(&mut self, gateway: NodeId, out: &mut Outside) {
-        let wants_answers = self.of_the_present().any(|it| it.wants_answers && it.awaited.contains_key(&gateway));
-        let tries = self.of_the_present().filter_map(|it| Some(it.awaited.get(&gateway)?.1)).max();
+        let has_tries = |it: &&Gathering| it.awaited.get(&gateway).is_some_and(|&(_, tries)| tries < TRIES);
+        let past = self.all.iter().find(has_tries).and_then(|oldest| oldest.query_of_the_past(gateway, out.now));
+        let number_of_past = past.as_ref().map(|query| query.number);
+        let has_turn = |it: &Gathering| it.history.as_ref().map(|_| it.number) == number_of_past;
+        let served = || self.all.iter().filter(has_tries).filter(|it| has_turn(it));
+        let wants_answers = served().any(|it| it.wants_answers);
+        let tries = served().map(|it| it.awaited[&gateway].1).max().unwrap_or(0);
         let is_free = !self.busy.contains_key(&gateway);
         let until = *self.busy.entry(gateway).or_insert_with(|| {
-            ask(
-                gateway,
-                Query { number: out.links.next_number(), wants_answers, history: None },
-                tries.unwrap_or(0),
-                out,
-            )
+            let query = past.unwrap_or_else(|| Query { number: out.links.next_number(), wants_answers, history: None });
+            ask(gateway, query, tries, out)
         });
-        self.of_the_present().for_each(|gathering| gathering.put_off(gateway, until, is_free));
-    }
-
-    fn of_the_present(&mut self) -> impl Iterator<Item = &mut Gathering> {
-        self.all.iter_mut().filter(|gathering| gathering.history.is_none())
+        for gathering in &mut self.all {
+            gathering.put_off(gateway, until, is_free && has_turn(gathering));
+        }
     }
 }
