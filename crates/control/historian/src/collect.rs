@@ -13,7 +13,7 @@ use poletop_protocol::history::{PERIODS_KEPT, Page, Period, USUAL_PERIOD};
 use rustc_hash::FxHashSet;
 
 use crate::deployed::Deployed;
-use crate::minute::{self, Collected};
+use crate::minute::{self, Collected, Metered};
 use crate::store::{DeviceRow, Store, Time};
 use crate::{Shared, lock, now_ms};
 
@@ -122,11 +122,14 @@ pub fn fetch(
     let (period_ms, mut fetched) = (i64::from(period_s) * 1_000, Fetched::new());
     let cursor = |name: &String| (name.clone(), cursors.get(name).copied().unwrap_or_default());
     let mut wanted: Vec<_> = deployed.gateways.iter().map(|(name, _)| cursor(name)).collect();
+    let former = deployed.moves.former_gateways(Time(began_ms));
+    wanted.extend(former.keys().map(cursor));
     // A page has at least one period, so a gateway that still has more after this is lying.
     for _ in 0..PERIODS_KEPT {
         let mut rest_ms = 0;
         for some in std::mem::take(&mut wanted).chunks(GATEWAYS_IN_A_QUESTION) {
-            let answer = ask(&PeriodsQuery { unix_ms: now_ms(), period_s, after: some.iter().cloned().collect() })?;
+            let (after, former) = (some.iter().cloned().collect(), former.clone());
+            let answer = ask(&PeriodsQuery { unix_ms: now_ms(), period_s, after, former })?;
             rest_ms = rest_ms.max(answer.rest_ms);
             for (gateway, text) in answer.pages {
                 let page = hex::decode(text).ok().and_then(|bytes| postcard::from_bytes::<Page>(&bytes).ok());
@@ -176,13 +179,14 @@ pub fn save(
 ) -> Result<()> {
     let reached: Vec<_> = collected.iter().map(|it| (it.gateway.to_string(), [it.page.boot, it.number])).collect();
     // The cursors on the disk are behind the files after a crash.
+    let mut metered = Metered::default();
     for name in store.names_at(time)? {
-        let stored: BTreeSet<_> =
-            store.read::<DeviceRow>(name)?.into_iter().map(|it| (it.gateway, it.boot, it.period)).collect();
+        let rows = store.read::<DeviceRow>(name)?.into_iter().inspect(|row| metered.add(row));
+        let stored: BTreeSet<_> = rows.map(|it| (it.gateway, it.boot, it.period)).collect();
         collected.retain(|it| !stored.contains(&(it.gateway.to_string(), it.page.boot.into(), it.number.into())));
     }
     if !collected.is_empty() {
-        add_batch(store, time, collected, (newest, in_force), &unbuilt(newest, cursors))?;
+        add_batch(store, time, collected, (newest, in_force), &unbuilt(newest, cursors), metered)?;
     }
     cursors.extend(reached);
     Ok(())
@@ -201,13 +205,14 @@ fn add_batch(
     collected: Vec<Collected>,
     (newest, in_force): (&Deployed, Option<&Deployed>),
     unbuilt: &FxHashSet<&str>,
+    metered: Metered,
 ) -> Result<()> {
     // Without the revision of that time, the earlier batches would only lose the reasons that they have.
     let earlier = if in_force.is_some() { store.names_at(time)? } else { Vec::new() };
     let (names, mut pages): (Vec<_>, Vec<_>) =
         earlier.into_iter().filter_map(|name| Some((name, store.pages::<Vec<Collected>>(name)?))).unzip();
     pages.push(collected);
-    let mut batches = minute::rows(time, &pages, (newest, in_force), unbuilt);
+    let mut batches = minute::rows(time, &pages, (newest, in_force), unbuilt, metered);
     let new = batches.pop().expect("each list of pages gives a batch");
     names.iter().zip(&batches).try_for_each(|(&name, batch)| store.write_setpoints(name, &batch.setpoints))?;
     store.append(time, new, &pages[names.len()])

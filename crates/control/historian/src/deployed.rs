@@ -6,7 +6,7 @@ use std::sync::{Arc, LazyLock, Mutex};
 use anyhow::{Result, anyhow};
 use poletop_inspect::Prepared;
 use poletop_inspect::api::{Cell, Table};
-use poletop_language::{Gateways, Grid, Kind, Program, Sheet};
+use poletop_language::{CONTROLLER, Gateways, Grid, Kind, Program, Sheet};
 use poletop_operator::api::Record;
 use poletop_operator::{Client, Status};
 use rustc_hash::FxHashMap;
@@ -31,6 +31,8 @@ pub struct Deployed {
     pub prepared: Prepared,
     /// Those that the program has work for, in order of site. Each says whether it has only optional inputs.
     pub gateways: Vec<(String, bool)>,
+    /// The name of the site of each of those.
+    sites: BTreeMap<String, String>,
     /// By table and then id.
     places: FxHashMap<String, FxHashMap<String, Place>>,
     ceilings: FxHashMap<String, f64>,
@@ -70,20 +72,27 @@ impl Deployed {
             *gateways.entry((device.site, names.name(table, device.id))).or_insert(true) &=
                 relation.kind == Kind::Input { optional: true };
         }
+        let site = |at: usize| prepared.model().rows[CONTROLLER][at][0].as_text().map(ToString::to_string);
+        let sites = gateways.keys().filter_map(|(at, name)| Some((name.clone(), site(*at)?))).collect();
         let gateways = gateways.into_iter().map(|((_, name), is_optional)| (name, is_optional)).collect();
         let ceilings = grid.sheets.get("ceiling").into_iter().flat_map(|sheet| {
             let ceiling = |row| Some((cell(sheet, row, "feeder")?.to_owned(), cell(sheet, row, "pu")?.parse().ok()?));
             (0..sheet.row_count()).filter_map(ceiling)
         });
         let (places, moves) = (places(grid, &names), Moves::default());
-        Ok(Deployed { revision, gateways, places, ceilings: ceilings.collect(), moves, prepared })
+        Ok(Deployed { revision, gateways, sites, places, ceilings: ceilings.collect(), moves, prepared })
     }
 
     /// Takes note of the devices that were behind other gateways in the last revision that the store has seen.
     pub fn following(self, store: &Store, deploys: &[u64], now: Time) -> Deployed {
         let devices = self.places.iter().flat_map(|(table, all)| all.iter().map(move |it| (table, it)));
-        let moves =
-            Moves::note(store, devices.map(|(table, (id, place))| (&*place.gateway, &**table, &**id)), deploys, now);
+        let moves = Moves::note(
+            store,
+            devices.map(|(table, (id, place))| (&*place.gateway, &**table, &**id)),
+            &self.sites,
+            deploys,
+            now,
+        );
         Deployed { moves, ..self }
     }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use itertools::Itertools;
 use poletop_inspect::api::{Cell, Devices, Table};
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -92,14 +93,15 @@ pub fn figures(deployed: &Deployed, devices: &Devices) -> BTreeMap<Arc<str>, Fig
     feeders
 }
 
-/// Each input with each of its devices, and whether that was read.
+/// Each input with each of its devices, and whether that was read. For one that the program declares, that is as the
+/// program has it.
 pub fn readings<'a>(deployed: &'a Deployed, devices: &'a Devices) -> Vec<(&'a str, &'a str, bool)> {
     let of_input = |table: &'a Table| {
         let read = FxHashSet::from_iter(rows(deployed, table).map(|(id, ..)| id));
         let all = deployed.places(deployed.table_of(&table.name));
         all.map(move |(id, _)| (table.name.as_str(), id, read.contains(id)))
     };
-    devices.readings.iter().flat_map(of_input).collect()
+    devices.readings.iter().unique_by(|table| &table.name).flat_map(of_input).collect()
 }
 
 /// Each row with its device's id and place.
@@ -117,7 +119,8 @@ fn numbers<'a>(
     name: &str,
     column: &str,
 ) -> impl Iterator<Item = (&'a str, &'a Place, f64)> {
-    let mut named = tables.iter().filter(|table| table.name == name);
+    // A later table has the readings that are out of the program's range too.
+    let mut named = tables.iter().rev().filter(|table| table.name == name);
     let found = named.find_map(|table| Some((table, table.columns.iter().position(|it| it == column)?)));
     found.into_iter().flat_map(move |(table, at)| {
         rows(deployed, table).filter_map(move |(id, place, row)| match row.get(at)? {

@@ -99,13 +99,39 @@ impl Device<'_> {
     }
 }
 
-/// The rows of each of a minute's batches. Every setpoint is explained from all of them, so that it does not matter
+/// By table and id, each gateway that has metered a device in one minute, with the seconds for which it is counted.
+#[derive(Default)]
+pub struct Metered(BTreeMap<(String, String), Vec<(String, f64)>>);
+
+impl Metered {
+    pub fn add(&mut self, row: &DeviceRow) {
+        self.0.entry((row.kind.clone(), row.device.clone())).or_default().push((row.gateway.clone(), row.metered_s));
+    }
+
+    /// Around a move two gateways may both read a device. The later to be counted has only the time that the other left.
+    /// Says whether any other had metered it.
+    fn trim(&mut self, row: &mut DeviceRow) -> bool {
+        let counted = self.0.get(&(row.kind.clone(), row.device.clone())).into_iter().flatten();
+        let by_others: f64 = counted.filter(|(gateway, _)| *gateway != row.gateway).map(|(_, seconds)| seconds).sum();
+        let left = (row.seconds - by_others).max(0.0);
+        if by_others > 0.0 && row.metered_s > left {
+            [&mut row.energy_kwh, &mut row.lost_kwh].into_iter().flatten().for_each(|kwh| *kwh *= left / row.metered_s);
+            row.metered_s = left;
+        }
+        self.add(row);
+        by_others > 0.0
+    }
+}
+
+/// The rows of each of a minute's batches. `metered` has those that are stored already, which are all but the last's.
+/// Every setpoint is explained from all of them, so that it does not matter
 /// which gateways came late. `newest` says where the devices are if the revision that was in force is not known.
 pub fn rows(
     time: Time,
     batches: &[Vec<Collected>],
     (newest, in_force): (&Deployed, Option<&Deployed>),
     unbuilt: &FxHashSet<&str>,
+    mut metered: Metered,
 ) -> Vec<Batch> {
     let deployed = in_force.unwrap_or(newest);
     let is_its_own = |gateway: &str, device: (&str, &str)| deployed.stands_for(gateway, device, time);
@@ -124,7 +150,8 @@ pub fn rows(
     for opened in &opened {
         let replay = replay.as_ref().filter(|_| opened.source.is_aligned);
         let is_last = last_periods[&*opened.source.gateway] == opened.source.number;
-        add_rows(&mut all[opened.batch], time, opened, deployed, replay, is_last);
+        let metered = (opened.batch + 1 == batches.len()).then_some(&mut metered);
+        add_rows(&mut all[opened.batch], time, opened, deployed, replay, is_last, metered);
     }
     add_peaks(&mut all, deployed, in_force.is_some());
     let inverters = deployed.customers().filter_map(|(_, feeder)| feeder).counts();
@@ -148,6 +175,7 @@ fn add_rows(
     deployed: &Deployed,
     replay: Option<&Replay>,
     is_last: bool,
+    mut metered: Option<&mut Metered>,
 ) {
     let (devices, source) = (opened.devices(), opened.source);
     for (&(table, id), device) in &devices {
@@ -155,7 +183,7 @@ fn add_rows(
         let voltages = device.voltages().or_else(|| devices.get(&("bus", place.bus.as_deref()?))?.voltages());
         let (energy_kwh, metered_s) = device.energy(["kw"], |[kw]| kw).unzip();
         let lost = device.energy(["kw", "available_kw"], |[kw, available]| (available - kw).max(0.0));
-        let row = DeviceRow {
+        let mut row = DeviceRow {
             time,
             began: Some(Time(opened.period.began_ms.saturating_add(source.page.to_unix_ms))),
             seconds: seconds(opened.period.length_ms),
@@ -172,6 +200,7 @@ fn add_rows(
             boot: source.page.boot.into(),
             period: source.number.into(),
         };
+        let is_last = !metered.as_mut().is_some_and(|metered| metered.trim(&mut row)) && is_last;
         for &(output, summary) in &device.outputs {
             let mut setpoint = SetpointRow { rated_kw: place.rated_kw, ..setpoint_row(&row, output, summary) };
             explain::add_reasons(&mut setpoint, summary, replay);

@@ -18,7 +18,11 @@ pub struct Moves {
     /// The ties that have ended, each with a time by which it had.
     ended: BTreeMap<Tie, Time>,
     missed_a_deploy: Option<Time>,
+    former: Former,
 }
+
+/// The gateways that have lost all their work lately, each with its site and a time by which it had.
+type Former = BTreeMap<String, (String, Time)>;
 
 #[derive(Default, PartialEq, Serialize, Deserialize)]
 struct Saved {
@@ -28,6 +32,11 @@ struct Saved {
     deploy: u64,
     /// When the historian last found that a deploy had come and gone unseen.
     missed_a_deploy: Option<Time>,
+    /// By gateway that has work, its site.
+    #[serde(default)]
+    sites: BTreeMap<String, String>,
+    #[serde(default)]
+    former: Former,
 }
 
 impl Moves {
@@ -35,25 +44,36 @@ impl Moves {
     pub fn note<'a>(
         store: &Store,
         ties: impl Iterator<Item = (&'a str, &'a str, &'a str)>,
+        sites: &BTreeMap<String, String>,
         deploys: &[u64],
         now: Time,
     ) -> Moves {
         let before: Saved = store.recall(FILE);
         let present: BTreeSet<Tie> =
             ties.map(|(gateway, table, id)| (gateway.into(), table.into(), id.into())).collect();
-        let still_matter = before.ended.iter().filter(|(_, time)| now.0 - time.0 < LONGEST_DELAY.as_millis() as i64);
+        let still_matter = before.ended.iter().filter(|(_, time)| is_recent(*time, now));
         let newly_ended = before.present.difference(&present).map(|tie| (tie.clone(), now));
         let ended = still_matter.cloned().chain(newly_ended).collect();
         let unseen = deploys.iter().filter(|&&deploy| deploy > before.deploy).count();
         let missed_a_deploy = if unseen > 1 { Some(now) } else { before.missed_a_deploy };
-        let after = Saved { present, ended, deploy: deploys.last().copied().unwrap_or_default(), missed_a_deploy };
+        let mut former = before.former.clone();
+        former.extend(before.sites.iter().map(|(gateway, site)| (gateway.clone(), (site.clone(), now))));
+        former.retain(|gateway, (_, time)| !sites.contains_key(gateway) && is_recent(*time, now));
+        let deploy = deploys.last().copied().unwrap_or_default();
+        let after = Saved { present, ended, deploy, missed_a_deploy, sites: sites.clone(), former };
         // A full disk must not stop the alarms, which need the new revision too.
         if after != before
             && let Err(error) = store.remember(FILE, &after)
         {
             tracing::warn!("cannot note where the devices are: {error:#}");
         }
-        Moves { ended: after.ended.into_iter().collect(), missed_a_deploy }
+        Moves { ended: after.ended.into_iter().collect(), missed_a_deploy, former: after.former }
+    }
+
+    /// Those that have no work now, and may still have minutes from when they had. Each comes with its site.
+    pub fn former_gateways(&self, now: Time) -> BTreeMap<String, String> {
+        let recent = self.former.iter().filter(|(_, (_, time))| is_recent(*time, now));
+        recent.map(|(gateway, (site, _))| (gateway.clone(), site.clone())).collect()
     }
 
     /// Whether a grid model that the historian never saw may have been in force at that time.
@@ -65,4 +85,8 @@ impl Moves {
     pub fn had(&self, gateway: &str, table: &str, id: &str, time: Time) -> bool {
         self.ended.get(&(gateway.into(), table.into(), id.into())).is_some_and(|&ended| time <= ended)
     }
+}
+
+fn is_recent(time: Time, now: Time) -> bool {
+    now.0 - time.0 < LONGEST_DELAY.as_millis() as i64
 }

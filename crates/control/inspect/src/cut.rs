@@ -136,7 +136,7 @@ impl Cut {
                     let reading =
                         poletop_protocol::report::Reading { device: wanted.device.id.clone(), age_ms, values };
                     if let Some(id) = id {
-                        opened.live.0.entry(id).or_default().push(reading);
+                        opened.live.readings.entry(id).or_default().push(reading);
                     }
                 }
             }

@@ -31,7 +31,8 @@ pub fn devices_behind<'w>(prepared: &'w Prepared, id: RelationId, keys: &Keys) -
     })
 }
 
-/// The readings of `devices` that cannot be done without: their site was not heard, or they are required.
+/// The readings of `devices` that cannot be done without: their site or their living gateway was not heard, or they are
+/// required.
 pub fn lacking<'w>(
     prepared: &Prepared,
     devices: &[Device<'w>],
@@ -39,10 +40,12 @@ pub fn lacking<'w>(
     live: &Live,
 ) -> Vec<(RelationId, &'w str)> {
     let (relations, unheard) = (&prepared.program().relations, FxHashSet::from_iter(picture.unheard()));
-    let read: FxHashSet<_> = live.0.iter().flat_map(|(&id, all)| all.iter().map(move |it| (id, &*it.device))).collect();
+    let read: FxHashSet<_> =
+        live.readings.iter().flat_map(|(&id, all)| all.iter().map(move |it| (id, &*it.device))).collect();
     let is_lacking = |it: &&Device| {
         let Kind::Input { optional } = relations[it.relation].kind else { return false };
-        (!optional || unheard.contains(&it.site)) && !read.contains(&(it.relation, &**it.id))
+        let is_unknown = || unheard.contains(&it.site) || live.unknown.contains(&it.gateway);
+        !read.contains(&(it.relation, &**it.id)) && (!optional || is_unknown())
     };
     devices.iter().filter(is_lacking).map(|it| (it.relation, &**it.id)).collect()
 }

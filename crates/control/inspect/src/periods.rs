@@ -22,9 +22,14 @@ impl Inspector {
     pub fn periods(&self, snapshot: &Snapshot, query: &PeriodsQuery) -> Result<Periods, Error> {
         let world = self.world(snapshot)?;
         let mut wanted = FxHashMap::default();
+        for (name, site) in &query.former {
+            if let Some((site, &[boot, number])) = world.site_of(NodeId::of(site)).zip(query.after.get(name)) {
+                wanted.insert(NodeId::of(name), (name.as_str(), &site.label.hosts, Cursor { boot, number }));
+            }
+        }
         for (site, gateway) in world.sites.iter().flat_map(|site| site.gateways.iter().map(move |it| (site, it))) {
             if let Some(&[boot, number]) = query.after.get(&*gateway.name) {
-                wanted.insert(gateway.id, (&gateway.name, &site.label.hosts, Cursor { boot, number }));
+                wanted.insert(gateway.id, (&*gateway.name, &site.label.hosts, Cursor { boot, number }));
             }
         }
         let mut periods = Periods { pages: BTreeMap::new(), rest_ms: 0 };

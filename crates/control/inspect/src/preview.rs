@@ -44,7 +44,7 @@ impl Inspector {
             preview.summary.push(format!("Devices would be behind the revoked gateway {gateway}, and fail safe."));
         }
         let Compared { pairs, live, freshness } = self.compare(&world, &next);
-        if live.iter().all(|live| live.0.values().all(Vec::is_empty)) {
+        if live.iter().all(|live| live.readings.values().all(Vec::is_empty)) {
             preview.summary.push("There are no live readings, so its effect cannot be shown.".to_owned());
             return Ok(preview);
         }

@@ -39,21 +39,25 @@ impl Prepared {
     }
 }
 
-/// By input, in the order of its devices.
 #[derive(Default)]
-pub struct Live(pub BTreeMap<RelationId, Vec<Reading>>);
+pub struct Live {
+    /// By input, in the order of its devices.
+    pub readings: BTreeMap<RelationId, Vec<Reading>>,
+    /// The gateways that have not said what they read, and are not known to give their hosts nothing.
+    pub unknown: BTreeSet<NodeId>,
+}
 
 impl Live {
     pub fn for_reference(&self, prepared: &Prepared) -> Readings {
         let by_device =
             |readings: &[Reading]| readings.iter().map(|it| (it.device.clone(), it.values.to_vec())).collect();
         let name = |input: RelationId| prepared.program().relations[input].name.clone();
-        Readings { inputs: self.0.iter().map(|(&input, readings)| (name(input), by_device(readings))).collect() }
+        Readings { inputs: self.readings.iter().map(|(&input, readings)| (name(input), by_device(readings))).collect() }
     }
 
     pub fn freshness(&self, picture: &Picture) -> Freshness {
         Freshness {
-            oldest_ms: self.0.values().flatten().map(|reading| reading.age_ms).max(),
+            oldest_ms: self.readings.values().flatten().map(|reading| reading.age_ms).max(),
             unheard: picture.unheard().map(|site| picture.world.name(site)).collect(),
             refresh_ms: picture.refresh.as_millis() as u32,
         }
@@ -79,7 +83,14 @@ impl Inspector {
         let mut live = Live::default();
         for &Device { relation, id, site, gateway } in inputs() {
             let of_idle = || world.sites[site].label.hosts.iter().find_map(|host| asked.get(host)?.report(gateway));
-            let Some(Told { report, asked, .. }) = picture.report(site, gateway).or_else(of_idle) else { continue };
+            let Some(Told { report, asked, .. }) = picture.report(site, gateway).or_else(of_idle) else {
+                let of_idle = world.sites[site].label.hosts.iter().filter_map(|host| asked.get(host)?.survey());
+                let surveys = picture.surveys_at(site).chain(of_idle).filter(|it| it.reports.contains_key(&gateway));
+                // Nobody has asked it, or some host that has still hears it.
+                let is_unknown = surveys.map(|survey| survey.living.contains(&gateway)).max().unwrap_or(true);
+                live.unknown.extend(is_unknown.then_some(gateway));
+                continue;
+            };
             let input = &relations[relation];
             let reading = prepared.reading(report, relation, id);
             // A state that only this program declares would begin at its starts.
@@ -90,7 +101,7 @@ impl Inspector {
             // Counted from the question, so that an age errs old.
             let aged =
                 |it: Reading| Reading { age_ms: it.age_ms.saturating_add(asked.elapsed().as_millis() as u32), ..it };
-            live.0.entry(relation).or_default().extend(reading.map(aged));
+            live.readings.entry(relation).or_default().extend(reading.map(aged));
         }
         live
     }

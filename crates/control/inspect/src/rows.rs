@@ -69,7 +69,8 @@ impl Inspector {
         Ok(Rows { not_current: None, revision, table, doubtful, bad_keys: key.bad, freshness })
     }
 
-    /// `of` is `TABLE:ID`. With `undeclared`, the readings have the usual inputs even if the program does not.
+    /// `of` is `TABLE:ID`. With `undeclared`, the readings have the usual inputs even if the program does not. If it
+    /// gives one a range, a second table has the readings whatever their values.
     pub fn devices(&self, snapshot: &Snapshot, of: Option<&str>, undeclared: bool) -> Result<Devices, Error> {
         let world = self.world(snapshot)?;
         let (prepared, program) = (&world.in_force, world.in_force.program());
@@ -111,7 +112,7 @@ impl Inspector {
     }
 }
 
-/// The devices of those usual inputs that the program does not declare with that column. `is_wanted` takes one of the
+/// The devices of those usual inputs that the program does not declare with that column, or gives a range. `is_wanted` takes one of the
 /// program's own tables, and an id.
 fn undeclared_devices<'u>(
     program: &Program,
@@ -121,7 +122,11 @@ fn undeclared_devices<'u>(
     let relations = &usual.program().relations;
     let is_declared = |input: &Relation| {
         let own = program.relation_named(&input.name).map(|id| &program.relations[id]);
-        own.is_some_and(|own| own.kind.is_input() && own.columns.iter().any(|it| it.name == input.columns[1].name))
+        own.is_some_and(|own| {
+            own.kind.is_input()
+                && own.columns.iter().any(|it| it.name == input.columns[1].name)
+                && own.columns.iter().all(|it| it.range.is_none())
+        })
     };
     let own_table = |input: &Relation| program.relation_named(&relations[input.device_table()?].name);
     let is_extra =

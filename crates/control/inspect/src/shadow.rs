@@ -166,7 +166,7 @@ pub fn largest_differences(pairs: Pairs, most: usize) -> Vec<Difference> {
 
 pub fn missing(prepared: &Prepared, live: &Live) -> BTreeMap<String, usize> {
     let inputs = prepared.program().relations.iter().enumerate().filter(|(_, relation)| relation.kind.is_input());
-    let lacking = |id| prepared.devices(id).count() - live.0.get(&id).map_or(0, Vec::len);
+    let lacking = |id| prepared.devices(id).count() - live.readings.get(&id).map_or(0, Vec::len);
     inputs.map(|(id, input)| (input.name.clone(), lacking(id))).filter(|&(_, count)| count > 0).collect()
 }
 

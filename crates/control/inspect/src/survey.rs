@@ -186,9 +186,13 @@ impl Picture<'_> {
 
     /// Whether some host has asked the gateway, and none was answered. A host with an old slice may not know of it.
     pub fn is_silent(&self, site: SiteIndex, gateway: NodeId) -> bool {
-        let mut surveys =
-            self.world.sites[site].label.hosts.iter().filter_map(|host| self.inquiries.get(host)?.survey());
-        surveys.any(|survey| survey.reports.contains_key(&gateway)) && self.report(site, gateway).is_none()
+        self.surveys_at(site).any(|survey| survey.reports.contains_key(&gateway))
+            && self.report(site, gateway).is_none()
+    }
+
+    /// What those of a site's hosts that have replied have said.
+    pub fn surveys_at(&self, site: SiteIndex) -> impl Iterator<Item = &Survey> {
+        self.world.sites[site].label.hosts.iter().filter_map(|host| self.inquiries.get(host)?.survey())
     }
 
     fn report_at(&self, site: &Site, gateway: NodeId) -> Option<Told<'_>> {

@@ -72,7 +72,7 @@ pub fn readings_table(program: &Program, id: RelationId, picture: &Picture, devi
     };
     let mut columns = column_names(input, Some("age_ms"));
     columns.extend(input.is_state().then(|| "command".to_owned()));
-    Table { name: input.name.clone(), columns, rows: live.0.get(&id).into_iter().flatten().map(row).collect() }
+    Table { name: input.name.clone(), columns, rows: live.readings.get(&id).into_iter().flatten().map(row).collect() }
 }
 
 /// It is `lapsed` if no fresh answer reaches the gateway.

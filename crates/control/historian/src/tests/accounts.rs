@@ -181,3 +181,47 @@ fn a_limit_is_not_blamed_on_a_rule_that_won_only_after_it() {
     }
     assert!(summary([0.0, 2.0, 2.0], 1.0).ends_with("within it the limit was from 0.00 to 2.00."));
 }
+
+#[test]
+fn a_device_that_two_gateways_read_around_its_move_is_counted_once() {
+    let energy_of = |rounds: &[&[&str]], covered_ms: u32| {
+        let (folder, mut grid) = (TempDir::new().unwrap(), village_grid());
+        let store = store(&folder);
+        village().following(&store, &[1], Time(NOON - MINUTE));
+        let moved = Sheet::from_records("inverter.csv".to_owned(), [["id", "bus", "rated_kw"], ["f1i0", "f1b2", "6"]]);
+        grid.sheets.insert("inverter".to_owned(), Arc::new(moved.unwrap()));
+        let newest = deployed(PROGRAM, &grid).following(&store, &[1, 2], Time(NOON + MINUTE));
+        for buses in rounds {
+            let pages = buses.iter().map(|bus| minute_of(bus, |_, period| period.inputs[1].covered_ms = covered_ms));
+            save(&store, Time(NOON), pages.collect(), (&newest, None), &mut Cursors::new()).unwrap();
+        }
+        energy_wh(&store)
+    };
+    for covered_ms in [60_000, 45_000, 30_000] {
+        assert_eq!(energy_of(&[&["f1b1", "f1b2"]], covered_ms), (50, 33));
+        assert_eq!(energy_of(&[&["f1b2"], &["f1b1"]], covered_ms), (50, 33));
+    }
+}
+
+#[test]
+fn a_gateway_that_has_lost_all_its_work_is_fetched_for_as_long_as_it_may_have_minutes() {
+    let (folder, mut grid) = (TempDir::new().unwrap(), village_grid());
+    let store = store(&folder);
+    village().following(&store, &[1], Time(NOON - MINUTE));
+    let cell = |line: &str| [("id,", "gateway"), ("f1b1,", "new")].into_iter().find(|it| line.starts_with(it.0));
+    let buses = grid.sheets["bus"].text().lines().map(|it| format!("{it},{}\n", cell(it).map_or("", |it| it.1)));
+    let buses = Sheet::parse("bus.csv".to_owned(), buses.collect::<String>()).unwrap();
+    grid.sheets.insert("bus".to_owned(), Arc::new(buses));
+    deployed(PROGRAM, &grid).following(&store, &[1, 2], Time(NOON));
+    let after_a_restart = deployed(PROGRAM, &grid).following(&store, &[1, 2], Time(NOON + MINUTE));
+    let is_asked = |now| {
+        let was_asked = std::cell::Cell::new(false);
+        let ask = |query: &PeriodsQuery| {
+            was_asked.set(query.after.contains_key("bus/f1b1") && query.former.contains_key("bus/f1b1"));
+            Ok(Periods { pages: BTreeMap::new(), rest_ms: 0 })
+        };
+        fetch(&after_a_restart, &Cursors::new(), (now, 60), ask, |_| true).unwrap();
+        was_asked.get()
+    };
+    assert_eq!([NOON + 60 * MINUTE, NOON + 120 * MINUTE].map(is_asked), [true, false]);
+}

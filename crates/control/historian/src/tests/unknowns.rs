@@ -161,11 +161,24 @@ fn no_alarm_is_cleared_on_the_word_of_a_keeper_whose_disk_may_be_empty_or_old() 
 #[test]
 fn a_gateway_that_answers_and_is_never_collected_is_found() {
     let (mut uncollected, gateways) = (crate::collect::Uncollected::default(), ["bus/f1b1", "bus/f1b2", "bus/f1b3"]);
-    let query = PeriodsQuery { unix_ms: 0, period_s: 60, after: gateways.map(|it| (it.to_owned(), [0; 2])).into() };
+    let query = PeriodsQuery {
+        unix_ms: 0,
+        period_s: 60,
+        former: BTreeMap::new(),
+        after: gateways.map(|it| (it.to_owned(), [0; 2])).into(),
+    };
     let answer = Periods { pages: [(gateways[0].to_owned(), String::new())].into(), rest_ms: 0 };
     let found = [(); 5].map(|()| {
         uncollected.note(&query, &answer);
         uncollected.among(&village(), |gateway| gateway == gateways[1])
     });
     assert!(found[..4].iter().all(Vec::is_empty) && found[4] == [gateways[2]], "{found:?}");
+}
+
+#[test]
+fn a_voltage_that_is_out_of_the_programs_range_is_still_the_feeders_lowest() {
+    let readings = vec![table("voltage", "bus,pu", &["f1b1,1"]), table("voltage", "bus,pu", &["f1b1,1", "f1b2,0.7"])];
+    let devices =
+        Devices { not_current: None, revision: 1, readings, setpoints: Vec::new(), freshness: <_>::default() };
+    assert_eq!(feeders::figures(&village(), &devices)["f1"].lowest_pu, Some((0.7, "f1b2".to_owned())));
 }

@@ -14,6 +14,9 @@ pub struct PeriodsQuery {
     pub period_s: u16,
     /// By gateway, the boot and number of the last period that the caller has. `[0, 0]` asks for all.
     pub after: BTreeMap<String, [u32; 2]>,
+    /// For those of them that no longer have any work, the site that each was at.
+    #[serde(default)]
+    pub former: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

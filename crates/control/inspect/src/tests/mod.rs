@@ -321,3 +321,24 @@ fn what_was_prepared_from_one_copy_of_the_log_does_not_answer_for_another() {
     village.snapshot.copy += 1;
     assert!(village.inspector.relations(&village.snapshot).is_err());
 }
+
+#[test]
+fn optional_readings_are_in_doubt_while_their_gateway_lives_and_answers_no_question() {
+    let village = Village::start(&format!("{LIMIT} {OPTIONAL} {FEEDER_SUM}"));
+    let doubtful = || village.inspector.rows(&village.snapshot, "total", Some("f1")).unwrap().doubtful.len();
+    until(doubtful, |&rows| rows == 0);
+    village.network().unasked = Some("bus/f1b5");
+    until(doubtful, |&rows| rows == 1);
+    village.cut_off(&["bus/f1b5"]);
+    until(doubtful, |&rows| rows == 0);
+}
+
+#[test]
+fn a_voltage_that_is_out_of_the_programs_range_is_given_to_those_who_ask() {
+    let village = Village::start(&format!("{LIMIT} input voltage(bus; pu: 2..3) at bus optional. {FEEDER_SUM}"));
+    let voltages = || {
+        let tables = village.inspector.devices(&village.snapshot, Some("feeder:f1"), true).unwrap().readings;
+        Vec::from_iter(tables.iter().filter(|table| table.name == "voltage").map(|table| table.rows.len()))
+    };
+    until(voltages, |rows| *rows == [0, 20]);
+}

@@ -47,7 +47,7 @@ pub struct Network {
     pub broken_link: Option<[&'static str; 2]>,
     /// This gateway hears questions, and nothing else.
     pub starved: Option<&'static str>,
-    /// This controller hears everything but questions.
+    /// This controller or gateway hears everything but questions.
     pub unasked: Option<&'static str>,
     /// How many questions each gateway has been sent.
     pub questions: BTreeMap<String, usize>,
@@ -294,7 +294,10 @@ impl Network {
         let is_broken = self.broken_link.is_some_and(|link| ends.iter().all(|end| link.contains(end)));
         *self.questions.entry(ends[1].to_owned()).or_default() += usize::from(parcel.ends_with_a_question());
         let is_withheld = self.starved == Some(ends[1]) && !parcel.ends_with_a_question();
-        let is_withheld = is_withheld || self.unasked == Some(ends[1]) && matches!(parcel, Parcel::Inspection(_));
+        let is_for_a_gateway = matches!(self.nodes[to].machine, Machine::Gateway(..));
+        let is_a_question =
+            matches!(parcel, Parcel::Inspection(_)) || is_for_a_gateway && parcel.ends_with_a_question();
+        let is_withheld = is_withheld || self.unasked == Some(ends[1]) && is_a_question;
         if !is_broken && !is_withheld && !ends.iter().any(|&end| self.cut_off.contains(end)) {
             self.on_the_way.entry(self.now + DELAY).or_default().push((from, to, parcel));
         }

@@ -11,7 +11,7 @@ use poletop_protocol::edge::Post;
 use poletop_protocol::history::{Cursor, Pace};
 use poletop_protocol::message::{Message, encode};
 use poletop_protocol::report::{LONGEST_REST, Query, Report};
-use poletop_protocol::timing::REPEAT;
+use poletop_protocol::timing::{LEASE, REPEAT};
 
 use super::{SiteSurvey, Survey};
 use crate::Instant;
@@ -67,7 +67,7 @@ impl Gathering {
         let gap = GAP.min(LONGEST_SPREAD / gateways.len().max(1) as u32);
         let reports = gateways.iter().map(|&gateway| (gateway, None)).collect();
         let awaited = gateways.into_iter().zip(0..).map(|(gateway, place)| (gateway, (out.now + gap * place, 0)));
-        let survey = Survey { sites: sites.unwrap_or_default(), reports };
+        let survey = Survey { sites: sites.unwrap_or_default(), reports, living: Vec::new() };
         Gathering { asker, id, survey, number, wants_answers, history, began: out.now, awaited: awaited.collect() }
     }
 
@@ -140,7 +140,11 @@ impl Gatherings {
             let times = self.all.iter().flat_map(|it| it.awaited.values()).map(|&(due, _)| due);
             self.due = Some(times.min().unwrap_or(Instant::NEVER));
         }
-        let done = self.all.extract_if(.., |it| it.awaited.is_empty()).collect();
+        let mut done: Vec<_> = self.all.extract_if(.., |it| it.awaited.is_empty()).collect();
+        for Gathering { survey, .. } in &mut done {
+            let silent = survey.reports.iter().filter(|(_, report)| report.is_none()).map(|(&gateway, _)| gateway);
+            survey.living = silent.filter(|&it| out.links.heard(it).is_some_and(|at| out.now - at < LEASE)).collect();
+        }
         self.due.into_iter().filter(|_| !self.all.is_empty()).for_each(|due| out.wake_by(due));
         done
     }

@@ -55,6 +55,8 @@ pub struct Survey {
     pub sites: Vec<SiteSurvey>,
     /// For each gateway that was asked. A silent one has none.
     pub reports: BTreeMap<NodeId, Option<Report>>,
+    /// Those of the silent that have sent something else lately. Their readings are not known, and need not be missing.
+    pub living: Vec<NodeId>,
 }
 
 /// Of one site that the controller may host.
