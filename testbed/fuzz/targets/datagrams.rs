@@ -36,6 +36,7 @@ fn controller(at: usize) -> Controller {
         keepers: contacts(&["c0"]),
         trace: true,
         check_seal: Box::new(OnlyThePlan),
+        memory: poletop_plan::Memory::UNLIMITED,
         security: Box::new(Unsecured { me: IDS[at], is_gateway: false }),
     };
     let slices = if at == 4 { Vec::new() } else { SLICES.clone() };

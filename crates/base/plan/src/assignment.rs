@@ -13,6 +13,11 @@ use crate::{
 
 pub(crate) type Hash = [u8; 32];
 
+/// Of an assignment with no hosts and no devices, with its proof.
+const HEADING_BYTES: usize = 512;
+/// It is encoded into a buffer that grows by doubling, and then copied to be sent.
+const COPIES: usize = 3;
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Assignment {
     pub gateway: Arc<str>,
@@ -56,6 +61,25 @@ pub struct SealedAssignment {
 }
 
 impl Slice {
+    /// About the most memory that cutting it into assignments takes. Each repeats its hosts, and may repeat any input.
+    pub fn bytes_to_assign(&self) -> usize {
+        fn size<T: Serialize>(value: &T) -> usize {
+            size_of::<T>() + postcard::experimental::serialized_size(value).expect("a slice always encodes")
+        }
+        let contact = |host: &NodeId| self.contacts.iter().find(|contact| contact.id() == *host);
+        let heading = HEADING_BYTES + self.label.hosts.iter().filter_map(contact).map(size).sum::<usize>();
+        let of_part = |part: &Arc<crate::Part>| {
+            let (inputs, outputs): (Vec<_>, Vec<_>) =
+                (part.inputs.iter().map(size).collect(), part.outputs.iter().map(size).collect());
+            let of_leaf = |leaf: &crate::Leaf| {
+                let own = pick(&inputs, &leaf.inputs).chain(pick(&outputs, &leaf.outputs));
+                own.fold(heading, usize::saturating_add)
+            };
+            part.gateways.iter().map(of_leaf).fold(0, usize::saturating_add)
+        };
+        self.parts.iter().map(of_part).fold(0, usize::saturating_add).saturating_mul(COPIES)
+    }
+
     /// One for each gateway of the site, in order of name.
     pub fn assignments(&self) -> Vec<Assignment> {
         let contact = |host: &NodeId| self.contacts.iter().find(|contact| contact.id() == *host).cloned();
@@ -67,8 +91,8 @@ impl Slice {
                     plan: part.plan,
                     revision: part.revision,
                     position: leaf.position,
-                    inputs: pick(&part.inputs, &leaf.inputs),
-                    outputs: pick(&part.outputs, &leaf.outputs),
+                    inputs: pick(&part.inputs, &leaf.inputs).collect(),
+                    outputs: pick(&part.outputs, &leaf.outputs).collect(),
                 });
             }
         }
@@ -86,8 +110,8 @@ impl Slice {
     }
 }
 
-fn pick<T: Clone>(all: &[T], places: &[u32]) -> Vec<T> {
-    places.iter().filter_map(|&place| all.get(place as usize).cloned()).collect()
+fn pick<T: Clone>(all: &[T], places: &[u32]) -> impl Iterator<Item = T> {
+    places.iter().filter_map(|&place| all.get(place as usize).cloned())
 }
 
 /// A site's assignments, encoded, with the hash tree over them.

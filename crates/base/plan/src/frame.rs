@@ -41,6 +41,12 @@ impl Rows {
         self.tables.extend(Some(start..self.words.len()).filter(|run| run.len() >= FEWEST_PACKED));
     }
 
+    /// The most words that the cells of these fields can have, with the unread columns that did not travel.
+    pub fn most_words_of_cells(&self, fields: &[crate::Field]) -> usize {
+        let unread = fields.iter().map(|field| field.unread.count_ones() as usize).max().unwrap_or(0);
+        self.words.len().saturating_mul(1 + unread).saturating_add(fields.len().saturating_mul(unread))
+    }
+
     fn read(shape: &[u8], loose: &[u8], mut tables: &[u8]) -> Option<Rows> {
         let (mut rows, loose) = (Rows { shape: lengthen(shape)?, ..Rows::default() }, lengthen::<Bytes>(loose)?);
         let mut loose = &loose[..];

@@ -16,6 +16,11 @@ pub type Lane = u8;
 /// No tree has a part this far below its root.
 pub const DEEPEST: Lane = 32;
 
+/// What a running part takes for each of these, with room for the second copy that timers need.
+const EDGE_BYTES: usize = 4_096;
+const CELL_BYTES: usize = 256;
+const WORD_BYTES: usize = 64;
+
 /// A node of a scope's tree.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Part {
@@ -34,6 +39,23 @@ pub struct Part {
     pub inputs: Vec<Input>,
     pub outputs: Vec<Output>,
     pub circuit: Circuit,
+}
+
+impl Part {
+    /// About the most memory that waking it takes, before it has computed anything.
+    pub fn bytes_to_run(&self) -> usize {
+        let Circuit { constants, children, up, from_parent, down, .. } = &self.circuit;
+        let edges = self.children.len() + self.gateways.len() + 1;
+        let sent = children.iter().map(|child| child.up.len()).sum::<usize>() + from_parent.len();
+        let cells = self.inputs.len() + constants.len() + sent + up.len() + down.len();
+        let reads = up.iter().chain(down).map(|step| step.reads().count());
+        let silent = children.iter().map(|child| child.silent.most_words_of_cells(&child.up));
+        let words = constants.iter().map(|cell| cell.words.len()).chain(reads).chain(silent);
+        let words = words.fold(0, usize::saturating_add);
+        [(edges, EDGE_BYTES), (cells, CELL_BYTES), (words, WORD_BYTES)]
+            .into_iter()
+            .fold(0, |total, (count, each)| count.saturating_mul(each).saturating_add(total))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

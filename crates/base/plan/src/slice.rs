@@ -6,10 +6,12 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 
 use crate::assignment::Hash;
-use crate::{Assignments, Contact, NodeId, Part, Revision, SignedRevocation, SiteId};
+use crate::{Assignments, Contact, Memory, NodeId, Part, Revision, SignedRevocation, SiteId, Unread};
 
 const COMPRESSION_LEVEL: u8 = 3;
 const LARGEST_SLICE: usize = 256 << 20;
+/// Of one site. The compiler gives four at most.
+const MOST_HOSTS: usize = 16;
 
 /// Enough to pass a slice on without opening it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,29 +99,22 @@ impl SealedSlice {
         blake3::Hasher::new().update(&heading).update(&self.body).finalize().into()
     }
 
-    /// Decodes the slice. The caller has checked the seal. No part may be newer than its slice.
+    /// Decodes a slice that this process has sealed, or has no reason to doubt.
     pub fn open(&self) -> Option<Slice> {
-        let plain = miniz_oxide::inflate::decompress_to_vec_with_limit(&self.body, LARGEST_SLICE).ok()?;
-        let slice: Slice = postcard::from_bytes(&plain).ok()?;
-        let is_as_labelled =
-            slice.label == self.label && slice.parts.iter().all(|part| part.revision <= self.label.revision);
-        is_as_labelled.then_some(slice)
+        self.open_within(Memory::UNLIMITED).ok()
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    /// A board has 64 MB unless the grid says otherwise, and a controller is not told what it has.
-    #[test]
-    #[should_panic(expected = "it took more memory than a board has")]
-    fn known_issue_b05_no_slice_is_opened_that_a_board_has_no_memory_for() {
-        let site = NodeId(0).home_site();
-        let label = Label { site, revision: Revision(1), hosts: Vec::new(), depots: Vec::new() };
-        let ((parts, neighbours, keepers, revocations, contacts), keeps) = (Default::default(), vec![site; 8_100_000]);
-        let sealed = Slice { label, parts, neighbours, keeps, keepers, revocations, contacts }.seal(|_| Vec::new());
-        let bytes = sealed.open().map_or(0, |slice| size_of_val(&slice.keeps[..]));
-        assert!(bytes < 64_000_000, "it took more memory than a board has");
+    /// Decodes the slice, if there is memory for that, for its assignments and to run any of its parts. The caller has
+    /// checked the seal. No part may be newer than its slice.
+    pub fn open_within(&self, memory: Memory) -> Result<Slice, Unread> {
+        let slice: Slice = memory.decode(&memory.inflate(&self.body, LARGEST_SLICE)?)?;
+        let is_sensible = slice.label == self.label
+            && slice.parts.iter().all(|part| part.revision <= self.label.revision)
+            && slice.neighbours.values().chain([&slice.label.hosts]).all(|hosts| hosts.len() <= MOST_HOSTS);
+        if !is_sensible {
+            return Err(Unread::Damaged);
+        }
+        let needs = slice.parts.iter().map(|part| part.bytes_to_run()).fold(slice.bytes_to_assign(), usize::max);
+        if needs <= memory.spare() { Ok(slice) } else { Err(Unread::NoRoom) }
     }
 }

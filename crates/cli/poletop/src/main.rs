@@ -14,6 +14,9 @@ mod saving;
 mod scenario_file;
 mod terminal;
 
+#[global_allocator]
+static ALLOCATOR: poletop_edge::memory::Counting = poletop_edge::memory::Counting;
+
 /// One control program for a whole grid, run on the controllers beside the equipment.
 #[derive(Parser)]
 #[command(name = "poletop", version, help_template = help_template())]

@@ -43,7 +43,7 @@ pub use job::{Compiled, Job, Transfer, Work, check_central_run};
 pub use ledger::{DroppedOutput, FactRow, HISTORY_RECORDS, Record, Snapshot};
 pub use poletop_compiler::Planner;
 use poletop_controller::Instant;
-use poletop_plan::{Contact, NodeId, Revision};
+use poletop_plan::{Contact, Memory, NodeId, Revision};
 use raft::RawNode;
 pub use status::{Compiling, Deployed, Held, Role, SeatStatus, Status};
 pub use text::{printable, shortened};
@@ -84,6 +84,7 @@ pub struct Keeper {
     disk: Disk,
     desk: Desk,
     parcels: Parcels,
+    memory: Memory,
     inbox: VecDeque<(NodeId, Vec<u8>)>,
     actions: VecDeque<Action>,
     peers: BTreeMap<NodeId, Peer>,
@@ -150,6 +151,7 @@ impl Keeper {
             disk: Disk::default(),
             desk: Desk::new(config.seal, config.signer),
             parcels: Parcels::default(),
+            memory: Memory::UNLIMITED,
             inbox: VecDeque::new(),
             actions: VecDeque::new(),
             peers: BTreeMap::new(),
@@ -168,6 +170,12 @@ impl Keeper {
             keeper.alarm(format!("{} of the {} records on its disk could not be read", found.unreadable, disk.len()));
         }
         keeper
+    }
+
+    /// From now on a message that there is no memory for is dropped. The keepers may use the reserve, since it is they
+    /// who save a revocation.
+    pub fn limit_memory(&mut self, memory: Memory) {
+        self.memory = memory.with_its_reserve();
     }
 
     /// The transport has authenticated `from` as a substation controller that is not revoked.
@@ -240,7 +248,7 @@ impl Keeper {
     }
 
     fn receive(&mut self, neighbour: NodeId, bytes: &[u8]) {
-        let envelope = Envelope::decode(bytes).filter(|_| !self.is_revoked(neighbour));
+        let envelope = Envelope::decode(bytes, self.memory).filter(|_| !self.is_revoked(neighbour));
         let sorted = envelope.and_then(|envelope| self.sort(neighbour, envelope));
         let Some((from, Envelope { seen, body, .. })) = sorted.filter(|(from, _)| !self.is_revoked(*from)) else {
             return;
@@ -256,7 +264,7 @@ impl Keeper {
             Body::WhatIsSaved(number) => self.read_for_follower(from, number),
             Body::Saved { number, revision } => self.finish_following_read(from, number, revision),
             Body::Piece(piece) => {
-                let (receipt, message) = self.parcels.handle_piece(self.now, from, piece);
+                let (receipt, message) = self.parcels.handle_piece(self.now, from, piece, self.memory);
                 self.send(from, Body::Receipt(receipt));
                 if let Some(message) = message {
                     self.receive_raft(from, message);

@@ -86,8 +86,15 @@ impl Cluster {
         let credentials = self.authority.issue(&Identity::controller(NAMES[at], Role::Substation, "s")).unwrap();
         let keepers = NAMES[..3].iter().map(|&name| Contact { name: name.into(), address: "".into() }).collect();
         let (compiler, limits) = (env!("CARGO_BIN_EXE_keeper-test-compiler").into(), Limits::new(None, None));
-        let config =
-            ServiceConfig { credentials, keepers, api: self.addresses[at], folder: self.data(at), compiler, limits };
+        let config = ServiceConfig {
+            credentials,
+            keepers,
+            api: self.addresses[at],
+            folder: self.data(at),
+            compiler,
+            limits,
+            memory: poletop_plan::Memory::UNLIMITED,
+        };
         let (id, outputs) = (NodeId::of(NAMES[at]), self.outputs.clone());
         let service = Service::start(config, move |output| drop(outputs.send((id, output)))).unwrap();
         self.services.lock().unwrap().insert(id, service);

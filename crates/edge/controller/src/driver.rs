@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use poletop_plan::permit::PermitRequests;
-use poletop_plan::{Contact, NodeId, SealedSlice, Signatures, SiteId};
+use poletop_plan::{Contact, Memory, NodeId, SealedSlice, Signatures, SiteId};
 use poletop_protocol::link::{self, Datagram, Security};
 
 use crate::Trace;
@@ -21,6 +21,8 @@ pub struct Config {
     pub trace: bool,
     pub check_seal: SealCheck,
     pub security: Box<dyn Security>,
+    /// It takes no slice, and computes nothing, that there is no room for.
+    pub memory: Memory,
 }
 
 /// Tells who sealed a slice, and whether an administrator signed each revocation in it.

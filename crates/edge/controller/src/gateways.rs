@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use poletop_plan::{Assignments, NodeId, Revision, SealedAssignment, SealedSlice, SignedRevocation, SiteId, Slice};
+use poletop_plan::{
+    Assignments, Memory, NodeId, Revision, SealedAssignment, SealedSlice, SignedRevocation, SiteId, Slice,
+};
 use poletop_protocol::budget::Budget;
 use poletop_protocol::edge::Post;
 use poletop_protocol::message::{CheckIn, Message, Receipt};
@@ -39,10 +41,10 @@ struct Excerpt {
 
 impl Excerpts {
     /// There are none if the slice cannot be opened.
-    fn of(sealed: &SealedSlice, now: Instant) -> Excerpts {
+    fn of(sealed: &SealedSlice, now: Instant, memory: Memory) -> Excerpts {
         let unsent = |(gateway, assignment)| (gateway, Excerpt { assignment, tries: 0, budget: Budget::FULL });
         let cut_up = |slice: Slice| (Assignments::of(&slice).excerpts(sealed).map(unsent).collect(), slice.revocations);
-        let (by_gateway, revocations) = sealed.open().map(cut_up).unwrap_or_default();
+        let (by_gateway, revocations) = sealed.open_within(memory).map(cut_up).unwrap_or_default();
         Excerpts { by_gateway, revocations, revision: sealed.label.revision, used: now }
     }
 
@@ -73,7 +75,7 @@ impl Gateways {
     /// Tells a site's gateways of its new slice. So it does those that the slice before had, which may have moved.
     pub fn announce(&mut self, slice: &Slice, sealed: &SealedSlice, before: Option<&SealedSlice>, out: &mut Outside) {
         let rank = slice.label.hosts.iter().position(|&host| host == out.me).unwrap_or_default();
-        if rank == 0 {
+        if rank == 0 && slice.bytes_to_assign() <= out.memory.spare() {
             for (gateway, excerpt) in Assignments::of(slice).excerpts(sealed) {
                 out.links.send(gateway, Message::Assignment(Box::new(excerpt), Vec::new()));
             }
@@ -97,7 +99,7 @@ impl Gateways {
             stock.kept().filter(|sealed| sealed.gateways.contains(&gateway)).max_by_key(|it| it.label.revision);
         if let Some(sealed) = current.filter(|sealed| sealed.label.revision > check_in.revision) {
             let cached = self.cache.entry((sealed.label.site, sealed.label.revision));
-            let excerpts = cached.or_insert_with(|| Excerpts::of(sealed, out.now));
+            let excerpts = cached.or_insert_with(|| Excerpts::of(sealed, out.now, out.memory));
             if let Some(assignment) = excerpts.answer(gateway, check_in, out.now) {
                 // The last one was probably lost. Packets are lost in runs, so it is their number that gets one through.
                 out.links.send_copies(gateway, assignment, has_asked_before && !out.links.is_strained());

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use poletop_plan::{Band, NodeId, Word};
+use poletop_plan::{Band, Memory, NodeId, Word};
 use poletop_protocol::link::Links;
 use poletop_protocol::message::{Message, SliceTalk};
 
@@ -17,6 +17,7 @@ pub struct Outside {
     /// When the controller must next be advanced.
     pub wake: Instant,
     pub links: Links,
+    pub memory: Memory,
     pub actions: VecDeque<Action>,
     pub counters: Counters,
     /// There are signs that a newer slice exists.
@@ -28,9 +29,22 @@ pub struct Outside {
 }
 
 impl Outside {
-    pub fn new(now: Instant, me: NodeId, links: Links, is_tracing: bool) -> Outside {
+    pub fn new(now: Instant, me: NodeId, links: Links, memory: Memory, is_tracing: bool) -> Outside {
         let (round, actions, counters, behind, capture) = Default::default();
-        Outside { me, now, round, wake: now, links, actions, counters, behind, capture, distortion: None, is_tracing }
+        Outside {
+            me,
+            now,
+            round,
+            wake: now,
+            links,
+            memory,
+            actions,
+            counters,
+            behind,
+            capture,
+            distortion: None,
+            is_tracing,
+        }
     }
 
     /// Has the controller advanced again by this time.

@@ -201,7 +201,12 @@ impl Parts {
     }
 
     /// Gives a note to the part that it is for, and first wakes that part if the note wants it.
+    ///
+    /// With no memory to spare nothing is heard, so the parts fall asleep and free what they hold.
     pub fn hear(&mut self, sender: Sender, note: Note, out: &mut Outside) {
+        if out.memory.spare() == 0 {
+            return;
+        }
         let (channel, was_up) = (note.channel, note.flags.contains(Flags::UP));
         let Some((key, port)) = self.find(channel, was_up) else {
             // It may be for a plan that has not come yet. The caller's scope must not take this site for dead.
@@ -230,7 +235,10 @@ impl Parts {
         let is_turned_away = slot.turns_away(port, out.now);
         if !port.hosts(part, slice).contains(&caller.id) {
             out.counters.forged += 1;
-        } else if !is_turned_away && (is_first_host || !out.links.is_overloaded() && !out.links.is_late(caller)) {
+        } else if !is_turned_away
+            && (is_first_host || !out.links.is_overloaded() && !out.links.is_late(caller))
+            && part.bytes_to_run() <= out.memory.spare()
+        {
             if !is_first_host {
                 out.counters.failovers += 1;
                 out.notice(format!(

@@ -21,6 +21,8 @@ pub struct Config {
     pub listen: SocketAddr,
     /// TCP, for the operator's API. Without it this controller cannot be a keeper.
     pub api: Option<SocketAddr>,
+    /// How much memory this process may have. By default, all that the board or its control group has.
+    pub memory_mb: Option<u32>,
     /// How long a keeper lets a new program take to compile.
     pub compile_deadline_s: Option<u32>,
     /// How much memory a keeper lets each of its compiler processes have.

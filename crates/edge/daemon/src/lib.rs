@@ -12,6 +12,7 @@ mod disk;
 pub mod gateway;
 mod host;
 pub mod keeper;
+pub mod memory;
 mod metrics;
 mod node;
 pub mod noise;

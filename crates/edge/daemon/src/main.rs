@@ -5,6 +5,9 @@ use std::process::ExitCode;
 use clap::Parser;
 use poletop_edge::command::{Gateway, Node};
 
+#[global_allocator]
+static ALLOCATOR: poletop_edge::memory::Counting = poletop_edge::memory::Counting;
+
 /// The part of poletop that runs beside the equipment
 #[derive(Parser)]
 #[command(name = "poletop-edge", version)]

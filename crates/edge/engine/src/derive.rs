@@ -78,6 +78,9 @@ pub fn derive(
     if is_marked {
         return Err(Marked);
     }
+    // Each cell that is searched may need an index of its rows.
+    let rows = derivation.reads().map(|cell| further_rows(cells.get(cell)) as usize);
+    scratch.fuel.borrow_words(rows.fold(0, usize::saturating_add) / 4)?;
     let searched = derivation.cells.len() + derivation.negated.len();
     if scratch.indexes.len() < searched {
         scratch.indexes.resize_with(searched, Index::default);

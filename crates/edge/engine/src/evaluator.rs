@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use poletop_number::Number;
-use poletop_plan::{Cell, CellId, Circuit, Command, Lane, Part, Rows};
+use poletop_plan::{Cell, CellId, Circuit, Command, Field, Lane, Memory, Part, Rows};
 
 use crate::bands::{self, Allowances, Bands};
 use crate::command::{command, reading_cell};
@@ -36,6 +36,11 @@ pub struct Evaluator {
 
 impl Evaluator {
     pub fn new(part: Arc<Part>) -> Evaluator {
+        Evaluator::within(part, Memory::UNLIMITED)
+    }
+
+    /// Whatever there is no memory to take in, to compute or to send is marked.
+    pub fn within(part: Arc<Part>, memory: Memory) -> Evaluator {
         let circuit = &part.circuit;
         let mut cells: Vec<Cell> =
             (0..circuit.optional.len()).map(|input| reading_cell(circuit, input, None)).collect();
@@ -53,7 +58,7 @@ impl Evaluator {
             readers: Readers::new(circuit, cells.len()),
             is_stale: vec![true; circuit.up.len() + circuit.down.len()],
             first_stale: 0,
-            scratch: Scratch::new(Fuel::new(circuit)),
+            scratch: Scratch::new(Fuel::new(circuit, memory)),
             work: 0,
             part,
             cells,
@@ -71,7 +76,7 @@ impl Evaluator {
     pub fn set_child(&mut self, child: usize, lane: Lane, rows: Option<&Rows>) -> Result<(), Malformed> {
         let (part, mut incoming) = (self.part.clone(), std::mem::take(&mut self.incoming));
         let child = &part.circuit.children[child];
-        frame::decode(&child.up, rows.unwrap_or(&child.silent), &mut incoming)?;
+        self.decode(&child.up, rows.unwrap_or(&child.silent), &mut incoming)?;
         for (field, cell) in child.up.iter().zip(incoming.drain(..)).filter(|(field, _)| field.lane == lane) {
             self.set(field.cell, cell);
         }
@@ -83,7 +88,7 @@ impl Evaluator {
     pub fn set_parent(&mut self, rows: Option<&Rows>) -> Result<(), Malformed> {
         let (part, mut incoming) = (self.part.clone(), std::mem::take(&mut self.incoming));
         match rows {
-            Some(rows) => frame::decode(&part.circuit.from_parent, rows, &mut incoming)?,
+            Some(rows) => self.decode(&part.circuit.from_parent, rows, &mut incoming)?,
             None => incoming = vec![Cell::mark(); part.circuit.from_parent.len()],
         }
         part.circuit.from_parent.iter().zip(incoming.drain(..)).for_each(|(field, cell)| self.set(field.cell, cell));
@@ -93,24 +98,24 @@ impl Evaluator {
 
     pub fn rows_up(&mut self) -> Rows {
         self.run_steps(self.part.circuit.up.len());
-        frame::encode(&self.part.circuit.to_parent, &self.cells, |_| true)
+        self.encode(&self.part.circuit.to_parent, |_| true)
     }
 
     pub fn rows_down(&mut self, child: usize) -> Rows {
         self.run_steps(self.is_stale.len());
-        frame::encode(&self.part.circuit.children[child].down, &self.cells, |_| true)
+        self.encode(&self.part.circuit.children[child].down, |_| true)
     }
 
     /// Only the cells of this lane that a timer could depend on.
     pub fn timed_rows_up(&mut self, lane: Lane) -> Rows {
         self.run_steps(self.part.circuit.up.len());
-        frame::encode(&self.part.circuit.to_parent, &self.cells, |field| field.is_timed && field.lane == lane)
+        self.encode(&self.part.circuit.to_parent, |field| field.is_timed && field.lane == lane)
     }
 
     /// Only the cells that a timer could depend on.
     pub fn timed_rows_down(&mut self, child: usize) -> Rows {
         self.run_steps(self.is_stale.len());
-        frame::encode(&self.part.circuit.children[child].down, &self.cells, |field| field.is_timed)
+        self.encode(&self.part.circuit.children[child].down, |field| field.is_timed)
     }
 
     /// What to tell the gateway of one of the part's outputs.
@@ -136,6 +141,30 @@ impl Evaluator {
     /// About how many cells and rows have been read since this was last asked. It measures work where there is no clock.
     pub fn take_work(&mut self) -> u64 {
         std::mem::take(&mut self.work) + std::mem::take(&mut self.scratch.rows_read)
+    }
+
+    /// Whether there is the memory for [`Evaluator::bands`], which control can do without.
+    pub fn has_room_for_bands(&mut self) -> bool {
+        let words = self.cells().iter().map(|cell| cell.words.len()).sum::<usize>();
+        self.scratch.fuel.has_room_for(words)
+    }
+
+    fn decode(&self, fields: &[Field], rows: &Rows, cells: &mut Vec<Cell>) -> Result<(), Malformed> {
+        if self.scratch.fuel.has_room_for(rows.most_words_of_cells(fields)) {
+            return frame::decode(fields, rows, cells);
+        }
+        *cells = vec![Cell::mark(); fields.len()];
+        Ok(())
+    }
+
+    fn encode(&self, fields: &[Field], is_sent: impl Fn(&Field) -> bool) -> Rows {
+        let words =
+            fields.iter().map(|field| self.cells[field.cell as usize].words.len()).fold(0, usize::saturating_add);
+        if self.scratch.fuel.has_room_for(words) {
+            frame::encode(fields, &self.cells, is_sent)
+        } else {
+            frame::all_marked(fields)
+        }
     }
 
     fn set(&mut self, id: CellId, cell: Cell) {

@@ -22,6 +22,12 @@ pub fn encode(fields: &[Field], cells: &[Cell], is_sent: impl Fn(&Field) -> bool
     rows
 }
 
+pub fn all_marked(fields: &[Field]) -> Rows {
+    let mut rows = Rows::of_shape(fields.len().div_ceil(4));
+    (0..fields.len()).for_each(|index| rows.shape[index / 4] |= MARKED << (index % 4 * 2));
+    rows
+}
+
 /// For each word that a cell adds to a frame, its place among the cell's words. `None` is the count of many rows.
 pub fn sent_words(field: &Field, cell: &Cell) -> impl Iterator<Item = Option<usize>> + use<> {
     let (field, status) = (*field, status(cell));

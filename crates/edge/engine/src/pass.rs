@@ -95,6 +95,7 @@ impl Pass<'_> {
 
     fn evaluate(&mut self, step: &Step) -> Result<Cell, Marked> {
         let cells = Cells { earlier: self.earlier, own: self.own };
+        self.scratch.fuel.begin_step();
         let mut merger = Merger::new(&self.circuit.merges[step.merge as usize]);
         for share in step.shares.iter().map(|&share| cells.get(share)) {
             if share.marked {

@@ -58,7 +58,16 @@ impl Field {
         let stored = Stored { slices: vec![plan.slices[0].seal(|_| Vec::new())] };
         let (contacts, keepers, trace) = Default::default();
         let (check_seal, security) = (Box::new(AnySeal), Box::new(Unsecured { me: id, is_gateway: false }));
-        let config = poletop_controller::Config { id, boot: 1, contacts, keepers, trace, check_seal, security };
+        let config = poletop_controller::Config {
+            id,
+            boot: 1,
+            contacts,
+            keepers,
+            trace,
+            check_seal,
+            security,
+            memory: poletop_plan::Memory::UNLIMITED,
+        };
 
         let mut plant = Plant::new(&scenario).unwrap();
         plant.start_gateways(Box::new(|info, boot| poletop_gateway::Config {

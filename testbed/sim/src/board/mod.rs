@@ -137,6 +137,7 @@ impl Board {
             security: Box::new(Unsecured { me: id, is_gateway: false }),
             trace: *trace,
             check_seal: Box::new(Checksums),
+            memory: poletop_plan::Memory::UNLIMITED,
         };
         let slices = self.disk.synced.slices.values().cloned().collect();
         let mut controller = Controller::new(now, config, Stored { slices });

@@ -191,6 +191,7 @@ impl Node {
             keepers: Vec::new(),
             trace: false,
             check_seal: Box::new(TrustEverySeal),
+            memory: poletop_plan::Memory::UNLIMITED,
             security: Box::new(Unsecured { me: id, is_gateway: false }),
         };
         let kept = all.iter().filter(|slice| own.keeps.contains(&slice.label.site));

@@ -6,7 +6,7 @@ mod raft_message;
 use std::time::Duration;
 
 pub use parcels::{Parcels, Piece, Receipt};
-use poletop_plan::{NodeId, Revision};
+use poletop_plan::{Memory, NodeId, Revision};
 pub use raft_message::{Entry, RaftMessage};
 use serde::{Deserialize, Serialize};
 
@@ -127,7 +127,7 @@ impl Envelope {
         postcard::to_extend(self, vec![VERSION]).expect("a message always encodes")
     }
 
-    pub fn decode(bytes: &[u8]) -> Option<Envelope> {
-        postcard::from_bytes(bytes.strip_prefix(&[VERSION])?).ok()
+    pub fn decode(bytes: &[u8], memory: Memory) -> Option<Envelope> {
+        memory.decode(bytes.strip_prefix(&[VERSION])?).ok()
     }
 }

@@ -9,9 +9,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use miniz_oxide::deflate::compress_to_vec;
-use miniz_oxide::inflate::decompress_to_vec;
 use poletop_controller::Instant;
-use poletop_plan::NodeId;
+use poletop_plan::{Memory, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::RaftMessage;
@@ -112,8 +111,14 @@ impl Parcels {
         }
     }
 
-    /// Returns the receipt to send, and the message if this was its last piece.
-    pub fn handle_piece(&mut self, now: Instant, from: NodeId, piece: Piece) -> (Receipt, Option<RaftMessage>) {
+    /// Returns the receipt to send, and the message if this was its last piece. What there is no memory for is lost.
+    pub fn handle_piece(
+        &mut self,
+        now: Instant,
+        from: NodeId,
+        piece: Piece,
+        memory: Memory,
+    ) -> (Receipt, Option<RaftMessage>) {
         let Piece { parcel, offset, total, mut bytes } = piece;
         // A parcel of one piece leaves a longer one alone, since it may be a late copy.
         if bytes.len() != total {
@@ -124,6 +129,10 @@ impl Parcels {
             let Some(incoming) = self.incoming.get_mut(&from).filter(|incoming| incoming.parcel == parcel) else {
                 return (Receipt { parcel, received: 0 }, None);
             };
+            if incoming.bytes.len() > memory.spare() / 2 {
+                self.incoming.remove(&from);
+                return (Receipt { parcel, received: 0 }, None);
+            }
             let is_next = offset == incoming.bytes.len();
             incoming.heard_at = now;
             if is_next {
@@ -134,7 +143,7 @@ impl Parcels {
             }
             bytes = self.incoming.remove(&from).map(|incoming| incoming.bytes).unwrap_or_default();
         }
-        let message = decompress_to_vec(&bytes).ok().and_then(|plain| postcard::from_bytes(&plain).ok());
+        let message = memory.inflate(&bytes, usize::MAX).and_then(|plain| memory.decode(&plain)).ok();
         (Receipt { parcel, received: total }, message)
     }
 
@@ -144,5 +153,35 @@ impl Parcels {
         self.outgoing.retain(|_, out| {
             (out.received < out.bytes.len() || now < out.due) && is_needed(out.receiver, out.last_index)
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use raft::eraftpb::{Message, MessageType};
+
+    use super::*;
+
+    /// Whether a snapshot with this ledger comes through to a keeper that has 1 MB to spare.
+    fn arrives(ledger: Vec<u8>) -> bool {
+        let snapshot = Message { msg_type: MessageType::MsgSnapshot, ..Message::default() };
+        let message = RaftMessage::new(&snapshot, Duration::ZERO, ledger).unwrap();
+        let (mut sender, mut receiver, now, peer) = (Parcels::default(), Parcels::default(), Instant(0), NodeId(1));
+        let memory = Memory::new(1_000_000, || 0).with_its_reserve();
+        sender.send(now, peer, 1, &message, 1);
+        (0..100).any(|_| {
+            let Some((_, piece)) = sender.poll_piece(now) else { return false };
+            let (receipt, message) = receiver.handle_piece(now, peer, piece, memory);
+            assert!(receiver.incoming.values().all(|incoming| incoming.bytes.len() < 1_000_000));
+            sender.handle_receipt(now, peer, receipt);
+            message.is_some()
+        })
+    }
+
+    #[test]
+    fn a_parcel_that_is_too_long_or_inflates_to_too_much_is_lost() {
+        let mut random = fastrand::Rng::with_seed(1);
+        let mut noise = |bytes| Vec::from_iter((0..bytes).map(|_| random.u8(..)));
+        assert_eq!([noise(200_000), noise(3_000_000), vec![0; 3_000_000]].map(arrives), [true, false, false]);
     }
 }

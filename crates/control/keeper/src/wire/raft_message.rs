@@ -5,10 +5,11 @@
 
 use std::time::Duration;
 
+use poletop_plan::{Memory, Unread};
 use raft::eraftpb::{self, EntryType, Message, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::ledger::{Incarnation, Ledger};
+use crate::ledger::{Custody, Incarnation, Ledger, Step};
 use crate::log::snapshot_of;
 
 /// The kinds that travel. Proposals and reads are made only at the leader.
@@ -70,6 +71,13 @@ impl RaftMessage {
             entries: message.entries.iter().map(Entry::from).collect(),
             ledger,
         })
+    }
+
+    /// Whether there is the memory to decode its snapshot and each of its steps. Once they are logged it is too late to ask.
+    pub fn fits(&self, memory: Memory) -> bool {
+        let steps = self.entries.iter().map(|entry| memory.decode::<Step>(&entry.step).err());
+        let snapshot = memory.decode::<(Ledger, Custody)>(&self.ledger).err();
+        steps.chain([snapshot]).all(|failure| failure != Some(Unread::NoRoom))
     }
 
     /// The message for a receiver whose log ends at `last_index`, if it could have come from Raft.

@@ -37,7 +37,7 @@ use poletop_controller::inspect::Letter;
 use poletop_edge::keeper::Keeper;
 pub use poletop_edge::keeper::Output;
 use poletop_plan::permit::PermitRequests;
-use poletop_plan::{Contact, NodeId, Revision};
+use poletop_plan::{Contact, Memory, NodeId, Revision};
 use poletop_trust::Credentials;
 pub use routes::openapi;
 
@@ -58,6 +58,8 @@ pub struct ServiceConfig {
     /// A program that calls [`serve_as_compiler`] when it is given the argument `compiler`.
     pub compiler: PathBuf,
     pub limits: Limits,
+    /// Of the process that the keeper shares with its controller.
+    pub memory: Memory,
 }
 
 /// No method waits. Dropping it stops the service.
@@ -90,7 +92,8 @@ pub fn start_keeper(
     let compiler = if cfg!(target_os = "linux") { "/proc/self/exe".into() } else { std::env::current_exe()? };
     let limits = Limits::new(config.compile_deadline_s, config.compile_memory_mb);
     let (credentials, folder) = (credentials.clone(), config.data.clone());
-    let config = ServiceConfig { credentials, keepers, api, folder, compiler, limits };
+    let memory = poletop_edge::memory::measure(config.memory_mb);
+    let config = ServiceConfig { credentials, keepers, api, folder, compiler, limits, memory };
     Ok(Box::new(Service::start(config, output)?))
 }
 

@@ -112,7 +112,8 @@ pub fn run(
         seal: Arc::new(move |body| sealer.sign(Purpose::Seal, body)),
         signer: Box::new(move |text, signature| trust.gateway_that_let_go(text, signature)),
     };
-    let keeper = Keeper::new(Instant(0), wall(), keeper_config, disk);
+    let mut keeper = Keeper::new(Instant(0), wall(), keeper_config, disk);
+    keeper.limit_memory(config.memory);
     let errands = inputs.clone();
     let launcher = Launcher {
         program: config.compiler.clone(),

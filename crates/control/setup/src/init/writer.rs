@@ -58,6 +58,7 @@ impl Writer<'_> {
             data: layout::DATA.into(),
             listen: addresses.peers.listen,
             api: self.api(member).map(|api| api.listen),
+            memory_mb: None,
             compile_deadline_s: None,
             compile_memory_mb: None,
             metrics: None,

@@ -68,7 +68,7 @@ impl Controller {
             return;
         }
         self.set_time(now);
-        match postcard::from_bytes(bytes) {
+        match self.out.memory.decode(bytes) {
             Ok(message) => self.hear_inspection(from, message),
             Err(_) => self.out.counters.malformed += 1,
         }

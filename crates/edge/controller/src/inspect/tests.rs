@@ -17,7 +17,16 @@ fn controller() -> Controller {
     let slice = Slice { label, parts, neighbours, keeps, keepers, revocations, contacts };
     let (contacts, keepers, trace) = Default::default();
     let (check_seal, security) = (Box::new(ByName), Box::new(Unsecured { me: ME, is_gateway: false }));
-    let config = Config { id: ME, boot: 7, contacts, keepers, trace, check_seal, security };
+    let config = Config {
+        id: ME,
+        boot: 7,
+        contacts,
+        keepers,
+        trace,
+        check_seal,
+        security,
+        memory: poletop_plan::Memory::UNLIMITED,
+    };
     Controller::new(Instant(0), config, Stored { slices: vec![slice.seal(|_| "keeper".into())] })
 }
 

@@ -17,6 +17,9 @@ impl Running {
     pub(super) fn share_bands(&mut self, view: &View, out: &mut Outside) {
         (self.stale.bands, self.bands_due) = (false, out.now + TICK);
         self.circuit.load(&self.below, |_| view, &mut out.counters);
+        if !self.circuit.evaluator.has_room_for_bands() {
+            return;
+        }
         let children = &self.below[..self.part.children.len()];
         let allowed = Allowances {
             parent: self.parent.as_ref().map_or(&[], Edge::allowed),

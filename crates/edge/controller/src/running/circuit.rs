@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use poletop_engine::{Evaluator, self_contained_states};
-use poletop_plan::{Lane, Leaf, Part, Rows};
+use poletop_plan::{Lane, Leaf, Memory, Part, Rows};
 use poletop_protocol::{Frame, leaf};
 
 use super::Below;
@@ -23,11 +23,11 @@ pub struct Circuit {
 }
 
 impl Circuit {
-    pub fn new(part: Arc<Part>) -> Circuit {
+    pub fn new(part: Arc<Part>, memory: Memory) -> Circuit {
         let loaded = vec![None; (part.children.len() + part.gateways.len()) * (usize::from(part.depth) + 1)];
         Circuit {
-            evaluator: Evaluator::new(part.clone()),
-            replay: Replay::new(&part),
+            evaluator: Evaluator::within(part.clone(), memory),
+            replay: Replay::new(&part, memory),
             is_self_contained: self_contained_states(&part),
             part,
             loaded,

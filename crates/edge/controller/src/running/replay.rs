@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use poletop_engine::{Evaluator, timed_part};
-use poletop_plan::{Child, Command, Field, Lane, Leaf, Part, Rows};
+use poletop_plan::{Child, Command, Field, Lane, Leaf, Memory, Part, Rows};
 use poletop_protocol::past::{Cut, Moment, Moments, Past, Picks, Since, line_up};
 use poletop_protocol::{Frame, Instant};
 
@@ -32,7 +32,7 @@ fn count(lanes: u32) -> usize {
 
 impl Replay {
     /// `None` if no timer depends on the part.
-    pub fn new(part: &Part) -> Option<Replay> {
+    pub fn new(part: &Part, memory: Memory) -> Option<Replay> {
         let part = Arc::new(timed_part(part)?);
         let of_gateway = |gateway: &Leaf| {
             let inputs = gateway.inputs.iter().map(|&input| &part.inputs[input as usize]);
@@ -40,7 +40,7 @@ impl Replay {
         };
         let of_children = part.circuit.children.iter().map(|child| timed_lanes(&child.up));
         let lanes = of_children.chain(part.gateways.iter().map(of_gateway)).collect();
-        Some(Replay { evaluator: Evaluator::new(part.clone()), lanes, part })
+        Some(Replay { evaluator: Evaluator::within(part.clone(), memory), lanes, part })
     }
 
     pub fn take_work(&mut self) -> u64 {

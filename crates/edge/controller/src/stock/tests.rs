@@ -76,7 +76,16 @@ impl Board {
     fn start(name: &str, slices: Vec<SealedSlice>) -> Board {
         let (contacts, keepers, trace, peers) = Default::default();
         let (id, check_seal, security) = (id(name), Box::new(ByName), security(name));
-        let config = Config { id, boot: BOOT, contacts, keepers, trace, check_seal, security };
+        let config = Config {
+            id,
+            boot: BOOT,
+            contacts,
+            keepers,
+            trace,
+            check_seal,
+            security,
+            memory: poletop_plan::Memory::UNLIMITED,
+        };
         Board {
             id,
             controller: Controller::new(Instant(0), config, Stored { slices }),

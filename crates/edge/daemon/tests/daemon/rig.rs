@@ -58,6 +58,7 @@ impl Rig {
             data: folder.path().join("data"),
             listen: socket().local_addr().unwrap(),
             api: None,
+            memory_mb: None,
             compile_deadline_s: None,
             compile_memory_mb: None,
             metrics: None,

@@ -39,9 +39,7 @@ impl Limits {
 }
 
 fn board_memory_mb() -> Option<u32> {
-    let text = fs::read_to_string("/proc/meminfo").ok()?;
-    let kb = text.lines().find_map(|line| line.strip_prefix("MemTotal:")?.strip_suffix("kB"))?;
-    (kb.trim().parse::<u64>().ok()? >> 10).try_into().ok()
+    (poletop_edge::memory::of_board()? >> 20).try_into().ok()
 }
 
 /// The limit that a new process will really have, since it inherits any lower one from this process.
