@@ -9,11 +9,14 @@ memory at every question.
 Nothing tried it before the save.
 
 **Fix.** `check`, the console's check and every deploy or promotion prepare the reference too, which is now bounded, and refuse what it
-refuses. A rollback and a fact are not tried so, since an emergency may call for them. If facts make a rank too large, looks fail with the
-reference's own error until they are deleted.
+refuses.
 
-**Cost.** A rank over more than about 10,000 rows is refused, though the boards could run it. A deploy takes as long as the slower of the
+Facts could still grow a rank past those limits. So the reference is now prepared for each `put --from` too, and for every fact if the program has a rule that is planned as a sort.
+Such a change is refused if it would blind the inspector, unless that is blind already. A rollback may be what an emergency calls for, and a timed fact must end, so those are saved all the same. A rollback
+says that nobody can look, and looks then fail with the reference's own error, and with an alarm, until the facts are mended.
+
+**Cost.** A rank over more than about 10,000 rows is refused, though the boards could run it. A deploy, a rollback, and a fact under a program with a sort each take as long as the slower of the
 plan and that preparation. In a debug build on a busy machine, `check` on Lakeshore took 1.0 s for `curtail.rules` and 4.5 s for
 `waterfill.rules`; the release build before took 0.4 s and 0.3 s.
 
-**Test.** `a_rank_that_the_boards_could_run_and_nobody_could_inspect_is_refused`. `rank_blinds_every_view` says OK.
+**Test.** `a_rank_that_the_boards_could_run_and_nobody_could_inspect_is_refused` and `facts_cannot_grow_a_rank_until_nobody_could_inspect_it`. `rank_blinds_every_view` says OK.

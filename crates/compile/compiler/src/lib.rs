@@ -96,6 +96,11 @@ pub struct Plan {
     slice_hashes: Vec<u64>,
 }
 
+/// Whether some rule that pairs rows is planned as a sort, and so costs the boards far less than it costs the reference.
+pub fn plans_a_sort(program: &Program) -> bool {
+    running::rewrite(program).is_some()
+}
+
 /// Plans a program on a grid. The same arguments give the same bytes, on any machine. For one revision after another, a
 /// [`Planner`] is quicker.
 pub fn compile(program: &Program, grid: &Grid, options: &Options) -> Result<Plan, Diagnostics> {

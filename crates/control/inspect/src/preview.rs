@@ -38,6 +38,14 @@ impl Inspector {
             grid_files: if after.has_the_model_of(snapshot) { Vec::new() } else { changed_files(&world.grid, &grid) },
             ..Preview::default()
         };
+        if snapshot.has_lost_changes {
+            preview.is_large = true;
+            preview.summary.push(
+                "The keepers have lost saved changes, so they do not know what is in force. Its effect is not known."
+                    .into(),
+            );
+            return Ok(preview);
+        }
         // The comparison reads each device where it is now, and so cannot show this.
         for gateway in after.revoked_gateways_back_since(snapshot) {
             preview.is_large = true;

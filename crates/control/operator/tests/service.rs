@@ -343,6 +343,21 @@ fn clients_leave_a_keeper_that_is_cut_off_and_with_no_other_its_answers_say_so()
     assert!(watcher.model().is_ok() && watcher.deploys().is_ok());
 }
 
+#[test]
+fn after_a_loss_no_answer_passes_for_current_and_no_preview_for_harmless() {
+    let cluster = Cluster::running();
+    let client = cluster.client(Access::Administer);
+    cluster.services.lock().unwrap().values().for_each(|service| service.observe(poletop_plan::Revision(9), &[]));
+    eventually(|| client.status().is_ok_and(|status| status.alarms.iter().any(|alarm| alarm.contains("LOST"))));
+    eventually(|| {
+        client.rows("exempt", &[]).is_ok_and(|rows| rows.not_current.is_some_and(|why| why.contains("lost")))
+    });
+    let again = Change::deploy(client.programs().unwrap().in_force, None);
+    eventually(|| client.preview(&again).is_ok_and(|preview| preview.is_large));
+    assert!(matches!(client.change(again), Outcome::Saved { .. }));
+    eventually(|| client.rows("exempt", &[]).is_ok_and(|rows| rows.not_current.is_none()));
+}
+
 fn is_sound(client: &Client) -> bool {
     let is_sound = |seat: &SeatStatus| matches!(seat.role, Some(KeeperRole::Leader | KeeperRole::Follower));
     client.status().is_ok_and(|status| status.keepers.iter().all(is_sound))

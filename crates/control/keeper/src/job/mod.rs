@@ -188,13 +188,22 @@ impl Job {
             [edit] if !edit.changes_the_plan() => {}
             _ => {
                 let (program, grid, options) = to_compile(&content)?;
-                // A rollback may be what an emergency calls for.
-                let is_new = edits.iter().any(|edit| edit.is_deploy() && !matches!(edit, Edit::Restore(_)));
+                // A single row is not worth that time, unless the plan is no measure of what the reference does.
+                let is_tried = |edit: &Edit| match edit {
+                    Edit::Fact(_) | Edit::End(_) => poletop_compiler::plans_a_sort(&program),
+                    _ => edit.is_deploy() || matches!(edit, Edit::Facts(_)),
+                };
                 let (plan, central_run) = rayon::join(
                     || planner.plan(&program, &grid, &options),
-                    || if is_new { check_central_run(&program, &grid) } else { Ok(()) },
+                    || if edits.iter().any(is_tried) { check_central_run(&program, &grid) } else { Ok(()) },
                 );
-                let plan = plan.and_then(|plan| central_run.map(|()| plan))?;
+                let (plan, mut blindness) = (plan?, String::new());
+                if let Err(errors) = central_run {
+                    if !self.may_blind(edits) {
+                        return Err(errors);
+                    }
+                    blindness = format!("warning: nobody can look at the grid until this is mended:\n{errors}");
+                }
                 product.lineage = LineageChange::between(&content.lineage, &plan.lineage);
                 let sealed = self.seal_all(&plan.slices, &content);
                 // What is saved already must be planned, and shutting a thief out must never be refused for this.
@@ -214,10 +223,20 @@ impl Job {
                     }
                     product.warnings = warnings.to_string();
                 }
+                product.warnings += &blindness;
                 product.unfit = plan.unfit.clone();
             }
         }
         Ok(product)
+    }
+
+    /// Whether these are saved even if the inspector could not run what they leave. A rollback may be what an emergency
+    /// calls for, a fact must end on time, and if the grid cannot be seen already it may take many changes to mend that.
+    fn may_blind(&self, edits: &[Edit]) -> bool {
+        let is_blind =
+            || to_compile(&self.content).is_ok_and(|(program, grid, _)| check_central_run(&program, &grid).is_err());
+        edits.iter().all(|edit| edit.is_rollback() || matches!(edit, Edit::End(_)))
+            || !edits.iter().any(Edit::is_deploy) && is_blind()
     }
 
     /// The same warnings after each change would only teach operators to ignore them.

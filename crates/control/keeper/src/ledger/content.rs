@@ -255,6 +255,13 @@ impl Edit {
         }
     }
 
+    pub fn is_rollback(&self) -> bool {
+        match self {
+            Edit::Leaving { deploy, .. } | Edit::Moving { deploy, .. } => deploy.is_rollback(),
+            _ => matches!(self, Edit::Restore(_)),
+        }
+    }
+
     pub fn is_deploy(&self) -> bool {
         matches!(
             self,

@@ -24,6 +24,9 @@ pub struct Snapshot {
     /// restarted may have changes that were never saved, and their revisions are then used again.
     #[serde(default)]
     pub copy: u64,
+    /// Saved changes have been lost, and no deploy has answered that. The controllers run something newer than this.
+    #[serde(default)]
+    pub has_lost_changes: bool,
     #[serde(skip)]
     pub(crate) content: Arc<Content>,
     #[serde(skip)]
@@ -83,7 +86,16 @@ impl Record {
 impl Ledger {
     pub fn snapshot(&self, time: Duration, due: Revision, copy: u64) -> Snapshot {
         let (history, certificates) = (self.history.clone(), self.certificates.clone());
-        Snapshot { revision: self.revision, due, copy, content: self.content.clone(), history, certificates, time }
+        Snapshot {
+            revision: self.revision,
+            due,
+            copy,
+            has_lost_changes: self.loss.is_some(),
+            content: self.content.clone(),
+            history,
+            certificates,
+            time,
+        }
     }
 }
 
@@ -125,8 +137,8 @@ impl Snapshot {
         let edit = Judge { content: &self.content, revision, time }.decide(Request::unsigned("", change))?;
         let mut content = Content::clone(&self.content);
         content.edit(edit, revision);
-        let (history, certificates, due, copy) = Default::default();
-        Ok(Snapshot { revision, content: Arc::new(content), history, certificates, time, due, copy })
+        let (history, certificates, due, copy, has_lost_changes) = Default::default();
+        Ok(Snapshot { revision, content: Arc::new(content), history, certificates, time, due, copy, has_lost_changes })
     }
 
     pub fn has_the_model_of(&self, other: &Snapshot) -> bool {

@@ -420,6 +420,32 @@ fn a_rank_that_the_boards_could_run_and_nobody_could_inspect_is_refused() {
 }
 
 #[test]
+fn facts_cannot_grow_a_rank_until_nobody_could_inspect_it() {
+    let rank = "table permit(id; bus) at bus. fact queued(permit) at permit. fact open(feeder) at feeder.
+        waiting(P) if queued(P), open(_). rank(P, count) if waiting(P), waiting(Q), Q <= P.
+        limit(I, 0) if inverter(I, B, _), permit(P, B), rank(P, 7).";
+    let (mut grid, ids) = (grid(), Vec::from_iter((0..16_000).map(|id| id.to_string())));
+    let rows = [["id", "bus"]].into_iter().chain(ids.iter().map(|id| [id, "f1b1"]));
+    let permits = poletop_language::Sheet::from_records("permit.csv".to_owned(), rows).unwrap();
+    grid.sheets.insert("permit".to_owned(), permits.into());
+    let mut cluster = Cluster::of(3);
+    let ranked = cluster.save(Change::deploy(Some(program("rank.rules", &format!("{CURTAIL}\n{rank}"))), Some(&grid)));
+    let text = format!("permit\n{}\n", ids.join("\n"));
+    cluster.save(Change::PutFile { relation: "queued".into(), name: "all.csv".into(), text, for_s: None });
+    cluster.assert_refuses(put("open feeder=f1"), "`watch`, `why` and the alarms could not");
+
+    // The fact comes while another program is in force. Nothing stands in the way of a rollback, or of mending it.
+    cluster.save(deploy("other.rules", &format!("{CURTAIL} fact open(feeder) at feeder.")));
+    cluster.save(put("open feeder=f1"));
+    let answer = cluster.try_change(Change::rollback(Some(ranked)));
+    assert!(
+        matches!(&answer, Some(Answer::Saved { warnings, .. }) if warnings.contains("nobody can look")),
+        "{answer:?}"
+    );
+    cluster.save(delete("open feeder=f1"));
+}
+
+#[test]
 fn a_rollback_that_brings_a_revoked_gateway_back_says_so() {
     let mut cluster = Cluster::of(3);
     cluster.save(Change::Revoke { controller: "bus/f1b0".into() });

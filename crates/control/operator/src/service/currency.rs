@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use axum::body::{Body, to_bytes};
 use axum::response::Response;
-use poletop_keeper::Role;
+use poletop_keeper::{Role, Snapshot};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout};
 
@@ -47,6 +47,12 @@ impl Currency {
 /// For a status, which is asked for often and must come at once.
 pub fn doubt_of(name: &str, role: Role) -> Doubt {
     (!matches!(role, Role::Leader | Role::Follower)).then(|| because(&format!("{name} is {role}")))
+}
+
+/// All the keepers agree then, and are all behind the grid.
+pub fn doubt_after_a_loss(snapshot: &Snapshot) -> Doubt {
+    let why = "the keepers have lost saved changes, so their program and facts may not be those in force";
+    snapshot.has_lost_changes.then(|| why.to_owned())
 }
 
 fn because(reason: &str) -> String {

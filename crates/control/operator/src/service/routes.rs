@@ -173,6 +173,7 @@ impl Api {
     ) -> Result<Response, Refusal> {
         let doubt = self.currency.doubt(self).await;
         let snapshot = self.ask(Input::Snapshot).await?;
+        let doubt = doubt.or_else(|| currency::doubt_after_a_loss(&snapshot));
         Ok(currency::mark(answer(snapshot).await, doubt).await)
     }
 

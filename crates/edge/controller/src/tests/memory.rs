@@ -43,6 +43,10 @@ unsafe impl GlobalAlloc for ByThread {
     }
 }
 
+fn board() -> Memory {
+    Memory::new(BOARD, || USE.get().0.max(0).cast_unsigned())
+}
+
 /// Gives the victim the slices that a thief makes of its own, and asks for each part. Then the thief is revoked.
 #[track_caller]
 fn assert_it_stays_within_its_memory(count: u64, forge: impl Fn(u64, &mut Slice)) {
@@ -59,15 +63,12 @@ fn assert_it_stays_within_its_memory(count: u64, forge: impl Fn(u64, &mut Slice)
         SealedSlice { seal: unsealed.text().into(), ..unsealed }
     };
     let (forged, honest) = (Vec::from_iter((0..count).map(forged)), victim.slice.clone());
-    victim.controller.out.memory = Memory::new(BOARD, || USE.get().0.max(0).cast_unsigned());
+    victim.controller.out.memory = board();
     USE.set((0, 0));
     for (slice, nth) in forged.iter().zip(0..) {
         victim.receive(slice.clone());
         Arc::make_mut(&mut victim.slice.parts[0]).plan.0 = honest.parts[0].plan.0 ^ (1 + nth);
-        for _ in 0..if count == 1 { 30 } else { 1 } {
-            victim.is_answered(victim.gateway(), honest.parts[0].gateways[0].position, Flags::UP);
-            victim.wait(TICK * 2);
-        }
+        victim.is_answered(victim.gateway(), honest.parts[0].gateways[0].position, Flags::UP);
         victim.actions.clear();
     }
     victim.slice = Slice { revocations: vec![signed("thief's keeper")], ..honest };
@@ -120,24 +121,43 @@ fn a_small_slice_whose_assignments_or_edges_are_vast_is_not_taken() {
 fn add_rows(circuit: &mut Circuit, atoms: u32) {
     add_step(circuit, Fold::Group, 0, [constant(0), constant(1)]);
     let add = |left: Formula, right: Formula| Formula::Binary(Binary::Add, left.into(), right.into());
-    let doubled = |at| (at + 1, add(add(Formula::Register(at), Formula::Register(at)), Formula::Register(at + 1)));
+    // The register after those of the atoms gathers their bits.
+    let bits = || Formula::Register(atoms);
+    let gathered = (0..atoms).map(|at| (atoms, add(add(bits(), bits()), Formula::Register(at))));
     let join = Template {
-        variables: atoms,
+        variables: atoms + 1,
         atoms: (0..atoms).map(|at| vec![Pattern::Bind(at)]).collect(),
-        assignments: (0..atoms - 1).map(doubled).collect(),
-        head: vec![Formula::Register(atoms - 1)],
+        assignments: [(atoms, Formula::Literal(0))].into_iter().chain(gathered).collect(),
+        head: vec![bits()],
         ..Template::default()
     };
     add_step(circuit, Fold::Group, 0, [(join, vec![1; atoms as usize])]);
 }
 
+/// Whether the last step gives a mark, and how many words go to the first child.
+#[track_caller]
+fn computed_within_its_memory(sabotage: impl FnOnce(&mut Circuit)) -> (bool, usize) {
+    let mut slice = Victim::new(true, 0).slice;
+    sabotage(&mut part_of(&mut slice).circuit);
+    assert!(poletop_engine::is_sound(&slice.parts[0]));
+    USE.set((0, 0));
+    let mut evaluator = poletop_engine::Evaluator::within(slice.parts[0].clone(), board());
+    let words = evaluator.rows_down(0).words.len();
+    if evaluator.has_room_for_bands() {
+        evaluator.bands(&Default::default());
+    }
+    assert!(USE.get().1 < BOARD.cast_signed(), "it took {} bytes", USE.get().1);
+    (evaluator.cells().last().unwrap().marked, words)
+}
+
 #[test]
 fn a_small_circuit_whose_rows_or_frames_are_vast_gives_marks() {
-    assert_it_stays_within_its_memory(1, |_, slice| add_rows(&mut part_of(slice).circuit, 22));
-    assert_it_stays_within_its_memory(1, |_, slice| {
-        let circuit = &mut part_of(slice).circuit;
-        add_rows(circuit, 14);
-        let cell = circuit.most_rows().len() as u32 - 1;
-        circuit.children[0].down = vec![Field { cell, width: 1, most_rows: u32::MAX, unread: 0, lane: 0 }; 1_000];
-    });
+    let sent = |atoms, copies| {
+        computed_within_its_memory(|circuit| {
+            add_rows(circuit, atoms);
+            let cell = circuit.most_rows().len() as u32 - 1;
+            circuit.children[0].down = vec![Field { cell, width: 1, most_rows: u32::MAX, unread: 0, lane: 0 }; copies];
+        })
+    };
+    assert_eq!([sent(14, 1_000), sent(20, 1), sent(14, 1)], [(false, 0), (true, 0), (false, 1 + (1 << 14))]);
 }
