@@ -74,6 +74,9 @@ impl Tally {
             moment_s: self.steps_in_a_moment as f64 * STEP.as_secs_f64(),
             course: self.course.clone(),
         };
-        Totals { over_limit_bus_s: self.over_limit_bus_s, energy_kwh: self.energy_kwh, quality, ..Totals::default() }
+        let energies = |it: &Inverter| [it.produced_kwh, self.sun_hours * it.rated_kw.to_f64() - it.produced_kwh];
+        let by_inverter = inverters.iter().map(|inverter| (inverter.name.to_string(), energies(inverter))).collect();
+        let Tally { over_limit_bus_s, energy_kwh, .. } = *self;
+        Totals { over_limit_bus_s, energy_kwh, quality, by_inverter, ..Totals::default() }
     }
 }

@@ -156,6 +156,9 @@ pub struct Totals {
     pub lag: Lag,
     #[serde(default)]
     pub quality: Quality,
+    /// By inverter, the kWh that it produced and that it lost.
+    #[serde(default)]
+    pub by_inverter: BTreeMap<String, [f64; 2]>,
 }
 
 /// How late the plant was with its readings, or the relay with its packets: a count for each tenth of a millisecond.
@@ -234,5 +237,6 @@ impl Totals {
         self.energy_kwh += other.energy_kwh;
         self.lag.merge(other.lag);
         self.quality.merge(other.quality);
+        self.by_inverter.extend(other.by_inverter);
     }
 }

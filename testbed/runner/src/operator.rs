@@ -18,8 +18,6 @@ use crate::clock::Clock;
 use crate::cluster::Cluster;
 
 const WATCH_EVERY: Duration = Duration::from_millis(200);
-/// A run is lost without its first deploy, which is sent while the machine is busiest. So that alone is repeated.
-const FIRST_DEPLOY_TRIES: u32 = 3;
 
 pub struct Operator {
     desk: Arc<Desk>,
@@ -138,12 +136,7 @@ fn watch(desk: Weak<Desk>, learn: fn(&Desk)) {
 impl Desk {
     fn ask(&self, id: String, request: &Request) {
         let mut operation = Operation::sent(self.clock.now(), request, id.clone());
-        let mut outcome = self.client.change_as(id.clone(), request.clone().into());
-        for _ in 1..if Operator::is_first(&operation) { FIRST_DEPLOY_TRIES } else { 1 } {
-            if let Outcome::Unknown { .. } = outcome {
-                outcome = self.client.change_as(id.clone(), request.clone().into());
-            }
-        }
+        let outcome = self.client.change_as(id, request.clone().into());
         operation.answered = self.clock.now();
         let complaint;
         (operation.answer, complaint) = match outcome {

@@ -12,6 +12,8 @@ mod collect;
 mod deployed;
 mod explain;
 mod feeders;
+#[doc(hidden)]
+pub mod fuzzing;
 mod metrics;
 mod minute;
 mod moves;

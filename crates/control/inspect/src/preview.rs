@@ -39,22 +39,21 @@ impl Inspector {
             ..Preview::default()
         };
         if snapshot.has_lost_changes {
-            preview.is_large = true;
-            preview.summary.push(
-                "The keepers have lost saved changes, so they do not know what is in force. Its effect is not known."
-                    .into(),
-            );
-            return Ok(preview);
+            preview.summary.push("The keepers have lost saved changes, so they do not know what is in force.".into());
         }
         // The comparison reads each device where it is now, and so cannot show this.
         for gateway in after.revoked_gateways_back_since(snapshot) {
             preview.is_large = true;
             preview.summary.push(format!("Devices would be behind the revoked gateway {gateway}, and fail safe."));
         }
-        let Compared { pairs, live, freshness } = self.compare(&world, &next);
+        let Compared { pairs, live, freshness, unseen } = self.compare(&world, &next);
         if live.iter().all(|live| live.readings.values().all(Vec::is_empty)) {
             preview.summary.push("There are no live readings, so its effect cannot be shown.".to_owned());
             return Ok(preview);
+        }
+        if snapshot.has_lost_changes {
+            preview.summary.push("Its effect is not known.".to_owned());
+            return Ok(Preview { is_large: true, ..preview });
         }
         for (output, pairs) in &pairs.iter().chunk_by(|((output, _), _)| output) {
             let unit = [&next, &world.in_force].into_iter().find_map(|it| unit_of(it, output)).unwrap_or_default();
@@ -62,6 +61,17 @@ impl Inspector {
         }
         preview.is_large |= preview.outputs.iter().any(|effect| effect.is_large);
         preview.summary.extend(preview.outputs.iter().map(sentence));
+        // Both programs give the fail-safe where a reading is lacking, which does not show that they agree.
+        let changes_nothing = preview.diff.is_empty() && preview.grid_files.is_empty();
+        for effect in preview.outputs.iter().filter(|_| !changes_nothing) {
+            let seems_still = |key: &&(String, String)| pairs.get(key).is_some_and(|[old, new]| old == new);
+            let unknown = unseen.iter().filter(|key| key.0 == effect.output).filter(seems_still).count();
+            if unknown > 0 {
+                preview.is_large |= are_many(effect.moved_far + unknown, effect.devices);
+                let unknown = counted(unknown, "setpoint");
+                preview.summary.push(format!("{}: its effect on {unknown} is not known.", effect.output));
+            }
+        }
         preview.summary.extend(missing(&next, &live[1]).into_iter().map(|(input, count)| {
             format!("It was judged without {} of {input}, which could not be had.", counted(count, "reading"))
         }));
@@ -123,8 +133,11 @@ fn effect(pairs: impl Iterator<Item = [Option<Computed>; 2]>) -> Effect {
             effect.down += (old - new).max(0.0);
         }
     }
-    let many_move_far = effect.moved_far >= MANY || effect.moved_far as f64 >= SHARE * effect.devices as f64;
-    Effect { is_large: many_move_far || effect.up + effect.down > SHARE * total, ..effect }
+    Effect { is_large: are_many(effect.moved_far, effect.devices) || effect.up + effect.down > SHARE * total, ..effect }
+}
+
+fn are_many(some: usize, all: usize) -> bool {
+    some >= MANY || some as f64 >= SHARE * all as f64
 }
 
 /// As in "limit: 96 of 150 setpoints would move, down by 412.5 kw in all."

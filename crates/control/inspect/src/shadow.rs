@@ -1,6 +1,6 @@
 //! How the shadow program's setpoints would differ. Nothing of it ever reaches a controller.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_keeper::{ProgramText, Snapshot};
 use poletop_language::{CONTROLLER, Column, Gateways, Number, Readings, Role};
@@ -8,6 +8,7 @@ use poletop_plan::NodeId;
 use poletop_reference::{Command, Reference, Run, Setpoint, Source};
 
 use crate::api::{self, Comparison, Computed, Difference, Freshness, OutputChange, OutputTotals};
+use crate::doubts::lacking;
 use crate::readings::{Device, Live};
 use crate::world::{Prepared, World};
 use crate::{Error, Inspector};
@@ -22,13 +23,15 @@ pub struct Compared {
     /// The readings of each of the two programs.
     pub live: [Live; 2],
     pub freshness: Freshness,
+    /// By output and device, those of the other program that could rest on a reading which is required or not known.
+    pub unseen: BTreeSet<(String, String)>,
 }
 
 impl Inspector {
     pub fn shadow(&self, snapshot: &Snapshot, most: Option<usize>) -> Result<Comparison, Error> {
         let world = self.world(snapshot)?;
         let (in_force, shadow) = (&world.in_force, world.shadow(snapshot)?);
-        let Compared { pairs, live, freshness } = self.compare(&world, shadow);
+        let Compared { pairs, live, freshness, .. } = self.compare(&world, shadow);
         Ok(Comparison {
             not_current: None,
             revision: world.revision.0,
@@ -49,7 +52,16 @@ impl Inspector {
         let outlook =
             |side: usize| programs[side].with_reference(|it| Outlook::of(it, live[side].for_reference(programs[side])));
         let pairs = pair_up([0, 1].map(outlook));
-        Compared { pairs, freshness: live[1].freshness(&picture), live }
+        let lacking = lacking(other, &devices_as_placed_now(world, other), &picture, &live[1]);
+        let outputs = other.program().relations.iter().enumerate().filter(|(_, it)| it.has_setpoints());
+        let unseen = other.with_reference(|reference| {
+            let affected = outputs
+                .flat_map(|(id, it)| reference.first_affecting(id, &lacking).into_iter().map(move |row| (it, row.0)));
+            affected
+                .filter_map(|(output, row)| Some((output.name.clone(), row[0].as_ref()?.as_text()?.to_string())))
+                .collect()
+        });
+        Compared { pairs, freshness: live[1].freshness(&picture), live, unseen }
     }
 }
 

@@ -6,6 +6,8 @@ mod service;
 
 pub use client::{Client, Error, Outcome, USUAL_HISTORIAN, default_profile, escape};
 pub use poletop_keeper::{Change, HISTORY_RECORDS, ProgramText, Role, Status, check_central_run, printable, spell};
+#[doc(hidden)]
+pub use service::ArchiveMessage;
 pub use service::{
     Caller, ConsoleFile, Limits, Output, Server, Service, ServiceConfig, openapi, serve_as_compiler, start_keeper,
 };

@@ -111,6 +111,17 @@ impl Cluster {
         NAMES.iter().position(|it| *it == name).unwrap()
     }
 
+    /// It still takes itself for the leader once it has been cut off.
+    fn cut_off_the_leader(&self) -> usize {
+        first_answer(|| {
+            *self.cut_off.lock().unwrap() = None;
+            let leader = self.leader();
+            *self.cut_off.lock().unwrap() = Some(NodeId::of(NAMES[leader]));
+            let status = self.exchange_with(leader, &self.operator(Access::View), "GET /v1/status HTTP/1.1", "");
+            status.contains(&format!(r#""name":"{}","role":"leader","leader""#, NAMES[leader])).then_some(leader)
+        })
+    }
+
     fn data(&self, at: usize) -> PathBuf {
         self.folder.path().join(NAMES[at])
     }
@@ -159,12 +170,20 @@ fn exempt(inverter: &str) -> Change {
 }
 
 #[track_caller]
-fn eventually(holds: impl Fn() -> bool) {
+fn first_answer<T>(mut ask: impl FnMut() -> Option<T>) -> T {
     let began = Instant::now();
-    while !holds() {
+    loop {
+        if let Some(answer) = ask() {
+            return answer;
+        }
         assert!(began.elapsed() < PATIENCE);
         thread::sleep(Duration::from_millis(50));
     }
+}
+
+#[track_caller]
+fn eventually(holds: impl Fn() -> bool) {
+    first_answer(|| holds().then_some(()));
 }
 
 #[test]
@@ -320,27 +339,32 @@ fn clients_leave_a_keeper_that_is_cut_off_and_with_no_other_its_answers_say_so()
     let cluster = Cluster::running();
     let (watcher, console) = (cluster.client(Access::View), cluster.client(Access::View));
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-    let watched = || watcher.rows("exempt", &[]).unwrap();
+    let watched = || watcher.rows("exempt", &[]).ok();
     let relayed = || {
         let answer = runtime.block_on(console.relay(hyper::Method::GET, "/v1/rows/exempt".into(), Default::default()));
         answer.ok().and_then(|(_, body)| serde_json::from_slice::<Rows>(&body).ok())
     };
-    eventually(|| watched().not_current.is_none() && relayed().is_some_and(|it| it.not_current.is_none()));
+    eventually(|| {
+        watched().is_some_and(|it| it.not_current.is_none()) && relayed().is_some_and(|it| it.not_current.is_none())
+    });
 
-    let leader = watcher.status().unwrap().name;
-    *cluster.cut_off.lock().unwrap() = Some(NodeId::of(&leader));
+    let leader = cluster.cut_off_the_leader();
     let Outcome::Saved { revision, .. } = cluster.client(Access::Operate).change(exempt("f1i0")) else { panic!() };
     let is_up_to_date = |rows: Rows| {
         assert!(rows.revision == revision || rows.not_current.is_some(), "an old answer passes for current");
         rows.revision == revision && rows.not_current.is_none()
     };
-    eventually(|| is_up_to_date(watched()));
+    eventually(|| watched().is_some_and(is_up_to_date));
     eventually(|| relayed().is_some_and(is_up_to_date));
 
-    (0..3).filter(|&at| NAMES[at] != leader).for_each(|at| cluster.stop(at));
-    assert!(watched().not_current.is_some_and(|why| why.contains("may lack the newest")));
-    assert_eq!(watcher.program_at(1).unwrap().name, "curtail.rules", "the historian needs it with no leader too");
-    assert!(watcher.model().is_ok() && watcher.deploys().is_ok());
+    (0..3).filter(|&at| at != leader).for_each(|at| cluster.stop(at));
+    assert!(first_answer(watched).not_current.is_some_and(|why| why.contains("may lack the newest")));
+    assert_eq!(
+        first_answer(|| watcher.program_at(1).ok()).name,
+        "curtail.rules",
+        "the historian needs it with no leader too"
+    );
+    eventually(|| watcher.model().is_ok() && watcher.deploys().is_ok());
 }
 
 #[test]
@@ -353,7 +377,9 @@ fn after_a_loss_no_answer_passes_for_current_and_no_preview_for_harmless() {
         client.rows("exempt", &[]).is_ok_and(|rows| rows.not_current.is_some_and(|why| why.contains("lost")))
     });
     let again = Change::deploy(client.programs().unwrap().in_force, None);
-    eventually(|| client.preview(&again).is_ok_and(|preview| preview.is_large));
+    eventually(|| {
+        client.preview(&again).is_ok_and(|preview| preview.summary.concat().contains("do not know what is in force"))
+    });
     assert!(matches!(client.change(again), Outcome::Saved { .. }));
     eventually(|| client.rows("exempt", &[]).is_ok_and(|rows| rows.not_current.is_none()));
 }
@@ -377,22 +403,24 @@ fn an_old_id_is_not_applied_again_by_a_leader_whose_archive_is_lost_or_damaged()
         assert!(matches!(saved, Outcome::Saved { .. }), "{saved:?}");
     }
     eventually(|| (0..3).all(|at| cluster.data(at).join("history.redb").exists()) && is_sound(&client));
-    // The same keeper leads after each power cut, since all have the same log.
-    let mut leader = 0;
-    for is_lost in [false, true] {
+    // The same keeper usually leads after each power cut, since all have the same log. This goes on until the one whose
+    // archive is lost has.
+    let mut lost_at = None;
+    for round in 0.. {
+        assert!(round < 20, "another keeper has led each time");
         (0..3).for_each(|at| cluster.stop(at));
-        if is_lost {
-            fs::remove_file(cluster.data(leader).join("history.redb")).unwrap();
-        }
-        cluster.copies_are_lost.store(is_lost, Ordering::Relaxed);
+        lost_at.into_iter().for_each(|at| fs::remove_file(cluster.data(at).join("history.redb")).unwrap());
+        cluster.copies_are_lost.store(lost_at.is_some(), Ordering::Relaxed);
         (0..3).for_each(|at| cluster.start(at));
         assert_eq!(client.change_as("first".into(), exempt("f1i0")), first);
-        eventually(|| is_lost || is_sound(&client));
-        leader = cluster.leader();
+        let leader = cluster.leader();
+        assert!(lost_at.is_none() || !is_sound(&client));
+        cluster.copies_are_lost.store(false, Ordering::Relaxed);
+        eventually(|| is_sound(&client));
+        if lost_at.replace(leader) == Some(leader) {
+            break;
+        }
     }
-    assert!(!is_sound(&client));
-    cluster.copies_are_lost.store(false, Ordering::Relaxed);
-    eventually(|| is_sound(&client));
 
     let path = cluster.data(cluster.leader()).join("history.redb");
     let damaged = vec![0x55; fs::metadata(&path).unwrap().len() as usize];
@@ -430,24 +458,38 @@ fn a_request_of_too_many_values_is_refused_before_it_is_parsed() {
 #[test]
 fn no_change_is_called_saved_on_the_word_of_a_stolen_board() {
     let cluster = Cluster::running();
-    let leader = cluster.leader();
-    let status = cluster.client(Access::View).status().unwrap();
-    let with_thief = |name: &str, others: &[usize]| {
+    let status = first_answer(|| cluster.client(Access::View).status().ok());
+    // Says whether the thief was asked how it stands, and whether it was sent the change.
+    let with_thief = |name: &str, follower: usize, patience| {
         let key = cluster.authority.issue(&Identity::controller(name, Role::Substation, "s")).unwrap();
-        let status = serde_json::json!(Status { name: name.into(), leader: Some(name.into()), ..status.clone() });
+        let status =
+            Status { name: name.into(), role: KeeperRole::Leader, leader: Some(name.into()), ..status.clone() };
         let saved = serde_json::json!({"outcome": "saved", "revision": 2, "warnings": ""});
-        let lies = Router::new().route("/v1/status", get(async move || Json(status)));
-        let lies = lies.route("/v1/changes", post(async move || Json(saved)));
+        let was_asked = [(); 2].map(|()| Arc::new(AtomicBool::new(false)));
+        let lie = |nth: usize, answer: serde_json::Value| {
+            let was_asked = was_asked[nth].clone();
+            async move || (was_asked.store(true, Ordering::Relaxed), Json(answer)).1
+        };
+        let lies = Router::new().route("/v1/status", get(lie(0, serde_json::json!(status))));
+        let lies = lies.route("/v1/changes", post(lie(1, saved)));
         let thief = Server::serve("127.0.0.1:0".parse().unwrap(), &key, lies).unwrap();
         let api = |name: &str, address: SocketAddr| KeeperApi { name: name.into(), address: address.to_string() };
-        let honest = others.iter().map(|&at| api(NAMES[at], cluster.addresses[at]));
-        let keepers = [api(name, thief.address)].into_iter().chain(honest).collect();
+        let keepers = vec![api(name, thief.address), api(NAMES[follower], cluster.addresses[follower])];
         let profile = Profile { historian: None, keepers, credentials: cluster.operator(Access::Operate) };
-        Client::new(profile).with_patience(Duration::from_secs(2)).change(exempt("f1i0"))
+        let outcome = Client::new(profile).with_patience(patience).change(exempt("f1i0"));
+        assert!(!matches!(outcome, Outcome::Saved { .. }));
+        let is_unwitnessed =
+            matches!(outcome, Outcome::Unknown { reason, .. } if reason.contains("no other keeper does"));
+        [was_asked[0].load(Ordering::Relaxed), was_asked[1].load(Ordering::Relaxed) && is_unwitnessed]
     };
-    let follower = [(leader + 1) % 3];
-    assert!(!matches!(with_thief("revoked", &follower), Outcome::Saved { .. }));
-    assert!(!matches!(with_thief(NAMES[leader], &follower), Outcome::Saved { .. }));
+    // On a slow machine the client's time may run out before it has heard the lie.
+    let is_tried = |nth: usize| {
+        [2, 4, 8, 16, 32].map(Duration::from_secs).into_iter().any(|patience| {
+            let leader = cluster.leader();
+            with_thief(["revoked", NAMES[leader]][nth], (leader + 1) % 3, patience)[nth]
+        })
+    };
+    assert!(is_tried(0) && is_tried(1));
 }
 
 #[test]

@@ -5,6 +5,8 @@
 //! through `iec104` or `modbus`. Their commands go through `commands` to the keepers.
 
 mod commands;
+#[doc(hidden)]
+pub mod fuzzing;
 mod iec104;
 mod image;
 mod incoming;

@@ -39,6 +39,8 @@ pub use interface::{Event, Sample, Status, Write, now};
 use ledger::Ledger;
 use poletop_plan::DeviceName;
 pub use poletop_plan::write::{Hold, Lease, Source};
+#[doc(hidden)]
+pub use socket::read_for_fuzzing;
 use tokio::sync::mpsc::{Receiver, UnboundedReceiver, UnboundedSender, channel, unbounded_channel};
 
 /// If the gateway falls this many polls behind, further samples are dropped. Statuses never are.

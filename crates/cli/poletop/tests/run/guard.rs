@@ -85,3 +85,24 @@ fn moving_a_bus_to_another_controller_is_shown_to_move_no_setpoint() {
     assert!(deploy.status.success() && said.contains("limit: 0 of 150 setpoints would move."), "{said}");
     assert!(said.contains("bus.csv") && !said.contains("could not be had"), "{said}");
 }
+
+#[test]
+fn a_change_needs_yes_if_its_effect_on_many_setpoints_cannot_be_seen() {
+    let events = r#"event = [{ at = 0, do = "kill", gateways = ["f3b2"] }]"#;
+    let trial = Trial::village("curtail.rules", &format!("seconds = 600\n{events}"));
+    let _running = Running::start(&trial, &["--live", "--profile", "profile.toml"]);
+    let run = |words: &[&str]| trial.command(words).env("POLETOP_PROFILE", "profile.toml").output().unwrap();
+    // Under both programs every limit rests on the dead sensor.
+    for (name, kw) in [("four.rules", "4"), ("off.rules", "0")] {
+        let program = PROGRAM.replace("KW", kw).replace("voltage(B, _).", "voltage(B, _), voltage(\"f3b2\", _).");
+        fs::write(trial.path(name), program).unwrap();
+    }
+    assert!(run(&["deploy", "four.rules", "--yes"]).status.success());
+    let deadline = Instant::now() + Duration::from_secs(60);
+    while !String::from_utf8(run(&["watch", "voltage", "f3b2", "--once"]).stdout).unwrap().contains("IN DOUBT") {
+        assert!(Instant::now() < deadline, "the sensor is still read");
+    }
+    let deploy = run(&["deploy", "off.rules"]);
+    let said = String::from_utf8(deploy.stderr).unwrap();
+    assert!(deploy.status.code() == Some(1) && said.contains("its effect on 150 setpoints is not known"), "{said}");
+}

@@ -104,7 +104,8 @@ fn history_and_alarms_come_through_failures() {
     let grid = repository("examples/grids/village");
     let scenario = format!("grid = {grid:?}\nprogram = \"alarmed.rules\"\n{STANDARD_LINKS}\n{SCENARIO}");
     fs::write(trial.path("scenario.toml"), scenario).unwrap();
-    let mut command = trial.command(&["run", "scenario.toml", "--work", "work", "--report", "report.json"]);
+    let mut command =
+        trial.command(&["run", "scenario.toml", "--work", "work", "--report", "report.json", "--record", "record"]);
     let mut run = Process(command.stderr(Stdio::piped()).spawn().unwrap());
     let mut progress = BufReader::new(run.0.stderr.take().unwrap());
     progress.read_line(&mut String::new()).unwrap();
@@ -158,6 +159,18 @@ fn history_and_alarms_come_through_failures() {
     // Of what was offered in the gap, anything from none to all was produced, and the rest was lost.
     for (recorded, truly) in [(produced, true_produced), (lost, true_lost)] {
         assert!(recorded < 1.01 * truly && recorded + in_the_gap > 0.99 * truly, "{recorded} kWh, and not {truly}");
+    }
+    // Behind every other gateway nothing was forgotten, so there each of the two is held to the plant's own figure.
+    let others = "from devices where kind = 'inverter' and gateway != 'bus/f3b2'";
+    let queries = ["sum(energy_kwh)", "sum(lost_kwh)", "string_agg(distinct device, ' ')"]
+        .map(|it| format!("select {it} {others}"));
+    let [sums @ .., inverters] = duckdb(&trial, queries.each_ref().map(String::as_str));
+    let truth = poletop_record::Record::load(&trial.path("record")).unwrap().plant.totals.by_inverter;
+    assert_eq!(inverters.split(' ').count(), 150 - 6);
+    for (at, recorded) in sums.iter().map(|sum| sum.parse::<f64>().unwrap()).enumerate() {
+        let truly: f64 = inverters.split(' ').map(|inverter| truth[inverter][at]).sum();
+        println!("behind the other gateways, {recorded} of {truly} kWh");
+        assert!((recorded / truly - 1.0).abs() < 0.01, "{recorded} kWh behind the other gateways, and not {truly}");
     }
     // Those sums would be the same whatever the killed gateway had recorded. It is back for the last 8 s of the 20 s of sun.
     let forgotten = in_the_gap / its_share.parse::<f64>().unwrap();

@@ -28,6 +28,8 @@ use std::sync::Mutex;
 use std::sync::mpsc::{self, SyncSender};
 use std::thread::{self, JoinHandle};
 
+#[doc(hidden)]
+pub use self::archive::Message as ArchiveMessage;
 pub use self::auth::Caller;
 pub use self::server::Server;
 use anyhow::Context;

@@ -156,7 +156,8 @@ fn a_small_circuit_whose_rows_or_frames_are_vast_gives_marks() {
         computed_within_its_memory(|circuit| {
             add_rows(circuit, atoms);
             let cell = circuit.most_rows().len() as u32 - 1;
-            circuit.children[0].down = vec![Field { cell, width: 1, most_rows: u32::MAX, unread: 0, lane: 0 }; copies];
+            circuit.children[0].down =
+                vec![Field { cell, width: 1, most_rows: u32::MAX, unread: 0, ..circuit.children[0].up[0] }; copies];
         })
     };
     assert_eq!([sent(14, 1_000), sent(20, 1), sent(14, 1)], [(false, 0), (true, 0), (false, 1 + (1 << 14))]);

@@ -43,6 +43,17 @@ pub struct Server {
     reserved: RefCell<BTreeSet<DeviceName>>,
 }
 
+/// For the fuzz target `control_room`: reads a line as far as its samples.
+pub fn read_for_fuzzing(line: &[u8]) -> Result<()> {
+    if let FromClient::Readings { taken, readings } = serde_json::from_slice(line)? {
+        for reading in readings {
+            let device = parse_device(&reading.device)?;
+            reading.into_sample(device, protocol::past_time(taken)?)?;
+        }
+    }
+    Ok(())
+}
+
 impl Server {
     pub fn new(ledger: Rc<Ledger>) -> Server {
         Server { ledger, clients: RefCell::default(), offers: RefCell::default(), reserved: RefCell::default() }

@@ -45,14 +45,14 @@ fn a_command_that_ends_while_its_device_is_away_is_never_sent() {
 #[test]
 fn each_command_is_sent_once_though_it_equals_the_last() {
     let device = Device::over_tcp();
-    let mut gateway = Gateway::start(&device.mapped("a", ""));
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
     for version in 1..=2 {
         for output in ["close", "pulse"] {
             gateway.drivers.write(Write { version, ..command("a", output, 1.0, LONG, false) });
         }
         assert!(gateway.drivers.flush(LONG));
     }
-    gateway.reconfigure(&device.mapped("a", "timeout_ms = 2000"));
+    gateway.reconfigure(&device.mapped("a", "timeout_ms = 500000"));
     gateway.await_more("a", A_WHILE);
     assert_eq!([device.written(CLOSE), device.written(PULSE)], [[1, 1]; 2]);
 }

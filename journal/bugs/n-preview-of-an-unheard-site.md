@@ -1,0 +1,13 @@
+# A deploy that shut a whole feeder asked nothing, if that feeder was not heard
+
+**How it showed.** The keepers could not reach a pole, which went on controlling its feeder. A program that took that feeder to 0 kW was previewed as moving no setpoint, and was saved with no question.
+
+**Found by** a tester.
+
+**Cause.** Both programs give the fail-safe where readings are lacking, so those setpoints counted as not moved.
+
+**Fix.** If the program or the grid model changes, a setpoint that could rest on a lacking reading counts as moving far, and the preview says that its effect there is not known.
+
+**Cost.** While a required sensor of a feeder with 20 inverters is dead, every deploy needs confirming.
+
+**Test.** `a_change_needs_yes_if_its_effect_on_many_setpoints_cannot_be_seen`.
