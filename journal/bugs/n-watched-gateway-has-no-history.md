@@ -7,9 +7,9 @@
 **Cause.** A gateway drops questions while it rests after a long reply. Its host kept viewers' questions to those rests, and not the historian's, whose five tries
 all fell within one. A gateway that sent no page was no error to the historian.
 
-**Fix.** All questions to a gateway take turns, and the one that has waited longest goes first. A question may now wait for two rests, so a keeper waits 1.5 s longer for the
+**Fix.** All questions to a gateway take turns, and the one that has waited longest goes first. A try that is not answered counts for all of them. A question may now wait for two rests, so a keeper waits 1.5 s longer for the
 host of a gateway with over 50 inputs and outputs. The historian raises an alarm when five rounds have brought nothing from a gateway that answers its looks.
 
 **Cost.** A view of a large gateway can pause for 1.5 s more in each minute. The first look after the death of its host takes 4 s, where it took 2.5 s.
 
-**Test.** `a_gateway_that_is_watched_without_pause_is_asked_for_its_past_too` and `a_gateway_that_answers_and_is_never_collected_is_found`.
+**Test.** `a_gateway_that_is_watched_without_pause_is_asked_for_its_past_too`, `a_silent_gateway_is_given_up_as_soon_when_both_its_past_and_its_present_are_wanted` and `a_gateway_that_answers_and_is_never_collected_is_found`.

@@ -22,7 +22,7 @@ pub struct Saving {
     cluster: Cluster,
     /// Send it under this request id. The keepers apply one id once, so this is how to repeat an unknown outcome
     #[arg(long, value_name = "ID")]
-    id: Option<String>,
+    pub id: Option<String>,
     #[arg(skip)]
     review: Review,
 }

@@ -32,7 +32,9 @@ pub fn as_a_master(points: Points) -> impl Fn(&[u8]) + Sync {
         let origin = Origin { master: ([127, 0, 0, 1], 1).into(), arrived: now, received: now };
         assert!(modbus::answer(&station, origin, bytes).len() <= 253);
         let (mut link, mut session) = (LinkLayer::new(now), Session::new(&station, 1));
-        for message in link.receive(now, bytes).unwrap_or_default().into_iter().chain([bytes.to_vec()]) {
+        // No frame holds a longer message.
+        let unframed = bytes[..bytes.len().min(249)].to_vec();
+        for message in link.receive(now, bytes).unwrap_or_default().into_iter().chain([unframed]) {
             if let Ok(Some(order)) = session.handle(now, &message) {
                 session.conclude(&order, station.execute(order.point, order.value, origin));
             }

@@ -428,6 +428,24 @@ fn a_gateway_that_is_watched_without_pause_is_asked_for_its_past_too() {
 }
 
 #[test]
+fn a_silent_gateway_is_given_up_as_soon_when_both_its_past_and_its_present_are_wanted() {
+    let time_for = |questions: &[Question]| {
+        let mut victim = Victim::new(false, 0);
+        let (me, began) = (victim.controller.out.me, victim.now);
+        let letters = questions.iter().zip(0..).map(|(it, id)| Letter { controller: me, id, content: it.clone() });
+        victim.controller.inquire(victim.now, me, letters.collect());
+        let count = |action: &Action| if let Action::Inspected { replies, .. } = action { replies.len() } else { 0 };
+        while victim.actions.iter().map(count).sum::<usize>() < questions.len() {
+            victim.wait(Duration::from_millis(10));
+        }
+        victim.now - began
+    };
+    let cursors = vec![(Victim::new(false, 0).gateway(), Default::default())];
+    let past = Question::History(poletop_protocol::history::Pace { unix_ms: 0, period_s: 60 }, cursors);
+    assert_eq!(time_for(&[past, Question::Survey]), time_for(&[Question::Survey]));
+}
+
+#[test]
 fn a_gateway_that_checks_in_without_end_draws_only_a_few_replies() {
     let mut victim = Victim::new(false, 1);
     let (gateway, me, mut told) = (victim.gateway(), victim.controller.out.me, Vec::new());

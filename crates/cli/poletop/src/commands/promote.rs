@@ -42,7 +42,11 @@ impl Promote {
     /// Taking whichever shadow is there now would let the role `operate` choose what an administrator deploys.
     fn own_last_shadow(&self) -> anyhow::Result<String> {
         let client = self.saving.client()?;
-        let records = client.history(Some(HISTORY_RECORDS))?.records;
+        let mut records = client.history(Some(HISTORY_RECORDS))?.records;
+        // A request that is repeated means what it did when it was saved.
+        let saved_at =
+            records.iter().position(|record| self.saving.id.is_some() && record.request_id() == self.saving.id);
+        records.truncate(saved_at.unwrap_or(usize::MAX));
         let mut own = records.iter().rev().filter(|record| record.operator == client.identity().name);
         own.find_map(|record| Change::shadow_stored_by(&record.statement)).context(
             "you have stored no shadow program lately, so name the one that you reviewed: `poletop promote FILE`, or \

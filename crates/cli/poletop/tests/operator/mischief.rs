@@ -47,6 +47,17 @@ fn promote_is_refused_if_the_reviewed_shadow_has_been_replaced() {
 }
 
 #[test]
+fn a_promotion_that_is_repeated_by_its_id_is_saved_though_another_shadow_has_come_since() {
+    let cluster = cluster_with_notes();
+    cluster.write("good.rules", &PROGRAM.replace("0)", "1)"));
+    cluster.write("next.rules", &PROGRAM.replace("0)", "2)"));
+    cluster.says("deploy --shadow good.rules");
+    let revision = cluster.json("promote --id once")["revision"].clone();
+    cluster.says("deploy --shadow next.rules");
+    assert_eq!(cluster.json("promote --id once")["revision"], revision);
+}
+
+#[test]
 fn an_operators_text_cannot_forge_a_line_or_steer_the_terminal() {
     let cluster = cluster_with_notes();
     let forgery = "x\nFORGED\r\u{1b}[2K\u{9b}1A\u{202e}";

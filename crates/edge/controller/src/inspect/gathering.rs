@@ -26,6 +26,8 @@ const GAP: Duration = Duration::from_millis(2);
 const LONGEST_SPREAD: Duration = Duration::from_millis(500);
 /// A quarter of a poor link. A gateway with 40 inverters is asked about once a second.
 const GATEWAY_BYTES_PER_S: f64 = 4_000.0;
+/// No keeper waits longer, so a gateway that answers only others cannot keep a gathering for ever.
+const LONGEST_LIFE: Duration = Duration::from_secs(5);
 /// Any further question for gateways is ignored.
 const MOST_GATHERINGS: usize = 64;
 
@@ -79,7 +81,7 @@ impl Gathering {
 
     /// Those that are due to be asked. Those that have had their last chance are given up.
     fn due(&mut self, now: Instant) -> Vec<NodeId> {
-        self.awaited.retain(|_, (due, tries)| *tries < TRIES || now < *due);
+        self.awaited.retain(|_, (due, tries)| (*tries < TRIES || now < *due) && now - self.began < LONGEST_LIFE);
         self.awaited.iter().filter(|(_, (due, _))| *due <= now).map(|(&gateway, _)| gateway).collect()
     }
 
@@ -125,7 +127,7 @@ impl Gatherings {
                 gathering.awaited.remove(&gateway);
                 gathering.survey.reports.insert(gateway, Some(report.clone()));
             }
-            gathering.put_off(gateway, rested, false);
+            gathering.awaited.entry(gateway).and_modify(|waiting| *waiting = (rested, 0));
         }
         self.busy.insert(gateway, rested);
         self.due = self.due.map(|due| due.min(rested));
@@ -150,6 +152,7 @@ impl Gatherings {
     }
 
     /// The gathering that has waited longest has the turn. One about the present shares it with all others that are.
+    /// A question that is not answered counts as a try for every one, so a silent gateway is not waited for twice.
     fn ask_unless_busy(&mut self, gateway: NodeId, out: &mut Outside) {
         let has_tries = |it: &&Gathering| it.awaited.get(&gateway).is_some_and(|&(_, tries)| tries < TRIES);
         let past = self.all.iter().find(has_tries).and_then(|oldest| oldest.query_of_the_past(gateway, out.now));
@@ -164,7 +167,7 @@ impl Gatherings {
             ask(gateway, query, tries, out)
         });
         for gathering in &mut self.all {
-            gathering.put_off(gateway, until, is_free && has_turn(gathering));
+            gathering.put_off(gateway, until, is_free);
         }
     }
 }
