@@ -6,8 +6,9 @@
 
 **Cause.** The slice took two datagrams. The queue was nearly full, so it took the first and dropped the second, each time. Every new copy of the first put off the receiver's ask for the second.
 
-**Fix.** A long message that is sent again begins with its next piece.
+**Fix.** A long message that is sent again begins with its next piece. A strained node sends one copy of a small slice each half second, and not two together each second.
+That brought the usual recovery in that seed 0.3 s sooner, to 3.5 s.
 
-**Cost.** None.
+**Cost.** None: the bytes are the same.
 
-**Test.** `a_message_that_is_sent_again_gets_through_a_queue_that_has_room_for_one_piece`.
+**Test.** `a_message_that_is_sent_again_gets_through_a_queue_that_has_room_for_one_piece`, and `a_saved_revision_spreads_while_the_keepers_have_no_leader`.

@@ -18,7 +18,7 @@ came once, unasked. One lost packet then ended a lease. A gateway now reaches fo
 No device failed safe in 240 draws. The tests are `a_reserve_serves_a_site_alone_with_no_failsafe` and `a_gateway_asks_a_reserve_whose_answers_are_fuller…`.
 
 **After a pause.** The datagrams that had waited for a paused pole looked like a queue, so it was strained for a second just as it took its site back. A reading then waited up to 1.2 s, in
-over half of the draws, and the site could go back to its standby. One pause in ten seconds now makes nothing late. That left one such wait in 60 draws. The test is `what_has_waited_out_a_pause_strains_nobody…`.
+over half of the draws, and the site could go back to its standby. One pause in ten seconds now makes nothing late, and strains the node for only 100 ms. That left one such wait in 60 draws. The test is `what_has_waited_out_a_pause_strains_a_node_only_for_a_moment…`.
 
 **Open.** When a site's first three hosts are cut off from its reserve, or a pole is cut off while packets are held back, a reading can wait up to 1.13 s to be
 in the setpoints: `known_issue_t07_the_slowest_failovers_take_under_a_second`. Two tests keep their perfect links for that. Two failovers come one after the other: the part that is cut off tries

@@ -13,7 +13,8 @@ use std::time::Duration;
 
 use awaited::Awaited;
 use poletop_plan::{Label, NodeId, Revision, Revocations, SealedSlice, SiteId, Slice};
-use poletop_protocol::message::{Offer, SliceTalk, encode};
+use poletop_protocol::edge::Post;
+use poletop_protocol::message::{Message, Offer, SliceTalk, encode};
 use sources::Poll;
 pub use sources::Sources;
 
@@ -295,13 +296,15 @@ impl Stock {
                 if !offers.is_empty() {
                     out.tell_twice(to, SliceTalk::Offers(offers));
                 }
-                let until = out.now + if is_stream { SAME_WANT } else { SAME_WANT / 2 };
+                // A full queue drops two copies together, so a strained node sends them apart.
+                let copies = if out.links.is_strained() { 1 } else { 2 };
+                let until = out.now + if is_stream { SAME_WANT } else { SAME_WANT / 4 * copies };
                 self.granted.retain(|_, (_, until)| out.now < *until);
                 self.granted.extend(slices.iter().map(|it| ((to, version(it)), (offer(it, is_stream), until))));
                 if is_stream {
                     out.actions.push_back(Action::Bulk { to, bytes });
                 } else {
-                    out.tell_twice(to, SliceTalk::Sent(bytes));
+                    out.links.send_copies(to, Message::Slices(SliceTalk::Sent(bytes)), copies > 1);
                 }
             }
         }

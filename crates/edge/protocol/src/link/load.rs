@@ -17,6 +17,8 @@ const LATE_IN_A_ROW: u8 = 3;
 /// The same for slow round trips, which are commoner, since a packet may be held back either way.
 const SLOW_IN_A_ROW: u8 = 16;
 
+/// After a pause a node is strained only while it reads what has waited, so that nobody fails back to it in the middle of that.
+const BACKLOG: Duration = Duration::from_millis(100);
 /// A node that stops for long more often than this is overloaded.
 const PAUSES_APART: Duration = Duration::from_secs(10);
 
@@ -83,7 +85,7 @@ impl Load {
         if self.is_overloaded && std::mem::replace(&mut self.missed, due) != due {
             self.note_delay(now, now - due);
             if now - due >= LATE && due - self.resumed > PAUSES_APART {
-                self.resumed = now;
+                (self.resumed, self.strained_until) = (now, self.strained_until.max(now + BACKLOG));
             }
             if !self.hiccups.take(now) {
                 self.strain(now, now - due);
@@ -168,12 +170,12 @@ mod tests {
     }
 
     #[test]
-    fn what_has_waited_out_a_pause_strains_nobody_unless_pauses_come_often() {
+    fn what_has_waited_out_a_pause_strains_a_node_only_for_a_moment_unless_pauses_come_often() {
         let mut load = Load::NONE;
         for (now, is_strained) in [(NOW, false), (NOW + LEASE * 2, true)] {
             load.note_turn(now, now - LEASE);
             (0..10).for_each(|from| load.note_datagram(now, NodeId(from), now - LEASE, LATE));
-            assert_eq!(load.is_strained(now), is_strained);
+            assert_eq!([now, now + BACKLOG].map(|time| load.is_strained(time)), [true, is_strained]);
         }
     }
 
