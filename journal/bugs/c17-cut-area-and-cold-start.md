@@ -14,5 +14,7 @@ In the cold start, most messages are check-ins: each waiting gateway asks four o
 **Test.** `whichever_area_is_cut_off_no_inverter_of_another_fails_safe`. No inverter elsewhere failed safe in 64 further cuts of a tree of four hops, or in 25 of one of six.
 `a_gateway_that_is_waiting_checks_in_seldom_if_either_end_is_behind`.
 
-**Open.** The cold start still misses promise 1 while the core stays busy, though no controller dies. Only real processes show it, since simulated boards share no processor.
+**Open.** The cold start still misses promise 1 while the core stays busy, though no controller dies. The simulator shows it with 0.003 of a core for each board:
+`known_issue_c17_a_cold_start_on_boards_with_no_time_to_spare_takes_under_ten_seconds` is expected to fail. With 0.02 the start takes 2 s, with 0.01 it takes 4.5 s and with 0.005 it takes 9 s.
+Until the first save, nearly all that a substation does is to answer check-ins, so its keeper's packets wait behind them. Nothing more has been tried.
 What is left to try is that a waiting gateway asks one controller at a time, and that check-ins which get no answer back off on links that are not slow.

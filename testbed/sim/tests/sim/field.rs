@@ -171,3 +171,26 @@ fn a_dead_gateway_is_done_without_at_once_on_standard_links_and_in_seconds_on_ha
         assert!(late.iter().any(computed) && (within > 0.0 || late.iter().all(computed)), "{late:?}");
     }
 }
+
+/// Each inverter is sent the newest stamp of its feeder. A change may come 200 ms before the reading that shows it.
+#[test]
+#[should_panic(expected = "after a change")]
+fn known_issue_a_dead_gateway_delays_no_correction_beyond_a_second() {
+    let text = "table feeder(id; controller) at controller.
+        table bus(id; feeder, controller) at controller.
+        table inverter(id; bus) at bus.
+        input stamp(inverter; at_s: number) at inverter optional.
+        output oldest(inverter; at_s: number) at inverter.
+        failsafe oldest(I, -1) if inverter(I, _).
+        newest(F, max T) if stamp(I, T), inverter(I, B), bus(B, F, _).
+        oldest(I, T) if newest(F, T), inverter(I, B), bus(B, F, _).";
+    let program = poletop_scenario::ProgramText { name: "newest.rules".into(), text: text.into() };
+    for (turn, stage) in Stage::on(Stage::village("probe", 0.0).0.grid, program, 7.0).draws(60).enumerate() {
+        let outcome = with_fault(stage, 2.0 + 0.013 * turn as f64, KILL, 4.0).play();
+        let dead = outcome.inverters("id", "f1b5");
+        for inverter in outcome.inverters("feeder", "f1").into_iter().filter(|it| !dead.contains(it)) {
+            let wait = 0.2 + outcome.slowest_reaction(inverter, 1.0..5.5);
+            assert!(wait < 1.0, "{inverter} could be corrected {wait:.2} s after a change");
+        }
+    }
+}

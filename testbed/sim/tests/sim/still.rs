@@ -175,3 +175,15 @@ fn a_dead_pole_costs_no_failsafe_where_links_to_gateways_are_long() {
         assert!(failsafe_s < 1.0, "the death of {pole} cost {failsafe_s} inverter-seconds");
     }
 }
+
+/// Each board has what it would if a hundred shared a third of a core. That is enough, once all are under control.
+#[test]
+#[should_panic(expected = "the start took")]
+fn known_issue_c17_a_cold_start_on_boards_with_no_time_to_spare_takes_under_ten_seconds() {
+    for seed in 1..=5 {
+        let mut stage = lakeshore(1.0, seed);
+        stage.0.board_cores = 0.003;
+        let took = simulate(&stage).run.zero.seconds();
+        assert!(took < 10.0, "the start took {took:.1} s or more");
+    }
+}
