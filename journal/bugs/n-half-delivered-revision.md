@@ -15,6 +15,14 @@ other hosts each second. A gateway that has left a site is served by the old pla
 
 Passing slices between neighbours would not have been enough, since the only copies may be on the dead boards. Waiting while there is no leader would not have covered dead depots.
 
+**Since.** A tester found that the mark guarded only the move. If the lagging site was cut off for a few seconds, or was down at the save, the others moved, and then wrote totals that lacked it.
+Now a site that has fallen silent is taken to lack the plan for 30 s more, unless gateways join. And an output that has moved already takes a marked answer that lacks optional readings as its fail-safe,
+unless that confirms its last whole command. The tests are `the_feeder_is_whole_again_after…` and `poles_that_were_down_at_the_save…`. If a site dies while it lacks a plan, that plan waits 30 s.
+
+**Open.** In three cases the scope still fails safe until a keeper is back: the lagging site was down or cut off for so long that the others moved; every living host of one site has restarted, and so lost the old plan;
+or a gateway has restarted, and has only the new one. In the last, a program with optional inputs computes without that gateway. Keeping the last slice and assignment on disk beside the newest would cure the second and third.
+The first has no cure, since an output's revision never falls. `known_issue_control_goes_on_when_poles_restart_with_a_revision_half_delivered` shows the second.
+
 **Cost.** A frame has one more byte, there are two more messages, and the protocol's number is raised. A saved change waits, in a whole scope, for the last living site
 of that scope; `status` shows that site as `OVERDUE`. A stolen pole can use that to keep its scopes on an old plan until it is revoked. If the old plan fails meanwhile, outputs
 fail safe, even those that half of the new plan could have served. A site keeps parts of at most four old slices beyond 30 s.

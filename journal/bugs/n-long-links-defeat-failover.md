@@ -15,6 +15,6 @@ its next standby sends it each frame while it sleeps. The standby keeps the last
 Over ten draws of 20 s, with 225 ms each way, the death of a pole cost 15 to 16 inverter-seconds each before, 0.5 to 1.7 with the first change, and 0.03 or less with both.
 
 **Cost.** A gateway whose quickest round trip is over 267 ms sends up to five more packets a second. A queue on such a link is seen later. A link that becomes
-longer for good counts as full for some minutes. When the pole dies just before a renewal, one gateway in a few draws can still lapse for about a tenth of a second.
+longer for good counts as full for about ten seconds if its round trips are steady, and for some minutes if they are not. When the pole dies just before a renewal, one gateway in a few draws can still lapse for about a tenth of a second.
 
-**Test.** `a_dead_pole_costs_no_failsafe_where_links_to_gateways_are_long`.
+**Test.** `a_dead_pole_costs_no_failsafe_where_links_to_gateways_are_long`, and `failover_soon_works_again_when_links_to_gateways_become_long`, which a tester's second find called for.

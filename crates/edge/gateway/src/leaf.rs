@@ -37,6 +37,8 @@ const ROLLOUT: Duration = Duration::from_millis(4_300);
 /// While gateways are still joining it, it is waited for this long after each, but no longer than the most in all.
 const NEXT_JOINER: Duration = Duration::from_secs(2);
 const LONGEST_ROLLOUT: Duration = Duration::from_secs(10);
+/// How long a site that lacked the plan, and has fallen silent, is taken to lack it still. It may have died.
+const UNHEARD: Duration = Duration::from_secs(30);
 /// How long a new plan's leaf says nothing, rather than report a state as missing whose permit is on its way.
 const PERMIT_WAIT: Duration = Duration::from_secs(1);
 /// How long before the readings that will end a timer the scope is asked for them, so that every gateway has heard.
@@ -61,6 +63,8 @@ pub struct Leaf {
     doubted: Option<Instant>,
     /// When its answer last said that some living site lacks the plan.
     half_delivered: Instant,
+    /// The fewest gateways that any such answer has lacked.
+    undelivered: u32,
     /// The revision of the last assignment that had it, which says what its states are.
     as_of: Revision,
     /// The fewest gateways that any of its answers has lacked, and since when.
@@ -110,6 +114,7 @@ impl Leaf {
             superseded: None,
             doubted: None,
             half_delivered: Instant::LONG_AGO,
+            undelivered: u32::MAX,
             as_of: assignment.revision,
             fewest_missing: (u32::MAX, out.now),
             served: None,
@@ -226,7 +231,11 @@ impl Leaf {
         };
 
         self.fewest_missing = self.fewest_missing.min((frame.missing, out.now));
-        self.half_delivered = if frame.is_half_delivered { out.now } else { self.half_delivered };
+        if frame.is_half_delivered {
+            (self.half_delivered, self.undelivered) = (out.now, self.undelivered.min(frame.missing));
+        }
+        // A site that is cut off can no longer say that it lacks the plan. Only gateways that join show that it has come.
+        let may_be_undelivered = out.now - self.half_delivered < UNHEARD && frame.missing >= self.undelivered.max(1);
         let delivered = self.started.max(self.half_delivered);
         let rollout_ends = (self.fewest_missing.1.max(delivered) + NEXT_JOINER)
             .clamp(self.started + ROLLOUT, delivered + LONGEST_ROLLOUT);
@@ -243,7 +252,8 @@ impl Leaf {
                 continue;
             }
             let Port { right, floor, basis, .. } = *devices.outputs.port(port);
-            if !right.covers(&output.kind) || frame.is_half_delivered && basis.revision < grant.revision {
+            let is_early = frame.is_half_delivered || may_be_undelivered && floor < grant.revision;
+            if !right.covers(&output.kind) || is_early && basis.revision < grant.revision {
                 continue;
             }
             let (value, last_moment) = (leased_value(output, &command), basis.expires - REPEAT);

@@ -3,6 +3,7 @@
 //! Rules may do without optional readings, and so give other values once a gateway has been given up. Behind poor links
 //! that happens to living gateways. So until the silence is longer than loss can explain, an answer that lacks such
 //! readings can only confirm what the last whole answer said. Any other command in it counts as a fail-safe.
+//! That also goes, for as long as it lasts, for gateways that are missing only because their site lacks the plan.
 
 use poletop_plan::Command;
 use poletop_protocol::timing::{DOUBT, LEASE};
@@ -37,6 +38,8 @@ impl Whole {
     /// Whether the answer's command to this output may be wrong for want of a living gateway's readings.
     pub fn doubts(&self, answer: &Frame, output: usize, command: &Command, now: Instant) -> bool {
         let may_be_unlucky = now - self.oldest.min(self.frail) < LEASE + DOUBT;
-        answer.lacks_a_gateway() && may_be_unlucky && self.commands.get(output) != Some(command)
+        answer.lacks_a_gateway()
+            && (may_be_unlucky || answer.is_half_delivered)
+            && self.commands.get(output) != Some(command)
     }
 }

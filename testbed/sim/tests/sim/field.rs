@@ -172,7 +172,8 @@ fn a_dead_gateway_is_done_without_at_once_on_standard_links_and_in_seconds_on_ha
     }
 }
 
-/// Each inverter is sent the newest stamp of its feeder. A change may come 200 ms before the reading that shows it.
+/// Each inverter is sent the newest stamp of its feeder, in the output that `slowest_reaction` reads.
+/// A change may come 200 ms before the reading that shows it.
 #[test]
 #[should_panic(expected = "after a change")]
 fn known_issue_a_dead_gateway_delays_no_correction_beyond_a_second() {

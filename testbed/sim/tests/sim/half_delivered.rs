@@ -44,6 +44,19 @@ fn the_old_plan_outlasts_a_long_outage_of_the_keepers_and_the_death_of_any_pole(
     }
 }
 
+/// A board keeps only its newest slices, so the old plan is lost once each living host of a site has restarted.
+#[test]
+#[should_panic(expected = "fail-safes, such as")]
+fn known_issue_control_goes_on_when_poles_restart_with_a_revision_half_delivered() {
+    let stage = new_edition(24.0).fault(2.4, KILL, Who::Keepers, 20.0);
+    let hosts = stage.hosts("p1");
+    stage
+        .fault(8.0, KILL, named(&hosts[..1]), 1.0)
+        .fault(14.0, KILL, named(&hosts[1..2]), 1.0)
+        .play()
+        .assert_no_failsafe();
+}
+
 /// The poles turn to the other keepers sooner or later, as luck has it.
 #[test]
 fn control_goes_on_when_an_areas_depots_die_in_mid_delivery() {
@@ -73,30 +86,63 @@ fn a_bus_that_is_half_moved_is_served_by_its_old_site() {
     }
 }
 
+/// Each inverter is told how many of its feeder's buses are heard, plus this.
+fn counting(added: u32) -> ProgramText {
+    let text = format!(
+        "table feeder(id; controller) at controller.
+        table bus(id; feeder, controller) at controller.
+        table inverter(id; bus) at bus.
+        input voltage(bus; pu: number) at bus optional.
+        output edition(inverter; n: number) at inverter.
+        failsafe edition(I, -1) if inverter(I, _).
+        heard(F, count) if voltage(B, _), bus(B, F, _).
+        edition(I, N + {added}) if heard(F, N), bus(B, F, _), inverter(I, B)."
+    );
+    ProgramText { name: "heard.rules".into(), text }
+}
+
+const BUSES_OF_F1: i64 = 24;
+
+fn counting_village(length: f64) -> Stage {
+    Stage::on(Stage::village("probe", 0.0).0.grid, counting(0), length)
+}
+
+/// What each inverter of f1 has at this time.
+fn values_at(outcome: &Outcome, time: f64) -> BTreeSet<i64> {
+    let value = |inverter| {
+        let writes = &outcome.record.plant.writes["edition"][inverter];
+        writes.iter().rfind(|write| outcome.seconds(write.at) < time).unwrap().value.to_f64() as i64
+    };
+    outcome.inverters("feeder", "f1").into_iter().map(value).collect()
+}
+
 /// The deploy also adds an inverter, which has no older plan to stay on.
 #[test]
 fn no_value_is_computed_from_half_a_feeders_optional_readings() {
-    let program = |added: u32| {
-        let text = format!(
-            "table feeder(id; controller) at controller.
-            table bus(id; feeder, controller) at controller.
-            table inverter(id; bus) at bus.
-            input voltage(bus; pu: number) at bus optional.
-            output edition(inverter; n: number) at inverter.
-            failsafe edition(I, -1) if inverter(I, _).
-            heard(F, count) if voltage(B, _), bus(B, F, _).
-            edition(I, N + {added}) if heard(F, N), bus(B, F, _), inverter(I, B)."
-        );
-        ProgramText { name: "heard.rules".into(), text }
-    };
-    let stage = Stage::on(Stage::village("probe", 0.0).0.grid, program(0), 16.0);
-    let buses = cells(&stage.0.grid, "bus", ["feeder"]).iter().filter(|[feeder]| *feeder == "f1").count() as i64;
-    let stage = with_grid(stage, program(1_000), "inverter", "f1i0,", "new,f1b5,5\nf1i0,");
+    let stage = with_grid(counting_village(16.0), counting(1_000), "inverter", "f1i0,", "new,f1b5,5\nf1i0,");
     let outcome = missed_by("p3", stage).fault(2.4, KILL, Who::Keepers, 10.0).play();
     let writes = outcome.inverters("feeder", "f1").into_iter().flat_map(|it| outcome.writes("edition", it));
     let values = writes.filter(|write| write.source == Source::Rule).map(|write| write.value.to_f64() as i64);
-    assert_eq!(BTreeSet::from_iter(values.map(|value| value % 1_000)), [buses].into());
+    assert_eq!(BTreeSet::from_iter(values.map(|value| value % 1_000)), [BUSES_OF_F1].into());
     assert!(outcome.failsafes().iter().all(|(device, _)| *device == "new"), "{:?}", outcome.failsafes());
+}
+
+#[test]
+fn the_feeder_is_whole_again_after_the_site_that_is_behind_has_been_cut_off() {
+    let stage = missed_by("p3", counting_village(24.0).deploy(2.0, counting(1_000)));
+    let poles = named(&stage.hosts("p3")[..2]);
+    let outcome = stage.fault(2.4, KILL, Who::Keepers, 20.0).fault(8.0, CUT, poles, 8.0).play();
+    assert_eq!(values_at(&outcome, 22.0), [BUSES_OF_F1].into());
+}
+
+/// The rest of the feeder has moved on by the time that they are back, and the only copies of their slices are out of reach.
+#[test]
+fn poles_that_were_down_at_the_save_leave_their_feeder_with_no_wrong_count() {
+    let stage = counting_village(24.0).deploy(4.0, counting(1_000));
+    let poles = named(&stage.hosts("p3")[..2]);
+    let outcome = stage.fault(1.0, KILL, poles, 12.0).fault(8.0, KILL, Who::Keepers, 14.0).play();
+    let values = values_at(&outcome, 21.0);
+    assert!(values.iter().all(|&value| value == -1 || value % 1_000 == BUSES_OF_F1), "{values:?}");
 }
 
 /// Each old plan is whole and has all of its slices replaced, so only the new one can tell that an area is behind.

@@ -187,3 +187,19 @@ fn known_issue_c17_a_cold_start_on_boards_with_no_time_to_spare_takes_under_ten_
         assert!(took < 10.0, "the start took {took:.1} s or more");
     }
 }
+
+/// Leases lapse while the change is being learnt, so only later writes count. The links lose packets too, and a death just
+/// before a renewal can still cost one gateway a lapse: that is two writes to each of its inverters, of which it has at most two.
+#[test]
+fn failover_soon_works_again_when_links_to_gateways_become_long() {
+    let change = ConditionsChange { delay_ms: Some(225.0), ..Default::default() };
+    for pole in ["p1x1", "p1x2", "p1x3"] {
+        let stage = still(chains(1, "abc", 4, 2), rules(BY_FEEDER), 32.0, 1);
+        let stage = with_links_to_gateways(stage, 1.0, change, &[], 31.0);
+        let record = simulate(&stage.fault(22.0, KILL, named(&[pole]), 9.0));
+        let writes = record.plant.writes["limit"].values().flatten();
+        let failsafes =
+            writes.filter(|it| it.source != Source::Rule && it.at > record.run.zero + seconds(18.0)).count();
+        assert!(failsafes <= 4, "the death of {pole} cost {failsafes} fail-safes");
+    }
+}
