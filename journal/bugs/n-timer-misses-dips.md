@@ -27,8 +27,20 @@ sent and computed up to twenty times over, unless it stands still, and `explain`
 0.3 to 0.7 s after its time on standard links, about 1 s if the links between controllers are harsh, and about 2 s if those to gateways are too. It shows whole seconds.
 A required reading that is missing now starts a timer again at once.
 
-**Limits.** Readings of different gateways are lined up to within a tick or two, and a time is known to within the difference between two routes'
-delays. A sensor that changes more than twice in 180 ms has some samples left out.
+**What the fix broke.** A tester found that it took "no past is known" for "was missing". A gateway that fell silent seemed to have been so for 3.3 s, so a timer on an optional reading's
+absence ended early. A fact that brought a meter into an atom, a driver that changed its columns, and a deploy that widened a state each lost a past, and started an ended timer again. And a dip that an optional
+reading told of late was ignored. Now every reading has a past, whatever its columns. A time that a frame does not reach is marked, and the answer says whether a spell follows a dip that was seen. A spell that begins in an
+answer which lacks a gateway counts from that answer, and a dip counts whenever a gateway that was lacking tells of it. That costs a gateway about 1 kB for each sensor, and a timer up to half a second while a gateway of its scope is dead.
+The tests are `a_timer_counts_the_silence_of_a_gateway_only_from_when_it_fell_silent`, `a_timer_counts_from_a_dip_that_an_optional_reading_tells_of_late`,
+`a_timer_that_has_ended_stays_so_when_a_deploy_widens_a_state_that_it_reads` and `a_readings_past_outlasts_a_change_of_its_columns_and_is_there_when_a_deploy_first_times_it`.
+
+The tester also timed a sum of 200 noisy inverters behind one gateway, whose past collapsed a link of 256 kbit/s with 3% loss. The cost model did not count what gateways send for timers. It now does, so
+such a deploy is refused if the controller's link is declared: `the_past_that_gateways_send_for_a_timer_counts_against_their_controllers_link`. The traffic itself is no less, and a gateway's own link cannot be declared.
+Sending a host only the moments that it lacks would cut it several times over.
+
+**Open.** A sensor that changes more than twice in 180 ms has some samples left out, since frames would otherwise have no bound. Keeping the least and the greatest of those would catch most such dips, but not all. And readings of
+different gateways are lined up only to within a tick or two, so a dip that short between one falling and another rising may go unseen. No fix is possible for that without synchronised clocks.
+`known_issue_a_timer_sees_every_sample_of_a_fast_sensor` is expected to fail.
 
 **Test.** In the simulator, `a_timer_sees_a_lone_dip_that_its_links_lose`, `a_timer_counts_from_a_dip_that_any_fault_has_hidden`,
 `a_timer_does_not_end_while_the_end_of_its_spell_is_on_its_way` and `a_timer_that_has_ended_starts_again_after_a_dip_that_its_links_lose`.

@@ -66,7 +66,7 @@ impl<'a> Lowering<'a> {
             relations.iter().map(|it| measured(it, &it.columns).map(|it| it.name.as_str().into()).collect()).collect();
         let states = relations.iter().map(|relation| state_spec(relations, relation).map(Arc::new)).collect();
         let reads_optional = reading_optional(ground.skeleton.program);
-        let is_held = read_by(ground.skeleton.program, |it| it.role == Role::Hold);
+        let is_held = read_by(ground.skeleton.program, |it| it.role == Role::Hold, true);
         Lowering { ground, site_list, gateways, failsafes, names, columns, states, reads_optional, is_held }
     }
 

@@ -1,20 +1,20 @@
 //! Small questions about a checked program.
 
 use poletop_language::{
-    Aggregate, Atom, Compare, Comparison, Expr, HeadTerm, Kind, Program, Relation, Rule, Take, Term, VariableId,
+    Aggregate, Atom, Compare, Comparison, Expr, HeadTerm, Kind, Program, Relation, Role, Rule, Take, Term, VariableId,
 };
 use poletop_plan::Fold;
 
-/// By relation: whether one of the `readers` is it, or could depend on it.
-pub fn read_by(program: &Program, readers: impl Fn(&Relation) -> bool) -> Vec<bool> {
+/// By relation: whether it is one of the `readers`, or their rules read it. With `through_states`, a reader of a state is
+/// taken to read whatever its commands do.
+pub fn read_by(program: &Program, readers: impl Fn(&Relation) -> bool, through_states: bool) -> Vec<bool> {
     let mut is_read = Vec::from_iter(program.relations.iter().map(readers));
     let mut has_spread = true;
     while std::mem::take(&mut has_spread) {
         for rule in &program.rules {
-            for atom in rule.reads() {
-                if is_read[rule.head] && !is_read[atom.relation] {
-                    (is_read[atom.relation], has_spread) = (true, true);
-                }
+            let moves_one = matches!(program.relations[rule.head].role, Role::Commands { state } if is_read[state]);
+            if is_read[rule.head] || through_states && moves_one {
+                rule.reads().for_each(|atom| has_spread |= !std::mem::replace(&mut is_read[atom.relation], true));
             }
         }
     }

@@ -84,6 +84,18 @@ impl Evaluator {
         Ok(())
     }
 
+    /// Marks a reading of which it is not even known whether it was missing.
+    pub fn mark_reading(&mut self, input: usize) {
+        self.set(input as CellId, Cell::mark());
+    }
+
+    /// The same, for a child's rows in `lane`.
+    pub fn mark_child(&mut self, child: usize, lane: Lane) {
+        let part = self.part.clone();
+        let fields = part.circuit.children[child].up.iter().filter(|field| field.lane == lane);
+        fields.for_each(|field| self.set(field.cell, Cell::mark()));
+    }
+
     /// With `None`, all that would have come down is marked. An error changes nothing.
     pub fn set_parent(&mut self, rows: Option<&Rows>) -> Result<(), Malformed> {
         let (part, mut incoming) = (self.part.clone(), std::mem::take(&mut self.incoming));

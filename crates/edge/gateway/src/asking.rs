@@ -5,7 +5,7 @@
 //!
 //! The rules may ask for nothing only because an optional reading is missing, or because a state has started afresh. So an
 //! answer with no value ends nothing if it lacks anything that the last one with a value did not. If the value then returns
-//! though no such reading has, it is a new command.
+//! though nothing that was lacking has, it is a new command.
 //!
 //! Where a fault may still be why a command ended, the same value is next given as one that may be in force, and the device decides.
 
@@ -113,10 +113,10 @@ impl Asking {
             };
         match *command {
             Command::Set(value) if self.asked == Some(value) => {
-                // No reading has come back, so the gap was not for want of one.
+                // Nothing has come back, so the gap was not for want of one.
                 let had_ended = self.gap.as_ref().is_some_and(|(gap, since)| {
                     let is_explained =
-                        gap.has_more_readings_missing_than(&lack) || gap.has_more_states_unsure_than(&self.lacked);
+                        gap.has_more_readings_missing_than(&lack) || gap.has_more_states_unsure_than(&lack);
                     !is_explained && oldest > *since
                 });
                 self.changed = if had_ended { now } else { self.changed };

@@ -17,11 +17,18 @@ pub struct Devices {
     pub sensors: Sensors,
     pub outputs: Outputs,
     pub states: States,
+    /// Nothing is known of the readings before this: the gateway's start, or a time that its clock has left out.
+    pub watching_since: Instant,
 }
 
 impl Devices {
-    pub fn new(restored: Vec<SavedState>) -> Devices {
-        Devices { sensors: Sensors::default(), outputs: Outputs::default(), states: States::new(restored) }
+    pub fn new(restored: Vec<SavedState>, now: Instant) -> Devices {
+        Devices {
+            sensors: Sensors::default(),
+            outputs: Outputs::default(),
+            states: States::new(restored),
+            watching_since: now,
+        }
     }
 
     /// Takes up the outputs and states of a new assignment.
@@ -48,13 +55,17 @@ impl Devices {
         }
     }
 
-    /// The same over the last few seconds, newest first.
+    /// The same over the last few seconds, newest first, and as far back as the gateway has been watching.
     pub fn read_recent(&self, input: &Input, sensor: Option<SensorId>, as_of: Revision, now: Instant) -> Vec<Stay> {
-        match sensor.filter(|&sensor| self.counts(sensor, input, as_of)) {
+        let mut stays = match sensor.filter(|&sensor| self.counts(sensor, input, as_of)) {
             Some(sensor) => self.sensors.read_recent(sensor, input, now),
             None if self.states.has(input, as_of) => self.states.read_recent(input, as_of, now),
             None => self.sensors.read_recent_clock(input, now),
-        }
+        };
+        let watched = stays.iter().take_while(|(since, _)| *since > self.watching_since).count();
+        let first = stays.drain(watched..).next().and_then(|(_, values)| values);
+        stays.push((self.watching_since, first));
+        stays
     }
 
     /// Whether the input is to be read from this sensor.

@@ -266,7 +266,11 @@ mod tests {
 
     impl Rig {
         fn new() -> Rig {
-            Rig { history: History::new(Instant(0), BOOT.into()), devices: Devices::new(Vec::new()), now: Instant(0) }
+            Rig {
+                history: History::new(Instant(0), BOOT.into()),
+                devices: Devices::new(Vec::new(), Instant(0)),
+                now: Instant(0),
+            }
         }
 
         fn run(&mut self, seconds: u32, kw: Option<i64>) {

@@ -19,7 +19,7 @@ use poletop_protocol::message::{Channel, Note};
 use poletop_protocol::past::{Cut, Moment, Moments, Past, Since, line_up};
 use poletop_protocol::report::Obeyed;
 use poletop_protocol::timing::{LEASE, READING_LIFE, REPEAT, TICK, answer_life};
-use poletop_protocol::{Absence, Frame, Reading, Remote, Stir};
+use poletop_protocol::{Frame, Reading, Remote, Stir};
 use smallvec::{SmallVec, smallvec};
 
 use crate::devices::Devices;
@@ -246,8 +246,15 @@ impl Leaf {
         for (place, ((output, &port), command)) in self.duty.outputs.iter().zip(&self.ports).zip(commands).enumerate() {
             let command = if self.whole.doubts(frame, place, &command, out.now) { Command::Failsafe } else { command };
             let spell = output.kind.is_timer().then(|| *spells.next()?).flatten();
-            let (oldest, held_since) = (frame.oldest_behind(place).min(out.now), spell.map(|it| it.time(frame.oldest)));
-            let evidence = Evidence { oldest, expires, held_since, planned: self.started, unread: &frame.unread };
+            let evidence = Evidence {
+                oldest: frame.oldest_behind(place).min(out.now),
+                expires,
+                held_since: spell.map(|spell| spell.since.time(frame.oldest)),
+                follows_a_dip: spell.is_some_and(|spell| spell.follows_a_dip),
+                planned: self.started,
+                missing: if frame.is_self_contained(place) { 0 } else { frame.missing % Frame::ORPHANED },
+                unread: &frame.unread,
+            };
             if devices.states.obey_if_dropped((output, self.as_of), &command, evidence, out) {
                 continue;
             }
@@ -366,14 +373,15 @@ impl Leaf {
         if self.awaits_own.is_some_and(|after| (after..after + LEASE).contains(&oldest)) {
             stirs.iter_mut().for_each(|stir| *stir = stir.plus(Stir { news: 0, moves: 1 }));
         }
-        let unsure = self.duty.inputs.iter().filter(|it| it.is_held && devices.states.is_unsure(it, self.as_of));
+        let held = self.duty.inputs.iter().filter(|input| input.is_held);
+        let unread = held.filter_map(|it| Some((it.lane, devices.states.absence(it, self.as_of)?))).collect();
         let (id, answers) = (out.links.next_number(), SmallVec::new());
         let frame = Arc::new(Frame {
             id,
             oldest,
             younger_ms: SmallVec::new(),
             missing: 0,
-            unread: unsure.map(|input| (input.lane, Absence::of_state(input))).collect(),
+            unread,
             is_half_delivered: false,
             is_frail: false,
             news,

@@ -1,6 +1,6 @@
 //! The latest sample of each input that the equipment offers, and the calendar.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use poletop_number::Number;
 use poletop_plan::{DeviceName, Input};
@@ -34,8 +34,6 @@ pub struct Sensors {
     ids: FxHashMap<(DeviceName, Arc<str>), SensorId>,
     /// The inputs of the newest assignment.
     assigned: FxHashSet<(DeviceName, Arc<str>)>,
-    /// Those of them that a timer could depend on.
-    timed: FxHashSet<(DeviceName, Arc<str>)>,
     /// Those that take the place of any state of their name.
     stand_ins: FxHashSet<SensorId>,
     pub calendar: Option<Calendar>,
@@ -49,23 +47,16 @@ pub type Columns = Arc<[Arc<str>]>;
 struct Sensor {
     columns: Columns,
     sample: Option<(Instant, Values)>,
-    /// Kept once a timer could depend on it.
-    recent: Option<Recent>,
+    /// When the last sample was taken, even if it had other columns.
+    sampled: Instant,
+    recent: Recent,
     is_offered: bool,
     tally: InputTally,
 }
 
 impl Sensors {
     pub fn follow<'a>(&mut self, inputs: impl Iterator<Item = &'a Input>) {
-        (self.assigned, self.timed) = Default::default();
-        for input in inputs {
-            let key = (input.device.clone(), input.name.clone());
-            if input.is_timed {
-                self.ids.get(&key).into_iter().for_each(|id| self.sensors[id.0].remember());
-                self.timed.insert(key.clone());
-            }
-            self.assigned.insert(key);
-        }
+        self.assigned = inputs.map(|input| (input.device.clone(), input.name.clone())).collect();
     }
 
     pub fn has_room_for(&self, device: &DeviceName, input: &Arc<str>) -> bool {
@@ -83,14 +74,14 @@ impl Sensors {
 
     pub fn find_or_add(&mut self, device: &DeviceName, input: &Arc<str>, columns: &Arc<[Arc<str>]>) -> SensorId {
         let id = *self.ids.entry((device.clone(), input.clone())).or_insert(SensorId(self.sensors.len()));
-        let fresh = |tally| Sensor { columns: columns.clone(), sample: None, recent: None, is_offered: true, tally };
         match self.sensors.get_mut(id.0) {
             Some(sensor) if sensor.is_offered && sensor.columns == *columns => {}
-            Some(sensor) => *sensor = fresh(std::mem::take(&mut sensor.tally)),
-            None => self.sensors.push(fresh(InputTally::default())),
-        }
-        if self.timed.contains(&(device.clone(), input.clone())) {
-            self.sensors[id.0].remember();
+            Some(sensor) => (sensor.columns, sensor.sample, sensor.is_offered) = (columns.clone(), None, true),
+            None => {
+                let (columns, sampled, (sample, recent, tally)) =
+                    (columns.clone(), Instant::LONG_AGO, Default::default());
+                self.sensors.push(Sensor { columns, sample, sampled, recent, is_offered: true, tally });
+            }
         }
         id
     }
@@ -113,11 +104,11 @@ impl Sensors {
         let is_newest = sensor.sample.as_ref().is_none_or(|(last, _)| *last <= taken || *last - now > READING_LIFE);
         if values.len() == sensor.columns.len() && is_newest {
             sensor.tally.add(taken, &sensor.columns, values);
-            if let Some(recent) = &mut sensor.recent {
-                let expired = sensor.sample.as_ref().map(|(last, _)| *last + READING_LIFE);
-                expired.into_iter().filter(|&it| it < taken).for_each(|expired| recent.note(expired, None));
-                recent.note(taken, Some(values.into()));
+            let expired = std::mem::replace(&mut sensor.sampled, taken) + READING_LIFE;
+            if expired < taken {
+                sensor.recent.note(expired, &sensor.columns, None);
             }
+            sensor.recent.note(taken, &sensor.columns, Some(values.into()));
             sensor.sample = Some((taken, values.into()));
             self.edition += 1;
         }
@@ -133,10 +124,9 @@ impl Sensors {
     /// What [`read`](Sensors::read) has given over the last few seconds, newest first.
     pub fn read_recent(&self, id: SensorId, input: &Input, now: Instant) -> Vec<Stay> {
         let sensor = &self.sensors[id.0];
-        let places = input.columns.iter().map(|wanted| sensor.columns.iter().position(|column| column == wanted));
-        let mut stays = sensor.recent.as_ref().map_or(Vec::new(), |recent| recent.read(places, now));
-        if let Some((taken, _)) = sensor.sample.as_ref().filter(|_| sensor.fresh(now).is_none()) {
-            stays.insert(0, (now.min(*taken + READING_LIFE), None));
+        let mut stays = sensor.recent.read(&input.columns, now);
+        if sensor.fresh(now).is_none() {
+            stays.insert(0, (now.min(sensor.sampled + READING_LIFE), None));
         }
         stays
     }
@@ -173,19 +163,14 @@ impl Sensors {
         input.columns.iter().map(value).collect()
     }
 
-    /// The gateway's clock has left out a time in which nothing was read, so no timer may count across it.
-    pub fn forget_recent(&mut self) {
-        self.sensors.iter_mut().filter_map(|sensor| sensor.recent.as_mut()).for_each(|it| *it = Recent::default());
-    }
-
     pub fn note_clock(&mut self, now: Instant) {
-        self.recent_clock.note(now, self.day_and_hour(now).map(Values::from));
+        static COLUMNS: LazyLock<Columns> = LazyLock::new(|| ["day".into(), "hour".into()].into());
+        self.recent_clock.note(now, &COLUMNS, self.day_and_hour(now).map(Values::from));
     }
 
     /// What [`read_clock`](Sensors::read_clock) has given over the last few seconds, newest first.
     pub fn read_recent_clock(&self, input: &Input, now: Instant) -> Vec<Stay> {
-        let place = |column: &Arc<str>| ["day", "hour"].iter().position(|name| **column == **name);
-        if is_clock(&input.name) { self.recent_clock.read(input.columns.iter().map(place), now) } else { Vec::new() }
+        if is_clock(&input.name) { self.recent_clock.read(&input.columns, now) } else { Vec::new() }
     }
 
     /// In steps of a second.
@@ -198,11 +183,6 @@ impl Sensors {
 }
 
 impl Sensor {
-    fn remember(&mut self) {
-        let recent = self.recent.get_or_insert_default();
-        self.sample.iter().for_each(|(taken, values)| recent.note(*taken, Some(values.clone())));
-    }
-
     fn fresh(&self, now: Instant) -> Option<&(Instant, Values)> {
         self.sample.as_ref().filter(|(taken, _)| *taken <= now && now - *taken < READING_LIFE)
     }

@@ -27,10 +27,17 @@ pub enum Past {
     /// Going down to a part. With each moment, by lane: which moment of the receiver's choice it answers.
     Answers(Moments, Vec<Picks>),
     /// Going down to a gateway, for each of its timers: since when the atom has held, if it does.
-    Spells(Vec<Option<Since>>),
+    Spells(Vec<Option<Spell>>),
 }
 
-/// A place in each of several lists of moments. One that is beyond the end of its list stands for silence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Spell {
+    pub since: Since,
+    /// Whether the atom was seen to be false just before. If not, nothing is known of that time.
+    pub follows_a_dip: bool,
+}
+
+/// A place in each of several lists of moments. Nothing is known of one that is beyond the end of its list.
 pub type Picks = SmallVec<[u8; 8]>;
 
 /// What the timed cells of an edge held from some time until the next moment. All other cells are empty.

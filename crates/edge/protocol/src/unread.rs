@@ -2,6 +2,8 @@
 //!
 //! A count would not do: one reading may return in the very answer in which another goes.
 
+use std::mem::discriminant;
+
 use poletop_plan::{Input, Lane, NodeId, SiteId};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +17,8 @@ pub enum Absence {
     Optional(u32),
     /// The row that a state would have, had it not started afresh for a fault or a deploy.
     State(u32),
+    /// The same, for a state that may have its row only because of another absence.
+    Follower(u32),
 }
 
 impl Absence {
@@ -26,12 +30,17 @@ impl Absence {
         Absence::Optional(site.home().0 as u32)
     }
 
-    pub fn of_state(input: &Input) -> Absence {
-        Absence::State(hash(input))
+    pub fn of_state(input: &Input, is_follower: bool) -> Absence {
+        if is_follower { Absence::Follower(hash(input)) } else { Absence::State(hash(input)) }
     }
 
     pub fn is_state(self) -> bool {
-        matches!(self, Absence::State(_))
+        !matches!(self, Absence::Optional(_))
+    }
+
+    fn name(&mut self) -> &mut u32 {
+        let (Absence::Optional(name) | Absence::State(name) | Absence::Follower(name)) = self;
+        name
     }
 }
 
@@ -63,13 +72,10 @@ impl FromIterator<(Lane, Absence)> for Unread {
     fn from_iter<All: IntoIterator<Item = (Lane, Absence)>>(all: All) -> Unread {
         let (mut all, mut kept) = (Vec::from_iter(all), Vec::new());
         all.sort_unstable();
-        for alike in all.chunk_by(|one, other| (one.0, one.1.is_state()) == (other.0, other.1.is_state())) {
-            let add = |sum: u32, &(_, Absence::Optional(name) | Absence::State(name)): &_| sum.wrapping_add(name);
-            match alike[0] {
-                _ if alike.len() <= MOST_NAMES => kept.extend(alike),
-                (lane, Absence::Optional(_)) => kept.push((lane, Absence::Optional(alike.iter().fold(0, add)))),
-                (lane, Absence::State(_)) => kept.push((lane, Absence::State(alike.iter().fold(0, add)))),
-            }
+        for alike in all.chunk_by(|one, other| (one.0, discriminant(&one.1)) == (other.0, discriminant(&other.1))) {
+            let mut digest = alike[0];
+            *digest.1.name() = alike.iter().fold(0, |sum: u32, &(_, mut absence)| sum.wrapping_add(*absence.name()));
+            kept.extend(if alike.len() <= MOST_NAMES { alike } else { std::slice::from_ref(&digest) });
         }
         Unread(kept)
     }

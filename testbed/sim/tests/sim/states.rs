@@ -141,6 +141,32 @@ fn a_command_is_not_given_again_when_its_timer_starts_afresh() {
 }
 
 #[test]
+fn a_command_is_not_given_again_when_a_timer_or_a_state_follows_one_that_starts_afresh() {
+    let followers = [
+        "long(B) if bus(B, _, _), was(B) for 2 s.",
+        "state latch(bus; on: 0..1 starts 0) at bus.
+         next latch(B, 1) if was(B).
+         next latch(B, 0) if bus(B, _, _), not was(B).
+         long(B) if latch(B, 1).",
+    ];
+    for follower in followers {
+        let rules = format!(
+            "high(B) if voltage(B, V), V > 1.2. was(B) if high(B) for 5 s. {follower}
+             limit(I, 0) if inverter(I, B), long(B)."
+        );
+        assert_eq!(commands(&cut_off_f1b5(holding("", &rules, 24.0), 10.0, 5.0).play(), "f1i1"), 1, "with {follower}");
+    }
+}
+
+#[test]
+fn a_command_is_given_again_after_a_dip_that_its_timer_hears_of_late() {
+    let mut stage = holding("", TIMED_AT_F1B5, 16.0);
+    stage.0.events.clear();
+    [(1.0, 7.0), (8.2, 30.0)].into_iter().for_each(|(at, lasting)| swell(&mut stage, at, lasting));
+    assert_eq!(commands(&cut_off_f1b5(stage, 7.9, 0.6).play(), "f1i0"), 2);
+}
+
+#[test]
 fn a_command_is_given_again_when_its_timer_has_been_reset_by_a_dip() {
     let mut stage = holding("", TIMED_AT_F1B5, 16.0);
     stage.0.events.clear();
@@ -204,7 +230,7 @@ fn assert_a_timer_of_2_s_ends_by(latest: f64, short_spells: &[f64], seed: Option
 #[test]
 fn a_timer_ends_though_other_buses_oscillate() {
     assert_a_timer_of_2_s_ends_by(8.0, &[], None);
-    assert_a_timer_of_2_s_ends_by(11.0, &[4.0, 3.0, 2.0, 1.0], None);
+    assert_a_timer_of_2_s_ends_by(8.0, &[4.0, 3.0, 2.0, 1.0], None);
 }
 
 #[test]
@@ -277,6 +303,42 @@ fn a_timer_that_has_ended_starts_again_after_a_dip_that_its_links_lose() {
     [(1.0, 4.0), (5.2, 30.0)].into_iter().for_each(|(at, lasting)| swell(&mut stage, at, lasting));
     let cuts = cuts(&cut_off_f1b5(stage, 4.9, 0.6).play(), "f1i0");
     assert!(matches!(cuts[..], [_, again] if (8.2..9.2).contains(&again)), "{cuts:?}");
+}
+
+/// The feeder is cut once no voltage that is heard has been high for 5 s.
+fn timing_an_absence(length: f64) -> Stage {
+    let rules = "fine(I) if inverter(I, _), not hot(I). limit(I, 5) if inverter(I, _). limit(I, 0) if fine(I) for 5 s.";
+    let mut stage = village(rules, length);
+    stage.0.program.text = stage.0.program.text.replace("number) at bus.", "number) at bus optional.");
+    stage
+}
+
+#[test]
+fn a_timer_counts_the_silence_of_a_gateway_only_from_when_it_fell_silent() {
+    for at in [8.0, 8.3, 8.6, 8.9] {
+        let mut stage = timing_an_absence(18.0);
+        swell(&mut stage, 0.0, 30.0);
+        let cuts = cuts(&cut_off_f1b5(stage, at, 9.0).play(), "f1i0");
+        assert!(matches!(cuts[..], [.., last] if last > at + 5.0), "cut off at {at}, and {cuts:?}");
+    }
+}
+
+#[test]
+fn a_timer_counts_from_a_dip_that_an_optional_reading_tells_of_late() {
+    let mut stage = timing_an_absence(14.0);
+    [(0.0, 3.0), (4.2, 0.6)].into_iter().for_each(|(at, lasting)| swell(&mut stage, at, lasting));
+    let cuts = cuts(&cut_off_f1b5(stage, 4.0, 2.4).play(), "f1i0");
+    assert!(matches!(cuts[..], [.., last] if (9.8..10.8).contains(&last)), "{cuts:?}");
+}
+
+#[test]
+fn a_timer_that_has_ended_stays_so_when_a_deploy_widens_a_state_that_it_reads() {
+    let mut stage = timing("state mode(inverter; x: 0..9 starts 1) at inverter. over(I) if hot(I), mode(I, 1).", 10.0);
+    swell(&mut stage, 1.0, 30.0);
+    let text = stage.0.program.text.replace("0..9", "0..99");
+    let outcome = stage.deploy(6.0, ProgramText { name: "wider.rules".into(), text }).play();
+    let lifted = outcome.writes("limit", "f1i0").find(|it| outcome.seconds(it.at) > 5.0 && it.value.to_f64() != 0.0);
+    assert_eq!(lifted, None);
 }
 
 #[test]

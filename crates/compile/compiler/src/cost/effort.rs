@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use poletop_language::RuleId;
+use poletop_language::{Role, RuleId};
 use rustc_hash::FxHashMap;
 
 use super::constants::{BATCHING_CORES, FRAMES_PER_S, OPERATION_CPU_S, READINGS_PER_GATEWAY, STEP_OPERATIONS};
@@ -36,6 +36,8 @@ pub struct Effort {
     pub by_rule: BTreeMap<RuleId, f64>,
     /// The values that its gateways send, and that they are sent.
     pub device_values: usize,
+    /// Those that they send besides, as the past of what timers could depend on.
+    pub past_values: f64,
 }
 
 impl Effort {
@@ -54,6 +56,11 @@ impl Effort {
         }
         for (at, &cell) in local.readings.iter().enumerate() {
             senders.insert(cell, bit(1 + children.len() + at / READINGS_PER_GATEWAY));
+            // A timer's own row changes once a second at most.
+            let id = scope.cells[cell].id;
+            if ground.relation(id).role != Role::Timer {
+                effort.past_values += (copies(ground, scope, cell) - 1.0) * ground.family(id).folds.len() as f64;
+            }
         }
         for &cell in local.readings.iter().chain(&local.wanted) {
             effort.device_values += ground.family(scope.cells[cell].id).folds.len();

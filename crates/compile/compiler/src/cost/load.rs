@@ -4,7 +4,7 @@ use serde::Serialize;
 
 use super::constants::{
     CALM_PACKETS_PER_S, FRAMES_PER_S, IDLE_MEMORY_BYTES, LINK_HEADROOM, MEMORY_PER_SLICE_BYTE, PACKET_CPU_S,
-    PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES, SENDS_DOWN_PER_S, SENDS_UP_PER_S, VALUE_BYTES,
+    PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES, PAST_VALUE_BYTES, SENDS_DOWN_PER_S, SENDS_UP_PER_S, VALUE_BYTES,
 };
 use crate::layout::Layout;
 use crate::place::Pass;
@@ -87,6 +87,13 @@ pub fn predict(layout: &Layout) -> Vec<Load> {
             load.least_cpu_share += node.effort.least_cores();
             load.slice_bytes += node.effort.bytes;
             device_values[site as usize] += node.effort.device_values;
+            // Unlike the readings themselves, their past can be much of what a link carries.
+            let past = node.effort.past_values * PAST_VALUE_BYTES;
+            let further_packets = packets(past) - 1.0;
+            let bytes_per_s = FRAMES_PER_S * (past + further_packets * PACKET_OVERHEAD_BYTES);
+            load.gateway_bytes_per_s += bytes_per_s;
+            load.add_packets(FRAMES_PER_S * further_packets);
+            most_bytes[site as usize][1] += bytes_per_s;
         }
         for (node, child, parent) in scope.tree.links() {
             for (from, to, pass) in [(child, parent, Pass::Up), (parent, child, Pass::Down)] {
@@ -109,7 +116,7 @@ pub fn predict(layout: &Layout) -> Vec<Load> {
     for ((load, controller), values) in loads.iter_mut().zip(&layout.site_list.controllers).zip(device_values) {
         // There is a gateway for each bus, and at least one wherever there is a device.
         let packets = 2.0 * controller.buses.max(1).min(values) as f64;
-        load.gateway_bytes_per_s = FRAMES_PER_S * (packets * PACKET_OVERHEAD_BYTES + values as f64 * VALUE_BYTES);
+        load.gateway_bytes_per_s += FRAMES_PER_S * (packets * PACKET_OVERHEAD_BYTES + values as f64 * VALUE_BYTES);
         load.add_packets(FRAMES_PER_S * packets);
         let month = |bytes_per_s: f64| bytes_per_s * 30.0 * 86_400.0 / 1e6;
         load.mb_per_month = Month {

@@ -90,6 +90,8 @@ impl Outlook<'_> {
                 }
                 Resource::Link | Resource::Bytes | Resource::Frames => {
                     shares.extend(edges.flat_map(|(node, ..)| scope.nodes[node].sends.values()).map(sent));
+                    let for_timers = own.map(|node| &node.effort).filter(|effort| effort.past_values > 0.0);
+                    shares.extend(for_timers.filter_map(|it| Some((greatest(it.by_rule.clone())?, it.past_values))));
                 }
             }
         }

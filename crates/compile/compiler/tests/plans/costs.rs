@@ -159,3 +159,24 @@ fn joins_and_negations_on_equal_readings_equal_the_reference() {
     assert!(expected.matches(",rule").count() > 90, "{expected}");
     assert_eq!(Wired::new(&plan(&program, &grid)).round(&readings, None).to_csv(), expected);
 }
+
+#[test]
+fn the_past_that_gateways_send_for_a_timer_counts_against_their_controllers_link() {
+    let rows = |row: fn(usize) -> String| (0..200).map(row).collect::<String>();
+    let files = [
+        ("controller", "id,substation,kind,kbit_s\ns1,a,substation,\ns2,a,substation,\np1,a,pole,256\n".to_owned()),
+        ("bus", "id,controller\nb,p1\n".to_owned()),
+        ("inverter", "id,bus\n".to_owned() + &rows(|at| format!("i{at},b\n"))),
+    ];
+    let grid = Grid::parse(files.map(|(name, text)| (name.to_owned(), text))).unwrap();
+    let is_unfit = |lasting: &str| {
+        let text = format!(
+            "table bus(id; controller) at controller. table inverter(id; bus) at bus.
+             input power(inverter; kw: number) at inverter. output open(bus; on: number) at bus hold.
+             total(B, sum P) if power(I, P), inverter(I, B). over(B) if total(B, T), T > 500.
+             open(B, 1) if over(B) {lasting}."
+        );
+        plan(&check("timed.rules", &text).unwrap(), &grid).unfit.to_string().contains("--insist")
+    };
+    assert_eq!(["", "for 10 s"].map(is_unfit), [false, true]);
+}

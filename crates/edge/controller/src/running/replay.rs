@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use poletop_engine::{Evaluator, timed_part};
 use poletop_plan::{Child, Command, Field, Lane, Leaf, Memory, Part, Rows};
-use poletop_protocol::past::{Cut, Moment, Moments, Past, Picks, Since, line_up};
+use poletop_protocol::past::{Cut, Moment, Moments, Past, Picks, Since, Spell, line_up};
 use poletop_protocol::{Frame, Instant};
 
 use super::circuit::set_readings;
@@ -102,8 +102,15 @@ impl Replay {
                 answers[place].1.push((0..count(timed_lanes(&child.up))).map(pick).collect());
                 answers[place].0.0.push(Moment { since, rows: self.evaluator.timed_rows_down(place) });
             }
-            unbroken.retain(|&timer| matches!(self.evaluator.command(timer), Command::Rate(_)));
-            unbroken.iter().for_each(|&timer| spells[timer] = Some(since));
+            unbroken.retain(|&timer| {
+                let command = self.evaluator.command(timer);
+                match (&command, &mut spells[timer]) {
+                    (Command::Rate(_), spell) => *spell = Some(Spell { since, follows_a_dip: false }),
+                    (Command::Next(_), Some(spell)) => spell.follows_a_dip = true,
+                    _ => {}
+                }
+                matches!(command, Command::Rate(_))
+            });
         }
 
         let to_child = |((moments, picks), child): (_, &Child)| match is_timed(child) {
@@ -118,16 +125,22 @@ impl Replay {
         to_children.chain(part.gateways.iter().map(to_gateway)).collect()
     }
 
-    /// Gives the evaluator one lane as it was in this cut. With none, or with a malformed moment, it is as if silent.
+    /// Gives the evaluator one lane as it was in this cut. A child or gateway with no frame is silent throughout. One that
+    /// has a frame is marked where its past does not reach, or is malformed, so that nothing is concluded of that time.
     fn load(&mut self, lane: usize, view: &View, cut: Option<&Cut>) {
-        let (part, evaluator) = (&self.part, &mut self.evaluator);
+        let (part, evaluator, silence) = (&self.part, &mut self.evaluator, Rows::default());
         for (place, heard) in view.frames.iter().enumerate().filter(|&(place, _)| self.lanes[place] >> lane & 1 == 1) {
             let moment = || heard.as_ref()?.frame.past.of_lane(lane).get(usize::from(cut?.picks[place]));
             let (rows, lane) = (moment().map(|moment| &moment.rows), lane as Lane);
-            if let Some(gateway) = place.checked_sub(part.children.len()) {
-                set_readings(evaluator, part, &part.gateways[gateway], lane, rows.unwrap_or(&Rows::default()));
-            } else if evaluator.set_child(place, lane, rows).is_err() {
-                evaluator.set_child(place, lane, None).expect("the compiler encoded these rows");
+            let is_known = rows.is_some() || heard.is_none();
+            match place.checked_sub(part.children.len()).map(|gateway| &part.gateways[gateway]) {
+                Some(gateway) if is_known => set_readings(evaluator, part, gateway, lane, rows.unwrap_or(&silence)),
+                Some(gateway) => {
+                    let inputs = gateway.inputs.iter().map(|&input| input as usize);
+                    inputs.filter(|&it| part.inputs[it].lane == lane).for_each(|it| evaluator.mark_reading(it));
+                }
+                None if is_known && evaluator.set_child(place, lane, rows).is_ok() => {}
+                None => evaluator.mark_child(place, lane),
             }
         }
     }

@@ -1,15 +1,16 @@
 //! One frame, or none, from each child and gateway of a part.
 
 use std::collections::BTreeSet;
+use std::convert::identity;
 use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_engine::is_unread;
 use poletop_plan::{NodeId, Part, Rows};
 use poletop_protocol::edge::Heard;
-use poletop_protocol::past::{Cut, Past, line_up};
+use poletop_protocol::past::{Cut, line_up};
 use poletop_protocol::timing::{FRESHER, LONG_WAY};
-use poletop_protocol::{Absence, Instant, Remote, Unread};
+use poletop_protocol::{Absence, Frame, Instant, Remote, Unread};
 
 use super::circuit::readings;
 use super::{Below, Running};
@@ -28,7 +29,7 @@ pub struct View {
     pub is_frail: bool,
     /// The sum of their counts of news.
     pub news: u32,
-    /// See [`Frame::route`](poletop_protocol::Frame::route).
+    /// See [`Frame::route`].
     pub route: u16,
     /// The sum of the round trips from here to the farthest gateway.
     pub depth: Duration,
@@ -85,14 +86,19 @@ impl View {
 }
 
 fn line_up_lanes(frames: &[Option<Heard>], part: &Part, now: Instant) -> Vec<Vec<Cut>> {
-    if frames.iter().flatten().all(|heard| heard.frame.past == Past::Untimed) {
+    let from_children = part.circuit.children.iter().flat_map(|child| &child.up);
+    if !from_children.map(|field| field.is_timed).chain(part.inputs.iter().map(|it| it.is_timed)).any(identity) {
         return Vec::new();
     }
     let of_lane = |lane: usize| {
-        let times = |Heard { frame, .. }: &Heard| {
-            frame.past.of_lane(lane).iter().map(|moment| moment.since.time(frame.oldest)).collect()
+        // After each frame's last moment comes all the time of which it says nothing.
+        let times = |heard: &Option<Heard>| {
+            let of_frame = |frame: &Frame| {
+                Vec::from_iter(frame.past.of_lane(lane).iter().map(|moment| moment.since.time(frame.oldest)))
+            };
+            heard.iter().flat_map(|heard| of_frame(&heard.frame)).chain([Instant::LONG_AGO]).collect()
         };
-        line_up(&Vec::from_iter(frames.iter().map(|heard| heard.as_ref().map_or(Vec::new(), times))), now)
+        line_up(&Vec::from_iter(frames.iter().map(times)), now)
     };
     (0..=usize::from(part.depth)).map(of_lane).collect()
 }

@@ -173,9 +173,12 @@ fn a_command_that_rests_on_a_reading_being_missing_is_given_each_time_that_it_go
 #[test]
 fn a_state_that_has_started_afresh_ends_no_command_until_it_is_sure_of_its_row() {
     let unsure = || vec![Absence::State(0)];
-    for after in [vec![], unsure()] {
-        assert_eq!(writes_after_lacking(with_tap(1), [(Command::Hold, unsure()), (set(3.0), after)]), 0);
+    let both = || vec![Absence::State(0), Absence::State(1)];
+    for (gap, after) in [(unsure(), vec![]), (both(), unsure())] {
+        assert_eq!(writes_after_lacking(with_tap(1), [(Command::Hold, gap), (set(3.0), after)]), 0);
     }
+    // The value is back though the state is still unsure, so that was not why it had gone.
+    assert_eq!(writes_after_lacking(with_tap(1), [(Command::Hold, unsure()), (set(3.0), unsure())]), 1);
     let ended = [(Command::Hold, unsure()), (Command::Hold, vec![]), (set(3.0), vec![])];
     let unrelated = [(set(3.0), unsure()), (Command::Hold, unsure()), (set(3.0), unsure())];
     assert_eq!([ended, unrelated].map(|answers| writes_after_lacking(with_tap(1), answers)), [1, 1]);

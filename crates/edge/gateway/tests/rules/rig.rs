@@ -11,7 +11,7 @@ use poletop_protocol::edge::Post;
 use poletop_protocol::leaf::encode_commands;
 use poletop_protocol::link::{Route, Unsecured};
 use poletop_protocol::message::{Channel, Flags, Message, Note};
-use poletop_protocol::past::{Past, Since};
+use poletop_protocol::past::{Past, Since, Spell};
 use poletop_protocol::timing::{LEASE, REMEMBERED, TICK};
 use poletop_protocol::{Absence, Frame};
 
@@ -261,7 +261,10 @@ impl Rig {
             stirs,
             answers,
             rows,
-            past: Past::Spells(vec![Some(Since::new(self.now - held.unwrap_or(REMEMBERED), self.now - age))]),
+            past: Past::Spells(vec![Some(Spell {
+                since: Since::new(self.now - held.unwrap_or(REMEMBERED), self.now - age),
+                follows_a_dip: held.is_some_and(|held| held < REMEMBERED),
+            })]),
         };
         let note = Note {
             channel: Channel { plan: PlanName(revision.unwrap_or(stub.plan.revision)), child: 1 },

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use poletop_gateway::{Calendar, Instant, Saved};
 use poletop_number::Number;
-use poletop_plan::{Command, OutputKind, StateColumn, StateKind, StateSpec};
+use poletop_plan::{Command, Input, OutputKind, StateColumn, StateKind, StateSpec};
 use poletop_protocol::leaf::split_readings;
 use poletop_protocol::timing::{LEASE, READING_LIFE, REMEMBERED, TICK};
 
@@ -374,6 +374,23 @@ fn a_timer_counts_a_silence_only_once_an_answer_has_covered_it() {
     assert_eq!(x(&rig), 6.0);
     hold(&mut rig, since, 1);
     assert_eq!(x(&rig), 9.0);
+}
+
+#[test]
+fn a_readings_past_outlasts_a_change_of_its_columns_and_is_there_when_a_deploy_first_times_it() {
+    let power = |is_timed| Plan { inputs: vec![Input { is_timed, ..input("power", &["kw"]) }], ..Plan::new(1, []) };
+    let mut rig = Rig::new(power(false));
+    for tick in 0..20 {
+        let columns = input("power", if tick % 7 < 4 { &["kw"] } else { &["kw", "limit_kw"] }).columns;
+        let sensor = rig.gateway.sensor(&device(), &"power".into(), &columns).unwrap();
+        rig.gateway.handle_sample(sensor, rig.now, &numbers::<Vec<_>>(&[4.0, 9.0][..columns.len()]));
+        rig.wait(TICK);
+    }
+    rig.deploy(Plan { revision: 2, ..power(true) });
+    let past = rig.hosts[0].readings.as_ref().unwrap().past.of_lane(0);
+    assert_eq!(Vec::from_iter(past.iter().map(|moment| &moment.rows.words[..])), [[4_000_000]]);
+    let frame = rig.hosts[0].readings.as_ref().unwrap();
+    assert!(frame.oldest - past[0].since.time(frame.oldest) > ms(2_500));
 }
 
 #[test]
