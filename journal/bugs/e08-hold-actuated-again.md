@@ -51,14 +51,18 @@ command that is given again if each `hold` before it lacked an optional reading 
 `a_command_that_is_given_again_when_an_optional_reading_comes_back_is_a_duplicate`.
 
 A tester then showed that a command was repeated when its timer started afresh: after a quick restart of the timer's gateway, a deploy that changed its time, or an outage. A state that
-has started afresh is now named in frames as a missing reading is, until the rules command it, or it is a timer and has ended. So is a timer that had ended, and
+has started afresh is now named in frames as a missing reading is, until the rules tell it to jump or stand still, or it reaches the end of its range. So is a timer that had ended, and
 starts again for any reason but a dip that was seen. The test is `a_command_is_not_given_again_when_its_timer_starts_afresh`.
 
 At first any such state of the scope explained a gap, even if the value came back while it was still in doubt. So an unrelated timer swallowed a command. Now only one that has ceased to be in doubt does.
 And a timer or a state that is made to jump by such an absence is named too, as its follower: `a_command_is_not_given_again_when_a_timer_or_a_state_follows_one_that_starts_afresh`.
 
 **Limits.** When in doubt, two commands are taken for one. That is so if the rules withdraw a command just as an unrelated optional reading goes, and give it again just as that
-returns. It is so too if they withdraw it and give it again while its own timer is counting afresh. Nothing follows a follower, so behind a chain of three timers a command may be given again, as one that may be in force.
+returns. It is so too if they withdraw it and give it again while its own timer is counting afresh.
+
+**Open.** Nothing follows a follower, or two could keep each other in doubt for ever. So behind a chain of three timers a command is given again, as one that may be in force. So is one that returns before a ramp has
+reached its end, since that looks like an unrelated state. What is left to try is to carry the doubt through the circuit, cell by cell, so that each output knows whether it rests on any.
+`known_issue_a_command_is_not_given_again_behind_a_chain_of_three_timers` is expected to fail.
 
 **Open.** After its own gateway restarts, or it moves, a device that cannot be read back is sent the command once more. The gateway could save its last command, but it cannot tell
 a sound disk from an old one. Take a disk that says "closed", and rules that say "close". If the disk is sound, a write is a duplicate. If it is from before an "open", the switch

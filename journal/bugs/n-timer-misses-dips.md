@@ -34,9 +34,14 @@ answer which lacks a gateway counts from that answer, and a dip counts whenever 
 The tests are `a_timer_counts_the_silence_of_a_gateway_only_from_when_it_fell_silent`, `a_timer_counts_from_a_dip_that_an_optional_reading_tells_of_late`,
 `a_timer_that_has_ended_stays_so_when_a_deploy_widens_a_state_that_it_reads` and `a_readings_past_outlasts_a_change_of_its_columns_and_is_there_when_a_deploy_first_times_it`.
 
+A timer could also end some 30 ms early, since a time crosses links as a lower bound, and so made its spell seem longer. It now waits out the most that the answer's route can have added, which is about
+a quarter of a second on standard links, and mostly passes while it waits for its last readings anyway: `a_timer_allows_for_its_spell_having_been_dated_too_early`.
+
 The tester also timed a sum of 200 noisy inverters behind one gateway, whose past collapsed a link of 256 kbit/s with 3% loss. The cost model did not count what gateways send for timers. It now does, so
-such a deploy is refused if the controller's link is declared: `the_past_that_gateways_send_for_a_timer_counts_against_their_controllers_link`. The traffic itself is no less, and a gateway's own link cannot be declared.
-Sending a host only the moments that it lacks would cut it several times over.
+such a deploy is refused if the controller's link is declared: `the_past_that_gateways_send_for_a_timer_counts_against_their_controllers_link`.
+
+**Open.** That traffic is no less than it was, and a gateway's own link cannot be declared. Sending a host only the moments that it lacks would cut it several times over, but not for the standbys that are asked
+once packets are lost, which is when the link collapses. It has not been built. `known_issue_a_timer_on_200_readings_leaves_room_on_a_narrow_link` is expected to fail.
 
 **Open.** A sensor that changes more than twice in 180 ms has some samples left out, since frames would otherwise have no bound. Keeping the least and the greatest of those would catch most such dips, but not all. And readings of
 different gateways are lined up only to within a tick or two, so a dip that short between one falling and another rising may go unseen. No fix is possible for that without synchronised clocks.

@@ -251,6 +251,7 @@ impl Leaf {
                 expires,
                 held_since: spell.map(|spell| spell.since.time(frame.oldest)),
                 follows_a_dip: spell.is_some_and(|spell| spell.follows_a_dip),
+                dating_error: frame.patience().dating_error() + out.links.round_trip(*host),
                 planned: self.started,
                 missing: if frame.is_self_contained(place) { 0 } else { frame.missing % Frame::ORPHANED },
                 unread: &frame.unread,

@@ -142,20 +142,44 @@ fn a_command_is_not_given_again_when_its_timer_starts_afresh() {
 
 #[test]
 fn a_command_is_not_given_again_when_a_timer_or_a_state_follows_one_that_starts_afresh() {
-    let followers = [
-        "long(B) if bus(B, _, _), was(B) for 2 s.",
-        "state latch(bus; on: 0..1 starts 0) at bus.
-         next latch(B, 1) if was(B).
-         next latch(B, 0) if bus(B, _, _), not was(B).
-         long(B) if latch(B, 1).",
-    ];
-    for follower in followers {
-        let rules = format!(
-            "high(B) if voltage(B, V), V > 1.2. was(B) if high(B) for 5 s. {follower}
-             limit(I, 0) if inverter(I, B), long(B)."
-        );
-        assert_eq!(commands(&cut_off_f1b5(holding("", &rules, 24.0), 10.0, 5.0).play(), "f1i1"), 1, "with {follower}");
+    let latch = "
+        next latch(B, 1) if was(B).
+        next latch(B, 0) if bus(B, _, _), not was(B).
+        long(B) if latch(B, 1).
+    ";
+    let state = |kind| format!("state latch(bus; on: 0..1 starts 0) at bus {kind}. {latch}");
+    for follower in ["long(B) if bus(B, _, _), was(B) for 2 s.", &state(""), &state("kept")] {
+        assert_eq!(commands_through_an_outage(follower), 1, "with {follower}");
     }
+}
+
+#[test]
+#[should_panic(expected = "the command was given again")]
+fn known_issue_a_command_is_not_given_again_behind_a_chain_of_three_timers() {
+    let chain = "next_to(B) if bus(B, _, _), was(B) for 1 s. long(B) if bus(B, _, _), next_to(B) for 2 s.";
+    assert!(commands_through_an_outage(chain) == 1, "the command was given again");
+}
+
+/// The rules make `long` of `was`, which is a timer.
+fn commands_through_an_outage(rules: &str) -> usize {
+    let rules = format!(
+        "high(B) if voltage(B, V), V > 1.2. was(B) if high(B) for 5 s. {rules}
+         limit(I, 0) if inverter(I, B), long(B)."
+    );
+    commands(&cut_off_f1b5(holding("", &rules, 24.0), 10.0, 5.0).play(), "f1i1")
+}
+
+#[test]
+fn a_command_is_not_given_again_when_a_ramp_at_another_gateway_starts_afresh() {
+    let rules = "
+        state ramp(bus; s: 0..3 starts 0) at bus.
+        rate ramp(B, 1) if voltage(B, V), V > 1.2.
+        limit(I, 0) if inverter(I, B), bus(B, F, _), bus(Other, F, _), ramp(Other, 3).
+    ";
+    let mut stage = holding("", rules, 16.0);
+    let (buses, lasting) = (vec!["f1b5".into()], Some(seconds(0.1)));
+    stage.0.add(seconds(6.0), Happening::Plant(PlantEvent::Field { buses, controllers: vec![], fault: KILL, lasting }));
+    assert_eq!(commands(&stage.play(), "f1i0"), 1);
 }
 
 #[test]

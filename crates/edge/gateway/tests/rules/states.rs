@@ -366,6 +366,17 @@ fn a_timer_starts_again_from_a_dip_that_no_answer_told_of_in_its_time() {
 }
 
 #[test]
+fn a_timer_allows_for_its_spell_having_been_dated_too_early() {
+    let mut rig = with_timer();
+    let since = rig.now;
+    hold(&mut rig, since, 10);
+    rig.wait(ms(50));
+    assert_eq!(x(&rig), 2.0);
+    rig.wait(ms(100));
+    assert_eq!(x(&rig), 3.0);
+}
+
+#[test]
 fn a_timer_counts_a_silence_only_once_an_answer_has_covered_it() {
     let mut rig = with_timer();
     let since = rig.now;
@@ -391,6 +402,24 @@ fn a_readings_past_outlasts_a_change_of_its_columns_and_is_there_when_a_deploy_f
     assert_eq!(Vec::from_iter(past.iter().map(|moment| &moment.rows.words[..])), [[4_000_000]]);
     let frame = rig.hosts[0].readings.as_ref().unwrap();
     assert!(frame.oldest - past[0].since.time(frame.oldest) > ms(2_500));
+}
+
+/// A failover sends each frame to four hosts.
+#[test]
+#[should_panic(expected = "it fills a link of 256 kbit/s")]
+fn known_issue_a_timer_on_200_readings_leaves_room_on_a_narrow_link() {
+    let inputs = Vec::from_iter((0..200).map(|at| Input { is_timed: true, ..input(&format!("power{at}"), &["kw"]) }));
+    let mut rig = Rig::new(Plan { inputs: inputs.clone(), ..Plan::new(1, []) });
+    for tick in 0..25 {
+        for (at, input) in inputs.iter().enumerate() {
+            let sensor = rig.gateway.sensor(&device(), &input.name, &input.columns).unwrap();
+            let kw = 4.0 + ((at + 1) * tick * 37 % 101) as f64 / 1_000.0;
+            rig.gateway.handle_sample(sensor, rig.now, &numbers::<Vec<_>>(&[kw]));
+        }
+        rig.wait(TICK);
+    }
+    let bytes = poletop_protocol::message::encode(rig.hosts[0].readings.as_ref().unwrap()).len();
+    assert!(4 * 5 * 8 * bytes < 256_000, "it fills a link of 256 kbit/s, with frames of {bytes} bytes");
 }
 
 #[test]
