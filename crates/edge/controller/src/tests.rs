@@ -537,6 +537,7 @@ fn the_frame_of_a_revoked_child_or_parent_is_dropped_at_once() {
             unread: Default::default(),
             is_half_delivered: false,
             is_frail: false,
+            partial: Default::default(),
             news: 0,
             route: 0,
             timing_ms: 0,

@@ -5,7 +5,6 @@ use poletop_plan::{Cell, Circuit, Command, OutputKind, Part, Word};
 use smallvec::SmallVec;
 
 use crate::derive::Cells;
-use crate::frame::decode;
 
 /// The cell of one input. A reading with the wrong number of values, or with one outside its range, is missing.
 pub fn reading_cell(circuit: &Circuit, input: usize, values: Option<&[Number]>) -> Cell {
@@ -20,16 +19,6 @@ pub fn reading_cell(circuit: &Circuit, input: usize, values: Option<&[Number]>) 
 /// Whether this input is optional, and these words are no reading of it.
 pub fn is_unread(circuit: &Circuit, input: usize, words: Option<&[Word]>) -> bool {
     circuit.optional[input] && !words.is_some_and(|words| is_reading(circuit, input, words))
-}
-
-/// Whether the silence of this child or gateway leaves any cell unmarked, so that values are computed without it. The
-/// children come first.
-pub fn is_optional(part: &Part, place: usize) -> bool {
-    let (circuit, mut cells) = (&part.circuit, Vec::new());
-    match circuit.children.get(place) {
-        Some(child) => decode(&child.up, &child.silent, &mut cells).is_ok() && cells.iter().any(|cell| !cell.marked),
-        None => part.gateways[place - part.children.len()].inputs.iter().any(|&input| circuit.optional[input as usize]),
-    }
 }
 
 fn is_reading(circuit: &Circuit, input: usize, words: &[Word]) -> bool {

@@ -7,6 +7,7 @@
 pub mod arithmetic;
 mod bands;
 mod command;
+mod dependents;
 mod derive;
 mod evaluator;
 mod frame;
@@ -19,7 +20,8 @@ mod soundness;
 mod timed;
 
 pub use bands::{Allowances, Bands};
-pub use command::{is_optional, is_unread, is_within};
+pub use command::{is_unread, is_within};
+pub use dependents::dependents;
 pub use derive::{bind, known_column};
 pub use evaluator::Evaluator;
 pub use merge::Merger;

@@ -104,6 +104,7 @@ impl Leaf {
         Leaf {
             sensors: vec![None; inputs.len()],
             ports: outputs.iter().map(|output| devices.outputs.find_or_add(output, out.now)).collect(),
+            whole: Whole::awaited(outputs.len(), out.now),
             trails: vec![Trail::default(); outputs.len()],
             duty,
             number,
@@ -120,7 +121,6 @@ impl Leaf {
             served: None,
             awaits_own: None,
             awaits_all: None,
-            whole: Whole::awaited(out.now),
             offer: Offer::default(),
         }
     }
@@ -385,6 +385,7 @@ impl Leaf {
             unread,
             is_half_delivered: false,
             is_frail: false,
+            partial: Default::default(),
             news,
             route: 0,
             timing_ms: 0,

@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 
 use crate::past::Past;
 use crate::timing::Patience;
-use crate::{Instant, Unread};
+use crate::{Instant, Places, Unread};
 
 /// Going up, a frame is a *choice*: one reading, or none, from each device below. Going down it is an *answer*.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -29,8 +29,10 @@ pub struct Frame {
     /// What it lacks that could make a `hold` output seem to have no value. A gateway names only states, since it does not
     /// know what is optional.
     pub unread: Unread,
-    /// Whether any optional readings come over links so poor that a living gateway may be given up.
+    /// Whether any readings come over links so poor that a living gateway may be given up.
     pub is_frail: bool,
+    /// Its fields, or for a gateway its outputs, that could depend on an optional reading of a gateway that it lacks.
+    pub partial: Places,
     /// The sum of the gateways' counts of news. Of two hosts' frames, the one with more has seen more.
     pub news: u32,
     /// A digest of which start of which host computed each part behind it. It changes with a failover at any level.
@@ -48,14 +50,6 @@ pub struct Frame {
 }
 
 impl Frame {
-    /// Counted as missing by an answer that was made without the parent, so that any other answer beats it.
-    pub const ORPHANED: u32 = 1 << 27;
-
-    /// Whether anything in it may have been computed without a gateway. Nothing is computed without a parent.
-    pub fn lacks_a_gateway(&self) -> bool {
-        !self.missing.is_multiple_of(Frame::ORPHANED)
-    }
-
     /// For [`Frame::timing_ms`].
     pub fn timing(time: Duration) -> u16 {
         time.as_millis().try_into().unwrap_or(u16::MAX)
@@ -75,6 +69,7 @@ impl Frame {
     pub fn size(&self) -> usize {
         self.rows.words.len()
             + self.rows.shape.len()
+            + self.partial.bytes()
             + self.stirs.len()
             + self.answers.len()
             + self.unread.size()

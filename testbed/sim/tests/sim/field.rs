@@ -195,3 +195,31 @@ fn known_issue_a_dead_gateway_delays_no_correction_beyond_a_second() {
         }
     }
 }
+
+/// The outputs read one inverter, its feeder, and the whole grid. The dead gateway is on the first feeder.
+#[test]
+fn on_slow_links_a_dead_gateway_costs_nothing_to_what_could_not_depend_on_it() {
+    let mut stage = with_fault(Stage::village("probe", 12.0), 4.0, KILL, 20.0);
+    stage.0.program.text = "
+        table feeder(id; controller) at controller.
+        table bus(id; feeder, controller) at controller.
+        table inverter(id; bus) at bus.
+        input stamp(inverter; at_s: number) at inverter optional.
+        output own(inverter; s: number) at inverter.
+        output near(inverter; s: number) at inverter.
+        output far(inverter; s: number) at inverter.
+        failsafe own(I, -1) if inverter(I, _).
+        failsafe near(I, -1) if inverter(I, _).
+        failsafe far(I, -1) if inverter(I, _).
+        first(F, min T) if stamp(I, T), inverter(I, B), bus(B, F, _).
+        total(sum T) if stamp(_, T).
+        own(I, T) if stamp(I, T).
+        near(I, T) if first(F, T), inverter(I, B), bus(B, F, _).
+        far(I, Sum + T) if total(Sum), stamp(I, T), first(F, _), inverter(I, B), bus(B, F, _)."
+        .into();
+    stage.0.device_links = Conditions { delay_ms: 100.0, ..Conditions::STANDARD };
+    let outcome = crate::outcome::Outcome::with_nothing_to_converge(&stage.0, Default::default());
+    let fails_safe = |output, device| outcome.writes(output, device).any(|write| write.source != Source::Rule);
+    let found = ["f1i9", "f2i1"].map(|device| ["own", "near", "far"].map(|output| fails_safe(output, device)));
+    assert_eq!(found, [[false, true, true], [false, false, true]]);
+}

@@ -96,6 +96,7 @@ impl Lies {
             unread: Default::default(),
             is_half_delivered: false,
             is_frail: false,
+            partial: Default::default(),
             news: u32::MAX,
             route: 0,
             timing_ms: 1_600,

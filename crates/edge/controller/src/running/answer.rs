@@ -17,6 +17,9 @@ use super::replay::Replay;
 use super::view::View;
 use crate::outside::Outside;
 
+/// Counted as missing by an answer that was made without the parent, so that any other answer beats it.
+const ORPHANED: u32 = 1 << 27;
+
 /// By lane, from the root's to our own.
 type Views = SmallVec<[Arc<View>; 4]>;
 
@@ -121,9 +124,10 @@ impl Running {
     fn load(&mut self, views: Views, out: &mut Outside) -> Basis {
         self.circuit.load(&self.below, |lane| &views[usize::from(lane)], &mut out.counters);
         let (id, parent) = (out.links.next_number(), self.answered.parent.as_ref());
+        self.partial.1.follow_answer(&self.part, |lane| &views[usize::from(lane)], parent);
         let (mut oldest, mut missing, mut news) = match parent {
             Some(Heard { frame, .. }) => (frame.oldest, frame.missing, frame.news),
-            None => (out.now, if self.parent.is_some() { Frame::ORPHANED } else { 0 }, 0),
+            None => (out.now, if self.parent.is_some() { ORPHANED } else { 0 }, 0),
         };
         let lacks_plan = || self.parent.as_ref().is_some_and(|edge| edge.lacks_plan(out.now));
         let mut is_half_delivered = parent.map_or_else(lacks_plan, |parent| parent.frame.is_half_delivered);
@@ -191,6 +195,7 @@ impl Running {
             is_half_delivered,
             unread: basis.unread.clone(),
             is_frail,
+            partial: self.partial.1.of_answer(&self.part, place),
             news,
             route,
             timing_ms,

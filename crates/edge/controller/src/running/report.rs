@@ -39,6 +39,7 @@ impl Running {
         for heard in view.frames.iter().flatten() {
             stirs.iter_mut().zip(&heard.frame.stirs).for_each(|(sum, stir)| *sum = sum.plus(*stir));
         }
+        self.partial.0.follow_view(&self.part, view);
         let unread = view.unread.within(|lane| lane < self.part.depth).collect();
         let id = out.links.next_number();
         let frame = Frame {
@@ -49,6 +50,7 @@ impl Running {
             is_half_delivered: view.is_half_delivered,
             unread,
             is_frail: view.is_frail,
+            partial: self.partial.0.of_fields(&self.part.circuit.to_parent),
             news: view.news,
             route: view.route,
             timing_ms: Frame::timing(view.depth),

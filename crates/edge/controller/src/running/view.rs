@@ -69,8 +69,7 @@ impl View {
             view.route = view.route.wrapping_mul(3).wrapping_add(frame.route);
             view.depth = view.depth.max(frame.depth() + out.links.round_trip(*host));
         }
-        let is_poor = view.depth >= LONG_WAY || out.links.is_lossy();
-        view.is_frail |= is_poor && below.iter().any(|below| below.is_optional);
+        view.is_frail |= view.depth >= LONG_WAY || out.links.is_lossy();
         View { frames, ..view }
     }
 

@@ -43,6 +43,8 @@ pub struct Answer {
     pub unread: u32,
     pub absences: Vec<Absence>,
     pub is_frail: bool,
+    /// Whether each command could depend on an optional reading of a missing gateway.
+    pub is_partial: bool,
     /// By default there is more than in any answer before, so that it is believed.
     pub news: Option<u32>,
     /// For how long the atom of a timer has held. By default, for as long as an answer can show.
@@ -238,6 +240,7 @@ impl Rig {
                 unread: count,
                 absences,
                 is_frail,
+                is_partial,
                 news,
                 held,
             },
@@ -245,6 +248,7 @@ impl Rig {
         ) = (answer.into(), &mut self.hosts[host]);
         self.counter += 1;
         let (number, news) = (stub.links.next_number(), news.unwrap_or(self.counter));
+        let partial = commands.iter().map(|_| is_partial).collect();
         let (rows, (stirs, answers)) = (encode_commands(commands.into_iter()), Default::default());
         let unread = (0..count).map(Absence::Optional).chain(absences).map(|absence| (0, absence)).collect();
         let frame = Frame {
@@ -254,6 +258,7 @@ impl Rig {
             missing,
             unread,
             is_frail,
+            partial,
             news,
             route: host as u16,
             is_half_delivered,

@@ -353,6 +353,7 @@ fn note(words: impl IntoIterator<Item = i64>) -> Message {
         unread: Default::default(),
         is_half_delivered: false,
         is_frail: false,
+        partial: Default::default(),
         news: 0,
         route: 0,
         timing_ms: 0,

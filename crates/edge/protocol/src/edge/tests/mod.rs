@@ -37,6 +37,7 @@ fn frame(id: u64, oldest: Instant, news: u32, missing: u32) -> Frame {
         unread: Default::default(),
         is_half_delivered: false,
         is_frail: false,
+        partial: Default::default(),
         news,
         route: 0,
         timing_ms: 0,

@@ -1,0 +1,73 @@
+//! Which cells are *partial*: they could depend on an optional reading of a gateway that has been given up.
+
+use poletop_engine::dependents;
+use poletop_plan::{CellId, Field, Lane, Part};
+use poletop_protocol::Places;
+use poletop_protocol::edge::Heard;
+
+use super::view::View;
+
+/// What is given up seldom changes, so this is kept from one pass to the next.
+#[derive(Default)]
+pub struct Partial {
+    sources: Vec<CellId>,
+    /// By cell. It is empty if there are no sources.
+    cells: Vec<bool>,
+}
+
+impl Partial {
+    /// For a pass up.
+    pub fn follow_view(&mut self, part: &Part, view: &View) {
+        self.follow(part, below(part, |_| view));
+    }
+
+    /// For a pass down, with a view for each lane.
+    pub fn follow_answer<'a>(&mut self, part: &Part, view_of: impl Fn(Lane) -> &'a View, parent: Option<&Heard>) {
+        let mut sources = below(part, view_of);
+        add_fields(&part.circuit.from_parent, |_| parent, &mut sources);
+        self.follow(part, sources);
+    }
+
+    fn follow(&mut self, part: &Part, sources: Vec<CellId>) {
+        if sources != self.sources {
+            self.cells = if sources.is_empty() { Vec::new() } else { dependents(&part.circuit, &sources) };
+            self.sources = sources;
+        }
+    }
+
+    /// For [`Frame::partial`](poletop_protocol::Frame::partial), in a frame of these fields.
+    pub fn of_fields(&self, fields: &[Field]) -> Places {
+        self.of_cells(fields.iter().map(|field| field.cell))
+    }
+
+    /// The same, in the answer to a child or a gateway.
+    pub fn of_answer(&self, part: &Part, place: usize) -> Places {
+        match place.checked_sub(part.children.len()).map(|gateway| &part.gateways[gateway].outputs) {
+            Some(outputs) => self.of_cells(outputs.iter().map(|&output| part.circuit.setpoints[output as usize])),
+            None => self.of_fields(&part.circuit.children[place].down),
+        }
+    }
+
+    fn of_cells(&self, cells: impl Iterator<Item = CellId>) -> Places {
+        if self.cells.is_empty() { Places::default() } else { cells.map(|cell| self.cells[cell as usize]).collect() }
+    }
+}
+
+/// The partial cells that come from children and gateways.
+fn below<'a>(part: &Part, view_of: impl Fn(Lane) -> &'a View) -> Vec<CellId> {
+    let mut sources = Vec::new();
+    for (place, child) in part.circuit.children.iter().enumerate() {
+        add_fields(&child.up, |lane| view_of(lane).frames[place].as_ref(), &mut sources);
+    }
+    for (place, gateway) in (part.children.len()..).zip(&part.gateways) {
+        let is_lacking = |at: usize| part.circuit.optional[at] && view_of(part.inputs[at].lane).frames[place].is_none();
+        sources.extend(gateway.inputs.iter().filter(|&&input| is_lacking(input as usize)));
+    }
+    sources
+}
+
+/// All that a silent neighbour would have sent counts as partial.
+fn add_fields<'a>(fields: &[Field], heard_in: impl Fn(Lane) -> Option<&'a Heard>, sources: &mut Vec<CellId>) {
+    let is_partial = |(at, field): &(usize, &Field)| heard_in(field.lane).is_none_or(|it| it.frame.partial.has(*at));
+    sources.extend(fields.iter().enumerate().filter(is_partial).map(|(_, field)| field.cell));
+}
