@@ -43,6 +43,8 @@ const UNHEARD: Duration = Duration::from_secs(30);
 const PERMIT_WAIT: Duration = Duration::from_secs(1);
 /// How long before the readings that will end a timer the scope is asked for them, so that every gateway has heard.
 const WARNING: Duration = Duration::from_millis(300);
+/// A fail-safe that is written this long before a lease ends takes the place of its lapse.
+const BLINK: Duration = Duration::from_millis(2);
 /// How long the leaf of an old plan is kept after it was last awake. It is wanted beyond this only by outputs that are on it.
 pub const OVERLAP: Duration = Duration::from_secs(30);
 
@@ -275,6 +277,10 @@ impl Leaf {
             } else if goes_back && out.now < last_moment {
                 self.served = None;
                 out.wake_by(last_moment);
+            } else if command == Command::Failsafe && basis.missing < frame.missing && out.now < basis.expires - BLINK {
+                // The missing gateway may yet be heard before the lease ends.
+                self.served = None;
+                out.wake_by(basis.expires - BLINK);
             } else if devices.outputs.admit(port, &grant, out.now) {
                 value.into_iter().for_each(|value| self.trails[place].follow(value, frame, out.now));
                 let version = match output.kind {

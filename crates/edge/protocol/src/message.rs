@@ -110,6 +110,8 @@ bitflags::bitflags! {
         const STUCK = 8;
         /// The sender has been overloaded lately, so its silence is slowness, and repeats would only add to that.
         const STRAINED = 16;
+        /// The sender has few neighbours below it, so its link has room for more packets to and from each.
+        const ROOMY = 32;
     }
 }
 

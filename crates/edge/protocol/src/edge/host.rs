@@ -35,7 +35,8 @@ pub struct Host {
     pub awaits: Instant,
     /// How many of its asks are waiting for a reply.
     pub asks: u8,
-    /// These two are as its last note said.
+    /// These three are as its last note said.
+    pub is_roomy: bool,
     pub is_strained: bool,
     pub wants: bool,
     /// Whether it is slow, and another host is quick. It then counts as silent, however surely it replies.
@@ -68,6 +69,7 @@ impl Host {
             bands_sent,
             awaits: Instant::LONG_AGO,
             asks,
+            is_roomy: false,
             is_strained: false,
             wants: false,
             is_passed_over: false,
