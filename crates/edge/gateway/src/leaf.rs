@@ -80,8 +80,8 @@ pub struct Leaf {
     /// The soonest that any output needs readings from, as of that answer: the gateway's own, and the whole scope's.
     awaits_own: Option<Instant>,
     awaits_all: Option<Instant>,
-    whole: Whole,
-    /// By output.
+    /// These two are by output.
+    wholes: Vec<Whole>,
     trails: Vec<Trail>,
     offer: Offer,
 }
@@ -103,10 +103,11 @@ impl Leaf {
         let (number, Duty { plan, revision, inputs, outputs, .. }) = (out.links.next_number(), &duty);
         let (plan, revision) = (*plan, *revision);
         out.trace(|| Trace::Started { part: number, plan, revision, inputs: inputs.clone(), outputs: outputs.clone() });
+        let ports = Vec::from_iter(outputs.iter().map(|output| devices.outputs.find_or_add(output, out.now)));
         Leaf {
             sensors: vec![None; inputs.len()],
-            ports: outputs.iter().map(|output| devices.outputs.find_or_add(output, out.now)).collect(),
-            whole: Whole::awaited(outputs.len(), out.now),
+            wholes: ports.iter().map(|&port| Whole::after(devices.outputs.port(port).whole, out.now)).collect(),
+            ports,
             trails: vec![Trail::default(); outputs.len()],
             duty,
             number,
@@ -221,7 +222,6 @@ impl Leaf {
             _ => 1,
         });
         let Some(commands) = decode_commands(&frame.rows, widths) else { return out.counters.malformed += 1 };
-        self.whole.hear(frame, &commands);
         let expires = frame.oldest + LEASE;
         out.counters.late_answers += u64::from(expires <= out.now);
         let grant = Grant {
@@ -246,7 +246,8 @@ impl Leaf {
         (self.awaits_own, self.awaits_all) = (None, None);
         let mut obeyed = Vec::new();
         for (place, ((output, &port), command)) in self.duty.outputs.iter().zip(&self.ports).zip(commands).enumerate() {
-            let command = if self.whole.doubts(frame, place, &command, out.now) { Command::Failsafe } else { command };
+            let (command, whole) = self.wholes[place].vet(frame, place, command, out.now);
+            whole.into_iter().for_each(|cover| devices.outputs.note_whole(port, cover));
             let spell = output.kind.is_timer().then(|| *spells.next()?).flatten();
             let evidence = Evidence {
                 oldest: frame.oldest_behind(place).min(out.now),

@@ -35,7 +35,8 @@ pub struct Frame {
     pub partial: Places,
     /// The sum of the gateways' counts of news. Of two hosts' frames, the one with more has seen more.
     pub news: u32,
-    /// A digest of which start of which host computed each part behind it. It changes with a failover at any level.
+    /// A digest of which start of which host computed each part behind it, and whom each had given up. It changes with a
+    /// failover at any level.
     pub route: u16,
     /// Going up, the round trips from the sender to its farthest gateway. Going down, the sender's
     /// [`Patience`]. In milliseconds.

@@ -196,10 +196,11 @@ fn known_issue_a_dead_gateway_delays_no_correction_beyond_a_second() {
     }
 }
 
-/// The outputs read one inverter, its feeder, and the whole grid. The dead gateway is on the first feeder.
+/// The outputs read one inverter, its feeder, and the whole grid. The dead gateway is on the first feeder. Each output
+/// steps every 3 s, and so at one of these times does so just as the gateway is given up.
 #[test]
 fn on_slow_links_a_dead_gateway_costs_nothing_to_what_could_not_depend_on_it() {
-    let mut stage = with_fault(Stage::village("probe", 12.0), 4.0, KILL, 20.0);
+    let mut stage = Stage::village("probe", 12.0);
     stage.0.program.text = "
         table feeder(id; controller) at controller.
         table bus(id; feeder, controller) at controller.
@@ -212,14 +213,17 @@ fn on_slow_links_a_dead_gateway_costs_nothing_to_what_could_not_depend_on_it() {
         failsafe near(I, -1) if inverter(I, _).
         failsafe far(I, -1) if inverter(I, _).
         first(F, min T) if stamp(I, T), inverter(I, B), bus(B, F, _).
-        total(sum T) if stamp(_, T).
-        own(I, T) if stamp(I, T).
-        near(I, T) if first(F, T), inverter(I, B), bus(B, F, _).
-        far(I, Sum + T) if total(Sum), stamp(I, T), first(F, _), inverter(I, B), bus(B, F, _)."
+        total(count) if stamp(_, T).
+        own(I, floor(T / 3)) if stamp(I, T).
+        near(I, floor(T / 3)) if first(F, T), inverter(I, B), bus(B, F, _).
+        far(I, N + floor(T / 3)) if total(N), stamp(I, T), first(F, _), inverter(I, B), bus(B, F, _)."
         .into();
     stage.0.device_links = Conditions { delay_ms: 100.0, ..Conditions::STANDARD };
-    let outcome = crate::outcome::Outcome::with_nothing_to_converge(&stage.0, Default::default());
-    let fails_safe = |output, device| outcome.writes(output, device).any(|write| write.source != Source::Rule);
-    let found = ["f1i9", "f2i1"].map(|device| ["own", "near", "far"].map(|output| fails_safe(output, device)));
-    assert_eq!(found, [[false, true, true], [false, false, true]]);
+    for at in [4.0, 5.0, 6.0] {
+        let Stage(scenario) = with_fault(Stage(stage.0.clone()), at, KILL, 20.0);
+        let outcome = crate::outcome::Outcome::with_nothing_to_converge(&scenario, Default::default());
+        let fails_safe = |(output, device)| outcome.writes(output, device).any(|write| write.source != Source::Rule);
+        let apart = [("own", "f1i9"), ("own", "f2i1"), ("near", "f2i1")];
+        assert_eq!(apart.map(fails_safe), [false; 3], "killed at {at} s");
+    }
 }

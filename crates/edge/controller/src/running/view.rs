@@ -58,6 +58,7 @@ impl View {
         for (place, (heard, below)) in frames.iter().zip(below).enumerate() {
             let Some(Heard { frame, host, .. }) = heard else {
                 view.missing += below.gateways;
+                view.route = view.route.wrapping_mul(3).wrapping_add(route | 1);
                 view.is_half_delivered |= below.edge.lacks_plan(out.now);
                 continue;
             };

@@ -1,10 +1,12 @@
 //! Answers that lack a gateway which may only have lost some packets.
 
 use poletop_gateway::Source::{Failsafe, Rule};
+use poletop_plan::Command;
 use poletop_protocol::timing::{DOUBT, LEASE, TICK};
 
+use crate::host::{Plan, leased};
 use crate::leases::limited;
-use crate::rig::{Answer, Rig, set};
+use crate::rig::{Answer, Rig, ms, set};
 
 /// One whole answer has set 9, and each since has given this value, for a lease and a little more.
 fn after_a_gateway_is_given_up(is_partial: bool, value: f64, is_frail: bool) -> Rig {
@@ -41,4 +43,51 @@ fn an_answer_that_lacks_a_gateway_still_renews_what_the_last_whole_one_said() {
 fn nothing_is_doubted_on_good_links_or_that_could_not_depend_on_what_is_missing() {
     assert_eq!(after_a_gateway_is_given_up(true, 5.0, false).written(), [(9.0, Rule), (5.0, Rule)]);
     assert_eq!(after_a_gateway_is_given_up(false, 5.0, true).written(), [(9.0, Rule), (5.0, Rule)]);
+}
+
+#[test]
+fn a_new_plan_does_not_doubt_a_silence_afresh() {
+    let mut rig = after_a_gateway_is_given_up(true, 5.0, true);
+    keep_answering(&mut rig, true, 5.0, DOUBT);
+    rig.written();
+    rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
+    rig.answer(0, Answer { missing: 1, is_partial: true, is_frail: true, ..[set(4.0)].into() });
+    assert_eq!(rig.written(), [(4.0, Rule)]);
+}
+
+#[test]
+fn links_that_turn_out_to_be_poor_cast_no_doubt_on_what_has_been_taken() {
+    let mut rig = after_a_gateway_is_given_up(true, 5.0, false);
+    rig.answer(1, Answer { missing: 1, is_partial: true, is_frail: true, ..[set(5.0)].into() });
+    assert_eq!(rig.written(), [(9.0, Rule), (5.0, Rule)]);
+}
+
+#[test]
+fn a_failsafe_for_want_of_a_gateway_waits_until_the_lease_ends() {
+    let mut rig = limited();
+    rig.answer(0, [set(9.0)]);
+    rig.wait(LEASE - ms(40));
+    rig.answer(0, Answer { missing: 1, ..[Command::Failsafe].into() });
+    rig.wait(ms(10));
+    rig.answer(0, [set(9.0)]);
+    assert_eq!(rig.written(), [(9.0, Rule)]);
+}
+
+#[test]
+fn a_gateway_that_is_long_dead_leaves_the_next_silence_in_doubt() {
+    let mut rig = after_a_gateway_is_given_up(true, 5.0, true);
+    keep_answering(&mut rig, true, 5.0, DOUBT * 2);
+    rig.answer(1, Answer { missing: 1, is_partial: true, is_frail: true, ..[set(5.0)].into() });
+    rig.written();
+    rig.wait(LEASE - ms(40));
+    rig.answer(1, Answer { missing: 2, is_partial: true, ..[set(4.0)].into() });
+    rig.wait(TICK);
+    assert_eq!(rig.written(), [(1.5, Failsafe)]);
+}
+
+#[test]
+fn nothing_is_doubted_while_readings_are_seen_to_move() {
+    let mut rig = after_a_gateway_is_given_up(true, 9.0, true);
+    keep_answering(&mut rig, true, 4.0, TICK);
+    assert_eq!(rig.written(), [(9.0, Rule), (4.0, Rule)]);
 }
