@@ -4,6 +4,7 @@
 //! that happens to living gateways, and promise 1 forbids such a value while the readings are still. So until the silence
 //! is longer than loss can explain, a [partial](Frame::partial) command can only confirm the last whole one. Any other
 //! counts as a fail-safe. A command is *whole* if it lacks only gateways whose silence has outlasted that.
+//! Gateways that are missing only because their site lacks the plan are doubted for as long as that lasts.
 
 use std::time::Duration;
 
@@ -57,8 +58,11 @@ impl Whole {
         }
 
         let (whole, whole_cover) = &self.whole;
-        if missing > whole_cover.missing && now - self.frail.min(whole_cover.oldest) < LEASE + DOUBT {
-            let is_harmless = command == *whole || now - self.moved < MOVING;
+        let lacks_more = missing > whole_cover.missing;
+        let may_be_unlucky = lacks_more && now - self.frail.min(whole_cover.oldest) < LEASE + DOUBT;
+        let is_undelivered = missing > 0 && answer.is_half_delivered;
+        if may_be_unlucky || is_undelivered {
+            let is_harmless = command == *whole && lacks_more || now - self.moved < MOVING && !is_undelivered;
             return (if is_harmless { command } else { Command::Failsafe }, None);
         }
         let cover = Cover { oldest: cover.oldest.max(whole_cover.oldest), missing };

@@ -51,6 +51,9 @@ pub struct Frame {
 }
 
 impl Frame {
+    /// Counted as missing by an answer that was made without the parent, so that any other answer beats it.
+    pub const ORPHANED: u32 = 1 << 27;
+
     /// For [`Frame::timing_ms`].
     pub fn timing(time: Duration) -> u16 {
         time.as_millis().try_into().unwrap_or(u16::MAX)

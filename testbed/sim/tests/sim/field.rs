@@ -162,13 +162,15 @@ fn no_value_is_computed_without_a_living_gateway_on_quick_links_that_lose_runs_o
 
 #[test]
 fn a_dead_gateway_is_done_without_at_once_on_standard_links_and_in_seconds_on_harsh_ones() {
-    for (links, within) in [(Conditions::STANDARD, 0.0), (Conditions::HARSH, 8.0)] {
+    for (links, within) in [(Conditions::STANDARD, 0.0), (Conditions::HARSH, 6.0)] {
         let mut stage = with_fault(backstop(16.0), 6.0, KILL, 20.0);
         stage.0.device_links = links;
         let outcome = crate::outcome::Outcome::with_nothing_to_converge(&stage.0, Default::default());
-        let computed = |write: &&poletop_record::Write| write.source == Source::Rule;
-        let late = Vec::from_iter(outcome.writes("limit", "f1i9").filter(|it| outcome.seconds(it.at) > 6.0 + within));
-        assert!(late.iter().any(computed) && (within > 0.0 || late.iter().all(computed)), "{late:?}");
+        // From the write that is in force by then.
+        let writes = &outcome.record.plant.writes["limit"]["f1i9"];
+        let late = &writes[writes.partition_point(|it| outcome.seconds(it.at) <= 6.0 + within) - 1..];
+        assert!(late.iter().all(|it| it.source == Source::Rule), "{late:?}");
+        assert!(outcome.seconds(late[late.len() - 1].expires) > 16.0, "{late:?}");
     }
 }
 
@@ -219,11 +221,14 @@ fn on_slow_links_a_dead_gateway_costs_nothing_to_what_could_not_depend_on_it() {
         far(I, N + floor(T / 3)) if total(N), stamp(I, T), first(F, _), inverter(I, B), bus(B, F, _)."
         .into();
     stage.0.device_links = Conditions { delay_ms: 100.0, ..Conditions::STANDARD };
+    let mut has_doubted = false;
     for at in [4.0, 5.0, 6.0] {
         let Stage(scenario) = with_fault(Stage(stage.0.clone()), at, KILL, 20.0);
         let outcome = crate::outcome::Outcome::with_nothing_to_converge(&scenario, Default::default());
         let fails_safe = |(output, device)| outcome.writes(output, device).any(|write| write.source != Source::Rule);
         let apart = [("own", "f1i9"), ("own", "f2i1"), ("near", "f2i1")];
         assert_eq!(apart.map(fails_safe), [false; 3], "killed at {at} s");
+        has_doubted |= fails_safe(("far", "f2i1"));
     }
+    assert!(has_doubted, "what could depend on it fails safe");
 }

@@ -99,6 +99,29 @@ fn harsh_links_to_gateways_seldom_end_a_lease() {
     assert!(share < RUNS_OF_LOSS, "{share}");
 }
 
+/// A pole has few gateways here, so its edges are brisk.
+#[test]
+fn a_feeder_of_small_poles_hardly_ever_ends_a_lease_on_harsh_links() {
+    for (links, most) in [(Conditions::STANDARD, 0.0002), (Conditions::HARSH, 0.002)] {
+        let share = share_in_failsafe(6, |mut stage| {
+            (stage.0.links, stage.0.device_links) = (links, Conditions::HARSH);
+            stage
+        });
+        assert!(share < most, "{share}");
+    }
+}
+
+/// Their standbys are poles too, and so one full link fills the next.
+#[test]
+#[should_panic(expected = "inverter-seconds")]
+fn known_issue_poles_with_many_gateways_on_harsh_links_keep_their_leases() {
+    let mut stage = lakeshore(20.0, 1);
+    stage.0.device_links = Conditions::HARSH;
+    let inverters = poletop_scenario::cells(&stage.0.grid, "inverter", ["id"]).len() as f64;
+    let failsafe_s = simulate(&stage).plant.totals.failsafe_inverter_s;
+    assert!(failsafe_s < RUNS_OF_LOSS * inverters * 20.0, "{failsafe_s} inverter-seconds");
+}
+
 #[test]
 fn short_pauses_end_no_more_leases_on_harsh_links() {
     let share = share_in_failsafe(6, |mut stage| {

@@ -17,9 +17,6 @@ use super::replay::Replay;
 use super::view::View;
 use crate::outside::Outside;
 
-/// Counted as missing by an answer that was made without the parent, so that any other answer beats it.
-const ORPHANED: u32 = 1 << 27;
-
 /// By lane, from the root's to our own.
 type Views = SmallVec<[Arc<View>; 4]>;
 
@@ -127,7 +124,7 @@ impl Running {
         self.partial.1.follow_answer(&self.part, |lane| &views[usize::from(lane)], parent);
         let (mut oldest, mut missing, mut news) = match parent {
             Some(Heard { frame, .. }) => (frame.oldest, frame.missing, frame.news),
-            None => (out.now, if self.parent.is_some() { ORPHANED } else { 0 }, 0),
+            None => (out.now, if self.parent.is_some() { Frame::ORPHANED } else { 0 }, 0),
         };
         let lacks_plan = || self.parent.as_ref().is_some_and(|edge| edge.lacks_plan(out.now));
         let mut is_half_delivered = parent.map_or_else(lacks_plan, |parent| parent.frame.is_half_delivered);
