@@ -82,12 +82,12 @@ def holds(record, revisions, verdict):
 def commands(record, revisions, verdict):
     """A deploy, a failover and a restart end no command. Only a reading of the other side ends a `switch`, and nothing ends a `tally`.
 
-    A write with `"new": false` is no actuation. It may repeat a `switch`, whose timer a fault starts again, and any command after a start.
+    A write with `"new": false` is no actuation. It may repeat any command after a start.
     """
     for (device, output), writes in record.writes.items():
         for old, new in pairwise(writes if output in ("switch", "tally") else []):
             samples, was_restarted = record.samples[new.gateway], any(old.t < t < new.t for t, _ in record.links[new.gateway])
-            is_let_off = new.value != old.value or (not new.new and (was_restarted or output == "switch"))
+            is_let_off = new.value != old.value or (not new.new and was_restarted)
             if not is_let_off and output == "switch":
                 first, last = (bisect(samples, t, key=lambda sample: sample.taken) for t in (old.t - 2, new.t))
                 is_let_off = any(sample.values[device][0] != new.value for sample in samples[first:last])
