@@ -12,3 +12,7 @@
 or keepers have restarted since the request, the gateway still waits for its next one.
 
 **Test.** `an_idle_gateway_that_is_given_a_bus_of_another_area_finds_its_hosts_in_time`, and the one after it.
+
+**What the fix broke.** The keepers also kept the last search of a gateway that had just found its work, and answered it at the next revision. If that revoked the gateway's pole, the gateway
+heard so before a standby had taken over, and failed safe for a moment. `a_pole_that_is_revoked_does_not_fight_its_standby` showed it in 19 runs of 24, and now in none of 30. A search stands only while
+its gateway is in no slice: `the_last_search_of_a_gateway_that_has_found_its_work_is_not_answered_later`.

@@ -58,6 +58,8 @@ struct Asked {
     request: PermitRequest,
     heard: Instant,
     progress: Progress,
+    /// Whether the gateway was in a slice when the request was last gone through.
+    has_work: bool,
 }
 
 #[derive(PartialEq)]
@@ -72,7 +74,7 @@ impl Asked {
     /// An idle gateway's search stands until its next, so that it is told its hosts as soon as a deploy gives it work.
     fn life(&self) -> Duration {
         let is_idle = self.request.search.is_some_and(|search| !search.has_duties) && self.request.let_go.is_none();
-        let stands = is_idle && !matches!(self.progress, Progress::Answered(_));
+        let stands = is_idle && !self.has_work && !matches!(self.progress, Progress::Answered(_));
         if stands { Search::PERIOD + REQUEST_LIFE } else { REQUEST_LIFE }
     }
 }
@@ -127,7 +129,7 @@ impl Keeper {
                     _ => {}
                 }
             } else if known.len() < MOST_REQUESTS {
-                known.insert(gateway, Asked { request, heard: now, progress: Progress::Waiting });
+                known.insert(gateway, Asked { request, heard: now, progress: Progress::Waiting, has_work: false });
                 permits.must_review = true;
             }
         }
@@ -146,7 +148,20 @@ impl Keeper {
             return false;
         }
         self.desk.permits.must_review = false;
-        self.desk.permits.waiting().next().is_some() && (self.log_letting_go() || self.log_permits())
+        if self.desk.permits.waiting().next().is_none() {
+            return false;
+        }
+        self.note_who_has_work();
+        self.log_letting_go() || self.log_permits()
+    }
+
+    /// A gateway searches until its first assignment comes. Such a search must not be answered by some later revision.
+    fn note_who_has_work(&mut self) {
+        let slices = self.newest_plan().into_iter().flat_map(|slices| slices.iter());
+        let working: BTreeSet<NodeId> = slices.flat_map(|slice| slice.gateways.iter().copied()).collect();
+        for (gateway, asked) in self.desk.permits.requests.values_mut().flatten() {
+            asked.has_work = working.contains(gateway);
+        }
     }
 
     fn log_letting_go(&mut self) -> bool {

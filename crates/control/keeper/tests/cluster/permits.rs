@@ -208,3 +208,17 @@ fn a_gateway_that_is_in_no_slice_any_more_is_told_so() {
         assert_eq!(permit.map(|it| (it.is_assigned, it.revision)), has_duties.then_some((false, Revision(2))));
     }
 }
+
+#[test]
+fn the_last_search_of_a_gateway_that_has_found_its_work_is_not_answered_later() {
+    let mut cluster = Cluster::of(5);
+    let permit = cluster.permit("bus/f1b7");
+    let search = Some(Search { known: permit.revision, has_duties: false });
+    let request = PermitRequest { terms: Some(permit.terms.digest()), search, ..at_a_start() };
+    assert!(cluster.ask("bus/f1b7", request).is_none());
+    cluster.run_for(seconds(2));
+    cluster.for_gateways.clear();
+    cluster.save(put("ceiling feeder=f1 pu=1.03"));
+    cluster.run_for(seconds(1));
+    assert!(!cluster.for_gateways.iter().any(|it| matches!(it, ForGateways::Permits { .. })));
+}
