@@ -9,7 +9,8 @@ after its oldest reading. In one seed a state jumped twice.
 hid that. But the peer's next datagram put that right, and the old frames then looked fresh to the peer.
 
 **Fix.** What is known of a peer's clock may be carried forwards in time, and never backwards. A frame is dated by what was known when its oldest reading
-was taken, so any time that has been lost since is added to its age. A peer that was not known by then is not sent that frame. Nothing has to be detected, and a
+was taken, so any time that has been lost since is added to its age. A peer that was not known by then is not sent that frame. A datagram that contradicts
+what is known of its sender's clock has no date, since it may have been on its way all through the pause. Nothing else has to be detected, and a
 stolen key can spoil only what is sent to itself. This replaces a first fix, which watched each peer's clock for leaps, and so missed every peer that was new.
 
 A gateway's clock may stand still too, and its leases with it. A host then dates its next datagram in the gateway's future. The gateway ends every lease, starts its
@@ -23,4 +24,5 @@ falls on restarts and on new hosts. Each session remembers up to six more readin
 
 **Open.** Two cases have no fix, since all that the node can see is the same as in a run with no pause. A gateway that hears no host after its pause lets its leases run on, for 2 s at most:
 `known_issue_a_gateway_whose_clock_has_stood_still_and_that_hears_no_host_ends_its_leases`. The equipment's own timer has ended them meanwhile, but the driver puts the value back.
-And a loss of less than a round trip looks like a link that has become quicker, so it can make a reading look up to that much younger.
+And a loss of less than a round trip looks like a link that has become quicker, so it can make a reading look up to that much younger, until the allowance for drift has used it up:
+`known_issue_a_clock_that_loses_less_than_a_round_trip_makes_nothing_look_younger`. The same goes for a longer loss, if a datagram is held up for as long, and no later one of its sender overtakes it.
