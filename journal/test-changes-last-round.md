@@ -36,6 +36,10 @@ not what the rule asks for. The failure is not hidden, though. The old case, wit
 | The energy in `history_and_alarms_come_through_failures` | Yes: it supposed that a dead gateway's inverters produced what their neighbours did. | In part. The energy offered is held to 0.5%, and the energy lost may be 1% too high where it was 5%. But produced and lost may each be too low by the whole gap, which is more than before. The history cannot know that split. |
 | Ages are true again a lease after a clock has lost time, not at once | Yes: at once is what let old frames look fresh. | It waits longer, and a new test holds what happens meanwhile. |
 
+*After this review the first two were made strict again. The plant records an unnumbered fail-safe that comes late with its version of 0, so that `order` fails. Only a
+lower revision from an old disk is excused, and that is counted, printed, and shown by a known issue. A scenario's devices can now be ones that cannot be read back, and
+`known_issue_a_restart_repeats_no_command_to_a_device_that_cannot_be_read` has `duplicate` fail on them.*
+
 ## As strict, or stricter
 
 | change | was the old test wrong? | is the new one as strict? |

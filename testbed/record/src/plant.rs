@@ -159,6 +159,9 @@ pub struct Totals {
     /// By inverter, the kWh that it produced and that it lost.
     #[serde(default)]
     pub by_inverter: BTreeMap<String, [f64; 2]>,
+    /// Unnumbered fail-safes that came out of order from a gateway with an old disk, and that equipment ignored.
+    #[serde(default)]
+    pub late_failsafes: u64,
 }
 
 /// How late the plant was with its readings, or the relay with its packets: a count for each tenth of a millisecond.
@@ -238,5 +241,6 @@ impl Totals {
         self.lag.merge(other.lag);
         self.quality.merge(other.quality);
         self.by_inverter.extend(other.by_inverter);
+        self.late_failsafes += other.late_failsafes;
     }
 }

@@ -71,6 +71,8 @@ pub struct Devices {
     /// An inverter's limit on apparent power, for each kW of its rating. Vars come first. `None` is no such limit.
     pub kva_per_kw: Option<f64>,
     pub curves: Curves,
+    /// Whether a device can be asked what it has, before it is sent a command that may be in force already.
+    pub read_back: bool,
 }
 
 impl Default for Devices {
@@ -83,6 +85,7 @@ impl Default for Devices {
             delay_s: 0.0,
             kva_per_kw: None,
             curves: Curves::None,
+            read_back: true,
         }
     }
 }

@@ -32,6 +32,8 @@ pub struct Outcome {
     pub relapse: Option<String>,
     /// Each fail-safe that lost packets account for.
     pub excused: Vec<String>,
+    /// How many came out of order from a gateway with an old disk.
+    pub late_failsafes: u64,
 }
 
 impl Outcome {
@@ -77,6 +79,13 @@ impl Trial {
         let mut failures = demands::unmet(self, &record, &verdict);
         failures.extend(verdict.examples.iter().find(|it| !it.is_relapse).map(ToString::to_string));
         let relapse = verdict.examples.iter().find(|it| it.is_relapse).map(ToString::to_string);
-        Outcome { seed, checked: verdict.checked, failures, relapse, excused: verdict.excused }
+        Outcome {
+            seed,
+            checked: verdict.checked,
+            failures,
+            relapse,
+            excused: verdict.excused,
+            late_failsafes: verdict.late_failsafes,
+        }
     }
 }

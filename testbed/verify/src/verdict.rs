@@ -23,6 +23,8 @@ pub struct Verdict {
     pub examples: Vec<Violation>,
     /// Each fail-safe in a lull that is not held against promise 1, with the burst of lost packets that caused it.
     pub excused: Vec<String>,
+    /// As in [`poletop_record::Totals`]. They are not held against promise 4, but equipment that took them would break it.
+    pub late_failsafes: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,7 +54,8 @@ impl Verdict {
         let examples = violations.named().into_iter().zip(tallies.each()).flat_map(|((check, _), tally)| {
             tally.examples.drain(..).map(move |finding| Violation::new(record, check, finding))
         });
-        Verdict { violations, checked, unchecked, examples: examples.collect(), excused }
+        let late_failsafes = record.plant.totals.late_failsafes;
+        Verdict { violations, checked, unchecked, examples: examples.collect(), excused, late_failsafes }
     }
 
     pub fn promises_kept(&self) -> bool {
@@ -122,6 +125,13 @@ impl fmt::Display for Verdict {
             writeln!(f, "\nFail-safes that are excused by lost packets: {}", self.excused.len())?;
         }
         self.excused.iter().try_for_each(|line| writeln!(f, "  {line}"))?;
+        if self.late_failsafes > 0 {
+            writeln!(
+                f,
+                "\nFail-safes that came out of order from a gateway with an old disk: {}",
+                self.late_failsafes
+            )?;
+        }
         self.examples.iter().try_for_each(|violation| write!(f, "\n{violation}"))
     }
 }

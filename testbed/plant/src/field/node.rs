@@ -38,6 +38,11 @@ pub struct FieldGateway {
     process: Option<Box<Process>>,
     disk: Saved,
     disk_at_second_zero: Saved,
+    /// What the disk would have, if it had taken every save and suffered nothing.
+    newest_save: Saved,
+    /// Whether it has had less than that at a start, since the start that last numbered a write.
+    pub is_disk_old: bool,
+    pub has_numbered_a_write: bool,
     /// One for each start, if it traces.
     traces: Vec<Traces>,
     commands: CommandWatch,
@@ -73,6 +78,9 @@ impl FieldGateway {
             process,
             disk,
             disk_at_second_zero,
+            newest_save: Saved::default(),
+            is_disk_old: false,
+            has_numbered_a_write: false,
             traces,
             commands: CommandWatch::default(),
         }
@@ -80,6 +88,8 @@ impl FieldGateway {
 
     pub fn start(&mut self, now: Time, configure: &Configure, keeps_record: bool) {
         (self.clock, self.is_killed) = (Clock::new(self.drift_ppm, &mut self.random), false);
+        self.is_disk_old &= !std::mem::take(&mut self.has_numbered_a_write);
+        self.is_disk_old |= self.disk != self.newest_save;
         let mut config = configure(&self.info, self.random.random());
         config.trace &= keeps_record;
         self.commands.keeps_record = keeps_record;
@@ -244,6 +254,7 @@ impl FieldGateway {
 
     /// Gives a time to be woken, as [`Node::advance`] does.
     pub fn save(&mut self, now: Time, edition: u64, saved: Saved) -> Option<Time> {
+        self.newest_save.clone_from(&saved);
         let process = self.process.as_mut().filter(|_| !self.is_disk_full)?;
         process.saving = Some((saved, edition, now + SYNC));
         self.wake_by(now, now + SYNC)

@@ -98,6 +98,7 @@ impl Plant {
             begun: false,
             frozen_until: Time(0),
             frozen_for: Default::default(),
+            late_failsafes: 0,
             unattended: Default::default(),
             times_reactions: inventory.times_reactions,
             keeps_record: true,

@@ -68,6 +68,8 @@ pub struct Plant {
     driven: usize,
     controlled: usize,
     failsafe: FailsafeClock,
+    /// As in [`poletop_record::Totals`].
+    late_failsafes: u64,
     /// The gateways that are not running, and whose equipment may yet fall back by itself.
     unattended: BTreeSet<usize>,
 }

@@ -164,5 +164,6 @@ fn devices(fields: &mut Fields) -> Devices {
         curves: fields
             .choice("curves", &[("none", Curves::None), ("ieee1547", Curves::Ieee1547)])
             .unwrap_or(default.curves),
+        read_back: fields.flag("read_back").unwrap_or(default.read_back),
     }
 }

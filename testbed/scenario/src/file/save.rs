@@ -22,6 +22,7 @@ impl Scenario {
             .with("response_s", self.devices.response_s)
             .with("delay_s", self.devices.delay_s)
             .maybe("kva_per_kw", self.devices.kva_per_kw)
+            .maybe("read_back", (!self.devices.read_back).then_some(false))
             .maybe("curves", (self.devices.curves == Curves::Ieee1547).then_some("ieee1547"));
         let clocks = Fields::default()
             .with("drift_ppm", self.drift_ppm)

@@ -2,7 +2,7 @@
 
 use poletop_language::{Grid, Sheet};
 use poletop_record::{Source, Write};
-use poletop_scenario::{Fault, Request, Who};
+use poletop_scenario::{Disk, Fault, Request, Who};
 
 use crate::field::with_fault;
 use crate::outcome::Outcome;
@@ -43,6 +43,23 @@ fn a_moved_device_waits_for_an_old_gateway_that_is_away() {
         let outcome = with_fault(moving_an_inverter(9.0), 1.9, fault, 6.0).play();
         assert!(handed_over(&outcome) > 7.9, "{fault:?}");
     }
+}
+
+/// How many fail-safes come out of order, if the old gateway restarts after the move and is cut off.
+fn late_failsafes_after_a_move(disk: Disk) -> u64 {
+    let stage = with_fault(moving_an_inverter(10.0), 5.0, Fault::Kill { disk }, 0.5);
+    with_fault(stage, 5.0, CUT, 4.0).play().verdict.late_failsafes
+}
+
+#[test]
+fn an_old_gateway_that_restarts_alone_writes_nothing_to_a_device_that_has_moved() {
+    assert_eq!([Disk::Keep, Disk::Empty].map(late_failsafes_after_a_move), [0, 0]);
+}
+
+#[test]
+#[should_panic(expected = "it writes after the new gateway")]
+fn known_issue_e10_no_failsafe_comes_out_of_order_from_an_old_disk() {
+    assert_eq!(late_failsafes_after_a_move(Disk::Old), 0, "it writes after the new gateway");
 }
 
 #[test]

@@ -219,6 +219,26 @@ fn commands(outcome: &Outcome, inverter: &str) -> usize {
     versions.into_iter().filter(|&version| version > 0).count()
 }
 
+/// The devices carry out every command that they are sent, so `duplicate` sees each repeat.
+fn with_devices_that_cannot_be_read() -> Stage {
+    let mut stage = holding("", "limit(I, 0) if hot(I).", 12.0);
+    stage.0.devices.read_back = false;
+    stage
+}
+
+#[test]
+fn no_fault_but_its_gateways_restart_repeats_a_command_to_a_device_that_cannot_be_read() {
+    let stage = with_devices_that_cannot_be_read().fault(2.0, KILL, poletop_scenario::Who::All, 3.0);
+    let outcome = crate::field::with_fault(stage, 7.0, CUT, 3.0).play();
+    assert_eq!(["f1i0", "f1i1"].map(|inverter| cuts(&outcome, inverter).len()), [1, 1]);
+}
+
+#[test]
+#[should_panic(expected = "duplicate at")]
+fn known_issue_a_restart_repeats_no_command_to_a_device_that_cannot_be_read() {
+    crate::field::with_fault(with_devices_that_cannot_be_read(), 4.0, KILL, 1.0).play();
+}
+
 #[test]
 fn a_timer_is_not_ended_by_spells_that_are_each_too_short() {
     let mut stage = village("limit(I, 5) if inverter(I, _). limit(I, 0) if hot(I) for 1 s.", 30.0);

@@ -56,7 +56,7 @@ impl Outputs {
         let report = Report::new(record, verdict.violations, verdict.checked);
         warn_of_idle_devices(record);
         print!("{report}");
-        if !verdict.promises_kept() || !verdict.excused.is_empty() {
+        if !verdict.promises_kept() || !verdict.excused.is_empty() || verdict.late_failsafes > 0 {
             print!("\n{verdict}");
         } else if verdict.unchecked.total() > 0 {
             println!("{} cases were left unchecked; `poletop verify` says which", verdict.unchecked.total());

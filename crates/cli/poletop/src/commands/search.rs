@@ -56,18 +56,20 @@ impl Search {
         let jobs = self.jobs.map_or_else(std::thread::available_parallelism, Ok)?;
         let count = self.seeds.end - self.seeds.start;
         let progress = ProgressBar::new(count);
-        let mut totals = Totals { cases: Promises::default().named(), failed: 0, only_relapsed: 0, excused: 0 };
+        let mut totals =
+            Totals { cases: Promises::default().named(), failed: 0, only_relapsed: 0, excused: 0, late: 0 };
         poletop_search::search(self.seeds, jobs.get(), |outcome| {
             totals.add(&outcome);
             progress.inc(1);
             progress.suspend(|| tell(&outcome));
         });
         progress.finish_and_clear();
-        let Totals { cases, failed, only_relapsed, excused } = totals;
+        let Totals { cases, failed, only_relapsed, excused, late } = totals;
         println!("{failed} of {count} seeds failed. Cases checked:");
         cases.iter().for_each(|(check, count)| println!("  {check:<15}{count:>14}"));
         println!("Seeds that failed only by a relapse on harsh links: {only_relapsed}");
         println!("Fail-safes that are excused by lost packets: {excused}");
+        println!("Fail-safes that came out of order from a gateway with an old disk: {late}");
         Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
     }
 }
@@ -79,6 +81,7 @@ struct Totals {
     only_relapsed: usize,
     /// Of fail-safes.
     excused: usize,
+    late: u64,
 }
 
 impl Totals {
@@ -87,6 +90,7 @@ impl Totals {
         self.failed += usize::from(!outcome.complaints().is_empty());
         self.only_relapsed += usize::from(outcome.relapse.is_some() && outcome.failures.is_empty());
         self.excused += outcome.excused.len();
+        self.late += outcome.late_failsafes;
     }
 }
 
