@@ -18,3 +18,8 @@ measured. A unit that queues questions, and is much later with the second than w
 **Since.** A tester measured about 1 s of fail-safe for each lost frame. An answer is now doubted only if it has the length of one
 that was missed, which an inverter's next one seldom has, and the unit is read again as soon as the doubt ends. A register map
 whose reads are all of one length still loses about a second of readings, and so may fail safe.
+
+A tester then found that one answer too many, as from a question of the gateway's last start, shifted every later answer for good: a meter's 300 W was 300 V
+for as long as it ran. No timeout ever came to end that. Now a unit on a new port, or one that has been doubted, is first asked a read of another length, and is believed only
+once it has answered or refused that. This costs one request. A unit that ignores such reads is read without them after three tries, some 2 s later, and has only that wait to guard it.
+The test is `an_answer_on_a_serial_line_to_the_gateways_last_start_is_not_taken_for_a_reading`.

@@ -4,6 +4,9 @@
 //! looks just like the answer to a later question of the same shape. Such an answer is not believed, and the unit is
 //! not read until any others have had time to come. An answer of another shape shows that none is left, since a unit
 //! answers in order.
+//!
+//! No wait is sure to be long enough, and a new port knows nothing of the last start's questions. One answer too many would
+//! then shift all the rest, for good. So in both cases the next read is preceded by a *marker*: a read of another length.
 
 use std::time::Duration;
 
@@ -15,6 +18,8 @@ const LEAST_PATIENCE: Duration = Duration::from_millis(100);
 const HURRIED_PATIENCE: Duration = Duration::from_millis(400);
 /// The longest wait for further late answers, once one has come.
 const LONGEST_DOUBT: Duration = Duration::from_secs(2);
+/// A unit is read with no marker once it has ignored so many, and has answered the read after each.
+const MOST_IGNORED_MARKERS: u8 = 3;
 
 /// All that an answer shows of its question.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -50,6 +55,20 @@ pub struct Answers {
     given_up: Vec<Shape>,
     /// Until when answers to questions that were given up may still come.
     pub doubted_until: Option<Duration>,
+    /// Whether it has answered a marker since then.
+    is_in_step: bool,
+    /// Whether the last marker has had no answer, and no read has followed it.
+    is_marker_open: bool,
+    ignored_markers: u8,
+}
+
+/// What the next read is good for.
+#[derive(PartialEq)]
+pub enum Next {
+    Reading,
+    Marker,
+    /// It only shows whether the unit ignores markers.
+    Trial,
 }
 
 impl Answers {
@@ -74,6 +93,24 @@ impl Answers {
             // If this answer is to the first question, each of the others may take as long again, and half more.
             let doubt = ((now - since) * 3 / 2).saturating_mul(count - 1).min(LONGEST_DOUBT);
             self.doubted_until = self.doubted_until.max(Some(now + doubt));
+            (self.is_in_step, self.ignored_markers) = (false, 0);
+        }
+    }
+
+    /// On a serial line. Call [`Answers::note_read`] if the read is answered.
+    pub fn next_read(&mut self) -> Next {
+        if self.is_in_step || self.ignored_markers >= MOST_IGNORED_MARKERS {
+            return Next::Reading;
+        }
+        self.is_marker_open = !self.is_marker_open;
+        if self.is_marker_open { Next::Marker } else { Next::Trial }
+    }
+
+    pub fn note_read(&mut self, read: Next) {
+        if read == Next::Marker {
+            (self.is_in_step, self.is_marker_open, self.ignored_markers) = (self.doubted_until.is_none(), false, 0);
+        } else {
+            self.ignored_markers += 1;
         }
     }
 

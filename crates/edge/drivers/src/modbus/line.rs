@@ -19,7 +19,7 @@ use tokio_modbus::client::{Client, Context};
 use tokio_modbus::slave::SlaveContext;
 use tokio_modbus::{ExceptionCode, Request, Response, Slave};
 
-use super::answers::{Answers, Shape};
+use super::answers::{Answers, Next, Shape};
 use super::{Medium, Seat};
 use crate::now;
 
@@ -230,6 +230,25 @@ impl Turn<'_> {
 
     /// A bit is given as a word that is 0 or 1.
     pub async fn read(&mut self, table: Table, address: u16, count: u16) -> Result<Vec<u16>> {
+        // Bits come eight to a byte.
+        let step = if matches!(table, Table::Coil | Table::Discrete) { 8 } else { 1 };
+        while let Medium::Serial { .. } = self.line.link {
+            self.check_doubt()?;
+            let (next, count) = match self.with_answers(Answers::next_read) {
+                Next::Reading => break,
+                Next::Marker => (Next::Marker, if count > step { count - step } else { count + step }),
+                Next::Trial => (Next::Trial, count),
+            };
+            if_given(self.ask(table, address, count).await)?;
+            self.with_answers(|it| it.note_read(next));
+        }
+        self.check_doubt()?;
+        let answer = self.ask(table, address, count).await;
+        self.check_doubt()?;
+        answer.with_context(|| format!("cannot read address {address}"))
+    }
+
+    async fn ask(&mut self, table: Table, address: u16, count: u16) -> Result<Vec<u16>> {
         let request = match table {
             Table::Holding => Request::ReadHoldingRegisters(address, count),
             Table::Input => Request::ReadInputRegisters(address, count),
@@ -241,15 +260,14 @@ impl Turn<'_> {
             Response::ReadHoldingRegisters(words) | Response::ReadInputRegisters(words) if words.len() == count => {
                 Some(words)
             }
-            Response::ReadCoils(bits) | Response::ReadDiscreteInputs(bits) if bits.len() >= count => {
+            Response::ReadCoils(bits) | Response::ReadDiscreteInputs(bits)
+                if bits.len().div_ceil(8) == count.div_ceil(8) =>
+            {
                 Some(bits.into_iter().take(count).map(u16::from).collect())
             }
             _ => None,
         };
-        self.check_doubt()?;
-        let answer = self.call(request, count, words).await;
-        self.check_doubt()?;
-        answer.with_context(|| format!("cannot read address {address}"))
+        self.call(request, count, words).await
     }
 
     /// With function 16, which SunSpec requires.

@@ -20,9 +20,34 @@ fn a_late_answer_on_a_serial_line_is_not_taken_for_another_reading() {
         (device.state().longest_stall < Duration::from_millis(200)).then_some(gateway)
     };
     let gateway = (0..20).find_map(|_| run()).expect("the device was stalled in every run");
+    assert_readings_are_right(&gateway);
+}
+
+fn assert_readings_are_right(gateway: &Gateway) {
     for sample in &gateway.samples {
         assert_eq!(sample.values[0].to_f64(), if &*sample.input == "voltage" { 230.0 } else { 3.0 }, "{sample:?}");
     }
+}
+
+#[test]
+fn an_answer_on_a_serial_line_to_the_gateways_last_start_is_not_taken_for_a_reading() {
+    let device = Device::over_rtu();
+    device.state().late = Some((POWER, Duration::from_millis(700)));
+    let first = Gateway::start(&device.mapped("a", "timeout_ms = 5000"));
+    until(|| device.state().late.is_none());
+    drop(first);
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 5000"));
+    gateway.await_more("a", 6);
+    assert_readings_are_right(&gateway);
+}
+
+#[test]
+fn a_meter_on_a_serial_line_is_read_though_it_ignores_reads_of_other_lengths() {
+    let device = Device::over_rtu();
+    device.state().silent.extend([VOLTS + 1, POWER + 1]);
+    let mut gateway = Gateway::start(&device.mapped("a", ""));
+    gateway.await_more("a", 6);
+    assert_readings_are_right(&gateway);
 }
 
 #[test]
