@@ -203,7 +203,9 @@ impl Control {
         let failsafe = write.failsafe().map_or(value, |failsafe| scale.to_steps(failsafe));
         let lease = write.deadline().filter(|_| value != failsafe);
         let left = lease.unwrap_or_default().saturating_sub(now);
-        let timer_s = self.timer.seconds(left, self.layout.reversion.is_some(), pace);
+        // A control that is switched off gives no vars, or full power. That may be the fail-safe too.
+        let when_off = if *scale.range.start() < 0 { 0 } else { *scale.range.end() };
+        let timer_s = self.timer.seconds(left, self.layout.reversion.is_some() || failsafe == when_off, pace);
         Target { asked, value, failsafe, lease, timer_s }
     }
 

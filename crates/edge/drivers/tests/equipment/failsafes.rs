@@ -130,6 +130,19 @@ fn the_reversion_timer_follows_the_lease() {
 }
 
 #[test]
+fn model_123s_timer_ends_within_the_lease_if_the_failsafe_is_full_power() {
+    let device = Device::over_tcp();
+    let gateway = Gateway::start(&device.sunspec("a", ""));
+    let mut kw = [2.0, 3.0].into_iter().cycle();
+    until(|| {
+        let mut write = rule("a", "limit", kw.next().unwrap(), Duration::from_millis(1_990));
+        write.lease.iter_mut().for_each(|lease| lease.failsafe = poletop_number::Number::from_f64(5.0));
+        gateway.drivers.write(write);
+        device.get(TIMER) == 1
+    });
+}
+
+#[test]
 fn a_socket_that_cannot_be_made_keeps_no_other_equipment_from_its_failsafe() {
     let device = Device::over_tcp();
     let gateway = Gateway::start(&format!("socket = '/dev/null/s'\n{}", device.sunspec("a", "")));
