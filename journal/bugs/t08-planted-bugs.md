@@ -15,5 +15,6 @@ of a lull, a `hold` output that is written again, an old address, and a clock th
 **Test.** Both seeds pass. Twenty of the bugs were each caught within 66 seeds. That was with one build which had all of them behind switches, and not
 with `planted/run` itself.
 
-**Open.** `revision-forgotten-at-a-restart` escaped about 750 seeds. It needs a gateway to get an old disk, and an old assignment, after a deploy. What is left to try is a
-longer hunt, or a trial that lines those up on purpose.
+**Since.** `revision-forgotten-at-a-restart` escaped about 750 seeds. It let a gateway write under an assignment that was older than its permit. That is still a bug, and
+`a_host_with_an_old_slice_does_not_take_the_revision_back` fails with it. But the search can hardly reach it: a permit must arrive, and for 2 s no newer assignment, though both come through the same
+controllers. The patch now plants the other half of that rule, so that a gateway takes answers under the plan on its old disk. Six of the first hundred seeds catch that.
