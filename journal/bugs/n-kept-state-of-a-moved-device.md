@@ -25,6 +25,10 @@ The last two had one cause: an assignment does not say why it lacks a state. The
 then. A state that returns meanwhile is missing. If the permit still names the device, the program has dropped the state, and an empty row takes the place of the old one, here and in
 any later hand-over. Rows that come for a device that has already been moved on are kept in doubt too. This costs one permit for each gateway at such a deploy. No format changed.
 
+A move to a gateway that was down could not be rolled back without a `release`, which lost the rows, though the keepers had the true ones. The log now says when a permit first names a
+device whose rows have been handed over, and until then nobody becomes its holder. That adds a kind of entry to the log, and a field to the ledger. Those of earlier builds are still read, but an
+earlier build cannot read these.
+
 **Test.** `a_kept_state_outlasts_a_move_to_another_gateway` in the simulator,
 `a_kept_state_is_handed_over…` and `a_kept_state_is_missing_until…` in the gateway, and `kept_states_go_from_the_holder_to_the_next_gateway`
 in the keeper. The later fixes have `kept_states_move_however_long_their_rows_are`, `a_holder_hands_over_thousands_of_kept_states`,

@@ -182,9 +182,11 @@ impl Keeper {
         let index = self.raft.raft.raft_log.last_index() + 1;
         let granted = self.permits_as_of(index);
         let (custody, all) = (&self.ahead().custody, granted.values().flatten());
-        let writers = all.filter(|permit| !permit.terms.devices.is_empty()).map(|permit| permit.gateway);
+        let writers = all.clone().filter(|permit| !permit.terms.devices.is_empty()).map(|permit| permit.gateway);
         let new_writers = BTreeSet::from_iter(writers.filter(|&gateway| !custody.is_a_writer(gateway)));
-        if granted.is_empty() || !self.propose_for(Vec::new(), Step::Permit(Vec::from_iter(new_writers)), None) {
+        let claimed = all.flat_map(|permit| &permit.terms.devices).filter(|device| custody.is_unclaimed(device));
+        let step = Step::Grant { new_writers: Vec::from_iter(new_writers), claimed: claimed.cloned().collect() };
+        if granted.is_empty() || !self.propose_for(Vec::new(), step, None) {
             return false;
         }
         let permits = &mut self.desk.permits;

@@ -20,6 +20,10 @@ pub struct Custody {
     holds: BTreeMap<DeviceName, Hold>,
     /// The `kept` states that each device had when its last holder let go of it.
     states: BTreeMap<DeviceName, Vec<(u64, SavedState)>>,
+    /// Those of these devices that no permit has named since. Whichever gateway loses one has nothing to let go of. It is
+    /// encoded after all the rest of the ledger, and is absent from those of earlier builds.
+    #[serde(skip)]
+    pub(super) unclaimed: BTreeSet<DeviceName>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -57,8 +61,14 @@ impl Custody {
         self.states.get(device).map_or(&[], Vec::as_slice)
     }
 
-    pub fn add_writers(&mut self, gateways: Vec<NodeId>) {
-        self.writers.extend(gateways);
+    pub fn is_unclaimed(&self, device: &DeviceName) -> bool {
+        self.unclaimed.contains(device)
+    }
+
+    /// Permits have named the `claimed` devices. `None` if any may have been.
+    pub fn note_permits(&mut self, new_writers: Vec<NodeId>, claimed: Option<BTreeSet<DeviceName>>) {
+        self.writers.extend(new_writers);
+        self.unclaimed.retain(|device| claimed.as_ref().is_some_and(|claimed| !claimed.contains(device)));
     }
 
     pub fn let_go(&mut self, words: &BTreeMap<NodeId, LetGo>) {
@@ -69,6 +79,7 @@ impl Custody {
             let states = word.states.iter().filter(|state| state.device == *device);
             let states = Vec::from_iter(states.map(|state| (word.number, state.clone())));
             self.states.extend((!states.is_empty()).then(|| (device.clone(), states)));
+            self.unclaimed.extend(self.states.contains_key(device).then(|| device.clone()));
             false
         });
     }
@@ -83,11 +94,11 @@ impl Custody {
         match edit {
             Edit::Moving { taken, .. } => {
                 let revoked = BTreeSet::from_iter(content.revoked_names());
-                for (device, gateway) in taken {
+                for (device, gateway) in taken.iter().filter(|(device, _)| !self.unclaimed.contains(device)) {
                     if self.writers.contains(&NodeId::of(gateway)) {
                         // If it is held already, the gateway that loses it now was never permitted it.
                         self.holds.entry(device.clone()).or_insert(Hold { gateway: gateway.clone(), since: number });
-                    } else if revoked.contains(&**gateway) && !self.is_held(device) {
+                    } else if revoked.contains(&**gateway) && !self.holds.contains_key(device) {
                         // As when a holder is revoked.
                         self.states.remove(device);
                     }

@@ -9,7 +9,7 @@ mod seats;
 mod snapshot;
 mod trimming;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub use content::{Content, Edit, LineageChange};
@@ -18,7 +18,7 @@ pub use dropped::{DroppedOutput, LeftDevice};
 pub use facts::Fact;
 pub use model::{GridModel, ModelHash, ModelPatch};
 use poletop_plan::permit::{LetGo, number_at};
-use poletop_plan::{Contact, NodeId, Revision};
+use poletop_plan::{Contact, DeviceName, NodeId, Revision};
 pub use seats::{Incarnation, Seat, Seats};
 use serde::{Deserialize, Serialize};
 pub use snapshot::{FactRow, Record, Snapshot};
@@ -94,10 +94,15 @@ pub enum Step {
     Unseat,
     /// This revision has been committed. Whoever has the step can plan it, with no leader to ask.
     Confirm(Revision),
-    /// Permits are granted as of this entry. These gateways are permitted their first devices by it.
+    /// As `Grant`, which has replaced it. Only the logs of earlier builds have it.
     Permit(Vec<NodeId>),
     /// The word of each of these holders. Its signature has been checked.
     LetGo(BTreeMap<NodeId, LetGo>),
+    /// Permits are granted as of this entry. They give these gateways their first devices, and name these unclaimed ones.
+    Grant {
+        new_writers: Vec<NodeId>,
+        claimed: BTreeSet<DeviceName>,
+    },
 }
 
 /// Changes that were compiled together. Being one step, they are only ever planned together.
@@ -167,7 +172,7 @@ impl Ledger {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(self, &self.custody)).expect("a ledger always encodes")
+        postcard::to_stdvec(&(self, &self.custody, &self.custody.unclaimed)).expect("a ledger always encodes")
     }
 
     /// The grid models are nearly all of a ledger, and a keeper that has only restarted still has them.
@@ -185,8 +190,12 @@ impl Ledger {
 
     pub fn decode(bytes: &[u8]) -> Option<Ledger> {
         let (ledger, rest) = postcard::take_from_bytes(bytes).ok()?;
-        let custody = if rest.is_empty() { Arc::default() } else { postcard::from_bytes(rest).ok()? };
-        Some(Ledger { custody, ..ledger })
+        let (mut custody, rest) =
+            if rest.is_empty() { (Custody::default(), rest) } else { postcard::take_from_bytes(rest).ok()? };
+        if !rest.is_empty() {
+            custody.unclaimed = postcard::from_bytes(rest).ok()?;
+        }
+        Some(Ledger { custody: custody.into(), ..ledger })
     }
 
     /// Those who have a seat, and those who are to have one. Some come more than once.
@@ -229,8 +238,11 @@ impl Ledger {
             Step::Seat(voters) => self.seats.outgoing = std::mem::replace(&mut self.seats.voters, voters),
             Step::Unseat => self.seats.outgoing.clear(),
             Step::Confirm(revision) => self.confirmed = revision,
-            Step::Permit(writers) if writers.is_empty() => {}
-            Step::Permit(writers) => Arc::make_mut(&mut self.custody).add_writers(writers),
+            Step::Permit(writers) => Arc::make_mut(&mut self.custody).note_permits(writers, None),
+            Step::Grant { new_writers, claimed } if new_writers.is_empty() && claimed.is_empty() => {}
+            Step::Grant { new_writers, claimed } => {
+                Arc::make_mut(&mut self.custody).note_permits(new_writers, Some(claimed));
+            }
             Step::LetGo(words) => Arc::make_mut(&mut self.custody).let_go(&words),
         }
     }
@@ -349,5 +361,7 @@ mod tests {
             "00020700000000000000000102733103613a3100000000000000000000030000000000000102733103613a31000000000000000000",
         );
         assert_eq!(Ledger::decode(&as_written_then.unwrap()).map(|it| it.encode()), Some(ledger.encode()));
+        let before_unclaimed_devices = postcard::to_stdvec(&(&ledger, &ledger.custody)).unwrap();
+        assert_eq!(Ledger::decode(&before_unclaimed_devices).map(|it| it.encode()), Some(ledger.encode()));
     }
 }

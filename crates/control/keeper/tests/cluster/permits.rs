@@ -184,6 +184,22 @@ fn a_device_whose_gateway_was_revoked_begins_from_its_starts() {
 }
 
 #[test]
+fn a_gateway_that_was_never_permitted_a_device_with_kept_states_does_not_hold_it_or_lose_them() {
+    for is_permitted in [false, true] {
+        let (mut cluster, _) = moved();
+        // It writes to other devices.
+        assert!(!cluster.permit(NEW).terms.devices.is_empty());
+        let number = cluster.permit(OLD).number;
+        let let_go = Some(LetGo { number, states: vec![state("f1i1")], signature: OLD.into() });
+        cluster.ask(OLD, PermitRequest { let_go, ..at_a_start() });
+        assert!(!is_permitted || cluster.may_write(NEW));
+        cluster.save(Change::rollback(None));
+        assert_eq!(cluster.holders().len(), usize::from(is_permitted));
+        assert_eq!(cluster.permit(OLD).states, Vec::from_iter((!is_permitted).then(|| (number, state("f1i1")))));
+    }
+}
+
+#[test]
 fn kept_states_go_from_the_holder_to_the_next_gateway() {
     let (mut cluster, _) = moved();
     // It has no say in the states of a device that it does not hold.
