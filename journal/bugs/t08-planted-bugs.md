@@ -15,6 +15,6 @@ of a lull, a `hold` output that is written again, an old address, and a clock th
 **Test.** Both seeds pass. Twenty of the bugs were each caught within 66 seeds. That was with one build which had all of them behind switches, and not
 with `planted/run` itself.
 
-**Since.** `revision-forgotten-at-a-restart` escaped about 750 seeds. It let a gateway write under an assignment that was older than its permit. That is still a bug, and
-`a_host_with_an_old_slice_does_not_take_the_revision_back` fails with it. But the search can hardly reach it: a permit must arrive, and for 2 s no newer assignment, though both come through the same
-controllers. The patch now plants the other half of that rule, so that a gateway takes answers under the plan on its old disk. Six of the first hundred seeds catch that.
+**Open.** `revision-forgotten-at-a-restart` escaped about 750 seeds. It lets a gateway write under an assignment that is older than its permit, which is still a bug. The search can hardly reach it:
+a permit must arrive, and for 2 s no newer assignment, though both come through the same controllers. So `planted/run` has a test of the gateway catch it. What is left to try is a trial
+that gives an area's poles and gateways old disks while its depots are down. The other half of that rule is now planted too, as `old-plan-served-after-a-restart`, and six of the first hundred seeds catch that.

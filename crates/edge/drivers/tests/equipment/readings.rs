@@ -45,7 +45,7 @@ fn an_answer_on_a_serial_line_to_the_gateways_last_start_is_not_taken_for_a_read
 fn a_meter_on_a_serial_line_is_read_though_it_ignores_reads_of_other_lengths() {
     let device = Device::over_rtu();
     device.state().silent.extend([VOLTS + 1, POWER + 1]);
-    let mut gateway = Gateway::start(&device.mapped("a", ""));
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 2000"));
     gateway.await_more("a", 6);
     assert_readings_are_right(&gateway);
 }
