@@ -23,3 +23,9 @@ A tester then found that one answer too many, as from a question of the gateway'
 for as long as it ran. No timeout ever came to end that. Now a unit on a new port, or one that has been doubted, is first asked a read of another length, and is believed only
 once it has answered or refused that. This costs one request. A unit that ignores such reads is read without them after three tries, some 2 s later, and has only that wait to guard it.
 The test is `an_answer_on_a_serial_line_to_the_gateways_last_start_is_not_taken_for_a_reading`.
+
+A link that delivers one answer twice shifted the rest in the same way, so a unit whose reads are alike is now asked such a read every second. One that ignores them is
+asked only once more after each lost answer, which adds a timeout to the readings that it loses.
+
+**Open.** A repeated answer can still be misread until the next such read, and for good by a unit that ignores them:
+`known_issue_an_answer_that_is_repeated_on_a_serial_line_is_never_taken_for_another_reading`. What is left to try is to end each poll with one, which costs a slow meter half as much time again.

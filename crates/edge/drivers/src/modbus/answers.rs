@@ -7,6 +7,7 @@
 //!
 //! No wait is sure to be long enough, and a new port knows nothing of the last start's questions. One answer too many would
 //! then shift all the rest, for good. So in both cases the next read is preceded by a *marker*: a read of another length.
+//! A link may also repeat an answer, so a unit whose reads are alike gets a marker every second.
 
 use std::time::Duration;
 
@@ -20,6 +21,7 @@ const HURRIED_PATIENCE: Duration = Duration::from_millis(400);
 const LONGEST_DOUBT: Duration = Duration::from_secs(2);
 /// A unit is read with no marker once it has ignored so many, and has answered the read after each.
 const MOST_IGNORED_MARKERS: u8 = 3;
+const MARKER_LIFE: Duration = Duration::from_secs(1);
 
 /// All that an answer shows of its question.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -55,8 +57,8 @@ pub struct Answers {
     given_up: Vec<Shape>,
     /// Until when answers to questions that were given up may still come.
     pub doubted_until: Option<Duration>,
-    /// Whether it has answered a marker since then.
-    is_in_step: bool,
+    /// When it last answered a marker, if it has since then.
+    in_step_at: Option<Duration>,
     /// Whether the last marker has had no answer, and no read has followed it.
     is_marker_open: bool,
     ignored_markers: u8,
@@ -93,13 +95,14 @@ impl Answers {
             // If this answer is to the first question, each of the others may take as long again, and half more.
             let doubt = ((now - since) * 3 / 2).saturating_mul(count - 1).min(LONGEST_DOUBT);
             self.doubted_until = self.doubted_until.max(Some(now + doubt));
-            (self.is_in_step, self.ignored_markers) = (false, 0);
+            (self.in_step_at, self.ignored_markers) = (None, self.ignored_markers.min(MOST_IGNORED_MARKERS - 1));
         }
     }
 
     /// On a serial line. Call [`Answers::note_read`] if the read is answered.
-    pub fn next_read(&mut self) -> Next {
-        if self.is_in_step || self.ignored_markers >= MOST_IGNORED_MARKERS {
+    pub fn next_read(&mut self, shape: Shape, now: Duration) -> Next {
+        self.in_step_at.take_if(|at| shape == self.question.0 && now >= *at + MARKER_LIFE);
+        if self.in_step_at.is_some() || self.ignored_markers >= MOST_IGNORED_MARKERS {
             return Next::Reading;
         }
         self.is_marker_open = !self.is_marker_open;
@@ -108,7 +111,8 @@ impl Answers {
 
     pub fn note_read(&mut self, read: Next) {
         if read == Next::Marker {
-            (self.is_in_step, self.is_marker_open, self.ignored_markers) = (self.doubted_until.is_none(), false, 0);
+            self.in_step_at = self.last.filter(|_| self.doubted_until.is_none());
+            (self.is_marker_open, self.ignored_markers) = (false, 0);
         } else {
             self.ignored_markers += 1;
         }

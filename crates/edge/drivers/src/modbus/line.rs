@@ -95,6 +95,15 @@ pub fn if_given<T>(outcome: Result<T>) -> Result<Option<T>> {
     }
 }
 
+fn request_to_read(table: Table, address: u16, count: u16) -> Request<'static> {
+    match table {
+        Table::Holding => Request::ReadHoldingRegisters(address, count),
+        Table::Input => Request::ReadInputRegisters(address, count),
+        Table::Coil => Request::ReadCoils(address, count),
+        Table::Discrete => Request::ReadDiscreteInputs(address, count),
+    }
+}
+
 pub struct Line {
     link: Medium,
     connection: Cell<Option<Context>>,
@@ -232,9 +241,10 @@ impl Turn<'_> {
     pub async fn read(&mut self, table: Table, address: u16, count: u16) -> Result<Vec<u16>> {
         // Bits come eight to a byte.
         let step = if matches!(table, Table::Coil | Table::Discrete) { 8 } else { 1 };
+        let shape = Shape::of(&request_to_read(table, address, count));
         while let Medium::Serial { .. } = self.line.link {
             self.check_doubt()?;
-            let (next, count) = match self.with_answers(Answers::next_read) {
+            let (next, count) = match self.with_answers(|it| it.next_read(shape, now())) {
                 Next::Reading => break,
                 Next::Marker => (Next::Marker, if count > step { count - step } else { count + step }),
                 Next::Trial => (Next::Trial, count),
@@ -249,12 +259,7 @@ impl Turn<'_> {
     }
 
     async fn ask(&mut self, table: Table, address: u16, count: u16) -> Result<Vec<u16>> {
-        let request = match table {
-            Table::Holding => Request::ReadHoldingRegisters(address, count),
-            Table::Input => Request::ReadInputRegisters(address, count),
-            Table::Coil => Request::ReadCoils(address, count),
-            Table::Discrete => Request::ReadDiscreteInputs(address, count),
-        };
+        let request = request_to_read(table, address, count);
         let count = usize::from(count);
         let words = |response| match response {
             Response::ReadHoldingRegisters(words) | Response::ReadInputRegisters(words) if words.len() == count => {

@@ -41,6 +41,38 @@ fn an_answer_on_a_serial_line_to_the_gateways_last_start_is_not_taken_for_a_read
     assert_readings_are_right(&gateway);
 }
 
+/// Repeats answers until one is taken for another reading, which needs it not to be next to a marker.
+fn misled_by_a_repeated_answer() -> (Device, Gateway) {
+    let device = Device::over_rtu();
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 5000"));
+    for _ in 0..30 {
+        gateway.await_more("a", 2);
+        device.state().repeats_next = true;
+        gateway.await_more("a", 4);
+        if !gateway.samples.iter().all(is_right) {
+            break;
+        }
+    }
+    (device, gateway)
+}
+
+fn is_right(sample: &poletop_drivers::Sample) -> bool {
+    sample.values[0].to_f64() == if &*sample.input == "voltage" { 230.0 } else { 3.0 }
+}
+
+#[test]
+fn an_answer_that_is_repeated_on_a_serial_line_does_not_shift_the_rest_for_good() {
+    let (_device, mut gateway) = misled_by_a_repeated_answer();
+    let before = gateway.samples.len();
+    until(|| gateway.drain().samples[before..].windows(10).any(|samples| samples.iter().all(is_right)));
+}
+
+#[test]
+#[should_panic(expected = "it is taken for another reading")]
+fn known_issue_an_answer_that_is_repeated_on_a_serial_line_is_never_taken_for_another_reading() {
+    assert!(misled_by_a_repeated_answer().1.samples.iter().all(is_right), "it is taken for another reading");
+}
+
 #[test]
 fn a_meter_on_a_serial_line_is_read_though_it_ignores_reads_of_other_lengths() {
     let device = Device::over_rtu();

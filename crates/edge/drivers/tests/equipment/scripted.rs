@@ -69,6 +69,8 @@ pub struct State {
     pub silence_time: Duration,
     pub write_time: Duration,
     pub connections: usize,
+    /// On a serial line, the next answer comes twice.
+    pub repeats_next: bool,
     /// The next read of this register is answered so late.
     pub late: Option<(u16, Duration)>,
     /// On a serial line: the most by which a busy machine has made it slower than it meant to be.
@@ -230,6 +232,10 @@ fn serve_rtu(mut port: File, state: &Mutex<State>) -> io::Result<()> {
         let Some(answer) = state.lock().unwrap().answer(&request[..6]) else { continue };
         let shift = |crc: u16, _| crc >> 1 ^ (0xa001 * (crc & 1));
         let crc = answer.iter().fold(0xffff, |crc, &byte| (0..8).fold(crc ^ u16::from(byte), shift));
+        if std::mem::take(&mut state.lock().unwrap().repeats_next) {
+            port.write_all(&[&answer[..], &crc.to_le_bytes()].concat())?;
+            std::thread::sleep(Duration::from_millis(50));
+        }
         port.write_all(&[&answer[..], &crc.to_le_bytes()].concat())?;
         // Frames are told apart by the silence between them.
         std::thread::sleep(Duration::from_millis(10));
