@@ -18,6 +18,9 @@ use crate::clock::Clock;
 use crate::cluster::Cluster;
 
 const WATCH_EVERY: Duration = Duration::from_millis(200);
+/// A run is lost without its first deploy, which is sent while the machine is busiest. So that alone is repeated, and
+/// the run says so.
+const FIRST_DEPLOY_TRIES: u32 = 3;
 
 pub struct Operator {
     desk: Arc<Desk>,
@@ -44,6 +47,17 @@ struct Desk {
     replay: Mutex<Replay>,
     /// The last that named a leader.
     status: Mutex<Option<Status>>,
+    /// Why each try of the first deploy that had to be repeated got no answer.
+    unanswered_tries: Mutex<Vec<String>>,
+}
+
+impl Drop for Operator {
+    /// It is said last, since scripts take a run's first line to mean that it has begun.
+    fn drop(&mut self) {
+        for reason in self.desk.unanswered_tries.lock().iter().flat_map(|tries| tries.iter()) {
+            anstream::eprintln!("warning: the first deploy had no answer, and was sent again: {reason}");
+        }
+    }
 }
 
 impl Operator {
@@ -51,7 +65,7 @@ impl Operator {
     pub fn new(scenario: &Scenario, cluster: &Cluster, clock: Clock, live: bool) -> Result<Operator> {
         let (sender, news) = channel();
         let (client, replay, status) = (Client::new(cluster.profile()?), Mutex::default(), Mutex::default());
-        let desk = Arc::new(Desk { client, clock, news: sender, replay, status });
+        let desk = Arc::new(Desk { client, clock, news: sender, replay, status, unanswered_tries: Mutex::default() });
         let names_a_group =
             |happening: &Happening| matches!(happening, Happening::Fault { who: Who::Keepers | Who::Leader, .. });
         if scenario.events.iter().any(|event| names_a_group(&event.happening)) {
@@ -136,7 +150,13 @@ fn watch(desk: Weak<Desk>, learn: fn(&Desk)) {
 impl Desk {
     fn ask(&self, id: String, request: &Request) {
         let mut operation = Operation::sent(self.clock.now(), request, id.clone());
-        let outcome = self.client.change_as(id, request.clone().into());
+        let mut outcome = self.client.change_as(id.clone(), request.clone().into());
+        for _ in 1..if Operator::is_first(&operation) { FIRST_DEPLOY_TRIES } else { 1 } {
+            if let Outcome::Unknown { reason, .. } = &outcome {
+                self.unanswered_tries.lock().expect("nothing panics holding it").push(reason.clone());
+                outcome = self.client.change_as(id.clone(), request.clone().into());
+            }
+        }
         operation.answered = self.clock.now();
         let complaint;
         (operation.answer, complaint) = match outcome {

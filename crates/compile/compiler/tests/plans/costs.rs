@@ -1,7 +1,7 @@
 //! The planner makes programs cheap as they are written, and the cost model says truly what they cost.
 
 use poletop_compiler::Plan;
-use poletop_compiler::constants::PACKET_OVERHEAD_BYTES;
+use poletop_compiler::constants::{OPERATION_CPU_S, PACKET_OVERHEAD_BYTES};
 use poletop_compiler::explain::{LinkModel, Load, Report, Resource};
 use poletop_language::{Grid, Model, Program, Readings, check};
 use poletop_reference::Reference;
@@ -179,4 +179,69 @@ fn the_past_that_gateways_send_for_a_timer_counts_against_their_controllers_link
         plan(&check("timed.rules", &text).unwrap(), &grid).unfit.to_string().contains("--insist")
     };
     assert_eq!(["", "for 10 s"].map(is_unfit), [false, true]);
+}
+
+/// With this many operations. The lower `balance` is, the deeper it goes on one side.
+fn formula(random: &mut fastrand::Rng, operations: usize, balance: f64) -> String {
+    let Some(rest) = operations.checked_sub(1) else {
+        return random.choice(["V", "V", "W", "1", "0.5"]).unwrap().to_owned();
+    };
+    let share = if random.f64() < balance { rest / 2 } else { rest * random.usize(..2) };
+    let (left, right) = (formula(random, share, balance), formula(random, rest - share, balance));
+    match random.choice(["+", "-", "*", "/", "/", "min", "max"]).unwrap() {
+        name @ ("min" | "max") => format!("{name}({left}, {right})"),
+        "/" => format!("{left} / (7 + {right})"),
+        operator => format!("({left} {operator} {right})"),
+    }
+}
+
+/// How long this thread has run, which waiting for a core does not add to.
+fn cpu_s() -> f64 {
+    let time = rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime);
+    time.tv_sec as f64 + time.tv_nsec as f64 / 1e9
+}
+
+/// The time of each of many passes through these rules over 20 buses, as a multiple of the prediction. `None` if they are refused.
+fn passes(rules: &str) -> Option<impl Iterator<Item = f64> + use<>> {
+    let buses: String = (0..20).map(|bus| format!("b{bus},c\n")).collect();
+    let files = [("controller", "id\nc\n".to_owned()), ("bus", format!("id,controller\n{buses}"))];
+    let grid = Grid::parse(files.map(|(name, text)| (name.to_owned(), text))).unwrap();
+    let text = "table bus(id; controller) at controller. input voltage(bus; pu: number) at bus.
+        output limit(bus; kw: number) at bus take min. failsafe limit(B, 0) if bus(B, _).
+        peak(max V) if voltage(_, V).\n";
+    let program = check("random.rules", &(text.to_owned() + rules)).ok()?;
+    let plan = poletop_compiler::compile(&program, &grid, &Default::default()).ok()?;
+    let predicted_s = report(&program, &plan).busiest[0].operations * OPERATION_CPU_S;
+    Some((0..50).map(move |_| {
+        let began = cpu_s();
+        for part in &plan.slices[0].parts {
+            let mut evaluator = poletop_engine::Evaluator::new(part.clone());
+            (0..part.inputs.len()).for_each(|input| evaluator.set_reading(input, Some(&["1.04".parse().unwrap()])));
+            evaluator.bands(&Default::default());
+        }
+        (cpu_s() - began) / predicted_s
+    }))
+}
+
+/// The model's constants are for another machine and an optimised build, so a small and shallow program gives the scale.
+#[test]
+fn a_random_program_of_deep_and_wide_formulas_is_refused_or_runs_in_about_its_predicted_time() {
+    let rule = |formula: String| format!("limit(B, {formula}) if voltage(B, V), peak(W).\n");
+    let mut random = fastrand::Rng::with_seed(0);
+    let shallow: String = (0..12).map(|_| rule(formula(&mut random, 15, 1.0))).collect();
+    let mut usual: Vec<_> = passes(&shallow).unwrap().collect();
+    let usual = *usual.select_nth_unstable_by(25, f64::total_cmp).1;
+    let mut accepted = 0;
+    for seed in 0..60 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let (most, balance) = random.choice([(70, 0.0), (150, 0.1), (400, 1.0)]).unwrap();
+        let operations = random.usize(10..most);
+        let rules: String = (0..1 + seed % 12).map(|_| rule(formula(&mut random, operations, balance))).collect();
+        let Some(passes) = passes(&rules) else { continue };
+        // A busy machine only adds time, so one pass that is quick enough will do.
+        let ratio = passes.map(|pass| pass / usual).find(|&ratio| ratio < 3.0);
+        println!("seed {seed}: {:.1} times as far from its prediction", ratio.expect("no pass was quick enough"));
+        accepted += 1;
+    }
+    assert!((20..60).contains(&accepted), "{accepted} were accepted");
 }

@@ -3,9 +3,10 @@
 //! The rules here are first-order estimates in floating point. They decide only when a value is sent, never what it is.
 
 use poletop_number::{Binary, Bounds, Compare, Unary};
-use poletop_plan::{Band, Formula, Interval, Word};
+use poletop_plan::{Band, FAULT, Formula, Interval, Word};
+use smallvec::SmallVec;
 
-use crate::derive::compute;
+use crate::arithmetic::{binary, unary};
 
 /// A word's value is in millionths.
 const ONE: f32 = 1e6;
@@ -123,15 +124,77 @@ pub struct Registers<'a> {
     pub slacks: &'a mut [Slack],
 }
 
+/// One operator or operand of a formula, under one binding.
+#[derive(Clone, Copy)]
+struct Node {
+    value: Word,
+    varies: bool,
+    /// How many nodes it has, with those below it.
+    size: usize,
+}
+
+type Nodes = SmallVec<[Node; 16]>;
+
+/// A formula whose nodes have each been worked out once, every one after its operands. To work an operand out wherever it
+/// is needed would multiply the work by the formula's depth.
+#[derive(Clone, Copy)]
+struct Term<'a>(&'a Formula, &'a [Node]);
+
+impl<'a> Term<'a> {
+    fn node(self) -> Node {
+        self.1[self.1.len() - 1]
+    }
+
+    /// Its only operand.
+    fn one(self, operand: &'a Formula) -> Term<'a> {
+        Term(operand, &self.1[..self.1.len() - 1])
+    }
+
+    fn both(self, left: &'a Formula, right: &'a Formula) -> [Term<'a>; 2] {
+        let below = self.one(right);
+        let (of_left, of_right) = below.1.split_at(below.1.len() - below.node().size);
+        [Term(left, of_left), Term(right, of_right)]
+    }
+}
+
 impl Registers<'_> {
+    fn work_out(&self, formula: &Formula) -> Nodes {
+        let mut nodes = Nodes::new();
+        self.add_nodes(formula, &mut nodes);
+        nodes
+    }
+
+    fn add_nodes(&self, formula: &Formula, nodes: &mut Nodes) -> Node {
+        let first = nodes.len();
+        let (value, varies) = match formula {
+            Formula::Literal(word) => (*word, false),
+            Formula::Register(register) => (self.values[*register as usize], (*register as usize) < self.slacks.len()),
+            Formula::Unary(op, operand) => {
+                let operand = self.add_nodes(operand, nodes);
+                (unary(*op, operand.value).unwrap_or(FAULT), operand.varies)
+            }
+            Formula::Binary(op, left, right) => {
+                let (left, right) = (self.add_nodes(left, nodes), self.add_nodes(right, nodes));
+                (binary(*op, left.value, right.value).unwrap_or(FAULT), left.varies || right.varies)
+            }
+        };
+        let node = Node { value, varies, size: nodes.len() - first + 1 };
+        nodes.push(node);
+        node
+    }
+
     /// Keeps a comparison as true, or as false, as it is.
     pub fn keep_outcome(&mut self, left: &Formula, op: Compare, right: &Formula) {
+        self.keep_outcome_of(Term(left, &self.work_out(left)), op, Term(right, &self.work_out(right)));
+    }
+
+    fn keep_outcome_of(&mut self, left: Term, op: Compare, right: Term) {
         let slacks = self.of_comparison(left, op, right);
         self.hold_both([left, right], slacks);
     }
 
-    fn of_comparison(&self, left: &Formula, op: Compare, right: &Formula) -> [Slack; 2] {
-        let difference = i128::from(self.value(left)) - i128::from(self.value(right));
+    fn of_comparison(&self, left: Term, op: Compare, right: Term) -> [Slack; 2] {
+        let difference = i128::from(left.node().value) - i128::from(right.node().value);
         // The comparison changes when the difference passes from `last` to the next word.
         let last = match op {
             Compare::Le | Compare::Gt => 0,
@@ -149,22 +212,32 @@ impl Registers<'_> {
     /// Narrows the slacks of the formula's variables, so that its value keeps within `slack`. Each operand is visited
     /// once, with all that is asked of it: a second visit would double the work at each level of nesting.
     pub fn hold(&mut self, formula: &Formula, slack: Slack) {
-        match formula {
+        if slack != Slack::ANY {
+            self.hold_term(Term(formula, &self.work_out(formula)), slack);
+        }
+    }
+
+    fn hold_term(&mut self, term: Term, slack: Slack) {
+        match term.0 {
             _ if slack == Slack::ANY => {}
             Formula::Literal(_) => {}
             Formula::Register(register) => {
                 self.slacks.get_mut(*register as usize).into_iter().for_each(|own| own.narrow(slack));
             }
-            Formula::Unary(op, operand) => self.hold(operand, before_unary(*op, self.value(operand), slack)),
+            Formula::Unary(op, operand) => {
+                let operand = term.one(operand);
+                self.hold_term(operand, before_unary(*op, operand.node().value, slack));
+            }
             Formula::Binary(op, left, right) => {
+                let [left, right] = term.both(left, right);
                 let slacks = self.before_binary(*op, left, right, slack);
                 self.hold_both([left, right], slacks);
             }
         }
     }
 
-    fn hold_both(&mut self, operands: [&Formula; 2], slacks: [Slack; 2]) {
-        operands.into_iter().zip(slacks).for_each(|(operand, slack)| self.hold(operand, slack));
+    fn hold_both(&mut self, operands: [Term; 2], slacks: [Slack; 2]) {
+        operands.into_iter().zip(slacks).for_each(|(operand, slack)| self.hold_term(operand, slack));
     }
 
     /// Keeps the operand of each square root on its side of zero, since below zero it is a fault.
@@ -182,16 +255,16 @@ impl Registers<'_> {
     }
 
     /// The slacks of the operands, where `slack` is that of the result.
-    fn before_binary(&self, op: Binary, left: &Formula, right: &Formula, slack: Slack) -> [Slack; 2] {
-        let (a, b) = (self.value(left), self.value(right));
+    fn before_binary(&self, op: Binary, left: Term, right: Term, slack: Slack) -> [Slack; 2] {
+        let (a, b) = (left.node().value, right.node().value);
         let (x, y) = (a as f32 / ONE, b as f32 / ONE);
         match op {
             Binary::Add => self.share(slack, [(left, 1.0), (right, 1.0)], false),
             Binary::Subtract => self.share(slack, [(left, 1.0), (right, -1.0)], false),
-            Binary::Multiply => self.share(slack, [(left, y), (right, x)], self.varies(left) && self.varies(right)),
+            Binary::Multiply => self.share(slack, [(left, y), (right, x)], left.node().varies && right.node().varies),
             Binary::Divide => {
                 let [dividend, mut divisor] =
-                    self.share(slack, [(left, 1.0 / y), (right, -x / (y * y))], self.varies(right));
+                    self.share(slack, [(left, 1.0 / y), (right, -x / (y * y))], right.node().varies);
                 // However small the divisor is, it must stay well away from zero.
                 divisor.narrow(slack.divided(-x / (y * y)).near(b.unsigned_abs() as f32));
                 [dividend, divisor]
@@ -214,26 +287,13 @@ impl Registers<'_> {
     }
 
     /// Shares `slack` equally between those of two operands that can move. Each comes with its gain.
-    fn share(&self, slack: Slack, operands: [(&Formula, f32); 2], is_curved: bool) -> [Slack; 2] {
-        let moving = operands.iter().filter(|(operand, _)| self.varies(operand)).count() as f32;
+    fn share(&self, slack: Slack, operands: [(Term, f32); 2], is_curved: bool) -> [Slack; 2] {
+        let moving = operands.iter().filter(|(operand, _)| operand.node().varies).count() as f32;
         operands.map(|(operand, gain)| {
             let own = slack.divided(gain).shared(moving);
-            let size = (self.value(operand).unsigned_abs() as f32).max(ONE);
+            let size = (operand.node().value.unsigned_abs() as f32).max(ONE);
             if is_curved { own.near(size) } else { own }
         })
-    }
-
-    fn value(&self, formula: &Formula) -> Word {
-        compute(formula, self.values)
-    }
-
-    fn varies(&self, formula: &Formula) -> bool {
-        match formula {
-            Formula::Literal(_) => false,
-            Formula::Register(register) => (*register as usize) < self.slacks.len(),
-            Formula::Unary(_, operand) => self.varies(operand),
-            Formula::Binary(_, left, right) => self.varies(left) || self.varies(right),
-        }
     }
 }
 
