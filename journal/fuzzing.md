@@ -16,4 +16,20 @@ Reading the engine showed that a wrong index in a circuit would stop every host 
 `engine::is_sound` was written before circuits were fuzzed. A controller counts a slice that fails it, and goes on with the old one.
 It cannot tell that a cycle is endless, and decoding does not bound a formula's depth. Both need a keeper's seal.
 
-Not fuzzed: redb's file, a record's folder, the API's JSON, and what QUIC and TLS read.
+## Ten minutes of every target
+
+Each ran for 600 s on a share of a core, and none found a fault in the product. Two targets were themselves wrong: `program`'s
+oracle did not know of sweeps, and `control_room` sent a message longer than a frame allows. `requests` (the keepers' API)
+and `control_room` are new. The three that run whole nodes tried few inputs, so they show little.
+
+| target | inputs | target | inputs |
+| --- | --- | --- | --- |
+| `signature` | 1,500,263 | `slice` | 192,874 |
+| `assignment` | 1,409,583 | `files` | 128,817 |
+| `messages` | 1,209,851 | `program` | 44,920 |
+| `edge` | 544,315 | `requests` | 13,077 |
+| `rows` | 437,829 | `keeper` | 5,376 |
+| `control_room` | 429,647 | `datagrams` | 3,080 |
+| `grid` | 381,021 | | |
+
+Not fuzzed: a record's folder, and the decoders of other projects (TLS, QUIC, Noise, HTTP, redb, Parquet, tokio-modbus).

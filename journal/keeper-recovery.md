@@ -42,6 +42,8 @@ first that the founder hears. The model now has that rule, and pledges that go u
 
 `KEEPER_SEEDS=0..2000 cargo test -p poletop-keeper --test cluster faults`: 3 to 5 keepers, crashes with torn writes, old,
 empty and full disks, cuts, pauses and replaced keepers, under puts, retries and reads. 2,000 seeds pass.
+At ba74033, so did 1,000 more from 1,000,000, and 14,000 from 2,000,000 of `faults::the_archive_is_kept_too…`, which adds
+archives that are damaged or slow to copy. The aim was 20,000, and the machine was needed.
 
 It found a livelock (seed 108). A keeper that is not the best may found an era once it has lost patience, and patience
 ran from when the leader was lost. After a long outage three had lost it at once, split the pledges, timed out together
