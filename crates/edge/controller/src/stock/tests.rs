@@ -291,10 +291,10 @@ fn the_leader_calls_the_depots_of_a_slice_or_its_hosts_if_it_has_none() {
 #[test]
 fn a_slice_that_is_asked_for_as_proof_is_sent_but_not_offered() {
     let own = Slice { keepers: vec![id("keeper")], ..slice(40, &[]) }.seal(|_| "keeper".into());
-    let mut board = Board::start("pole", vec![own.clone()]);
     let offered = SliceTalk::Offers(vec![super::offer(&own, false)]);
     for (talk, is_expected) in [(SliceTalk::Sent(encode(&vec![own.clone()])), true), (offered, false)] {
-        board.hear("keeper", &SliceTalk::Want(vec![own.label.site]));
+        let mut board = Board::start("pole", vec![own.clone()]);
+        (0..2).for_each(|_| board.hear("keeper", &SliceTalk::Want(vec![own.label.site])));
         assert_eq!(board.step_sends("keeper", &talk), is_expected);
     }
 }
