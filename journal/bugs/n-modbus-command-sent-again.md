@@ -17,3 +17,5 @@ No driver can do better, since a lost request and a lost answer look the same.
 
 **What the first fix missed.** A tester found that the doubt was forgotten when the device's entry changed, that 2 s was too little after exception 5, and that no command reached
 a device which takes no read, or passed a bridge that once had no path. The doubt is now kept with the write, and lasts 30 s after exception 5. The last three tests of `holds.rs` show those.
+That mend took a new connection for a sign of life, and another tester lost a command to a switch that was off behind its bridge: `a_command_waits_for_a_device_that_is_away_though_it_has_nothing_to_read`.
+A device that ignores every read cannot be told from one that is off. So it is shown as unreachable, and is sent no `hold` command, which is a further cost.

@@ -14,7 +14,9 @@ use poletop_plan::DeviceName;
 use serde::Deserialize;
 
 use crate::ledger::Ledger;
-use crate::modbus::{Equipment, Poll, ROUNDING, Table, Turn, as_one_number, if_given, is_unanswered, may_have_acted};
+use crate::modbus::{
+    Equipment, Poll, ROUNDING, Table, Turn, as_one_number, has_hung_up, if_given, is_unanswered, may_have_acted,
+};
 use crate::{Sample, Write, now};
 
 /// Modbus allows 125 registers in one read. This leaves room to finish the point that crosses the line.
@@ -194,12 +196,12 @@ impl Equipment for MappedDevice {
     }
 
     async fn knock(&mut self, turn: &mut Turn<'_>, output: &str) -> Result<()> {
-        if self.reads.is_empty() {
-            // It may take no read at all.
-            return turn.reconnect().await;
-        }
         let point = &self.map.output[output];
-        if_given(turn.read(point.table, point.address, point.length()).await).map(drop)
+        match if_given(turn.read(point.table, point.address, point.length()).await) {
+            // That is how some devices that take no read say so.
+            Err(error) if self.reads.is_empty() && has_hung_up(&error) => turn.connect().await,
+            outcome => outcome.map(drop),
+        }
     }
 
     fn shown(&self, output: &str) -> Option<i64> {

@@ -48,6 +48,7 @@ enum NoAnswer {
     DoubtedUntil(Duration),
     /// The bridge could not pass it on.
     NoPath,
+    HungUp,
     Other(&'static str),
 }
 
@@ -56,6 +57,7 @@ impl fmt::Display for NoAnswer {
         match self {
             NoAnswer::Within(patience) => write!(f, "it did not answer within {} ms", patience.as_millis()),
             NoAnswer::DoubtedUntil(_) => write!(f, "it has answered late, and its answers cannot be told apart yet"),
+            NoAnswer::HungUp => write!(f, "it hung up, or its answer was garbled"),
             NoAnswer::NoPath => write!(f, "the bridge in front of it has no path to it"),
             NoAnswer::Other(reason) => reason.fmt(f),
         }
@@ -72,6 +74,10 @@ pub fn refusal(error: &anyhow::Error) -> Option<ExceptionCode> {
 /// Whether the device was not heard. Otherwise it answered, with a refusal or with something that makes no sense.
 pub fn is_unanswered(error: &anyhow::Error) -> bool {
     error.is::<NoAnswer>()
+}
+
+pub fn has_hung_up(error: &anyhow::Error) -> bool {
+    matches!(error.downcast_ref(), Some(NoAnswer::HungUp))
 }
 
 /// Whether a write that failed with this error may have been carried out all the same.
@@ -231,12 +237,6 @@ impl Turn<'_> {
         Ok(())
     }
 
-    /// A device may have closed a connection that has been idle.
-    pub async fn reconnect(&mut self) -> Result<()> {
-        self.connection = None;
-        self.connect().await
-    }
-
     /// A bit is given as a word that is 0 or 1.
     pub async fn read(&mut self, table: Table, address: u16, count: u16) -> Result<Vec<u16>> {
         // Bits come eight to a byte.
@@ -335,7 +335,7 @@ impl Turn<'_> {
             Ok(Ok(response)) => Ok(accept(response).ok_or(WRONG_ANSWER)?),
             Ok(Err(exception)) => Err(exception),
             // When the device hangs up, the library gives whatever error this thread last had, so it is not shown.
-            Err(tokio_modbus::Error::Transport(_)) => bail!(NoAnswer::Other("it hung up, or its answer was garbled")),
+            Err(tokio_modbus::Error::Transport(_)) => bail!(NoAnswer::HungUp),
             Err(_) => bail!(WRONG_ANSWER),
         };
         if let Medium::Serial { .. } = link {

@@ -15,7 +15,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
-pub use line::{Line, Table, Turn, doubted_until, if_given, is_unanswered, may_have_acted, refusal};
+pub use line::{Line, Table, Turn, doubted_until, has_hung_up, if_given, is_unanswered, may_have_acted, refusal};
 pub use medium::Medium;
 use poletop_number::Number;
 pub use session::Session;

@@ -101,7 +101,17 @@ fn a_command_whose_answer_is_lost_is_sent_again_only_if_it_does_not_show_in_time
 
 #[test]
 fn a_command_that_cannot_be_read_back_waits_for_a_device_that_is_away() {
+    waits_for(Device::over_tcp());
+}
+
+#[test]
+fn a_command_waits_for_a_device_that_is_away_though_it_has_nothing_to_read() {
     let device = Device::over_tcp();
+    device.map_only_the_pulse();
+    waits_for(device);
+}
+
+fn waits_for(device: Device) {
     device.state().is_off = true;
     let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 3000"));
     gateway.drivers.write(command("a", "pulse", 1.0, LONG, false));
@@ -139,7 +149,7 @@ fn a_command_that_the_device_says_will_take_long_is_given_long() {
 fn a_command_reaches_a_device_that_answers_no_read_and_passes_a_bridge_that_had_no_path() {
     let device = Device::over_tcp();
     device.map_only_the_pulse();
-    device.state().silent.insert(PULSE);
+    device.state().hangs_up_on_reads = true;
     device.state().pathless_writes = 1;
     let gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
     gateway.drivers.write(command("a", "pulse", 1.0, LONG, false));

@@ -59,6 +59,7 @@ pub struct State {
     pub step: Option<u16>,
     /// So many of the next requests are answered by hanging up, over TCP.
     pub hang_ups: u32,
+    pub hangs_up_on_reads: bool,
     /// So many of the next writes are answered as by a bridge that has no path to the device.
     pub pathless_writes: u32,
     /// So many of the next reads of the limit are answered "busy".
@@ -205,8 +206,8 @@ fn serve_tcp(mut stream: TcpStream, state: &Mutex<State>) -> io::Result<()> {
         let mut request = vec![0; header[5].into()];
         stream.read_exact(&mut request)?;
         let mut state = state.lock().unwrap();
-        if state.hang_ups > 0 {
-            state.hang_ups -= 1;
+        if state.hang_ups > 0 || state.hangs_up_on_reads && request[1] == 3 {
+            state.hang_ups = state.hang_ups.saturating_sub(1);
             return Ok(());
         }
         let answer = state.answer(&request);
