@@ -70,7 +70,7 @@ pub struct State {
     pub silence_time: Duration,
     pub write_time: Duration,
     pub connections: usize,
-    /// On a serial line, the next answer comes twice.
+    /// On a serial line, the next answer with the voltage alone comes twice.
     pub repeats_next: bool,
     /// The next read of this register is answered so late.
     pub late: Option<(u16, Duration)>,
@@ -233,7 +233,8 @@ fn serve_rtu(mut port: File, state: &Mutex<State>) -> io::Result<()> {
         let Some(answer) = state.lock().unwrap().answer(&request[..6]) else { continue };
         let shift = |crc: u16, _| crc >> 1 ^ (0xa001 * (crc & 1));
         let crc = answer.iter().fold(0xffff, |crc, &byte| (0..8).fold(crc ^ u16::from(byte), shift));
-        if std::mem::take(&mut state.lock().unwrap().repeats_next) {
+        let is_for_volts = request[2..6] == [VOLTS, 1].map(u16::to_be_bytes).concat();
+        if is_for_volts && std::mem::take(&mut state.lock().unwrap().repeats_next) {
             port.write_all(&[&answer[..], &crc.to_le_bytes()].concat())?;
             std::thread::sleep(Duration::from_millis(50));
         }
