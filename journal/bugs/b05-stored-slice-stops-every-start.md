@@ -20,12 +20,15 @@ safe at once. It could not have held a lease before.
 **Since.** A stolen key could still end a running controller, with a small slice that inflates to more memory than the board has, and a keeper with such a snapshot.
 A bound on the ratio of compression would not do, since a thief can pad a slice. Nor would a bound on one slice, since a thief can send many, or a small one whose assignments, rows or frames are vast.
 
-So the daemon counts what it has allocated, and compares that with `memory_mb` in `node.toml`, or with what the board has. Inflating and decoding give up at half of what is spare. A slice is
+So the daemon counts what it has allocated, and compares that with `memory_mb` in `node.toml`, or with what the board has. Inflating gives up at half of what is spare, and decoding at half of that and the reserve together. A slice is
 taken only if there is room for its assignments and to wake each part. A step or a frame that there is no room for gives marks. With nothing to spare no note is heard, so parts fall asleep and free what they hold.
 A quarter of the memory is kept for the slice that brings a revocation. A controller that is short for two minutes exits, and its supervisor starts it again. A keeper drops a message that it has no room to decode.
 
-That costs an atomic addition for each allocation, and a second decoding of each entry that a keeper receives. Neither was measured. Opening one slice may take three eighths of the memory at most, and all may fill three quarters,
+That costs an atomic addition for each allocation, and a second decoding of each entry that a keeper receives. Neither was measured. Opening one slice may take half of the memory at most, and all may fill three quarters,
 so a plan that only just fitted its board is now not taken. The sizes of edges and assignments are estimates, which the reserve has to cover.
+
+**Open.** A new slice is opened beside the one in force, which the compiler does not count. On a board of 64 MB a slice of 2.0 MB is replaced and one of 2.9 MB is not, while the compiler
+accepts 4.6 MB (`known_issue_b05_a_plan_that_could_not_be_replaced_is_refused`). Keepers of 64 MB with a grid model of 7 MB drop an entry again and again, and so save nothing and do not say why. That has no test.
 
 The tests are `no_slice_is_opened_that_a_board_has_no_memory_for`, `a_slice_that_inflates_or_decodes_to_too_much_is_not_taken`, `slices_that_each_fit_are_not_taken_without_end`,
 `a_small_slice_whose_assignments_or_edges_are_vast_is_not_taken`, `a_small_circuit_whose_rows_or_frames_are_vast_gives_marks` and `a_parcel_that_is_too_long_or_inflates_to_too_much_is_lost`.

@@ -11,11 +11,11 @@ Nothing tried it before the save.
 **Fix.** `check`, the console's check and every deploy or promotion prepare the reference too, which is now bounded, and refuse what it
 refuses.
 
-Facts could still grow a rank past those limits. So the reference is now prepared for each `put --from` too, and for every fact if the program has a rule that is planned as a sort.
-Such a change is refused if it would blind the inspector, unless that is blind already. A rollback may be what an emergency calls for, and a timed fact must end, so those are saved all the same. A rollback
-says that nobody can look, and looks then fail with the reference's own error, and with an alarm, until the facts are mended.
+Facts could still grow a rank past those limits. So the reference is now prepared for a `put` too, if its relation feeds a rule that is planned as a sort.
+It is refused if it would blind the inspector, unless that is blind already. At first every change under such a program was tried, and a tester found a timed fact
+ending 12 s late. So a rollback, a `delete` and a fact's end are not tried. If one blinds the inspector, looks fail with the reference's own error, and with an alarm, until the facts are mended.
 
-**Cost.** A rank over more than about 10,000 rows is refused, though the boards could run it. A deploy, a rollback, and a fact under a program with a sort each take as long as the slower of the
+**Cost.** A rank over more than about 10,000 rows is refused, though the boards could run it. A deploy, and a `put` that feeds a sort, each take as long as the slower of the
 plan and that preparation. In a debug build on a busy machine, `check` on Lakeshore took 1.0 s for `curtail.rules` and 4.5 s for
 `waterfill.rules`; the release build before took 0.4 s and 0.3 s.
 

@@ -55,9 +55,9 @@ impl Memory {
         })
     }
 
-    /// Gives up once the value has taken half of what was spare, so that a list always has room to double.
+    /// Gives up while a list still has room to double. That may be into the reserve, since it is then given up at once.
     pub fn decode<T: DeserializeOwned>(self, bytes: &[u8]) -> Result<T, Unread> {
-        let (floor, is_out) = (self.spare() / 2, std::cell::Cell::new(false));
+        let (floor, is_out) = (self.spare().saturating_sub(self.reserve) / 2, std::cell::Cell::new(false));
         let watched = Watched { bytes: Slice::new(bytes), unwatched: 0, memory: self, floor, is_out: &is_out };
         let value = T::deserialize(&mut postcard::Deserializer::from_flavor(watched));
         value.map_err(|_| if is_out.get() { Unread::NoRoom } else { Unread::Damaged })

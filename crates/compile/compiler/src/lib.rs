@@ -96,9 +96,24 @@ pub struct Plan {
     slice_hashes: Vec<u64>,
 }
 
-/// Whether some rule that pairs rows is planned as a sort, and so costs the boards far less than it costs the reference.
-pub fn plans_a_sort(program: &Program) -> bool {
-    running::rewrite(program).is_some()
+/// Whether the relation of this name feeds a rule that pairs rows and is planned as a sort. More rows of it can then cost
+/// the reference far more than they cost the boards.
+pub fn feeds_a_sort(program: &Program, name: &str) -> bool {
+    let (Some(relation), Some(rewritten)) = (program.relation_named(name), running::rewrite(program)) else {
+        return false;
+    };
+    let is_sorted = |id: usize| rewritten.rules[id].reads().any(|atom| atom.relation >= program.relations.len());
+    let mut fed = vec![false; program.relations.len()];
+    let mut to_follow = vec![relation];
+    while let Some(read) = to_follow.pop() {
+        for (id, rule) in program.rules.iter().enumerate().filter(|(_, it)| it.reads().any(|it| it.relation == read)) {
+            if is_sorted(id) {
+                return true;
+            }
+            to_follow.extend((!std::mem::replace(&mut fed[rule.head], true)).then_some(rule.head));
+        }
+    }
+    false
 }
 
 /// Plans a program on a grid. The same arguments give the same bytes, on any machine. For one revision after another, a

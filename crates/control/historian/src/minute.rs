@@ -99,21 +99,37 @@ impl Device<'_> {
     }
 }
 
-/// By table and id, each gateway that has metered a device in one minute, with the seconds for which it is counted.
+/// By table and id, each gateway that has metered a device in one minute.
 #[derive(Default)]
-pub struct Metered(BTreeMap<(String, String), Vec<(String, f64)>>);
+pub struct Metered(BTreeMap<(String, String), Vec<Metering>>);
+
+struct Metering {
+    gateway: String,
+    /// Its period, in seconds into the minute. A gateway's first is short.
+    span: [f64; 2],
+    counted_s: f64,
+}
+
+fn span(row: &DeviceRow) -> [f64; 2] {
+    let began = row.began.map_or(0.0, |began| (began.0 as f64 - row.time.0 as f64) / 1e3);
+    [began, began + row.seconds]
+}
 
 impl Metered {
     pub fn add(&mut self, row: &DeviceRow) {
-        self.0.entry((row.kind.clone(), row.device.clone())).or_default().push((row.gateway.clone(), row.metered_s));
+        let metering = Metering { gateway: row.gateway.clone(), span: span(row), counted_s: row.metered_s };
+        self.0.entry((row.kind.clone(), row.device.clone())).or_default().push(metering);
     }
 
     /// Around a move two gateways may both read a device. The later to be counted has only the time that the other left.
     /// Says whether any other had metered it.
     fn trim(&mut self, row: &mut DeviceRow) -> bool {
         let counted = self.0.get(&(row.kind.clone(), row.device.clone())).into_iter().flatten();
-        let by_others: f64 = counted.filter(|(gateway, _)| *gateway != row.gateway).map(|(_, seconds)| seconds).sum();
-        let left = (row.seconds - by_others).max(0.0);
+        let others = counted.filter(|it| it.gateway != row.gateway);
+        let by_others: f64 = others.clone().map(|it| it.counted_s).sum();
+        let [began, ended] =
+            others.fold(span(row), |[began, ended], it| [began.min(it.span[0]), ended.max(it.span[1])]);
+        let left = (ended - began - by_others).max(0.0);
         if by_others > 0.0 && row.metered_s > left {
             [&mut row.energy_kwh, &mut row.lost_kwh].into_iter().flatten().for_each(|kwh| *kwh *= left / row.metered_s);
             row.metered_s = left;

@@ -112,23 +112,23 @@ impl Inspector {
     }
 }
 
-/// The devices of those usual inputs that the program does not declare with that column, or gives a range. `is_wanted` takes one of the
-/// program's own tables, and an id.
+/// The devices of those usual inputs that the program does not declare with that column, or gives a range on the same
+/// devices. `is_wanted` takes one of the program's own tables, and an id.
 fn undeclared_devices<'u>(
     program: &Program,
     usual: &'u Prepared,
     is_wanted: impl Fn(Option<RelationId>, &str) -> bool,
 ) -> Vec<Device<'u>> {
     let relations = &usual.program().relations;
+    let own_table = |input: &Relation| program.relation_named(&relations[input.device_table()?].name);
     let is_declared = |input: &Relation| {
         let own = program.relation_named(&input.name).map(|id| &program.relations[id]);
         own.is_some_and(|own| {
             own.kind.is_input()
                 && own.columns.iter().any(|it| it.name == input.columns[1].name)
-                && own.columns.iter().all(|it| it.range.is_none())
+                && (own.device_table() != own_table(input) || own.columns.iter().all(|it| it.range.is_none()))
         })
     };
-    let own_table = |input: &Relation| program.relation_named(&relations[input.device_table()?].name);
     let is_extra =
         |it: &Device| !is_declared(&relations[it.relation]) && is_wanted(own_table(&relations[it.relation]), it.id);
     usual.all_devices().filter(is_extra).collect()

@@ -23,7 +23,7 @@ pub struct Compared {
     /// The readings of each of the two programs.
     pub live: [Live; 2],
     pub freshness: Freshness,
-    /// By output and device, those of the other program that could rest on a reading which is required or not known.
+    /// By output and device, those of either program that could rest on a reading which is required or not known.
     pub unseen: BTreeSet<(String, String)>,
 }
 
@@ -52,15 +52,19 @@ impl Inspector {
         let outlook =
             |side: usize| programs[side].with_reference(|it| Outlook::of(it, live[side].for_reference(programs[side])));
         let pairs = pair_up([0, 1].map(outlook));
-        let lacking = lacking(other, &devices_as_placed_now(world, other), &picture, &live[1]);
-        let outputs = other.program().relations.iter().enumerate().filter(|(_, it)| it.has_setpoints());
-        let unseen = other.with_reference(|reference| {
-            let affected = outputs
-                .flat_map(|(id, it)| reference.first_affecting(id, &lacking).into_iter().map(move |row| (it, row.0)));
-            affected
-                .filter_map(|(output, row)| Some((output.name.clone(), row[0].as_ref()?.as_text()?.to_string())))
-                .collect()
+        let unseen = programs.into_iter().zip(&live).flat_map(|(prepared, live)| {
+            let lacking = lacking(prepared, &devices_as_placed_now(world, prepared), &picture, live);
+            let outputs = prepared.program().relations.iter().enumerate().filter(|(_, it)| it.has_setpoints());
+            prepared.with_reference(|reference| {
+                outputs
+                    .flat_map(|(id, it)| {
+                        reference.first_affecting(id, &lacking).into_iter().map(move |row| (it, row.0))
+                    })
+                    .filter_map(|(output, row)| Some((output.name.clone(), row[0].as_ref()?.as_text()?.to_string())))
+                    .collect::<Vec<_>>()
+            })
         });
+        let unseen = unseen.collect();
         Compared { pairs, freshness: live[1].freshness(&picture), live, unseen }
     }
 }

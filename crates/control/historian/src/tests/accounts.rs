@@ -204,6 +204,25 @@ fn a_device_that_two_gateways_read_around_its_move_is_counted_once() {
 }
 
 #[test]
+fn a_new_gateway_whose_first_period_is_the_rest_of_the_minute_keeps_all_of_it() {
+    let (folder, mut grid) = (TempDir::new().unwrap(), village_grid());
+    let store = store(&folder);
+    village().following(&store, &[1], Time(NOON - MINUTE));
+    let moved = Sheet::from_records("inverter.csv".to_owned(), [["id", "bus", "rated_kw"], ["f1i0", "f1b2", "6"]]);
+    grid.sheets.insert("inverter".to_owned(), Arc::new(moved.unwrap()));
+    let newest = deployed(PROGRAM, &grid).following(&store, &[1, 2], Time(NOON + MINUTE));
+    for (bus, late_ms) in [("f1b1", 0), ("f1b2", 30_000)] {
+        let page = minute_of(bus, |_, period| {
+            period.inputs[1].covered_ms = 30_000;
+            period.began_ms += i64::from(late_ms);
+            period.length_ms -= late_ms;
+        });
+        save(&store, Time(NOON), vec![page], (&newest, None), &mut Cursors::new()).unwrap();
+    }
+    assert_eq!(energy_wh(&store), (50, 33));
+}
+
+#[test]
 fn a_gateway_that_has_lost_all_its_work_is_fetched_for_as_long_as_it_may_have_minutes() {
     let (folder, mut grid) = (TempDir::new().unwrap(), village_grid());
     let store = store(&folder);

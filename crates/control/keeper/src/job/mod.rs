@@ -22,6 +22,7 @@ use self::decide::{doubt_of_revoking, locate_keepers};
 pub(crate) use self::departures::revoked_gateways_brought_back;
 use self::departures::{departures, hostless};
 pub use self::transfer::Transfer;
+use crate::ledger::facts::Fact;
 use crate::ledger::{Content, Edit, LineageChange, facts};
 use crate::{Change, Request, Seal};
 
@@ -188,10 +189,13 @@ impl Job {
             [edit] if !edit.changes_the_plan() => {}
             _ => {
                 let (program, grid, options) = to_compile(&content)?;
-                // A single row is not worth that time, unless the plan is no measure of what the reference does.
+                // It can take seconds. A rollback, a delete or a fact's end may be what an emergency calls for.
+                let may_grow_a_sort =
+                    |fact: &Fact| fact.row.is_some() && poletop_compiler::feeds_a_sort(&program, &fact.relation);
                 let is_tried = |edit: &Edit| match edit {
-                    Edit::Fact(_) | Edit::End(_) => poletop_compiler::plans_a_sort(&program),
-                    _ => edit.is_deploy() || matches!(edit, Edit::Facts(_)),
+                    Edit::Fact(fact) => may_grow_a_sort(fact),
+                    Edit::Facts(facts) => facts.first().is_some_and(|fact| may_grow_a_sort(fact)),
+                    _ => edit.is_deploy() && !edit.is_rollback(),
                 };
                 let (plan, central_run) = rayon::join(
                     || planner.plan(&program, &grid, &options),
@@ -230,13 +234,11 @@ impl Job {
         Ok(product)
     }
 
-    /// Whether these are saved even if the inspector could not run what they leave. A rollback may be what an emergency
-    /// calls for, a fact must end on time, and if the grid cannot be seen already it may take many changes to mend that.
+    /// Whether these are saved even if the inspector could not run what they leave. If the grid cannot be seen already,
+    /// it may take many changes to mend that.
     fn may_blind(&self, edits: &[Edit]) -> bool {
-        let is_blind =
-            || to_compile(&self.content).is_ok_and(|(program, grid, _)| check_central_run(&program, &grid).is_err());
-        edits.iter().all(|edit| edit.is_rollback() || matches!(edit, Edit::End(_)))
-            || !edits.iter().any(Edit::is_deploy) && is_blind()
+        !edits.iter().any(Edit::is_deploy)
+            && to_compile(&self.content).is_ok_and(|(program, grid, _)| check_central_run(&program, &grid).is_err())
     }
 
     /// The same warnings after each change would only teach operators to ignore them.

@@ -422,6 +422,7 @@ fn a_rank_that_the_boards_could_run_and_nobody_could_inspect_is_refused() {
 #[test]
 fn facts_cannot_grow_a_rank_until_nobody_could_inspect_it() {
     let rank = "table permit(id; bus) at bus. fact queued(permit) at permit. fact open(feeder) at feeder.
+        fact unranked(feeder) at feeder. limit(I, 1) if inverter(I, _, _), unranked(_).
         waiting(P) if queued(P), open(_). rank(P, count) if waiting(P), waiting(Q), Q <= P.
         limit(I, 0) if inverter(I, B, _), permit(P, B), rank(P, 7).";
     let (mut grid, ids) = (grid(), Vec::from_iter((0..16_000).map(|id| id.to_string())));
@@ -437,7 +438,11 @@ fn facts_cannot_grow_a_rank_until_nobody_could_inspect_it() {
     // The fact comes while another program is in force. Nothing stands in the way of a rollback, or of mending it.
     cluster.save(deploy("other.rules", &format!("{CURTAIL} fact open(feeder) at feeder.")));
     cluster.save(put("open feeder=f1"));
-    let answer = cluster.try_change(Change::rollback(Some(ranked)));
+    cluster.save(Change::rollback(Some(ranked)));
+    // The reference is not run for a fact that the rank does not read, or it would warn.
+    let answer = cluster.try_change(put("unranked feeder=f1"));
+    assert!(matches!(&answer, Some(Answer::Saved { warnings, .. }) if warnings.is_empty()), "{answer:?}");
+    let answer = cluster.try_change(put("open feeder=f2"));
     assert!(
         matches!(&answer, Some(Answer::Saved { warnings, .. }) if warnings.contains("nobody can look")),
         "{answer:?}"

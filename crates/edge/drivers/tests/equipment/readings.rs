@@ -7,19 +7,14 @@ use crate::scripted::*;
 
 #[test]
 fn a_late_answer_on_a_serial_line_is_not_taken_for_another_reading() {
-    // A run in which the device itself was stalled is another case. It is set aside unseen.
-    let run = || {
-        let device = Device::over_rtu();
-        let mut gateway = Gateway::start(&device.mapped("a", ""));
-        for late_ms in [400, 800] {
-            gateway.await_more("a", 2);
-            device.state().late = Some((POWER, Duration::from_millis(late_ms)));
-            until(|| device.state().late.is_none());
-            gateway.await_more("a", 6);
-        }
-        (device.state().longest_stall < Duration::from_millis(200)).then_some(gateway)
-    };
-    let gateway = (0..20).find_map(|_| run()).expect("the device was stalled in every run");
+    let device = Device::over_rtu();
+    let mut gateway = Gateway::start(&device.mapped("a", ""));
+    for late_ms in [400, 800] {
+        gateway.await_more("a", 2);
+        device.state().late = Some((POWER, Duration::from_millis(late_ms)));
+        until(|| device.state().late.is_none());
+        gateway.await_more("a", 6);
+    }
     assert_readings_are_right(&gateway);
 }
 

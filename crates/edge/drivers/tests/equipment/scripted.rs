@@ -5,7 +5,7 @@ use std::fs::File;
 use std::io::{self, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use rustix::pty::{OpenptFlags, grantpt, openpt, ptsname, unlockpt};
 use tempfile::NamedTempFile;
@@ -74,8 +74,6 @@ pub struct State {
     pub repeats_next: bool,
     /// The next read of this register is answered so late.
     pub late: Option<(u16, Duration)>,
-    /// On a serial line: the most by which a busy machine has made it slower than it meant to be.
-    pub longest_stall: Duration,
 }
 
 impl State {
@@ -227,9 +225,7 @@ fn serve_rtu(mut port: File, state: &Mutex<State>) -> io::Result<()> {
         let mut request = [0; 8];
         port.read_exact(&mut request)?;
         let late = state.lock().unwrap().late.take_if(|(at, _)| request[2..4] == at.to_be_bytes());
-        let late = late.map_or(Duration::ZERO, |(_, by)| by);
-        let due = Instant::now() + late;
-        std::thread::sleep(late);
+        std::thread::sleep(late.map_or(Duration::ZERO, |(_, by)| by));
         let Some(answer) = state.lock().unwrap().answer(&request[..6]) else { continue };
         let shift = |crc: u16, _| crc >> 1 ^ (0xa001 * (crc & 1));
         let crc = answer.iter().fold(0xffff, |crc, &byte| (0..8).fold(crc ^ u16::from(byte), shift));
@@ -241,7 +237,5 @@ fn serve_rtu(mut port: File, state: &Mutex<State>) -> io::Result<()> {
         port.write_all(&[&answer[..], &crc.to_le_bytes()].concat())?;
         // Frames are told apart by the silence between them.
         std::thread::sleep(Duration::from_millis(10));
-        let mut state = state.lock().unwrap();
-        state.longest_stall = state.longest_stall.max(due.elapsed());
     }
 }
