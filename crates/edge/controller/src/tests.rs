@@ -393,9 +393,9 @@ fn a_report_that_is_far_too_long_for_its_gateway_is_not_decoded() {
     }
 }
 
-/// The gateway here is a large one: after each reply it hears no question until it has rested.
-#[test]
-fn a_gateway_that_is_watched_without_pause_is_asked_for_its_past_too() {
+/// Whether each reply of a gateway that is watched without pause was a page of its past. It is a large one: after each
+/// reply it hears no question until it has rested.
+fn replies_while_watched(has_a_backlog: bool) -> Vec<bool> {
     use poletop_protocol::history::{Pace, Page};
     use poletop_protocol::report::LONGEST_REST;
 
@@ -406,9 +406,10 @@ fn a_gateway_that_is_watched_without_pause_is_asked_for_its_past_too() {
         victim.controller.inquire(victim.now, me, vec![Letter { controller: me, id: victim.now.0 as u64, content }]);
     };
     ask(&mut victim, Question::Survey);
+    let mut wants_more = false;
     for step in 0..800 {
         victim.wait(Duration::from_millis(10));
-        if step == 5 {
+        if step == 5 || std::mem::take(&mut wants_more) {
             ask(&mut victim, Question::History(Pace { unix_ms: 0, period_s: 60 }, vec![(gateway, Default::default())]));
         }
         while let Some(event) = victim.peers[place].1.poll_event() {
@@ -417,6 +418,7 @@ fn a_gateway_that_is_watched_without_pause_is_asked_for_its_past_too() {
             if victim.now >= rested {
                 rested = victim.now + LONGEST_REST;
                 replies.push(query.history.is_some());
+                wants_more = has_a_backlog && query.history.is_some();
                 let outputs = vec![OutputReports { name: "".into(), devices: Vec::new() }; 4_000];
                 let report = Report { outputs, history: query.history.map(|_| Page::default()), ..Report::default() };
                 victim.say(gateway, Message::Reply(encode(&(query.number, report))));
@@ -424,7 +426,21 @@ fn a_gateway_that_is_watched_without_pause_is_asked_for_its_past_too() {
             }
         }
     }
+    replies
+}
+
+#[test]
+fn a_gateway_that_is_watched_without_pause_is_asked_for_its_past_too() {
+    let replies = replies_while_watched(false);
     assert!(replies[..3].contains(&true) && replies.iter().filter(|&&it| !it).count() >= 4, "{replies:?}");
+}
+
+#[test]
+#[should_panic(expected = "each page waited for a look")]
+fn known_issue_a_backlog_of_history_is_not_slowed_by_those_who_watch() {
+    let replies = replies_while_watched(true);
+    assert!(replies.iter().filter(|&&it| it).count() >= 2, "the backlog was not fetched: {replies:?}");
+    assert!(replies.windows(2).any(|pair| pair == [true, true]), "each page waited for a look: {replies:?}");
 }
 
 #[test]
