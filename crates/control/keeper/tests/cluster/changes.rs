@@ -419,8 +419,8 @@ fn a_rank_that_the_boards_could_run_and_nobody_could_inspect_is_refused() {
     Cluster::of(3).assert_refuses(change, "`watch`, `why` and the alarms could not");
 }
 
-#[test]
-fn facts_cannot_grow_a_rank_until_nobody_could_inspect_it() {
+/// Gives the answer to a rollback that brings back a rank which has grown too large meanwhile.
+fn roll_back_to_a_grown_rank() -> (Cluster, Option<Answer>) {
     let rank = "table permit(id; bus) at bus. fact queued(permit) at permit. fact open(feeder) at feeder.
         fact unranked(feeder) at feeder. limit(I, 1) if inverter(I, _, _), unranked(_).
         waiting(P) if queued(P), open(_). rank(P, count) if waiting(P), waiting(Q), Q <= P.
@@ -438,7 +438,21 @@ fn facts_cannot_grow_a_rank_until_nobody_could_inspect_it() {
     // The fact comes while another program is in force. Nothing stands in the way of a rollback, or of mending it.
     cluster.save(deploy("other.rules", &format!("{CURTAIL} fact open(feeder) at feeder.")));
     cluster.save(put("open feeder=f1"));
-    cluster.save(Change::rollback(Some(ranked)));
+    let answer = cluster.try_change(Change::rollback(Some(ranked)));
+    assert!(matches!(answer, Some(Answer::Saved { .. })), "{answer:?}");
+    (cluster, answer)
+}
+
+#[test]
+#[should_panic(expected = "it gave no warning")]
+fn known_issue_b14_a_rollback_that_blinds_the_inspector_says_so() {
+    let (_, answer) = roll_back_to_a_grown_rank();
+    assert!(format!("{answer:?}").contains("nobody can look"), "it gave no warning");
+}
+
+#[test]
+fn facts_cannot_grow_a_rank_until_nobody_could_inspect_it() {
+    let (mut cluster, _) = roll_back_to_a_grown_rank();
     // The reference is not run for a fact that the rank does not read, or it would warn.
     let answer = cluster.try_change(put("unranked feeder=f1"));
     assert!(matches!(&answer, Some(Answer::Saved { warnings, .. }) if warnings.is_empty()), "{answer:?}");
