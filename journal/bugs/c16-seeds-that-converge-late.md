@@ -16,5 +16,5 @@ A seed can also pass merely because timing has moved.
 **Open.** With harsh links, some fail-safes still come after a run of loss that is too short to excuse them: 13 seeds of 20,000,000 to 20,000,599, and 2000407. In four of those the device
 had instead, for under 0.3 s, a computed value that was not the reference's. Most have harsh links on both hops. In 20000178, which was traced, the scope has four harsh hops, and its answers are 1.3 to 1.5 s old when they
 reach a gateway, so two lost packets are enough. The planner refuses such a scope. Passing smaller gains on, and more tries to gateways, cut the fail-safe of a still feeder on two harsh hops tenfold.
-What is left to try is to send every frame twice while a lease has under 500 ms to spare, on links that are not full, and to let a gateway keep a whole answer until its lease ends, not 50 ms before.
+Those counts are from before [brisk edges](n-harsh-links-end-leases-early.md), and before [wrong values](n-value-without-a-living-gateway.md) became fail-safes. [T3](t03-harsh-links-were-let-off.md) says what is left to try.
 `known_issue_c16_with_harsh_links_only_a_long_run_of_loss_ends_a_lease` shows it.

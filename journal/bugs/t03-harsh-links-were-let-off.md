@@ -25,5 +25,6 @@ The stricter judge also found [values that lacked a living gateway](n-value-with
 
 **Open.** The stricter judge shows that promise 1 is still missed on harsh links, mostly when both hops are harsh. A device that has converged fails safe for
 a moment after less loss than the excuse asks for (`known_issue_t03_only_a_long_burst_of_loss_ends_a_lease_on_harsh_links`). A program of several
-passes can be in fail-safe for seconds, since its readings are old by the time that they have gone round. More tries and more slack were added, and
-cut the rate. What is left to try is to give a gateway up later when the lease has time left, and to send each frame by two hosts.
+passes can be in fail-safe for seconds, since its readings are old by the time that they have gone round. [Brisk edges](n-harsh-links-end-leases-early.md) cut the rate
+about tenfold. They cannot end it: a lease has about 600 ms to spare, two short runs of loss on different hops can use that up, and more packets fill the links. Giving a gateway up later was tried, and gained nothing.
+What is left to try is to send each frame by two hosts, where the second has a link with room.
