@@ -7,7 +7,7 @@
 **Cause.** Four harsh hops use up 1.4 s of a lease, and frames also waited up to a tick at each hop. A gateway sent about seven packets a second, so four lost in a row were enough.
 A gateway also took a fail-safe from an answer that lacked another gateway 50 ms before its lease ended.
 
-**Fix.** Where renewals are due before 900 ms, a gateway sends each sample at once. If its site has at most eight gateways and no standby is awake, it sends everything but replies twice.
+**Fix.** Where renewals are due before 900 ms, a gateway whose site has at most eight, and no standby awake, sends each sample at once, and everything but replies twice.
 Between a first host and at most eight children, any gain of 25 ms is passed on, once in 50 ms. Such edges are *brisk*. A fail-safe for want of a gateway waits until the lease ends.
 
 | a still feeder, in fail-safe | not brisk, 6 runs | brisk, 12 runs |
@@ -18,6 +18,7 @@ Between a first host and at most eight children, any gain of 25 ms is passed on,
 Under `probe.rules` none of 8 runs then had an unexplained fail-safe. Under `backstop.rules`, which spans the grid, 6 of 8 still had.
 
 More packets soon make things worse, since a harsh link carries only about 250 a second. Sending twice between controllers filled the root's link and woke standbys for good, and so did a site that was brisk with its gateways too.
+When the gateways of large poles sent every sample as well, `a_link_that_has_been_filled_empties_again` failed: a queue looks like a slow link, and so kept itself up.
 
 **Cost.** On harsh links between controllers, up to a fifth more packets. On brisk links to gateways, about twice as many. Standard links pay nothing. A note has one more flag.
 
