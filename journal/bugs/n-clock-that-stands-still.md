@@ -26,3 +26,5 @@ falls on restarts and on new hosts. Each session remembers up to six more readin
 `known_issue_a_gateway_whose_clock_has_stood_still_and_that_hears_no_host_ends_its_leases`. The equipment's own timer has ended them meanwhile, but the driver puts the value back.
 And a loss of less than a round trip looks like a link that has become quicker, so it can make a reading look up to that much younger, until the allowance for drift has used it up:
 `known_issue_a_clock_that_loses_less_than_a_round_trip_makes_nothing_look_younger`. The same goes for a longer loss, if a datagram is held up for as long, and no later one of its sender overtakes it.
+So the search still finds breaches of promise 2 where clocks stand still: on `e620563`, by 1 to 81 ms, in the seeds 21000063, 21000991 and 21001329. Earlier code gave up to 2 s, in 21000982 and 21001157,
+which pass now, though perhaps only because timing has moved. Those three were taken for this cause by their size, and were not traced.

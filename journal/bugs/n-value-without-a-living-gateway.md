@@ -31,4 +31,5 @@ A node learns that quick links are lossy from its first three runs of loss, whic
 **Test.** `no_value_is_computed_without_a_living_gateway_on_harsh_links` and the three after it, and `gateway/tests/rules/doubts.rs`.
 
 **Open.** A scope that has had no whole answer for 5 s takes a partial one, though its gateways are alive. In seed 21000516, a grid-wide scope on harsh links that was recovering from faults,
-such a value stood for 0.15 s after the deadline in one draw. No test shows it, since it comes and goes with the timing. Nothing tells those gateways from dead ones, so what is left is to make such a scope whole sooner.
+such a value stood for 0.15 s after the deadline in one draw. That seed comes and goes with the timing, and was not traced, so `known_issue_no_value_lacks_a_living_gateway_however_long_its_scope_takes_to_be_whole` shows only the likely cause.
+Nothing tells those gateways from dead ones, so what is left is to make such a scope whole sooner.

@@ -91,3 +91,14 @@ fn nothing_is_doubted_while_readings_are_seen_to_move() {
     keep_answering(&mut rig, true, 4.0, TICK);
     assert_eq!(rig.written(), [(9.0, Rule), (4.0, Rule)]);
 }
+
+/// The gateway is alive, and its scope is still recovering. Nothing in an answer tells that from a gateway that is dead.
+#[test]
+#[should_panic(expected = "lacked a living gateway")]
+fn known_issue_no_value_lacks_a_living_gateway_however_long_its_scope_takes_to_be_whole() {
+    let mut rig = after_a_gateway_is_given_up(true, 5.0, true);
+    keep_answering(&mut rig, true, 5.0, DOUBT);
+    rig.wait(TICK);
+    rig.answer(0, Answer { is_frail: true, ..[set(9.0)].into() });
+    assert!(!rig.written().contains(&(5.0, Rule)), "a value lacked a living gateway");
+}
