@@ -23,17 +23,18 @@ before the lasting one, a timer of 2 s ended at 8.005 s, and the limit is 8. Tha
 not what the rule asks for. The failure is not hidden, though. The old case, with its limit, runs over twelve seeds as
 `known_issue_a_timer_that_has_just_been_reset_ends_within_a_second_of_its_time`. It should become a plain test again when the timer is mended.
 
-*After this review the easier case was taken out again. The other two cases are as they were, and the failing one is unchanged and expected to fail.*
+*After this review the easier case was taken out again. The other two cases are as they were, and the failing one is unchanged and expected to fail.
+The timer has since been mended, and that test is plain again. [The next review](test-changes-last-round-2.md) has the later changes.*
 
 ## Weaker than before, for a reason
 
 | change | was the old test wrong? | is the new one as strict? |
 | --- | --- | --- |
-| The rig exempts a fail-safe with no version from its order check. The plant and the black-box equipment ignore one of a lower revision. Two tests that expected no write expect that one. | Yes: writing nothing left a device with no fail-safe. | For numbered writes, yes. But **no judge sees that write come late**. A client of the socket must ignore it, as the plant does. A Modbus device cannot, and takes it until its own gateway reads it back. [gateway.md](../docs/gateway.md#permits) says so. |
-| The plant drops a `hold` command that may be in force, if the device has that value | It is a new case. | `duplicate` is stricter, since it now judges `hold` outputs. But the plant stands for equipment that can be read back. One with `read_back = false` is written again after a restart, and no run shows that. |
-| `duplicate` lets an equal `hold` command follow an answer with no value, and gateways now trace such an answer even if it lacked optional readings | The judge is unchanged, but is shown more. | **It cannot see a command that is repeated when an optional reading comes back.** Only examples hold that, such as `a_command_is_not_given_again_when_an_optional_reading_comes_back`, which reads the gateways' traces. Before this round it judged no repeat of a `hold` at all. |
-| The runner sends its first deploy up to three times, if the outcome is unknown | It is set-up, on a busy machine. | It is more patient with a slow start. The id is the same, a refusal is not repeated, and no later request is. A run does not say that it needed a second try. |
-| The energy in `history_and_alarms_come_through_failures` | Yes: it supposed that a dead gateway's inverters produced what their neighbours did. | In part. The energy offered is held to 0.5%, and the energy lost may be 1% too high where it was 5%. But produced and lost may each be too low by the whole gap, which is more than before. The history cannot know that split. |
+| The rig exempts a fail-safe with no version from its order check. The plant and the black-box equipment ignore one of a lower revision. Two tests that expected no write expect that one. | Yes: writing nothing left a device with no fail-safe. | For numbered writes, yes. But **no judge sees that write come late**. A client of the socket must ignore it, as the plant does. A Modbus device cannot, and takes it until its own gateway reads it back. [gateway.md](../docs/gateway.md#permits) says so. *Since mended: the plant judges that write, and counts those that an old disk makes late.* |
+| The plant drops a `hold` command that may be in force, if the device has that value | It is a new case. | `duplicate` is stricter, since it now judges `hold` outputs. But the plant stands for equipment that can be read back. One with `read_back = false` is written again after a restart, and no run shows that. *Since mended: the plant has such devices too, and a known issue shows the repeat.* |
+| `duplicate` lets an equal `hold` command follow an answer with no value, and gateways now trace such an answer even if it lacked optional readings | The judge is unchanged, but is shown more. | **It cannot see a command that is repeated when an optional reading comes back.** Only examples hold that, such as `a_command_is_not_given_again_when_an_optional_reading_comes_back`, which reads the gateways' traces. Before this round it judged no repeat of a `hold` at all. *Since mended: it judges that from the traces.* |
+| The runner sends its first deploy up to three times, if the outcome is unknown | It is set-up, on a busy machine. | It is more patient with a slow start. The id is the same, a refusal is not repeated, and no later request is. A run does not say that it needed a second try. *It now says so.* |
+| The energy in `history_and_alarms_come_through_failures` | Yes: it supposed that a dead gateway's inverters produced what their neighbours did. | In part. The energy offered is held to 0.5%, and the energy lost may be 1% too high where it was 5%. But produced and lost may each be too low by the whole gap, which is more than before. The history cannot know that split. *Behind every other gateway, each is now held to 1%.* |
 | Ages are true again a lease after a clock has lost time, not at once | Yes: at once is what let old frames look fresh. | It waits longer, and a new test holds what happens meanwhile. |
 
 *After this review the first two were made strict again. The plant records an unnumbered fail-safe that comes late with its version of 0, so that `order` fails. Only a
@@ -77,9 +78,9 @@ This review saw none of these fail. They are where to look first.
 
 | test | why |
 | --- | --- |
-| `an_old_id_is_not_applied_again_by_a_leader_whose_archive_is_lost_or_damaged` | It supposes that the same keeper wins a real election twice. |
-| `clients_leave_a_keeper_that_is_cut_off_and_with_no_other_its_answers_say_so` | It takes the keeper that answered for the leader, and unwraps reads during an election. |
-| `each_command_is_sent_once_though_it_equals_the_last` | A stall that outlasts the driver's timeout makes it send the pulse again, rightly. |
-| `a_late_answer_on_a_serial_line_is_not_taken_for_another_reading` | A busy machine makes its late answers later than it means. |
-| `no_change_is_called_saved_on_the_word_of_a_stolen_board` | The reverse: with 2 s of patience, a slow machine passes it without trying the thief. |
+| `an_old_id_is_not_applied_again_by_a_leader_whose_archive_is_lost_or_damaged` | It supposes that the same keeper wins a real election twice. *Since mended: it goes on until that keeper has led.* |
+| `clients_leave_a_keeper_that_is_cut_off_and_with_no_other_its_answers_say_so` | It takes the keeper that answered for the leader, and unwraps reads during an election. *Since mended: it checks who leads, and asks again.* |
+| `each_command_is_sent_once_though_it_equals_the_last` | A stall that outlasts the driver's timeout makes it send the pulse again, rightly. *Since mended: the timeout is minutes.* |
+| `a_late_answer_on_a_serial_line_is_not_taken_for_another_reading` | A busy machine makes its late answers later than it means. *The test is unchanged, but the driver now puts a unit back in step before it believes it.* |
+| `no_change_is_called_saved_on_the_word_of_a_stolen_board` | The reverse: with 2 s of patience, a slow machine passes it without trying the thief. *Since mended: the thief must have been asked.* |
 | The `known_issue_t03`, `known_issue_t07` and `known_issue_c16` tests | They are deterministic, but need one bad draw in 30 to 80. Any change of timing may lose it, with nothing fixed. |
