@@ -24,11 +24,11 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [E5: a host said that it had saved a boot record before it had](e05-receipt-before-the-sync.md)
 - [E6: a gateway and its area lost their disks, and it looked like a first start](e06-area-loses-its-disks.md)
 - [E7: an output that was dropped and restored took an old revision](e07-restored-output-takes-an-old-revision.md)
-- [E8: a `hold` output was actuated again after a failover or an outage](e08-hold-actuated-again.md)
+- [E8: a `hold` output was actuated again after a failover or an outage](e08-hold-actuated-again.md) **Partly open.**
 - [E9: a device whose measurement failed was never written its fail-safe](e09-bad-reading-blocks-the-failsafe.md)
 - [E10: a gateway that restarted with no host never wrote the fail-safe](e10-restart-with-no-host.md) **Partly open.**
 - [E11: on SIGTERM a gateway exited before it had written the fail-safe](e11-sigterm-before-the-failsafe.md)
-- [E12: a late Modbus RTU answer was taken for the next](e12-late-serial-answer.md)
+- [E12: a late Modbus RTU answer was taken for the next](e12-late-serial-answer.md) **Partly open.**
 - [E13: a full disk froze a `kept` state, which was still reported as good](e13-full-disk-freezes-a-kept-state.md)
 - [E14: a second, equal `hold` command was never sent](e14-hold-command-never-sent.md)
 - [E15: a device that refused a value kept the one before for ever](e15-refused-value.md)
@@ -110,7 +110,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [R1: SCADA confirmed an "off" that it did not save](r01-scada-confirms-an-unsaved-off.md)
 - [R2: the historian, SCADA and the console stayed with a keeper that was cut off](r02-clients-stay-with-a-cut-off-keeper.md)
 - [R3: a voltage alarm cleared when its sensor died](r03-alarm-clears-when-its-sensor-dies.md)
-- [R4: Modbus commands were carried out long after their master gave up](r04-late-modbus-commands.md)
+- [R4: Modbus commands were carried out long after their master gave up](r04-late-modbus-commands.md) **Partly open.**
 - [R5: `watch` showed a doubtful row as sound](r05-watch-shows-a-doubtful-row-as-sound.md)
 - [R6: SCADA showed an unknown feeder as off and valid](r06-unknown-feeder-is-off-and-valid.md)
 - [R7: `why --at` blamed a healthy sensor, and answered for a time when the gateway was dead](r07-past-why-blames-a-healthy-sensor.md)
@@ -120,26 +120,39 @@ of those that are open. Where a first case is named as a script, it is the finde
 ## Found while those were being fixed
 
 - [One absent successor kept every other seat from moving](n-absent-successor-blocks-every-seat.md)
+- [Every alarm was cleared when the only keeper in reach had an empty disk](n-alarms-clear-beside-an-empty-keeper.md)
 - [No alarm for a voltage or a power that the program did not declare](n-alarms-need-declared-inputs.md)
 - [An area whose depots were down got no change](n-area-without-its-depot.md)
 - [`poletop-edge node --check` passed a file that it could not run](n-check-passes-a-keepers-file.md)
+- [A clean stop lost up to a minute of a `kept` state's rate](n-clean-stop-loses-a-kept-total.md)
 - [A controller whose clock stood still in a pause served stale setpoints](n-clock-that-stands-still.md) **Partly open.**
+- [Poles with dozens of gateways fill their harsh links](n-crowded-poles-on-harsh-links.md) **Open.**
 - [A damaged file of the history stopped reports, or falsified them](n-damaged-history-files.md)
+- [A dead gateway delays its feeder's corrections](n-dead-gateway-delays-corrections.md) **Open.**
 - [One dead gateway held a deploy up for 10 s](n-dead-gateway-holds-up-a-deploy.md)
 - [One dead link denied an area its permits](n-dead-link-denies-permits.md)
+- [A deploy that moved a state's range sent its scope to fail-safe for a moment](n-deploy-clamps-a-state.md)
+- [Fail-safes that were left out at a stop or a removal, and one that was out of order at a move](n-failsafes-at-a-stop-or-a-move.md)
+- [A voltage beyond the program's declared range raised no alarm](n-far-out-voltage-raises-no-alarm.md)
 - [The SCADA tests failed now and then on a busy machine](n-flaky-iec-104-master.md)
 - [Three more faults that the fixes of R2, B9 and R9 brought](n-followers-and-unseen-moves.md)
 - [A register map dated a frozen value as fresh](n-frozen-value-dated-as-fresh.md)
+- [A gateway went back and forth between a host that had returned and its standby](n-gateway-flaps-between-hosts.md) **Partly open.**
 - [A gateway that a deploy left with no duty was never told](n-gateway-left-with-no-duty.md)
-- [A revision that is half delivered when every keeper dies sends part of a feeder to fail-safe](n-half-delivered-revision.md) **Open.**
-- [An idle gateway that is given a bus of another area waits up to 15 s for its hosts](n-idle-gateway-waits-for-its-hosts.md) **Partly open.**
+- [A revision that is half delivered when every keeper dies sent part of a feeder to fail-safe](n-half-delivered-revision.md) **Partly open.**
+- [On harsh links a few lost packets ended a lease](n-harsh-links-end-leases-early.md)
+- [A change of gateway while the historian was down lost energy, or counted it twice](n-history-across-a-change-of-gateway.md)
+- [An idle gateway that is given a bus of another area waited up to 15 s for its hosts](n-idle-gateway-waits-for-its-hosts.md)
 - [`init` seemed to take a role away](n-init-seems-to-demote.md)
 - [`init`, run again on a grid with no addresses, pointed everything at loopback](n-init-without-addresses.md)
 - [An input of the equipment hid a state of the same name](n-input-hides-a-state.md)
-- [A `kept` state started afresh when its device moved](n-kept-state-of-a-moved-device.md) **Partly open.**
+- [A `kept` state started afresh when its device moved](n-kept-state-of-a-moved-device.md)
 - [A large assignment came too late over a poor link](n-large-assignment-comes-late.md)
 - [A large gateway on a slow link was shown as silent](n-large-gateway-shown-in-failsafe.md)
-- [With gateways over 400 ms there and back, a dead pole causes fail-safes](n-long-links-defeat-failover.md) **Partly open.**
+- [A device's last fail-safe was given up within a second](n-last-failsafe-given-up-too-soon.md)
+- [With gateways over 400 ms there and back, a dead pole caused fail-safes](n-long-links-defeat-failover.md)
+- [After a restore, the backup's facts were shown as in force](n-lost-facts-shown-as-in-force.md)
+- [The Modbus driver sent a `hold` command twice after a lost answer, and for ever after "acknowledge"](n-modbus-command-sent-again.md)
 - [Model 704: a refused reversion point blocked the fail-safe, and `VarSet` had no bound](n-model-704-refusals.md)
 - [A new area was never served once the first keepers had been replaced](n-new-area-after-the-first-keepers.md)
 - [One bad folder stopped every gateway of a process](n-one-bad-gateway-folder.md)
@@ -147,10 +160,16 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A reading that was out of its range was shown as sound](n-out-of-range-reading-shown-as-sound.md)
 - [An output that a deploy declared `hold` got its old fail-safe](n-output-made-hold.md)
 - [An output that moved to another table needed no `--leave`](n-output-on-another-table.md)
+- [`why --at` blamed a curtailment on the rule that had lifted it](n-past-why-names-the-wrong-rule.md)
+- [An outstation that had been paused saved a command long after its master gave up](n-paused-outstation.md)
 - [`status` and `sites` stated a fail-safe that they only presumed](n-presumed-counted-as-failsafe.md)
+- [A deploy that shut a whole feeder asked nothing, if that feeder was not heard](n-preview-of-an-unheard-site.md)
 - [A preview missed an effect that came through a state](n-preview-through-a-state.md)
+- [A controller could ask for one slice for ever](n-proof-is-asked-for-for-ever.md)
 - [Two builds that could not understand each other had the same protocol number](n-protocol-not-raised.md)
 - [Three faults that the fixes of R2, R3 and R6 brought](n-regressions-in-the-control-room.md)
+- [A promotion that was in force was called refused when it was repeated](n-repeated-promotion-is-refused.md)
+- [Replacing every keeper lost the older history, and an old id was applied again](n-replace-loses-the-archive.md)
 - [Reports lost energy and fail-safe time, and counted meters as customers](n-report-of-meters-and-columns.md)
 - [A gateway that was down during a deploy never wrote the fail-safe to what that took from it](n-restarted-holder-writes-no-failsafe.md)
 - [Restored keepers used a lost revision again, and missed the loss](n-restored-keepers-miss-the-loss.md)
@@ -159,13 +178,23 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Revoking an area's last controller passed in silence](n-revoking-the-last-host.md)
 - [The revocation of an area's only depot never reached the area](n-revoking-the-only-depot.md)
 - [A rollback returned to a revoked gateway unasked](n-rollback-to-a-revoked-gateway.md)
+- [An inverter that rounds its limit flapped to its fail-safe for ever](n-rounding-inverter-flaps.md)
 - [`watch` took an inverter's reading for that of a bus with the same id](n-same-id-in-two-tables.md)
 - [A saved change exited as refused](n-saved-exits-as-refused.md)
+- [After a failover a device got its last setpoint again](n-setpoint-goes-back-after-failover.md)
 - [A waiting row with a number in its key could not be deleted](n-shelved-row-cannot-be-deleted.md)
+- [One silent inverter behind a bridge sent its healthy neighbour to fail-safe every 3 s](n-silent-unit-starves-its-neighbours.md) **Partly open.**
 - [A slow inverter with two moving outputs was never switched on](n-slow-inverter-never-switched-on.md)
 - [A Modbus master that scanned less than once a minute got only invalid values](n-slow-modbus-master.md)
-- [A state that has just jumped waits for calm neighbours](n-state-waits-for-calm-neighbours.md) **Partly open.**
-- [A timer can miss dips that last one reading](n-timer-misses-dips.md) **Partly open.**
+- [A state that has just jumped waits for calm neighbours](n-state-waits-for-calm-neighbours.md)
+- [A slice did not get through a full link for four seconds](n-tail-of-a-slice-is-dropped.md)
+- [A timer missed short dips, and counted time that nobody had seen](n-timer-misses-dips.md) **Partly open.**
 - [A total could cross its limit with no gateway saying so](n-total-crosses-unseen.md)
+- [SCADA served 1 kW as valid for a feeder that made 502 kW](n-unanswering-gateway-gives-a-false-total.md)
+- [A limit that could no longer be read was reported as fresh](n-unread-limit-reported-as-fresh.md)
+- [A change that was never saved was shown as current, and hid an over-voltage](n-unsaved-change-is-shown.md)
 - [A `counters` file that could not be written stopped every start](n-unwritable-counters-file.md)
+- [An output that was dropped, or declared `hold`, was kept at its fail-safe for ever](n-unwritten-output-is-still-driven.md)
 - [An upgrade left the grid in fail-safe](n-upgrade-keeps-old-plans.md)
+- [On harsh links a value was computed without a living gateway's readings](n-value-without-a-living-gateway.md) **Partly open.**
+- [A large gateway's history was never recorded while anyone watched it](n-watched-gateway-has-no-history.md)
