@@ -11,8 +11,8 @@ all fell within one. A gateway that sent no page was no error to the historian.
 host of a gateway with over 50 inputs and outputs. The historian raises an alarm when five rounds have brought nothing from a gateway that answers its looks.
 
 **Cost.** A view of a large gateway can pause for 1.5 s more in each minute. The first look after the death of its host takes 4 s, where it took 2.5 s.
-A backlog also waits its turn, and comes at about one page a second from each large gateway. With periods of 2 s, `history_and_alarms_come_through_failures` then
-caught up only in its last second or two, and on a busy machine 2 of 7 runs lacked a quarter of the energy. It now runs for 50 s, not 36. The rate before was not measured.
-That is open: `known_issue_a_backlog_of_history_is_not_slowed_by_those_who_watch`. Once it is mended, the 36 s should come back.
+
+At first a page also waited out the rest that viewers give a gateway. A backlog then came at about one page a second, and on a busy machine `history_and_alarms_come_through_failures`
+failed in 2 of 7 runs. Now it waits only while the gateway would not hear (`a_backlog_of_history_is_not_slowed_by_those_who_watch_and_does_not_stop_them`).
 
 **Test.** `a_gateway_that_is_watched_without_pause_is_asked_for_its_past_too`, `a_silent_gateway_is_given_up_as_soon_when_both_its_past_and_its_present_are_wanted` and `a_gateway_that_answers_and_is_never_collected_is_found`.

@@ -393,8 +393,8 @@ fn a_report_that_is_far_too_long_for_its_gateway_is_not_decoded() {
     }
 }
 
-/// Whether each reply of a gateway that is watched without pause was a page of its past. It is a large one: after each
-/// reply it hears no question until it has rested.
+/// Whether each reply of a gateway that is watched without pause was a page of its past. One with a backlog replies in
+/// one datagram. The other is a large one: after each reply it hears no question until it has rested.
 fn replies_while_watched(has_a_backlog: bool) -> Vec<bool> {
     use poletop_protocol::history::{Pace, Page};
     use poletop_protocol::report::LONGEST_REST;
@@ -416,13 +416,16 @@ fn replies_while_watched(has_a_backlog: bool) -> Vec<bool> {
             let Event::Message(_, Message::Question(bytes)) = event else { continue };
             let query: Query = postcard::from_bytes(&bytes).unwrap();
             if victim.now >= rested {
-                rested = victim.now + LONGEST_REST;
+                let (rest, size) = if has_a_backlog { (Duration::ZERO, 450) } else { (LONGEST_REST, 4_000) };
+                rested = victim.now + rest;
                 replies.push(query.history.is_some());
                 wants_more = has_a_backlog && query.history.is_some();
-                let outputs = vec![OutputReports { name: "".into(), devices: Vec::new() }; 4_000];
+                let outputs = vec![OutputReports { name: "".into(), devices: Vec::new() }; size];
                 let report = Report { outputs, history: query.history.map(|_| Page::default()), ..Report::default() };
                 victim.say(gateway, Message::Reply(encode(&(query.number, report))));
-                ask(&mut victim, Question::Survey);
+                if !wants_more {
+                    ask(&mut victim, Question::Survey);
+                }
             }
         }
     }
@@ -436,11 +439,11 @@ fn a_gateway_that_is_watched_without_pause_is_asked_for_its_past_too() {
 }
 
 #[test]
-#[should_panic(expected = "each page waited for a look")]
-fn known_issue_a_backlog_of_history_is_not_slowed_by_those_who_watch() {
+fn a_backlog_of_history_is_not_slowed_by_those_who_watch_and_does_not_stop_them() {
     let replies = replies_while_watched(true);
-    assert!(replies.iter().filter(|&&it| it).count() >= 2, "the backlog was not fetched: {replies:?}");
-    assert!(replies.windows(2).any(|pair| pair == [true, true]), "each page waited for a look: {replies:?}");
+    let pages = replies.iter().filter(|&&it| it).count();
+    // A rest after each reply would leave time for about 35 in all.
+    assert!(pages > 100 && (20..=40).contains(&(replies.len() - pages)), "{pages} pages in {} replies", replies.len());
 }
 
 #[test]

@@ -7,13 +7,12 @@ use std::time::Duration;
 use poletop_plan::{DeviceName, NodeId};
 use poletop_protocol::link::MAX_DATAGRAM;
 use poletop_protocol::message::{Message, encode};
-use poletop_protocol::report::{LONGEST_REST, Obeyed, OutputReport, Query, Reading, Report, Written};
+use poletop_protocol::report::{
+    LONGEST_REST, Obeyed, OutputReport, Query, REPLY_BYTES_PER_S, Reading, Report, Written,
+};
 
 use crate::outputs::Port;
 use crate::{Gateway, Instant, Source, Write};
-
-/// What a poor link has left for replies, beside the frames.
-const LINK_BYTES_PER_S: f64 = 10_000.0;
 
 #[derive(Default)]
 pub struct Inspection {
@@ -71,7 +70,7 @@ impl Gateway {
                 None => self.report(query.wants_answers),
             };
             let reply = encode(&(query.number, report));
-            let on_the_link = Duration::from_secs_f64(reply.len() as f64 / LINK_BYTES_PER_S).min(LONGEST_REST);
+            let on_the_link = Duration::from_secs_f64(reply.len() as f64 / REPLY_BYTES_PER_S).min(LONGEST_REST);
             self.inspection.sending_until = (reply.len() > MAX_DATAGRAM).then(|| self.out.now + on_the_link);
             self.out.links.send(host, Message::Reply(reply));
         }

@@ -12,6 +12,9 @@ use crate::Remote;
 use crate::history::{Cursor, Pace, Page};
 use crate::leaf::Values;
 
+/// What a poor link has left for replies, beside the frames. After a reply of several datagrams, a gateway hears no
+/// question until it would have been sent at this rate.
+pub const REPLY_BYTES_PER_S: f64 = 10_000.0;
 /// However long its last reply was, a gateway answers again after this. A keeper would not wait for much longer.
 pub const LONGEST_REST: Duration = Duration::from_millis(1_500);
 

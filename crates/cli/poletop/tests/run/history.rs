@@ -13,8 +13,8 @@ use serde_json::Value;
 use crate::trial::{STANDARD_LINKS, Trial, VOID, repository, succeeded};
 
 /// It is dark at both ends, so the plant and the history cover the same energy however they are lined up. The last
-/// seconds are for the historian to catch up: a large gateway gives a period in about a second, and here makes one in two.
-const SCENARIO: &str = r#"seconds = 50
+/// seconds are for the historian to catch up.
+const SCENARIO: &str = r#"seconds = 36
 sun = 0.0
 event = [
   { at = 2, do = "sun", to = 1.0, over = 1 },

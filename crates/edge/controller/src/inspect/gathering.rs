@@ -1,7 +1,8 @@
 //! Asks some gateways for their reports, again if a datagram is lost, and replies to the keeper when that is done.
 //!
 //! Reports share a gateway's link with its leases. So however many are looking, a gateway has one question at a time, whose
-//! reply serves all who were waiting when it was sent, and after each reply the gateway has a rest.
+//! reply serves all who were waiting when it was sent, and after each report the gateway has a rest from them.
+//! The historian paces itself, so a page of the past need not wait for that rest to end.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -9,8 +10,9 @@ use std::time::Duration;
 use poletop_plan::NodeId;
 use poletop_protocol::edge::Post;
 use poletop_protocol::history::{Cursor, Pace};
+use poletop_protocol::link::MAX_DATAGRAM;
 use poletop_protocol::message::{Message, encode};
-use poletop_protocol::report::{LONGEST_REST, Query, Report};
+use poletop_protocol::report::{LONGEST_REST, Query, REPLY_BYTES_PER_S, Report};
 use poletop_protocol::timing::{LEASE, REPEAT};
 
 use super::{SiteSurvey, Survey};
@@ -34,8 +36,10 @@ const MOST_GATHERINGS: usize = 64;
 #[derive(Default)]
 pub struct Gatherings {
     all: Vec<Gathering>,
-    /// Until when each gateway is left alone: for its reply to come, or to rest after that.
+    /// Until when each gateway is left alone: for its reply to come, or since it would not hear.
     busy: BTreeMap<NodeId, Instant>,
+    /// Until when each is asked nothing about the present.
+    resting: BTreeMap<NodeId, Instant>,
     /// When there is next anything to do. `None` if that must be worked out.
     due: Option<Instant>,
 }
@@ -121,22 +125,27 @@ impl Gatherings {
 
     /// `bytes` is the size of the reply.
     pub fn hear(&mut self, now: Instant, (gateway, number): (NodeId, u64), report: &Report, bytes: usize) {
-        let rested = now + Duration::from_secs_f64(bytes as f64 / GATEWAY_BYTES_PER_S).min(LONGEST_REST);
+        let sent_at = |bytes_per_s: f64| now + Duration::from_secs_f64(bytes as f64 / bytes_per_s).min(LONGEST_REST);
+        let hears = if bytes > MAX_DATAGRAM { sent_at(REPLY_BYTES_PER_S) } else { now };
+        if report.history.is_none() {
+            self.resting.insert(gateway, sent_at(GATEWAY_BYTES_PER_S));
+        }
         for gathering in &mut self.all {
             if gathering.history.is_some() == report.history.is_some() && gathering.is_served_by(gateway, number) {
                 gathering.awaited.remove(&gateway);
                 gathering.survey.reports.insert(gateway, Some(report.clone()));
             }
-            gathering.awaited.entry(gateway).and_modify(|waiting| *waiting = (rested, 0));
+            gathering.awaited.entry(gateway).and_modify(|waiting| *waiting = (hears, 0));
         }
-        self.busy.insert(gateway, rested);
-        self.due = self.due.map(|due| due.min(rested));
+        self.busy.insert(gateway, hears);
+        self.due = self.due.map(|due| due.min(hears));
     }
 
     /// Asks whoever is due, and gives the gatherings whose gateways have each reported or been given up.
     pub fn advance(&mut self, out: &mut Outside) -> Vec<Gathering> {
         if self.due.is_none_or(|due| due <= out.now) {
             self.busy.retain(|_, until| *until > out.now);
+            self.resting.retain(|_, until| *until > out.now);
             let due: BTreeSet<_> = self.all.iter_mut().flat_map(|it| it.due(out.now)).collect();
             due.into_iter().for_each(|gateway| self.ask_unless_busy(gateway, out));
             let times = self.all.iter().flat_map(|it| it.awaited.values()).map(|&(due, _)| due);
@@ -155,7 +164,12 @@ impl Gatherings {
     /// A question that is not answered counts as a try for every one, so a silent gateway is not waited for twice.
     fn ask_unless_busy(&mut self, gateway: NodeId, out: &mut Outside) {
         let has_tries = |it: &&Gathering| it.awaited.get(&gateway).is_some_and(|&(_, tries)| tries < TRIES);
-        let past = self.all.iter().find(has_tries).and_then(|oldest| oldest.query_of_the_past(gateway, out.now));
+        let rest = self.resting.get(&gateway).copied();
+        let oldest = self.all.iter().filter(has_tries).find(|it| it.history.is_some() || rest.is_none());
+        let past = oldest.and_then(|oldest| oldest.query_of_the_past(gateway, out.now));
+        if let (Some(until), None) = (rest, &past) {
+            return self.all.iter_mut().for_each(|gathering| gathering.put_off(gateway, until, false));
+        }
         let number_of_past = past.as_ref().map(|query| query.number);
         let has_turn = |it: &Gathering| it.history.as_ref().map(|_| it.number) == number_of_past;
         let served = || self.all.iter().filter(has_tries).filter(|it| has_turn(it));
