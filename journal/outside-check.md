@@ -31,9 +31,28 @@ that has changed in the code since the table. Its author played these runs again
 | basic | 508 | P45, twice | none |
 | crashes | 509 | not played | none |
 
-## What it does not see
+## Again, with a stricter judge
 
-- It does not judge P56 to P62, which are about the control room.
-- P45 allows a timer 2 s more than its time, so a clean run can hide a timer that is late.
-- P14 lets off any repeat of a `hold` command under a new revision.
-- No episode slows just one node's link, and no deploy changes a state, an output's kind, or which gateways have work.
+The check is now [in the project](../testbed/checks/outside/README.md), which also says what it does not see. On `d55af29`, its first twelve schedules broke nothing on the seeds 601 to 612, in 9.0 million writes.
+Another tester then made the judge stricter and added six schedules, and that found much. The last column is of `e620563`, which has nearly all the fixes that followed. Each run was played once, and none was void.
+
+| schedule | `d55af29`, stricter judge: seed | broken | `e620563`: seed | broken |
+| --- | --- | --- | --- | --- |
+| slow | 613 | P4 | | not played |
+| shapes | 614 | P45 | 814 | P10, once |
+| three | 615 | none | | not played |
+| seats | 616 | P18 | 816 | P18 |
+| known | 617 | P1, P10, P15, P18, P19, P45 | 817 | P1, P10, P15, P19, P45 |
+| timers | 618 | P45 | 818 | TIMERS |
+| amnesia | 631 | none | | not played |
+| grid | 632 | P45 | 804 | none |
+| chaos | 633 | none | 805 | none |
+| outages | 634 | none | | not played |
+| harsh | 635 | P14 | 803 | none |
+| keepers | 636 | none | | not played |
+| crashes | 610 | none | 810 | none |
+
+In `known`, P1, P10 and P15 are [E10](bugs/e10-restart-with-no-host.md), and P19 and P45 are [long links](bugs/n-long-links-defeat-failover.md). P18 in `seats` is [a half-delivered revision](bugs/n-half-delivered-revision.md).
+
+P10 in `shapes` is new. A gateway was down during a deploy, came back with a sound disk, and was cut off a second later. It left a computed value in force for 6.9 s. The likely cause is that the deploy had declared that output `hold`, and
+that the gateway heard so within its silence after the start, but that was not confirmed.

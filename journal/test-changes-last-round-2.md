@@ -9,7 +9,10 @@ between `870bfe7` and `a0f4b6d`. It was done by reading the differences, and not
 `history_and_alarms_come_through_failures` now runs for 50 s, and not 36. The historian so has 27 s to catch up after dark, where it had 13.
 At 36 s it is reported to have failed in two runs of seven on a very busy machine. The likely cause is that a gateway's pages of history
 [now wait their turn](bugs/n-watched-gateway-has-no-history.md) behind viewers' questions. **The system was not fixed, and the test's timing was changed.** That is not what the rule asks for.
-Its assertions are all kept, and `known_issue_a_backlog_of_history_is_not_slowed_by_those_who_watch` shows the slowness. When that is mended, the run should be 36 s again.
+Its assertions are all kept, and a test that was expected to fail showed the slowness.
+
+*After this review the run was made 36 s again, and pages no longer wait for the viewers' rest. It then passed ten times of ten. That wait turned out not to be why it had failed on a machine with a load of 200, and the cause
+is not known. The test of the backlog was rewritten with that change, and has not been reviewed.*
 
 ## Weaker than before, for a reason
 

@@ -150,7 +150,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A large assignment came too late over a poor link](n-large-assignment-comes-late.md)
 - [A large gateway on a slow link was shown as silent](n-large-gateway-shown-in-failsafe.md)
 - [A device's last fail-safe was given up within a second](n-last-failsafe-given-up-too-soon.md)
-- [With gateways over 400 ms there and back, a dead pole caused fail-safes](n-long-links-defeat-failover.md)
+- [With gateways over 400 ms there and back, a dead pole caused fail-safes](n-long-links-defeat-failover.md) **Partly open.**
 - [After a restore, the backup's facts were shown as in force](n-lost-facts-shown-as-in-force.md)
 - [The Modbus driver sent a `hold` command twice after a lost answer, and for ever after "acknowledge"](n-modbus-command-sent-again.md)
 - [Model 704: a refused reversion point blocked the fail-safe, and `VarSet` had no bound](n-model-704-refusals.md)
@@ -163,7 +163,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [`why --at` blamed a curtailment on the rule that had lifted it](n-past-why-names-the-wrong-rule.md)
 - [An outstation that had been paused saved a command long after its master gave up](n-paused-outstation.md)
 - [`status` and `sites` stated a fail-safe that they only presumed](n-presumed-counted-as-failsafe.md)
-- [A deploy that shut a whole feeder asked nothing, if that feeder was not heard](n-preview-of-an-unheard-site.md)
+- [A deploy that shut a whole feeder asked nothing, if that feeder was not heard](n-preview-of-an-unheard-site.md) **Partly open.**
 - [A preview missed an effect that came through a state](n-preview-through-a-state.md)
 - [A controller could ask for one slice for ever](n-proof-is-asked-for-for-ever.md)
 - [Two builds that could not understand each other had the same protocol number](n-protocol-not-raised.md)

@@ -22,6 +22,7 @@ unless that confirms its last whole command. The tests are `the_feeder_is_whole_
 **Open.** In three cases the scope still fails safe until a keeper is back: the lagging site was down or cut off for so long that the others moved; every living host of one site has restarted, and so lost the old plan;
 or a gateway has restarted, and has only the new one. In the last, a program with optional inputs computes without that gateway. Keeping the last slice and assignment on disk beside the newest would cure the second and third.
 The first has no cure, since an output's revision never falls. `known_issue_control_goes_on_when_poles_restart_with_a_revision_half_delivered` shows the second.
+With the fix, the outside check (`seats`, seed 816) still found 68 totals that lacked readings while the keepers were dead, and a tester saw such totals for 80 ms as a cut healed. Neither was traced.
 
 **Cost.** A frame has one more byte, there are two more messages, and the protocol's number is raised. A saved change waits, in a whole scope, for the last living site
 of that scope; `status` shows that site as `OVERDUE`. A stolen pole can use that to keep its scopes on an old plan until it is revoked. If the old plan fails meanwhile, outputs

@@ -18,3 +18,7 @@ Over ten draws of 20 s, with 225 ms each way, the death of a pole cost 15 to 16 
 longer for good counts as full for about ten seconds if its round trips are steady, and for some minutes if they are not. When the pole dies just before a renewal, one gateway in a few draws can still lapse for about a tenth of a second.
 
 **Test.** `a_dead_pole_costs_no_failsafe_where_links_to_gateways_are_long`, and `failover_soon_works_again_when_links_to_gateways_become_long`, which a tester's second find called for.
+
+**Open.** The outside check still finds fail-safes when a pole dies soon after the links have become long (178 cases of 4,068), three totals that lacked readings, and timers up to 1.5 s late.
+`known_issue_a_pole_that_dies_behind_long_lossy_links_ends_no_lease` shows the fail-safes, on links that were long from the start. The totals have no test. What is left to try is to learn a long link sooner,
+and to treat a scope as frail from the first late round trip.

@@ -11,3 +11,5 @@
 **Cost.** While a required sensor of a feeder with 20 inverters is dead, every deploy needs confirming.
 
 **Test.** `a_change_needs_yes_if_its_effect_on_many_setpoints_cannot_be_seen`.
+
+**Open.** A tester found that a deploy still asks nothing if no pole at all is heard, since the preview then says only that there are no live readings. It should look at what is unheard first. There is no test of that yet.

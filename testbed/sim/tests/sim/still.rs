@@ -226,3 +226,16 @@ fn failover_soon_works_again_when_links_to_gateways_become_long() {
         assert!(failsafes <= 4, "the death of {pole} cost {failsafes} fail-safes");
     }
 }
+
+/// As `a_dead_pole_costs_no_failsafe_where_links_to_gateways_are_long`, with loss, and at every phase of a renewal.
+#[test]
+#[should_panic(expected = "inverter-seconds")]
+fn known_issue_a_pole_that_dies_behind_long_lossy_links_ends_no_lease() {
+    for step in 0..20 {
+        let mut stage = still(chains(1, "abc", 4, 2), rules(BY_FEEDER), 16.0, step);
+        stage.0.device_links = Conditions { delay_ms: 225.0, ..Conditions::STANDARD };
+        let record = simulate(&stage.fault(10.0 + 0.05 * step as f64, KILL, named(&["p1x2"]), 5.0));
+        let failsafe_s = record.plant.totals.failsafe_inverter_s;
+        assert!(failsafe_s == 0.0, "draw {step} cost {failsafe_s} inverter-seconds");
+    }
+}
