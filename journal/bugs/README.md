@@ -126,6 +126,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [`poletop-edge node --check` passed a file that it could not run](n-check-passes-a-keepers-file.md)
 - [A clean stop lost up to a minute of a `kept` state's rate](n-clean-stop-loses-a-kept-total.md)
 - [A controller whose clock stood still in a pause served stale setpoints](n-clock-that-stands-still.md) **Partly open.**
+- [The console does not mark a feeder whose inverter's power is missing](n-console-misses-a-missing-power.md) **Open.**
 - [Poles with dozens of gateways fill their harsh links](n-crowded-poles-on-harsh-links.md) **Open.**
 - [A damaged file of the history stopped reports, or falsified them](n-damaged-history-files.md)
 - [A dead gateway delays its feeder's corrections](n-dead-gateway-delays-corrections.md) **Open.**
@@ -172,6 +173,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [Replacing every keeper lost the older history, and an old id was applied again](n-replace-loses-the-archive.md)
 - [Reports lost energy and fail-safe time, and counted meters as customers](n-report-of-meters-and-columns.md)
 - [A gateway that was down during a deploy never wrote the fail-safe to what that took from it](n-restarted-holder-writes-no-failsafe.md)
+- [Restoring every keeper can silently undo an operator's revocation](n-restore-undoes-a-revocation.md) **Open.**
 - [Restored keepers used a lost revision again, and missed the loss](n-restored-keepers-miss-the-loss.md)
 - [A site seemed lost for a moment when its controller came back](n-returning-host-seems-lost.md)
 - [Revoking a name that no gateway has passed in silence](n-revoking-a-row-behind-another-gateway.md)

@@ -15,3 +15,5 @@ wake its standbys, which are poles with gateways of their own. Four poles were s
 - A strained edge's pace followed the queue alone, and a host counted as slow only from 500 ms.
 
 What is left to try is that a pole whose link is full refuses a standby's work, and that the planner counts a harsh link's repeats and standby work when it chooses hosts.
+
+**Cost.** None so far, since it has no fix.

@@ -10,3 +10,5 @@
 a late one. It could be shortened where the links are known to be good.
 
 **Test.** `known_issue_a_dead_gateway_delays_no_correction_beyond_a_second` is expected to fail.
+
+**Cost.** None so far, since it has no fix.

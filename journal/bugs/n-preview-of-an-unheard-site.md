@@ -12,4 +12,4 @@
 
 **Test.** `a_change_needs_yes_if_its_effect_on_many_setpoints_cannot_be_seen`.
 
-**Open.** A tester found that a deploy still asks nothing if no pole at all is heard, since the preview then says only that there are no live readings. It should look at what is unheard first. There is no test of that yet.
+**Open.** A tester found that a deploy still asks nothing if no pole at all is heard, since the preview then says only that there are no live readings. It should look at what is unheard first. `known_issue_a_deploy_needs_confirming_when_no_site_is_heard` shows it.

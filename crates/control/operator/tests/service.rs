@@ -384,6 +384,22 @@ fn after_a_loss_no_answer_passes_for_current_and_no_preview_for_harmless() {
     eventually(|| client.rows("exempt", &[]).is_ok_and(|rows| rows.not_current.is_none()));
 }
 
+/// This cluster has keepers alone, so no site is ever heard.
+#[test]
+#[should_panic(expected = "passes for harmless")]
+fn known_issue_a_deploy_needs_confirming_when_no_site_is_heard() {
+    let cluster = Cluster::running();
+    let client = cluster.client(Access::Administer);
+    let mut program = client.programs().unwrap().in_force.unwrap();
+    program.text += "limit(I, 0) if inverter(I, _, _).\n";
+    let change = Change::deploy(Some(program), None);
+    let preview = std::cell::OnceCell::new();
+    eventually(|| client.preview(&change).is_ok_and(|it| it.replaces.is_some() && preview.set(it).is_ok()));
+    let preview = preview.get().unwrap();
+    assert_eq!(preview.refusal, None);
+    assert!(preview.is_large, "shutting every inverter passes for harmless: {:?}", preview.summary);
+}
+
 fn is_sound(client: &Client) -> bool {
     let is_sound = |seat: &SeatStatus| matches!(seat.role, Some(KeeperRole::Leader | KeeperRole::Follower));
     client.status().is_ok_and(|status| status.keepers.iter().all(is_sound))
