@@ -43,7 +43,7 @@ Another tester then made the judge stricter and added six schedules, and that fo
 | three | 615 | none | | not played |
 | seats | 616 | P18 | 816 | P18 |
 | known | 617 | P1, P10, P15, P18, P19, P45 | 817 | P1, P10, P15, P19, P45 |
-| timers | 618 | P45 | 818 | TIMERS |
+| timers | 618 | P45 | 818 | none |
 | amnesia | 631 | none | | not played |
 | grid | 632 | P45 | 804 | none |
 | chaos | 633 | none | 805 | none |
