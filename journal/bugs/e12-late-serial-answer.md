@@ -27,5 +27,7 @@ The test is `an_answer_on_a_serial_line_to_the_gateways_last_start_is_not_taken_
 A link that delivers one answer twice shifted the rest in the same way, so a unit whose reads are alike is now asked such a read every second. One that ignores them is
 asked only once more after each lost answer, which adds a timeout to the readings that it loses.
 
-**Open.** A repeated answer can still be misread until the next such read, and for good by a unit that ignores them:
-`known_issue_an_answer_that_is_repeated_on_a_serial_line_is_never_taken_for_another_reading`. What is left to try is to end each poll with one, which costs a slow meter half as much time again.
+That still let a repeated answer be misread until the next such read, and for good by a unit that ignores them. Now the read of another length goes between
+every two reads of one unit that are alike, so a repeat always meets a question that it does not fit. An answer of a unit that ignores such reads is believed only once no second one
+has followed it, for 100 ms or twice what the unit usually takes. A map whose reads are all alike costs twice the requests, and such a unit's polls take about three times as long.
+The tests are `an_answer_that_is_repeated_on_a_serial_line_is_never_taken_for_another_reading` and `a_repeated_answer_misleads_no_meter_that_ignores_reads_of_other_lengths`.

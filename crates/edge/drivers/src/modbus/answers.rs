@@ -7,7 +7,8 @@
 //!
 //! No wait is sure to be long enough, and a new port knows nothing of the last start's questions. One answer too many would
 //! then shift all the rest, for good. So in both cases the next read is preceded by a *marker*: a read of another length.
-//! A link may also repeat an answer, so a unit whose reads are alike gets a marker every second.
+//! A link may also repeat an answer, so a marker goes between two reads that are alike. If a unit ignores markers, each of
+//! its answers is believed only once no other has followed it.
 
 use std::time::Duration;
 
@@ -21,7 +22,6 @@ const HURRIED_PATIENCE: Duration = Duration::from_millis(400);
 const LONGEST_DOUBT: Duration = Duration::from_secs(2);
 /// A unit is read with no marker once it has ignored so many, and has answered the read after each.
 const MOST_IGNORED_MARKERS: u8 = 3;
-const MARKER_LIFE: Duration = Duration::from_secs(1);
 
 /// All that an answer shows of its question.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -57,17 +57,21 @@ pub struct Answers {
     given_up: Vec<Shape>,
     /// Until when answers to questions that were given up may still come.
     pub doubted_until: Option<Duration>,
-    /// When it last answered a marker, if it has since then.
-    in_step_at: Option<Duration>,
-    /// Whether the last marker has had no answer, and no read has followed it.
-    is_marker_open: bool,
+    /// Whether it has answered a marker since then.
+    is_in_step: bool,
+    /// The address of the last marker, if it has had no answer and no read has followed it.
+    open_marker: Option<u16>,
     ignored_markers: u8,
+    /// The address of the last marker that was ignored. A unit may take them at some addresses and not at others.
+    ignored_at: Option<u16>,
 }
 
 /// What the next read is good for.
 #[derive(PartialEq)]
 pub enum Next {
     Reading,
+    /// It is a reading only if no other answer follows it.
+    Unmarked,
     Marker,
     /// It only shows whether the unit ignores markers.
     Trial,
@@ -95,24 +99,34 @@ impl Answers {
             // If this answer is to the first question, each of the others may take as long again, and half more.
             let doubt = ((now - since) * 3 / 2).saturating_mul(count - 1).min(LONGEST_DOUBT);
             self.doubted_until = self.doubted_until.max(Some(now + doubt));
-            (self.in_step_at, self.ignored_markers) = (None, self.ignored_markers.min(MOST_IGNORED_MARKERS - 1));
+            (self.is_in_step, self.ignored_markers) = (false, self.ignored_markers.min(MOST_IGNORED_MARKERS - 1));
         }
     }
 
-    /// On a serial line. Call [`Answers::note_read`] if the read is answered.
-    pub fn next_read(&mut self, shape: Shape, now: Duration) -> Next {
-        self.in_step_at.take_if(|at| shape == self.question.0 && now >= *at + MARKER_LIFE);
-        if self.in_step_at.is_some() || self.ignored_markers >= MOST_IGNORED_MARKERS {
+    /// On a serial line, where `spoke_last` if no other unit has answered since this one. Call [`Answers::note_read`] if a
+    /// marker or a trial is answered.
+    pub fn next_read(&mut self, shape: Shape, address: u16, spoke_last: bool) -> Next {
+        if self.ignored_markers >= MOST_IGNORED_MARKERS {
+            return Next::Unmarked;
+        }
+        self.is_in_step &= !(spoke_last && shape == self.question.0);
+        if self.is_in_step {
             return Next::Reading;
         }
-        self.is_marker_open = !self.is_marker_open;
-        if self.is_marker_open { Next::Marker } else { Next::Trial }
+        if let Some(ignored) = self.open_marker.take() {
+            self.ignored_at = Some(ignored);
+            return Next::Trial;
+        }
+        self.open_marker = Some(address);
+        Next::Marker
     }
 
     pub fn note_read(&mut self, read: Next) {
         if read == Next::Marker {
-            self.in_step_at = self.last.filter(|_| self.doubted_until.is_none());
-            (self.is_marker_open, self.ignored_markers) = (false, 0);
+            self.is_in_step = self.doubted_until.is_none();
+            if self.open_marker.take() == self.ignored_at {
+                self.ignored_markers = 0;
+            }
         } else {
             self.ignored_markers += 1;
         }

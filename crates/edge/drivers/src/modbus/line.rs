@@ -15,11 +15,12 @@ use anyhow::{Context as _, Result, bail};
 use serde::Deserialize;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
-use tokio_modbus::client::{Client, Context};
+use tokio_modbus::client::Client;
 use tokio_modbus::slave::SlaveContext;
 use tokio_modbus::{ExceptionCode, Request, Response, Slave};
 
 use super::answers::{Answers, Next, Shape};
+use super::medium::Connection;
 use super::{Medium, Seat};
 use crate::now;
 
@@ -112,7 +113,9 @@ fn request_to_read(table: Table, address: u16, count: u16) -> Request<'static> {
 
 pub struct Line {
     link: Medium,
-    connection: Cell<Option<Context>>,
+    connection: Cell<Option<Connection>>,
+    /// The unit that answered last, whose answer the link may yet repeat.
+    last_heard: Cell<Option<u8>>,
     is_taken: Cell<bool>,
     ended_in_silence: Cell<bool>,
     /// Its bridge has been seen to stay busy with a question that was given up, so nothing is gained by hurrying.
@@ -126,8 +129,9 @@ pub struct Line {
 
 impl Line {
     pub fn new(link: Medium) -> Line {
-        let (connection, is_taken, ended_in_silence, stays_busy, waiting, freed, answers) = Default::default();
-        Line { link, connection, is_taken, ended_in_silence, stays_busy, waiting, freed, answers }
+        let (connection, last_heard, is_taken, ended_in_silence, stays_busy, waiting, freed, answers) =
+            Default::default();
+        Line { link, connection, last_heard, is_taken, ended_in_silence, stays_busy, waiting, freed, answers }
     }
 
     /// Waits for the units ahead.
@@ -196,7 +200,7 @@ impl Drop for Waiting<'_> {
 pub struct Turn<'a> {
     line: &'a Line,
     seat: &'a Seat,
-    connection: Option<Context>,
+    connection: Option<Connection>,
     /// What it was when the turn began.
     rank: Rank,
     /// The unit has been answering, and the last turn on the line ended with no answer.
@@ -242,10 +246,15 @@ impl Turn<'_> {
         // Bits come eight to a byte.
         let step = if matches!(table, Table::Coil | Table::Discrete) { 8 } else { 1 };
         let shape = Shape::of(&request_to_read(table, address, count));
+        let mut is_unmarked = false;
         while let Medium::Serial { .. } = self.line.link {
             self.check_doubt()?;
-            let (next, count) = match self.with_answers(|it| it.next_read(shape, now())) {
-                Next::Reading => break,
+            let spoke_last = self.line.last_heard.get() == Some(self.seat.unit.id);
+            let (next, count) = match self.with_answers(|it| it.next_read(shape, address, spoke_last)) {
+                next @ (Next::Reading | Next::Unmarked) => {
+                    is_unmarked = next == Next::Unmarked;
+                    break;
+                }
                 Next::Marker => (Next::Marker, if count > step { count - step } else { count + step }),
                 Next::Trial => (Next::Trial, count),
             };
@@ -255,7 +264,20 @@ impl Turn<'_> {
         self.check_doubt()?;
         let answer = self.ask(table, address, count).await;
         self.check_doubt()?;
+        if is_unmarked {
+            self.expect_silence().await?;
+        }
         answer.with_context(|| format!("cannot read address {address}"))
+    }
+
+    /// If the last answer was a repeat of an older one, the true one is still to come.
+    async fn expect_silence(&mut self) -> Result<(), NoAnswer> {
+        let Some(connection) = self.connection.take() else { return Ok(()) };
+        if !connection.stays_silent(self.with_answers(|it| it.overdue_after())).await {
+            return Err(NoAnswer::Other("one question got two answers"));
+        }
+        self.connection = Some(connection);
+        Ok(())
     }
 
     async fn ask(&mut self, table: Table, address: u16, count: u16) -> Result<Vec<u16>> {
@@ -328,10 +350,11 @@ impl Turn<'_> {
         accept: impl FnOnce(Response) -> Option<T>,
     ) -> Result<T> {
         let mut connection = self.connection.take().ok_or(NoAnswer::Other("the connection was lost"))?;
-        connection.set_slave(Slave(self.seat.unit.id));
+        connection.context.set_slave(Slave(self.seat.unit.id));
         let link = &self.line.link;
+        let on_the_wire = link.time_for(17 + 2 * words as u32);
         self.with_answers(|it| it.note_question(Shape::of(&request), now()));
-        let answer = match self.await_answer(connection.call(request), link.time_for(17 + 2 * words as u32)).await? {
+        let answer = match self.await_answer(connection.context.call(request), on_the_wire).await? {
             Ok(Ok(response)) => Ok(accept(response).ok_or(WRONG_ANSWER)?),
             Ok(Err(exception)) => Err(exception),
             // When the device hangs up, the library gives whatever error this thread last had, so it is not shown.
@@ -350,6 +373,7 @@ impl Turn<'_> {
             }
             _ => {}
         }
+        self.line.last_heard.set(Some(self.seat.unit.id));
         self.with_answers(|it| it.note_answer(now(), answer.is_err(), matches!(link, Medium::Tcp(_))));
         Ok(answer?)
     }

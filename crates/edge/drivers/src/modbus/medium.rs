@@ -6,6 +6,7 @@ use std::{fmt, io};
 
 use serial2_tokio::{CharSize, FlowControl, SerialPort, Settings, StopBits};
 use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tokio_modbus::client::{Context, rtu, tcp};
 
 use crate::Parity;
@@ -25,15 +26,29 @@ impl fmt::Display for Medium {
     }
 }
 
+pub struct Connection {
+    pub context: Context,
+    /// A second handle on a serial port, to hear what nobody asked for.
+    port: Option<SerialPort>,
+}
+
+impl Connection {
+    /// Whether nothing arrives for this long. If something does, the connection is of no more use.
+    pub async fn stays_silent(&self, span: Duration) -> bool {
+        let Some(port) = &self.port else { return true };
+        timeout(span, port.read(&mut [0])).await.is_err()
+    }
+}
+
 impl Medium {
-    pub async fn open(&self) -> io::Result<Context> {
+    pub async fn open(&self) -> io::Result<Connection> {
         match self {
             Medium::Tcp(address) => {
                 let stream = TcpStream::connect(address).await?;
                 stream.set_nodelay(true)?;
                 // Otherwise the kernel would go on trying to deliver a write long after it was given up.
                 socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
-                Ok(tcp::attach(stream))
+                Ok(Connection { context: tcp::attach(stream), port: None })
             }
             Medium::Serial { path, baud, parity, stop_bits } => {
                 let port = SerialPort::open(path, |mut settings: Settings| {
@@ -51,7 +66,7 @@ impl Medium {
                 })?;
                 // What is waiting there answers questions that were given up.
                 port.discard_buffers()?;
-                Ok(rtu::attach(port))
+                Ok(Connection { port: Some(port.try_clone()?), context: rtu::attach(port) })
             }
         }
     }

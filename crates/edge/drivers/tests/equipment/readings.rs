@@ -36,11 +36,10 @@ fn an_answer_on_a_serial_line_to_the_gateways_last_start_is_not_taken_for_a_read
     assert_readings_are_right(&gateway);
 }
 
-/// Repeats answers until one is taken for another reading, which needs it not to be next to a marker.
-fn misled_by_a_repeated_answer() -> (Device, Gateway) {
-    let device = Device::over_rtu();
+/// Repeats answers until one is taken for another reading.
+fn misled_by_a_repeated_answer(device: &Device, repeats: usize) -> Gateway {
     let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 5000"));
-    for _ in 0..30 {
+    for _ in 0..repeats {
         gateway.await_more("a", 2);
         device.state().repeats_next = true;
         gateway.await_more("a", 4);
@@ -48,7 +47,7 @@ fn misled_by_a_repeated_answer() -> (Device, Gateway) {
             break;
         }
     }
-    (device, gateway)
+    gateway
 }
 
 fn is_right(sample: &poletop_drivers::Sample) -> bool {
@@ -56,16 +55,17 @@ fn is_right(sample: &poletop_drivers::Sample) -> bool {
 }
 
 #[test]
-fn an_answer_that_is_repeated_on_a_serial_line_does_not_shift_the_rest_for_good() {
-    let (_device, mut gateway) = misled_by_a_repeated_answer();
-    let before = gateway.samples.len();
-    until(|| gateway.drain().samples[before..].windows(10).any(|samples| samples.iter().all(is_right)));
+fn an_answer_that_is_repeated_on_a_serial_line_is_never_taken_for_another_reading() {
+    assert_readings_are_right(&misled_by_a_repeated_answer(&Device::over_rtu(), 30));
 }
 
 #[test]
-#[should_panic(expected = "it is taken for another reading")]
-fn known_issue_an_answer_that_is_repeated_on_a_serial_line_is_never_taken_for_another_reading() {
-    assert!(misled_by_a_repeated_answer().1.samples.iter().all(is_right), "it is taken for another reading");
+fn a_repeated_answer_misleads_no_meter_that_ignores_reads_of_other_lengths() {
+    for ignored in [&[VOLTS + 1, POWER + 1][..], &[POWER + 1]] {
+        let device = Device::over_rtu();
+        device.state().silent.extend(ignored);
+        assert_readings_are_right(&misled_by_a_repeated_answer(&device, 3));
+    }
 }
 
 #[test]
