@@ -197,11 +197,14 @@ impl Equipment for MappedDevice {
 
     async fn knock(&mut self, turn: &mut Turn<'_>, output: &str) -> Result<()> {
         let point = &self.map.output[output];
-        match if_given(turn.read(point.table, point.address, point.length()).await) {
-            // That is how some devices that take no read say so.
-            Err(error) if self.reads.is_empty() && has_hung_up(&error) => turn.connect().await,
-            outcome => outcome.map(drop),
+        // Some devices that take no read say so by hanging up. But the first time, the connection may have ended long ago.
+        for _ in 0..2 {
+            match if_given(turn.read(point.table, point.address, point.length()).await) {
+                Err(error) if self.reads.is_empty() && has_hung_up(&error) => turn.connect().await?,
+                outcome => return outcome.map(drop),
+            }
         }
+        Ok(())
     }
 
     fn shown(&self, output: &str) -> Option<i64> {

@@ -61,13 +61,13 @@ impl Writer {
         let has_had_its_turn = |name: &OutputName| Some(name) <= self.last_served.as_ref();
         names.sort_by_key(|name| (!ledger.owes_failsafe(name), !equipment.is_midway(&name.1), has_had_its_turn(name)));
         for name in names {
-            let Some(write) = self.wanted(equipment, &name) else { continue };
+            let Some(mut write) = self.wanted(equipment, &name) else { continue };
             if write.hold.is_some() && !equipment.reads_back(&name.1) && !turn.has_answered_within(LATELY) {
                 let outcome = equipment.knock(turn, &name.1).await;
                 self.note_outcome(name.clone(), outcome)?;
-                if write.is_left_alone(now()) {
-                    continue;
-                }
+                // That took time, in which the command may have ended or been replaced.
+                let Some(newest) = self.wanted(equipment, &name) else { continue };
+                write = newest;
             }
             let value = write.value_at(now());
             turn.is_firm = write.hold.is_some();
@@ -123,9 +123,10 @@ impl Writer {
         wanted
     }
 
-    /// A fail-safe that stands in for the newest write is not that write's arrival.
+    /// Neither an older write nor a fail-safe that stands in for the newest is the newest's arrival.
     fn note_arrival(&self, name: &OutputName, write: &Write) {
-        let is_newest = self.seat.ledger.newest(name).is_some_and(|newest| newest.source == write.source);
+        let is_newest =
+            self.seat.ledger.newest(name).is_some_and(|it| (it.version, it.source) == (write.version, write.source));
         if is_newest && !self.seat.is_leaving.get() {
             self.seat.ledger.note_arrival(name);
         }

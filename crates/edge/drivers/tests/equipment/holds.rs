@@ -155,3 +155,29 @@ fn a_command_reaches_a_device_that_answers_no_read_and_passes_a_bridge_that_had_
     gateway.drivers.write(command("a", "pulse", 1.0, LONG, false));
     device.await_value(PULSE, 1);
 }
+
+#[test]
+fn a_connection_that_has_ended_is_no_sign_that_a_device_is_there() {
+    let device = Device::over_tcp();
+    device.map_only_the_pulse();
+    device.state().hang_ups = 1;
+    waits_for(device);
+}
+
+#[test]
+fn a_command_that_is_replaced_while_its_device_is_asked_for_is_not_sent() {
+    let device = Device::over_tcp();
+    device.map_only_the_pulse();
+    device.state().holds_answers = true;
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+    gateway.drivers.write(Write { version: 1, ..command("a", "pulse", 1.0, LONG, false) });
+    until(|| !device.state().asked.is_empty());
+    gateway.drivers.write(Write { version: 2, ..command("a", "pulse", 2.0, LONG, false) });
+    // The drivers take their orders in turn, so this shows that they have the new command.
+    gateway.drivers.let_go(name("other"));
+    until(|| !gateway.drain().let_go.is_empty());
+    device.state().holds_answers = false;
+    gateway.await_status("a pulse", "written");
+    device.await_value(PULSE, 2);
+    assert_eq!(device.written(PULSE), [2]);
+}

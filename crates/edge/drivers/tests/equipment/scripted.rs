@@ -60,6 +60,8 @@ pub struct State {
     /// So many of the next requests are answered by hanging up, over TCP.
     pub hang_ups: u32,
     pub hangs_up_on_reads: bool,
+    /// Over TCP, no answer leaves while this is set.
+    pub holds_answers: bool,
     /// So many of the next writes are answered as by a bridge that has no path to the device.
     pub pathless_writes: u32,
     /// So many of the next reads of the limit are answered "busy".
@@ -197,13 +199,13 @@ impl Device {
     }
 }
 
-fn serve_tcp(mut stream: TcpStream, state: &Mutex<State>) -> io::Result<()> {
+fn serve_tcp(mut stream: TcpStream, shared: &Mutex<State>) -> io::Result<()> {
     loop {
         let mut header = [0; 6];
         stream.read_exact(&mut header)?;
         let mut request = vec![0; header[5].into()];
         stream.read_exact(&mut request)?;
-        let mut state = state.lock().unwrap();
+        let mut state = shared.lock().unwrap();
         if state.hang_ups > 0 || state.hangs_up_on_reads && request[1] == 3 {
             state.hang_ups = state.hang_ups.saturating_sub(1);
             return Ok(());
@@ -213,6 +215,7 @@ fn serve_tcp(mut stream: TcpStream, state: &Mutex<State>) -> io::Result<()> {
         let time = if answer.is_some() { time } else { state.silence_time };
         drop(state);
         std::thread::sleep(time);
+        until(|| !shared.lock().unwrap().holds_answers);
         let Some(answer) = answer else { continue };
         header[5] = answer.len() as u8;
         stream.write_all(&[&header, &answer[..]].concat())?;
