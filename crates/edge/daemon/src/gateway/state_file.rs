@@ -8,12 +8,13 @@ use std::thread::JoinHandle;
 
 use anyhow::Result;
 use mio::Waker;
-use poletop_gateway::{Saved, SavedBeforePermits};
+use poletop_gateway::{Saved, SavedBeforeDebts, SavedBeforePermits};
 
 use crate::stored;
 
-const FORMAT: &[u8] = b"poletop gateway 2\n";
-/// It is still read, so that an upgrade keeps the gateway's states.
+const FORMAT: &[u8] = b"poletop gateway 3\n";
+/// These are still read, so that an upgrade keeps the gateway's states.
+const FORMAT_BEFORE_DEBTS: &[u8] = b"poletop gateway 2\n";
 const FORMAT_BEFORE_PERMITS: &[u8] = b"poletop gateway 1\n";
 
 /// Dropping it finishes the pending write and unlocks the folder.
@@ -62,10 +63,14 @@ impl StateFile {
 }
 
 fn read(path: &Path) -> Option<Saved> {
-    if std::fs::read(path).is_ok_and(|bytes| bytes.starts_with(FORMAT_BEFORE_PERMITS)) {
-        return stored::read::<SavedBeforePermits>(path, FORMAT_BEFORE_PERMITS).map(Saved::from);
+    let bytes = std::fs::read(path).unwrap_or_default();
+    if bytes.starts_with(FORMAT_BEFORE_PERMITS) {
+        stored::read::<SavedBeforePermits>(path, FORMAT_BEFORE_PERMITS).map(Saved::from)
+    } else if bytes.starts_with(FORMAT_BEFORE_DEBTS) {
+        stored::read::<SavedBeforeDebts>(path, FORMAT_BEFORE_DEBTS).map(Saved::from)
+    } else {
+        stored::read(path, FORMAT)
     }
-    stored::read(path, FORMAT)
 }
 
 impl Drop for StateFile {
