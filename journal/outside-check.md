@@ -54,5 +54,4 @@ Another tester then made the judge stricter and added six schedules, and that fo
 
 In `known`, P1, P10 and P15 are [E10](bugs/e10-restart-with-no-host.md), and P19 and P45 are [long links](bugs/n-long-links-defeat-failover.md). P18 in `seats` is [a half-delivered revision](bugs/n-half-delivered-revision.md).
 
-P10 in `shapes` is new. A gateway was down during a deploy, came back with a sound disk, and was cut off a second later. It left a computed value in force for 6.9 s. The likely cause is that the deploy had declared that output `hold`, and
-that the gateway heard so within its silence after the start, but that was not confirmed.
+P10 in `shapes` is new. A gateway was down during a deploy, came back with a sound disk, and was cut off a second later. It left a computed value in force for 6.9 s. It has [its own entry](bugs/n-restart-leaves-a-lease-on-a-hold-output.md).

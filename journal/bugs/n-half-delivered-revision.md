@@ -19,16 +19,27 @@ Passing slices between neighbours would not have been enough, since the only cop
 Now a site that has fallen silent is taken to lack the plan for 30 s more, unless gateways join. And an output that has moved already takes a marked answer that lacks optional readings as its fail-safe,
 unless that confirms its last whole command. The tests are `the_feeder_is_whole_again_after…` and `poles_that_were_down_at_the_save…`. If a site dies while it lacks a plan, that plan waits 30 s.
 
-**Open.** In three cases the scope still fails safe until a keeper is back: the lagging site was down or cut off for so long that the others moved; every living host of one site has restarted, and so lost the old plan;
-or a gateway has restarted, and has only the new one. In the last, a program with optional inputs computes without that gateway. Keeping the last slice and assignment on disk beside the newest would cure the second and third.
-The first has no cure, since an output's revision never falls. `known_issue_control_goes_on_when_poles_restart_with_a_revision_half_delivered` shows the second.
-With the fix, the outside check (`seats`, seed 816) still found 68 totals that lacked readings while the keepers were dead, and a tester saw such totals for 80 ms as a cut healed. Neither was traced.
+**Short totals, again.** The outside check (`seats`, seed 816) then found 68 totals that lacked readings while the keepers were dead. A burst of saves showed the same in the simulator, in one draw of twenty. Every site had revision 22, and only some had 23.
+One gateway had gone straight from 21 to 23. Only controllers said that they lacked a plan, so in 22 it counted as dead, and after 4.3 s every output moved to that. A gateway that had restarted counted as dead in the old plan in the same way.
 
-**Cost.** A frame has one more byte, there are two more messages, and the protocol's number is raised. A saved change waits, in a whole scope, for the last living site
-of that scope; `status` shows that site as `OVERDUE`. A stolen pole can use that to keep its scopes on an old plan until it is revoked. If the old plan fails meanwhile, outputs
-fail safe, even those that half of the new plan could have served. A site keeps parts of at most four old slices beyond 30 s.
+Now a gateway too says that it lacks a plan. Its host marks the answers if the gateway's assignment is newer than the plan. If it is older the gateway is about to fetch it, and a mark would only cause a needless fail-safe.
+A gateway that cannot fetch it, because its bus has moved to another area, sets `has_a_straggler` in its frames of the old plan, and no output then moves to a plan that covers fewer gateways.
+And when an old plan's lease ends early in a rollout, an output now fails safe rather than take a new value that lacks more optional readings.
+
+**Restarts.** A node that restarted had only its newest plan. Now controllers and gateways keep on disk each old plan that is still in use 2 s after the next has come, up to four. Keeping just the one before would not do, since in a burst of saves the whole plan may be several back.
+
+**Open.** The scope still fails safe until a keeper is back if no plan is left that all its living nodes have.
+
+- The lagging site was down or cut off for so long that the others moved, or its only host with the plan was a keeper. There is no cure, since an output's revision never falls, and the slice is on dead boards.
+  `known_issue_control_goes_on_when_poles_that_were_down_at_the_save_return_with_no_keeper` shows it.
+- A gateway, or every living host of a site, has lost its disk or restarted within 3 s of the new plan. Neighbours could pass old plans on, which has not been tried.
+- A gateway has restarted whose states or timers the old plan reads. It takes no command from that plan, so a timer would stand at zero, and that would be a wrong answer.
+
+**Cost.** A frame has two more bytes, there are three more messages, and the protocol's number is raised. A saved change waits, in a whole scope, for the last living site
+of that scope; `status` shows that site as `OVERDUE`. A stolen pole or gateway can use that to keep its scopes on an old plan until it is revoked. If the old plan fails meanwhile, outputs
+fail safe, even those that half of the new plan could have served. A site keeps parts of at most four old slices beyond 30 s. A handover that takes over 2 s costs each node two more writes to its disk, and a gateway's file has a new form.
 [gateway.md](../../docs/gateway.md#changing-plans) has the limits.
 
-**Test.** `control_goes_on_when_every_keeper_dies_with_a_revision_half_delivered`, and `sim/half_delivered.rs` for a long outage, dead depots, an area that is cut off, a moved bus,
+**Test.** `control_goes_on_when_every_keeper_dies_with_a_revision_half_delivered`, and `sim/half_delivered.rs` for a long outage, dead depots, an area that is cut off, a moved bus, restarts, a skipped plan,
 optional inputs and a scope that spans areas. `no_output_moves_to_a_plan_that_a_living_site_lacks…`, `a_plan_from_before_a_revocation_is_not_kept…` and
 `a_gateway_that_wants_every_old_plan_for_ever_keeps_only_a_few_awake` hold the bounds.

@@ -62,6 +62,13 @@ pub struct PermitRequest {
     pub search: Option<Search>,
 }
 
+impl PermitRequest {
+    /// Whether it is from a gateway with nothing to do, which is to be told its hosts when a deploy gives it work.
+    pub fn is_an_idle_search(&self) -> bool {
+        self.search.is_some_and(|search| !search.has_duties) && self.let_go.is_none()
+    }
+}
+
 /// No controller that the gateway knows has an assignment for it. Its bus may have moved to another area, or a deploy may
 /// have left it nothing to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

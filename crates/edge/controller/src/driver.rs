@@ -32,6 +32,8 @@ pub type SealCheck = Box<dyn Signatures + Send>;
 #[derive(Default)]
 pub struct Stored {
     pub slices: Vec<SealedSlice>,
+    /// As in [`Action::StoreEarlier`].
+    pub earlier: Vec<SealedSlice>,
 }
 
 #[derive(Debug)]
@@ -65,6 +67,8 @@ pub enum Action {
     /// Keep for the next start, in place of the site's last. Nothing waits for it, and it may fail.
     Store(SealedSlice),
     Forget(SiteId),
+    /// The older slices whose plans are still in use. Keep them in the same way, in place of the last such list.
+    StoreEarlier(Vec<SealedSlice>),
     /// For the keeper on this board, if it has one. `relay` is the controller that the gateways asked.
     PermitRequests {
         relay: NodeId,

@@ -8,16 +8,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use poletop_plan::{NodeId, Part, Revision, SiteId, Slice};
+use poletop_plan::{NodeId, Part, Revision, SealedSlice, SiteId, Slice};
 use poletop_protocol::edge::Post;
 use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Flags, Message, Note};
-use poletop_protocol::timing::{AWAKE, READING_LIFE};
+use poletop_protocol::timing::{AWAKE, HANDOVER, READING_LIFE};
 use rustc_hash::FxHashMap;
 
-use crate::Instant;
 use crate::outside::Outside;
 use crate::running::{Port, Running};
+use crate::{Action, Instant};
 
 /// How long an old plan's part is kept after any host was last known to compute it.
 const SLEEPING_OVERLAP: Duration = Duration::from_secs(10);
@@ -25,9 +25,6 @@ const SLEEPING_OVERLAP: Duration = Duration::from_secs(10);
 /// and none from before a revocation.
 const LONG_OVERLAP: Duration = Duration::from_secs(30);
 const MOST_LONG_OVERLAPS: usize = 4;
-/// How long a change of plan usually takes. After that a gateway that has left the site cannot keep an old plan awake,
-/// and no gateway can wake one that is not in use.
-const HANDOVER: Duration = Duration::from_secs(2);
 /// How often a host says that an old plan is still in use, in rounds of chores, and how long that is believed.
 const ROUNDS_PER_WORD: u64 = 2;
 const WORD_LIFE: Duration = Duration::from_secs(4);
@@ -42,16 +39,21 @@ pub struct Parts {
     awake: BTreeMap<Channel, (Instant, Box<Running>)>,
     /// Who has been told, in this round of chores, that there is no part for a channel. Once is enough.
     told: BTreeSet<(NodeId, Channel)>,
+    /// The old slices that the disk has been given.
+    stored: Vec<(SiteId, Revision)>,
 }
 
 struct Slot {
     part: Arc<Part>,
     /// The newest slice that had the part. It says who the neighbours' hosts are.
     slice: Arc<Slice>,
+    sealed: Arc<SealedSlice>,
     /// When a slice came that does not have it.
     superseded: Option<Instant>,
     /// When it was last known to be awake, here or at another host, though the handover should have been over.
     in_use: Instant,
+    /// Whether that has ever been so. It may then be part of the only whole plan, and must outlast a restart.
+    is_lasting: bool,
     /// For each of its gateways, the end of the handover if that has left the site. It is empty until the part is old.
     dismissed: Vec<Instant>,
     /// The last frame that each of its gateways has sent while it slept, by the gateway's place below it.
@@ -73,6 +75,12 @@ impl Slot {
         }
     }
 
+    fn version(&self) -> (SiteId, Revision) {
+        (self.slice.label.site, self.slice.label.revision)
+    }
+
+    /// After the handover a gateway that has left the site cannot keep an old plan awake, and no gateway can wake one
+    /// that is not in use.
     fn turns_away(&self, port: Port, now: Instant) -> bool {
         let is_unused = self.is_older_than(HANDOVER, now) && now - self.in_use > WORD_LIFE;
         let has_left = |place| self.dismissed.get(place).is_some_and(|&time| time < now);
@@ -97,7 +105,8 @@ impl Parts {
     }
 
     /// Takes a site's newest slice, or `None` if this controller may no longer host the site.
-    pub fn follow(&mut self, now: Instant, site: SiteId, slice: Option<&Arc<Slice>>) {
+    pub fn follow(&mut self, now: Instant, site: SiteId, newest: Option<(&Arc<Slice>, &SealedSlice)>) {
+        let slice = newest.map(|(slice, _)| slice);
         let gateways = slice.into_iter().flat_map(|slice| &slice.parts).flat_map(|part| &part.gateways);
         let staying: BTreeSet<&str> = gateways.map(|leaf| &*leaf.name).collect();
         for (key, slot) in self.slots.iter_mut().filter(|(_, slot)| slot.slice.label.site == site) {
@@ -110,12 +119,15 @@ impl Parts {
                 running.dismiss_gateways(&slot.dismissed);
             }
         }
-        for (slice, part) in slice.into_iter().flat_map(|slice| slice.parts.iter().map(move |part| (slice, part))) {
+        let Some((slice, sealed)) = newest.map(|(slice, sealed)| (slice, Arc::new(sealed.clone()))) else { return };
+        for part in &slice.parts {
             let key = Channel { plan: part.plan, child: part.position };
             self.below.extend(channels_below(part).zip(0..).map(|(channel, place)| (channel, (key, place))));
             let part = self.slots.get(&key).map_or(part, |slot| &slot.part).clone();
-            let (in_use, (dismissed, briefs)) = (Instant::LONG_AGO, Default::default());
-            self.slots.insert(key, Slot { part, slice: slice.clone(), superseded: None, in_use, dismissed, briefs });
+            let (in_use, (superseded, is_lasting, dismissed, briefs)) = (Instant::LONG_AGO, Default::default());
+            let (slice_of_slot, sealed) = (slice.clone(), sealed.clone());
+            let slot = Slot { part, slice: slice_of_slot, sealed, superseded, in_use, is_lasting, dismissed, briefs };
+            self.slots.insert(key, slot);
             if let Some((due, running)) = self.awake.get_mut(&key) {
                 running.follow_hosts(slice);
                 *due = now;
@@ -162,15 +174,36 @@ impl Parts {
         }
     }
 
+    /// The controller has just started, and each old plan that it has is from these slices on its disk.
+    pub fn note_restored(&mut self, earlier: &[SealedSlice]) {
+        self.slots.values_mut().for_each(|slot| slot.is_lasting = slot.superseded.is_some());
+        self.stored = earlier.iter().map(|sealed| (sealed.label.site, sealed.label.revision)).collect();
+    }
+
+    /// Has the disk keep the slices of old plans that are still in use.
+    pub fn store_old_plans(&mut self, out: &mut Outside) {
+        let (mut lasting, mut by_site) = (BTreeMap::new(), BTreeMap::<_, usize>::new());
+        for (key, slot) in self.slots.iter_mut().filter(|(_, slot)| slot.is_older_than(HANDOVER, out.now)) {
+            slot.is_lasting |= self.awake.contains_key(key) || out.now - slot.in_use < WORD_LIFE;
+        }
+        lasting.extend(self.slots.values().filter(|slot| slot.is_lasting).map(|slot| (slot.version(), &*slot.sealed)));
+        lasting.retain(|&(site, _), _| {
+            *by_site.entry(site).and_modify(|older| *older += 1).or_default() < MOST_LONG_OVERLAPS
+        });
+        if !lasting.keys().eq(&self.stored) {
+            self.stored = lasting.keys().copied().collect();
+            out.actions.push_back(Action::StoreEarlier(lasting.into_values().cloned().collect()));
+        }
+    }
+
     /// Forgets the parts of old plans. `newest` is the highest revision that is known.
     pub fn retire(&mut self, now: Instant, newest: Revision) {
         self.told.clear();
-        let version = |slot: &Slot| (slot.slice.label.site, slot.slice.label.revision);
         let long: BTreeSet<_> =
-            self.slots.values().filter(|slot| slot.is_older_than(LONG_OVERLAP, now)).map(version).collect();
+            self.slots.values().filter(|slot| slot.is_older_than(LONG_OVERLAP, now)).map(Slot::version).collect();
         let is_over = |key: &Channel, slot: &mut Slot| {
             let is_unused = !self.awake.contains_key(key) && now - slot.in_use > SLEEPING_OVERLAP;
-            let (site, revision) = version(slot);
+            let (site, revision) = slot.version();
             let may_stay_long = || {
                 let older = long.range((site, Revision(0))..(site, revision));
                 revision.generation() == newest.generation() && older.count() < MOST_LONG_OVERLAPS
@@ -197,6 +230,13 @@ impl Parts {
             && let Some((_, running)) = self.awake.get_mut(&key)
         {
             running.hear_no_such_part(port, from, now);
+        }
+    }
+
+    /// A gateway whose assignment is older than the plan is about to fetch that. One whose is newer never will.
+    pub fn hear_no_such_duty(&mut self, from: NodeId, channel: Channel, assigned: Revision, now: Instant) {
+        if self.find(channel, true).is_some_and(|(key, _)| self.slots[&key].part.revision < assigned) {
+            self.hear_no_such_part(from, channel, false, now);
         }
     }
 

@@ -1,14 +1,17 @@
 //! Carries gateways' requests for permits to the keepers, and the leader's answers back.
 //!
-//! Nothing is stored or sent again here. A gateway goes on asking all its hosts and contacts until it is answered. The
-//! depots pass its requests on, and a pole does so only if they have failed, so that five boards are not called by all.
+//! A gateway goes on asking all its hosts and contacts until it is answered. The depots pass its requests on, and a pole
+//! does so only if they have failed, so that five boards are not called by all.
+//!
+//! An idle gateway asks only now and then, and must still be told of work at once. The keepers may restart meanwhile,
+//! so a depot repeats its last search for as long as it checks in with the same assignment.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use poletop_plan::NodeId;
 use poletop_plan::permit::{ForGateways, PermitRequest, PermitRequests, SealedPermits, in_batches};
-use poletop_protocol::message::Message;
+use poletop_plan::{NodeId, Revision};
+use poletop_protocol::message::{CheckIn, Message};
 
 use crate::outside::Outside;
 use crate::{Action, Controller, Instant};
@@ -17,6 +20,8 @@ use crate::{Action, Controller, Instant};
 const BATCH_GAP: Duration = Duration::from_millis(50);
 /// So that a batch fits a datagram.
 const BATCH_BYTES: usize = 1_000;
+/// Searches that are repeated go together, this far apart.
+const REPEAT_GAP: Duration = Duration::from_millis(1_500);
 
 #[derive(Default)]
 pub struct Relay {
@@ -25,12 +30,27 @@ pub struct Relay {
     /// The gateways that have asked since they were last sent a permit.
     asking: BTreeSet<NodeId>,
     last_batch: Option<Instant>,
+    /// The unanswered search of each idle gateway, with the revision of its assignment.
+    standing: BTreeMap<NodeId, (PermitRequest, Revision)>,
+    /// Those whose gateways have checked in since the last were repeated, and when that was.
+    to_repeat: BTreeSet<NodeId>,
+    repeated: Option<Instant>,
 }
 
 impl Relay {
-    pub fn hear_request(&mut self, gateway: NodeId, request: PermitRequest) {
-        self.requests.insert(gateway, request);
-        self.asking.insert(gateway);
+    pub fn hear_check_in(&mut self, gateway: NodeId, check_in: CheckIn, is_depot: bool) {
+        let standing = self.standing.remove(&gateway);
+        let standing = match check_in.request {
+            Some(request) if is_depot || check_in.lacks_a_depot => {
+                self.requests.insert(gateway, request.clone());
+                self.asking.insert(gateway);
+                self.to_repeat.remove(&gateway);
+                (is_depot && request.is_an_idle_search()).then_some((request, check_in.revision))
+            }
+            Some(_) => None,
+            None => standing.filter(|it| it.1 == check_in.revision).inspect(|_| _ = self.to_repeat.insert(gateway)),
+        };
+        self.standing.extend(standing.map(|it| (gateway, it)));
     }
 
     /// Sends permits on to those of their gateways that are asking. Each checks the seal for itself. The leader repeats
@@ -42,6 +62,15 @@ impl Relay {
     }
 
     pub fn advance(&mut self, keepers: &[NodeId], out: &mut Outside) {
+        if !self.to_repeat.is_empty() && self.repeated.is_none_or(|last| out.now - last >= REPEAT_GAP) {
+            self.repeated = Some(out.now);
+            for gateway in std::mem::take(&mut self.to_repeat) {
+                if let Some((request, _)) = self.standing.get(&gateway) {
+                    self.requests.insert(gateway, request.clone());
+                    self.asking.insert(gateway);
+                }
+            }
+        }
         if self.requests.is_empty() {
             return;
         }

@@ -70,7 +70,7 @@ fn start(id: NodeId, stored: SealedSlice) -> Controller {
     let (check_seal, security) = (Box::new(Seals), Box::new(Unsecured { me: id, is_gateway: false }));
     let config =
         Config { id, boot: 7, contacts, keepers, trace, check_seal, security, memory: poletop_plan::Memory::UNLIMITED };
-    Controller::new(Instant(0), config, Stored { slices: vec![stored] })
+    Controller::new(Instant(0), config, Stored { slices: vec![stored], earlier: Vec::new() })
 }
 
 impl Victim {
@@ -555,6 +555,7 @@ fn the_frame_of_a_revoked_child_or_parent_is_dropped_at_once() {
             missing: 0,
             unread: Default::default(),
             is_half_delivered: false,
+            has_a_straggler: false,
             is_frail: false,
             partial: Default::default(),
             news: 0,
@@ -616,7 +617,9 @@ fn a_holder_hands_over_thousands_of_kept_states() {
     let let_go = Some(LetGo { number: 1, states: (0..4_000).map(state).collect(), signature: Vec::new() });
     let mut victim = Victim::new(false, 1);
     let (gateway, request) = (victim.gateway(), PermitRequest { nonce: 1, terms: None, let_go, search: None });
-    victim.controller.relay.hear_request(gateway, request);
+    let check_in =
+        CheckIn { site: None, revision: Revision(0), revocations: 0, request: Some(request), lacks_a_depot: false };
+    victim.controller.relay.hear_check_in(gateway, check_in, true);
     victim.exchange();
     assert_eq!(victim.controller.counters().malformed, 0, "the holder's word is dropped");
     assert!(victim.actions.iter().any(|action| matches!(action, Action::PermitRequests { .. })));

@@ -1,4 +1,5 @@
-//! The data folder: a file for each slice. They are written by a thread of their own, so that control never waits for a disk.
+//! The data folder: a file for each site's newest slice, and one for the older slices that are still in use. They are
+//! written by a thread of their own, so that control never waits for a disk.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
@@ -17,6 +18,7 @@ use crate::stored;
 
 /// Begins each file, so that another build's is taken as absent.
 const SLICE_FORMAT: &[u8] = b"poletop slice 4\n";
+const EARLIER: &str = "slices/earlier";
 const RETRY: Duration = Duration::from_secs(5);
 /// A copy of another site's slice is replaced at a random time in this, which is after the busiest moment of a deploy.
 /// Until then the disk is merely old, and that site's home has the new slice on its own.
@@ -41,7 +43,7 @@ struct Shared {
 #[derive(Default)]
 struct State {
     /// Only the newest for each file, which bounds it however slow the disk is.
-    pending: BTreeMap<SiteId, Pending>,
+    pending: BTreeMap<Option<SiteId>, Pending>,
     errors: u64,
     stopping: bool,
 }
@@ -54,13 +56,16 @@ struct Pending {
 enum Change {
     Store(SealedSlice),
     Forget(SiteId),
+    StoreEarlier(Vec<SealedSlice>),
 }
 
 impl Change {
-    fn site(&self) -> SiteId {
+    /// Whose file it is to, if it is to one site's.
+    fn site(&self) -> Option<SiteId> {
         match self {
-            Change::Store(slice) => slice.label.site,
-            Change::Forget(site) => *site,
+            Change::Store(slice) => Some(slice.label.site),
+            Change::Forget(site) => Some(*site),
+            Change::StoreEarlier(_) => None,
         }
     }
 
@@ -69,6 +74,7 @@ impl Change {
             Change::Store(slice) => stored::replace(&path(data, slice.label.site), SLICE_FORMAT, slice),
             Change::Forget(site) if path(data, *site).try_exists()? => fs::remove_file(path(data, *site)),
             Change::Forget(_) => Ok(()),
+            Change::StoreEarlier(slices) => stored::replace(&data.join(EARLIER), SLICE_FORMAT, slices),
         }
     }
 }
@@ -77,12 +83,12 @@ impl Disk {
     /// With all that is stored there whole.
     pub fn open(data: &Path, own: SiteId) -> Result<(Disk, Stored)> {
         let lock = stored::lock(data, "controller")?;
-        let slices = load(data);
+        let (slices, earlier) = (load(data), stored::read(&data.join(EARLIER), SLICE_FORMAT).unwrap_or_default());
         let shared = Arc::new(Shared::default());
         let (theirs, data) = (shared.clone(), data.to_owned());
         let writer = std::thread::Builder::new().name("disk".into()).spawn(move || theirs.write_all(&data))?;
         let filed = slices.iter().map(|slice| slice.label.site).collect();
-        Ok((Disk { own, filed, shared, writer: Some(writer), _lock: lock }, Stored { slices }))
+        Ok((Disk { own, filed, shared, writer: Some(writer), _lock: lock }, Stored { slices, earlier }))
     }
 
     pub fn store(&mut self, slice: SealedSlice) {
@@ -90,6 +96,10 @@ impl Disk {
         let is_first = self.filed.insert(site);
         let wait = if is_first || site == self.own { Duration::ZERO } else { rand::random_range(LEISURE) };
         self.queue(Change::Store(slice), wait);
+    }
+
+    pub fn store_earlier(&self, slices: Vec<SealedSlice>) {
+        self.queue(Change::StoreEarlier(slices), Duration::ZERO);
     }
 
     pub fn forget(&mut self, site: SiteId) {
@@ -209,6 +219,17 @@ mod tests {
     }
 
     #[test]
+    fn so_is_the_last_list_of_earlier_slices() {
+        let data = tempfile::tempdir().unwrap();
+        let (mut disk, _) = open(data.path()).unwrap();
+        disk.store(slice(1, 3));
+        [1, 2].into_iter().for_each(|revision| disk.store_earlier(vec![slice(1, revision)]));
+        drop(disk);
+        let Stored { slices, earlier } = open(data.path()).unwrap().1;
+        assert_eq!((slices, earlier), (vec![slice(1, 3)], vec![slice(1, 2)]));
+    }
+
+    #[test]
     fn only_the_replacing_of_another_sites_slice_is_put_off() {
         let data = tempfile::tempdir().unwrap();
         let (mut disk, _) = open(data.path()).unwrap();
@@ -219,7 +240,7 @@ mod tests {
         [slice(2, 2), slice(1, 2), slice(3, 2)].into_iter().for_each(|slice| disk.store(slice));
         let (after, put_off) = (Instant::now(), slice(2, 2).label.site);
         for (&site, pending) in &disk.shared.lock().pending {
-            assert!(if site == put_off { pending.due >= before + LEISURE.start } else { pending.due <= after });
+            assert!(if site == Some(put_off) { pending.due >= before + LEISURE.start } else { pending.due <= after });
         }
         drop(disk);
         assert!(stored(data.path()).contains(&slice(2, 2)));

@@ -2,10 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use poletop_plan::{Assignment, NodeId, Revision, RevokedDigest, SealedAssignment, SignedRevocation};
+use poletop_plan::{
+    Assignment, Input, NodeId, OutputKind, Revision, RevokedDigest, SealedAssignment, SignedRevocation,
+};
 
 use crate::Gateway;
 use crate::leaf::Leaf;
+
+/// How many old assignments the disk keeps. A host keeps no more old slices of a site for long.
+const MOST_EARLIER: usize = 4;
 
 impl Gateway {
     pub(crate) fn hear_assignment(&mut self, sealed: SealedAssignment, revocations: &[SignedRevocation]) {
@@ -19,11 +24,50 @@ impl Gateway {
         // If it follows a revocation that is not known here, the host's reminder will bring a check-in, and then both.
         let is_newer = self.assignment.as_ref().is_none_or(|old| old.revision < assignment.revision);
         if is_newer && self.revocations.admits(sealer, assignment.revision) {
+            self.sealed.insert(assignment.revision, sealed.clone());
             self.out.disk.change(|saved| saved.assignment = Some(sealed));
             self.take_up(assignment);
         } else if is_newer && !self.revocations.contains(sealer) {
             // Leaving a host trusts nobody new. A standby can then renew the leases before the revocation ends them.
             self.leaves.iter_mut().for_each(|leaf| leaf.keep_only(&assignment.hosts));
+        }
+    }
+
+    /// Lets the old plans on the disk have this gateway's readings again. No output takes their answers, so none could
+    /// move a state, and a duty that reads one is left out.
+    pub(crate) fn restore_old_plans(&mut self) {
+        for sealed in self.out.disk.saved().earlier.clone() {
+            let Some((old, sealer)) = sealed.open(&*self.signatures) else { continue };
+            let is_before = |own: &Assignment| {
+                own.gateway == old.gateway
+                    && (Revision::first_of(own.revision.generation())..own.revision).contains(&old.revision)
+            };
+            if !self.assignment.as_ref().is_some_and(is_before) || !self.revocations.admits(sealer, old.revision) {
+                continue;
+            }
+            let outputs = old.duties.iter().flat_map(|duty| &duty.outputs);
+            let states = outputs.filter(|output| matches!(output.kind, OutputKind::State(_)));
+            let is_a_state =
+                |input: &Input| states.clone().any(|it| it.device == input.device && it.name == input.name);
+            for duty in old.duties.iter().filter(|duty| !duty.inputs.iter().any(is_a_state)) {
+                if !self.leaves.iter().any(|leaf| leaf.is_for(duty)) {
+                    self.leaves.push(Leaf::new(duty.clone(), &old, &mut self.devices, &mut self.out).into_lasting());
+                    self.hosts.add_likely_hosts(&old.hosts, &mut self.out);
+                }
+            }
+            self.sealed.insert(old.revision, sealed);
+        }
+        self.order_leaves();
+    }
+
+    /// Has the disk keep the assignments of old plans that are still in use, and forgets those that no leaf is from.
+    pub(crate) fn save_old_plans(&mut self) {
+        let Gateway { sealed, leaves, out, .. } = self;
+        sealed.retain(|&revision, _| leaves.iter().any(|leaf| leaf.as_of() == revision));
+        let is_lasting = |revision| leaves.iter().any(|leaf| leaf.as_of() == revision && leaf.is_lasting());
+        let lasting = sealed.iter().filter(|&(&revision, _)| is_lasting(revision)).map(|(_, it)| it).take(MOST_EARLIER);
+        if !lasting.clone().eq(&out.disk.saved().earlier) {
+            out.disk.change(|saved| saved.earlier = lasting.cloned().collect());
         }
     }
 
@@ -75,12 +119,17 @@ impl Gateway {
                 self.leaves.push(Leaf::new(duty.clone(), &assignment, &mut self.devices, out));
             }
         }
-        self.leaves.sort_by_key(Leaf::revision);
-        let mut expected = BTreeMap::new();
-        self.leaves.iter().for_each(|leaf| leaf.expect(&mut expected));
-        out.links.expect(&expected);
+        self.order_leaves();
         self.permits.note_assignment(self.assignment.as_ref(), &assignment, now);
         self.assignment = Some(assignment);
         self.follow_permits();
+    }
+
+    /// Some have been added.
+    fn order_leaves(&mut self) {
+        self.leaves.sort_by_key(Leaf::revision);
+        let mut expected = BTreeMap::new();
+        self.leaves.iter().for_each(|leaf| leaf.expect(&mut expected));
+        self.out.links.expect(&expected);
     }
 }

@@ -3,8 +3,8 @@
 //! When the plan changes, the old leaf and the new run side by side. Each output moves to the new plan, for good, once
 //! that covers as many gateways as the old. The old leaf then only answers calls, for the gateways that have not moved.
 //!
-//! A new plan that lacks dead gateways is waited for only briefly. But no output moves to one that a living site has yet
-//! to get, however long that takes: half a scope would compute as if the other half were dead.
+//! A new plan that lacks dead gateways is waited for only briefly. But no output moves to one that a living site or
+//! gateway lacks, however long that takes: half a scope would compute as if the other half were dead.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -18,7 +18,7 @@ use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Note};
 use poletop_protocol::past::{Cut, Moment, Moments, Past, Since, line_up};
 use poletop_protocol::report::Obeyed;
-use poletop_protocol::timing::{LEASE, READING_LIFE, REPEAT, TICK, answer_life};
+use poletop_protocol::timing::{HANDOVER, LEASE, READING_LIFE, REPEAT, TICK, answer_life};
 use poletop_protocol::{Frame, Reading, Remote, Stir};
 use smallvec::{SmallVec, smallvec};
 
@@ -63,7 +63,7 @@ pub struct Leaf {
     superseded: Option<Instant>,
     /// When an assignment came that follows a revocation, and does not have it. A thief may have sealed this one.
     doubted: Option<Instant>,
-    /// When its answer last said that some living site lacks the plan.
+    /// When its answer last said that some living site or gateway lacks the plan.
     half_delivered: Instant,
     /// The fewest gateways that any such answer has lacked.
     undelivered: u32,
@@ -153,6 +153,16 @@ impl Leaf {
 
     pub fn is_for(&self, duty: &Duty) -> bool {
         self.duty == *duty
+    }
+
+    /// Whether it is of an old plan that has outlasted the usual handover, and so may be the only whole one.
+    pub fn is_lasting(&self) -> bool {
+        self.superseded.is_some_and(|since| self.used - since >= HANDOVER)
+    }
+
+    /// For one that was lasting when the gateway last ran.
+    pub fn into_lasting(self) -> Leaf {
+        Leaf { superseded: Some(self.used - HANDOVER), ..self }
     }
 
     pub fn is_over(&self, now: Instant) -> bool {
@@ -262,7 +272,7 @@ impl Leaf {
             if devices.states.obey_if_dropped((output, self.as_of), &command, evidence, out) {
                 continue;
             }
-            let Port { right, floor, basis, .. } = *devices.outputs.port(port);
+            let Port { right, floor, basis, straggler_until, .. } = *devices.outputs.port(port);
             let is_early = frame.is_half_delivered || may_be_undelivered && floor < grant.revision;
             if !right.covers(&output.kind) || is_early && basis.revision < grant.revision {
                 continue;
@@ -270,8 +280,11 @@ impl Leaf {
             let (value, last_moment) = (leased_value(output, &command), basis.expires - REPEAT);
             let goes_back =
                 basis.missing <= frame.missing && value.is_some_and(|it| self.trails[place].goes_back(it, frame));
-            // An output stays with an older plan that covers more gateways, for as long as its lease allows.
-            let wait_until = rollout_ends.min(last_moment);
+            // The gateways that it lacks are not all dead if one is still looking for its assignment.
+            let rollout_ends = rollout_ends.max(straggler_until);
+            // An output stays with an older plan that covers more gateways, for as long as its lease allows. If the new
+            // command lacks their readings it waits even beyond that, since they may only be on another plan.
+            let wait_until = if frame.partial.has(place) { rollout_ends } else { rollout_ends.min(last_moment) };
             if floor < grant.revision && basis.missing < frame.missing && out.now < wait_until {
                 self.served = None;
                 out.wake_by(wait_until);
@@ -283,6 +296,9 @@ impl Leaf {
                 self.served = None;
                 out.wake_by(basis.expires - BLINK);
             } else if devices.outputs.admit(port, &grant, out.now) {
+                if frame.has_a_straggler {
+                    devices.outputs.note_straggler(port, out.now + NEXT_JOINER);
+                }
                 value.into_iter().for_each(|value| self.trails[place].follow(value, frame, out.now));
                 let version = match output.kind {
                     OutputKind::State(_) => devices.states.obey(output, &command, evidence, out).then_some(0),
@@ -391,6 +407,7 @@ impl Leaf {
             missing: 0,
             unread,
             is_half_delivered: false,
+            has_a_straggler: out.is_straggling,
             is_frail: false,
             partial: Default::default(),
             news,

@@ -18,6 +18,8 @@ pub struct Outside {
     pub wake: Instant,
     /// When the clock was last found to have lost time. An answer with a reading from before then may be of any age.
     pub lost_time_before: Instant,
+    /// Whether a controller has spoken of a newer assignment than the gateway has.
+    pub is_straggling: bool,
     pub links: Links,
     pub disk: Disk,
     pub actions: VecDeque<Action>,
@@ -68,6 +70,7 @@ impl Outside {
             now,
             wake: now,
             lost_time_before: Instant::LONG_AGO,
+            is_straggling: false,
             links,
             disk,
             actions: VecDeque::new(),

@@ -4,7 +4,7 @@
 //! that happens to living gateways, and promise 1 forbids such a value while the readings are still. So until the silence
 //! is longer than loss can explain, a [partial](Frame::partial) command can only confirm the last whole one. Any other
 //! counts as a fail-safe. A command is *whole* if it lacks only gateways whose silence has outlasted that.
-//! Gateways that are missing only because their site lacks the plan are doubted for as long as that lasts.
+//! Gateways that are missing only because they or their site lack the plan are doubted for as long as that lasts.
 
 use std::time::Duration;
 

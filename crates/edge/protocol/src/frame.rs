@@ -24,8 +24,10 @@ pub struct Frame {
     pub younger_ms: SmallVec<[Option<u16>; 4]>,
     /// How many gateways it should cover and does not.
     pub missing: u32,
-    /// Some of those are missing because a site that is alive does not have this plan, and may be running another.
+    /// Some of those are missing because a site or a gateway that is alive does not have this plan, and may be running another.
     pub is_half_delivered: bool,
+    /// Some gateway that it covers has heard of a newer assignment, and has yet to get it. So a newer plan may lack that one.
+    pub has_a_straggler: bool,
     /// What it lacks that could make a `hold` output seem to have no value. A gateway names only states, since it does not
     /// know what is optional.
     pub unread: Unread,

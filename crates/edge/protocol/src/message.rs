@@ -51,6 +51,8 @@ pub enum Message {
     },
     /// To the other hosts of a site: this part of an old plan is still being computed, so they are to keep it.
     InUse(Channel),
+    /// From a gateway, in reply to a note that asks: it has no leaf for it, and its assignment is of this revision.
+    NoSuchDuty(Channel, Revision),
 }
 
 /// An edge of a scope's tree, named by its lower end.

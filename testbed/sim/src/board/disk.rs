@@ -23,6 +23,7 @@ pub struct Disk {
     cached_slices: VecDeque<(Time, SiteId, Option<SealedSlice>)>,
     /// Copies that are not written yet, and when each came.
     put_off: BTreeMap<SiteId, (Time, SealedSlice)>,
+    cached_earlier: Option<(Time, Vec<SealedSlice>)>,
     /// The keeper's write in progress, and whether it replaces all the others.
     cached_record: Option<(Vec<u8>, bool)>,
     at_second_zero: Files,
@@ -31,6 +32,8 @@ pub struct Disk {
 #[derive(Clone, Default)]
 pub struct Files {
     pub slices: BTreeMap<SiteId, SealedSlice>,
+    /// Those of old plans, in one file.
+    pub earlier: Vec<SealedSlice>,
     pub records: Vec<Vec<u8>>,
 }
 
@@ -53,7 +56,15 @@ impl Disk {
         self.put_off.insert(site, (now, slice));
     }
 
+    pub fn write_earlier(&mut self, now: Time, slices: Vec<SealedSlice>) {
+        self.sync_slices(now - SLICE_SYNC);
+        self.cached_earlier = (!self.is_full).then_some((now, slices));
+    }
+
     fn sync_slices(&mut self, written_by: Time) {
+        if let Some((_, slices)) = self.cached_earlier.take_if(|cached| cached.0 <= written_by) {
+            self.synced.earlier = slices;
+        }
         while let Some((_, site, slice)) = self.cached_slices.pop_front_if(|cached| cached.0 <= written_by) {
             self.synced.put_slice(site, slice);
         }
@@ -85,6 +96,7 @@ impl Disk {
     /// Each write that was not synced is lost, torn or whole. Replacing a keeper's records is a rename, so never torn.
     pub fn crash(&mut self, now: Time, random: &mut fastrand::Rng) {
         self.sync_slices(now - SLICE_SYNC);
+        self.cached_earlier = None;
         let put_off = std::mem::take(&mut self.put_off);
         self.cached_slices.extend(put_off.into_iter().map(|(site, (since, slice))| (since, site, Some(slice))));
         for (_, site, slice) in self.cached_slices.drain(..) {
@@ -127,6 +139,7 @@ impl Files {
     }
 
     fn corrupt(&mut self, random: &mut fastrand::Rng) {
+        self.earlier.clear();
         for slice in self.slices.values_mut() {
             if random.bool() {
                 *slice = damage(slice.clone(), |body| flip(body, random));

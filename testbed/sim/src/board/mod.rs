@@ -140,7 +140,7 @@ impl Board {
             memory: poletop_plan::Memory::UNLIMITED,
         };
         let slices = self.disk.synced.slices.values().cloned().collect();
-        let mut controller = Controller::new(now, config, Stored { slices });
+        let mut controller = Controller::new(now, config, Stored { slices, earlier: self.disk.synced.earlier.clone() });
         wrong_bands.iter().for_each(|&kind| controller.distort_bands(wrong_bands::distortion(kind)));
         let keeper = may_keep.then(|| Box::new(self.keeper_from_disk(time, boot)));
         self.traces.extend(trace.then(|| Traces::new(id, boot)));

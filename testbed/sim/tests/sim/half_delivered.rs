@@ -1,12 +1,14 @@
 //! A revision that has reached only some of a scope's sites leaves the whole scope on the one before.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use poletop_language::Grid;
 use poletop_record::Source;
-use poletop_scenario::{ProgramText, Request, Who, cells};
+use poletop_scenario::{Disk, Fault, ProgramText, Request, Who, cells};
 
 use crate::areas::{grid, suite};
+use crate::field::with_fault;
 use crate::outcome::Outcome;
 use crate::stage::{CUT, KILL, Stage, named, second_probe};
 
@@ -44,10 +46,8 @@ fn the_old_plan_outlasts_a_long_outage_of_the_keepers_and_the_death_of_any_pole(
     }
 }
 
-/// A board keeps only its newest slices, so the old plan is lost once each living host of a site has restarted.
 #[test]
-#[should_panic(expected = "fail-safes, such as")]
-fn known_issue_control_goes_on_when_poles_restart_with_a_revision_half_delivered() {
+fn control_goes_on_when_poles_restart_with_a_revision_half_delivered() {
     let stage = new_edition(24.0).fault(2.4, KILL, Who::Keepers, 20.0);
     let hosts = stage.hosts("p1");
     stage
@@ -55,6 +55,14 @@ fn known_issue_control_goes_on_when_poles_restart_with_a_revision_half_delivered
         .fault(14.0, KILL, named(&hosts[1..2]), 1.0)
         .play()
         .assert_no_failsafe();
+}
+
+#[test]
+fn control_returns_when_every_pole_restarts_at_once_with_a_revision_half_delivered() {
+    let stage = missed_by("p3", counting_village(24.0).deploy(2.0, counting(1_000)));
+    let poles = named(&["p1", "p2", "p3", "p4", "p5", "p6", "p10", "p11"]);
+    let outcome = stage.fault(2.4, KILL, Who::Keepers, 20.0).fault(8.0, KILL, poles, 3.0).play();
+    assert_eq!(values_at(&outcome, 16.0), [BUSES_OF_F1].into());
 }
 
 /// The poles turn to the other keepers sooner or later, as luck has it.
@@ -143,6 +151,55 @@ fn poles_that_were_down_at_the_save_leave_their_feeder_with_no_wrong_count() {
     let outcome = stage.fault(1.0, KILL, poles, 12.0).fault(8.0, KILL, Who::Keepers, 14.0).play();
     let values = values_at(&outcome, 21.0);
     assert!(values.iter().all(|&value| value == -1 || value % 1_000 == BUSES_OF_F1), "{values:?}");
+}
+
+/// The others have moved on, an output's revision never falls, and the only copies of the new slices are on dead boards.
+#[test]
+#[should_panic(expected = "it is in fail-safe")]
+fn known_issue_control_goes_on_when_poles_that_were_down_at_the_save_return_with_no_keeper() {
+    let stage = counting_village(24.0).deploy(4.0, counting(1_000));
+    let poles = named(&stage.hosts("p3")[..2]);
+    let outcome = stage.fault(1.0, KILL, poles, 12.0).fault(8.0, KILL, Who::Keepers, 14.0).play();
+    assert!(!values_at(&outcome, 21.0).contains(&-1), "it is in fail-safe");
+}
+
+/// Each count that an inverter of f1 was given in this time.
+fn counts_in(outcome: &Outcome, span: Range<f64>) -> BTreeSet<i64> {
+    let writes = outcome.inverters("feeder", "f1").into_iter().flat_map(|it| outcome.writes("edition", it));
+    let computed = writes.filter(|write| write.source == Source::Rule && span.contains(&outcome.seconds(write.at)));
+    computed.map(|write| write.value.to_f64() as i64 % 1_000).collect()
+}
+
+/// Every site has revision 2, and only some have revision 3. One gateway goes straight from the first to the third.
+#[test]
+fn a_gateway_that_has_skipped_a_plan_does_not_count_as_dead_in_it() {
+    for stage in counting_village(16.0).deploy(2.0, counting(1_000)).deploy(2.4, counting(2_000)).draws(4) {
+        let poles = named(&stage.hosts("p3")[..2]);
+        let stage = with_fault(stage, 2.0, CUT, 0.7).fault(2.4, CUT, poles, 0.4);
+        let outcome = stage.fault(2.8, KILL, Who::Keepers, 12.0).play();
+        assert_eq!(values_at(&outcome, 14.0), [BUSES_OF_F1].into());
+        assert_eq!(counts_in(&outcome, 0.0..24.0), [BUSES_OF_F1].into());
+    }
+}
+
+/// Its own inverters have their fail-safe, since it can get no permit.
+#[test]
+fn a_gateway_that_restarts_with_a_revision_half_delivered_is_counted_or_fails_its_scope_safe() {
+    for (disk, expected) in [(Disk::Keep, BUSES_OF_F1), (Disk::Empty, -1)] {
+        let stage = missed_by("p3", counting_village(20.0).deploy(2.0, counting(1_000)));
+        let outcome = with_fault(stage.fault(2.4, KILL, Who::Keepers, 16.0), 8.0, Fault::Kill { disk }, 3.0).play();
+        let values = BTreeSet::from_iter(values_at(&outcome, 16.0).into_iter().chain([-1]));
+        assert_eq!(values, [-1, expected].into(), "{disk:?}");
+    }
+}
+
+/// Only the keepers could tell the gateway of f1b5 where its new hosts are, and it is out of touch while they live.
+#[test]
+fn a_gateway_that_has_yet_to_find_its_hosts_in_another_area_does_not_count_as_dead() {
+    let stage = with_grid(counting_village(16.0), counting(1_000), "bus", "f1b5,f1,p2", "f1b5,f1,p7");
+    let outcome = with_fault(stage, 2.0, CUT, 0.7).fault(2.7, KILL, Who::Keepers, 12.0).play();
+    assert_eq!(values_at(&outcome, 14.0), [BUSES_OF_F1].into());
+    assert_eq!(counts_in(&outcome, 0.0..24.0), [BUSES_OF_F1].into());
 }
 
 /// Each old plan is whole and has all of its slices replaced, so only the new one can tell that an area is behind.

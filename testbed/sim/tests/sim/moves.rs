@@ -6,7 +6,7 @@ use poletop_scenario::{Disk, Fault, Request, Who};
 
 use crate::field::with_fault;
 use crate::outcome::Outcome;
-use crate::stage::{CUT, KILL, Stage};
+use crate::stage::{CUT, KILL, Stage, named};
 
 fn edited(grid: &Grid, table: &str, old: &str, new: &str) -> Grid {
     let (text, mut grid) = (grid.sheets[table].text().replace(old, new), grid.clone());
@@ -98,5 +98,20 @@ fn it_does_so_at_any_time_between_its_searches_and_under_a_new_leader() {
         let outcome = remodel(remodel(stage, 1.0, away), at, back).play();
         let served = outcome.spells("f1i1").into_iter().find(|(host, _)| *host == "p7").unwrap().1;
         assert!(served < at + 3.0, "{served}, after a deploy at {at}");
+    }
+}
+
+/// Its own depots are among the keepers. Either all of those restart, or all the others.
+#[test]
+fn it_does_so_when_the_keepers_have_restarted_since_its_last_search() {
+    for restarted in [&["s1a", "s1b", "s2a", "s2b", "s3a", "s3b"][..], &["s2a", "s2b", "s3a", "s3b"]] {
+        let restart = |stage: Stage, (at, name): (u32, &&str)| stage.fault(at.into(), KILL, named(&[name]), 0.2);
+        let stage = (6..).zip(restarted).fold(Stage::village("probe", 18.0), restart);
+        let with_column = edited(&edited(&stage.0.grid, "bus", "\n", ",\n"), "bus", "kvar,\n", "kvar,gateway\n");
+        let away = edited(&with_column, "bus", "f1b5,f1,p2,8,2,", "f1b5,f1,p2,8,2,spare");
+        let back = edited(&with_column, "bus", "f1b5,f1,p2,", "f1b5,f1,p7,");
+        let outcome = remodel(remodel(stage, 1.0, away), 15.0, back).play();
+        let served = outcome.spells("f1i1").into_iter().find(|(host, _)| *host == "p7").unwrap().1;
+        assert!(served < 18.0, "{served}, with {restarted:?} restarted");
     }
 }

@@ -95,6 +95,7 @@ impl Lies {
             missing: 0,
             unread: Default::default(),
             is_half_delivered: false,
+            has_a_straggler: false,
             is_frail: false,
             partial: Default::default(),
             news: u32::MAX,

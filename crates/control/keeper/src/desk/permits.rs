@@ -73,7 +73,7 @@ enum Progress {
 impl Asked {
     /// An idle gateway's search stands until its next, so that it is told its hosts as soon as a deploy gives it work.
     fn life(&self) -> Duration {
-        let is_idle = self.request.search.is_some_and(|search| !search.has_duties) && self.request.let_go.is_none();
+        let is_idle = self.request.is_an_idle_search();
         let stands = is_idle && !self.has_work && !matches!(self.progress, Progress::Answered(_));
         if stands { Search::PERIOD + REQUEST_LIFE } else { REQUEST_LIFE }
     }

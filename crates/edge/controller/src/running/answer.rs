@@ -37,6 +37,7 @@ struct Basis {
     oldest: Instant,
     missing: u32,
     is_half_delivered: bool,
+    has_a_straggler: bool,
     unread: Unread,
     is_frail: bool,
     news: u32,
@@ -128,6 +129,7 @@ impl Running {
         };
         let lacks_plan = || self.parent.as_ref().is_some_and(|edge| edge.lacks_plan(out.now));
         let mut is_half_delivered = parent.map_or_else(lacks_plan, |parent| parent.frame.is_half_delivered);
+        let mut has_a_straggler = parent.is_some_and(|parent| parent.frame.has_a_straggler);
         let (depth, mut is_frail) = (self.part.depth, parent.is_some_and(|parent| parent.frame.is_frail));
         let above = parent.iter().flat_map(|parent| parent.frame.unread.within(|lane| lane < depth));
         let is_own = |lane| lane == depth || parent.is_none();
@@ -137,6 +139,7 @@ impl Running {
             (missing, news) = (missing.saturating_add(own.missing), news.wrapping_add(own.news));
             (oldest, is_frail) = (oldest.min(own.oldest), is_frail || own.is_frail);
             is_half_delivered |= own.is_half_delivered;
+            has_a_straggler |= own.has_a_straggler;
         }
         // The parent's age covers these too, but our own knowledge does not rest on its word.
         let lanes_up = self.part.circuit.to_parent.iter().map(|field| usize::from(field.lane));
@@ -153,6 +156,7 @@ impl Running {
             oldest,
             missing,
             is_half_delivered,
+            has_a_straggler,
             unread,
             is_frail,
             news,
@@ -174,7 +178,7 @@ impl Running {
             stirs.resize(lane, Stir::default());
             stirs.push(chosen.frame.stirs.get(lane).copied().unwrap_or_default());
         }
-        let Basis { id, oldest, missing, is_half_delivered, is_frail, news, route, .. } = *basis;
+        let Basis { id, oldest, missing, is_half_delivered, has_a_straggler, is_frail, news, route, .. } = *basis;
         let timing_ms = Frame::timing(self.patience(out).0);
         let younger_ms = self.younger_ms(place, basis).unwrap_or_default();
         if !younger_ms.is_empty() {
@@ -190,6 +194,7 @@ impl Running {
             younger_ms,
             missing,
             is_half_delivered,
+            has_a_straggler,
             unread: basis.unread.clone(),
             is_frail,
             partial: self.partial.1.of_answer(&self.part, place),

@@ -48,6 +48,7 @@ impl Running {
             younger_ms: SmallVec::new(),
             missing: view.missing,
             is_half_delivered: view.is_half_delivered,
+            has_a_straggler: view.has_a_straggler,
             unread,
             is_frail: view.is_frail,
             partial: self.partial.0.of_fields(&self.part.circuit.to_parent),

@@ -24,6 +24,7 @@ pub struct View {
     /// How many gateways they do not cover.
     pub missing: u32,
     pub is_half_delivered: bool,
+    pub has_a_straggler: bool,
     pub unread: Unread,
     /// See [`Frame::is_frail`](poletop_protocol::Frame::is_frail).
     pub is_frail: bool,
@@ -41,13 +42,14 @@ impl View {
     pub fn new(frames: Vec<Option<Heard>>, part: &Part, below: &[Below], out: &Outside) -> View {
         let unread = find_unread(&frames, part, below);
         let cuts = line_up_lanes(&frames, part, out.now);
-        let (missing, is_half_delivered, is_frail, news, depth) = Default::default();
+        let (missing, is_half_delivered, has_a_straggler, is_frail, news, depth) = Default::default();
         let route = out.links.boot() as u16;
         let mut view = View {
             frames: Vec::new(),
             oldest: out.now,
             missing,
             is_half_delivered,
+            has_a_straggler,
             unread,
             is_frail,
             news,
@@ -65,6 +67,7 @@ impl View {
             view.oldest = view.oldest.min(frame.oldest);
             view.missing += frame.missing.min(below.gateways);
             view.is_half_delivered |= frame.is_half_delivered && place < part.children.len();
+            view.has_a_straggler |= frame.has_a_straggler;
             view.is_frail |= frame.is_frail;
             view.news = view.news.wrapping_add(frame.news);
             view.route = view.route.wrapping_mul(3).wrapping_add(frame.route);

@@ -88,7 +88,7 @@ impl Board {
         };
         Board {
             id,
-            controller: Controller::new(Instant(0), config, Stored { slices }),
+            controller: Controller::new(Instant(0), config, Stored { slices, earlier: Vec::new() }),
             now: Instant(0),
             peers,
             deaf: None,

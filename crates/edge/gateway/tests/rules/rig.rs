@@ -262,6 +262,7 @@ impl Rig {
             news,
             route: host as u16,
             is_half_delivered,
+            has_a_straggler: false,
             timing_ms: 1_700,
             stirs,
             answers,

@@ -352,6 +352,7 @@ fn note(words: impl IntoIterator<Item = i64>) -> Message {
         missing: 0,
         unread: Default::default(),
         is_half_delivered: false,
+        has_a_straggler: false,
         is_frail: false,
         partial: Default::default(),
         news: 0,

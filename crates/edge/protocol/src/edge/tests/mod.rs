@@ -36,6 +36,7 @@ fn frame(id: u64, oldest: Instant, news: u32, missing: u32) -> Frame {
         missing,
         unread: Default::default(),
         is_half_delivered: false,
+        has_a_straggler: false,
         is_frail: false,
         partial: Default::default(),
         news,
