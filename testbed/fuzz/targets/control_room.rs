@@ -28,7 +28,7 @@ fn page() -> Vec<u8> {
     };
     let outputs = vec![OutputSummary { output: 0, values: flat, last: (one, Control::Rule), ms: [50_000, 0, 10_000, 0, 0] }];
     let inputs = vec![summary(0, 1), summary(1, 3)];
-    let period = Period { number: 1, began_ms: 0, length_ms: 60_000, inputs, outputs, calendar: None, was_cut_off: false };
+    let period = Period { number: 1, began_ms: 0, length_ms: 60_000, inputs, outputs, revision: poletop_plan::Revision(1), ..Period::default() };
     let columns = ["kw".into(), "limit_kw".into(), "available_kw".into()].into();
     let inputs = vec![
         InputName { device: device("bus", "f1b1"), name: "voltage".into(), columns: ["pu".into()].into() },

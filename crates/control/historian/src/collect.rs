@@ -131,13 +131,14 @@ pub fn fetch(
             let (after, former) = (some.iter().cloned().collect(), former.clone());
             let answer = ask(&PeriodsQuery { unix_ms: now_ms(), period_s, after, former })?;
             rest_ms = rest_ms.max(answer.rest_ms);
+            deployed.note_assignments(&answer);
             for (gateway, text) in answer.pages {
                 let page = hex::decode(text).ok().and_then(|bytes| postcard::from_bytes::<Page>(&bytes).ok());
                 let Some(mut page) = page else { continue };
                 let periods = std::mem::take(&mut page.periods);
                 let (page, name, mut last) = (Arc::new(page), Arc::<str>::from(gateway.as_str()), None);
                 for bytes in periods {
-                    let Ok(period) = postcard::from_bytes::<Period>(&bytes) else { continue };
+                    let Some(period) = Period::decode(&bytes) else { continue };
                     let (time, is_aligned) = place(&page, &period, period_ms);
                     last = Some(period.number).filter(|_| time.0 > 0 && time.0 <= began_ms - period_ms);
                     if last.is_some() {

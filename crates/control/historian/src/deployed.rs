@@ -1,17 +1,19 @@
 //! The historian's own copy of the program, the grid model and the facts, and the time for which each was in force.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
-use std::sync::{Arc, LazyLock, Mutex};
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, anyhow};
 use poletop_inspect::Prepared;
-use poletop_inspect::api::{Cell, Table};
+use poletop_inspect::api::{Cell, Periods, Table};
 use poletop_language::{CONTROLLER, Gateways, Grid, Kind, Program, Sheet};
 use poletop_operator::api::Record;
 use poletop_operator::{Client, Status};
 use rustc_hash::FxHashMap;
 
 use crate::moves::Moves;
+use crate::places::{self, Changes, NewGrid, Place, Places};
 use crate::store::{CUSTOMERS, Store, Time};
 use crate::{lock, now_ms};
 
@@ -33,19 +35,12 @@ pub struct Deployed {
     pub gateways: Vec<(String, bool)>,
     /// The name of the site of each of those.
     sites: BTreeMap<String, String>,
-    /// By table and then id.
-    places: FxHashMap<String, FxHashMap<String, Place>>,
+    pub places: Places,
+    changes: Changes,
+    /// By gateway, the revision of the assignment that this revision gives it, as far as the keepers have said.
+    assignments: Mutex<BTreeMap<String, u64>>,
     ceilings: FxHashMap<String, f64>,
     pub moves: Moves,
-}
-
-/// Where a device is, as far as the grid model says.
-#[derive(Clone, Default)]
-pub struct Place {
-    pub gateway: Arc<str>,
-    pub bus: Option<String>,
-    pub feeder: Option<Arc<str>>,
-    pub rated_kw: Option<f64>,
 }
 
 /// Oldest first.
@@ -79,8 +74,30 @@ impl Deployed {
             let ceiling = |row| Some((cell(sheet, row, "feeder")?.to_owned(), cell(sheet, row, "pu")?.parse().ok()?));
             (0..sheet.row_count()).filter_map(ceiling)
         });
-        let (places, moves) = (places(grid, &names), Moves::default());
-        Ok(Deployed { revision, gateways, sites, places, ceilings: ceilings.collect(), moves, prepared })
+        let (places, ceilings, (moves, changes, assignments)) =
+            (places(grid, &names), ceilings.collect(), Default::default());
+        Ok(Deployed { revision, gateways, sites, places, changes, assignments, ceilings, moves, prepared })
+    }
+
+    /// Takes note of the devices that had other places in the last revision that the store has seen.
+    pub fn after(self, store: &Store, grids: &[NewGrid], now: Time) -> Deployed {
+        Deployed { changes: Changes::note(store, (self.revision, &self.places), grids, now), ..self }
+    }
+
+    /// For a time at which this revision or an earlier one was in force.
+    pub fn places_at(&self, time: Time) -> Cow<'_, Places> {
+        self.changes.undo(&self.places, time)
+    }
+
+    pub fn note_assignments(&self, answer: &Periods) {
+        if answer.revision == self.revision {
+            lock(&self.assignments).extend(answer.assignments.clone());
+        }
+    }
+
+    /// Whether a gateway whose assignment had this revision was running this one. A saved change may be long on its way.
+    pub fn had_reached(&self, gateway: &str, assignment: u64) -> bool {
+        assignment == self.revision || lock(&self.assignments).get(gateway) == Some(&assignment)
     }
 
     /// Takes note of the devices that were behind other gateways in the last revision that the store has seen.
@@ -118,8 +135,7 @@ impl Deployed {
     }
 
     pub fn place(&self, table: &str, id: &str) -> &Place {
-        static NOWHERE: LazyLock<Place> = LazyLock::new(Place::default);
-        self.places.get(table).and_then(|places| places.get(id)).unwrap_or(&NOWHERE)
+        places::find(&self.places, table, id)
     }
 
     /// Each with its feeder.
@@ -140,7 +156,7 @@ fn cell<'s>(sheet: &'s Sheet, row: usize, column: &str) -> Option<&'s str> {
     Some(sheet.cell(row, sheet.column(column)?)).filter(|cell| !cell.is_empty())
 }
 
-fn places(grid: &Grid, gateways: &Gateways) -> FxHashMap<String, FxHashMap<String, Place>> {
+fn places(grid: &Grid, gateways: &Gateways) -> Places {
     let mut feeders: FxHashMap<&str, Arc<str>> = FxHashMap::default();
     if let Some(buses) = grid.sheets.get("bus") {
         feeders.extend(
@@ -180,9 +196,10 @@ impl Deployments {
             return Ok(deployed);
         }
         let records = client.history(Some(RECORDS_READ))?.records;
-        let deploys = client.deploys()?.deploys.into_iter().map(|deploy| deploy.revision);
-        let deploys: Vec<_> = deploys.filter(|&deploy| deploy <= model.revision).collect();
-        let deployed = Arc::new(deployed.following(store, &deploys, Time(now)));
+        let all = client.deploys()?;
+        let deploys: Vec<_> = all.deploys.iter().map(|it| it.revision).filter(|&it| it <= model.revision).collect();
+        let grids: Vec<_> = all.new_grids.iter().map(|&revision| date(revision, &records)).collect();
+        let deployed = Arc::new(deployed.following(store, &deploys, Time(now)).after(store, &grids, Time(now)));
         begin_term(&mut terms, deployed.clone(), &records, now);
         Ok(deployed)
     }
@@ -227,6 +244,14 @@ fn begin_term(terms: &mut Vec<Term>, deployed: Arc<Deployed>, records: &[Record]
         terms.remove(0);
     }
     terms.push(Term { deployed, from_ms: saved_by + ROLLOUT_MS, until_ms: now, is_saved: true });
+}
+
+/// The records may not reach back to that revision, and their times are in whole seconds.
+fn date(revision: u64, records: &[Record]) -> NewGrid {
+    let time = |record: &Record, more_ms| Time((record.unix_s as i64).saturating_mul(1_000).saturating_add(more_ms));
+    let next = records.iter().filter(|record| record.revision >= revision).min_by_key(|record| record.revision);
+    let own = next.filter(|record| record.revision == revision);
+    NewGrid { revision, not_before: own.map(|it| time(it, 0)), not_after: next.map(|it| time(it, 1_000)) }
 }
 
 fn sheet(table: &Table) -> Result<(String, Arc<Sheet>)> {

@@ -7,7 +7,8 @@ use itertools::Itertools;
 use poletop_inspect::api::{Cell, Devices, Table};
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::deployed::{Deployed, Place};
+use crate::deployed::Deployed;
+use crate::places::Place;
 use crate::store::plus;
 
 const ROUNDING_KW: f64 = 0.005;

@@ -11,7 +11,7 @@ use crate::minute;
 pub fn as_a_gateway(name: &'static str, program: Program, grid: &Grid) -> impl Fn(&[u8]) + use<> {
     let deployed = Deployed::new(1, program, grid).expect("the program fits the grid");
     move |bytes| {
-        let ask = |_: &_| Ok(Periods { pages: [(name.to_owned(), hex::encode(bytes))].into(), rest_ms: 0 });
+        let ask = |_: &_| Ok(Periods { pages: [(name.to_owned(), hex::encode(bytes))].into(), ..Periods::default() });
         let now = (1_800_000_000_000, 60);
         for (time, pages) in fetch(&deployed, &Cursors::new(), now, ask, |_| false).expect("asking does not fail") {
             minute::rows(time, &[pages], (&deployed, Some(&deployed)), &Default::default(), Default::default());

@@ -18,6 +18,7 @@ mod metrics;
 mod minute;
 mod moves;
 mod past;
+mod places;
 mod revoked;
 mod server;
 pub mod store;

@@ -2,6 +2,7 @@
 //!
 //! It knows `voltage(pu)`, `power(kw, available_kw)` and `limit` by name. The program need not read them.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::deployed::Deployed;
 use crate::explain::{self, Replay};
+use crate::places::{self, Places};
 use crate::store::{Batch, CUSTOMERS, DeviceRow, FeederRow, SetpointRow, Time};
 
 /// One period of one gateway. It stays encoded until its minute's turn, since an hour of a large grid may be waiting.
@@ -35,12 +37,17 @@ pub struct Opened<'c> {
 impl<'c> Opened<'c> {
     /// Without the devices that it does not stand for.
     fn new(batch: usize, source: &'c Collected, stands_for: impl Fn(&str, &str) -> bool) -> Option<Opened<'c>> {
-        let (page, mut period) = (&source.page, postcard::from_bytes::<Period>(&source.bytes).ok()?);
+        let (page, mut period) = (&source.page, Period::decode(&source.bytes)?);
         let input = |at: u32| page.inputs.get(at as usize).map(|it| &it.device);
         let output = |at: u32| page.outputs.get(at as usize).map(|it| &it.0);
         period.inputs.retain(|it| input(it.input).is_some_and(|device| stands_for(&device.table, &device.id)));
         period.outputs.retain(|it| output(it.output).is_some_and(|device| stands_for(&device.table, &device.id)));
         Some(Opened { batch, source, period })
+    }
+
+    fn end(&self) -> Time {
+        let length_ms = i64::from(self.period.length_ms);
+        Time(self.period.began_ms.saturating_add(self.source.page.to_unix_ms).saturating_add(length_ms))
     }
 
     /// By table and id.
@@ -141,7 +148,7 @@ impl Metered {
 
 /// The rows of each of a minute's batches. `metered` has those that are stored already, which are all but the last's.
 /// Every setpoint is explained from all of them, so that it does not matter
-/// which gateways came late. `newest` says where the devices are if the revision that was in force is not known.
+/// which gateways came late. `newest` says where the devices were if the revision that was in force is not known.
 pub fn rows(
     time: Time,
     batches: &[Vec<Collected>],
@@ -158,20 +165,24 @@ pub fn rows(
         let read: FxHashSet<_> = devices.collect();
         opened = open(batches, |gateway, device| is_its_own(gateway, device) || !read.contains(&device));
     }
+    let end = opened.iter().filter(|it| it.source.is_aligned).map(Opened::end).min().unwrap_or(time);
+    let places = in_force.map_or_else(|| newest.places_at(end), |deployed| Cow::Borrowed(&deployed.places));
     let replay = in_force.map(|deployed| Replay::of(deployed, &opened, unbuilt));
     // A gateway can have two periods in a minute as it learns the time, and its power must not be counted twice.
     let last_periods: BTreeMap<&str, u32> = opened.iter().map(|it| (&*it.source.gateway, it.source.number)).collect();
 
     let mut all: Vec<Batch> = batches.iter().map(|_| Batch::default()).collect();
     for opened in &opened {
-        let replay = replay.as_ref().filter(|_| opened.source.is_aligned);
+        let was_obeyed = deployed.had_reached(&opened.source.gateway, opened.period.revision.0);
+        let replay = replay.as_ref().filter(|_| opened.source.is_aligned && was_obeyed);
         let is_last = last_periods[&*opened.source.gateway] == opened.source.number;
         let metered = (opened.batch + 1 == batches.len()).then_some(&mut metered);
-        add_rows(&mut all[opened.batch], time, opened, deployed, replay, is_last, metered);
+        add_rows(&mut all[opened.batch], time, opened, &places, replay, is_last, metered);
     }
-    add_peaks(&mut all, deployed, in_force.is_some());
-    let inverters = deployed.customers().filter_map(|(_, feeder)| feeder).counts();
+    add_peaks(&mut all, &places, deployed);
+    let inverters = places.get(CUSTOMERS).into_iter().flatten().filter_map(|(_, it)| it.feeder.as_deref()).counts();
     for row in all.iter_mut().flat_map(|batch| batch.feeders.values_mut()) {
+        row.ceiling_pu = in_force.map(|deployed| deployed.ceiling_pu(&row.feeder));
         row.inverters = inverters.get(&*row.feeder).map_or(0, |&count| count as i64);
     }
     all
@@ -188,14 +199,14 @@ fn add_rows(
     batch: &mut Batch,
     time: Time,
     opened: &Opened,
-    deployed: &Deployed,
+    places: &Places,
     replay: Option<&Replay>,
     is_last: bool,
     mut metered: Option<&mut Metered>,
 ) {
     let (devices, source) = (opened.devices(), opened.source);
     for (&(table, id), device) in &devices {
-        let place = deployed.place(table, id);
+        let place = places::find(places, table, id);
         let voltages = device.voltages().or_else(|| devices.get(&("bus", place.bus.as_deref()?))?.voltages());
         let (energy_kwh, metered_s) = device.energy(["kw"], |[kw]| kw).unzip();
         let lost = device.energy(["kw", "available_kw"], |[kw, available]| (available - kw).max(0.0));
@@ -227,12 +238,7 @@ fn add_rows(
             let [output_kw, available_kw, limit_kw] = [device.mean_kw("kw"), device.mean_kw("available_kw"), limit_kw]
                 .map(|it| it.filter(|_| is_last && table == CUSTOMERS));
             let (lowest_pu, highest_pu) = (row.lowest_pu, row.highest_pu);
-            let first = || FeederRow {
-                time,
-                feeder: feeder.clone(),
-                ceiling_pu: Some(deployed.ceiling_pu(feeder)),
-                ..<_>::default()
-            };
+            let first = || FeederRow { time, feeder: feeder.clone(), ..<_>::default() };
             let sums = batch.feeders.entry(feeder.clone()).or_insert_with(first);
             let recorded = (is_last && table == CUSTOMERS).into();
             sums.add(&FeederRow {
@@ -250,11 +256,11 @@ fn add_rows(
 }
 
 /// Tells each setpoint which bus of its feeder went highest. Of two that are level it is the same in any order.
-fn add_peaks(batches: &mut [Batch], deployed: &Deployed, knows_ceilings: bool) {
+fn add_peaks(batches: &mut [Batch], places: &Places, deployed: &Deployed) {
     let mut peaks: BTreeMap<String, (f64, Option<String>)> = BTreeMap::new();
     for row in batches.iter().flat_map(|batch| &batch.devices) {
         let Some((feeder, pu)) = row.feeder.as_ref().zip(row.highest_pu) else { continue };
-        let own = (pu, deployed.place(&row.kind, &row.device).bus.clone());
+        let own = (pu, places::find(places, &row.kind, &row.device).bus.clone());
         if peaks.get(feeder).is_none_or(|peak| *peak < own) {
             peaks.insert(feeder.clone(), own);
         }
@@ -262,7 +268,7 @@ fn add_peaks(batches: &mut [Batch], deployed: &Deployed, knows_ceilings: bool) {
     for row in batches.iter_mut().flat_map(|batch| &mut batch.setpoints) {
         let Some(feeder) = &row.feeder else { continue };
         (row.peak_pu, row.peak_bus) = peaks.get(feeder).map_or((None, None), |(pu, bus)| (Some(*pu), bus.clone()));
-        row.ceiling_pu = knows_ceilings.then(|| deployed.ceiling_pu(feeder));
+        row.ceiling_pu = row.revision.map(|_| deployed.ceiling_pu(feeder));
     }
 }
 

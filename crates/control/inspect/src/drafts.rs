@@ -10,7 +10,8 @@ use crate::api::{Checked, Deploys, Draft};
 
 pub fn deploys(snapshot: &Snapshot) -> Deploys {
     let deploys = snapshot.deploys().map(|(at, program)| Deployed { name: program.name.clone(), revision: at.0 });
-    Deploys { revision: snapshot.revision.0, deploys: deploys.collect() }
+    let new_grids = snapshot.new_grids().into_iter().map(|revision| revision.0).collect();
+    Deploys { revision: snapshot.revision.0, deploys: deploys.collect(), new_grids }
 }
 
 /// The one that was in force at this revision.

@@ -21,7 +21,8 @@ impl Inspector {
     /// Each gateway is asked through its site's first host, and if that brings nothing, through all the others.
     pub fn periods(&self, snapshot: &Snapshot, query: &PeriodsQuery) -> Result<Periods, Error> {
         let world = self.world(snapshot)?;
-        let mut wanted = FxHashMap::default();
+        let (mut wanted, mut periods) =
+            (FxHashMap::default(), Periods { revision: world.revision.0, ..Periods::default() });
         for (name, site) in &query.former {
             if let Some((site, &[boot, number])) = world.site_of(NodeId::of(site)).zip(query.after.get(name)) {
                 wanted.insert(NodeId::of(name), (name.as_str(), &site.label.hosts, Cursor { boot, number }));
@@ -30,9 +31,9 @@ impl Inspector {
         for (site, gateway) in world.sites.iter().flat_map(|site| site.gateways.iter().map(move |it| (site, it))) {
             if let Some(&[boot, number]) = query.after.get(&*gateway.name) {
                 wanted.insert(gateway.id, (&*gateway.name, &site.label.hosts, Cursor { boot, number }));
+                periods.assignments.insert(gateway.name.to_string(), site.label.revision.0);
             }
         }
-        let mut periods = Periods { pages: BTreeMap::new(), rest_ms: 0 };
         let (began, unix_ms) = (std::time::Instant::now(), time_now(query.unix_ms));
         for ranks in [0..1, 1..usize::MAX] {
             let mut by_host: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();

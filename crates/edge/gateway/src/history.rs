@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_number::Number;
-use poletop_plan::DeviceName;
+use poletop_plan::{DeviceName, Revision};
 use poletop_protocol::history::{
     Control, Cursor, InputName, InputSummary, OutputSummary, PERIODS_KEPT, Pace, Page, Period, Spread, USUAL_PERIOD,
 };
@@ -147,7 +147,7 @@ impl History {
     }
 
     /// Notes what has been in force since the last call, so it must come before anything changes that.
-    pub fn advance(&mut self, now: Instant, devices: &mut Devices, inspection: &Inspection) {
+    pub fn advance(&mut self, now: Instant, assigned: Revision, devices: &mut Devices, inspection: &Inspection) {
         // A gateway that was paused for longer cannot say what its equipment did.
         let watched = (now - self.tallied).min(LEASE);
         self.outputs.resize(devices.outputs.ports().len(), OutputTally::default());
@@ -160,7 +160,7 @@ impl History {
         }
         self.tallied = now;
         if self.is_over(now) {
-            self.close(now, devices);
+            self.close(now, assigned, devices);
         }
     }
 
@@ -175,7 +175,7 @@ impl History {
         minute(ms(now)) > minute(ms(self.began) + self.period_ms / 8)
     }
 
-    fn close(&mut self, now: Instant, devices: &mut Devices) {
+    fn close(&mut self, now: Instant, assigned: Revision, devices: &mut Devices) {
         let mut inputs = devices.sensors.sum_up(now);
         for (device, name, spec, values) in devices.states.rows() {
             let columns = spec.columns.iter().map(|column| column.name.clone()).collect();
@@ -191,6 +191,7 @@ impl History {
                 ms: tally.times.map(rounded_ms),
             })
         });
+        let is_between_plans = devices.outputs.ports().iter().any(|port| port.obeys_another_plan(now));
         self.count += 1;
         let period = Period {
             number: self.count,
@@ -200,6 +201,7 @@ impl History {
             outputs: outputs.collect(),
             calendar: devices.sensors.day_and_hour(now),
             was_cut_off: std::mem::take(&mut self.was_cut_off),
+            revision: if is_between_plans { Revision(0) } else { assigned },
         };
         if self.closed.len() == PERIODS_KEPT {
             self.closed.pop_front();
@@ -280,7 +282,7 @@ mod tests {
                 kw.into_iter().for_each(|kw| {
                     self.devices.sensors.set(sensor, self.now, &[Number::from_integer(kw).unwrap()], self.now)
                 });
-                self.history.advance(self.now, &mut self.devices, &Inspection::default());
+                self.history.advance(self.now, Revision(1), &mut self.devices, &Inspection::default());
                 self.now = self.now + Duration::from_millis(200);
             }
         }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_number::Number;
-use poletop_plan::DeviceName;
+use poletop_plan::{DeviceName, Revision};
 use serde::{Deserialize, Serialize};
 
 use crate::leaf::Values;
@@ -65,6 +65,15 @@ pub struct Period {
     pub calendar: Option<[Number; 2]>,
     /// Whether at any moment no host served the gateway, so that its readings may have reached no controller.
     pub was_cut_off: bool,
+    /// That of the gateway's assignment at the end. It is 0 if there was none, or if a value in force came from another plan.
+    pub revision: Revision,
+}
+
+impl Period {
+    /// One from a build that gave no revision has 0.
+    pub fn decode(bytes: &[u8]) -> Option<Period> {
+        postcard::from_bytes(&[bytes, &[0]].concat()).ok()
+    }
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -5,6 +5,7 @@ use poletop_language::Sheet;
 use super::*;
 use crate::api::Past;
 use crate::minute::Collected;
+use crate::places::NewGrid;
 
 /// f1i0, at f1b1, depends on the voltage there and at f1b2 and f1b3, and on the sun at f1b4 if that is known.
 const NEIGHBOURS: &str = r#"table bus(id; controller) at controller.
@@ -237,10 +238,69 @@ fn a_gateway_that_has_lost_all_its_work_is_fetched_for_as_long_as_it_may_have_mi
         let was_asked = std::cell::Cell::new(false);
         let ask = |query: &PeriodsQuery| {
             was_asked.set(query.after.contains_key("bus/f1b1") && query.former.contains_key("bus/f1b1"));
-            Ok(Periods { pages: BTreeMap::new(), rest_ms: 0 })
+            Ok(Periods { pages: BTreeMap::new(), ..Periods::default() })
         };
         fetch(&after_a_restart, &Cursors::new(), (now, 60), ask, |_| true).unwrap();
         was_asked.get()
     };
     assert_eq!([NOON + 60 * MINUTE, NOON + 120 * MINUTE].map(is_asked), [true, false]);
+}
+
+#[test]
+fn no_rule_is_named_from_a_revision_that_had_not_reached_the_gateway() {
+    // Revision 5 is in force, and last changed this gateway's assignment in revision 3.
+    let is_named = |obeyed, keepers_were_at| {
+        let (folder, mut deployed) = (TempDir::new().unwrap(), village());
+        deployed.revision = 5;
+        let assignments = [("bus/f1b1".to_owned(), 3)].into();
+        deployed.note_assignments(&Periods { revision: keepers_were_at, assignments, ..Periods::default() });
+        let (store, page) = (store(&folder), minute_of("f1b1", |_, period| period.revision = Revision(obeyed)));
+        save(&store, Time(NOON), vec![page], (&deployed, Some(&deployed)), &mut Cursors::new()).unwrap();
+        let row = past::why(&store, "f1i0", Time(NOON)).unwrap().setpoints.remove(0);
+        [row.rule.is_some(), row.revision.is_some(), row.ceiling_pu.is_some()]
+    };
+    assert_eq!([is_named(3, 5), is_named(5, 6)], [[true; 3]; 2]);
+    assert_eq!([is_named(2, 5), is_named(0, 5), is_named(3, 6)], [[false; 3]; 3]);
+}
+
+#[test]
+fn a_period_from_a_build_that_gave_no_revision_is_read() {
+    let bytes = healthy("f1b1").bytes;
+    assert_eq!(Period::decode(&bytes[..bytes.len() - 1]).unwrap().revision, Revision(0));
+}
+
+#[test]
+fn a_minute_that_is_fetched_late_has_the_rating_and_the_feeder_of_its_own_time() {
+    // In the deploys at these seconds after noon, f1i0 goes from 6 kW on f1 to 10 kW on f2. The minute ends at 60.
+    let recorded = |was_running: bool, seconds: &[Option<i64>]| {
+        let (folder, mut grid) = (TempDir::new().unwrap(), village_grid());
+        let store = store(&folder);
+        if was_running {
+            village().after(&store, &[], Time(NOON - MINUTE));
+        }
+        let rows = [["id", "bus", "feeder", "rated_kw"], ["f1i0", "f1b1", "f2", "10"]];
+        grid.sheets.insert("inverter".to_owned(), Arc::new(Sheet::from_records("i.csv".to_owned(), rows).unwrap()));
+        let grids = Vec::from_iter(seconds.iter().zip(2..).map(|(second, revision)| {
+            let time = second.map(|second| Time(NOON + second * 1_000));
+            NewGrid { revision, not_before: time, not_after: time }
+        }));
+        let start = || {
+            let mut newest = deployed(PROGRAM, &grid);
+            newest.revision = 9;
+            newest.after(&store, &grids, Time(NOON + 5 * MINUTE))
+        };
+        let [_, restarted] = [start(), start()];
+        save(&store, Time(NOON), vec![healthy("f1b1")], (&restarted, None), &mut Cursors::new()).unwrap();
+        assert_eq!(energy_wh(&store).0, 50);
+        let row = past::why(&store, "f1i0", Time(NOON)).unwrap().setpoints.remove(0);
+        (row.rated_kw, row.feeder)
+    };
+    let [old, new] = [(6.0, "f1"), (10.0, "f2")].map(|(kw, feeder)| (Some(kw), Some(feeder.to_owned())));
+    assert_eq!([recorded(true, &[Some(90)]), recorded(true, &[Some(90), Some(99)])], [old.clone(), old]);
+    assert_eq!([recorded(true, &[Some(30)]), recorded(false, &[Some(30)])], [new.clone(), new]);
+    for (was_running, seconds) in
+        [(true, &[None][..]), (true, &[Some(900)]), (true, &[Some(30), Some(90)]), (false, &[Some(90)])]
+    {
+        assert_eq!(recorded(was_running, seconds), (None, None), "{seconds:?}");
+    }
 }

@@ -167,7 +167,7 @@ fn a_gateway_that_answers_and_is_never_collected_is_found() {
         former: BTreeMap::new(),
         after: gateways.map(|it| (it.to_owned(), [0; 2])).into(),
     };
-    let answer = Periods { pages: [(gateways[0].to_owned(), String::new())].into(), rest_ms: 0 };
+    let answer = Periods { pages: [(gateways[0].to_owned(), String::new())].into(), ..Periods::default() };
     let found = [(); 5].map(|()| {
         uncollected.note(&query, &answer);
         uncollected.among(&village(), |gateway| gateway == gateways[1])

@@ -19,10 +19,15 @@ pub struct PeriodsQuery {
     pub former: BTreeMap<String, String>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Periods {
     /// By gateway, its page as it sent it, in hexadecimal. A gateway that is not here was not heard.
     pub pages: BTreeMap<String, String>,
     /// How long to leave these gateways alone, so that their controllers' links are free for control.
     pub rest_ms: u32,
+    #[serde(default)]
+    pub revision: u64,
+    /// By gateway that was asked for, the revision of the assignment that it should have under that one.
+    #[serde(default)]
+    pub assignments: BTreeMap<String, u64>,
 }

@@ -11,6 +11,9 @@ use super::{Freshness, Source};
 pub struct Deploys {
     pub revision: u64,
     pub deploys: Vec<Deployed>,
+    /// The revisions of those that changed the grid model.
+    #[serde(default)]
+    pub new_grids: Vec<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

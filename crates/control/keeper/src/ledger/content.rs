@@ -180,6 +180,11 @@ impl Content {
         self.facts.extend(new);
     }
 
+    pub fn new_grids(&self) -> Vec<Revision> {
+        let pairs = self.deploys.iter().zip(self.deploys.iter().skip(1));
+        pairs.filter(|(old, new)| old.model != new.model).map(|(_, new)| new.revision).collect()
+    }
+
     fn deploy(&mut self, revision: Revision, program: Arc<ProgramText>, model: ModelHash) {
         self.deploys.push(Deploy { revision, program, model });
         let models = |deploys: &[Deploy]| deploys.iter().map(|deploy| deploy.model).collect::<BTreeSet<_>>();

@@ -160,6 +160,11 @@ impl Snapshot {
         self.content.deploys.iter().map(|deploy| (deploy.revision, &*deploy.program))
     }
 
+    /// Those of [`Snapshot::deploys`] that changed the grid model.
+    pub fn new_grids(&self) -> Vec<Revision> {
+        self.content.new_grids()
+    }
+
     /// Every row of every fact, sorted.
     pub fn facts(&self) -> Vec<FactRow> {
         let Ok((program, model)) = self.content.open() else { return Vec::new() };

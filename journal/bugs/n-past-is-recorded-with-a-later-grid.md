@@ -1,0 +1,14 @@
+# Minutes that were fetched late were recorded with a later grid model
+
+**How it showed.** While the historian was down, an inverter's rating went from 5 to 10 kW, and its bus to another feeder. For a time before that, `why` said that it had been held to 5 of its 10 kW,
+and `report` gave its energy to the new feeder.
+
+**Found by** a tester.
+
+**Cause.** If the historian had not seen the revision of a minute, it took ratings, feeders and ceilings from the newest.
+
+**Fix.** It keeps the places of the devices on its disk, with the last hour's changes to them, and dates each change by the keepers' history. A minute gets the places of its own time. What is in doubt is left empty, and so is a ceiling that is not known.
+
+**Cost.** A new file, `places.json`. Energy from a time whose grid model the historian never saw is reported under no feeder. The date of a deploy rests on the leader's calendar, which is checked only for being possible.
+
+**Test.** `a_minute_that_is_fetched_late_has_the_rating_and_the_feeder_of_its_own_time`. The tester's case now passes.
