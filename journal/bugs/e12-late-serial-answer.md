@@ -27,7 +27,9 @@ The test is `an_answer_on_a_serial_line_to_the_gateways_last_start_is_not_taken_
 A link that delivers one answer twice shifted the rest in the same way, so a unit whose reads are alike is now asked such a read every second. One that ignores them is
 asked only once more after each lost answer, which adds a timeout to the readings that it loses.
 
-That still let a repeated answer be misread until the next such read, and for good by a unit that ignores them. Now the read of another length goes between
-every two reads of one unit that are alike, so a repeat always meets a question that it does not fit. An answer of a unit that ignores such reads is believed only once no second one
-has followed it, for 100 ms or twice what the unit usually takes. A map whose reads are all alike costs twice the requests, and such a unit's polls take about three times as long.
-The tests are `an_answer_that_is_repeated_on_a_serial_line_is_never_taken_for_another_reading` and `a_repeated_answer_misleads_no_meter_that_ignores_reads_of_other_lengths`.
+That still let a repeated answer be misread until the next such read, and for good by a unit that ignores them. A tester also found that the extra read of each second made a slow meter's
+readings too old. Now the second of two reads that are alike asks for two registers more, so a repeat always meets a question that it does not fit, and no request is added. A unit that refuses the wider read is
+asked again, so its polls take up to twice as long. One that ignores it is believed only once no answer too many has followed its poll, which takes 100 ms or twice its usual time. A slow unit of those kinds can therefore fail safe.
+The tests are `an_answer_that_is_repeated_on_a_serial_line_is_never_taken_for_another_reading`, the two named `a_repeated_answer_misleads_no_meter_that_...`, and `reads_that_are_alike_cost_no_further_request`.
+
+The first form of this fix put a read between every two, which was too slow for the example's meter, and asked for coils for ever. A tester found both: `coils_are_read_on_a_serial_line`.

@@ -113,10 +113,18 @@ impl MappedDevice {
         MappedDevice { device, reads: map.reads(), map, registers, written, refusing_since }
     }
 
-    async fn read(&mut self, turn: &mut Turn<'_>, (table, address, count): (Table, u16, u16)) -> Result<()> {
-        let words = turn.read(table, address, count).await?;
-        self.registers.extend((address..=u16::MAX).map(|address| (table, address)).zip(words));
-        Ok(())
+    /// Gives the last refusal, if there was any. After an error no register has changed.
+    async fn read(&mut self, turn: &mut Turn<'_>, reads: &[(Table, u16, u16)]) -> Result<Option<anyhow::Error>> {
+        let (mut registers, mut refusal) = (Registers::default(), None);
+        for &(table, address, count) in reads {
+            match turn.read_unproven(table, address, count).await {
+                Err(error) if !is_unanswered(&error) => refusal = Some(error),
+                words => registers.extend((address..=u16::MAX).map(|address| (table, address)).zip(words?)),
+            }
+        }
+        turn.prove().await?;
+        self.registers.extend(registers);
+        Ok(refusal)
     }
 
     fn encode(&self, output: &str, value: Number) -> Vec<u16> {
@@ -154,14 +162,9 @@ impl Equipment for MappedDevice {
 
     /// A read that is refused costs only what needs those registers.
     async fn poll(&mut self, turn: &mut Turn<'_>, _: &Ledger, asked: Duration) -> Result<Poll> {
-        let (mut fault, refusing_since) = (None, self.refusing_since.take());
+        let refusing_since = self.refusing_since.take();
         self.registers.clear();
-        for read in self.reads.clone() {
-            match self.read(turn, read).await {
-                Err(error) if !is_unanswered(&error) => fault = Some(error),
-                outcome => outcome?,
-            }
-        }
+        let fault = self.read(turn, &self.reads.clone()).await?;
         self.refusing_since = fault.as_ref().map(|_| refusing_since.unwrap_or(asked));
         let (registers, order, signs) = (&self.registers, self.map.word_order, &self.map.signs_of_life);
         let Some(words) = signs.iter().map(|point| point.words(registers)).collect::<Option<Vec<_>>>() else {
@@ -220,8 +223,7 @@ impl Equipment for MappedDevice {
         let is_unsure = write.hold.is_some_and(|hold| hold.may_be_in_force)
             && self.written.get(output).is_none_or(|last| last.version != write.version);
         if is_unsure && point.reads_back() && self.read_back(output).is_none() {
-            self.read(turn, (point.table, point.address, point.length())).await?;
-            return Ok(true);
+            return self.read(turn, &[(point.table, point.address, point.length())]).await?.map_or(Ok(true), Err);
         }
         let (value, version) = (write.value_at(now()), write.version);
         let words = self.encode(output, value);

@@ -7,8 +7,8 @@
 //!
 //! No wait is sure to be long enough, and a new port knows nothing of the last start's questions. One answer too many would
 //! then shift all the rest, for good. So in both cases the next read is preceded by a *marker*: a read of another length.
-//! A link may also repeat an answer, so a marker goes between two reads that are alike. If a unit ignores markers, each of
-//! its answers is believed only once no other has followed it.
+//! A link may also repeat an answer, so the second of two reads that are alike is made wider. If the unit refuses that, it has
+//! served as a marker. If the unit ignores such reads, its answers are believed only once no other has followed them.
 
 use std::time::Duration;
 
@@ -27,19 +27,19 @@ const MOST_IGNORED_MARKERS: u8 = 3;
 #[derive(Clone, Copy, Default, PartialEq)]
 pub struct Shape {
     function: u8,
-    /// How many registers it reads.
-    registers: u16,
+    /// How many registers it reads, or bytes of bits.
+    length: u16,
     is_write: bool,
 }
 
 impl Shape {
     pub fn of(request: &Request<'_>) -> Shape {
-        let (registers, is_write) = match *request {
+        let (length, is_write) = match *request {
             Request::ReadHoldingRegisters(_, count) | Request::ReadInputRegisters(_, count) => (count, false),
-            Request::ReadCoils(..) | Request::ReadDiscreteInputs(..) => (0, false),
+            Request::ReadCoils(_, count) | Request::ReadDiscreteInputs(_, count) => (count.div_ceil(8), false),
             _ => (0, true),
         };
-        Shape { function: request.function_code().value(), registers, is_write }
+        Shape { function: request.function_code().value(), length, is_write }
     }
 }
 
@@ -59,19 +59,21 @@ pub struct Answers {
     pub doubted_until: Option<Duration>,
     /// Whether it has answered a marker since then.
     is_in_step: bool,
-    /// The address of the last marker, if it has had no answer and no read has followed it.
-    open_marker: Option<u16>,
+    /// The address and the kind of the last marker, if it has had no answer and no read has followed it.
+    open_marker: Option<(u16, Next)>,
     ignored_markers: u8,
-    /// The address of the last marker that was ignored. A unit may take them at some addresses and not at others.
-    ignored_at: Option<u16>,
+    /// The last that was ignored. A unit may take some and not others.
+    ignored: Option<(u16, Next)>,
 }
 
 /// What the next read is good for.
-#[derive(PartialEq)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Next {
     Reading,
     /// It is a reading only if no other answer follows it.
-    Unmarked,
+    Unproven,
+    /// It is a reading unless it is refused, and a marker either way.
+    Wider,
     Marker,
     /// It only shows whether the unit ignores markers.
     Trial,
@@ -103,32 +105,34 @@ impl Answers {
         }
     }
 
-    /// On a serial line, where `spoke_last` if no other unit has answered since this one. Call [`Answers::note_read`] if a
-    /// marker or a trial is answered.
+    /// On a serial line, where `spoke_last` if no other unit has answered since this one. Call [`Answers::note_read`] if
+    /// anything but a reading is answered.
     pub fn next_read(&mut self, shape: Shape, address: u16, spoke_last: bool) -> Next {
+        let is_alike = spoke_last && shape == self.question.0;
         if self.ignored_markers >= MOST_IGNORED_MARKERS {
-            return Next::Unmarked;
-        }
-        self.is_in_step &= !(spoke_last && shape == self.question.0);
-        if self.is_in_step {
-            return Next::Reading;
+            return if is_alike { Next::Unproven } else { Next::Reading };
         }
         if let Some(ignored) = self.open_marker.take() {
-            self.ignored_at = Some(ignored);
+            (self.ignored, self.is_in_step) = (Some(ignored), false);
             return Next::Trial;
         }
-        self.open_marker = Some(address);
-        Next::Marker
+        let next = match self.is_in_step {
+            true if is_alike => Next::Wider,
+            true => return Next::Reading,
+            false => Next::Marker,
+        };
+        self.open_marker = Some((address, next));
+        next
     }
 
     pub fn note_read(&mut self, read: Next) {
-        if read == Next::Marker {
+        if read == Next::Trial {
+            self.ignored_markers += 1;
+        } else {
             self.is_in_step = self.doubted_until.is_none();
-            if self.open_marker.take() == self.ignored_at {
+            if self.open_marker.take() == self.ignored {
                 self.ignored_markers = 0;
             }
-        } else {
-            self.ignored_markers += 1;
         }
     }
 

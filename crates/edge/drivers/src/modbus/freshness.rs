@@ -10,12 +10,14 @@ pub struct Freshness {
     /// For this long after a change, the device is trusted to answer with new measurements.
     steady: Duration,
     last_poll: Option<(Duration, Vec<u16>)>,
+    /// When the registers were last seen to change, or else were first read.
     changed: Duration,
+    has_changed: bool,
 }
 
 impl Freshness {
     pub fn new(steady: Duration) -> Freshness {
-        Freshness { steady, last_poll: None, changed: Duration::ZERO }
+        Freshness { steady, last_poll: None, changed: Duration::ZERO, has_changed: false }
     }
 
     /// The time that the samples of a poll begun at `asked` may claim, or `None` if they must be dropped.
@@ -23,9 +25,14 @@ impl Freshness {
         let is_same = self.last_poll.as_ref().is_some_and(|(_, last)| *last == registers);
         let last_asked = self.last_poll.replace((asked, registers)).map(|(last_asked, _)| last_asked);
         if !is_same {
-            self.changed = asked;
+            // What the first poll finds may have stood still for any time.
+            (self.changed, self.has_changed) = (asked, last_asked.is_some());
         }
-        if self.unchanged_for(asked) < self.steady { Some(asked) } else { last_asked.filter(|_| !is_same) }
+        if self.has_changed && self.unchanged_for(asked) < self.steady {
+            Some(asked)
+        } else {
+            last_asked.filter(|_| !is_same)
+        }
     }
 
     pub fn unchanged_for(&self, now: Duration) -> Duration {
@@ -50,7 +57,8 @@ mod tests {
     }
 
     #[test]
-    fn a_steady_device_is_believed_for_a_while() {
-        assert_eq!(dates(2, [7, 7, 7, 7, 9, 9]), [Some(0), Some(1), None, None, Some(4), Some(5)]);
+    fn a_steady_device_is_believed_for_a_while_after_a_change_and_not_before_one() {
+        assert_eq!(dates(2, [7, 7, 7, 7, 9, 9]), [None, None, None, None, Some(4), Some(5)]);
+        assert_eq!(dates(2, [6, 7, 7, 7, 7, 9]), [None, Some(1), Some(2), None, None, Some(5)]);
     }
 }

@@ -11,7 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 use std::{fmt, io};
 
-use anyhow::{Context as _, Result, bail};
+use anyhow::{Context as _, Result, bail, ensure};
 use serde::Deserialize;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
@@ -25,6 +25,7 @@ use super::{Medium, Seat};
 use crate::now;
 
 const WRONG_ANSWER: NoAnswer = NoAnswer::Other("its answer does not fit the question");
+const LOST: NoAnswer = NoAnswer::Other("the connection was lost");
 /// How long a unit waits for the line before it looks again.
 const LOOK_AGAIN: Duration = Duration::from_millis(50);
 /// How often a unit whose answer is overdue looks for an urgent one that is waiting.
@@ -151,6 +152,7 @@ impl Line {
             connection: self.connection.take(),
             rank: self.rank(seat),
             follows_silence,
+            is_unproven: false,
             is_firm: false,
             was_deferred: false,
         }
@@ -205,6 +207,7 @@ pub struct Turn<'a> {
     rank: Rank,
     /// The unit has been answering, and the last turn on the line ended with no answer.
     follows_silence: bool,
+    is_unproven: bool,
     /// While this is set no request is given up early, because one that is sent again may actuate twice.
     pub is_firm: bool,
     /// Whether the device said of the last write that it would take long.
@@ -243,40 +246,50 @@ impl Turn<'_> {
 
     /// A bit is given as a word that is 0 or 1.
     pub async fn read(&mut self, table: Table, address: u16, count: u16) -> Result<Vec<u16>> {
+        let words = self.read_unproven(table, address, count).await?;
+        self.prove().await?;
+        Ok(words)
+    }
+
+    /// For several reads in a row. None of them may be believed before [`Turn::prove`].
+    pub async fn read_unproven(&mut self, table: Table, address: u16, count: u16) -> Result<Vec<u16>> {
         // Bits come eight to a byte.
         let step = if matches!(table, Table::Coil | Table::Discrete) { 8 } else { 1 };
         let shape = Shape::of(&request_to_read(table, address, count));
-        let mut is_unmarked = false;
         while let Medium::Serial { .. } = self.line.link {
             self.check_doubt()?;
             let spoke_last = self.line.last_heard.get() == Some(self.seat.unit.id);
-            let (next, count) = match self.with_answers(|it| it.next_read(shape, address, spoke_last)) {
-                next @ (Next::Reading | Next::Unmarked) => {
-                    is_unmarked = next == Next::Unmarked;
-                    break;
-                }
-                Next::Marker => (Next::Marker, if count > step { count - step } else { count + step }),
-                Next::Trial => (Next::Trial, count),
+            let next = self.with_answers(|it| it.next_read(shape, address, spoke_last));
+            self.is_unproven |= next == Next::Unproven;
+            let asked_for = match next {
+                Next::Reading | Next::Unproven => break,
+                // Many devices refuse a read that splits a value of two registers.
+                Next::Wider => count + 2 * step,
+                Next::Marker if count > step => count - step,
+                Next::Marker => count + step,
+                Next::Trial => count,
             };
-            if_given(self.ask(table, address, count).await)?;
+            let answer = if_given(self.ask(table, address, asked_for).await)?;
             self.with_answers(|it| it.note_read(next));
+            if let Some(words) = answer.filter(|_| next == Next::Wider) {
+                self.check_doubt()?;
+                return Ok(words[..count.into()].to_vec());
+            }
         }
         self.check_doubt()?;
         let answer = self.ask(table, address, count).await;
         self.check_doubt()?;
-        if is_unmarked {
-            self.expect_silence().await?;
-        }
         answer.with_context(|| format!("cannot read address {address}"))
     }
 
-    /// If the last answer was a repeat of an older one, the true one is still to come.
-    async fn expect_silence(&mut self) -> Result<(), NoAnswer> {
-        let Some(connection) = self.connection.take() else { return Ok(()) };
-        if !connection.stays_silent(self.with_answers(|it| it.overdue_after())).await {
-            return Err(NoAnswer::Other("one question got two answers"));
+    /// If a repeat of an older answer was taken for a later one, every answer since was one behind, and the last is still to come.
+    pub async fn prove(&mut self) -> Result<()> {
+        if std::mem::take(&mut self.is_unproven) {
+            let connection = self.connection.take().ok_or(LOST)?;
+            let is_silent = connection.stays_silent(self.with_answers(|it| it.overdue_after())).await;
+            ensure!(is_silent, NoAnswer::Other("one question got two answers"));
+            self.connection = Some(connection);
         }
-        self.connection = Some(connection);
         Ok(())
     }
 
@@ -349,7 +362,7 @@ impl Turn<'_> {
         words: usize,
         accept: impl FnOnce(Response) -> Option<T>,
     ) -> Result<T> {
-        let mut connection = self.connection.take().ok_or(NoAnswer::Other("the connection was lost"))?;
+        let mut connection = self.connection.take().ok_or(LOST)?;
         connection.context.set_slave(Slave(self.seat.unit.id));
         let link = &self.line.link;
         let on_the_wire = link.time_for(17 + 2 * words as u32);

@@ -23,9 +23,12 @@ fn registers() -> Vec<u16> {
     all
 }
 
+/// It flickers, as a live device's does.
+const HERTZ: usize = 40_004 + 14;
+
 /// `spoil` may change each answer, or by returning false withhold it.
 fn serve(mut spoil: impl FnMut(&mut Vec<u8>) -> bool + Send + 'static) -> String {
-    let (listener, registers) = (TcpListener::bind("127.0.0.1:0").unwrap(), registers());
+    let (listener, mut registers) = (TcpListener::bind("127.0.0.1:0").unwrap(), registers());
     let address = listener.local_addr().unwrap().to_string();
     let mut converse = move |mut stream: TcpStream| -> io::Result<()> {
         let mut question = [0; 300];
@@ -33,6 +36,7 @@ fn serve(mut spoil: impl FnMut(&mut Vec<u8>) -> bool + Send + 'static) -> String
             let [start, count] = [8, 10].map(|at| usize::from(u16::from_be_bytes([question[at], question[at + 1]])));
             let mut answer = question[..12].to_vec();
             if question[7] == 3 {
+                registers[HERTZ] = registers[HERTZ] % 1_000 + 1;
                 let words = registers[start..start + count].iter().flat_map(|word| word.to_be_bytes());
                 answer.splice(8.., [2 * count as u8].into_iter().chain(words));
             }
@@ -46,7 +50,7 @@ fn serve(mut spoil: impl FnMut(&mut Vec<u8>) -> bool + Send + 'static) -> String
     address
 }
 
-/// Limits them all. Each is named by its place in the list, and its registers are believed though they never change.
+/// Limits them all. Each is named by its place in the list.
 fn drive(addresses: Vec<String>) -> Gateway {
     let entry = |(id, address)| format!("[[sunspec]]\ndevice = 'd/{id}'\naddress = '{address}'\nsteady_ms = 600000\n");
     let gateway = Gateway::start(&addresses.iter().enumerate().map(entry).collect::<String>());

@@ -69,6 +69,34 @@ fn a_repeated_answer_misleads_no_meter_that_ignores_reads_of_other_lengths() {
 }
 
 #[test]
+fn a_repeated_answer_misleads_no_meter_that_refuses_reads_of_other_lengths() {
+    let device = Device::over_rtu();
+    device.state().broken.extend([VOLTS + 1, POWER + 1]);
+    assert_readings_are_right(&misled_by_a_repeated_answer(&device, 10));
+}
+
+#[test]
+fn reads_that_are_alike_cost_no_further_request() {
+    let device = Device::over_rtu();
+    device.set_map("input.voltage.v = { address = 0 }\ninput.power.kw = { address = 2 }");
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+    gateway.await_more("a", 2 * 20);
+    // Beside the polls that have been counted, there are the marker of the start and the poll that is under way.
+    let asked = device.state().asked.len();
+    assert!(asked <= gateway.count("a") + 3, "{asked} requests");
+    assert_readings_are_right(&gateway);
+}
+
+#[test]
+fn coils_are_read_on_a_serial_line() {
+    let device = Device::over_rtu();
+    device.set_map("input.a.on = { table = 'coil', address = 0 }\ninput.b.on = { table = 'coil', address = 40 }");
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+    gateway.await_more("a", 6);
+    assert!(gateway.samples.iter().all(|sample| sample.values[0].to_f64() == 1.0));
+}
+
+#[test]
 fn a_meter_on_a_serial_line_is_read_though_it_ignores_reads_of_other_lengths() {
     let device = Device::over_rtu();
     device.state().silent.extend([VOLTS + 1, POWER + 1]);

@@ -88,6 +88,10 @@ impl State {
         if unit != 1 || self.is_off || function == 3 && self.silent.range(first..first + count).count() > 0 {
             return None;
         }
+        if function == 1 {
+            let bytes = count.div_ceil(8) as u8;
+            return Some([unit, 1, bytes].into_iter().chain((0..bytes).map(|_| 0xff)).collect());
+        }
         if function == 3 {
             if self.broken.range(first..first + count).count() > 0 {
                 return exception(4);
@@ -168,7 +172,11 @@ impl Device {
 
     /// From now on its register map has only what cannot be read.
     pub fn map_only_the_pulse(&self) {
-        std::fs::write(&self.map, MAP.lines().find(|line| line.contains("pulse")).unwrap()).unwrap();
+        self.set_map(MAP.lines().find(|line| line.contains("pulse")).unwrap());
+    }
+
+    pub fn set_map(&self, text: &str) {
+        std::fs::write(&self.map, text).unwrap();
     }
 
     /// The same, as an inverter.
@@ -232,7 +240,7 @@ fn serve_rtu(mut port: File, state: &Mutex<State>) -> io::Result<()> {
         let Some(answer) = state.lock().unwrap().answer(&request[..6]) else { continue };
         let shift = |crc: u16, _| crc >> 1 ^ (0xa001 * (crc & 1));
         let crc = answer.iter().fold(0xffff, |crc, &byte| (0..8).fold(crc ^ u16::from(byte), shift));
-        let is_for_volts = request[2..6] == [VOLTS, 1].map(u16::to_be_bytes).concat();
+        let is_for_volts = request[2..4] == VOLTS.to_be_bytes();
         if is_for_volts && std::mem::take(&mut state.lock().unwrap().repeats_next) {
             port.write_all(&[&answer[..], &crc.to_le_bytes()].concat())?;
             std::thread::sleep(Duration::from_millis(50));
