@@ -24,7 +24,7 @@ fn registers() -> Vec<u16> {
 }
 
 /// It flickers, as a live device's does.
-const HERTZ: usize = 40_004 + 14;
+const HERTZ: usize = 40_072 + 16;
 
 /// `spoil` may change each answer, or by returning false withhold it.
 fn serve(mut spoil: impl FnMut(&mut Vec<u8>) -> bool + Send + 'static) -> String {
