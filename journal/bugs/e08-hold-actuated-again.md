@@ -57,14 +57,29 @@ starts again for any reason but a dip that was seen. The test is `a_command_is_n
 At first any such state of the scope explained a gap, even if the value came back while it was still in doubt. So an unrelated timer swallowed a command. Now only one that has ceased to be in doubt does.
 And a timer or a state that is made to jump by such an absence is named too, as its follower: `a_command_is_not_given_again_when_a_timer_or_a_state_follows_one_that_starts_afresh`.
 
+**Chains of any depth.** Nothing followed a follower, or two could have kept each other in doubt for ever. So behind three timers a command was given again. So was one that returned before a ramp had reached its end, since that
+looked like an unrelated state. `gateway/src/doubt.rs` now has one rule for all states. A follower may follow any other, and says how many steps it is from a cause. Once no cause is left those counts rise, and at 16 it lets go.
+A follower that moves just as something comes back is afresh in its turn, and stays so until it rests or ends. Frames say which cells could depend on a ramp that is afresh, so only such a ramp explains a gap while it is still on its way.
+A state has a new name for each fault, since a ramp may never have got over the last.
+
+That changes the protocol, and adds a byte to each frame. Followers send up to 16 more frames as they let go, which takes a few seconds. The tests are `a_command_is_not_given_again_behind_a_chain_of_three_timers`,
+`a_command_is_not_given_again_behind_any_chain_of_states`, `a_command_is_not_given_again_when_it_returns_before_its_ramp_has_ended` and `a_ramp_that_an_output_cannot_depend_on_swallows_none_of_its_commands`.
+
 **Limits.** When in doubt, two commands are taken for one. That is so if the rules withdraw a command just as an unrelated optional reading goes, and give it again just as that
-returns. It is so too if they withdraw it and give it again while its own timer is counting afresh.
+returns. It is so too if they withdraw it and give it again while its own timer is counting afresh, or just after a fault while a ramp that it could depend on has yet to rest.
+A command ends if the rules go on giving it at first, and withdraw it only later, because a state has counted how long the fault has lasted. That is the program's own decision.
 
-**Open.** Nothing follows a follower, or two could keep each other in doubt for ever. So behind a chain of three timers a command is given again, as one that may be in force. So is one that returns before a ramp has
-reached its end, since that looks like an unrelated state. What is left to try is to carry the doubt through the circuit, cell by cell, so that each output knows whether it rests on any.
-`known_issue_a_command_is_not_given_again_behind_a_chain_of_three_timers` is expected to fail.
+**Restarts and moves.** After its own gateway restarted, or it moved, a device that cannot be read back was sent the command once more. A record on the gateway's disk alone would not do. Take a disk that says
+"closed", and rules that say "close". If the disk is from before an "open", the switch would stay open for good. So the record has a second home. The driver says when such a command goes out, and what became of it.
+The gateway saves that (`gateway/src/sent.rs`), and tells the keepers in a signed request for a permit. Every permit has what they know, and the newer record counts. A holder tells them before its device is freed.
+A command that the driver never sent is not recorded, and so is still sent after a restart.
 
-**Open.** After its own gateway restarts, or it moves, a device that cannot be read back is sent the command once more. The gateway could save its last command, but it cannot tell
-a sound disk from an old one. Take a disk that says "closed", and rules that say "close". If the disk is sound, a write is a duplicate. If it is from before an "open", the switch
-stays open for good without one. The gateway sees the same in both cases, so one of promises 1 and 4 must give. What is left to try is to log each command with the keepers
-before it is written, which would put them on the control path. `known_issue_a_gateway_that_restarts_does_not_give_a_command_again_to_a_device_that_cannot_be_read` is expected to fail.
+That changes the protocol, the gateway's file and the keepers' log. Older files are still read, but an older build cannot read the new ones. Each change to such a command costs a write or two to the gateway's disk, and two entries in the
+keepers' log, at most once a second for each gateway. Devices that are read back, and clients of the socket, cost nothing. Revoking a gateway makes the keepers forget what it said, so its devices are then sent their commands again.
+The tests are `a_gateway_that_restarts_does_not_give_a_command_again_to_a_device_that_cannot_be_read` and the four after it in the gateway, `what_a_device_was_sent_is_taken_from_its_writer_alone_and_goes_with_it` in the keeper, and in the simulator
+`a_restart_repeats_no_command_to_a_device_that_cannot_be_read` and the two after it.
+
+**Open.** A record can still be lost: if the gateway crashes in the milliseconds between sending a command and syncing it, or if its disk is lost or full and the keepers have not yet heard, which takes about a second if they have a leader.
+The command is then sent again, or the one before it is taken to be in force. No fix is possible. A device that cannot be read back does not say whether it got a request, and no record can be made in the same instant as the request.
+Recording first would only turn each such repeat into a command that is never sent, and would stop all commands while a disk is full or the keepers are away.
+`known_issue_a_command_that_neither_the_disk_nor_the_keepers_have_is_not_given_again` is expected to fail.

@@ -40,12 +40,17 @@ a quarter of a second on standard links, and mostly passes while it waits for it
 The tester also timed a sum of 200 noisy inverters behind one gateway, whose past collapsed a link of 256 kbit/s with 3% loss. The cost model did not count what gateways send for timers. It now does, so
 such a deploy is refused if the controller's link is declared: `the_past_that_gateways_send_for_a_timer_counts_against_their_controllers_link`.
 
-**Open.** That traffic is no less than it was, and a gateway's own link cannot be declared. Sending a host only the moments that it lacks would cut it several times over, but not for the standbys that are asked
-once packets are lost, which is when the link collapses. It has not been built. `known_issue_a_timer_on_200_readings_leaves_room_on_a_narrow_link` is expected to fail.
+That left the traffic as it was. What collapsed the link was that a frame of 10 kB went twice, to four hosts, every 70 ms, as soon as one was lost. Each moment is now packed as a table is, which makes that frame about 4 kB. And a frame with so long a past
+is *heavy*: it never goes twice, and goes at most four times a second to the host that is believed, and once a second to each other. Notes go without it meanwhile. That can delay such a gateway's news by 250 ms. Sending a host only the moments that it lacks was turned down. It does nothing for
+the standbys, which have none, and the moments of one frame are not those of the last when sensors are sampled at different times. The test is `a_timer_on_200_readings_leaves_room_on_a_narrow_link`.
 
-**Open.** A sensor that changes more than twice in 180 ms has some samples left out, since frames would otherwise have no bound. Keeping the least and the greatest of those would catch most such dips, but not all. And readings of
-different gateways are lined up only to within a tick or two, so a dip that short between one falling and another rising may go unseen. No fix is possible for that without synchronised clocks.
-`known_issue_a_timer_sees_every_sample_of_a_fast_sensor` is expected to fail.
+**Shorter dips.** A sensor that changed more than twice in 180 ms had samples left out. Every sample is now kept, up to 25 a second, and of more the least and the greatest, so no dip across a threshold is lost at any rate. Such a sensor's past can be four times
+as long as the compiler allows for. And readings that changed within a tick of each other were always taken to have changed together. They are now put in order, to within 60 ms, if that takes no more than twenty moments, as it does for contacts and states.
+The tests are `a_timer_sees_every_sample_of_a_fast_sensor`, `a_lone_dip_or_peak_is_kept_however_fast_the_samples_come_and_the_past_stays_short` and `a_timer_sees_a_short_dip_between_two_readings_that_seldom_change`.
+
+**Open.** Noisy readings are still lined up only to within a tick at each level of the tree, so a dip that short between one falling and another rising may go unseen. Putting them all in order would take a moment for each sample of each sensor, which is 13,000 in each frame
+for a feeder of 800. And no design could be exact. A link's delay is known only as a round trip, so two runs in which two gateways' readings change in opposite orders can give the same messages, and a timer that is right in one is wrong in the other.
+`known_issue_a_timer_sees_a_short_dip_between_two_noisy_readings` is expected to fail.
 
 **Test.** In the simulator, `a_timer_sees_a_lone_dip_that_its_links_lose`, `a_timer_counts_from_a_dip_that_any_fault_has_hidden`,
 `a_timer_does_not_end_while_the_end_of_its_spell_is_on_its_way` and `a_timer_that_has_ended_starts_again_after_a_dip_that_its_links_lose`.

@@ -96,7 +96,7 @@ impl Cluster {
 }
 
 fn request(gateway: &str, let_go: Option<LetGo>) -> PermitRequests {
-    vec![(NodeId::of(gateway), PermitRequest { nonce: 1, terms: None, let_go, search: None })]
+    vec![(NodeId::of(gateway), PermitRequest { nonce: 1, terms: None, let_go, sent: None, search: None })]
 }
 
 static DISKS: LazyLock<Disks> = LazyLock::new(|| {

@@ -41,6 +41,16 @@ impl Rows {
         self.tables.extend(Some(start..self.words.len()).filter(|run| run.len() >= FEWEST_PACKED));
     }
 
+    /// Has all the words travel as one table, if they are in none and that takes fewer bytes.
+    pub fn pack_if_shorter(&mut self) {
+        if self.tables.is_empty() && self.words.iter().filter(|&&word| word != 0).count() >= FEWEST_PACKED {
+            let (mut loose, mut packed) = (Bytes::new(), Bytes::new());
+            self.words.iter().for_each(|&word| put(&mut loose, word));
+            pack(&self.words, &mut packed);
+            self.tables.extend((packed.len() < shorten::<Bytes>(&loose).len()).then_some(0..self.words.len()));
+        }
+    }
+
     /// The most words that the cells of these fields can have, with the unread columns that did not travel.
     pub fn most_words_of_cells(&self, fields: &[crate::Field]) -> usize {
         let unread = fields.iter().map(|field| field.unread.count_ones() as usize).max().unwrap_or(0);

@@ -30,6 +30,27 @@ pub struct Permit {
     /// What the devices' last holders handed over, each with the number of the holder's word. A gateway takes the rows of
     /// devices that it did not have, and any that are newer than its last permit.
     pub states: Vec<(u64, SavedState)>,
+    /// All that the keepers have been told of the devices that it has or holds.
+    pub commands: Vec<SentCommand>,
+}
+
+/// The last command to a `hold` output that cannot be read back. Only this can say what the device has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SentCommand {
+    pub device: DeviceName,
+    pub output: Arc<str>,
+    /// Rises with each change to the rest, through any restart or move, as a version does.
+    pub stamp: u64,
+    /// Its value, and whether the device has acknowledged it. `None` once it has ended, or if the device did not take it.
+    pub in_force: Option<(Number, bool)>,
+}
+
+/// A gateway's word of what it has sent.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SentCommands {
+    pub commands: Vec<SentCommand>,
+    /// The gateway's own, over [`SentCommands::text`].
+    pub signature: Vec<u8>,
 }
 
 /// The row of one `kept` state.
@@ -59,6 +80,8 @@ pub struct PermitRequest {
     /// The digest of the terms that the gateway has. The leader does not answer while it would give the same again.
     pub terms: Option<u64>,
     pub let_go: Option<LetGo>,
+    /// Those that its last permit lacked.
+    pub sent: Option<SentCommands>,
     pub search: Option<Search>,
 }
 
@@ -152,6 +175,7 @@ pub fn grant_as_planned(slices: &[Slice], index: u64, requests: &PermitRequests)
             is_assigned: true,
             hosts: Vec::new(),
             states: Vec::new(),
+            commands: Vec::new(),
         })
     };
     slices.iter().flat_map(Slice::assignments).filter_map(grant).collect()
@@ -167,6 +191,31 @@ impl LetGo {
     /// What a gateway signs.
     pub fn text(&self) -> Vec<u8> {
         encode(&(self.number, &self.states))
+    }
+}
+
+impl SentCommand {
+    pub fn is_to(&self, device: &DeviceName, output: &str) -> bool {
+        self.device == *device && *self.output == *output
+    }
+
+    pub fn is_news_to(&self, known: &[SentCommand]) -> bool {
+        !known.iter().any(|it| it.is_to(&self.device, &self.output) && it.stamp >= self.stamp)
+    }
+
+    /// Takes the place of any older one to the same output.
+    pub fn merge_into(self, known: &mut Vec<SentCommand>) {
+        if self.is_news_to(known) {
+            known.retain(|it| !it.is_to(&self.device, &self.output));
+            known.push(self);
+        }
+    }
+}
+
+impl SentCommands {
+    /// What a gateway signs. It is a hash, so the signature will not do for a [`LetGo`].
+    pub fn text(&self) -> [u8; 32] {
+        blake3::derive_key("poletop 1 sent commands", &encode(&self.commands))
     }
 }
 

@@ -38,6 +38,16 @@ pub struct Hold<Time> {
     pub may_be_in_force: bool,
 }
 
+/// What a driver knows of a command to a `hold` output that cannot be read back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delivery {
+    /// It is on its way, or has gone unanswered.
+    Unknown,
+    Acknowledged,
+    /// The device has certainly not carried it out.
+    Failed,
+}
+
 /// Unless it is renewed, the output goes to `failsafe` when the gateway's clock reads `expires`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Lease<Time> {

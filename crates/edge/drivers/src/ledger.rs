@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use poletop_plan::DeviceName;
+use poletop_plan::write::Delivery;
 use tokio::sync::mpsc::{Sender, UnboundedSender};
 
 use crate::interface::OutputName;
@@ -33,6 +34,8 @@ struct Entry {
     failures: u8,
     /// If it is a command that the device may have carried out without saying so: until when it must not be sent again.
     in_doubt: Option<Duration>,
+    /// What the gateway has been told of it, if it is a command that cannot be read back.
+    delivery: Option<Delivery>,
     /// Once it has arrived, the output is written no more.
     is_last: bool,
     /// An unnumbered fail-safe is not kept in force. It is sent only if the device shows no setpoint at all, which no other
@@ -66,7 +69,16 @@ impl Ledger {
         let status = outputs.remove(&name).and_then(|entry| entry.status);
         outputs.insert(
             name,
-            Entry { write, status, arrived: None, failures: 0, in_doubt: None, is_last: false, is_resting: false },
+            Entry {
+                write,
+                status,
+                arrived: None,
+                failures: 0,
+                in_doubt: None,
+                delivery: None,
+                is_last: false,
+                is_resting: false,
+            },
         );
     }
 
@@ -167,6 +179,18 @@ impl Ledger {
         self.update(name, |entry| {
             if let Some(hold) = entry.write.hold.as_mut().filter(|_| entry.write.version == version) {
                 (hold.may_be_in_force, entry.in_doubt) = (true, in_doubt);
+            }
+        });
+    }
+
+    /// Tells the gateway, if that is news of the newest write.
+    pub fn note_delivery(&self, name: &OutputName, version: u64, delivery: Delivery) {
+        self.update(name, |entry| {
+            let is_news = ![Some(delivery), Some(Delivery::Acknowledged)].contains(&entry.delivery);
+            if is_news && entry.write.version == version {
+                entry.delivery = Some(delivery);
+                let (device, output) = name.clone();
+                self.report(Event::Delivery { device, output, version, delivery });
             }
         });
     }

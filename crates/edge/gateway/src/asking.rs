@@ -5,7 +5,7 @@
 //!
 //! The rules may ask for nothing only because an optional reading is missing, or because a state has started afresh. So an
 //! answer with no value ends nothing if it lacks anything that the last one with a value did not. If the value then returns
-//! though nothing that was lacking has, it is a new command.
+//! though nothing that was lacking has, it is a new command, unless it could depend on a ramp that is still on its way.
 //!
 //! Where a fault may still be why a command ended, the same value is next given as one that may be in force, and the device decides.
 
@@ -89,6 +89,16 @@ impl Asking {
         }
     }
 
+    /// Whether nothing has been written since the output entered service here.
+    pub fn is_unknown(&self) -> bool {
+        self.leftover == Leftover::Any
+    }
+
+    /// The device is known to have had this command before then, and it has not been seen to end.
+    pub fn resume(&mut self, value: Number) {
+        (self.asked, self.leftover, self.sure_until) = (Some(value), Leftover::None, Instant::LONG_AGO);
+    }
+
     /// If it cannot go on until it has an answer from younger readings: how young.
     pub fn awaits(&self) -> Option<Instant> {
         self.is_waiting.then_some(self.changed)
@@ -115,8 +125,9 @@ impl Asking {
             Command::Set(value) if self.asked == Some(value) => {
                 // Nothing has come back, so the gap was not for want of one.
                 let had_ended = self.gap.as_ref().is_some_and(|(gap, since)| {
-                    let is_explained =
-                        gap.has_more_readings_missing_than(&lack) || gap.has_more_states_unsure_than(&lack);
+                    let is_explained = gap.has_more_readings_missing_than(&lack)
+                        || gap.has_more_states_unsure_than(&lack)
+                        || grant.rests_on_a_ramp && lack.unread.has_a_ramp_beyond(&self.lacked.unread);
                     !is_explained && oldest > *since
                 });
                 self.changed = if had_ended { now } else { self.changed };

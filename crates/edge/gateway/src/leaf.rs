@@ -19,7 +19,7 @@ use poletop_protocol::message::{Channel, Note};
 use poletop_protocol::past::{Cut, Moment, Moments, Past, Since, line_up};
 use poletop_protocol::report::Obeyed;
 use poletop_protocol::timing::{HANDOVER, LEASE, READING_LIFE, REPEAT, TICK, answer_life};
-use poletop_protocol::{Frame, Reading, Remote, Stir};
+use poletop_protocol::{Absence, Frame, Reading, Remote, Stir};
 use smallvec::{SmallVec, smallvec};
 
 use crate::devices::Devices;
@@ -239,6 +239,7 @@ impl Leaf {
             host: &self.hosts[*rank].name,
             missing: frame.missing,
             unread: &frame.unread,
+            rests_on_a_ramp: false,
             expires,
         };
 
@@ -259,6 +260,7 @@ impl Leaf {
             let (command, whole) = self.wholes[place].vet(frame, place, command, out.now);
             whole.into_iter().for_each(|cover| devices.outputs.note_whole(port, cover));
             let spell = output.kind.is_timer().then(|| *spells.next()?).flatten();
+            let grant = Grant { rests_on_a_ramp: frame.ramping.has(place), ..grant };
             let evidence = Evidence {
                 oldest: frame.oldest_behind(place).min(out.now),
                 expires,
@@ -268,6 +270,7 @@ impl Leaf {
                 planned: self.started,
                 missing: if frame.is_self_contained(place) { 0 } else { frame.missing % Frame::ORPHANED },
                 unread: &frame.unread,
+                rests_on_a_ramp: grant.rests_on_a_ramp,
             };
             if devices.states.obey_if_dropped((output, self.as_of), &command, evidence, out) {
                 continue;
@@ -397,8 +400,9 @@ impl Leaf {
         if self.awaits_own.is_some_and(|after| (after..after + LEASE).contains(&oldest)) {
             stirs.iter_mut().for_each(|stir| *stir = stir.plus(Stir { news: 0, moves: 1 }));
         }
-        let held = self.duty.inputs.iter().filter(|input| input.is_held);
-        let unread = held.filter_map(|it| Some((it.lane, devices.states.absence(it, self.as_of)?))).collect();
+        let absence = |input: &Input| input.is_held.then(|| devices.states.absence(input, self.as_of)).flatten();
+        let unread = self.duty.inputs.iter().filter_map(|input| Some((input.lane, absence(input)?))).collect();
+        let ramping = self.duty.inputs.iter().map(|input| matches!(absence(input), Some(Absence::Ramp(_)))).collect();
         let (id, answers) = (out.links.next_number(), SmallVec::new());
         let frame = Arc::new(Frame {
             id,
@@ -410,6 +414,7 @@ impl Leaf {
             has_a_straggler: out.is_straggling,
             is_frail: false,
             partial: Default::default(),
+            ramping,
             news,
             route: 0,
             timing_ms: 0,

@@ -4,9 +4,10 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use poletop_protocol::leaf::Values;
-use poletop_protocol::past::TOGETHER;
+use poletop_protocol::past::{THREE_MOMENTS, TOGETHER};
 use poletop_protocol::timing::REMEMBERED;
 
 use crate::Instant;
@@ -20,8 +21,28 @@ pub type Stay = (Instant, Option<Values>);
 pub struct Recent(VecDeque<(Instant, Option<(Columns, Values)>)>);
 
 impl Recent {
-    /// Of values that change more than twice in a tick, some are left out.
+    /// Every sample is kept, up to 25 a second. Of more, the least and the greatest are.
     pub fn note(&mut self, since: Instant, columns: &Columns, values: Option<Values>) {
+        self.note_three_in(THREE_MOMENTS, since, columns, values);
+    }
+
+    /// For a state, which has another row whenever it is looked at while a rate moves it.
+    pub fn note_coarsely(&mut self, since: Instant, columns: &Columns, values: Option<Values>) {
+        self.note_three_in(TOGETHER * 3 / 2, since, columns, values);
+    }
+
+    /// Whether that row is beyond all the others from `first` on in some column, or is alone in being missing.
+    fn stands_out(&self, at: usize, first: usize) -> bool {
+        let others = || (first..self.0.len()).filter(|&other| other != at).map(|other| self.0[other].1.as_ref());
+        let Some((columns, values)) = &self.0[at].1 else { return others().all(|other| other.is_some()) };
+        let alike = || others().flatten().filter(|(theirs, _)| theirs == columns).map(|(_, values)| values);
+        let is_beyond = |(column, value): (usize, &_)| {
+            alike().all(|other| other[column] < *value) || alike().all(|other| other[column] > *value)
+        };
+        values.iter().enumerate().any(is_beyond)
+    }
+
+    fn note_three_in(&mut self, span: Duration, since: Instant, columns: &Columns, values: Option<Values>) {
         // Those were dated in the future.
         while self.0.back().is_some_and(|(later, _)| *later > since) {
             self.0.pop_back();
@@ -30,10 +51,11 @@ impl Recent {
         if self.0.back().is_some_and(|(_, last)| *last == row) {
             return;
         }
-        if self.0.iter().nth_back(1).is_some_and(|(before_last, _)| since - *before_last < TOGETHER) {
-            self.0.pop_back();
-        }
         self.0.push_back((since, row));
+        if let Some(first) = self.0.len().checked_sub(4).filter(|&first| since - self.0[first].0 < span) {
+            let least_telling = (first..first + 3).rfind(|&at| !self.stands_out(at, first)).unwrap_or(first + 2);
+            self.0.remove(least_telling);
+        }
         while self.0.get(1).is_some_and(|(next, _)| *next <= since - REMEMBERED) {
             self.0.pop_front();
         }
@@ -59,12 +81,26 @@ mod tests {
     use super::*;
 
     #[test]
-    #[should_panic(expected = "a sample was left out")]
-    fn known_issue_a_timer_sees_every_sample_of_a_fast_sensor() {
+    fn a_timer_sees_every_sample_of_a_fast_sensor() {
         let (mut recent, columns) = (Recent::default(), Columns::from(["x".into()]));
         for sample in 0..20 {
             recent.note(Instant(sample * 50_000), &columns, Some([Number::from_f64(sample as f64)][..].into()));
         }
         assert!(recent.read(&columns, Instant(1_000_000)).len() == 20, "a sample was left out");
+    }
+
+    #[test]
+    fn a_lone_dip_or_peak_is_kept_however_fast_the_samples_come_and_the_past_stays_short() {
+        let columns = Columns::from(["x".into()]);
+        for (odd_one, value) in (3_000..3_130).flat_map(|sample| [(sample, -1.0), (sample, 200.0)]) {
+            let mut recent = Recent::default();
+            for sample in 0..4_000 {
+                let value = if sample == odd_one { value } else { (sample * sample % 101) as f64 };
+                recent.note(Instant(sample * 1_000), &columns, Some([Number::from_f64(value)][..].into()));
+            }
+            let stays = recent.read(&columns, Instant(4_000_000));
+            assert!(stays.iter().any(|(_, values)| values.as_deref() == Some(&[Number::from_f64(value)][..])));
+            assert!(stays.len() < poletop_protocol::past::MOST_MOMENTS);
+        }
     }
 }

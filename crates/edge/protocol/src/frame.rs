@@ -35,6 +35,8 @@ pub struct Frame {
     pub is_frail: bool,
     /// Its fields, or for a gateway its outputs, that could depend on an optional reading of a gateway that it lacks.
     pub partial: Places,
+    /// Its fields, or a gateway's inputs or outputs, that could depend on an [`Absence::Ramp`](crate::Absence::Ramp).
+    pub ramping: Places,
     /// The sum of the gateways' counts of news. Of two hosts' frames, the one with more has seen more.
     pub news: u32,
     /// A digest of which start of which host computed each part behind it, and whom each had given up. It changes with a
@@ -76,6 +78,7 @@ impl Frame {
         self.rows.words.len()
             + self.rows.shape.len()
             + self.partial.bytes()
+            + self.ramping.bytes()
             + self.stirs.len()
             + self.answers.len()
             + self.unread.size()

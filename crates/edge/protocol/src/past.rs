@@ -14,8 +14,14 @@ use smallvec::{SmallVec, smallvec};
 use crate::Instant;
 use crate::timing::{REMEMBERED, TICK};
 
-/// No list of moments is longer. Any three in a row span nearly a tick, so that is enough to reach back.
-pub const MOST_MOMENTS: usize = 48;
+/// No reading has more than three moments begin within this long.
+pub const THREE_MOMENTS: Duration = Duration::from_millis(120);
+/// So this many are enough to reach back, and no list is longer.
+pub const MOST_MOMENTS: usize = 96;
+/// What steadily noisy readings come to, and so what the compiler allows for.
+const USUAL_MOMENTS: usize = 20;
+/// Dating on standard links can put changes that are closer than this in the wrong order.
+const CLOSE: Duration = Duration::from_millis(60);
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Past {
@@ -105,12 +111,17 @@ pub struct Cut {
 /// Steps back through several sources together, from the present to [`REMEMBERED`] ago. Each source is the times at which
 /// its moments began, newest first.
 ///
-/// No moment of any source is skipped. Sources that changed within a tick of each other step together, so there are hardly
-/// more cuts than the busiest one has moments.
+/// No moment of any source is skipped. If they have changed seldom, they step in the order in which they did. Otherwise those that
+/// changed within a tick of each other step together, so there are hardly more cuts than the busiest one has moments.
 pub fn line_up(sources: &[Vec<Instant>], now: Instant) -> Vec<Cut> {
+    let in_order = step_back(sources, now, CLOSE, USUAL_MOMENTS + 1);
+    if in_order.len() <= USUAL_MOMENTS { in_order } else { step_back(sources, now, TOGETHER, MOST_MOMENTS) }
+}
+
+fn step_back(sources: &[Vec<Instant>], now: Instant, together: Duration, most: usize) -> Vec<Cut> {
     let (horizon, mut cuts) = (now - REMEMBERED, Vec::new());
     let mut picks: Picks = smallvec![0; sources.len()];
-    while cuts.len() < MOST_MOMENTS {
+    while cuts.len() < most {
         let began = |(source, &pick): (&Vec<Instant>, &u8)| source.get(usize::from(pick)).copied();
         let Some(since) = sources.iter().zip(&picks).filter_map(began).max() else { break };
         cuts.push(Cut { since: since.max(horizon), picks: picks.clone() });
@@ -118,7 +129,7 @@ pub fn line_up(sources: &[Vec<Instant>], now: Instant) -> Vec<Cut> {
             break;
         }
         for (source, pick) in sources.iter().zip(&mut picks) {
-            *pick += u8::from(began((source, pick)).is_some_and(|began| began > horizon && since - began < TOGETHER));
+            *pick += u8::from(began((source, pick)).is_some_and(|began| began > horizon && since - began < together));
         }
     }
     cuts
@@ -130,6 +141,7 @@ pub const TOGETHER: Duration = TICK.saturating_sub(Duration::from_millis(20));
 impl From<Moments> for Differences {
     fn from(Moments(mut moments): Moments) -> Differences {
         (1..moments.len()).rev().for_each(|at| combine(&mut moments, at, i64::wrapping_sub));
+        moments.iter_mut().for_each(|moment| moment.rows.pack_if_shorter());
         Differences(moments)
     }
 }
@@ -175,6 +187,51 @@ mod tests {
                 assert_eq!(picks, Vec::from_iter(0..source.len()));
             }
         }
+    }
+
+    #[test]
+    fn the_past_reaches_back_though_sensors_change_as_often_as_they_may() {
+        let (mut dice, now) = (fastrand::Rng::with_seed(1), Instant(0));
+        let mut fastest = |_| {
+            let mut times = Vec::from_iter((0..3).map(|_| now - Duration::from_millis(dice.u64(..120))));
+            times.sort_by(|one, other| other.cmp(one));
+            (0..90).for_each(|at| times.push(times[at] - THREE_MOMENTS));
+            times
+        };
+        for _ in 0..1_000 {
+            let mut of_gateway = |_| {
+                let cuts = line_up(&Vec::from_iter((0..5).map(&mut fastest)), now);
+                Vec::from_iter(cuts.iter().map(|cut| cut.since))
+            };
+            let cuts = line_up(&Vec::from_iter((0..5).map(&mut of_gateway)), now);
+            assert_eq!(cuts[cuts.len() - 1].since, now - REMEMBERED);
+        }
+    }
+
+    /// One reading falls 1.1 s ago, and another rises 100 ms later. Each changes this often besides.
+    fn has_the_moment_between(period: Duration) -> bool {
+        let now = Instant(0);
+        let changing = |ago| {
+            let around = (-20..20).map(|step| Instant(now.0 - ago - step * period.as_micros() as i64));
+            Vec::from_iter(around.filter(|&time| time <= now))
+        };
+        let (fell, rose) = (changing(1_100_000), changing(1_000_000));
+        let is_between = |cut: &Cut| {
+            fell[usize::from(cut.picks[0])] == Instant(-1_100_000)
+                && rose[usize::from(cut.picks[1])] < Instant(-1_000_000)
+        };
+        line_up(&[fell.clone(), rose.clone()], now).iter().any(is_between)
+    }
+
+    #[test]
+    fn a_timer_sees_a_short_dip_between_two_readings_that_seldom_change() {
+        assert!(has_the_moment_between(Duration::from_secs(1)));
+    }
+
+    #[test]
+    #[should_panic(expected = "the dip was not seen")]
+    fn known_issue_a_timer_sees_a_short_dip_between_two_noisy_readings() {
+        assert!(has_the_moment_between(TICK), "the dip was not seen");
     }
 
     #[test]

@@ -15,37 +15,50 @@ const MOST_NAMES: usize = 32;
 pub enum Absence {
     /// An optional reading, or all those below a silent site.
     Optional(u32),
-    /// The row that a state would have, had it not started afresh for a fault or a deploy.
-    State(u32),
-    /// The same, for a state that may have its row only because of another absence.
-    Follower(u32),
+    /// The end that a timer would have reached, had it not started afresh for a fault or a deploy.
+    Timer(u32),
+    /// The same for any other state, which may matter at any point of its way.
+    Ramp(u32),
+    /// A state that may have its row only because of another absence. With how many steps it is from one that is no follower.
+    Follower(u32, u8),
 }
 
 impl Absence {
-    pub fn of_reading(input: &Input) -> Absence {
-        Absence::Optional(hash(input))
+    pub fn of_reading(Input { device, name, .. }: &Input) -> Absence {
+        Absence::Optional(NodeId::of(&format!("{name} {device}")).0 as u32)
     }
 
     pub fn of_site(site: SiteId) -> Absence {
         Absence::Optional(site.home().0 as u32)
     }
 
-    pub fn of_state(input: &Input, is_follower: bool) -> Absence {
-        if is_follower { Absence::Follower(hash(input)) } else { Absence::State(hash(input)) }
-    }
-
     pub fn is_state(self) -> bool {
         !matches!(self, Absence::Optional(_))
     }
 
-    fn name(&mut self) -> &mut u32 {
-        let (Absence::Optional(name) | Absence::State(name) | Absence::Follower(name)) = self;
+    pub fn name(self) -> u32 {
+        let (Absence::Optional(name) | Absence::Timer(name) | Absence::Ramp(name) | Absence::Follower(name, _)) = self;
         name
     }
-}
 
-fn hash(Input { device, name, .. }: &Input) -> u32 {
-    NodeId::of(&format!("{name} {device}")).0 as u32
+    pub fn distance(self) -> u8 {
+        if let Absence::Follower(_, distance) = self { distance } else { 0 }
+    }
+
+    fn is(self, other: Absence) -> bool {
+        (discriminant(&self), self.name()) == (discriminant(&other), other.name())
+    }
+
+    /// One that stands for this and another of its kind.
+    fn digest(self, other: Absence) -> Absence {
+        let name = self.name().wrapping_add(other.name());
+        match self {
+            Absence::Optional(_) => Absence::Optional(name),
+            Absence::Timer(_) => Absence::Timer(name),
+            Absence::Ramp(_) => Absence::Ramp(name),
+            Absence::Follower(_, distance) => Absence::Follower(name, distance.min(other.distance())),
+        }
+    }
 }
 
 /// Each with its lane, so that an answer takes it from the same choice as the readings of that lane.
@@ -60,7 +73,11 @@ impl Unread {
 
     /// What this lacks and the other does not.
     pub fn beyond(&self, other: &Unread) -> impl Iterator<Item = Absence> {
-        self.0.iter().map(|it| it.1).filter(|&absence| other.0.iter().all(|it| it.1 != absence))
+        self.0.iter().map(|it| it.1).filter(|&absence| other.0.iter().all(|it| !it.1.is(absence)))
+    }
+
+    pub fn has_a_ramp_beyond(&self, other: &Unread) -> bool {
+        self.beyond(other).any(|absence| matches!(absence, Absence::Ramp(_)))
     }
 
     pub fn size(&self) -> usize {
@@ -73,8 +90,7 @@ impl FromIterator<(Lane, Absence)> for Unread {
         let (mut all, mut kept) = (Vec::from_iter(all), Vec::new());
         all.sort_unstable();
         for alike in all.chunk_by(|one, other| (one.0, discriminant(&one.1)) == (other.0, discriminant(&other.1))) {
-            let mut digest = alike[0];
-            *digest.1.name() = alike.iter().fold(0, |sum: u32, &(_, mut absence)| sum.wrapping_add(*absence.name()));
+            let digest = (alike[0].0, alike[1..].iter().fold(alike[0].1, |sum, it| sum.digest(it.1)));
             kept.extend(if alike.len() <= MOST_NAMES { alike } else { std::slice::from_ref(&digest) });
         }
         Unread(kept)

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use poletop_language::Sheet;
 use poletop_protocol::Trace;
 use poletop_record::Source;
-use poletop_scenario::{Conditions, Happening, PlantEvent, ProgramText, Request};
+use poletop_scenario::{Conditions, Disk, Fault, Happening, PlantEvent, ProgramText, Request};
 
 use crate::outcome::Outcome;
 use crate::stage::{CUT, KILL, SILENCE, Stage, named, seconds};
@@ -154,10 +154,73 @@ fn a_command_is_not_given_again_when_a_timer_or_a_state_follows_one_that_starts_
 }
 
 #[test]
-#[should_panic(expected = "the command was given again")]
-fn known_issue_a_command_is_not_given_again_behind_a_chain_of_three_timers() {
+fn a_command_is_not_given_again_behind_a_chain_of_three_timers() {
     let chain = "next_to(B) if bus(B, _, _), was(B) for 1 s. long(B) if bus(B, _, _), next_to(B) for 2 s.";
     assert!(commands_through_an_outage(chain) == 1, "the command was given again");
+}
+
+/// Each link of a chain makes `after` of `before`.
+const LINKS: [&str; 5] = [
+    "after(B) if bus(B, _, _), before(B) for 1 s.",
+    "state s_after(bus; on: 0..1 starts 0) at bus. after(B) if s_after(B, 1).
+     next s_after(B, 1) if before(B). next s_after(B, 0) if bus(B, _, _), not before(B).",
+    // A ramp that is far from its end.
+    "state s_after(bus; x: 0..1000 starts 0) at bus. after(B) if s_after(B, X), X > 1.
+     rate s_after(B, 1) if before(B). next s_after(B, 0) if bus(B, _, _), not before(B).",
+    // A count of steps.
+    "state s_after(bus; n: 0..4 starts 0) at bus. after(B) if s_after(B, 4).
+     next s_after(B, min(N + 1, 4)) if before(B), s_after(B, N). next s_after(B, 0) if bus(B, _, _), not before(B).",
+    // Every pole of the feeder sees this one, and none but its own sees those before.
+    "t_after(B) if bus(B, _, _), before(B) for 1 s. after(B) if bus(B, F, _), bus(Other, F, _), t_after(Other).",
+];
+
+#[test]
+fn a_command_is_not_given_again_behind_any_chain_of_states() {
+    for chain in [&[0, 0, 0, 0, 0, 0][..], &[1, 1, 1, 0], &[2, 0, 2], &[3, 1, 3, 0], &[0, 0, 4, 0, 1, 2]] {
+        let link = |(at, &link): (usize, &usize)| {
+            LINKS[link].replace("before", &format!("c{at}")).replace("after", &format!("c{}", at + 1))
+        };
+        let rules = format!(
+            "high(B) if voltage(B, V), V > 1.2. c0(B) if high(B) for 6 s. {} limit(I, 0) if inverter(I, B), c{}(B).",
+            Vec::from_iter(chain.iter().enumerate().map(link)).join(" "),
+            chain.len()
+        );
+        let mut stage = holding("", &rules, 66.0);
+        stage.0.events.clear();
+        // An outage repeats nothing, and a real dip after it swallows nothing.
+        [(0.0, 42.0), (46.0, 30.0)].into_iter().for_each(|(at, lasting)| swell(&mut stage, at, lasting));
+        let outcome = cut_off_f1b5(stage, 18.0, 5.0).play();
+        assert_eq!(commands(&outcome, "f1i1"), 2, "behind {chain:?}");
+    }
+}
+
+/// f1b5 keeps a ramp that never ends, and is restarted at these times.
+fn with_a_long_ramp(rules: &str, restarts: &[f64]) -> Stage {
+    let ramp = "state ramp(bus; s: 0..1000 starts 0) at bus. rate ramp(B, 1) if voltage(B, V), V > 1.2. ";
+    let stage = holding("", &[ramp, rules].concat(), 22.0);
+    restarts.iter().fold(stage, |stage, &at| crate::field::with_fault(stage, at, KILL, 0.1))
+}
+
+#[test]
+fn a_command_is_not_given_again_when_it_returns_before_its_ramp_has_ended() {
+    let rules = "limit(I, 0) if inverter(I, B), bus(B, F, _), bus(Other, F, _), ramp(Other, S), S > 2.";
+    assert_eq!(commands(&with_a_long_ramp(rules, &[6.0, 14.0]).play(), "f1i0"), 1);
+}
+
+#[test]
+fn a_ramp_that_an_output_cannot_depend_on_swallows_none_of_its_commands() {
+    let rules = "
+        rate ramp(B, 1) if voltage(B, V), V <= 1.2.
+        longest(F, max S) if ramp(B, S), bus(B, F, _).
+        limit(\"f1i1\", 1) if longest(\"f1\", S), S > 2.
+        limit(\"f1i0\", 0) if hot(\"f1i0\").
+    ";
+    let mut stage = with_a_long_ramp(rules, &[]);
+    stage.0.events.clear();
+    [(1.0, 6.0), (14.0, 30.0)].into_iter().for_each(|(at, lasting)| swell(&mut stage, at, lasting));
+    // The first answers of its new start have no value, and name the ramp.
+    let stage = crate::field::with_fault(stage, 6.0, KILL, 2.0);
+    assert_eq!(commands(&stage.play(), "f1i0"), 2);
 }
 
 /// The rules make `long` of `was`, which is a timer.
@@ -227,16 +290,36 @@ fn with_devices_that_cannot_be_read() -> Stage {
 }
 
 #[test]
-fn no_fault_but_its_gateways_restart_repeats_a_command_to_a_device_that_cannot_be_read() {
+fn no_outage_repeats_a_command_to_a_device_that_cannot_be_read() {
     let stage = with_devices_that_cannot_be_read().fault(2.0, KILL, poletop_scenario::Who::All, 3.0);
     let outcome = crate::field::with_fault(stage, 7.0, CUT, 3.0).play();
     assert_eq!(["f1i0", "f1i1"].map(|inverter| cuts(&outcome, inverter).len()), [1, 1]);
 }
 
 #[test]
-#[should_panic(expected = "duplicate at")]
-fn known_issue_a_restart_repeats_no_command_to_a_device_that_cannot_be_read() {
+fn a_restart_repeats_no_command_to_a_device_that_cannot_be_read() {
     crate::field::with_fault(with_devices_that_cannot_be_read(), 4.0, KILL, 1.0).play();
+}
+
+#[test]
+fn an_old_or_empty_disk_repeats_no_command_to_a_device_that_cannot_be_read() {
+    for disk in [Disk::Old, Disk::Empty] {
+        let outcome =
+            crate::field::with_fault(with_devices_that_cannot_be_read(), 5.0, Fault::Kill { disk }, 1.0).play();
+        assert_eq!(["f1i0", "f1i1"].map(|inverter| cuts(&outcome, inverter).len()), [1, 1]);
+    }
+}
+
+#[test]
+fn a_move_repeats_no_command_to_a_device_that_cannot_be_read() {
+    for at in [1.6, 4.0] {
+        let stage = with_devices_that_cannot_be_read();
+        let (mut grid, program) = (stage.0.grid.clone(), stage.0.program.clone());
+        let moved = grid.sheets["inverter"].text().replace("f1i1,f1b5,", "f1i1,f1b9,");
+        grid.sheets.insert("inverter".into(), Sheet::parse("inverter.csv".into(), moved).unwrap().into());
+        let outcome = stage.ask(at, Request::Deploy { program, grid: Some(grid), leave: Default::default() }).play();
+        assert_eq!(cuts(&outcome, "f1i1").len(), 1);
+    }
 }
 
 #[test]

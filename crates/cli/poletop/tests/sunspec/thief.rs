@@ -98,6 +98,7 @@ impl Lies {
             has_a_straggler: false,
             is_frail: false,
             partial: Default::default(),
+            ramping: Default::default(),
             news: u32::MAX,
             route: 0,
             timing_ms: 1_600,

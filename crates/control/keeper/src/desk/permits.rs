@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use poletop_controller::Instant;
 use poletop_plan::permit::{
-    ForGateways, LetGo, Permit, PermitRequest, PermitRequests, SealedPermits, Search, Terms, in_batches, number_at,
+    ForGateways, LetGo, Permit, PermitRequest, PermitRequests, SealedPermits, Search, SentCommand, Terms, in_batches,
+    number_at,
 };
 use poletop_plan::{Label, NodeId};
 
 use super::directory::Directory;
-use crate::ledger::Step;
+use crate::ledger::{LONGEST_OUTPUT, Step};
 use crate::{Action, Keeper};
 
 /// A request is forgotten this long after it was last heard. A gateway repeats it twice a second.
@@ -152,7 +153,13 @@ impl Keeper {
             return false;
         }
         self.note_who_has_work();
-        self.log_letting_go() || self.log_permits()
+        // What a holder has sent must be logged before its device is freed.
+        let sent = self.news_of_commands();
+        let has_logged = !sent.is_empty();
+        if has_logged && !self.propose_for(Vec::new(), Step::Sent(sent), None) {
+            return false;
+        }
+        self.log_letting_go() || self.log_permits() || has_logged
     }
 
     /// A gateway searches until its first assignment comes. Such a search must not be answered by some later revision.
@@ -162,6 +169,27 @@ impl Keeper {
         for (gateway, asked) in self.desk.permits.requests.values_mut().flatten() {
             asked.has_work = working.contains(gateway);
         }
+    }
+
+    /// Only a device's writer may speak of it, and only in a request that will draw a permit, since those are paced.
+    fn news_of_commands(&mut self) -> Vec<(NodeId, SentCommand)> {
+        self.update_directory();
+        let (custody, mut news) = (&self.ahead().custody, Vec::new());
+        let Some(directory) = &self.desk.permits.office.directory else { return news };
+        for (_, gateway, request) in self.desk.permits.waiting().filter(|(_, gateway, _)| custody.is_a_writer(*gateway))
+        {
+            let Some(word) = request.sent.as_ref().filter(|_| request.terms.is_none()) else { continue };
+            let is_its_own = |device| match custody.holder_of(device) {
+                Some(holder) => holder == gateway,
+                None => directory.devices_of(gateway).any(|it| it == device),
+            };
+            let said = word.commands.iter().filter(|it| it.output.len() <= LONGEST_OUTPUT && is_its_own(&it.device));
+            let said = Vec::from_iter(said.filter(|it| it.is_news_to(custody.commands_of(&it.device))));
+            if !said.is_empty() && (self.desk.signer)(&word.text(), &word.signature) == Some(gateway) {
+                news.extend(said.into_iter().map(|command| (gateway, command.clone())));
+            }
+        }
+        news
     }
 
     fn log_letting_go(&mut self) -> bool {
@@ -223,6 +251,7 @@ impl Keeper {
             let sought = label.filter(|label| request.search.is_some_and(|it| it.known < label.revision));
             let is_dismissed = label.is_none() && request.search.is_some_and(|it| it.has_duties && it.known < planned);
             if request.terms != Some(terms.digest()) || sought.is_some() || is_dismissed {
+                let commands = terms.devices.iter().chain(&terms.held).flat_map(|it| ledger.custody.commands_of(it));
                 granted.entry(relay).or_default().push(Permit {
                     gateway,
                     nonce: request.nonce,
@@ -230,6 +259,7 @@ impl Keeper {
                     // A gateway that is in no slice can use only an assignment that is yet to be made.
                     revision: label.map_or(planned, |label| label.revision),
                     states: terms.devices.iter().flat_map(|device| ledger.custody.states_of(device)).cloned().collect(),
+                    commands: commands.cloned().collect(),
                     terms,
                     is_assigned: label.is_some(),
                     hosts: sought.map(|label| directory.contacts(&label.hosts)).unwrap_or_default(),

@@ -7,11 +7,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use poletop_plan::permit::{LetGo, SavedState};
+use poletop_plan::permit::{LetGo, SavedState, SentCommand};
 use poletop_plan::{DeviceName, NodeId};
 use serde::{Deserialize, Serialize};
 
 use super::{Content, Edit};
+
+/// A stolen gateway could name any number of outputs, so only a device's latest commands are kept, and none with a longer name.
+const MOST_COMMANDS: usize = 256;
+pub const LONGEST_OUTPUT: usize = 1_024;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Custody {
@@ -24,6 +28,9 @@ pub struct Custody {
     /// encoded after all the rest of the ledger, and is absent from those of earlier builds.
     #[serde(skip)]
     pub(super) unclaimed: BTreeSet<DeviceName>,
+    /// What each device that cannot be read back was last sent, and the gateway that last spoke of it. It is encoded last, in the same way.
+    #[serde(skip)]
+    pub(super) commands: BTreeMap<DeviceName, (NodeId, Vec<SentCommand>)>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -59,6 +66,24 @@ impl Custody {
 
     pub fn states_of(&self, device: &DeviceName) -> &[(u64, SavedState)] {
         self.states.get(device).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn commands_of(&self, device: &DeviceName) -> &[SentCommand] {
+        self.commands.get(device).map_or(&[], |(_, commands)| commands)
+    }
+
+    pub fn note_sent(&mut self, sent: Vec<(NodeId, SentCommand)>) {
+        for (gateway, command) in sent {
+            let (speaker, known) = self.commands.entry(command.device.clone()).or_insert((gateway, Vec::new()));
+            *speaker = gateway;
+            command.merge_into(known);
+            known.drain(..known.len().saturating_sub(MOST_COMMANDS));
+        }
+    }
+
+    /// The gateway that holds it, if any does.
+    pub fn holder_of(&self, device: &DeviceName) -> Option<NodeId> {
+        self.holds.get(device).map(|hold| NodeId::of(&hold.gateway))
     }
 
     pub fn is_unclaimed(&self, device: &DeviceName) -> bool {
@@ -107,6 +132,7 @@ impl Custody {
             Edit::Release(devices) => self.free_by_force(|device, _| devices.contains(&device.to_string())),
             Edit::Revoke(revocation) => {
                 self.writers.remove(&NodeId::of(&revocation.name));
+                self.commands.retain(|_, (speaker, _)| *speaker != NodeId::of(&revocation.name));
                 self.free_by_force(|_, hold| *hold.gateway == revocation.name);
             }
             _ => {}

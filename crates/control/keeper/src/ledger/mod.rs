@@ -13,11 +13,11 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub use content::{Content, Edit, LineageChange};
-pub use custody::{Custody, Hold};
+pub use custody::{Custody, Hold, LONGEST_OUTPUT};
 pub use dropped::{DroppedOutput, LeftDevice};
 pub use facts::Fact;
 pub use model::{GridModel, ModelHash, ModelPatch};
-use poletop_plan::permit::{LetGo, number_at};
+use poletop_plan::permit::{LetGo, SentCommand, number_at};
 use poletop_plan::{Contact, DeviceName, NodeId, Revision};
 pub use seats::{Incarnation, Seat, Seats};
 use serde::{Deserialize, Serialize};
@@ -103,6 +103,8 @@ pub enum Step {
         new_writers: Vec<NodeId>,
         claimed: BTreeSet<DeviceName>,
     },
+    /// Each with the gateway whose word it is. Its signature has been checked.
+    Sent(Vec<(NodeId, SentCommand)>),
 }
 
 /// Changes that were compiled together. Being one step, they are only ever planned together.
@@ -172,7 +174,8 @@ impl Ledger {
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(self, &self.custody, &self.custody.unclaimed)).expect("a ledger always encodes")
+        let Custody { unclaimed, commands, .. } = &*self.custody;
+        postcard::to_stdvec(&(self, &self.custody, unclaimed, commands)).expect("a ledger always encodes")
     }
 
     /// The grid models are nearly all of a ledger, and a keeper that has only restarted still has them.
@@ -190,10 +193,13 @@ impl Ledger {
 
     pub fn decode(bytes: &[u8]) -> Option<Ledger> {
         let (ledger, rest) = postcard::take_from_bytes(bytes).ok()?;
-        let (mut custody, rest) =
+        let (mut custody, mut rest) =
             if rest.is_empty() { (Custody::default(), rest) } else { postcard::take_from_bytes(rest).ok()? };
         if !rest.is_empty() {
-            custody.unclaimed = postcard::from_bytes(rest).ok()?;
+            (custody.unclaimed, rest) = postcard::take_from_bytes(rest).ok()?;
+        }
+        if !rest.is_empty() {
+            custody.commands = postcard::from_bytes(rest).ok()?;
         }
         Some(Ledger { custody: custody.into(), ..ledger })
     }
@@ -244,6 +250,7 @@ impl Ledger {
                 Arc::make_mut(&mut self.custody).note_permits(new_writers, Some(claimed));
             }
             Step::LetGo(words) => Arc::make_mut(&mut self.custody).let_go(&words),
+            Step::Sent(sent) => Arc::make_mut(&mut self.custody).note_sent(sent),
         }
     }
 

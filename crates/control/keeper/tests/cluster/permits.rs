@@ -2,7 +2,7 @@
 
 use poletop_keeper::{Change, Role};
 use poletop_language::Number;
-use poletop_plan::permit::{ForGateways, LetGo, Permit, PermitRequest, SavedState, Search};
+use poletop_plan::permit::{ForGateways, LetGo, Permit, PermitRequest, SavedState, Search, SentCommand, SentCommands};
 use poletop_plan::{DeviceName, NodeId, Revision};
 
 use crate::bench::{Cluster, NAMES, seconds};
@@ -55,7 +55,7 @@ impl Cluster {
 }
 
 fn at_a_start() -> PermitRequest {
-    PermitRequest { nonce: 0, terms: None, let_go: None, search: None }
+    PermitRequest { nonce: 0, terms: None, let_go: None, sent: None, search: None }
 }
 
 fn move_to(gateway: &str) -> Change {
@@ -237,4 +237,31 @@ fn the_last_search_of_a_gateway_that_has_found_its_work_is_not_answered_later() 
     cluster.save(put("ceiling feeder=f1 pu=1.03"));
     cluster.run_for(seconds(1));
     assert!(!cluster.for_gateways.iter().any(|it| matches!(it, ForGateways::Permits { .. })));
+}
+
+#[test]
+fn what_a_device_was_sent_is_taken_from_its_writer_alone_and_goes_with_it() {
+    let command = |stamp| SentCommand {
+        device: state("f1i1").device,
+        output: "close".into(),
+        stamp,
+        in_force: Some((Number::ONE, true)),
+    };
+    let word = |signer: &str, stamp| Some(SentCommands { commands: vec![command(stamp)], signature: signer.into() });
+    let (mut cluster, _) = moved();
+    cluster.permit(NEW);
+    for (gateway, signer) in [(NEW, NEW), (OLD, NEW)] {
+        cluster.ask(gateway, PermitRequest { sent: word(signer, 9), ..at_a_start() });
+    }
+    let permit = cluster.ask(OLD, PermitRequest { sent: word(OLD, 1), ..at_a_start() }).unwrap();
+    assert_eq!(permit.commands, [command(1)]);
+    let let_go = Some(LetGo { number: permit.number, states: Vec::new(), signature: OLD.into() });
+    cluster.ask(OLD, PermitRequest { let_go, sent: word(OLD, 3), ..at_a_start() });
+    cluster.crash(0..5);
+    cluster.start(0..5);
+    cluster.settle(5);
+    let permit = cluster.ask(NEW, PermitRequest { sent: word(NEW, 2), ..at_a_start() }).unwrap();
+    assert_eq!(permit.commands, [command(3)]);
+    cluster.save(Change::Revoke { controller: OLD.into() });
+    assert_eq!(cluster.permit(NEW).commands, []);
 }

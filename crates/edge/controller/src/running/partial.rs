@@ -1,4 +1,5 @@
-//! Which cells are *partial*: they could depend on an optional reading of a gateway that has been given up.
+//! Which cells are *partial*: they could depend on an optional reading of a gateway that has been given up. And in the same way,
+//! which could depend on a ramp that has started afresh.
 
 use poletop_engine::dependents;
 use poletop_plan::{CellId, Field, Lane, Part};
@@ -25,6 +26,25 @@ impl Partial {
     pub fn follow_answer<'a>(&mut self, part: &Part, view_of: impl Fn(Lane) -> &'a View, parent: Option<&Heard>) {
         let mut sources = below(part, view_of);
         add_fields(&part.circuit.from_parent, |_| parent, &mut sources);
+        self.follow(part, sources);
+    }
+
+    /// For either pass, of the ramps.
+    pub fn follow_ramps<'a>(&mut self, part: &Part, view_of: impl Fn(Lane) -> &'a View, parent: Option<&Heard>) {
+        let has = |heard: Option<&Heard>, at| heard.is_some_and(|heard| heard.frame.ramping.has(at));
+        let is_below = |place: usize, lane, at| has(view_of(lane).frames[place].as_ref(), at);
+        let mut sources = Vec::new();
+        for (place, child) in part.circuit.children.iter().enumerate() {
+            let fields = child.up.iter().enumerate().filter(|&(at, field)| is_below(place, field.lane, at));
+            sources.extend(fields.map(|(_, field)| field.cell));
+        }
+        for (place, gateway) in (part.children.len()..).zip(&part.gateways) {
+            let inputs = gateway.inputs.iter().map(|&input| (input, &part.inputs[input as usize])).enumerate();
+            let ramps = inputs.filter(|&(at, (_, input))| input.is_held && is_below(place, input.lane, at));
+            sources.extend(ramps.map(|(_, (cell, _))| cell));
+        }
+        let from_parent = part.circuit.from_parent.iter().enumerate();
+        sources.extend(from_parent.filter(|&(at, _)| has(parent, at)).map(|(_, field)| field.cell));
         self.follow(part, sources);
     }
 

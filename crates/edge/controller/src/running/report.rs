@@ -40,6 +40,7 @@ impl Running {
             stirs.iter_mut().zip(&heard.frame.stirs).for_each(|(sum, stir)| *sum = sum.plus(*stir));
         }
         self.partial.0.follow_view(&self.part, view);
+        self.ramping.0.follow_ramps(&self.part, |_| view, None);
         let unread = view.unread.within(|lane| lane < self.part.depth).collect();
         let id = out.links.next_number();
         let frame = Frame {
@@ -52,6 +53,7 @@ impl Running {
             unread,
             is_frail: view.is_frail,
             partial: self.partial.0.of_fields(&self.part.circuit.to_parent),
+            ramping: self.ramping.0.of_fields(&self.part.circuit.to_parent),
             news: view.news,
             route: view.route,
             timing_ms: Frame::timing(view.depth),

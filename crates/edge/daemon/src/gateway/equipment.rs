@@ -71,6 +71,9 @@ impl Equipment {
                         }
                     }
                 }
+                Event::Delivery { device, output, version, delivery } => {
+                    gateway.handle_delivery(&device, &output, version, delivery);
+                }
                 Event::LetGo(device) => {
                     self.failing.retain(|(failing, _)| *failing != device);
                     gateway.handle_let_go(&device);

@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
+use poletop_plan::write::Delivery;
 use tokio_modbus::ExceptionCode;
 
 use super::output::{Output, PATIENCE, lapse_of};
@@ -62,7 +63,8 @@ impl Writer {
         names.sort_by_key(|name| (!ledger.owes_failsafe(name), !equipment.is_midway(&name.1), has_had_its_turn(name)));
         for name in names {
             let Some(mut write) = self.wanted(equipment, &name) else { continue };
-            if write.hold.is_some() && !equipment.reads_back(&name.1) && !turn.has_answered_within(LATELY) {
+            let is_blind = write.hold.is_some() && !equipment.reads_back(&name.1);
+            if is_blind && !turn.has_answered_within(LATELY) {
                 let outcome = equipment.knock(turn, &name.1).await;
                 self.note_outcome(name.clone(), outcome)?;
                 // That took time, in which the command may have ended or been replaced.
@@ -71,8 +73,11 @@ impl Writer {
             }
             let value = write.value_at(now());
             turn.is_firm = write.hold.is_some();
+            let tell = |delivery| is_blind.then(|| ledger.note_delivery(&name, write.version, delivery));
+            tell(Delivery::Unknown);
             let outcome = equipment.write(turn, &write).await;
             turn.is_firm = false;
+            tell(delivery(&outcome));
             if matches!(outcome, Ok(false)) {
                 self.output(&name).note_arrival();
                 self.note_arrival(&name, &write);
@@ -187,6 +192,14 @@ impl Writer {
                 ledger.set_status(&name, status);
             }
         }
+    }
+}
+
+fn delivery(outcome: &Result<bool>) -> Delivery {
+    match outcome {
+        Ok(_) => Delivery::Acknowledged,
+        Err(error) if may_have_acted(error) => Delivery::Unknown,
+        Err(_) => Delivery::Failed,
     }
 }
 

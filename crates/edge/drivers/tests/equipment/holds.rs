@@ -181,3 +181,22 @@ fn a_command_that_is_replaced_while_its_device_is_asked_for_is_not_sent() {
     device.await_value(PULSE, 2);
     assert_eq!(device.written(PULSE), [2]);
 }
+
+/// The exceptions are "illegal value" and "failure".
+#[test]
+fn the_gateway_is_told_what_becomes_of_each_command_that_cannot_be_read_back() {
+    let cases = [
+        (None, "written", Some("pulse Acknowledged")),
+        (Some(3), "unsupported", Some("pulse Failed")),
+        (Some(4), "unreachable: it may or may not", None),
+    ];
+    for (exception, status, outcome) in cases {
+        let device = Device::over_tcp();
+        device.state().after_write = exception.map(Some);
+        let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+        ["close", "pulse"].into_iter().for_each(|it| gateway.drivers.write(command("a", it, 1.0, LONG, false)));
+        gateway.await_status("a pulse", status);
+        let told = Vec::from_iter(gateway.deliveries.iter().take(2).map(String::as_str));
+        assert_eq!(told, Vec::from_iter(["pulse Unknown"].into_iter().chain(outcome)));
+    }
+}

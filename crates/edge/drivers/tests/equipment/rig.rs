@@ -67,13 +67,14 @@ pub struct Gateway {
     pub drivers: Drivers,
     pub samples: Vec<Sample>,
     statuses: BTreeMap<String, Status>,
+    pub deliveries: Vec<String>,
     pub let_go: Vec<DeviceName>,
 }
 
 impl Gateway {
     pub fn start(config: &str) -> Gateway {
         let drivers = Drivers::start(&toml::from_str(config).unwrap(), Path::new(CRATE), || ()).unwrap();
-        Gateway { drivers, samples: Vec::new(), statuses: BTreeMap::new(), let_go: Vec::new() }
+        Gateway { drivers, samples: Vec::new(), statuses: BTreeMap::new(), let_go: Vec::new(), deliveries: Vec::new() }
     }
 
     pub fn reconfigure(&mut self, config: &str) {
@@ -84,6 +85,7 @@ impl Gateway {
         while let Some(event) = self.drivers.poll_event() {
             match event {
                 Event::Samples(samples) => self.samples.extend(samples),
+                Event::Delivery { output, delivery, .. } => self.deliveries.push(format!("{output} {delivery:?}")),
                 Event::LetGo(device) => self.let_go.push(device),
                 Event::Status { device, output, status } => {
                     self.statuses.insert(format!("{} {output}", device.id), status);

@@ -128,6 +128,7 @@ impl Model for Answers {
                     host: &"host".into(),
                     missing: 0,
                     unread: &Default::default(),
+                    rests_on_a_ramp: false,
                     expires,
                 };
                 if state.outputs.admit(0, &grant, now) || self.0 == Some(Flaw::ObeysWhatIsNotAdmitted) {

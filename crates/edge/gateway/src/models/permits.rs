@@ -163,8 +163,17 @@ impl Story {
             state.permits += 1;
             let (gateway, nonce, number, hosts) = (NodeId(0), request.nonce, number_at(state.permits), Vec::new());
             let revision = Revision(if self.has(Flaw::ForgetsThePermitsRevision) { 0 } else { state.saved as u64 });
-            state.gateways[at].coming =
-                Some(Permit { gateway, nonce, number, revision, terms, is_assigned: true, hosts, states: Vec::new() });
+            state.gateways[at].coming = Some(Permit {
+                gateway,
+                nonce,
+                number,
+                revision,
+                terms,
+                is_assigned: true,
+                hosts,
+                states: Vec::new(),
+                commands: Vec::new(),
+            });
         }
         Some(())
     }
@@ -190,6 +199,7 @@ impl Story {
             Step::Answer(_, revision) => {
                 let (revision, Output { kind, .. }) = (Revision(revision as u64), output());
                 let grant = Grant {
+                    rests_on_a_ramp: false,
                     revision,
                     host: &"host".into(),
                     missing: 0,

@@ -228,7 +228,17 @@ fn dismiss(rig: &mut Rig, sealer: &'static str, revision: u64) {
     rig.wait(ms(1_000));
     let (gateway, nonce, terms) = (id(GATEWAY), rig.keepers.request.as_ref().unwrap().nonce, Default::default());
     let (revision, hosts) = (Revision(revision), Vec::new());
-    let permit = Permit { states: Vec::new(), gateway, nonce, number: 1, revision, terms, is_assigned: false, hosts };
+    let permit = Permit {
+        states: Vec::new(),
+        commands: Vec::new(),
+        gateway,
+        nonce,
+        number: 1,
+        revision,
+        terms,
+        is_assigned: false,
+        hosts,
+    };
     rig.say(0, Message::Permits(SealedPermits::new(vec![permit], seal_of(sealer))));
     assert!(rig.gateway.assignment().unwrap().duties.is_empty());
 }

@@ -1,11 +1,14 @@
 //! An output that is declared `hold` is written once for each command.
 
+use poletop_gateway::Saved;
 use poletop_gateway::Source::Rule;
+use poletop_plan::permit::Terms;
+use poletop_plan::write::Delivery;
 use poletop_plan::{Command, OutputKind};
 use poletop_protocol::Absence::{self, Optional};
 use poletop_protocol::timing::{LEASE, TICK};
 
-use crate::host::{Plan, leased, output, revocation};
+use crate::host::{Plan, device, leased, output, revocation};
 use crate::rig::{Answer, Rig, START, ms, set};
 
 type Happening = fn(&mut Rig);
@@ -172,8 +175,8 @@ fn a_command_that_rests_on_a_reading_being_missing_is_given_each_time_that_it_go
 
 #[test]
 fn a_state_that_has_started_afresh_ends_no_command_until_it_is_sure_of_its_row() {
-    let unsure = || vec![Absence::State(0)];
-    let both = || vec![Absence::State(0), Absence::State(1)];
+    let unsure = || vec![Absence::Timer(0)];
+    let both = || vec![Absence::Timer(0), Absence::Timer(1)];
     for (gap, after) in [(unsure(), vec![]), (both(), unsure())] {
         assert_eq!(writes_after_lacking(with_tap(1), [(Command::Hold, gap), (set(3.0), after)]), 0);
     }
@@ -184,13 +187,107 @@ fn a_state_that_has_started_afresh_ends_no_command_until_it_is_sure_of_its_row()
     assert_eq!([ended, unrelated].map(|answers| writes_after_lacking(with_tap(1), answers)), [1, 1]);
 }
 
-/// Its disk could be an old one, from before another command. See the journal.
+/// As [`asked`], with a device that cannot be read back. The keepers hear of it only if they have a leader.
+fn asked_blindly(delivery: Delivery, has_leader: bool) -> Rig {
+    let mut rig = Rig::new(with_tap(1));
+    (rig.delivery, rig.keepers.has_leader) = (Some(delivery), has_leader);
+    answer(&mut rig, [set(3.0)]);
+    assert_eq!(rig.written(), [(3.0, Rule)]);
+    rig
+}
+
+fn restart(rig: &mut Rig, disk: Saved) {
+    rig.restart(disk);
+    rig.keepers.has_leader = true;
+    rig.wait(START);
+}
+
+#[test]
+fn a_gateway_that_restarts_does_not_give_a_command_again_to_a_device_that_cannot_be_read() {
+    for delivery in [Delivery::Acknowledged, Delivery::Unknown] {
+        let mut rig = asked_blindly(delivery, false);
+        for _ in 0..2 {
+            let disk = rig.disk.clone();
+            restart(&mut rig, disk);
+            answer(&mut rig, Answer { absences: vec![Absence::Timer(0)], ..[Command::Hold].into() });
+            answer(&mut rig, [set(3.0)]);
+            assert!(rig.written().is_empty(), "the command was given again");
+            assert_eq!(rig.gateway.in_force().next().unwrap().value.to_f64(), 3.0);
+        }
+    }
+}
+
+#[test]
+fn a_restart_swallows_no_command_that_the_device_has_not_had() {
+    let endings: [(Delivery, Happening); 4] = [
+        (Delivery::Failed, |_| {}),
+        (Delivery::Acknowledged, |rig| answer(rig, [Command::Hold])),
+        (Delivery::Acknowledged, |rig| answer(rig, [set(4.0)])),
+        (Delivery::Acknowledged, |rig| {
+            rig.deploy(Plan::new(2, [leased("tap", 0.0)]));
+            answer(rig, [set(4.0)]);
+            rig.deploy(with_tap(3));
+        }),
+    ];
+    for (delivery, end) in endings {
+        let mut rig = asked_blindly(delivery, false);
+        end(&mut rig);
+        let disk = rig.disk.clone();
+        restart(&mut rig, disk);
+        rig.written();
+        answer(&mut rig, [set(3.0)]);
+        assert_eq!(rig.written(), [(3.0, Rule)]);
+    }
+}
+
+#[test]
+fn a_command_from_before_a_restart_can_end_and_be_given_anew() {
+    let mut rig = asked_blindly(Delivery::Acknowledged, true);
+    let disk = rig.disk.clone();
+    restart(&mut rig, disk);
+    [Command::Hold, set(3.0)].into_iter().for_each(|command| answer(&mut rig, [command]));
+    assert_eq!(rig.written(), [(3.0, Rule)]);
+}
+
+#[test]
+fn the_keepers_make_up_for_a_disk_that_is_old_or_empty() {
+    for (is_empty, value) in [(false, 3.0), (false, 4.0), (true, 3.0), (true, 4.0)] {
+        let mut rig = asked_blindly(Delivery::Acknowledged, true);
+        let disk = if is_empty { Saved::default() } else { rig.disk.clone() };
+        answer(&mut rig, [set(4.0)]);
+        rig.wait(LEASE);
+        restart(&mut rig, disk);
+        rig.written();
+        answer(&mut rig, [set(value)]);
+        assert_eq!(rig.written().len(), usize::from(value == 3.0));
+        // Once they know, they are left alone.
+        rig.wait(LEASE);
+        let index = rig.keepers.index;
+        rig.wait(LEASE * 5);
+        assert_eq!(rig.keepers.index, index);
+    }
+}
+
+#[test]
+fn a_holder_says_what_it_has_sent_as_it_lets_go() {
+    let mut rig = asked_blindly(Delivery::Acknowledged, false);
+    (rig.keepers.has_leader, rig.keepers.permits_left) = (true, 1);
+    rig.keepers.terms = Terms { devices: Vec::new(), held: vec![device()], holder_since: Some(1) };
+    rig.deploy(Plan::new(2, []));
+    rig.wait(LEASE);
+    rig.gateway.handle_let_go(&device());
+    rig.wait(LEASE);
+    let request = rig.keepers.request.as_ref().unwrap();
+    assert!(request.let_go.is_some());
+    assert_eq!(rig.keepers.commands[0].in_force.map(|(value, _)| value.to_f64()), Some(3.0));
+}
+
+/// Nothing that is left has heard of the command. See the journal.
 #[test]
 #[should_panic(expected = "the command was given again")]
-fn known_issue_a_gateway_that_restarts_does_not_give_a_command_again_to_a_device_that_cannot_be_read() {
-    let mut rig = asked();
-    rig.restart(rig.disk.clone());
-    rig.wait(START);
+fn known_issue_a_command_that_neither_the_disk_nor_the_keepers_have_is_not_given_again() {
+    let mut rig = asked_blindly(Delivery::Acknowledged, false);
+    restart(&mut rig, Saved::default());
     answer(&mut rig, [set(3.0)]);
     assert!(rig.written().is_empty(), "the command was given again");
 }

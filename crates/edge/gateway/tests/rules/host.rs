@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use poletop_number::Number;
-use poletop_plan::permit::{Permit, PermitRequest, SavedState, SealedPermits, Terms, number_at};
+use poletop_plan::permit::{Permit, PermitRequest, SavedState, SealedPermits, SentCommand, Terms, number_at};
 use poletop_plan::{
     Assignments, Contact, DeviceName, Input, Label, Leaf, NodeId, Output, OutputKind, Part, PlanName, Revision,
     SealedAssignment, Signatures, SignedRevocation, Slice,
@@ -127,6 +127,7 @@ pub struct Keepers {
     pub revision: u64,
     pub terms: Terms,
     pub states: Vec<(u64, SavedState)>,
+    pub commands: Vec<SentCommand>,
     /// The last request that reached them.
     pub request: Option<PermitRequest>,
     pub last_granted: Option<SealedPermits>,
@@ -143,12 +144,15 @@ impl Keepers {
             revision,
             terms,
             states: Vec::new(),
+            commands: Vec::new(),
             request: None,
             last_granted: None,
         }
     }
 
     fn answer(&mut self, request: PermitRequest) -> Option<SealedPermits> {
+        let sent = request.sent.iter().flat_map(|word| word.commands.clone()).filter(|_| self.has_leader);
+        sent.for_each(|command| command.merge_into(&mut self.commands));
         let PermitRequest { nonce, terms, .. } = *self.request.insert(request);
         if !self.has_leader || terms == Some(self.terms.digest()) {
             return None;
@@ -165,6 +169,7 @@ impl Keepers {
             is_assigned: true,
             hosts: Vec::new(),
             states: self.states.clone(),
+            commands: self.commands.clone(),
         };
         self.last_granted = Some(SealedPermits::new(vec![permit], seal_of(self.leader)));
         self.last_granted.clone()

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use poletop_gateway::{Action, Config, Gateway, Instant, Saved, Source, Write};
 use poletop_number::Number;
+use poletop_plan::write::Delivery;
 use poletop_plan::{Command, PlanName};
 use poletop_protocol::edge::Post;
 use poletop_protocol::leaf::encode_commands;
@@ -64,6 +65,10 @@ pub struct Rig {
     pub now: Instant,
     pub disk: Saved,
     pub is_disk_full: bool,
+    /// What the driver says of each command, if the device cannot be read back.
+    pub delivery: Option<Delivery>,
+    /// In all its datagrams, with their headers.
+    pub bytes_sent: usize,
     /// Through all its starts.
     pub writes: Vec<(Instant, Write)>,
     /// The fail-safe that the driver has for if the device shows no setpoint.
@@ -110,6 +115,8 @@ impl Rig {
             now,
             disk,
             is_disk_full,
+            delivery: None,
+            bytes_sent: 0,
             writes,
             is_letting_go,
             lost: Duration::ZERO,
@@ -188,6 +195,7 @@ impl Rig {
     fn carry_out(&mut self, action: Action) {
         match action {
             Action::Datagram(datagram) => {
+                self.bytes_sent += datagram.bytes.len() + 28;
                 let is_for = |(place, host): &(usize, &mut Host)| {
                     [Route::Contact(id(host.name)), Route::Origin(address(*place))].contains(&datagram.to)
                 };
@@ -201,6 +209,9 @@ impl Rig {
                     let is_in_order =
                         write.version > last.version || write.cancels_lease_of(last) || write.source == Source::Lapse;
                     assert!(is_in_order && write.revision >= last.revision, "{write:?} came after {last:?}");
+                }
+                if let Some(delivery) = self.delivery.filter(|_| write.hold.is_some()) {
+                    self.gateway.handle_delivery(&write.device, &write.output, write.version, delivery);
                 }
                 self.writes.push((self.now, write));
                 (self.is_driven, self.if_vacant) = (true, None);
@@ -259,6 +270,7 @@ impl Rig {
             unread,
             is_frail,
             partial,
+            ramping: Default::default(),
             news,
             route: host as u16,
             is_half_delivered,

@@ -9,7 +9,7 @@ use poletop_plan::{Command, Input, OutputKind, StateColumn, StateKind, StateSpec
 use poletop_protocol::leaf::split_readings;
 use poletop_protocol::timing::{LEASE, READING_LIFE, REMEMBERED, TICK};
 
-use crate::host::{Plan, device, input, leased, output};
+use crate::host::{GATEWAY, Plan, device, id, input, leased, output};
 use crate::rig::{Answer, Rig, START, ms, set};
 
 fn numbers<T: FromIterator<Number>>(values: &[f64]) -> T {
@@ -404,22 +404,34 @@ fn a_readings_past_outlasts_a_change_of_its_columns_and_is_there_when_a_deploy_f
     assert!(frame.oldest - past[0].since.time(frame.oldest) > ms(2_500));
 }
 
-/// A failover sends each frame to four hosts.
+/// A failover has the gateway call four hosts, again and again. None of these ever answers.
 #[test]
-#[should_panic(expected = "it fills a link of 256 kbit/s")]
-fn known_issue_a_timer_on_200_readings_leaves_room_on_a_narrow_link() {
+fn a_timer_on_200_readings_leaves_room_on_a_narrow_link() {
     let inputs = Vec::from_iter((0..200).map(|at| Input { is_timed: true, ..input(&format!("power{at}"), &["kw"]) }));
-    let mut rig = Rig::new(Plan { inputs: inputs.clone(), ..Plan::new(1, []) });
-    for tick in 0..25 {
+    let hosts = vec!["first", "second", "third", "thief"];
+    let (mut rig, mut frames) = (Rig::new(Plan { inputs: inputs.clone(), hosts, ..Plan::new(1, []) }), Vec::new());
+    let mut expected = poletop_protocol::link::Expected::default();
+    expected.add_edge(20_000);
+    rig.hosts.iter_mut().for_each(|host| host.links.expect(&[(id(GATEWAY), expected)].into()));
+    for tick in 0..75 {
+        if tick == 25 {
+            rig.bytes_sent = 0;
+            frames.clear();
+        }
         for (at, input) in inputs.iter().enumerate() {
             let sensor = rig.gateway.sensor(&device(), &input.name, &input.columns).unwrap();
             let kw = 4.0 + ((at + 1) * tick * 37 % 101) as f64 / 1_000.0;
             rig.gateway.handle_sample(sensor, rig.now, &numbers::<Vec<_>>(&[kw]));
         }
         rig.wait(TICK);
+        frames.push(Vec::from_iter(rig.hosts.iter().map(|host| host.readings.clone())));
     }
-    let bytes = poletop_protocol::message::encode(rig.hosts[0].readings.as_ref().unwrap()).len();
-    assert!(4 * 5 * 8 * bytes < 256_000, "it fills a link of 256 kbit/s, with frames of {bytes} bytes");
+    let bits_per_s = rig.bytes_sent * 8 / 10;
+    assert!(bits_per_s < 256_000, "it fills a link of 256 kbit/s, with {bits_per_s} bit/s");
+    // Any of them could still serve it: each has a new frame within six ticks, with the whole past.
+    for (old, new) in frames.iter().flatten().zip(frames[6..].iter().flatten()) {
+        assert!(old != new && new.as_ref().unwrap().past.of_lane(0).len() >= 16);
+    }
 }
 
 #[test]

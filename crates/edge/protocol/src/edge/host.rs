@@ -1,6 +1,7 @@
 //! What one end of an edge knows of one of the neighbour's hosts.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use poletop_plan::NodeId;
 
@@ -31,6 +32,7 @@ pub struct Host {
     pub ours: Option<Arc<Frame>>,
     pub frame_sent: Carried,
     pub bands_sent: Carried,
+    pub heavy: Pace,
     /// It is waiting for a frame of ours whose readings were all taken after this.
     pub awaits: Instant,
     /// How many of its asks are waiting for a reply.
@@ -67,6 +69,7 @@ impl Host {
             ours,
             frame_sent,
             bands_sent,
+            heavy: Pace { ready_at: Instant::LONG_AGO, is_owed: false },
             awaits: Instant::LONG_AGO,
             asks,
             is_roomy: false,
@@ -75,6 +78,31 @@ impl Host {
             is_passed_over: false,
             is_wanted: false,
         }
+    }
+}
+
+/// When a host may be sent its next heavy frame.
+#[derive(Clone, Copy)]
+pub struct Pace {
+    ready_at: Instant,
+    /// Whether one has been left out.
+    pub is_owed: bool,
+}
+
+impl Pace {
+    /// Whether one may go now. After a rest, two may go close together.
+    pub fn take(&mut self, now: Instant, gap: Duration) -> bool {
+        // The gap is shorter once the host is believed.
+        self.ready_at = self.ready_at.min(now + gap);
+        self.is_owed = now < self.ready_at;
+        if !self.is_owed {
+            self.ready_at = self.ready_at.max(now - gap) + gap;
+        }
+        !self.is_owed
+    }
+
+    pub fn owed_at(self) -> Option<Instant> {
+        self.is_owed.then_some(self.ready_at)
     }
 }
 
@@ -89,6 +117,11 @@ pub struct Carried {
 impl Carried {
     pub fn is_unused(self) -> bool {
         self.since == 0
+    }
+
+    /// A note has gone without it after all, so an echo will prove nothing.
+    pub fn note_left_out(&mut self) {
+        self.id = 0;
     }
 
     /// Whether the note with this `number` must carry the thing with this `id`.

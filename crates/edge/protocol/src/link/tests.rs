@@ -355,6 +355,7 @@ fn note(words: impl IntoIterator<Item = i64>) -> Message {
         has_a_straggler: false,
         is_frail: false,
         partial: Default::default(),
+        ramping: Default::default(),
         news: 0,
         route: 0,
         timing_ms: 0,

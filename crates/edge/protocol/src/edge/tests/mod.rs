@@ -39,6 +39,7 @@ fn frame(id: u64, oldest: Instant, news: u32, missing: u32) -> Frame {
         has_a_straggler: false,
         is_frail: false,
         partial: Default::default(),
+        ramping: Default::default(),
         news,
         route: 0,
         timing_ms: 0,

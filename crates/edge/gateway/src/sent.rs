@@ -1,0 +1,78 @@
+//! Remembers the `hold` command in force at each output that cannot be read back, so that no later start sends it again.
+//!
+//! The driver says which commands those are. Each goes to the disk at once, and to the keepers in the background, since a disk
+//! may be old and a device may move. Every permit has what the keepers know, and the newer of the two counts. No command waits for either.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use poletop_number::Number;
+use poletop_plan::DeviceName;
+use poletop_plan::permit::{Permit, SentCommand, SentCommands};
+use poletop_plan::write::Delivery;
+
+use crate::outputs::VERSIONS_IN_A_PERMIT;
+use crate::outside::Outside;
+use crate::{Gateway, Instant, Saved};
+
+/// The least time from a permit to the next word, which bounds what commands can cost the keepers' log.
+const WORD_GAP: Duration = Duration::from_secs(1);
+
+/// The value that the output was last sent, unless that command has ended, and whether the device acknowledged it.
+pub fn recall(device: &DeviceName, output: &str, saved: &Saved) -> Option<(Number, bool)> {
+    saved.commands.iter().find(|it| it.is_to(device, output))?.in_force
+}
+
+/// Takes the place of what [`recall`] gives.
+pub fn note(device: &DeviceName, output: &Arc<str>, in_force: Option<(Number, bool)>, out: &mut Outside) {
+    if recall(device, output, out.disk.saved()) != in_force {
+        out.disk.change(|saved| {
+            let last = saved.commands.extract_if(.., |it| it.is_to(device, output)).next().map_or(0, |it| it.stamp);
+            let stamp = last.max(saved.number * VERSIONS_IN_A_PERMIT).saturating_add(1);
+            saved.commands.push(SentCommand { device: device.clone(), output: output.clone(), stamp, in_force });
+        });
+    }
+}
+
+/// What the keepers have been told, and are being told.
+#[derive(Clone, Debug, Default)]
+pub struct Witness {
+    /// As of the last permit, and when that came.
+    known: Option<(Vec<SentCommand>, Instant)>,
+    /// It stays the same until the next permit, so that the request does.
+    word: Option<SentCommands>,
+}
+
+impl Witness {
+    /// Takes what the permit has that is newer than the disk, and forgets the devices that are no longer the gateway's.
+    pub fn follow(&mut self, Permit { terms, commands, .. }: &Permit, out: &mut Outside) {
+        let mut merged = out.disk.saved().commands.clone();
+        merged.retain(|it| terms.devices.contains(&it.device) || terms.held.contains(&it.device));
+        commands.iter().for_each(|command| command.clone().merge_into(&mut merged));
+        out.disk.change(|saved| saved.commands = merged);
+        (self.known, self.word) = (Some((commands.clone(), out.now)), None);
+    }
+
+    /// What the keepers lack, if it is time to tell them. A holder's last word must have it all, so it `is_due` at once.
+    pub fn word(&mut self, is_due: bool, sign: &dyn Fn(&[u8]) -> Vec<u8>, out: &Outside) -> Option<SentCommands> {
+        let (known, since) = self.known.as_ref()?;
+        if self.word.is_none() || is_due {
+            let news = Vec::from_iter(out.disk.saved().commands.iter().filter(|it| it.is_news_to(known)).cloned());
+            let is_new = self.word.as_ref().map_or(!news.is_empty(), |word| word.commands != news);
+            if is_new && (is_due || out.now - *since >= WORD_GAP) {
+                let unsigned = SentCommands { commands: news, signature: Vec::new() };
+                self.word = Some(SentCommands { signature: sign(&unsigned.text()), ..unsigned });
+            }
+        }
+        self.word.clone()
+    }
+}
+
+impl Gateway {
+    /// What has become of the write with this version, to a `hold` output that cannot be read back. It may be called after
+    /// [`Gateway::stop`] too.
+    pub fn handle_delivery(&mut self, device: &DeviceName, output: &str, version: u64, delivery: Delivery) {
+        self.devices.outputs.note_delivery(device, output, version, delivery, &mut self.out);
+        self.out.save_if_due();
+    }
+}
