@@ -39,6 +39,7 @@ mod standbys;
 mod syntax;
 mod tree;
 mod warnings;
+mod witnesses;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

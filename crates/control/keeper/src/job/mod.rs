@@ -186,7 +186,9 @@ impl Job {
                 content.edit(Edit::Promote, self.revision);
                 product.warnings = self.news(compile(&content)?.warnings, &content);
             }
-            [edit] if !edit.changes_the_plan() => {}
+            [Edit::Shadow(None)] => {}
+            // These must be saved even if this keeper could not compile what is in force.
+            [Edit::RevokeOperator(_) | Edit::Release(_)] if self.sealed.is_empty() => {}
             _ => {
                 let (program, grid, options) = to_compile(&content)?;
                 // It can take seconds. A rollback, a delete or a fact's end may be what an emergency calls for.
@@ -208,11 +210,16 @@ impl Job {
                     }
                     blindness = format!("warning: nobody can look at the grid until this is mended:\n{errors}");
                 }
-                product.lineage = LineageChange::between(&content.lineage, &plan.lineage);
-                let sealed = self.seal_all(&plan.slices, &content);
+                let witnessed = if edits.is_empty() { None } else { plan.with_witnesses(&options) };
+                let (slices, lineage) = witnessed.as_ref().map_or((&plan.slices, &plan.lineage), |it| (&it.0, &it.1));
+                product.lineage = LineageChange::between(&content.lineage, lineage);
+                let sealed = self.seal_all(slices, &content);
                 // What is saved already must be planned, and shutting a thief out must never be refused for this.
-                if !matches!(edits, [] | [Edit::Replan | Edit::Revoke(_) | Edit::Keepers(_)]) {
-                    check_sizes(&plan.slices, &sealed)?;
+                if !matches!(
+                    edits,
+                    [] | [Edit::Replan | Edit::Revoke(_) | Edit::RevokeOperator(_) | Edit::Release(_) | Edit::Keepers(_)]
+                ) {
+                    check_sizes(slices, &sealed)?;
                 }
                 product.slices = Some(sealed);
                 if edits.iter().any(Edit::is_deploy) {

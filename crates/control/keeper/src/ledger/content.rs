@@ -248,8 +248,9 @@ impl Content {
 }
 
 impl Edit {
+    /// If only by the revision that some slices bear, so that keepers who have lost the edit are told so.
     pub fn changes_the_plan(&self) -> bool {
-        !matches!(self, Edit::Shadow(_) | Edit::RevokeOperator(_) | Edit::Release(_))
+        !matches!(self, Edit::Shadow(_))
     }
 
     /// The relation and key of the one row that it is about.

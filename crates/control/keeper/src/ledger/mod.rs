@@ -348,7 +348,8 @@ impl std::fmt::Display for Loss {
             f,
             "SAVED CHANGES HAVE BEEN LOST: more than one keeper lost its disk. Their log ends at revision {}, and \
              controllers have seen revision {}. The controllers go on as they are. Check `poletop facts` and `poletop \
-             history`; the next `poletop deploy` or `poletop rollback` puts what the keepers have in force",
+             history`, and revoke again any operator whom `poletop status` no longer lists as revoked. The next \
+             `poletop deploy` or `poletop rollback` puts what the keepers have in force",
             self.kept, self.seen
         )
     }

@@ -211,9 +211,11 @@ impl Cluster {
 
     pub fn drive(&mut self, at: usize) {
         let (now, wall) = self.clocks(at);
-        // Some controller sees each revision as soon as it is published, and never forgets it.
-        let seen =
-            self.plans.keys().next_back().copied().filter(|_| self.now >= self.unheard_until).unwrap_or_default();
+        // Some controller sees each slice as soon as it is published, and never forgets it.
+        // A test may add a plan with no slices, which stands for a forged one.
+        let seen = self.plans.last_key_value().filter(|_| self.now >= self.unheard_until);
+        let seen = seen.map(|(&plan, slices)| slices.iter().map(|it| it.label.revision).max().unwrap_or(plan));
+        let seen = seen.unwrap_or_default();
         let board = &mut self.boards[at];
         let Some(keeper) = board.keeper.as_mut().filter(|_| self.now >= board.paused_until) else { return };
         keeper.handle_controller(seen, &board.slice_keepers);

@@ -290,3 +290,36 @@ fn keepers_whose_disks_are_all_old_hear_of_the_loss_before_they_use_its_revision
     cluster.start(0..3);
     cluster.assert_refuses(put("exempt inverter=f1i0"), "HAVE BEEN LOST");
 }
+
+#[test]
+fn keepers_that_are_all_restored_notice_the_loss_of_a_change_that_alters_no_part() {
+    let revoke = Change::RevokeOperator { operator: "bob".into() };
+    for change in [revoke, put(LOW), deploy("noted.rules", &format!("{CURTAIL}// Reviewed.\n"))] {
+        let mut cluster = Cluster::of(3);
+        cluster.save(put(LOW));
+        cluster.settle(3);
+        let backup: Vec<_> = cluster.boards.iter().map(|board| board.disk.clone()).collect();
+        let lost = Revision(cluster.save(change));
+        // The followers make the same slices from the log, or the bench objects.
+        cluster.settle(3);
+        cluster.crash(0..3);
+        cluster.boards.iter_mut().zip(backup).for_each(|(board, disk)| board.disk = disk);
+        cluster.start(0..3);
+        cluster.assert_refuses(put("exempt inverter=f1i0"), "revoke again any operator");
+
+        let witnesses = cluster.plans[&lost].iter().filter(|slice| slice.label.revision == lost);
+        let witnesses: Vec<_> = witnesses.map(|slice| slice.open().unwrap()).collect();
+        assert!(witnesses.len() <= 3 && witnesses.iter().flat_map(|it| &it.parts).all(|part| part.revision < lost));
+        assert!(witnesses.iter().any(|it| it.label.hosts.iter().any(|host| !it.keepers.contains(host))));
+    }
+}
+
+#[test]
+fn an_operator_is_revoked_though_the_keepers_have_no_plan() {
+    let mut cluster = Cluster::of(3);
+    cluster.crash(0..3);
+    cluster.boards.iter_mut().for_each(|board| (board.stalls, board.published) = (1, Revision(0)));
+    cluster.start(0..3);
+    assert_eq!(cluster.save(Change::RevokeOperator { operator: "bob".into() }), 2);
+    assert!(cluster.run_until(seconds(40), |cluster| cluster.boards[..3].iter().all(|it| it.published == Revision(2))));
+}
