@@ -45,8 +45,14 @@ impl Guard<'_> {
             return Review::default();
         }
         let hurried = self.client.another().with_patience(PATIENCE_WITH_YES);
-        let found = if self.yes { &hurried } else { self.client }.preview(change);
+        let mut found = if self.yes { &hurried } else { self.client }.preview(change);
+        // Keepers that have just started have no leader yet. Only a leader gives its programs, so this waits for one.
+        if !self.yes && found.as_ref().is_ok_and(|it| it.not_current.is_some()) {
+            found = self.client.programs().and_then(|_| self.client.preview(change));
+        }
         let doubt = match &found {
+            // Such a keeper may take this for the first deploy, or compare it with a program that is no longer in force.
+            Ok(Preview { not_current: Some(why), .. }) => Some(format!("Its effect is not known: {why}.")),
             Ok(preview) => preview.is_large.then(|| "Its effect is large.".to_owned()),
             Err(error) => Some(format!("Its effect could not be worked out: {error}")),
         };

@@ -47,10 +47,6 @@ impl Inspector {
             preview.summary.push(format!("Devices would be behind the revoked gateway {gateway}, and fail safe."));
         }
         let Compared { pairs, live, freshness, unseen } = self.compare(&world, &next);
-        if live.iter().all(|live| live.readings.values().all(Vec::is_empty)) {
-            preview.summary.push("There are no live readings, so its effect cannot be shown.".to_owned());
-            return Ok(preview);
-        }
         if snapshot.has_lost_changes {
             preview.summary.push("Its effect is not known.".to_owned());
             return Ok(Preview { is_large: true, ..preview });
@@ -61,11 +57,11 @@ impl Inspector {
         }
         preview.is_large |= preview.outputs.iter().any(|effect| effect.is_large);
         preview.summary.extend(preview.outputs.iter().map(sentence));
-        // Both programs give the fail-safe where a reading is lacking, which does not show that they agree.
+        // Where a reading is lacking, both programs give what they give without it, which does not show that they agree.
         let changes_nothing = preview.diff.is_empty() && preview.grid_files.is_empty();
         for effect in preview.outputs.iter().filter(|_| !changes_nothing) {
-            let seems_still = |key: &&(String, String)| pairs.get(key).is_some_and(|[old, new]| old == new);
-            let unknown = unseen.iter().filter(|key| key.0 == effect.output).filter(seems_still).count();
+            let seems_near = |key: &&(String, String)| pairs.get(key).is_some_and(|&pair| !is_far(pair));
+            let unknown = unseen.iter().filter(|key| key.0 == effect.output).filter(seems_near).count();
             if unknown > 0 {
                 preview.is_large |= are_many(effect.moved_far + unknown, effect.devices);
                 let unknown = counted(unknown, "setpoint");
@@ -117,15 +113,11 @@ fn effect(pairs: impl Iterator<Item = [Option<Computed>; 2]>) -> Effect {
     let (mut effect, mut total) = (Effect::default(), 0.0);
     for [before, after] in pairs {
         let [old, new] = [before, after].map(|it| it.map_or(0.0, |it| it.value));
-        let size = old.abs().max(new.abs());
-        let fails =
-            before.zip(after).is_some_and(|(old, new)| old.source == Source::Rule && new.source != Source::Rule);
-        let is_far = fails || before.is_none() != after.is_none() || (new - old).abs() > SHARE * size;
-        total += size;
+        total += old.abs().max(new.abs());
         effect.devices += 1;
         effect.moved += usize::from(before != after);
-        effect.moved_far += usize::from(is_far);
-        effect.to_failsafe += usize::from(fails);
+        effect.moved_far += usize::from(is_far([before, after]));
+        effect.to_failsafe += usize::from(fails([before, after]));
         if after.is_none() {
             effect.dropped += usize::from(before.is_some());
         } else {
@@ -134,6 +126,15 @@ fn effect(pairs: impl Iterator<Item = [Option<Computed>; 2]>) -> Effect {
         }
     }
     Effect { is_large: are_many(effect.moved_far, effect.devices) || effect.up + effect.down > SHARE * total, ..effect }
+}
+
+fn fails([before, after]: [Option<Computed>; 2]) -> bool {
+    before.zip(after).is_some_and(|(old, new)| old.source == Source::Rule && new.source != Source::Rule)
+}
+
+fn is_far(pair: [Option<Computed>; 2]) -> bool {
+    let [old, new] = pair.map(|it| it.map_or(0.0, |it| it.value));
+    fails(pair) || pair[0].is_none() != pair[1].is_none() || (new - old).abs() > SHARE * old.abs().max(new.abs())
 }
 
 fn are_many(some: usize, all: usize) -> bool {

@@ -386,8 +386,7 @@ fn after_a_loss_no_answer_passes_for_current_and_no_preview_for_harmless() {
 
 /// This cluster has keepers alone, so no site is ever heard.
 #[test]
-#[should_panic(expected = "passes for harmless")]
-fn known_issue_a_deploy_needs_confirming_when_no_site_is_heard() {
+fn a_deploy_needs_confirming_when_no_site_is_heard() {
     let cluster = Cluster::running();
     let client = cluster.client(Access::Administer);
     let mut program = client.programs().unwrap().in_force.unwrap();
@@ -398,6 +397,13 @@ fn known_issue_a_deploy_needs_confirming_when_no_site_is_heard() {
     let preview = preview.get().unwrap();
     assert_eq!(preview.refusal, None);
     assert!(preview.is_large, "shutting every inverter passes for harmless: {:?}", preview.summary);
+
+    // What cannot be seen is not known either if the fail-safes, which can, move a little.
+    let mut program = client.programs().unwrap().in_force.unwrap();
+    assert!(program.text.contains("min(Rated, 1.5)"));
+    program.text = program.text.replace("min(Rated, 1.5)", "min(Rated, 1.5) * 0.99");
+    let preview = client.preview(&Change::deploy(Some(program), None)).unwrap();
+    assert!(preview.is_large && preview.summary.concat().contains("is not known"), "{preview:?}");
 }
 
 fn is_sound(client: &Client) -> bool {

@@ -31,9 +31,11 @@ fn an_operators_day() {
 
     cluster.says("deploy second.rules --shadow");
     assert_eq!(cluster.json("status")["shadow"]["name"], "second.rules");
-    cluster.says("promote");
+    // It needs no reading, so its effect is known though no gateway answers.
+    cluster.assert_fails("promote", 1, "limit: 1 of 1 setpoint would move");
+    cluster.says("promote --yes");
     cluster.assert_fails("drop", 1, "no shadow");
-    assert!(cluster.says("rollback").ends_with("In force since revision 7: first.rules\n"));
+    assert!(cluster.says("rollback --yes").ends_with("In force since revision 7: first.rules\n"));
     assert!(cluster.says("status").contains("first.rules, since revision 7"));
     cluster.assert_fails("revoke a", 1, "is a keeper");
     cluster.assert_fails("keeper replace a b", 1, "keeper already");

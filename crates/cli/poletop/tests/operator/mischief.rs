@@ -42,7 +42,7 @@ fn promote_is_refused_if_the_reviewed_shadow_has_been_replaced() {
     assert_eq!(cluster.json("status")["program"]["name"], "first.rules");
 
     cluster.says(&format!("deploy --shadow good.rules {AS_OPERATE}"));
-    cluster.says(&format!("promote {reviewed}"));
+    cluster.says(&format!("promote {reviewed} --yes"));
     assert_eq!(cluster.json("status")["program"]["name"], "good.rules");
 }
 
@@ -52,7 +52,7 @@ fn a_promotion_that_is_repeated_by_its_id_is_saved_though_another_shadow_has_com
     cluster.write("good.rules", &PROGRAM.replace("0)", "1)"));
     cluster.write("next.rules", &PROGRAM.replace("0)", "2)"));
     cluster.says("deploy --shadow good.rules");
-    let revision = cluster.json("promote --id once")["revision"].clone();
+    let revision = cluster.json("promote --id once --yes")["revision"].clone();
     cluster.says("deploy --shadow next.rules");
     assert_eq!(cluster.json("promote --id once")["revision"], revision);
 }

@@ -163,7 +163,7 @@ fn nothing_that_a_stolen_keeper_sealed_outlives_its_revocation() {
     station.cluster.says("keeper replace c d");
     station.wait_for_keepers(&["a", "b", "d"]);
     let revoked = station.cluster.json("revoke c")["revision"].clone();
-    station.cluster.says(&format!("rollback {revoked}"));
+    station.cluster.says(&format!("rollback {revoked} --yes"));
     station.set_cap(2);
     assert_eq!(station.cluster.json("status")["alarms"].to_string().matches("revo").count(), 0);
     station.assert_caps(&[1.0, 2.0]);

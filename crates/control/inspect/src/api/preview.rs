@@ -7,6 +7,9 @@ use super::Difference;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Preview {
+    /// Set if the keeper that answered cannot show that it has all that was saved. It says why. The effect is then not known.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub not_current: Option<String>,
     /// The revision of the deploy that it would replace. `None` for a first deploy.
     pub replaces: Option<u64>,
     /// Why the keepers would refuse it, if that shows without making its plan. All that follows is then empty.
@@ -15,13 +18,12 @@ pub struct Preview {
     pub diff: Vec<String>,
     /// The files of the grid model that would differ.
     pub grid_files: Vec<String>,
-    /// Empty if there are no live readings to judge by.
     pub outputs: Vec<Effect>,
     /// The few setpoints that would move most. `shadow` is the value after the change.
     pub differences: Vec<Difference>,
     /// The effect in plain sentences, with what could not be seen.
     pub summary: Vec<String>,
-    /// Whether the effect is so large that a person should confirm it.
+    /// Whether the effect is so large, or so much of it is not known, that a person should confirm it.
     pub is_large: bool,
 }
 
