@@ -13,10 +13,15 @@ refuses.
 
 Facts could still grow a rank past those limits. So the reference is now prepared for a `put` too, if its relation feeds a rule that is planned as a sort.
 It is refused if it would blind the inspector, unless that is blind already. At first every change under such a program was tried, and a tester found a timed fact
-ending 12 s late. So a rollback, a `delete` and a fact's end are not tried. If one blinds the inspector, looks fail with the reference's own error, and with an alarm, until the facts are mended.
+ending 12 s late. So a rollback, a `delete` and a fact's end are not tried.
+
+One of those could still blind the whole control room, and the preview of such a rollback called it refused, so that the console would not send it. Now the inspector and the historian prepare all that fits:
+a relation whose rule is too large is left out, with each that could depend on it. Those are shown as unknown, with the rule, and the historian raises an alarm. All else is seen as usual.
+A rollback to a program that has a rank warns that it was not tried. The first look at each such revision still takes the seconds that the reference needs to reach its limit.
 
 **Cost.** A rank over more than about 10,000 rows is refused, though the boards could run it. A deploy, and a `put` that feeds a sort, each take as long as the slower of the
 plan and that preparation. In a debug build on a busy machine, `check` on Lakeshore took 1.0 s for `curtail.rules` and 4.5 s for
 `waterfill.rules`; the release build before took 0.4 s and 0.3 s.
 
 **Test.** `a_rank_that_the_boards_could_run_and_nobody_could_inspect_is_refused` and `facts_cannot_grow_a_rank_until_nobody_could_inspect_it`. `rank_blinds_every_view` says OK.
+For what is left in force, `a_rollback_that_blinds_the_inspector_says_so`, `what_rests_on_a_rank_that_is_too_large_to_run_is_unknown_and_all_else_is_seen` and `a_rank_that_is_too_large_to_run_is_an_alarm_and_stops_no_other`.

@@ -97,6 +97,11 @@ pub struct Plan {
     slice_hashes: Vec<u64>,
 }
 
+/// Whether any rule that pairs rows is planned as a sort.
+pub fn has_a_sort(program: &Program) -> bool {
+    running::rewrite(program).is_some()
+}
+
 /// Whether the relation of this name feeds a rule that pairs rows and is planned as a sort. More rows of it can then cost
 /// the reference far more than they cost the boards.
 pub fn feeds_a_sort(program: &Program, name: &str) -> bool {

@@ -28,6 +28,9 @@ impl<'p> Run<'_, 'p> {
         let named = program.relation_named(name)?;
         let output = program.commands_of(named).or(program.relations[named].has_setpoints().then_some(named))?;
         let table = &self.tables[program.relations[output].device_table()?];
+        if self.reference.left_out(output).is_some() {
+            return None;
+        }
         table.matching(&[0], &[Cell::Text(device)]).first().map(|&number| (output, table.rows[number][0].text()))
     }
 

@@ -42,6 +42,9 @@ impl<'p> Reference<'p> {
 impl Run<'_, '_> {
     /// The rows of a view that could depend on a fault, on a required reading that is missing, or on any of `unknown`.
     pub fn doubtful_rows(&self, view: RelationId, unknown: &[(RelationId, &str)]) -> Vec<Outline> {
+        if self.reference.left_out(view).is_some() {
+            return vec![vec![None; self.reference.program.relations[view].columns.len()]];
+        }
         let (reference, marks) = (self.reference, self.reference.spread_from(unknown));
         let doubtful = reference.skeleton.rows(view).filter(|&(node, _)| self.marked[node].or(marks[node]).is_some());
         doubtful.map(|(_, row)| reference.outline(view, row)).collect()

@@ -51,6 +51,9 @@ impl<'p> Run<'_, 'p> {
 
     /// The same for each device of an output, for the cost of explaining one.
     pub fn explain_all(&self, output: RelationId) -> BTreeMap<&'p str, Explanation> {
+        if self.reference.left_out(output).is_some() {
+            return BTreeMap::new();
+        }
         let mut candidates = self.candidates(output, None);
         let explain =
             |device| Some((device, self.verdict(output, device, || candidates.remove(device).unwrap_or_default())?));

@@ -21,7 +21,7 @@ use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
 use indexmap::IndexMap;
-use poletop_language::{Kind, Number, Program, RelationId, Take, Type};
+use poletop_language::{Kind, Number, Program, RelationId, RuleId, Take, Type};
 use rustc_hash::FxBuildHasher;
 
 use clause::Clause;
@@ -44,7 +44,11 @@ pub struct Reference<'p> {
     skeleton: Skeleton<'p>,
     scopes: OnceLock<Vec<usize>>,
     failsafes: Failsafes<'p>,
+    left_out: LeftOut,
 }
+
+/// The relations that are not run, each with the rule that it could depend on and that is too large.
+type LeftOut = BTreeMap<RelationId, RuleId>;
 
 /// By output name and then device, both sorted.
 type Failsafes<'p> = BTreeMap<&'p str, IndexMap<&'p str, Number, FxBuildHasher>>;
@@ -52,6 +56,12 @@ type Failsafes<'p> = BTreeMap<&'p str, IndexMap<&'p str, Number, FxBuildHasher>>
 impl<'p> Reference<'p> {
     pub fn program(&self) -> &'p Program {
         self.program
+    }
+
+    /// The rule that is too large to run, if this relation could depend on one. A run then gives it no rows, setpoints,
+    /// commands or explanations, and every row that it could have is in doubt. Only [`Reference::prepare_what_fits`] leaves any out.
+    pub fn left_out(&self, relation: RelationId) -> Option<RuleId> {
+        self.left_out.get(&relation).copied()
     }
 
     /// The devices of an input or output.

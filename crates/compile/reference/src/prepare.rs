@@ -1,6 +1,7 @@
 //! All that is known before any reading: static views, fail-safes and the skeleton. Each can refuse the program.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::{Arc, OnceLock};
 
 use poletop_language::{
@@ -12,14 +13,52 @@ use crate::clause::Clause;
 use crate::derive::{Derivation, MAX_ROWS, MAX_VISITS, computes};
 use crate::skeleton::Skeleton;
 use crate::table::{Cell, Table, Tables};
-use crate::{Failsafes, Reference, Undecided, choose, devices};
+use crate::{Failsafes, LeftOut, Reference, Undecided, choose, devices};
+
+/// Why a program cannot be prepared.
+struct Refusal {
+    diagnostic: Diagnostic,
+    /// The rule that is too large, if that is why.
+    outgrown: Option<RuleId>,
+}
+
+impl From<Diagnostic> for Refusal {
+    fn from(diagnostic: Diagnostic) -> Refusal {
+        Refusal { diagnostic, outgrown: None }
+    }
+}
 
 impl<'p> Reference<'p> {
     pub fn prepare(program: &'p Program, model: &'p Model) -> Result<Self, Diagnostics> {
+        Reference::without(program, model, LeftOut::new()).map_err(|refusal| refusal.diagnostic.into())
+    }
+
+    /// For looking at a program that is in force, whatever its size. A relation with a rule that pairs too many rows is
+    /// [left out](Reference::left_out), and so is each that could depend on it.
+    pub fn prepare_what_fits(program: &'p Program, model: &'p Model) -> Result<Self, Diagnostics> {
+        let mut left_out = LeftOut::new();
+        loop {
+            let outgrown = match Reference::without(program, model, left_out.clone()) {
+                Ok(reference) => return Ok(reference),
+                Err(Refusal { diagnostic, outgrown }) => outgrown.ok_or(diagnostic)?,
+            };
+            let mut reached = vec![program.rules[outgrown].head];
+            while let Some(relation) = reached.pop() {
+                if let Entry::Vacant(entry) = left_out.entry(relation) {
+                    entry.insert(outgrown);
+                    let readers = program.rules.iter().filter(|rule| rule.reads().any(|it| it.relation == relation));
+                    reached.extend(readers.map(|rule| rule.head));
+                }
+            }
+        }
+    }
+
+    fn without(program: &'p Program, model: &'p Model, left_out: LeftOut) -> Result<Self, Refusal> {
+        let is_run = |rule: &RuleId| !left_out.contains_key(&program.rules[*rule].head);
         let varies = |stratum: &&Stratum| {
             stratum.relations.iter().any(|&id| program.relations[id].live || is_output(program, id))
         };
-        let (varying, fixed): (Vec<_>, Vec<_>) = program.strata.iter().partition(varies);
+        let (varying, fixed): (Vec<_>, Vec<_>) = program.strata.iter().filter(|stratum| stratum.rules.iter().all(is_run)).partition(varies);
         let mut statics = static_views(program, model, &fixed)?;
 
         let mut clauses = |form: fn(&'p Program, RuleId) -> Clause<'p>, rules: &[RuleId]| {
@@ -27,19 +66,19 @@ impl<'p> Reference<'p> {
             clauses.iter().for_each(|clause| clause.index(&mut statics));
             clauses
         };
-        let failsafe_rules: Vec<_> = (0..program.rules.len()).filter(|&rule| program.rules[rule].failsafe).collect();
+        let failsafe_rules: Vec<_> = (0..program.rules.len()).filter(|&rule| program.rules[rule].failsafe).filter(is_run).collect();
         let failsafe_clauses = clauses(Clause::whole, &failsafe_rules);
         let strata: Vec<_> = varying.iter().map(|stratum| clauses(Clause::whole, &stratum.rules)).collect();
         let bare_strata: Vec<_> = varying.iter().map(|stratum| clauses(Clause::skeleton, &stratum.rules)).collect();
 
         refuse_faults_without_readings(program, &statics, &strata)?;
-        let failsafes = failsafes(program, &statics, &failsafe_clauses)?;
+        let failsafes = failsafes(program, &statics, &failsafe_clauses, &left_out)?;
         let skeleton = skeleton(program, &statics, &bare_strata)?;
         let sweep = |(stratum, bare): (&&Stratum, &Vec<_>)| {
             stratum.sweep.then(|| levels(program, stratum, bare, skeleton.tables())).transpose()
         };
         let sweeps = varying.iter().zip(&bare_strata).map(sweep).collect::<Result<_, _>>()?;
-        Ok(Reference { program, statics, strata, sweeps, skeleton, scopes: OnceLock::new(), failsafes })
+        Ok(Reference { program, statics, strata, sweeps, skeleton, scopes: OnceLock::new(), failsafes, left_out })
     }
 }
 
@@ -47,7 +86,7 @@ fn is_output(program: &Program, relation: RelationId) -> bool {
     matches!(program.relations[relation].kind, Kind::Output { .. })
 }
 
-fn static_views<'p>(program: &'p Program, model: &'p Model, strata: &[&'p Stratum]) -> Result<Tables<'p>, Diagnostic> {
+fn static_views<'p>(program: &'p Program, model: &'p Model, strata: &[&'p Stratum]) -> Result<Tables<'p>, Refusal> {
     let load = |relation: RelationId| {
         let mut table = Table::default();
         model.rows[relation].iter().for_each(|row| table.insert(row.iter().map(Cell::of).collect()));
@@ -69,7 +108,7 @@ fn static_views<'p>(program: &'p Program, model: &'p Model, strata: &[&'p Stratu
         if clauses.iter().any(|clause| !clause.recursive_joins.is_empty() && computes(clause.rule)) {
             derivation.computing_recursion(&clauses);
             if derivation.outgrown.is_some() && derivation.faults.is_empty() {
-                return Err(endless(program, &clauses));
+                return Err(endless(program, &clauses).into());
             }
         } else {
             derivation.stratum(&clauses);
@@ -84,14 +123,14 @@ fn static_levels<'p>(
     program: &'p Program,
     stratum: &'p Stratum,
     tables: &mut Tables<'p>,
-) -> Result<Levels<'p>, Diagnostic> {
+) -> Result<Levels<'p>, Refusal> {
     let outline = stratum.rules.iter().zip(&stratum.outline).map(|(&id, rule)| Clause::outline(program, id, rule));
     let outline: Vec<_> = outline.collect();
     outline.iter().for_each(|clause| clause.index(tables));
     let mut skeleton = Derivation::bounded(tables.clone());
     skeleton.stratum(&outline);
     refuse_failure(program, &skeleton)?;
-    levels(program, stratum, &outline, &skeleton.tables)
+    Ok(levels(program, stratum, &outline, &skeleton.tables)?)
 }
 
 /// A live view or an output may have rules that read nothing live, and the skeleton computes only part of those.
@@ -99,7 +138,7 @@ fn refuse_faults_without_readings<'p>(
     program: &Program,
     statics: &Tables<'p>,
     strata: &[Vec<Clause<'p>>],
-) -> Result<(), Diagnostic> {
+) -> Result<(), Refusal> {
     let mut derivation = Derivation::bounded(statics.clone());
     for clause in strata.iter().flatten() {
         if !clause.rule.atoms.iter().chain(&clause.rule.negated).any(|atom| program.relations[atom.relation].live) {
@@ -113,7 +152,8 @@ fn failsafes<'p>(
     program: &'p Program,
     statics: &Tables<'p>,
     clauses: &[Clause<'p>],
-) -> Result<Failsafes<'p>, Diagnostic> {
+    left_out: &LeftOut,
+) -> Result<Failsafes<'p>, Refusal> {
     let mut derivation = Derivation::bounded(statics.clone());
     derivation.stratum(clauses);
     refuse_failure(program, &derivation)?;
@@ -127,14 +167,14 @@ fn failsafes<'p>(
     };
     let is_leased =
         |&relation: &RelationId| is_output(program, relation) && program.relations[relation].role == Role::Plain;
-    (0..program.relations.len()).filter(is_leased).map(of_output).collect()
+    (0..program.relations.len()).filter(is_leased).filter(|output| !left_out.contains_key(output)).map(of_output).collect()
 }
 
 fn skeleton<'p>(
     program: &'p Program,
     statics: &Tables<'p>,
     strata: &[Vec<Clause<'p>>],
-) -> Result<Skeleton<'p>, Diagnostic> {
+) -> Result<Skeleton<'p>, Refusal> {
     let mut derivation = Derivation::bounded(statics.clone());
     for (input, relation) in program.relations.iter().enumerate() {
         if matches!(relation.kind, Kind::Input { .. }) {
@@ -150,9 +190,10 @@ fn skeleton<'p>(
     Ok(Skeleton::link(program, derivation.tables, strata))
 }
 
-fn refuse_failure(program: &Program, derivation: &Derivation) -> Result<(), Diagnostic> {
+fn refuse_failure(program: &Program, derivation: &Derivation) -> Result<(), Refusal> {
     let Some(faulted) = derivation.faults.first() else {
-        return derivation.outgrown.map_or(Ok(()), |rule| Err(too_large(program, rule)));
+        let outgrown = derivation.outgrown;
+        return outgrown.map_or(Ok(()), |rule| Err(Refusal { diagnostic: too_large(program, rule), outgrown }));
     };
     let rule = &program.rules[faulted.rule];
     // The skeleton has no values for measured variables.
@@ -165,7 +206,7 @@ fn refuse_failure(program: &Program, derivation: &Derivation) -> Result<(), Diag
     let label = if values.is_empty() { "in this rule".into() } else { format!("when {values}") };
     Err(Diagnostic::error(format!("this rule needs {}, whatever the readings are", faulted.fault))
         .at(&program.source, rule.span, label)
-        .help("mend the grid's data, or leave such rows out with a comparison, as in `T > 0, X = P / T`"))
+        .help("mend the grid's data, or leave such rows out with a comparison, as in `T > 0, X = P / T`").into())
 }
 
 fn too_large(program: &Program, rule: RuleId) -> Diagnostic {

@@ -175,6 +175,10 @@ impl<'d> Replay<'d> {
 
     /// Why the rules gave this setpoint no value, in words.
     fn cause(&self, row: &SetpointRow) -> Option<String> {
+        let prepared = &self.deployed.prepared;
+        if let Some(why) = prepared.program().relation_named(&row.output).and_then(|id| prepared.why_unknown(id)) {
+            return Some(format!("{UNTRUSTED}. Why is not known, since {why}"));
+        }
         let is_sure = |reason: &&Reason| !matches!(reason, Reason::Lacks(Lacking { why: Lack::Unrecorded, .. }));
         let at_the_end = find(&self.at_the_end, row).filter(is_sure).and_then(|reason| self.describe(reason));
         at_the_end.or_else(|| self.describe(find(&self.at_the_worst, row)?))

@@ -99,6 +99,7 @@ fn look(
     let feeders = feeders::figures(&deployed, &devices);
     findings.of_feeders(&deployed, &feeders);
     findings.of_unread_voltages(&deployed, unread);
+    findings.of_rules_left_out(&deployed);
     for (view, rows) in views {
         let rows = rows?;
         if rows.not_current.is_some() {

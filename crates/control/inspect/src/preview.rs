@@ -46,11 +46,13 @@ impl Inspector {
             preview.is_large = true;
             preview.summary.push(format!("Devices would be behind the revoked gateway {gateway}, and fail safe."));
         }
-        let Compared { pairs, live, freshness, unseen } = self.compare(&world, &next);
-        if snapshot.has_lost_changes {
-            preview.summary.push("Its effect is not known.".to_owned());
+        let too_large = [&world.in_force, &next].into_iter().find_map(Prepared::why_setpoints_are_unknown);
+        if snapshot.has_lost_changes || too_large.is_some() {
+            let why = too_large.map(|why| format!(": {why}")).unwrap_or_default();
+            preview.summary.push(format!("Its effect is not known{why}."));
             return Ok(Preview { is_large: true, ..preview });
         }
+        let Compared { pairs, live, freshness, unseen } = self.compare(&world, &next);
         for (output, pairs) in &pairs.iter().chunk_by(|((output, _), _)| output) {
             let unit = [&next, &world.in_force].into_iter().find_map(|it| unit_of(it, output)).unwrap_or_default();
             preview.outputs.push(Effect { output: output.clone(), unit, ..effect(pairs.map(|(_, pair)| *pair)) });

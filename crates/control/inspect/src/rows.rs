@@ -66,7 +66,9 @@ impl Inspector {
         table.rows.retain(|row| key.matches(row));
         doubtful.retain(|row| key.could_match(row));
         let (revision, freshness) = (world.revision.0, live.freshness(&picture));
-        Ok(Rows { not_current: None, revision, table, doubtful, bad_keys: key.bad, freshness })
+        // An output's setpoints are its gateways' word, and need no run.
+        let unknown = prepared.why_unknown(id).filter(|_| !relation.has_setpoints());
+        Ok(Rows { not_current: None, revision, table, doubtful, unknown, bad_keys: key.bad, freshness })
     }
 
     /// `of` is `TABLE:ID`. With `undeclared`, the readings have the usual inputs even if the program does not. If it

@@ -31,6 +31,9 @@ impl Inspector {
     pub fn shadow(&self, snapshot: &Snapshot, most: Option<usize>) -> Result<Comparison, Error> {
         let world = self.world(snapshot)?;
         let (in_force, shadow) = (&world.in_force, world.shadow(snapshot)?);
+        if let Some(why) = [in_force, shadow].into_iter().find_map(Prepared::why_setpoints_are_unknown) {
+            return Err(Error::Refused(format!("how they would differ is not known: {why}")));
+        }
         let Compared { pairs, live, freshness, .. } = self.compare(&world, shadow);
         Ok(Comparison {
             not_current: None,

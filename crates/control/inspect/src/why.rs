@@ -57,7 +57,8 @@ impl Inspector {
     fn account(&self, subject: &Subject, deadline: Instant) -> Account {
         loop {
             let account = self.attempt(subject);
-            if !matches!(account.reason, Reason::Untraced { .. }) || Instant::now() > deadline {
+            let may_be_traced = matches!(account.reason, Reason::Untraced { .. }) && subject.why_unknown().is_none();
+            if !may_be_traced || Instant::now() > deadline {
                 return account;
             }
             let next_attempt = Instant::now() + PAUSE;
@@ -102,6 +103,9 @@ impl Inspector {
                 "it comes from revision {revision}, and this keeper has only revision {}",
                 output.revision
             ));
+        }
+        if let Some(why) = subject.why_unknown() {
+            return untraced(&why);
         }
         match self.follow(world, output.plan, output.position, *answer) {
             Some(cut) => Account { holder: world.name_of(answer.controller), ..subject.explain(report, command, &cut) },
@@ -160,6 +164,12 @@ fn lapse(picture: &Picture) -> Reason {
 }
 
 impl Subject<'_> {
+    fn why_unknown(&self) -> Option<String> {
+        let prepared = &self.world.in_force;
+        let named = prepared.program().relation_named(&self.output.port.0)?;
+        prepared.why_unknown(prepared.program().commands_of(named).unwrap_or(named))
+    }
+
     /// With all that the gateway's report says by itself.
     fn account(&self, report: Option<&Report>, reason: Reason) -> Account {
         let (program, (name, device)) = (self.world.in_force.program(), &self.output.port);

@@ -134,7 +134,7 @@ impl Prepared {
             let id = |device: &Arc<str>| NodeId::of(&names.name(&program.relations[table].name, device));
             ids.entry(table).or_insert_with(|| model.devices(&program, relation).map(id).collect());
         }
-        Prepared::try_new((program, model, ids), |(program, model, _)| Reference::prepare(program, model))
+        Prepared::try_new((program, model, ids), |(program, model, _)| Reference::prepare_what_fits(program, model))
     }
 
     pub fn program(&self) -> &Program {
@@ -147,6 +147,20 @@ impl Prepared {
 
     pub fn with_reference<T>(&self, work: impl FnOnce(&Reference) -> T) -> T {
         self.with_dependent(|_, reference| work(reference))
+    }
+
+    /// Why nothing is known of what the rules give a relation, if so. Facts may have grown since the program was tried.
+    pub fn why_unknown(&self, relation: RelationId) -> Option<String> {
+        let (program, rule) = (self.program(), self.with_reference(|reference| reference.left_out(relation))?);
+        let file = program.used_file(rule).unwrap_or_else(|| program.source.name.clone());
+        let (name, line) = (&program.relations[relation].name, program.quote(rule).0);
+        Some(format!("`{name}` rests on the rule at {file}:{line}, which pairs too many rows to be run in one place"))
+    }
+
+    /// The same, for the first output or state of which that is so.
+    pub fn why_setpoints_are_unknown(&self) -> Option<String> {
+        let outputs = self.program().relations.iter().enumerate().filter(|(_, it)| it.kind.is_output());
+        outputs.map(|(id, _)| id).find_map(|id| self.why_unknown(id))
     }
 
     /// The devices of an input or output, each with its site and its gateway. Any other relation has none.

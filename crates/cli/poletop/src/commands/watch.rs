@@ -65,7 +65,10 @@ fn catalogue(answer: &Relations) -> Vec<String> {
     warning(&answer.not_current).into_iter().chain(align(answer.relations.iter().map(line))).collect()
 }
 
-fn lines(Rows { not_current, revision, table, doubtful, freshness, .. }: &Rows) -> Vec<String> {
+fn lines(Rows { not_current, revision, table, doubtful, unknown, freshness, .. }: &Rows) -> Vec<String> {
+    if let Some(why) = unknown {
+        return [format!("UNKNOWN at revision {revision}: {why}")].into_iter().chain(warning(not_current)).collect();
+    }
     let count = counted(table.rows.len(), "row");
     let mut lines = heading(format!("{}: {count} at revision {revision}", table.name), freshness);
     lines.extend(warning(not_current));

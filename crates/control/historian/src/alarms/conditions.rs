@@ -52,6 +52,7 @@ impl Findings {
             self.cannot_see(&[kind]);
         }
         self.cannot_see(&["historian", "fetch"]);
+        self.cannot_see(&["historian", "rules"]);
     }
 
     fn cannot_see_since(&mut self, since_ms: i64, key: &[&str]) {
@@ -204,6 +205,18 @@ impl Findings {
         for (device, since_ms) in unread.of("voltage") {
             let feeder = deployed.place(deployed.table_of("voltage"), device).feeder.as_deref().unwrap_or_default();
             self.cannot_see_since(since_ms, &["voltage", feeder]);
+        }
+    }
+
+    /// The boards go on as ever, but an alarm that is left out can be neither raised nor cleared.
+    pub fn of_rules_left_out(&mut self, deployed: &Deployed) {
+        let (prepared, relations) = (&deployed.prepared, &deployed.prepared.program().relations);
+        let unknown = (0..relations.len()).filter_map(|id| Some((&relations[id].name, prepared.why_unknown(id)?)));
+        let (names, reasons): (Vec<_>, Vec<_>) = unknown.unzip();
+        if let Some(why) = reasons.first() {
+            let names = names.iter().join(", ");
+            let message = format!("These are unknown to `watch`, `why` and the alarms: {names}. Control goes on. {why}.");
+            self.add(&["historian", "rules"], Priority::High, None, 0, message);
         }
     }
 

@@ -182,3 +182,18 @@ fn a_voltage_that_is_out_of_the_programs_range_is_still_the_feeders_lowest() {
         Devices { not_current: None, revision: 1, readings, setpoints: Vec::new(), freshness: <_>::default() };
     assert_eq!(feeders::figures(&village(), &devices)["f1"].lowest_pu, Some((0.7, "f1b2".to_owned())));
 }
+
+#[test]
+fn a_rank_that_is_too_large_to_run_is_an_alarm_and_stops_no_other() {
+    let rank = "digit(0) if feeder(\"f1\", _). digit(N + 1) if digit(N), N < 109.
+        queued(110 * A + B) if digit(A), digit(B). rank(P, count) if queued(P), queued(Q), Q <= P.
+        alarm early(bus) at bus. early(B) if voltage(B, _), rank(_, 7).";
+    let (deployed, mut findings) = (deployed(&format!("{PROGRAM}\n{rank}"), &village_grid()), Findings::default());
+    let rows = Rows { table: table("sagging", "bus,pu", &["f1b2,0.88"]), ..Rows::default() };
+    let sagging = deployed.prepared.program().relation_named("sagging").unwrap();
+    findings.of_rules_left_out(&deployed);
+    findings.of_view(&deployed, sagging, &rows, &Unread::default());
+    let [(unknown, _), (sagging, _)] = &findings.present[..] else { panic!("there are not two alarms") };
+    assert!(["unknown", "early", "rank"].iter().all(|it| unknown.message.contains(it)), "{}", unknown.message);
+    assert!(!unknown.message.contains("sagging") && sagging.key == ["program", "sagging", "f1b2"]);
+}

@@ -70,6 +70,9 @@ pub struct Rows {
     /// that is only presumed. `null` stands for a cell that only readings can tell.
     #[serde(default)]
     pub doubtful: Vec<Vec<Option<Cell>>>,
+    /// Why none of its rows could be worked out, if so. There are then none in the table, and all are in doubt.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unknown: Option<String>,
     /// Of several keys, those that no row could ever have, each with the reason. One such key alone is an error.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub bad_keys: Vec<BadKey>,

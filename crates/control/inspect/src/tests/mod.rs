@@ -342,3 +342,28 @@ fn a_voltage_that_is_out_of_the_programs_range_is_given_to_those_who_ask() {
     };
     until(voltages, |rows| *rows == [0, 20]);
 }
+
+/// No keeper would save this as a deploy. A rollback, a delete or a fact's end can leave it in force.
+#[test]
+fn what_rests_on_a_rank_that_is_too_large_to_run_is_unknown_and_all_else_is_seen() {
+    let village = Village::start(&format!(
+        "{LIMIT} {REQUIRED} {FEEDER_SUM}
+        digit(0) if feeder(\"f1\", _). digit(N + 1) if digit(N), N < 79. queued(I, N) if inverter(I, _, _), digit(N).
+        rank(I, P, count) if queued(I, P), queued(J, Q), Q <= P.
+        seventh(P) if rank(_, P, 1050). early(B, V) if voltage(B, V), seventh(_).
+        output place(inverter; n: number) at inverter. failsafe place(I, 0) if inverter(I, _, _).
+        place(I, P) if inverter(I, B, _), voltage(B, _), seventh(P)."
+    ));
+    for (relation, columns) in [("rank", 3), ("early", 2)] {
+        let rows = village.inspector.rows(&village.snapshot, relation, None).unwrap();
+        assert!(rows.unknown.is_some_and(|why| why.contains("test.rules:7")), "{relation}");
+        assert_eq!((rows.table.rows, rows.doubtful), (vec![], vec![vec![None; columns]]));
+    }
+    let place = village.why("place", "f1i11", |it| it.setpoint.is_some_and(|it| it.source == Source::Rule));
+    assert!(matches!(&place.reason, Reason::Untraced { why } if why.contains("too many rows")), "{place:?}");
+    assert_eq!(village.row("place", "f1i11"), ["6", "rule"]);
+
+    village.why("limit", "f1i11", by_rule);
+    until(|| village.row("total", "f1"), |row| row.len() == 1);
+    village.site("p2", |it| it.state == SiteState::Home && it.failsafes == 0);
+}

@@ -26,6 +26,9 @@ use crate::ledger::facts::Fact;
 use crate::ledger::{Content, Edit, LineageChange, facts};
 use crate::{Change, Request, Seal};
 
+const UNTRIED: &str = "warning: this program ranks rows, and so as not to hold up the rollback it was not tried on today's \
+    facts. If a rank has grown too large, nobody can look at what rests on it: `watch`, `why` and the alarms then say so.\n";
+
 /// The fields that serde skips are large, and [`Transfer`] carries them.
 #[derive(Serialize, Deserialize)]
 pub struct Job {
@@ -208,7 +211,7 @@ impl Job {
                     if !self.may_blind(edits) {
                         return Err(errors);
                     }
-                    blindness = format!("warning: nobody can look at the grid until this is mended:\n{errors}");
+                    blindness = format!("warning: nobody can look at what rests on this rule until it is mended:\n{errors}");
                 }
                 let witnessed = if edits.is_empty() { None } else { plan.with_witnesses(&options) };
                 let (slices, lineage) = witnessed.as_ref().map_or((&plan.slices, &plan.lineage), |it| (&it.0, &it.1));
@@ -235,13 +238,16 @@ impl Job {
                     product.warnings = warnings.to_string();
                 }
                 product.warnings += &blindness;
+                if edits.iter().any(Edit::is_rollback) && poletop_compiler::has_a_sort(&program) {
+                    product.warnings += UNTRIED;
+                }
                 product.unfit = plan.unfit.clone();
             }
         }
         Ok(product)
     }
 
-    /// Whether these are saved even if the inspector could not run what they leave. If the grid cannot be seen already,
+    /// Whether these are saved even if the inspector could not run what they leave. If that is so already,
     /// it may take many changes to mend that.
     fn may_blind(&self, edits: &[Edit]) -> bool {
         !edits.iter().any(Edit::is_deploy)
@@ -266,7 +272,7 @@ impl Job {
 }
 
 /// The inspector and the historian run the reference, which can find too large what the compiler plans well: it pairs
-/// the rows that the compiler sorts. With such a program in force, nobody could see the grid.
+/// the rows that the compiler sorts. With such a program in force, all that rests on that rule is unknown to them.
 pub fn check_central_run(program: &Program, grid: &Grid) -> Result<(), Diagnostics> {
     let why = "the boards could run this, but `watch`, `why` and the alarms could not, since they run it in one place";
     let explain = |errors: Diagnostics| Diagnostics(errors.0.into_iter().map(|error| error.help(why)).collect());

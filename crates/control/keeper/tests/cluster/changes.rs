@@ -444,8 +444,7 @@ fn roll_back_to_a_grown_rank() -> (Cluster, Option<Answer>) {
 }
 
 #[test]
-#[should_panic(expected = "it gave no warning")]
-fn known_issue_b14_a_rollback_that_blinds_the_inspector_says_so() {
+fn a_rollback_that_blinds_the_inspector_says_so() {
     let (_, answer) = roll_back_to_a_grown_rank();
     assert!(format!("{answer:?}").contains("nobody can look"), "it gave no warning");
 }
