@@ -391,6 +391,31 @@ test("a feeder at 0.88 pu is not normal", async (t) => {
   await see("0.880", page.locator(".diagram text.under").locator(".."));
 });
 
+test("an inverter whose power or limit is not known puts its feeder's figures in doubt", async (t) => {
+  const table = (name, columns, ...rows) => ({ name, columns, rows });
+  const each = (row) => ["f1", "f2", "f3"].map(row);
+  const tables = [
+    table("feeder", ["id", "controller"], ...each((feeder) => [feeder, "s1a"])),
+    table("bus", ["id", "feeder", "controller"], ...each((feeder) => [`${feeder}b`, feeder, "p1"])),
+    table("inverter", ["id", "bus", "rated_kw"], ...each((feeder) => [`${feeder}i`, `${feeder}b`, "5"])),
+  ];
+  const readings = [
+    table("voltage", ["bus", "pu"], ...each((feeder) => [`${feeder}b`, 1.01])),
+    table("power", ["inverter", "kw"], ["f2i", 4], ["f3i", 4]),
+  ];
+  const setpoints = [
+    table("limit", ["inverter", "kw", "source"], ["f1i", 5, "rule"], ["f2i", "", "hold"], ["f3i", 5, "rule"]),
+  ];
+  await pretend(t, { tables }, { readings, setpoints, freshness: { oldest_ms: 1, unheard: [], refresh_ms: 2000 } });
+  await follow("Grid");
+  await page.reload();
+  await row("f3").filter({ hasText: "normal", hasNotText: "in doubt" }).waitFor();
+  for (const feeder of ["f1", "f2"]) assert.match(await row(feeder).innerText(), /partly unheard\s+in doubt/);
+  assert.equal(await figure("In doubt"), 2);
+  await follow("f1", row("f1"));
+  await see("some live points cover only a part of the feeder", panel("Trends"));
+});
+
 async function killAPoleAndTheLeader() {
   await follow("Controllers");
   const leader = await page.locator(".title .tag", { hasText: "leader" }).locator("b").innerText();

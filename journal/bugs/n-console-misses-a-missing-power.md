@@ -1,11 +1,14 @@
-# The console does not mark a feeder whose inverter's power is missing
+# The console did not mark a feeder whose inverter's power was missing
 
-**How it showed.** Only by reading: it has not been seen in a browser.
+**How it showed.** At first only by reading. In a browser, such a feeder was "normal", with too low an output.
 
 **Found by** a tester.
 
-**Cause.** `summarize` in `console/src/grid/live.ts` counts missing voltages, but not missing powers. Where `power` is optional, the feeder's output then leaves the inverter out, and is shown as normal.
+**Cause.** `summarize` in `console/src/grid/live.ts` counted missing voltages, but not missing powers. Where `power` is optional, the feeder's output then left the inverter out.
+The same was true of a limit whose value is not known, which "Allowed kW" left out. A feeder's plots drew such partial sums with no word.
 
-**Open.** No fix has been tried, and there is no test. It should count those inverters as unheard.
+**Fix.** An inverter that is missing from either sum counts as unheard, so its feeder is "in doubt". The plots say so once they have drawn such a point.
 
-**Cost.** None so far.
+**Cost.** A feeder with an inverter that has no meter is always in doubt, as one with a bus that has none already was.
+
+**Test.** "an inverter whose power or limit is not known puts its feeder's figures in doubt", in `console/tests/console.test.js`. Two more there show a keeper that is cut off, and a feeder with a silent gateway, on real processes.

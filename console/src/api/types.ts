@@ -98,6 +98,7 @@ export type Comparison = {
 };
 
 export type Preview = {
+  not_current?: string;
   refusal: string | null;
   diff: string[];
   grid_files: string[];

@@ -1,4 +1,4 @@
-import { useState } from "preact/hooks";
+import { useRef, useState } from "preact/hooks";
 import type { Trend, TrendPoint } from "../api/types";
 import { useAnswer } from "../api/useAnswer";
 import { type Live, type Summary, total } from "../grid/live";
@@ -32,8 +32,12 @@ export function Trends({ summary, live, atMs, pick }: Props) {
   const powers = [...(live.kw ? [output] : []), ...setpoints];
   const shared = { sample: live, trend: trend.value, spanS: 60 * minutes, atMs, pick };
   const partial = trend.value?.points.filter((point) => point.recorded < point.inverters).length ?? 0;
+  // What this page has drawn stays in the plots after the devices are heard again.
+  const wasInDoubt = useRef(false);
+  wasInDoubt.current ||= summary.unheard > 0;
   const spans = (
     <span class="legend">
+      {wasInDoubt.current && <Tag tone="warning">some live points cover only a part of the feeder</Tag>}
       {partial > 0 && <Tag tone="warning">some inverters have no record in {count(partial, "period")}</Tag>}
       {trend.error ? (
         <span title={trend.error}>No history: no historian answers.</span>

@@ -33,7 +33,7 @@ export type Summary = {
   withheld: number;
   curtailed: number;
   failsafes: number;
-  /** Buses with no voltage, and inverters that nobody speaks for. With any, the other figures are in doubt. */
+  /** Buses with no voltage, and inverters that are missing from a sum. With any, the other figures are in doubt. */
   unheard: number;
 };
 
@@ -92,6 +92,8 @@ export function summarize(feeder: Feeder, topology: Topology, live: Live): Summa
   const states = feeder.inverters.map((inverter) => inverterState(inverter, live));
   const inState = (wanted: string) => states.filter((state) => state === wanted).length;
   const sum = (of: (inverter: Inverter) => number | undefined) => total(feeder.inverters.map(of));
+  const isInDoubt = ({ id }: Inverter, at: number) =>
+    ["unheard", "presumed"].includes(states[at]) || [live.kw, live.limitKw].some((known) => known && !known.has(id));
   const highestPu = volts.length > 0 ? Math.max(...volts) : undefined;
   const lowestPu = volts.length > 0 ? Math.min(...volts) : undefined;
   const ratedKw = sum(({ ratedKw }) => ratedKw);
@@ -109,7 +111,7 @@ export function summarize(feeder: Feeder, topology: Topology, live: Live): Summa
     withheld: ratedKw ? withheldKw! / ratedKw : 0,
     curtailed: inState("curtailed"),
     failsafes: inState("failsafe") + inState("presumed"),
-    unheard: inState("unheard") + inState("presumed") + (live.pu ? feeder.buses.length - volts.length : 0),
+    unheard: feeder.inverters.filter(isInDoubt).length + (live.pu ? feeder.buses.length - volts.length : 0),
   };
 }
 

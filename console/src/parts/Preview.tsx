@@ -18,7 +18,8 @@ export function usePreview(change: Change | undefined, since: unknown): Answer<P
     let isWanted = true;
     const ask = () =>
       call<Preview>("POST", "/v1/preview", change).then(
-        (value) => isWanted && setKnown({ question, value }),
+        (value) =>
+          isWanted && setKnown(value.not_current ? { question, error: value.not_current } : { question, value }),
         (error) => isWanted && setKnown({ question, error: error.message }),
       );
     const timer = setTimeout(ask, AFTER_TYPING_MS);
