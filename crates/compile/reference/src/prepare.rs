@@ -58,7 +58,8 @@ impl<'p> Reference<'p> {
         let varies = |stratum: &&Stratum| {
             stratum.relations.iter().any(|&id| program.relations[id].live || is_output(program, id))
         };
-        let (varying, fixed): (Vec<_>, Vec<_>) = program.strata.iter().filter(|stratum| stratum.rules.iter().all(is_run)).partition(varies);
+        let (varying, fixed): (Vec<_>, Vec<_>) =
+            program.strata.iter().filter(|stratum| stratum.rules.iter().all(is_run)).partition(varies);
         let mut statics = static_views(program, model, &fixed)?;
 
         let mut clauses = |form: fn(&'p Program, RuleId) -> Clause<'p>, rules: &[RuleId]| {
@@ -66,7 +67,8 @@ impl<'p> Reference<'p> {
             clauses.iter().for_each(|clause| clause.index(&mut statics));
             clauses
         };
-        let failsafe_rules: Vec<_> = (0..program.rules.len()).filter(|&rule| program.rules[rule].failsafe).filter(is_run).collect();
+        let failsafe_rules: Vec<_> =
+            (0..program.rules.len()).filter(|&rule| program.rules[rule].failsafe).filter(is_run).collect();
         let failsafe_clauses = clauses(Clause::whole, &failsafe_rules);
         let strata: Vec<_> = varying.iter().map(|stratum| clauses(Clause::whole, &stratum.rules)).collect();
         let bare_strata: Vec<_> = varying.iter().map(|stratum| clauses(Clause::skeleton, &stratum.rules)).collect();
@@ -167,7 +169,11 @@ fn failsafes<'p>(
     };
     let is_leased =
         |&relation: &RelationId| is_output(program, relation) && program.relations[relation].role == Role::Plain;
-    (0..program.relations.len()).filter(is_leased).filter(|output| !left_out.contains_key(output)).map(of_output).collect()
+    (0..program.relations.len())
+        .filter(is_leased)
+        .filter(|output| !left_out.contains_key(output))
+        .map(of_output)
+        .collect()
 }
 
 fn skeleton<'p>(
@@ -206,7 +212,8 @@ fn refuse_failure(program: &Program, derivation: &Derivation) -> Result<(), Refu
     let label = if values.is_empty() { "in this rule".into() } else { format!("when {values}") };
     Err(Diagnostic::error(format!("this rule needs {}, whatever the readings are", faulted.fault))
         .at(&program.source, rule.span, label)
-        .help("mend the grid's data, or leave such rows out with a comparison, as in `T > 0, X = P / T`").into())
+        .help("mend the grid's data, or leave such rows out with a comparison, as in `T > 0, X = P / T`")
+        .into())
 }
 
 fn too_large(program: &Program, rule: RuleId) -> Diagnostic {

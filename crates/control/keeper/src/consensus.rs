@@ -128,9 +128,11 @@ impl Keeper {
     pub(crate) fn receive_raft(&mut self, from: NodeId, message: RaftMessage) {
         let (sender, time) = (message.from, message.time);
         let keeper = self.raft.store().ledger.seats.keeper_of(sender).map(|keeper| keeper.id());
-        if message.to != self.incarnation() || keeper.is_some_and(|keeper| keeper != from) || !message.fits(self.memory)
-        {
+        if message.to != self.incarnation() || keeper.is_some_and(|keeper| keeper != from) {
             return;
+        }
+        if !message.fits(self.memory) {
+            return self.lack_room(from);
         }
         let Some(mut message) = message.check(self.raft.raft.raft_log.last_index(), self.ledger()) else { return };
         skip_committed(&mut message, self.raft.raft.raft_log.committed);

@@ -23,6 +23,7 @@ mod job;
 mod ledger;
 mod log;
 mod rollout;
+mod room;
 mod routing;
 mod seating;
 mod sending;
@@ -43,7 +44,7 @@ pub use job::{Compiled, Job, Transfer, Work, check_central_run};
 pub use ledger::{DroppedOutput, FactRow, HISTORY_RECORDS, Record, Snapshot};
 pub use poletop_compiler::Planner;
 use poletop_controller::Instant;
-use poletop_plan::{Contact, Memory, NodeId, Revision};
+use poletop_plan::{Contact, Memory, NodeId, Revision, Unread};
 use raft::RawNode;
 pub use status::{Compiling, Deployed, Held, Role, SeatStatus, Status};
 pub use text::{printable, shortened};
@@ -127,6 +128,8 @@ struct Peer {
     relay: Option<NodeId>,
     /// Whether its last message came that way.
     was_relayed: bool,
+    /// When it last had no memory for what this leader sent it.
+    lacked_room_at: Option<Instant>,
 }
 
 impl Keeper {
@@ -266,10 +269,13 @@ impl Keeper {
             Body::Piece(piece) => {
                 let (receipt, message) = self.parcels.handle_piece(self.now, from, piece, self.memory);
                 self.send(from, Body::Receipt(receipt));
-                if let Some(message) = message {
-                    self.receive_raft(from, message);
+                match message {
+                    Ok(Some(message)) => self.receive_raft(from, message),
+                    Err(Unread::NoRoom) => self.lack_room(from),
+                    Ok(None) | Err(Unread::Damaged) => {}
                 }
             }
+            Body::NoRoom => self.hear_no_room(from),
         }
         self.send_pieces();
     }

@@ -77,7 +77,7 @@ impl Keeper {
         self.contact_of(keeper).is_some()
     }
 
-    fn contact_of(&self, keeper: NodeId) -> Option<&Contact> {
+    pub(crate) fn contact_of(&self, keeper: NodeId) -> Option<&Contact> {
         self.ledger().everyone().find(|contact| contact.id() == keeper)
     }
 

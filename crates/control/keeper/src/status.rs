@@ -209,4 +209,11 @@ impl Keeper {
         self.alarms.push_front(alarm.clone());
         self.actions.push_back(Action::Alarm(alarm));
     }
+
+    /// For what may be found again many times a second.
+    pub(crate) fn alarm_once(&mut self, what: String) {
+        if !self.alarms.iter().any(|alarm| alarm.ends_with(&what)) {
+            self.alarm(what);
+        }
+    }
 }

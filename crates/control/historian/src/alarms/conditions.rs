@@ -215,7 +215,8 @@ impl Findings {
         let (names, reasons): (Vec<_>, Vec<_>) = unknown.unzip();
         if let Some(why) = reasons.first() {
             let names = names.iter().join(", ");
-            let message = format!("These are unknown to `watch`, `why` and the alarms: {names}. Control goes on. {why}.");
+            let message =
+                format!("These are unknown to `watch`, `why` and the alarms: {names}. Control goes on. {why}.");
             self.add(&["historian", "rules"], Priority::High, None, 0, message);
         }
     }

@@ -91,6 +91,10 @@ impl Keeper {
 
     /// The job has accepted the first few of the batch, or refused the very first.
     pub(super) fn finish_judging(&mut self, mut batch: Vec<Asked>, result: Result<Product, String>) {
+        let result = result.and_then(|product| match product.edits.iter().find_map(|it| self.lack_of_room_for(it)) {
+            Some(reason) => Err(reason),
+            None => Ok(product),
+        });
         let judged = result.as_ref().map_or(1, |product| product.edits.len());
         self.desk.requests.put_back(batch.split_off(judged));
         match result {

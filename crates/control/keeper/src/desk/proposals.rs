@@ -50,7 +50,7 @@ impl Proposals {
 
 impl Keeper {
     /// The ledger as it will be once all that this leader has proposed is committed.
-    pub(super) fn ahead(&self) -> &Ledger {
+    pub(crate) fn ahead(&self) -> &Ledger {
         self.desk.proposals.ahead.as_ref().unwrap_or(self.ledger())
     }
 

@@ -211,7 +211,8 @@ impl Job {
                     if !self.may_blind(edits) {
                         return Err(errors);
                     }
-                    blindness = format!("warning: nobody can look at what rests on this rule until it is mended:\n{errors}");
+                    blindness =
+                        format!("warning: nobody can look at what rests on this rule until it is mended:\n{errors}");
                 }
                 let witnessed = if edits.is_empty() { None } else { plan.with_witnesses(&options) };
                 let (slices, lineage) = witnessed.as_ref().map_or((&plan.slices, &plan.lineage), |it| (&it.0, &it.1));
@@ -220,7 +221,11 @@ impl Job {
                 // What is saved already must be planned, and shutting a thief out must never be refused for this.
                 if !matches!(
                     edits,
-                    [] | [Edit::Replan | Edit::Revoke(_) | Edit::RevokeOperator(_) | Edit::Release(_) | Edit::Keepers(_)]
+                    [] | [Edit::Replan
+                        | Edit::Revoke(_)
+                        | Edit::RevokeOperator(_)
+                        | Edit::Release(_)
+                        | Edit::Keepers(_)]
                 ) {
                     check_sizes(slices, &sealed)?;
                 }

@@ -60,6 +60,8 @@ pub enum Body {
         number: u64,
         revision: Revision,
     },
+    /// To a leader: its author had no memory for an entry or a snapshot.
+    NoRoom,
 }
 
 /// Comes back with the answer.

@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use miniz_oxide::deflate::compress_to_vec;
 use poletop_controller::Instant;
-use poletop_plan::{Memory, NodeId};
+use poletop_plan::{Memory, NodeId, Unread};
 use serde::{Deserialize, Serialize};
 
 use super::RaftMessage;
@@ -111,14 +111,14 @@ impl Parcels {
         }
     }
 
-    /// Returns the receipt to send, and the message if this was its last piece. What there is no memory for is lost.
+    /// Returns the receipt to send, and the message if this was its last piece. What there is no memory for is lost, and gives an error.
     pub fn handle_piece(
         &mut self,
         now: Instant,
         from: NodeId,
         piece: Piece,
         memory: Memory,
-    ) -> (Receipt, Option<RaftMessage>) {
+    ) -> (Receipt, Result<Option<RaftMessage>, Unread>) {
         let Piece { parcel, offset, total, mut bytes } = piece;
         // A parcel of one piece leaves a longer one alone, since it may be a late copy.
         if bytes.len() != total {
@@ -127,11 +127,11 @@ impl Parcels {
                 self.incoming.insert(from, Incoming { parcel, bytes: Vec::new(), heard_at: now });
             }
             let Some(incoming) = self.incoming.get_mut(&from).filter(|incoming| incoming.parcel == parcel) else {
-                return (Receipt { parcel, received: 0 }, None);
+                return (Receipt { parcel, received: 0 }, Ok(None));
             };
             if incoming.bytes.len() > memory.spare() / 2 {
                 self.incoming.remove(&from);
-                return (Receipt { parcel, received: 0 }, None);
+                return (Receipt { parcel, received: 0 }, Err(Unread::NoRoom));
             }
             let is_next = offset == incoming.bytes.len();
             incoming.heard_at = now;
@@ -139,11 +139,11 @@ impl Parcels {
                 incoming.bytes.append(&mut bytes);
             }
             if !is_next || incoming.bytes.len() < total {
-                return (Receipt { parcel, received: incoming.bytes.len() }, None);
+                return (Receipt { parcel, received: incoming.bytes.len() }, Ok(None));
             }
             bytes = self.incoming.remove(&from).map(|incoming| incoming.bytes).unwrap_or_default();
         }
-        let message = memory.inflate(&bytes, usize::MAX).and_then(|plain| memory.decode(&plain)).ok();
+        let message = memory.inflate(&bytes, usize::MAX).and_then(|plain| memory.decode(&plain)).map(Some);
         (Receipt { parcel, received: total }, message)
     }
 
@@ -174,7 +174,7 @@ mod tests {
             let (receipt, message) = receiver.handle_piece(now, peer, piece, memory);
             assert!(receiver.incoming.values().all(|incoming| incoming.bytes.len() < 1_000_000));
             sender.handle_receipt(now, peer, receipt);
-            message.is_some()
+            matches!(message, Ok(Some(_)))
         })
     }
 

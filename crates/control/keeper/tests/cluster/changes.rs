@@ -493,3 +493,45 @@ fn revoking_the_last_controller_of_an_area_is_warned_of() {
     let answer = cluster.try_change(Change::Revoke { controller: "p99".into() });
     assert!(matches!(&answer, Some(Answer::Saved { warnings, .. }) if warnings.contains("left to host")), "{answer:?}");
 }
+
+/// Gives these keepers 1 MB to spare, and makes a deploy of a grid model that is more than half of that.
+fn too_large_for(cluster: &mut Cluster, keepers: impl Iterator<Item = usize>) -> Change {
+    let memory = poletop_plan::Memory::new(1_000_000, || 0);
+    keepers.for_each(|at| cluster.boards[at].keeper.as_mut().unwrap().limit_memory(memory));
+    grid_with("notes", |_| format!("id\n{}", String::from_iter((0..100_000).map(|id| format!("n{id}\n")))))
+}
+
+#[test]
+fn a_change_that_the_keepers_have_no_memory_for_is_refused_and_says_so() {
+    let mut cluster = Cluster::of(3);
+    let change = too_large_for(&mut cluster, 0..3);
+    cluster.assert_refuses(change, "the keepers have no memory for this change");
+    assert_eq!(cluster.save(put("exempt inverter=f1i0")), 2);
+}
+
+#[test]
+fn saves_go_on_after_a_change_that_only_the_leader_has_memory_for() {
+    for keepers in [3, 5] {
+        let mut cluster = Cluster::of(keepers);
+        let leader = cluster.settle(keepers);
+        let change = too_large_for(&mut cluster, (0..keepers).filter(|&at| at != leader));
+        cluster.assert_refuses(change, "the keepers have no memory for this change");
+        assert_eq!(cluster.save(put("exempt inverter=f1i0")), 2);
+        cluster.settle(keepers);
+        assert!(cluster.alarms.iter().any(|alarm| alarm.contains("has no memory")), "{:?}", cluster.alarms);
+    }
+}
+
+#[test]
+fn a_keeper_that_alone_has_no_memory_for_a_change_is_named_by_the_leader() {
+    let mut cluster = Cluster::of(3);
+    let leader = cluster.settle(3);
+    let small = (leader + 1) % 3;
+    let change = too_large_for(&mut cluster, [small].into_iter());
+    cluster.save(change);
+    cluster.run_for(seconds(20));
+    let status = cluster.boards[leader].keeper.as_ref().unwrap().status();
+    let named = format!("{} has no memory", crate::bench::NAMES[small]);
+    assert!(status.role == poletop_keeper::Role::Leader && status.alarms.concat().contains(&named), "{status:?}");
+    assert_eq!(cluster.alarms.len(), 2, "{:?}", cluster.alarms);
+}
