@@ -27,8 +27,15 @@ A quarter of the memory is kept for the slice that brings a revocation. A contro
 That costs an atomic addition for each allocation, and a second decoding of each entry that a keeper receives. Neither was measured. Opening one slice may take half of the memory at most, and all may fill three quarters,
 so a plan that only just fitted its board is now not taken. The sizes of edges and assignments are estimates, which the reserve has to cover.
 
-**Open.** A new slice is opened beside the one in force, which the compiler does not count. On a board of 64 MB a slice of 2.0 MB is replaced and one of 2.9 MB is not, while the compiler
-accepts 4.6 MB (`known_issue_b05_a_plan_that_could_not_be_replaced_is_refused`). Keepers of 64 MB with a grid model of 7 MB drop an entry again and again, and so save nothing and do not say why. That has no test.
+A new slice is opened beside the one in force, which the compiler did not count. On a board of 64 MB a slice of 2.0 MB was replaced and one of 2.9 MB was not, while the compiler
+accepted 4.6 MB. It did not count what a standby holds either. Now a board must have room for two copies of every slice that it hosts, within three quarters of its memory. That refuses
+plans from 2.0 MB, some of which would just have worked. At 1,000 controllers the most that any example or program of the suite has open at one board is 7.4 MB, and none is refused.
+The tests are `a_plan_that_could_not_be_replaced_is_refused` and `a_standby_must_have_room_to_replace_what_it_stands_by_for`.
 
-The tests are `no_slice_is_opened_that_a_board_has_no_memory_for`, `a_slice_that_inflates_or_decodes_to_too_much_is_not_taken`, `slices_that_each_fit_are_not_taken_without_end`,
+Keepers of 64 MB with a grid model of 7 MB dropped an entry again and again, and so saved nothing and did not say why. Now the leader refuses a deploy, a shadow or a file of facts unless it has room for four copies of the
+entry, and of the snapshot that it leads to. A follower that still has no room says so in a new message, which an older build ignores. The leader then names it in an alarm, and steps out if no majority can follow. The entry is
+dropped by the next leader, who refuses it if it is repeated. With only two keepers that takes more memory for the smaller one. The tests are `a_change_that_the_keepers_have_no_memory_for_is_refused_and_says_so`,
+`saves_go_on_after_a_change_that_only_the_leader_has_memory_for` and `a_keeper_that_alone_has_no_memory_for_a_change_is_named_by_the_leader`.
+
+Against a thief, the tests are `no_slice_is_opened_that_a_board_has_no_memory_for`, `a_slice_that_inflates_or_decodes_to_too_much_is_not_taken`, `slices_that_each_fit_are_not_taken_without_end`,
 `a_small_slice_whose_assignments_or_edges_are_vast_is_not_taken`, `a_small_circuit_whose_rows_or_frames_are_vast_gives_marks` and `a_parcel_that_is_too_long_or_inflates_to_too_much_is_lost`.

@@ -58,6 +58,10 @@ pub const BATCHING_CORES: f64 = 0.1;
 /// The memory of a controller with no slice, and what each byte of an encoded part adds to it.
 pub const IDLE_MEMORY_BYTES: f64 = 8e6;
 pub const MEMORY_PER_SLICE_BYTE: f64 = 12.0;
+/// What each byte adds at a standby, where the part is opened and asleep. From 6 to 10 has been measured.
+pub const MEMORY_PER_SLEEPING_BYTE: f64 = 10.0;
+/// The share of its memory that a controller lets slices fill. The rest is kept for one that brings a revocation.
+pub const MEMORY_FOR_SLICES: f64 = 0.75;
 
 /// What a board may use unless `controller.csv` says otherwise.
 pub const DEFAULT_CORES: f64 = 0.25;

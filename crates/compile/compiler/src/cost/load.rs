@@ -3,12 +3,14 @@
 use serde::Serialize;
 
 use super::constants::{
-    CALM_PACKETS_PER_S, FRAMES_PER_S, IDLE_MEMORY_BYTES, LINK_HEADROOM, MEMORY_PER_SLICE_BYTE, PACKET_CPU_S,
-    PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES, PAST_VALUE_BYTES, SENDS_DOWN_PER_S, SENDS_UP_PER_S, VALUE_BYTES,
+    CALM_PACKETS_PER_S, FRAMES_PER_S, IDLE_MEMORY_BYTES, LINK_HEADROOM, MEMORY_FOR_SLICES, MEMORY_PER_SLEEPING_BYTE,
+    MEMORY_PER_SLICE_BYTE, PACKET_CPU_S, PACKET_OVERHEAD_BYTES, PACKET_PAYLOAD_BYTES, PAST_VALUE_BYTES,
+    SENDS_DOWN_PER_S, SENDS_UP_PER_S, VALUE_BYTES,
 };
 use crate::layout::Layout;
 use crate::place::Pass;
-use crate::site_list::Controller;
+use crate::site_list::{Controller, Site};
+use crate::standbys;
 
 #[derive(Clone, Debug, Default, Serialize)]
 pub struct Load {
@@ -36,6 +38,11 @@ pub struct Load {
     /// Before compression.
     pub slice_bytes: f64,
     pub memory_mb: f64,
+    /// What the board must have to take another plan of this size. It opens that beside each slice that it hosts.
+    pub least_memory_mb: f64,
+    /// Of the sites that it hosts, the one with the largest slice.
+    #[serde(skip)]
+    pub(crate) largest_hosted: Site,
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize)]
@@ -127,5 +134,25 @@ pub fn predict(layout: &Layout) -> Vec<Load> {
         };
         load.memory_mb = (IDLE_MEMORY_BYTES + MEMORY_PER_SLICE_BYTE * load.slice_bytes) / 1e6;
     }
+    add_room_for_the_next_plan(layout, &mut loads);
     loads
+}
+
+fn add_room_for_the_next_plan(layout: &Layout, loads: &mut [Load]) {
+    // By host: the memory that all its slices take, and the most that one does.
+    let mut held = vec![(0.0, 0.0); loads.len()];
+    for (site, hosts) in standbys::hosts(&layout.site_list).into_iter().enumerate() {
+        for host in hosts.into_iter().map(|host| host as usize) {
+            let bytes =
+                loads[site].slice_bytes * if host == site { MEMORY_PER_SLICE_BYTE } else { MEMORY_PER_SLEEPING_BYTE };
+            let (all, most) = &mut held[host];
+            *all += bytes;
+            if bytes > *most || host == site && *most == 0.0 {
+                (*most, loads[host].largest_hosted) = (bytes, site as Site);
+            }
+        }
+    }
+    for (load, (bytes, _)) in loads.iter_mut().zip(held) {
+        load.least_memory_mb = load.memory_mb.max(2.0 * bytes / MEMORY_FOR_SLICES / 1e6);
+    }
 }

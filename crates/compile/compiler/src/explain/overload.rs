@@ -54,14 +54,15 @@ impl Outlook<'_> {
             let board = &self.layout.boards[site as usize];
             let demands = [
                 (Resource::Cpu, load.least_cpu_share, board.cores),
-                (Resource::Memory, load.memory_mb, board.memory_mb),
+                (Resource::Memory, load.least_memory_mb, board.memory_mb),
                 (Resource::Link, load.link_kbit_s(), board.kbit_s(self.links, load.is_pole).unwrap_or(f64::INFINITY)),
                 (Resource::Bytes, load.bytes_per_s(), BUDGET_BYTES_PER_S),
                 (Resource::Frames, load.frames_in_per_s, MOST_FRAMES_IN_PER_S),
             ];
             for (resource, needs, has) in demands.into_iter().filter(|(_, needs, has)| needs > has) {
                 let overload = |blame| Overload { traffic: load.clone(), resource, needs, has, blame };
-                found.extend(self.blame(site, resource).map(overload));
+                let cause = if resource == Resource::Memory { load.largest_hosted } else { site };
+                found.extend(self.blame(cause, resource).map(overload));
             }
         }
         found.sort_by(|a, b| a.resource.cmp(&b.resource).then((b.needs / b.has).total_cmp(&(a.needs / a.has))));
@@ -115,7 +116,7 @@ impl Display for Overload {
         let (site, needs, has) = (&self.traffic.site, self.needs, self.has);
         match self.resource {
             Resource::Cpu => write!(f, "`{site}` could need {needs:.3} of a core, and has {has}"),
-            Resource::Memory => write!(f, "`{site}` could need {needs:.0} MB of memory, and has {has}"),
+            Resource::Memory => write!(f, "`{site}` could need {needs:.0} MB of memory to change plans, and has {has}"),
             Resource::Link => write!(f, "`{site}` could need {needs:.0} kbit/s, and its link carries {has}"),
             Resource::Bytes => {
                 write!(f, "`{site}` could handle {:.0} kB a second, and the budget is {}", needs / 1e3, has / 1e3)

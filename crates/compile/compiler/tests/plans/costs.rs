@@ -246,13 +246,11 @@ fn a_random_program_of_deep_and_wide_formulas_is_refused_or_runs_in_about_its_pr
     assert!((20..60).contains(&accepted), "{accepted} were accepted");
 }
 
-/// A board of 64 MB runs this slice, and then has no room to open the next beside it.
-#[test]
-#[should_panic(expected = "it is said to fit")]
-fn known_issue_b05_a_plan_that_could_not_be_replaced_is_refused() {
+/// A table of so many steps, at the first of these controllers.
+fn plan_of_steps(count: i32, controllers: &str) -> (Program, Plan) {
     let step = |at: i32| format!("t{at},b,{:.6},{:.5}\n", 1.1 + f64::from(at) / 1e6, 4.0 - f64::from(at) / 1e5);
-    let steps = format!("id,bus,pu,kw\n{}", String::from_iter((0..200_000).map(step)));
-    let files = [("controller", "id\nc\n"), ("bus", "id,controller\nb,c\n"), ("step", &steps)];
+    let steps = format!("id,bus,pu,kw\n{}", String::from_iter((0..count).map(step)));
+    let files = [("controller", controllers), ("bus", "id,controller\nb,c\n"), ("step", &steps)];
     let grid = Grid::parse(files.map(|(name, text)| (name.to_owned(), text.to_owned()))).unwrap();
     let text = "table bus(id; controller) at controller. input voltage(bus; pu: number) at bus.
         output limit(bus; kw: number) at bus take min. failsafe limit(B, 0) if bus(B, _).
@@ -260,6 +258,20 @@ fn known_issue_b05_a_plan_that_could_not_be_replaced_is_refused() {
         allowed(B, min K) if voltage(B, V), step(_, B, Pu, K), V > Pu.";
     let program = check("steps.rules", text).unwrap();
     let plan = plan(&program, &grid);
+    (program, plan)
+}
+
+/// A board of 64 MB runs this slice, and then has no room to open the next beside it.
+#[test]
+fn a_plan_that_could_not_be_replaced_is_refused() {
+    let (program, plan) = plan_of_steps(200_000, "id\nc\n");
     assert!(report(&program, &plan).busiest[0].memory_mb > 40.0, "the slice is too small to show it");
     assert!(!plan.unfit.0.is_empty(), "it is said to fit");
+}
+
+#[test]
+fn a_standby_must_have_room_to_replace_what_it_stands_by_for() {
+    let unfit = |controllers| plan_of_steps(70_000, controllers).1.unfit.to_string();
+    assert_eq!(unfit("id,substation,memory_mb\nc,here,\nd,here,\n"), "");
+    assert!(unfit("id,substation,memory_mb\nc,here,\nd,here,16\n").contains("`d` could need"));
 }
