@@ -1,14 +1,15 @@
 //! From what an operator asked for to an edit with nothing left to decide, or to a refusal that needs no compile.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_language::{Diagnostic, Diagnostics, Gateways, Grid, NamedRow, Program, Sheet};
 use poletop_plan::{Contact, Revision, SignedRevocation};
 
-use crate::ledger::facts::{declared_facts, key_of};
+use crate::ledger::facts::{declared_facts, key_of, spelt};
 use crate::ledger::{Content, Edit, Fact, GridModel};
-use crate::{Change, Request};
+use crate::{Change, Request, spell};
 
 pub struct Judge<'a> {
     pub content: &'a Content,
@@ -87,13 +88,35 @@ impl Judge<'_> {
         // A row that was put under an earlier program can still be taken back.
         let names = |fact: &&Arc<Fact>| fact.relation == relation && fact.is_named_by(row);
         let key = match (declared, self.content.facts.iter().rfind(names)) {
-            (None, Some(earlier)) => earlier.key.clone(),
+            (None, Some(earlier)) => self.key_of_a_waiting_row(earlier, row)?,
             _ => {
                 model.delete(&program, &relation, row)?;
                 declared.map(|fact| key_of(fact, row)).unwrap_or_default()
             }
         };
         Ok(Edit::Fact(Arc::new(Fact { revision: self.revision, relation, key, row: None, ends: None })))
+    }
+
+    /// No program in force says which columns are the key, and the fact has perhaps had several. So each typed cell counts
+    /// whose column has been in any, lest a narrow key that `earlier` was made with take other rows too.
+    fn key_of_a_waiting_row(&self, earlier: &Fact, typed: &NamedRow) -> Result<NamedRow, Diagnostics> {
+        let (content, name) = (self.content, &earlier.relation);
+        let of_facts = content.facts.iter().filter(|it| it.relation == *name).flat_map(|it| it.key.keys().cloned());
+        let mut columns = BTreeSet::from_iter(of_facts);
+        for deploy in &content.deploys {
+            let Ok(program) = poletop_language::check(&deploy.program.name, &deploy.program.text) else { continue };
+            let declared = declared_facts(&program).filter(|fact| fact.name == *name);
+            columns.extend(declared.flat_map(|fact| &fact.columns[..fact.key_len]).map(|it| it.name.clone()));
+        }
+        let cells = typed.iter().filter(|(column, _)| columns.contains(*column));
+        let cells = cells.map(|(column, text)| (column.clone(), spelt(None, column, text)));
+        let key: NamedRow = cells.chain(earlier.key.clone()).collect();
+        let is_covered = |fact: &Arc<Fact>| fact.relation == *name && fact.has_one_of(&[&key].into());
+        if key != earlier.key && !content.facts.iter().any(is_covered) {
+            let help = "`poletop facts` lists the rows that wait for a program to declare it";
+            return Err(Diagnostic::error(format!("no row `{}` is waiting", spell(name, typed))).help(help).into());
+        }
+        Ok(key)
     }
 
     /// The role `operate` may replace the shadow at any time, and must not get its own program into force that way.

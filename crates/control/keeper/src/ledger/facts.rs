@@ -80,7 +80,7 @@ pub fn key_of(relation: &Relation, row: &NamedRow) -> NamedRow {
 }
 
 /// Where the column's type is not known, what looks like a number is one.
-fn spelt(relation: Option<&Relation>, column: &str, text: &str) -> String {
+pub fn spelt(relation: Option<&Relation>, column: &str, text: &str) -> String {
     let declared = relation.and_then(|relation| relation.columns.iter().find(|it| it.name == column));
     let number = text.trim().parse::<Number>().ok().filter(|_| declared.is_none_or(|it| it.ty == Type::Number));
     number.map_or_else(|| text.to_owned(), |number| number.to_string())

@@ -154,3 +154,18 @@ fn a_row_with_a_number_in_its_key_can_be_deleted_while_no_program_declares_it() 
     cluster.save(Change::rollback(None));
     assert_eq!(in_force(&mut cluster), [""; 0]);
 }
+
+#[test]
+fn a_delete_of_a_waiting_row_takes_no_other_whatever_keys_the_fact_has_had() {
+    let mut cluster = running(1);
+    cluster.save(delete("cap feeder=f2"));
+    cluster.save(put("cap feeder=f1 kw=1"));
+    cluster.save(program(2));
+    ["cap feeder=f1 kw=2", "cap feeder=f2 kw=2"].into_iter().for_each(|row| _ = cluster.save(put(row)));
+    let renamed = ProgramText { text: text(2).text.replace("cap", "lid"), ..text(2) };
+    cluster.save(Change::deploy(Some(renamed), None));
+    cluster.save(delete("cap feeder=f1 kw=1.0"));
+    cluster.assert_refuses(delete("cap feeder=f2 kw=7"), "no row `cap feeder=f2 kw=7` is waiting");
+    cluster.save(Change::rollback(None));
+    assert_eq!(in_force(&mut cluster), ["cap feeder=f1 kw=2", "cap feeder=f2 kw=2"]);
+}
