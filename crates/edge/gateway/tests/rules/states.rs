@@ -220,16 +220,29 @@ fn a_new_program_keeps_a_state_of_the_same_name_and_columns_and_clamps_it() {
 }
 
 #[test]
-fn a_changed_declaration_is_a_jump_and_ends_the_old_programs_commands() {
+fn a_changed_declaration_is_a_jump_and_the_new_programs_first_command_ends_the_old_ones() {
     let mut rig = with_state(false);
     rig.wait(ms(1_000));
-    rig.answer(0, rate(1.0));
     rig.deploy(declaring(2, "s", "y", 500.0, false));
-    command(&mut rig, 0, Answer { revision: Some(1), ..next(8.0).into() });
     command(&mut rig, 0, Answer { age: ms(1_000), ..next(9.0).into() });
     assert_eq!(x(&rig), 2.0);
     command(&mut rig, 0, next(9.0));
+    command(&mut rig, 0, Answer { revision: Some(1), ..next(8.0).into() });
+    command(&mut rig, 0, Answer { revision: Some(1), ..rate(1.0).into() });
     assert_eq!(x(&rig), 9.0);
+}
+
+#[test]
+fn a_state_whose_declaration_has_changed_follows_the_old_program_while_that_serves() {
+    for (high, expected) in [(2_000.0, 8.0), (5.0, 5.0)] {
+        let mut rig = with_state(true);
+        rig.deploy(declaring(2, "s", "y", high, true));
+        command(&mut rig, 0, Answer { revision: Some(1), ..next(8.0).into() });
+        assert_eq!(x(&rig), expected);
+        rig.wait(LEASE);
+        rig.restart(rig.disk.clone());
+        assert_eq!(x(&rig), expected, "it was not saved");
+    }
 }
 
 #[test]
