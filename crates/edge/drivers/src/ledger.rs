@@ -195,6 +195,10 @@ impl Ledger {
         });
     }
 
+    pub fn delivery(&self, name: &OutputName) -> Option<Delivery> {
+        self.outputs.borrow().get(name)?.delivery
+    }
+
     pub fn in_doubt(&self, name: &OutputName) -> Option<Duration> {
         self.outputs.borrow().get(name)?.in_doubt
     }

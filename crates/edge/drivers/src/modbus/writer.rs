@@ -64,6 +64,18 @@ impl Writer {
         for name in names {
             let Some(mut write) = self.wanted(equipment, &name) else { continue };
             let is_blind = write.hold.is_some() && !equipment.reads_back(&name.1);
+            // It may have gone under an earlier entry of the configuration, which was ended before it could note more.
+            match ledger.delivery(&name).filter(|_| is_blind) {
+                Some(Delivery::Acknowledged) => {
+                    self.note_arrival(&name, &write);
+                    continue;
+                }
+                Some(Delivery::Unknown) => {
+                    ledger.note_tried(&name, write.version, Some(Duration::MAX));
+                    continue;
+                }
+                Some(Delivery::Failed) | None => {}
+            }
             if is_blind && !turn.has_answered_within(LATELY) {
                 let outcome = equipment.knock(turn, &name.1).await;
                 self.note_outcome(name.clone(), outcome)?;

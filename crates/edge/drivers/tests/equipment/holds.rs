@@ -200,3 +200,18 @@ fn the_gateway_is_told_what_becomes_of_each_command_that_cannot_be_read_back() {
         assert_eq!(told, Vec::from_iter(["pulse Unknown"].into_iter().chain(outcome)));
     }
 }
+
+#[test]
+fn a_command_that_has_only_just_gone_is_not_sent_again_when_its_entry_changes() {
+    for is_answered in [true, false] {
+        let device = Device::over_tcp();
+        device.state().after_write = (!is_answered).then_some(None);
+        let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000\nwrite_gap_ms = 60000"));
+        gateway.drivers.write(command("a", "pulse", 1.0, LONG, false));
+        device.await_value(PULSE, 1);
+        gateway.await_more("a", if is_answered { 4 } else { 0 });
+        gateway.reconfigure(&device.mapped("a", "timeout_ms = 500000"));
+        gateway.await_more("a", 6);
+        assert_eq!(device.written(PULSE), [1]);
+    }
+}
