@@ -17,19 +17,22 @@ The first form of this doubted every command of an answer that lacked a gateway.
 Another showed that each new plan doubted a long-dead gateway afresh, so that a fact caused a fail-safe. The time now belongs to the output.
 And one dead gateway ended the doubt for good. A command now counts as whole if it lacks no more gateways than have outlasted the doubt.
 
-Promise 1 binds only while readings are still. So a partial command is taken for 2.5 s after two commands that lacked the same gateways have differed. Without that, a scope of
-thousands of gateways on harsh links, which always lacks some, would be mostly in fail-safe. Beside a dead gateway the others are counted and not named, so one that goes in the very answer in which another returns can be taken for a move.
+That left two gaps. The 5 s ran from the last whole answer, so a scope that took longer to be whole gave a value that lacked a living gateway, as in seed 21000516.
+And a partial command was taken while readings were seen to move, since promise 1 does not bind then. That exception is deleted.
+
+Each frame now also says what its sites know of those that they have given up: that one has been heard in the last 4 s, that none has but the part has only just woken, or that all have been
+called for 4 s in vain. The doubt lasts until the last of these. A neighbour that is heard, with frames too old to use, makes a scope frail on any links.
+A command that is doubted leaves the last one in force until its lease ends.
 
 Marking the missing readings as if they were required would have been simpler. But one unlucky gateway would then send a whole grid to its fail-safe under a cap that does not bind.
 
 **Cost.** Where there was a wrong value there is a fail-safe, so a still `backstop` on two harsh hops has about three times as much of that. On such links a gateway that really dies
-costs up to 3 s of fail-safe to the setpoints that could depend on it, were still, and would change. Standard links pay nothing. A frame has two more bytes, and the protocol's number is raised.
+costs up to 3 s of fail-safe to the setpoints that could depend on it, and would change. One that is heard but always late costs them that for as long as it lasts.
+A large scope on harsh links often lacks some gateway, and is now in fail-safe then even while readings move. Standard links pay nothing. A frame has three more bytes, and the protocol's number is raised.
+
+On links that have shown no loss or length, a gateway that falls silent is still done without at once, since nothing else is likely to have happened to it.
 
 No time can be long enough for certain, since a dead gateway must be done without in the end. In 3 s more a gateway sends each of its hosts a dozen packets or more.
 A node learns that quick links are lossy from its first three runs of loss, which takes some seconds after it starts.
 
 **Test.** `no_value_is_computed_without_a_living_gateway_on_harsh_links` and the three after it, and `gateway/tests/rules/doubts.rs`.
-
-**Open.** A scope that has had no whole answer for 5 s takes a partial one, though its gateways are alive. In seed 21000516, a grid-wide scope on harsh links that was recovering from faults,
-such a value stood for 0.15 s after the deadline in one draw. That seed comes and goes with the timing, and was not traced, so `known_issue_no_value_lacks_a_living_gateway_however_long_its_scope_takes_to_be_whole` shows only the likely cause.
-Nothing tells those gateways from dead ones, so what is left is to make such a scope whole sooner.

@@ -557,6 +557,7 @@ fn the_frame_of_a_revoked_child_or_parent_is_dropped_at_once() {
             is_half_delivered: false,
             has_a_straggler: false,
             is_frail: false,
+            silence: Default::default(),
             partial: Default::default(),
             ramping: Default::default(),
             news: 0,

@@ -283,6 +283,7 @@ impl Leaf {
             let (value, last_moment) = (leased_value(output, &command), basis.expires - REPEAT);
             let goes_back =
                 basis.missing <= frame.missing && value.is_some_and(|it| self.trails[place].goes_back(it, frame));
+            let is_for_want_of_a_gateway = basis.missing < frame.missing || whole.is_none();
             // The gateways that it lacks are not all dead if one is still looking for its assignment.
             let rollout_ends = rollout_ends.max(straggler_until);
             // An output stays with an older plan that covers more gateways, for as long as its lease allows. If the new
@@ -294,7 +295,7 @@ impl Leaf {
             } else if goes_back && out.now < last_moment {
                 self.served = None;
                 out.wake_by(last_moment);
-            } else if command == Command::Failsafe && basis.missing < frame.missing && out.now < basis.expires - BLINK {
+            } else if command == Command::Failsafe && is_for_want_of_a_gateway && out.now < basis.expires - BLINK {
                 // The missing gateway may yet be heard before the lease ends.
                 self.served = None;
                 out.wake_by(basis.expires - BLINK);
@@ -413,6 +414,7 @@ impl Leaf {
             is_half_delivered: false,
             has_a_straggler: out.is_straggling,
             is_frail: false,
+            silence: Default::default(),
             partial: Default::default(),
             ramping,
             news,

@@ -33,6 +33,8 @@ pub struct Frame {
     pub unread: Unread,
     /// Whether any readings come over links so poor that a living gateway may be given up.
     pub is_frail: bool,
+    /// The most that speaks against any gateway that it lacks being dead.
+    pub silence: Silence,
     /// Its fields, or for a gateway its outputs, that could depend on an optional reading of a gateway that it lacks.
     pub partial: Places,
     /// Its fields, or a gateway's inputs or outputs, that could depend on an [`Absence::Ramp`](crate::Absence::Ramp).
@@ -99,6 +101,18 @@ impl Frame {
 
 fn long_ago() -> Instant {
     Instant::LONG_AGO
+}
+
+/// What is known of a gateway that has been given up, or of a site that stands for some.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Silence {
+    /// It has been called for [longer than loss can explain](crate::timing::LONG_SILENCE), and has said nothing.
+    #[default]
+    Long,
+    /// It has said nothing, but the part that calls it has only lately woken.
+    Short,
+    /// It has been heard lately.
+    Broken,
 }
 
 /// How often the readings of one lane have left their bands. Only changes in these counts matter, so they wrap.

@@ -1,7 +1,7 @@
 //! Faults of gateways and of their links. The fault search found the first three.
 
 use poletop_record::Source;
-use poletop_scenario::{Conditions, Disk, Fault, Happening, PlantEvent, Who, WrongBands};
+use poletop_scenario::{Conditions, ConditionsChange, Disk, Fault, Happening, PlantEvent, Who, WrongBands};
 
 use crate::stage::{CUT, KILL, Stage, named, second_probe, seconds};
 
@@ -158,6 +158,22 @@ fn no_value_is_computed_without_a_living_gateway_on_harsh_links() {
 fn no_value_is_computed_without_a_living_gateway_on_quick_links_that_lose_runs_of_packets() {
     let links = Conditions { loss: 0.1, burst: 3.0, ..Conditions::STANDARD };
     assert_eq!(misses(backstop(60.0), links, 6).find(|it| it.contains("(rule) until")), None);
+}
+
+/// Its frames are too old when they come, so it is given up for as long as that lasts.
+#[test]
+fn no_value_is_computed_without_a_gateway_that_is_heard_but_late() {
+    for links in [Conditions::STANDARD, Conditions::HARSH] {
+        let late = Fault::Links(ConditionsChange { delay_ms: Some(1_700.0), ..Default::default() });
+        let mut stage = with_fault(backstop(24.0), 6.0, late, 20.0);
+        stage.0.device_links = links;
+        stage.0.add(seconds(0.0), Happening::Plant(PlantEvent::Freeze { lasting: None }));
+        let outcome = crate::outcome::Outcome::with_nothing_to_converge(&stage.0, Default::default());
+        // On standard links it is taken for dead until the first late frame comes.
+        let writes = &outcome.record.plant.writes["limit"]["f1i9"];
+        let late = &writes[writes.partition_point(|it| outcome.seconds(it.at) <= 12.0) - 1..];
+        assert!(late.iter().all(|it| it.source != Source::Rule), "{late:?}");
+    }
 }
 
 #[test]

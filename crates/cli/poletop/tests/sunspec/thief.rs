@@ -97,6 +97,7 @@ impl Lies {
             is_half_delivered: false,
             has_a_straggler: false,
             is_frail: false,
+            silence: Default::default(),
             partial: Default::default(),
             ramping: Default::default(),
             news: u32::MAX,

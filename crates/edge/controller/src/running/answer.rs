@@ -9,7 +9,7 @@ use poletop_plan::Lane;
 use poletop_protocol::edge::{Heard, Post};
 use poletop_protocol::past::Past;
 use poletop_protocol::timing::LEASE;
-use poletop_protocol::{Frame, Instant, Remote, Stir, Trace, Unread};
+use poletop_protocol::{Frame, Instant, Remote, Silence, Stir, Trace, Unread};
 use smallvec::{SmallVec, smallvec};
 
 use super::Running;
@@ -40,6 +40,7 @@ struct Basis {
     has_a_straggler: bool,
     unread: Unread,
     is_frail: bool,
+    silence: Silence,
     news: u32,
     route: u16,
     /// For each child and gateway, unless no timer depends on the part.
@@ -132,13 +133,14 @@ impl Running {
         let mut is_half_delivered = parent.map_or_else(lacks_plan, |parent| parent.frame.is_half_delivered);
         let mut has_a_straggler = parent.is_some_and(|parent| parent.frame.has_a_straggler);
         let (depth, mut is_frail) = (self.part.depth, parent.is_some_and(|parent| parent.frame.is_frail));
+        let mut silence = parent.map_or(Silence::Long, |parent| parent.frame.silence);
         let above = parent.iter().flat_map(|parent| parent.frame.unread.within(|lane| lane < depth));
         let is_own = |lane| lane == depth || parent.is_none();
         let unread = above.chain(views[usize::from(depth)].unread.within(is_own)).collect();
         if self.has_own_lane() || parent.is_none() {
             let own = &views[usize::from(self.part.depth)];
             (missing, news) = (missing.saturating_add(own.missing), news.wrapping_add(own.news));
-            (oldest, is_frail) = (oldest.min(own.oldest), is_frail || own.is_frail);
+            (oldest, is_frail, silence) = (oldest.min(own.oldest), is_frail || own.is_frail, silence.max(own.silence));
             is_half_delivered |= own.is_half_delivered;
             has_a_straggler |= own.has_a_straggler;
         }
@@ -160,6 +162,7 @@ impl Running {
             has_a_straggler,
             unread,
             is_frail,
+            silence,
             news,
             route,
             pasts,
@@ -179,7 +182,8 @@ impl Running {
             stirs.resize(lane, Stir::default());
             stirs.push(chosen.frame.stirs.get(lane).copied().unwrap_or_default());
         }
-        let Basis { id, oldest, missing, is_half_delivered, has_a_straggler, is_frail, news, route, .. } = *basis;
+        let Basis { id, oldest, missing, is_half_delivered, has_a_straggler, is_frail, silence, news, route, .. } =
+            *basis;
         let timing_ms = Frame::timing(self.patience(out).0);
         let younger_ms = self.younger_ms(place, basis).unwrap_or_default();
         if !younger_ms.is_empty() {
@@ -198,6 +202,7 @@ impl Running {
             has_a_straggler,
             unread: basis.unread.clone(),
             is_frail,
+            silence,
             partial: self.partial.1.of_answer(&self.part, place),
             ramping: self.ramping.1.of_answer(&self.part, place),
             news,

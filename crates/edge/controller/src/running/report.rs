@@ -52,6 +52,7 @@ impl Running {
             has_a_straggler: view.has_a_straggler,
             unread,
             is_frail: view.is_frail,
+            silence: view.silence,
             partial: self.partial.0.of_fields(&self.part.circuit.to_parent),
             ramping: self.ramping.0.of_fields(&self.part.circuit.to_parent),
             news: view.news,

@@ -10,7 +10,7 @@ use poletop_plan::{NodeId, Part, Rows};
 use poletop_protocol::edge::Heard;
 use poletop_protocol::past::{Cut, line_up};
 use poletop_protocol::timing::{FRESHER, LONG_WAY};
-use poletop_protocol::{Absence, Frame, Instant, Remote, Unread};
+use poletop_protocol::{Absence, Frame, Instant, Remote, Silence, Unread};
 
 use super::circuit::readings;
 use super::{Below, Running};
@@ -28,6 +28,7 @@ pub struct View {
     pub unread: Unread,
     /// See [`Frame::is_frail`](poletop_protocol::Frame::is_frail).
     pub is_frail: bool,
+    pub silence: Silence,
     /// The sum of their counts of news.
     pub news: u32,
     /// See [`Frame::route`].
@@ -42,7 +43,7 @@ impl View {
     pub fn new(frames: Vec<Option<Heard>>, part: &Part, below: &[Below], out: &Outside) -> View {
         let unread = find_unread(&frames, part, below);
         let cuts = line_up_lanes(&frames, part, out.now);
-        let (missing, is_half_delivered, has_a_straggler, is_frail, news, depth) = Default::default();
+        let (missing, is_half_delivered, has_a_straggler, is_frail, silence, news, depth) = Default::default();
         let route = out.links.boot() as u16;
         let mut view = View {
             frames: Vec::new(),
@@ -52,6 +53,7 @@ impl View {
             has_a_straggler,
             unread,
             is_frail,
+            silence,
             news,
             route,
             depth,
@@ -62,6 +64,8 @@ impl View {
                 view.missing += below.gateways;
                 view.route = view.route.wrapping_mul(3).wrapping_add(route | 1);
                 view.is_half_delivered |= below.edge.lacks_plan(out.now);
+                view.is_frail |= below.edge.is_lagging(out.now);
+                view.silence = view.silence.max(below.edge.silence(out.now));
                 continue;
             };
             view.oldest = view.oldest.min(frame.oldest);
@@ -69,6 +73,7 @@ impl View {
             view.is_half_delivered |= frame.is_half_delivered && place < part.children.len();
             view.has_a_straggler |= frame.has_a_straggler;
             view.is_frail |= frame.is_frail;
+            view.silence = if place < part.children.len() { view.silence.max(frame.silence) } else { view.silence };
             view.news = view.news.wrapping_add(frame.news);
             view.route = view.route.wrapping_mul(3).wrapping_add(frame.route);
             view.depth = view.depth.max(frame.depth() + out.links.round_trip(*host));

@@ -2,6 +2,7 @@
 
 use poletop_gateway::Source::{Failsafe, Rule};
 use poletop_plan::Command;
+use poletop_protocol::Silence;
 use poletop_protocol::timing::{DOUBT, LEASE, TICK};
 
 use crate::host::{Plan, leased};
@@ -86,19 +87,40 @@ fn a_gateway_that_is_long_dead_leaves_the_next_silence_in_doubt() {
 }
 
 #[test]
-fn nothing_is_doubted_while_readings_are_seen_to_move() {
+fn a_gateway_is_not_done_without_any_sooner_because_readings_move() {
     let mut rig = after_a_gateway_is_given_up(true, 9.0, true);
-    keep_answering(&mut rig, true, 4.0, TICK);
-    assert_eq!(rig.written(), [(9.0, Rule), (4.0, Rule)]);
+    keep_answering(&mut rig, true, 4.0, LEASE + TICK);
+    assert_eq!(rig.written(), [(9.0, Rule), (1.5, Failsafe)]);
 }
 
-/// The gateway is alive, and its scope is still recovering. Nothing in an answer tells that from a gateway that is dead.
+fn keep_lacking_one(rig: &mut Rig, silence: Silence, value: f64, lasting: std::time::Duration) {
+    let end = rig.now + lasting;
+    while rig.now < end {
+        rig.wait(TICK);
+        rig.answer(1, Answer { missing: 1, is_partial: true, is_frail: true, silence, ..[set(value)].into() });
+    }
+}
+
+/// The gateway is alive, and its scope is still recovering: its site hears it, or has only just begun to call it.
 #[test]
-#[should_panic(expected = "lacked a living gateway")]
-fn known_issue_no_value_lacks_a_living_gateway_however_long_its_scope_takes_to_be_whole() {
+fn no_value_lacks_a_living_gateway_however_long_its_scope_takes_to_be_whole() {
+    for silence in [Silence::Broken, Silence::Short] {
+        let mut rig = after_a_gateway_is_given_up(true, 5.0, true);
+        keep_lacking_one(&mut rig, silence, 5.0, DOUBT * 10);
+        rig.wait(TICK);
+        rig.answer(0, Answer { is_frail: true, ..[set(9.0)].into() });
+        assert_eq!(rig.written(), [(9.0, Rule), (1.5, Failsafe), (9.0, Rule)]);
+    }
+}
+
+#[test]
+fn a_living_gateway_is_not_mistaken_for_a_dead_one_that_has_returned() {
     let mut rig = after_a_gateway_is_given_up(true, 5.0, true);
-    keep_answering(&mut rig, true, 5.0, DOUBT);
-    rig.wait(TICK);
-    rig.answer(0, Answer { is_frail: true, ..[set(9.0)].into() });
-    assert!(!rig.written().contains(&(5.0, Rule)), "a value lacked a living gateway");
+    keep_lacking_one(&mut rig, Silence::Long, 5.0, DOUBT);
+    rig.written();
+    keep_lacking_one(&mut rig, Silence::Short, 6.0, TICK);
+    keep_lacking_one(&mut rig, Silence::Broken, 4.0, LEASE / 2);
+    assert_eq!(rig.written(), [(6.0, Rule)]);
+    keep_lacking_one(&mut rig, Silence::Broken, 4.0, LEASE);
+    assert_eq!(rig.written(), [(1.5, Failsafe)]);
 }

@@ -14,7 +14,7 @@ use poletop_protocol::link::{Route, Unsecured};
 use poletop_protocol::message::{Channel, Flags, Message, Note};
 use poletop_protocol::past::{Past, Since, Spell};
 use poletop_protocol::timing::{LEASE, REMEMBERED, TICK};
-use poletop_protocol::{Absence, Frame};
+use poletop_protocol::{Absence, Frame, Silence};
 
 use crate::host::{GATEWAY, HOSTS, Host, Keepers, Plan, Seals, contact, id};
 
@@ -44,6 +44,7 @@ pub struct Answer {
     pub unread: u32,
     pub absences: Vec<Absence>,
     pub is_frail: bool,
+    pub silence: Silence,
     /// Whether each command could depend on an optional reading of a missing gateway.
     pub is_partial: bool,
     /// By default there is more than in any answer before, so that it is believed.
@@ -251,6 +252,7 @@ impl Rig {
                 unread: count,
                 absences,
                 is_frail,
+                silence,
                 is_partial,
                 news,
                 held,
@@ -269,6 +271,7 @@ impl Rig {
             missing,
             unread,
             is_frail,
+            silence,
             partial,
             ramping: Default::default(),
             news,

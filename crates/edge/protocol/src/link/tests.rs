@@ -354,6 +354,7 @@ fn note(words: impl IntoIterator<Item = i64>) -> Message {
         is_half_delivered: false,
         has_a_straggler: false,
         is_frail: false,
+        silence: Default::default(),
         partial: Default::default(),
         ramping: Default::default(),
         news: 0,

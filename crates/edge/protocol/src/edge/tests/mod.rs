@@ -38,6 +38,7 @@ fn frame(id: u64, oldest: Instant, news: u32, missing: u32) -> Frame {
         is_half_delivered: false,
         has_a_straggler: false,
         is_frail: false,
+        silence: Default::default(),
         partial: Default::default(),
         ramping: Default::default(),
         news,
