@@ -8,8 +8,9 @@ And behind a bridge that closes idle connections, a command that began while its
 **Cause.** A command that cannot be read back goes only to a device that has just answered, so the driver first asks it something. It then went on with the command that it had read before
 asking, and noted that one's arrival against the newer. And it took the end of a connection that had been closed long before for the device's hanging up, which counts as an answer.
 
-**Fix.** The command is read again after the question, and an arrival counts only for its own version. A hang-up counts only on a connection that was opened for the question.
+**Fix.** The command is read again after the question, and an arrival counts only for its own version. A hang-up counts only on a connection that was opened for the question,
+and only if another, on which nothing is asked, stays open for longer. A forwarder whose device is off hangs up on both.
 
-**Cost.** A device that hangs up on reads is asked twice. A forwarder that accepts connections for a device that is off, and then hangs up, still looks like such a device: the command's status then says that its outcome is unknown.
+**Cost.** A device that hangs up on reads is asked twice, and gets each command some 200 ms later.
 
-**Test.** `a_command_that_is_replaced_while_its_device_is_asked_for_is_not_sent` and `a_connection_that_has_ended_is_no_sign_that_a_device_is_there`. The tester's two cases now pass.
+**Test.** `a_command_that_is_replaced_while_its_device_is_asked_for_is_not_sent`, `a_connection_that_has_ended_is_no_sign_that_a_device_is_there` and `a_command_waits_behind_a_forwarder_whose_device_is_off`. The tester's cases now pass.

@@ -23,6 +23,7 @@ use crate::{Sample, Write, now};
 const LONGEST_READ: u16 = 120;
 /// A value that the device does not hold is written again no sooner than this, to spare its relays and its flash.
 const REWRITE: Duration = Duration::from_secs(2);
+const LEAST_WAIT_FOR_A_HANG_UP: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug, Default, PartialEq, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -200,14 +201,20 @@ impl Equipment for MappedDevice {
 
     async fn knock(&mut self, turn: &mut Turn<'_>, output: &str) -> Result<()> {
         let point = &self.map.output[output];
-        // Some devices that take no read say so by hanging up. But the first time, the connection may have ended long ago.
-        for _ in 0..2 {
-            match if_given(turn.read(point.table, point.address, point.length()).await) {
-                Err(error) if self.reads.is_empty() && has_hung_up(&error) => turn.connect().await?,
-                outcome => return outcome.map(drop),
-            }
+        let is_no_answer = |outcome: &Result<_>| self.reads.is_empty() && outcome.as_ref().is_err_and(has_hung_up);
+        let outcome = if_given(turn.read(point.table, point.address, point.length()).await);
+        if !is_no_answer(&outcome) {
+            return outcome.map(drop);
         }
-        Ok(())
+        // Some devices that take no read say so by hanging up. But that connection may have ended long ago.
+        turn.connect().await?;
+        let (asked, outcome) = (now(), if_given(turn.read(point.table, point.address, point.length()).await));
+        if !is_no_answer(&outcome) {
+            return outcome.map(drop);
+        }
+        // And a forwarder whose device is off hangs up whether or not it is asked anything.
+        turn.expect_no_hang_up(LEAST_WAIT_FOR_A_HANG_UP + (now() - asked) * 2).await?;
+        turn.connect().await
     }
 
     fn shown(&self, output: &str) -> Option<i64> {

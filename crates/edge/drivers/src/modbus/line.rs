@@ -293,6 +293,13 @@ impl Turn<'_> {
         Ok(())
     }
 
+    /// Opens a connection of its own, and asks nothing on it for so long.
+    pub async fn expect_no_hang_up(&mut self, span: Duration) -> Result<()> {
+        let stays_open = timeout(self.seat.unit.timeout + span, self.line.link.stays_open(span)).await;
+        ensure!(stays_open == Ok(true), NoAnswer::HungUp);
+        Ok(())
+    }
+
     async fn ask(&mut self, table: Table, address: u16, count: u16) -> Result<Vec<u16>> {
         let request = request_to_read(table, address, count);
         let count = usize::from(count);

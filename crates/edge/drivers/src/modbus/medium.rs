@@ -71,6 +71,13 @@ impl Medium {
         }
     }
 
+    /// Whether a new connection is still open after so long. A serial port has none.
+    pub async fn stays_open(&self, span: Duration) -> bool {
+        let Medium::Tcp(address) = self else { return false };
+        let Ok(stream) = TcpStream::connect(address).await else { return false };
+        timeout(span, stream.peek(&mut [0])).await.is_err()
+    }
+
     /// How long this many bytes take on the wire.
     pub fn time_for(&self, bytes: u32) -> Duration {
         match self {

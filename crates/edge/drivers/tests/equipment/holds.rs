@@ -215,3 +215,14 @@ fn a_command_that_has_only_just_gone_is_not_sent_again_when_its_entry_changes() 
         assert_eq!(device.written(PULSE), [1]);
     }
 }
+
+#[test]
+fn a_command_waits_behind_a_forwarder_whose_device_is_off() {
+    let device = Device::over_tcp();
+    device.map_only_the_pulse();
+    device.state().dead_ends = 8;
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+    gateway.drivers.write(command("a", "pulse", 1.0, LONG, false));
+    gateway.await_status("a pulse", "written");
+    assert_eq!(device.written(PULSE), [1]);
+}

@@ -60,6 +60,8 @@ pub struct State {
     /// So many of the next requests are answered by hanging up, over TCP.
     pub hang_ups: u32,
     pub hangs_up_on_reads: bool,
+    /// So many connections are closed as soon as they are accepted, as by a forwarder whose device is off.
+    pub dead_ends: u32,
     /// Over TCP, no answer leaves while this is set.
     pub holds_answers: bool,
     /// So many of the next writes are answered as by a bridge that has no path to the device.
@@ -147,6 +149,11 @@ impl Device {
         let state = device.state.clone();
         std::thread::spawn(move || {
             for stream in listener.incoming().flatten() {
+                let dead_ends = state.lock().unwrap().dead_ends;
+                if dead_ends > 0 {
+                    state.lock().unwrap().dead_ends -= 1;
+                    continue;
+                }
                 state.lock().unwrap().connections += 1;
                 let _ = serve_tcp(stream, &state);
                 state.lock().unwrap().connections -= 1;
