@@ -135,6 +135,9 @@ pub struct ReportRow {
     pub energy_kwh: f64,
     /// `None` if no inverter says what it could have produced.
     pub lost_kwh: Option<f64>,
+    /// The part of `energy_kwh` that was produced while the loss was not known.
+    #[serde(default)]
+    pub unassessed_kwh: f64,
     pub failsafe_h: f64,
     /// How much of those dates, up to now, its customers have a record for. The rest is gaps.
     pub recorded_percent: f64,

@@ -138,7 +138,8 @@ impl Metered {
             others.fold(span(row), |[began, ended], it| [began.min(it.span[0]), ended.max(it.span[1])]);
         let left = (ended - began - by_others).max(0.0);
         if by_others > 0.0 && row.metered_s > left {
-            [&mut row.energy_kwh, &mut row.lost_kwh].into_iter().flatten().for_each(|kwh| *kwh *= left / row.metered_s);
+            let energies = [&mut row.energy_kwh, &mut row.lost_kwh, &mut row.unassessed_kwh];
+            energies.into_iter().flatten().for_each(|kwh| *kwh *= left / row.metered_s);
             row.metered_s = left;
         }
         self.add(row);
@@ -210,6 +211,7 @@ fn add_rows(
         let voltages = device.voltages().or_else(|| devices.get(&("bus", place.bus.as_deref()?))?.voltages());
         let (energy_kwh, metered_s) = device.energy(["kw"], |[kw]| kw).unzip();
         let lost = device.energy(["kw", "available_kw"], |[kw, available]| (available - kw).max(0.0));
+        let assessed_kwh = device.energy(["kw", "available_kw"], |[kw, _]| kw).map_or(0.0, |(kwh, _)| kwh);
         let mut row = DeviceRow {
             time,
             began: Some(Time(opened.period.began_ms.saturating_add(source.page.to_unix_ms))),
@@ -220,6 +222,7 @@ fn add_rows(
             metered_s: metered_s.unwrap_or(0.0),
             energy_kwh,
             lost_kwh: lost.map(|(kwh, _)| kwh),
+            unassessed_kwh: energy_kwh.map(|kwh| kwh - assessed_kwh),
             lowest_pu: voltages.map(|(lowest, _)| lowest),
             highest_pu: voltages.map(|(_, highest)| highest),
             failsafe_s: device.outputs.iter().map(|(_, it)| failsafe_s(it)).fold(0.0, f64::max),

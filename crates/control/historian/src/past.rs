@@ -160,6 +160,7 @@ pub fn report(store: &Store, query: &ReportQuery, now: Time) -> Result<Report> {
             customers,
             energy_kwh: sum.energy_kwh,
             lost_kwh: sum.lost_kwh,
+            unassessed_kwh: sum.unassessed_kwh.unwrap_or(0.0),
             failsafe_h: sum.failsafe_s / 3_600.0,
             recorded_percent: (100.0 * sum.metered_s / span_s / customers.max(1) as f64).min(100.0),
         }

@@ -46,7 +46,16 @@ impl Report {
 
     fn lines(&self, report: &api::Report) -> Vec<String> {
         let who = if self.by == By::Customer { "customer" } else { "customers" };
-        let header = ["feeder", who, "energy_kwh", "lost_kwh", "lost_percent", "failsafe_h", "recorded_percent"];
+        let header = [
+            "feeder",
+            who,
+            "energy_kwh",
+            "lost_kwh",
+            "lost_percent",
+            "failsafe_h",
+            "recorded_percent",
+            "unassessed_kwh",
+        ];
         let rows = [header.map(str::to_owned).to_vec()].into_iter().chain(report.rows.iter().map(cells));
         if self.csv {
             return rows.map(|cells| cells.iter().map(|cell| quoted(cell)).collect::<Vec<_>>().join(",")).collect();
@@ -67,7 +76,8 @@ impl Report {
 /// What is not known is an empty cell.
 fn cells(row: &ReportRow) -> Vec<String> {
     let known = |sum: f64| if row.recorded_percent > 0.0 || sum > 0.0 { format!("{sum:.3}") } else { String::new() };
-    let share = row.lost_kwh.map(|lost| if lost > 0.0 { 100.0 * lost / (lost + row.energy_kwh) } else { 0.0 });
+    let assessed_kwh = row.energy_kwh - row.unassessed_kwh;
+    let share = row.lost_kwh.map(|lost| if lost > 0.0 { 100.0 * lost / (lost + assessed_kwh) } else { 0.0 });
     vec![
         row.feeder.clone(),
         row.customer.clone().unwrap_or(row.customers.to_string()),
@@ -76,9 +86,30 @@ fn cells(row: &ReportRow) -> Vec<String> {
         share.map(|share| format!("{share:.1}")).unwrap_or_default(),
         known(row.failsafe_h),
         format!("{:.1}", row.recorded_percent),
+        known(row.unassessed_kwh),
     ]
 }
 
 fn quoted(cell: &str) -> String {
     if cell.contains([',', '"']) { format!("\"{}\"", cell.replace('"', "\"\"")) } else { cell.to_owned() }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn energy_whose_loss_is_not_known_does_not_count_as_having_had_none() {
+        let row = ReportRow {
+            feeder: "f1".to_owned(),
+            customer: None,
+            customers: 2,
+            energy_kwh: 9.0,
+            lost_kwh: Some(3.0),
+            unassessed_kwh: 8.0,
+            failsafe_h: 0.0,
+            recorded_percent: 100.0,
+        };
+        assert_eq!(cells(&row)[2..], ["9.000", "3.000", "75.0", "0.000", "100.0", "8.000"]);
+    }
 }

@@ -193,13 +193,14 @@ impl Store {
             let Some((rows, _)): Option<(Vec<DeviceRow>, _)> = read else { continue };
             covered.insert(label);
             for row in rows.into_iter().filter(|row| row.kind == CUSTOMERS) {
-                let DeviceRow { device, feeder, metered_s, energy_kwh, lost_kwh, failsafe_s, .. } = row;
+                let DeviceRow { device, feeder, metered_s, energy_kwh, lost_kwh, unassessed_kwh, failsafe_s, .. } = row;
                 totals.add(TotalRow {
                     device,
                     feeder,
                     metered_s,
                     energy_kwh: energy_kwh.unwrap_or(0.0),
                     lost_kwh,
+                    unassessed_kwh,
                     failsafe_s,
                 });
             }

@@ -20,6 +20,8 @@ row! {
         energy_kwh: Option<f64>,
         /// What it could have produced, less what it did.
         lost_kwh: Option<f64>,
+        /// What it produced while its loss was not known. Older files lack it.
+        unassessed_kwh: Option<f64>,
         lowest_pu: Option<f64>,
         highest_pu: Option<f64>,
         /// Out of the rules' control for any reason. With several outputs, the longest.
@@ -93,6 +95,7 @@ row! {
         metered_s: f64,
         energy_kwh: f64,
         lost_kwh: Option<f64>,
+        unassessed_kwh: Option<f64>,
         failsafe_s: f64,
     }
 }
@@ -135,6 +138,8 @@ impl TotalRow {
         self.metered_s += other.metered_s;
         self.energy_kwh += other.energy_kwh;
         self.lost_kwh = plus(self.lost_kwh, other.lost_kwh);
+        let unassessed = other.unassessed_kwh.or(other.lost_kwh.is_none().then_some(other.energy_kwh));
+        self.unassessed_kwh = plus(self.unassessed_kwh, unassessed);
         self.failsafe_s += other.failsafe_s;
     }
 }

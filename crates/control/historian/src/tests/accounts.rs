@@ -134,6 +134,7 @@ fn a_report_has_all_that_is_known_of_inverters_and_nothing_of_meters() {
         period.inputs.iter_mut().for_each(|part| part.covered_ms /= 2);
     });
     assert_eq!((in_two_parts.energy_kwh, in_two_parts.lost_kwh), (0.05, Some(2.0 / 120.0)));
+    assert_eq!([in_two_parts.unassessed_kwh, total(|_, _| {}).unassessed_kwh], [0.025, 0.0]);
 }
 
 #[test]
