@@ -55,3 +55,9 @@ Another tester then made the judge stricter and added six schedules, and that fo
 In `known`, P1, P10 and P15 are [E10](bugs/e10-restart-with-no-host.md), and P19 and P45 are [long links](bugs/n-long-links-defeat-failover.md). P18 in `seats` is [a half-delivered revision](bugs/n-half-delivered-revision.md).
 
 P10 in `shapes` is new. A gateway was down during a deploy, came back with a sound disk, and was cut off a second later. It left a computed value in force for 6.9 s. It has [its own entry](bugs/n-restart-leaves-a-lease-on-a-hold-output.md).
+
+## A third time
+
+On `d39087b` a tester who had written none of the code played all 18 schedules once, on the seeds 901 to 918: 15.1 million writes, and no void run. Only `known` broke anything: P1, P10 and P15 by E10, and P19 and P45 by long links.
+The tester then added six rows to the judge, and four schedules. One new row, that a replaced setpoint does not come back (P4), broke in `amnesia`, `chaos`, `mixed`, `overload`, `shapes` and `timers`, from 4 to 182 times each.
+`control-room` found nothing false in 3,960 values. Fourteen power cuts that lost unsynced data lost none of 1,948 saves. By other means P20, P21, P47, P48 and P68 held, and P35 and P42 broke. P54 and P63 were not tested.

@@ -4,7 +4,7 @@ import os
 from dataclasses import replace
 
 import judge
-from judge import lulls, reference, saves, service, setpoints, shapes, states
+from judge import lulls, reference, saves, service, setpoints, shapes, states, strict
 from judge.spans import last_before
 
 
@@ -175,8 +175,23 @@ def _wrong_outcome(promise, what):
     return doctor
 
 
+def _a_value_comes_back(r):
+    writes, i = _a_write(r, test=lambda write: not write.renewals)
+    writes[i + 1:i + 1] = [replace(writes[i], value=writes[i].value + 10**7), writes[i]]
+
+
+def _a_wrong_value_in_a_lull(r):
+    _last_of_a_lull(r, "limit").value += 0.5
+
+
 # A row of the table, by its promise and the first words of its text -> the check, and the lie.
 LIES = {
+    ("P1", "no wrong"): (strict.wrong_values, _a_wrong_value_in_a_lull),
+    ("P2", "no lease"): (strict.unheard_voltages, _unnoticed_silence),
+    ("P4", "a replaced"): (strict.returns, _a_value_comes_back),
+    ("P9", "nothing"): (strict.lease_ends, lambda r: _alter(r, expires=lambda w, _: w.t - 0.3)),
+    ("P16", "is wholly"): (strict.silence, _hasty_start),
+    ("P45", "a changed"): (strict.spare_timers, _later("spare", -1)),
     ("P1", "equals"): (lulls.convergence, lambda r: setattr(w := _last_of_a_lull(r, "limit"), "value", w.value + 0.000001)),
     ("P1", "lapses"): (lulls.convergence, _lapses_in_lulls),
     ("P1", "hold"): (states.holds, lambda r: setattr(w := _last_of_a_lull(r, "switch"), "value", 1 - w.value)),

@@ -118,6 +118,26 @@ class Cluster:
                 while True:
                     filler.write(bytes(4096))
 
+    def move_to_ext4(self, names):
+        """Gives those nodes real file systems, on loop devices. Returns a function that cuts their power, which loses what was not synced."""
+        def attach(node):
+            subprocess.run(["mount", "-o", "loop,commit=600", node.folder / "disk", node.data], check=True)
+
+        def cut_power(names):
+            self.kill(names)
+            for node in (self.nodes[name] for name in names):
+                subprocess.run(["cp", "--sparse=always", node.folder / "disk", node.folder / "disk.cut"], check=True)
+                subprocess.run(["umount", node.data], check=True)
+                (node.folder / "disk.cut").replace(node.folder / "disk")
+                attach(node)
+
+        self.kill(names)
+        for node in (self.nodes[name] for name in names):
+            subprocess.run(["mkfs.ext4", "-q", "-d", node.data, node.folder / "disk", "96M"], check=True, stdout=subprocess.DEVNULL)
+            attach(node)
+        self.start(names)
+        return cut_power
+
     def free_disks(self, names=None):
         for node in (self.nodes[name] for name in names or self.nodes):
             if (node.data / "filler").exists():

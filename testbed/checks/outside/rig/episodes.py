@@ -1093,6 +1093,111 @@ def last_host_serves(s):
         sleep(4)
 
 
+# ---- Links that queue, disks that forget, and everything at once
+
+def one_queueing_pole(s, names=None):
+    """One controller's link carries too little, and queues the rest. Its standbys are well."""
+    for kbyte_s in (16, 8, 4, 1):
+        with s.serving(fast="P5", steady="P19"), s.operators.busy():
+            s.network.queue([s.rng.choice(names or s.poles)], kbyte_s)
+            sleep(8)
+            s.network.heal()
+            sleep(4)
+
+
+def one_queueing_substation(s):
+    one_queueing_pole(s, [name for name in s.controllers if name not in s.poles])
+
+
+def all_links_queue(s):
+    for kbyte_s in (8, 2):
+        s.equipment.tell({"still": False})
+        s.network.queue(s.controllers, kbyte_s)
+        with s.operators.busy():
+            sleep(10)
+        s.network.heal()
+        sleep(4)  # The queues empty.
+        s.lull()
+
+
+def power_cuts(s):
+    """The keepers, and two gateways with kept states, lose what they had not synced. This comes last in a schedule."""
+    gateways = s.rng.sample(sorted({f"bus/{row['bus']}" for row in s.model["relay"].values()}), 2)
+    cut_power = s.cluster.move_to_ext4(s.cluster.keepers + gateways)
+    s.operators.put_mark(timeout=20, must=["P28", "saved"])
+    with s.operators.busy(pause=0.02):
+        for turn in range(14):
+            sleep(s.rng.uniform(2.5, 4))
+            victims = ([s.leader()] if turn % 3 == 2 else s.cluster.keepers) + gateways
+            cut_power(victims)
+            s.cluster.start(victims)
+            s.operators.put_mark(timeout=20, must=["P28", "saved"])
+
+
+def polite_restarts(s):
+    """Each controller in turn is stopped by SIGTERM, as for an upgrade."""
+    with s.serving(fast="P5", steady="P19"), s.operators.busy():
+        for name in s.rng.sample(s.controllers, min(20, len(s.controllers))):
+            s.cluster.kill([name], signal.SIGTERM)
+            s.cluster.start([name])
+            sleep(3)
+
+
+def cuts_heal_together(s, gateways=2):
+    """With an even seed: poles come back just as gateways elsewhere in the scope do."""
+    for _ in range(16):
+        s.network.isolate(s.some(s.poles, 0.2) + s.rng.sample(s.gateways, gateways))
+        sleep(s.rng.uniform(2, 3))
+        s.network.heal()
+        sleep(2)
+
+
+def cuts_of_poles_alone(s):
+    """The control for that."""
+    cuts_heal_together(s, gateways=0)
+
+
+def all_feeders_churn(s):
+    """For P20, which is read from the `load` events."""
+    sleep(8)
+    s.events.add("churn")
+    s.equipment.tell({"churn": list(s.model["feeder"])})
+    with s.serving(steady="P12"):
+        sleep(20)
+
+
+def moves_in_chaos(s):
+    """As `chaos`, but inverters move, buses go abroad, outputs change their kind, and gateways are stopped or lose their disks."""
+    def deploy(rng):
+        while not over.wait(rng.uniform(1, 3)):
+            moves = {name: bus for name, bus in s.second_buses.items() if rng.random() < 0.5}
+            model = grid.with_buses_abroad(grid.with_inverters_moved(before, moves), rng.sample(list(before["bus"]), rng.choice([0, 0, 3])), rng)
+            if rng.random() < 0.6:
+                s.deploy_grid(model)
+            else:
+                _deploy_spare(s, rng.choice(["leased", "hold"]), rng.choice(["pulse", "last"]), rng.choice([1, 2]))
+
+    before, everyone, over = s.first_model, s.controllers + s.gateways, threading.Event()
+    deployer = threading.Thread(target=deploy, args=[random.Random(s.rng.random())], daemon=True)
+    with s.operators.busy():
+        deployer.start()
+        for step in range(50):
+            if step % 15 == 0:
+                s.cluster.resume(everyone)
+            s.rng.choice([lambda: s.crash(s.some(s.controllers, 0.1), ANY_DISK),
+                          lambda: s.crash(s.some(s.gateways, 0.1), ("same", "same", "empty", "full")),
+                          lambda: s.cluster.kill([name for name in s.some(s.controllers, 0.1) if name not in s.cluster.paused], signal.SIGTERM),
+                          lambda: s.cluster.pause(s.some(everyone, 0.05)),
+                          lambda: s.network.cut(s.some(everyone, 0.15), s.some(everyone, 0.9), s.rng.random() < 0.5, s.rng.choice([30, 100])),
+                          lambda: s.equipment.tell({"still": s.rng.random() < 0.4}),
+                          lambda: s.cluster.start(everyone), lambda: s.cluster.start(everyone),
+                          lambda: s.cluster.resume(everyone), s.network.heal, s.cluster.free_disks])()
+            sleep(s.rng.uniform(0, 0.8))
+        over.set()
+        s.cluster.resume(everyone)
+        deployer.join()
+
+
 SCHEDULES = {
     "basic": [healthy, bad_sensors, three_percent_reboot, program_deploys, lifetimes, bad_changes, revocations],
     "crashes": [gateways_restart, gateways_restart_with_no_host, storm, pauses, full_disks, storm, three_percent_reboot],
@@ -1112,7 +1217,7 @@ SCHEDULES = {
              keeper_replaced, bad_changes, revocations],  # has a case for every row of the table
     "harsh": [healthy, three_percent_reboot, deploys_under_faults, storm, partitions, leaders_crash, hiccups],
 }
-CONTROLS = [tiny_hiccups, old_disks_after_a_deploy, restart_half_way_through_a_deploy, keepers_outlive_half_a_save,
+CONTROLS = [cuts_of_poles_alone, tiny_hiccups, old_disks_after_a_deploy, restart_half_way_through_a_deploy, keepers_outlive_half_a_save,
             gateways_keep_disks_with_no_keeper, same_disks_after_a_move, idle_gateways_come_home, poles_die_behind_short_links,
             timers_with_no_saves, long_dips_with_no_cuts, devices_moved_with_no_saves, timers_as_readings_stop_with_no_deploy,
             cuts_longer_than_a_timer_bears]  # for reproductions
@@ -1125,6 +1230,10 @@ SCHEDULES |= {
               old_disks_after_a_move, devices_moved_amid_saves, idle_gateways_go_abroad],
     "timers": [relays_flicker, relays_flicker_across_brief_cuts, timers_amid_saves, timers_amid_rehoming, timers_as_readings_stop,
                long_dips_across_cuts, cuts_as_long_as_a_timer_bears],
+    "queues": [one_queueing_pole, one_queueing_substation, all_links_queue],
+    "power": [polite_restarts, power_cuts],
+    "wild": [moves_in_chaos] * 5,
+    "returns": [all_feeders_churn, cuts_heal_together],
     "seats": [keepers_die_amid_saves, keeper_revoked],
     "three": [leaders_crash, leaders_cut_off, quorums_of_three, keepers_die_amid_saves, lifetimes, keeper_revoked],
 }

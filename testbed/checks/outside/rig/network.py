@@ -42,7 +42,7 @@ class Network:
         self._nft("flush ruleset\ntable ip rig { chain links { type filter hook input priority 0; }; }\n"
                   + (f"add rule ip rig links {self._drop(loss)}" if loss else ""))
         if self.relay:
-            self.relay.tell([least, most, 0, {}])
+            self.relay.tell([least, most, 0, {}, {}])
 
     def slow(self, nodes, seconds):
         """Adds this delay to every packet to or from these nodes. It replaces any earlier one."""
@@ -60,6 +60,11 @@ class Network:
         for end in ("saddr", "daddr"):
             self._nft(f"add rule ip rig links ip {end} {self.addresses[node]} udp dport {PORT} limit rate over {kbyte_s} kbytes/second drop")
 
+    def queue(self, nodes, kbyte_s):
+        """What these nodes send or are sent beyond that rate waits, for up to 4 s."""
+        self.events.add("queue", nodes=nodes, kbyte_s=kbyte_s)
+        self._tell_relay(0, {}, {self.addresses[node]: 1000 * kbyte_s for node in nodes})
+
     def heal(self):
         self.set_links(self.links)
 
@@ -70,10 +75,10 @@ class Network:
                 for _ in range(50):
                     stranger.sendto(os.urandom(random.choice([0, 1, 17, 200, 1200])), (self.addresses[node], self.listen_port()))
 
-    def _tell_relay(self, echoes, more):
+    def _tell_relay(self, echoes, more, rates=()):
         if not self.relay:
             raise Void("this episode needs the relay: use --links standard")
-        self.relay.tell([*LINKS[self.links][:2], echoes, more])
+        self.relay.tell([*LINKS[self.links][:2], echoes, more, dict(rates)])
 
     def _note_lag(self):
         for line in self.relay.stdout:

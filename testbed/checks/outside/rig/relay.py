@@ -1,9 +1,9 @@
 """Delay, in a few processes of its own.
 
 Every node is known at ADDRESS:PORT, where this listens, and itself listens at the next port. A packet is held, and then
-sent on from its sender's known address. Each line on standard input is a new `[LEAST, MOST, ECHOES, {ADDRESS: MORE}]`:
+sent on from its sender's known address. Each line on standard input is a new `[LEAST, MOST, ECHOES, {ADDRESS: MORE}, {ADDRESS: RATE}]`:
 the delay in seconds, the share of packets that a stranger sends again later, and the further delay to and from some nodes.
-Each second, each process prints its worst lag.
+A node with a rate, in bytes a second, has a queue each way. Each second, each process prints its worst lag.
 """
 import heapq
 import itertools
@@ -14,12 +14,14 @@ import random
 import select
 import socket
 import sys
+from math import inf
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).parent.parent))
 from record import now
 
 WORKERS = 4
+QUEUE_S = 4  # What would wait longer is dropped.
 
 
 def altered(data):
@@ -28,7 +30,18 @@ def altered(data):
     return data
 
 
-def carry(own, doors, port, delay):
+def queued(line, place, size, t):
+    """How long this packet waits for a narrow link. `line` has each link's rate, and when it is next free."""
+    if not line[place]:
+        return 0
+    free = max(t, line[place + 1]) + (size + 28) / line[place]
+    if free - t > QUEUE_S:
+        return inf
+    line[place + 1] = free
+    return free - t
+
+
+def carry(own, doors, port, delay, line):
     """Carries the packets that are sent to the `own` addresses, until `delay` is negative."""
     places = {address: 3 + n for n, address in enumerate(doors)}
     poller, by_fd = select.epoll(), {}
@@ -45,6 +58,9 @@ def carry(own, doors, port, delay):
                 while True:
                     data, (source, _) = door.recvfrom(65536)
                     due = t + random.uniform(delay[0], delay[1]) + delay[places[to[0]]] + (delay[places[source]] if source in places else 0)
+                    due += queued(line, 4 * places[to[0]], len(data), t) + (queued(line, 4 * places[source] + 2, len(data), t) if source in places else 0)
+                    if due == inf:
+                        continue
                     heapq.heappush(held, (due, next(numbers), doors.get(source, door), data, to))
                     if random.random() < delay[2]:
                         again = data if random.random() < 0.7 else altered(data)
@@ -70,13 +86,15 @@ def main(port, addresses):
         door.setblocking(False)
         door.bind((address, port))
     delay = memoryview(mmap.mmap(-1, 8 * (3 + len(doors)))).cast("d")  # shared with the workers
+    line = memoryview(mmap.mmap(-1, 32 * (3 + len(doors)))).cast("d")
     for worker in range(WORKERS):
         if os.fork() == 0:
-            return carry(addresses[worker::WORKERS], doors, port, delay)
-    for line in sys.stdin:
-        delay[0], delay[1], delay[2], more = json.loads(line)
+            return carry(addresses[worker::WORKERS], doors, port, delay, line)
+    for order in sys.stdin:
+        delay[0], delay[1], delay[2], more, rates = json.loads(order)
         for n, address in enumerate(doors):
             delay[3 + n] = more.get(address, 0)
+            line[4 * (3 + n)] = line[4 * (3 + n) + 2] = rates.get(address, 0)
     delay[0] = -1
 
 
