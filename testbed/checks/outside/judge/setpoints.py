@@ -101,7 +101,7 @@ def order(record, revisions, verdict):
                     seen.clear()  # A series that starts again counts once, and not at each of its writes.
                 seen.add((new.gateway, new.version))
             if is_actuation and new.source == "rule":
-                is_repeat = (new.gateway, new.value, new.source, new.revision) == (old.gateway, old.value, old.source, old.revision)
+                is_repeat = (new.gateway, new.value, new.source) == (old.gateway, old.value, old.source) and (new.revision == old.revision or None not in (old.failsafe, new.failsafe))
                 verdict.case("P14", "a value in force is not written again", not is_repeat or _was_let_go(record, output, old, new), new.t, say)
 
 

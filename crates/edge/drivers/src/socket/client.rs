@@ -163,11 +163,17 @@ impl Client {
         }
         // A write that differs only in when it expires is a renewal.
         let is_same = |known: &Write| known.clone().map_expiry(drop) == write.clone().map_expiry(drop);
+        // A new revision gives a value a new version though it has not moved.
+        let still_holds_it = |(known, was_sent): &(Write, bool)| {
+            let is_running = *was_sent && known.lease.is_some() && write.lease.is_some() && !known.has_expired(now());
+            is_running && (known.value, known.source) == (write.value, write.source) && known.revision < write.revision
+        };
         let message = match state.known.get(output).filter(|(known, _)| is_same(known)) {
             // The client has no lease to keep for an output that is declared `hold`.
             Some((_, true)) if write.hold.is_some() => return Ok(()),
             Some((_, true)) => ToClient::renew(&write),
             Some((_, false)) => ToClient::write(&write, false),
+            None if state.known.get(output).is_some_and(still_holds_it) => ToClient::write(&write, false),
             None => ToClient::write(&write, !write.hold.is_some_and(|hold| hold.may_be_in_force)),
         };
         let mut line = message.to_line();

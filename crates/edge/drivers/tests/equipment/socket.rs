@@ -6,6 +6,7 @@ use std::process::Command;
 use std::time::Duration;
 
 use poletop_drivers::{Source, Write, now};
+use poletop_plan::Revision;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -175,4 +176,18 @@ fn an_unnumbered_failsafe_is_a_lapse_of_version_0_and_is_sent_once() {
     let mut later = Client::offering(&folder, "d/a");
     later.send("nonsense");
     assert_eq!(later.receive()["type"], "error");
+}
+
+#[test]
+fn a_value_that_a_new_revision_leaves_as_it_is_is_no_new_actuation() {
+    let (folder, mut gateway) = start();
+    gateway.drivers.write(rule("a", "limit", 1.0, LONG));
+    gateway.await_status("a limit", "unreachable");
+    let mut client = Client::offering(&folder, "d/a");
+    client.receive();
+    for (number, value, is_new) in [(20, 1.0, false), (21, 2.0, true)] {
+        gateway.drivers.write(Write { version: number, revision: Revision(number), ..rule("a", "limit", value, LONG) });
+        let line = client.receive();
+        assert_eq!((&line["revision"], &line["new"]), (&json!(number), &json!(is_new)));
+    }
 }
