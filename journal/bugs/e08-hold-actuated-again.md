@@ -65,6 +65,10 @@ A state has a new name for each fault, since a ramp may never have got over the 
 That changes the protocol, and adds a byte to each frame. Followers send up to 16 more frames as they let go, which takes a few seconds. The tests are `a_command_is_not_given_again_behind_a_chain_of_three_timers`,
 `a_command_is_not_given_again_behind_any_chain_of_states`, `a_command_is_not_given_again_when_it_returns_before_its_ramp_has_ended` and `a_ramp_that_an_output_cannot_depend_on_swallows_none_of_its_commands`.
 
+A tester found two more ways. If a gateway restarted too quickly to be given up, its optional reading was missing only in a timer's past, and that passed for a real dip. Frames now name such a gap too, and a timer that starts again
+on an answer with any new name is afresh: `a_command_is_not_given_again_when_only_a_timers_past_lacks_an_optional_reading`. And a `kept` ramp came back from the disk without its last minute, and in no doubt. It is now afresh for that minute,
+or until it rests: `a_command_is_not_given_again_when_a_kept_ramp_goes_back_to_its_last_saved_row`.
+
 **Limits.** When in doubt, two commands are taken for one. That is so if the rules withdraw a command just as an unrelated optional reading goes, and give it again just as that
 returns. It is so too if they withdraw it and give it again while its own timer is counting afresh, or just after a fault while a ramp that it could depend on has yet to rest.
 A command ends if the rules go on giving it at first, and withdraw it only later, because a state has counted how long the fault has lasted. That is the program's own decision.

@@ -52,6 +52,19 @@ pub struct Circuit {
     pub merges: Vec<Arc<[Fold]>>,
     /// For each merge, the ranges of its finished rows. A total outside its range is a fault.
     pub merge_ranges: Vec<Ranges>,
+    /// Each `for` that a step tests.
+    pub timer_tests: Vec<TimerTest>,
+}
+
+/// One `hot(I) for 8 s`, which is short for `hot(I), t(I, 8)`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimerTest {
+    /// The cell that the rule gives rows to.
+    pub step: CellId,
+    pub atom: CellId,
+    pub timer: CellId,
+    /// What the timer shows at its end, which is its time in microseconds.
+    pub end: Word,
 }
 
 /// The content of a cell: some rows of equal width, or a *mark*, which says that a reading behind it is missing or a

@@ -6,7 +6,7 @@ use poletop_engine::Evaluator;
 use poletop_language::{Column, Gateways, Kind, Number, Program, Relation, Role};
 use poletop_plan::{
     CellId, Child, Circuit, DeviceName, Field, Input, Lane, Neighbour, Output, OutputKind, Part, PlanName, Revision,
-    StateColumn, StateKind, StateSpec, Step, View,
+    StateColumn, StateKind, StateSpec, Step, TimerTest, View,
 };
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -119,7 +119,8 @@ impl<'a> Lowering<'a> {
             silent: Default::default(),
         };
         let is_optional = |cell| ground.relation(id(cell)).kind == Kind::Input { optional: true };
-        let mut steps = Steps { ground, scope, numbering: &numbering, rules: Vec::new(), families: Vec::new() };
+        let mut steps =
+            Steps { ground, scope, numbering: &numbering, rules: Vec::new(), families: Vec::new(), tests: Vec::new() };
         let circuit = Circuit {
             optional: local.readings.iter().map(is_optional).collect(),
             reading_ranges: local.readings.iter().map(|cell| ground.family(id(cell)).ranges.clone()).collect(),
@@ -134,6 +135,7 @@ impl<'a> Lowering<'a> {
             templates: steps.rules.iter().map(|&rule| ground.residuals[rule as usize].template.clone()).collect(),
             merges: steps.families.iter().map(|&family| ground.families[family as usize].folds.clone()).collect(),
             merge_ranges: steps.families.iter().map(|&it| ground.families[it as usize].ranges.clone()).collect(),
+            timer_tests: steps.tests,
         };
         Part {
             inputs: local.readings.iter().map(|cell| self.input(id(cell))).collect(),
@@ -189,6 +191,13 @@ fn reading_optional(program: &Program) -> Vec<bool> {
         }
     }
     reads
+}
+
+/// The relation whose atom a timer times. Its rule for `rate` has no other.
+fn timed_by(program: &Program, timer: usize) -> Option<usize> {
+    let mut rules =
+        program.rules.iter().filter(|it| program.relations[it.head].role == Role::Commands { state: timer });
+    Some(rules.find(|rule| rule.negated.is_empty())?.atoms.first()?.relation)
 }
 
 /// The state that these commands are for, if they are a state's.
@@ -293,10 +302,36 @@ struct Steps<'a> {
     numbering: &'a Numbering,
     rules: Vec<u32>,
     families: Vec<u32>,
+    tests: Vec<TimerTest>,
 }
 
 impl Steps<'_> {
+    /// Notes each timer that a derivation reads beside the atom that it times.
+    fn note_tests(&mut self, task: &Task) {
+        let (ground, scope, numbering) = (self.ground, self.scope, self.numbering);
+        let id = |cell: CellId| scope.cells[cell as usize].id;
+        for cells in task.derivations.iter().map(|&at| &scope.derivations.items[at as usize].cells) {
+            for &timer in cells.iter().filter(|&&cell| ground.relation(id(cell)).role == Role::Timer) {
+                let timed = timed_by(ground.skeleton.program, ground.family(id(timer)).relation);
+                let is_its_atom = |cell| {
+                    Some(ground.family(id(cell)).relation) == timed && ground.key(id(cell)) == ground.key(id(timer))
+                };
+                let Some(&atom) = cells.iter().find(|&&cell| is_its_atom(cell)) else { continue };
+                let own_share = numbering.shares(task.cell).last().filter(|_| !task.whole);
+                let [atom, timer_cell] = [atom, timer].map(|cell| numbering.whole[&(cell as usize)]);
+                let test = TimerTest {
+                    step: own_share.copied().unwrap_or_else(|| numbering.whole[&task.cell]),
+                    atom,
+                    timer: timer_cell,
+                    end: ground.relation(id(timer)).columns[1].range.map_or(0, |range| range.high.millionths()),
+                };
+                self.tests.extend(Some(test).filter(|test| self.tests.last() != Some(test)));
+            }
+        }
+    }
+
     fn step(&mut self, task: &Task) -> Step {
+        self.note_tests(task);
         let (cell, numbering) = (&self.scope.cells[task.cell], self.numbering);
         let derivation = |&at: &u32| {
             let derivation = &self.scope.derivations.items[at as usize];

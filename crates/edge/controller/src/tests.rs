@@ -560,6 +560,7 @@ fn the_frame_of_a_revoked_child_or_parent_is_dropped_at_once() {
             silence: Default::default(),
             partial: Default::default(),
             ramping: Default::default(),
+            premature: Default::default(),
             news: 0,
             route: 0,
             timing_ms: 0,

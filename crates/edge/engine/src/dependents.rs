@@ -18,7 +18,8 @@ pub fn dependents(circuit: &Circuit, sources: &[CellId]) -> Vec<bool> {
 fn follow(mut steps: &[Step], mut first: usize, found: &mut [bool]) {
     while let Some(step) = steps.first() {
         let (cycle, rest) = steps.split_at(step.cycle.max(1) as usize);
-        let depends = cycle.iter().flat_map(Step::reads).any(|cell| found[cell as usize]);
+        let depends = found[first..][..cycle.len()].contains(&true)
+            || cycle.iter().flat_map(Step::reads).any(|cell| found[cell as usize]);
         found[first..][..cycle.len()].fill(depends);
         (steps, first) = (rest, first + cycle.len());
     }

@@ -142,6 +142,17 @@ impl Evaluator {
         &self.cells
     }
 
+    /// Whether that cell belongs to the pass up.
+    pub fn is_up(&self, cell: CellId) -> bool {
+        (cell as usize) < self.up_cells
+    }
+
+    /// It runs the pass down only if the cell belongs to that.
+    pub fn cell(&mut self, cell: CellId) -> &Cell {
+        self.run_steps(if self.is_up(cell) { self.part.circuit.up.len() } else { self.is_stale.len() });
+        &self.cells[cell as usize]
+    }
+
     /// How far each value that comes in may move, given how far those that go out are allowed to.
     pub fn bands(&mut self, allowed: &Allowances) -> Bands<'_> {
         self.run_steps(self.is_stale.len());

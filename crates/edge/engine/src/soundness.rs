@@ -40,6 +40,7 @@ pub fn is_sound(part: &Part) -> bool {
         && circuit.to_parent.iter().all(|field| field.lane < part.depth)
         && (part.depth == 0) == part.parent.is_none()
         && part.depth < poletop_plan::DEEPEST
+        && circuit.timer_tests.iter().all(|it| (it.step.max(it.atom).max(it.timer) as usize) < widths.len())
         && circuit.views.iter().all(|view| (view.cell as usize) < widths.len())
 }
 

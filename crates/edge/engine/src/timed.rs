@@ -9,6 +9,7 @@ pub fn timed_part(part: &Part) -> Option<Part> {
     let timers = circuit.setpoints.iter().zip(&part.outputs).filter(|(_, output)| output.kind.is_timer());
     let mut pending: Vec<_> = sent.filter(|field| field.is_timed).map(|field| field.cell).collect();
     pending.extend(timers.map(|(&cell, _)| cell));
+    pending.extend(circuit.timer_tests.iter().map(|test| test.atom));
     if pending.is_empty() {
         return None;
     }

@@ -61,6 +61,15 @@ impl Doubt {
         }
     }
 
+    /// Whether this lacks anything that the last answer did not.
+    pub fn is_disturbed_by(&self, unread: &Unread) -> bool {
+        unread.beyond(&self.last).any(|absence| self.is_other(absence))
+    }
+
+    fn is_other(&self, absence: Absence) -> bool {
+        !absence.is_state() || absence.name() != self.name
+    }
+
     pub fn start_afresh(&mut self) {
         (self.kind, self.name) = (Kind::Afresh, self.name.wrapping_add(1));
     }
@@ -72,10 +81,9 @@ impl Doubt {
     /// The state obeys an answer that lacks these. It `rests_on_a_ramp` if the command could depend on an [`Absence::Ramp`].
     pub fn follow(&mut self, motion: Motion, unread: &Unread, rests_on_a_ramp: bool) {
         let name = self.name;
-        let is_other = move |absence: Absence| !absence.is_state() || absence.name() != name;
+        let is_other = |absence| self.is_other(absence);
         let nearest = unread.beyond(&self.lacked).filter(|&it| is_other(it)).map(Absence::distance).min();
         let follower = nearest.filter(|&it| it < FURTHEST).map_or(Kind::None, |it| Kind::Follows(it + 1));
-        let is_disturbed = || unread.beyond(&self.last).any(is_other);
         let is_released =
             || self.last.beyond(unread).any(is_other) || rests_on_a_ramp && unread.has_a_ramp_beyond(&self.lacked);
         let (kind, is_new) = match (self.kind, motion) {
@@ -85,7 +93,7 @@ impl Doubt {
             }
             (Kind::Afresh, Motion::Runs | Motion::Jumps) => (Kind::Afresh, false),
             (Kind::Follows(_), Motion::Runs | Motion::Jumps) if is_released() => (Kind::Afresh, true),
-            (_, Motion::Jumps | Motion::Resets) if is_disturbed() => (follower, true),
+            (_, Motion::Jumps | Motion::Resets) if self.is_disturbed_by(unread) => (follower, true),
             (Kind::Follows(_), Motion::Jumps | Motion::Resets) | (Kind::Afresh | Kind::Follows(_), Motion::Rests) => {
                 (follower, false)
             }

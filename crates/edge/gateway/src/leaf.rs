@@ -257,9 +257,15 @@ impl Leaf {
         (self.awaits_own, self.awaits_all) = (None, None);
         let mut obeyed = Vec::new();
         for (place, ((output, &port), command)) in self.duty.outputs.iter().zip(&self.ports).zip(commands).enumerate() {
+            let spell = output.kind.is_timer().then(|| *spells.next()?).flatten();
+            // It rests on a timer that is about to start again, so it may confirm the last command and change nothing.
+            let last = devices.outputs.port(port).obeyed.as_ref();
+            if frame.premature.has(place) && last.is_none_or(|last| last.command != command) {
+                self.awaits_all = self.awaits_all.or(Some(out.now));
+                continue;
+            }
             let (command, whole) = self.wholes[place].vet(frame, place, command, out.now);
             whole.into_iter().for_each(|cover| devices.outputs.note_whole(port, cover));
-            let spell = output.kind.is_timer().then(|| *spells.next()?).flatten();
             let grant = Grant { rests_on_a_ramp: frame.ramping.has(place), ..grant };
             let evidence = Evidence {
                 oldest: frame.oldest_behind(place).min(out.now),
@@ -417,6 +423,7 @@ impl Leaf {
             silence: Default::default(),
             partial: Default::default(),
             ramping,
+            premature: Default::default(),
             news,
             route: 0,
             timing_ms: 0,

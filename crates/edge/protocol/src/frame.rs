@@ -39,6 +39,8 @@ pub struct Frame {
     pub partial: Places,
     /// Its fields, or a gateway's inputs or outputs, that could depend on an [`Absence::Ramp`](crate::Absence::Ramp).
     pub ramping: Places,
+    /// Its fields, or a gateway's outputs, that could depend on a timer which shows its end though its atom has dipped since.
+    pub premature: Places,
     /// The sum of the gateways' counts of news. Of two hosts' frames, the one with more has seen more.
     pub news: u32,
     /// A digest of which start of which host computed each part behind it, and whom each had given up. It changes with a
@@ -81,6 +83,7 @@ impl Frame {
             + self.rows.shape.len()
             + self.partial.bytes()
             + self.ramping.bytes()
+            + self.premature.bytes()
             + self.stirs.len()
             + self.answers.len()
             + self.unread.size()

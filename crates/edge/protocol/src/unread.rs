@@ -28,6 +28,11 @@ impl Absence {
         Absence::Optional(NodeId::of(&format!("{name} {device}")).0 as u32)
     }
 
+    /// The reading is there, and was missing in the past that a timer reads.
+    pub fn of_gap_in(input: &Input) -> Absence {
+        Absence::Optional(!Absence::of_reading(input).name())
+    }
+
     pub fn of_site(site: SiteId) -> Absence {
         Absence::Optional(site.home().0 as u32)
     }

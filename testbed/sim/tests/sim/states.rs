@@ -432,6 +432,47 @@ fn a_timer_that_has_ended_starts_again_after_a_dip_that_its_links_lose() {
     assert!(matches!(cuts[..], [_, again] if (8.2..9.2).contains(&again)), "{cuts:?}");
 }
 
+#[test]
+fn a_timer_that_has_ended_is_not_true_again_after_a_dip_that_its_gateway_has_yet_to_hear_of() {
+    // f1b5 has the sensor, f1b9 has the timer, and f1i0 is at neither.
+    let rules = "
+        over(B) if bus(B, _, _), B = \"f1b9\", voltage(\"f1b5\", V), V > 1.2.
+        long(B) if over(B) for 4 s.
+        limit(I, 5) if inverter(I, _).
+        limit(\"f1i0\", 0) if long(\"f1b9\").
+    ";
+    for fault in [CUT, Fault::Pause] {
+        let mut stage = village(rules, 13.0);
+        [(1.0, 6.0), (7.4, 30.0)].into_iter().for_each(|(at, lasting)| swell(&mut stage, at, lasting));
+        let (buses, lasting) = (vec!["f1b9".into()], Some(seconds(1.2)));
+        stage.0.add(seconds(6.9), Happening::Plant(PlantEvent::Field { buses, controllers: vec![], fault, lasting }));
+        let cuts = cuts(&stage.play(), "f1i0");
+        assert!(matches!(cuts[..], [_, again] if (11.4..12.4).contains(&again)), "{cuts:?} after {fault:?}");
+    }
+}
+
+#[test]
+fn a_command_is_not_given_again_when_only_a_timers_past_lacks_an_optional_reading() {
+    // Its gateway restarts too quickly to be given up, and has no sample at first.
+    let rules = "was(I) if hot(I) for 2 s. limit(I, 0) if was(I).";
+    for tenths in 0..4 {
+        let at = 5.0 + 0.1 * f64::from(tenths);
+        let mut stage = crate::field::with_fault(holding("optional", rules, 12.0), at, KILL, 0.05);
+        mute(&mut stage, "f1b5", at, 0.3);
+        assert_eq!(commands(&stage.play(), "f1i0"), 1);
+    }
+}
+
+#[test]
+fn a_command_is_not_given_again_when_a_kept_ramp_goes_back_to_its_last_saved_row() {
+    let rules = "
+        state ramp(bus; s: 0..3 starts 0) at bus kept.
+        rate ramp(B, 1) if voltage(B, V), V > 1.2.
+        limit(I, 0) if inverter(I, B), bus(B, F, _), bus(Other, F, _), ramp(Other, 3).
+    ";
+    assert_eq!(commands(&crate::field::with_fault(holding("", rules, 16.0), 6.0, KILL, 0.1).play(), "f1i0"), 1);
+}
+
 /// The feeder is cut once no voltage that is heard has been high for 5 s.
 fn timing_an_absence(length: f64) -> Stage {
     let rules = "fine(I) if inverter(I, _), not hot(I). limit(I, 5) if inverter(I, _). limit(I, 0) if fine(I) for 5 s.";

@@ -100,6 +100,7 @@ impl Lies {
             silence: Default::default(),
             partial: Default::default(),
             ramping: Default::default(),
+            premature: Default::default(),
             news: u32::MAX,
             route: 0,
             timing_ms: 1_600,

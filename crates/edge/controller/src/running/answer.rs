@@ -124,7 +124,14 @@ impl Running {
         self.circuit.load(&self.below, |lane| &views[usize::from(lane)], &mut out.counters);
         let (id, parent) = (out.links.next_number(), self.answered.parent.as_ref());
         self.partial.1.follow_answer(&self.part, |lane| &views[usize::from(lane)], parent);
-        self.ramping.1.follow_ramps(&self.part, |lane| &views[usize::from(lane)], parent);
+        self.ramping.1.follow_places(
+            (|it| &it.ramping, Vec::new()),
+            &self.part,
+            |lane| &views[usize::from(lane)],
+            parent,
+        );
+        let own = self.circuit.premature_steps(&views, parent.map(|it| &*it.frame), false, out.now);
+        self.premature.1.follow_places((|it| &it.premature, own), &self.part, |lane| &views[usize::from(lane)], parent);
         let (mut oldest, mut missing, mut news) = match parent {
             Some(Heard { frame, .. }) => (frame.oldest, frame.missing, frame.news),
             None => (out.now, if self.parent.is_some() { Frame::ORPHANED } else { 0 }, 0),
@@ -204,6 +211,7 @@ impl Running {
             is_frail,
             silence,
             partial: self.partial.1.of_answer(&self.part, place),
+            premature: self.premature.1.of_answer(&self.part, place),
             ramping: self.ramping.1.of_answer(&self.part, place),
             news,
             route,

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use poletop_engine::{Evaluator, self_contained_states};
-use poletop_plan::{Lane, Leaf, Memory, Part, Rows};
-use poletop_protocol::{Frame, leaf};
+use poletop_plan::{CellId, Lane, Leaf, Memory, Part, Rows, TimerTest};
+use poletop_protocol::{Frame, Instant, leaf};
 
 use super::Below;
 use super::replay::Replay;
@@ -55,6 +55,25 @@ impl Circuit {
                 }
             }
         }
+    }
+
+    /// The steps whose test of a timer is true only because its gateway has yet to hear of a dip. The views have been loaded.
+    pub fn premature_steps(
+        &mut self,
+        views: &[Arc<View>],
+        parent: Option<&Frame>,
+        is_up: bool,
+        now: Instant,
+    ) -> Vec<CellId> {
+        let evaluator = &mut self.evaluator;
+        let is_true = |test: &TimerTest| {
+            (!is_up || evaluator.is_up(test.step))
+                && evaluator.cell(test.timer).words[..] == [test.end]
+                && evaluator.cell(test.atom).count > 0
+        };
+        let tests = Vec::from_iter(self.part.circuit.timer_tests.iter().copied().filter(is_true));
+        let replay = self.replay.as_mut().filter(|_| !tests.is_empty());
+        replay.map(|replay| replay.refute(tests, views, parent, now)).unwrap_or_default()
     }
 
     /// For a child its cells, and for a gateway its commands.

@@ -1,10 +1,10 @@
 //! Which cells are *partial*: they could depend on an optional reading of a gateway that has been given up. And in the same way,
-//! which could depend on a ramp that has started afresh.
+//! which could depend on a ramp that has started afresh, or on a timer that has yet to hear of a dip.
 
 use poletop_engine::dependents;
 use poletop_plan::{CellId, Field, Lane, Part};
-use poletop_protocol::Places;
 use poletop_protocol::edge::Heard;
+use poletop_protocol::{Frame, Places};
 
 use super::view::View;
 
@@ -29,19 +29,24 @@ impl Partial {
         self.follow(part, sources);
     }
 
-    /// For either pass, of the ramps.
-    pub fn follow_ramps<'a>(&mut self, part: &Part, view_of: impl Fn(Lane) -> &'a View, parent: Option<&Heard>) {
-        let has = |heard: Option<&Heard>, at| heard.is_some_and(|heard| heard.frame.ramping.has(at));
+    /// For either pass: these cells of the part's own, and those that its neighbours' frames list in `places`.
+    pub fn follow_places<'a>(
+        &mut self,
+        (places, mut sources): (fn(&Frame) -> &Places, Vec<CellId>),
+        part: &Part,
+        view_of: impl Fn(Lane) -> &'a View,
+        parent: Option<&Heard>,
+    ) {
+        let has = |heard: Option<&Heard>, at| heard.is_some_and(|heard| places(&heard.frame).has(at));
         let is_below = |place: usize, lane, at| has(view_of(lane).frames[place].as_ref(), at);
-        let mut sources = Vec::new();
         for (place, child) in part.circuit.children.iter().enumerate() {
             let fields = child.up.iter().enumerate().filter(|&(at, field)| is_below(place, field.lane, at));
             sources.extend(fields.map(|(_, field)| field.cell));
         }
         for (place, gateway) in (part.children.len()..).zip(&part.gateways) {
             let inputs = gateway.inputs.iter().map(|&input| (input, &part.inputs[input as usize])).enumerate();
-            let ramps = inputs.filter(|&(at, (_, input))| input.is_held && is_below(place, input.lane, at));
-            sources.extend(ramps.map(|(_, (cell, _))| cell));
+            let listed = inputs.filter(|&(at, (_, input))| is_below(place, input.lane, at));
+            sources.extend(listed.map(|(_, (cell, _))| cell));
         }
         let from_parent = part.circuit.from_parent.iter().enumerate();
         sources.extend(from_parent.filter(|&(at, _)| has(parent, at)).map(|(_, field)| field.cell));
@@ -55,7 +60,7 @@ impl Partial {
         }
     }
 
-    /// For [`Frame::partial`](poletop_protocol::Frame::partial), in a frame of these fields.
+    /// For [`Frame::partial`], in a frame of these fields.
     pub fn of_fields(&self, fields: &[Field]) -> Places {
         self.of_cells(fields.iter().map(|field| field.cell))
     }

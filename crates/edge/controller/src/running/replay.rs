@@ -6,9 +6,11 @@
 use std::sync::Arc;
 
 use poletop_engine::{Evaluator, timed_part};
-use poletop_plan::{Child, Command, Field, Lane, Leaf, Memory, Part, Rows};
+use poletop_plan::{CellId, Child, Command, Field, Lane, Leaf, Memory, Part, Rows, TimerTest};
 use poletop_protocol::past::{Cut, Moment, Moments, Past, Picks, Since, Spell, line_up};
+use poletop_protocol::timing::TICK;
 use poletop_protocol::{Frame, Instant};
+use smallvec::SmallVec;
 
 use super::circuit::set_readings;
 use super::view::View;
@@ -18,6 +20,14 @@ pub struct Replay {
     evaluator: Evaluator,
     /// For each child and gateway, the lanes in which it sends anything that is timed.
     lanes: Vec<u32>,
+}
+
+/// One moment of a whole answer's past.
+struct Then<'a> {
+    since: Instant,
+    /// By lane.
+    cuts: SmallVec<[Option<&'a Cut>; 4]>,
+    above: Option<&'a Rows>,
 }
 
 /// The lanes in which any of these fields is timed, as a bit for each.
@@ -63,42 +73,20 @@ impl Replay {
     /// For the answer to each child and gateway, which has this `oldest`. There is a view for each lane.
     pub fn down(&mut self, views: &[Arc<View>], parent: Option<&Frame>, oldest: Instant, now: Instant) -> Vec<Past> {
         let part = self.part.clone();
-        let (above, answered, tied) = match parent {
-            Some(Frame { past: Past::Answers(moments, picks), oldest, .. }) => {
-                let above = moments.0.iter().map(|moment| (moment.since.time(*oldest), &moment.rows));
-                (above.collect(), &picks[..], timed_lanes(&part.circuit.to_parent))
-            }
-            _ => (Vec::new(), &[][..], 0),
-        };
-        // The parent's moments say which to take in the lanes that it has read. The other lanes step back by themselves.
-        let is_tied = |lane: usize| tied >> lane & 1 == 1;
-        let of_lane = |(lane, view): (usize, &Arc<View>)| {
-            view.cuts(lane).iter().filter(|_| !is_tied(lane)).map(|cut| cut.since).collect()
-        };
-        let mut sources: Vec<Vec<Instant>> = views.iter().enumerate().map(of_lane).collect();
-        sources.push(above.iter().map(|&(since, _)| since).collect());
-
         let mut answers = vec![(Moments::default(), Vec::<Picks>::new()); part.children.len()];
         let mut spells = vec![None; part.outputs.len()];
         let is_timer = |&output: &usize| part.outputs[output].kind.is_timer();
         let mut unbroken = Vec::from_iter((0..part.outputs.len()).filter(is_timer));
         let is_timed = |child: &Child| child.down.iter().any(|field| field.is_timed);
         let children = Vec::from_iter(part.circuit.children.iter().enumerate().filter(|(_, child)| is_timed(child)));
-        for Cut { since, picks } in line_up(&sources, now) {
+        for then in self.moments(views, parent, now) {
             if unbroken.is_empty() && children.is_empty() {
                 break;
             }
-            let (since, of_parent) = (Since::new(since, oldest), usize::from(picks[views.len()]));
-            let cut_of = |lane: usize| {
-                let pick = if is_tied(lane) { answered.get(of_parent)?.get(lane)? } else { &picks[lane] };
-                views[lane].cuts(lane).get(usize::from(*pick))
-            };
-            views.iter().enumerate().for_each(|(lane, view)| self.load(lane, view, cut_of(lane)));
-            if self.evaluator.set_parent(above.get(of_parent).map(|&(_, rows)| rows)).is_err() {
-                self.evaluator.set_parent(None).expect("marks always fit");
-            }
+            self.load_moment(views, &then);
+            let since = Since::new(then.since, oldest);
             for &(place, child) in &children {
-                let pick = |lane| cut_of(lane).map_or(u8::MAX, |cut| cut.picks[place]);
+                let pick = |lane: usize| then.cuts[lane].map_or(u8::MAX, |cut| cut.picks[place]);
                 answers[place].1.push((0..count(timed_lanes(&child.up))).map(pick).collect());
                 answers[place].0.0.push(Moment { since, rows: self.evaluator.timed_rows_down(place) });
             }
@@ -123,6 +111,67 @@ impl Replay {
         };
         let to_children = answers.into_iter().zip(&part.circuit.children).map(to_child);
         to_children.chain(part.gateways.iter().map(to_gateway)).collect()
+    }
+
+    /// The step of each of these tests whose atom was seen to be false less than its time ago.
+    pub fn refute(
+        &mut self,
+        mut tests: Vec<TimerTest>,
+        views: &[Arc<View>],
+        parent: Option<&Frame>,
+        now: Instant,
+    ) -> Vec<CellId> {
+        let (mut refuted, mut held_since) = (Vec::new(), now);
+        for then in self.moments(views, parent, now) {
+            // Lining up can date a dip a little late.
+            tests.retain(|test| ((now - held_since + TICK / 2).as_micros() as i64) < test.end);
+            if tests.is_empty() {
+                break;
+            }
+            self.load_moment(views, &then);
+            tests.retain(|test| {
+                let atom = self.evaluator.cell(test.atom);
+                refuted.extend((atom.count == 0 && !atom.marked).then_some(test.step));
+                atom.count > 0
+            });
+            held_since = then.since;
+        }
+        refuted
+    }
+
+    /// Newest first.
+    fn moments<'a>(&self, views: &'a [Arc<View>], parent: Option<&'a Frame>, now: Instant) -> Vec<Then<'a>> {
+        let part = &self.part;
+        let (above, answered, tied) = match parent {
+            Some(Frame { past: Past::Answers(moments, picks), oldest, .. }) => {
+                let above = moments.0.iter().map(|moment| (moment.since.time(*oldest), &moment.rows));
+                (above.collect(), &picks[..], timed_lanes(&part.circuit.to_parent))
+            }
+            _ => (Vec::new(), &[][..], 0),
+        };
+        // The parent's moments say which to take in the lanes that it has read. The other lanes step back by themselves.
+        let is_tied = |lane: usize| tied >> lane & 1 == 1;
+        let of_lane = |(lane, view): (usize, &Arc<View>)| {
+            view.cuts(lane).iter().filter(|_| !is_tied(lane)).map(|cut| cut.since).collect()
+        };
+        let mut sources: Vec<Vec<Instant>> = views.iter().enumerate().map(of_lane).collect();
+        sources.push(above.iter().map(|&(since, _)| since).collect());
+        let then = |Cut { since, picks }| {
+            let of_parent = usize::from(picks[views.len()]);
+            let cut_of = |lane: usize| {
+                let pick = if is_tied(lane) { answered.get(of_parent)?.get(lane)? } else { &picks[lane] };
+                views[lane].cuts(lane).get(usize::from(*pick))
+            };
+            Then { since, cuts: (0..views.len()).map(cut_of).collect(), above: above.get(of_parent).map(|it| it.1) }
+        };
+        line_up(&sources, now).into_iter().map(then).collect()
+    }
+
+    fn load_moment(&mut self, views: &[Arc<View>], then: &Then) {
+        views.iter().enumerate().for_each(|(lane, view)| self.load(lane, view, then.cuts[lane]));
+        if self.evaluator.set_parent(then.above).is_err() {
+            self.evaluator.set_parent(None).expect("marks always fit");
+        }
     }
 
     /// Gives the evaluator one lane as it was in this cut. A child or gateway with no frame is silent throughout. One that

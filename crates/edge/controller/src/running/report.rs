@@ -40,7 +40,10 @@ impl Running {
             stirs.iter_mut().zip(&heard.frame.stirs).for_each(|(sum, stir)| *sum = sum.plus(*stir));
         }
         self.partial.0.follow_view(&self.part, view);
-        self.ramping.0.follow_ramps(&self.part, |_| view, None);
+        self.ramping.0.follow_places((|it| &it.ramping, Vec::new()), &self.part, |_| view, None);
+        let own =
+            self.circuit.premature_steps(&vec![view.clone(); usize::from(self.part.depth) + 1], None, true, out.now);
+        self.premature.0.follow_places((|it| &it.premature, own), &self.part, |_| view, None);
         let unread = view.unread.within(|lane| lane < self.part.depth).collect();
         let id = out.links.next_number();
         let frame = Frame {
@@ -55,6 +58,7 @@ impl Running {
             silence: view.silence,
             partial: self.partial.0.of_fields(&self.part.circuit.to_parent),
             ramping: self.ramping.0.of_fields(&self.part.circuit.to_parent),
+            premature: self.premature.0.of_fields(&self.part.circuit.to_parent),
             news: view.news,
             route: view.route,
             timing_ms: Frame::timing(view.depth),

@@ -111,7 +111,7 @@ fn line_up_lanes(frames: &[Option<Heard>], part: &Part, now: Instant) -> Vec<Vec
     (0..=usize::from(part.depth)).map(of_lane).collect()
 }
 
-/// What the frames say that they lack, each silent child, and the optional readings that the part's gateways have not given.
+/// What the frames say that they lack, each silent child, and the optional readings that the part's gateways have not given, now or in a timer's past.
 /// Only what an output that is declared `hold` could depend on is named.
 fn find_unread(frames: &[Option<Heard>], part: &Part, below: &[Below]) -> Unread {
     let (mut unread, silence) = (Vec::new(), Rows::default());
@@ -126,10 +126,22 @@ fn find_unread(frames: &[Option<Heard>], part: &Part, below: &[Below]) -> Unread
         unread.extend(lanes.into_iter().map(|lane| (lane, Absence::of_site(child.site))));
     }
     for (heard, gateway) in of_gateways.iter().zip(&part.gateways) {
+        let mut gaps = BTreeSet::new();
+        let is_watched =
+            |place: usize| part.inputs[place].is_timed && part.inputs[place].is_held && part.circuit.optional[place];
+        let watched = gateway.inputs.iter().map(|&input| input as usize).filter(|&place| is_watched(place));
+        for lane in BTreeSet::from_iter(watched.map(|place| part.inputs[place].lane)) {
+            let moments = heard.iter().flat_map(|heard| heard.frame.past.of_lane(lane.into()));
+            let past = moments.flat_map(|moment| readings(part, gateway, &moment.rows));
+            let past = past.filter(|&(place, _)| is_watched(place) && part.inputs[place].lane == lane);
+            gaps.extend(past.filter(|&(place, words)| is_unread(&part.circuit, place, words)).map(|it| it.0));
+        }
         for (place, words) in readings(part, gateway, heard.as_ref().map_or(&silence, |heard| &heard.frame.rows)) {
             let input = &part.inputs[place];
             if input.is_held && is_unread(&part.circuit, place, words) {
                 unread.push((input.lane, Absence::of_reading(input)));
+            } else if gaps.contains(&place) {
+                unread.push((input.lane, Absence::of_gap_in(input)));
             }
         }
     }

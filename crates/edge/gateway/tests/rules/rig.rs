@@ -274,6 +274,7 @@ impl Rig {
             silence,
             partial,
             ramping: Default::default(),
+            premature: Default::default(),
             news,
             route: host as u16,
             is_half_delivered,

@@ -357,6 +357,7 @@ fn note(words: impl IntoIterator<Item = i64>) -> Message {
         silence: Default::default(),
         partial: Default::default(),
         ramping: Default::default(),
+        premature: Default::default(),
         news: 0,
         route: 0,
         timing_ms: 0,

@@ -41,6 +41,7 @@ fn frame(id: u64, oldest: Instant, news: u32, missing: u32) -> Frame {
         silence: Default::default(),
         partial: Default::default(),
         ramping: Default::default(),
+        premature: Default::default(),
         news,
         route: 0,
         timing_ms: 0,
