@@ -28,8 +28,8 @@ A link that delivers one answer twice shifted the rest in the same way, so a uni
 asked only once more after each lost answer, which adds a timeout to the readings that it loses.
 
 That still let a repeated answer be misread until the next such read, and for good by a unit that ignores them. A tester also found that the extra read of each second made a slow meter's
-readings too old. Now the second of two reads that are alike asks for two registers more, so a repeat always meets a question that it does not fit, and no request is added. A unit that refuses the wider read is
-asked again, so its polls take up to twice as long. One that ignores it is believed only once no answer too many has followed its poll, which takes 100 ms or twice its usual time. A slow unit of those kinds can therefore fail safe.
+readings too old. Now the second of two reads that are alike asks for two registers more, so a repeat always meets a question that it does not fit, and no request is added. A unit that refuses the wider read gets
+one at the end of each poll instead, which an answer too many would not fit. One that ignores it is believed only once no answer too many has followed its poll, which takes 100 ms or twice its usual time. A slow unit of those kinds can therefore fail safe.
 The tests are `an_answer_that_is_repeated_on_a_serial_line_is_never_taken_for_another_reading`, the two named `a_repeated_answer_misleads_no_meter_that_...`, and `reads_that_are_alike_cost_no_further_request`.
 
 The first form of this fix put a read between every two, which was too slow for the example's meter, and asked for coils for ever. A tester found both: `coils_are_read_on_a_serial_line`.

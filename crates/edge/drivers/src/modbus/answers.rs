@@ -7,8 +7,8 @@
 //!
 //! No wait is sure to be long enough, and a new port knows nothing of the last start's questions. One answer too many would
 //! then shift all the rest, for good. So in both cases the next read is preceded by a *marker*: a read of another length.
-//! A link may also repeat an answer, so the second of two reads that are alike is made wider. If the unit refuses that, it has
-//! served as a marker. If the unit ignores such reads, its answers are believed only once no other has followed them.
+//! A link may also repeat an answer, so the second of two reads that are alike is made wider. If the unit refuses or ignores
+//! such reads, its answers are believed only once it is shown that no answer is left over.
 
 use std::time::Duration;
 
@@ -62,6 +62,9 @@ pub struct Answers {
     /// The address and the kind of the last marker, if it has had no answer and no read has followed it.
     open_marker: Option<(u16, Next)>,
     ignored_markers: u8,
+    refuses_wider_reads: bool,
+    /// Whether it has refused a reading since the last proof, and whether it had before that.
+    has_refused: [bool; 2],
     /// The last that was ignored. A unit may take some and not others.
     ignored: Option<(u16, Next)>,
 }
@@ -70,7 +73,7 @@ pub struct Answers {
 #[derive(Clone, Copy, PartialEq)]
 pub enum Next {
     Reading,
-    /// It is a reading only if no other answer follows it.
+    /// It is a reading only if no answer is left over afterwards.
     Unproven,
     /// It is a reading unless it is refused, and a marker either way.
     Wider,
@@ -117,6 +120,7 @@ impl Answers {
             return Next::Trial;
         }
         let next = match self.is_in_step {
+            true if is_alike && self.refuses_wider_reads => return Next::Unproven,
             true if is_alike => Next::Wider,
             true => return Next::Reading,
             false => Next::Marker,
@@ -125,7 +129,21 @@ impl Answers {
         next
     }
 
-    pub fn note_read(&mut self, read: Next) {
+    pub fn note_refused_reading(&mut self) {
+        self.has_refused[0] = true;
+    }
+
+    /// Whether a marker can show that no answer is left over. It cannot if one could be a refusal, as the marker's own may be.
+    pub fn begin_proof(&mut self, address: u16) -> bool {
+        let has_refused = std::mem::take(&mut self.has_refused);
+        self.has_refused[1] = has_refused[0];
+        let can = has_refused == [false; 2] && self.ignored_markers < MOST_IGNORED_MARKERS;
+        self.open_marker = can.then_some((address, Next::Wider));
+        can
+    }
+
+    pub fn note_read(&mut self, read: Next, is_refused: bool) {
+        self.refuses_wider_reads |= read == Next::Wider && is_refused;
         if read == Next::Trial {
             self.ignored_markers += 1;
         } else {

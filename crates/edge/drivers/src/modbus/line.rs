@@ -153,6 +153,7 @@ impl Line {
             rank: self.rank(seat),
             follows_silence,
             is_unproven: false,
+            closing_marker: Default::default(),
             is_firm: false,
             was_deferred: false,
         }
@@ -208,6 +209,8 @@ pub struct Turn<'a> {
     /// The unit has been answering, and the last turn on the line ended with no answer.
     follows_silence: bool,
     is_unproven: bool,
+    /// A read that is wider than the last, by table, address and count.
+    closing_marker: (Table, u16, u16),
     /// While this is set no request is given up early, because one that is sent again may actuate twice.
     pub is_firm: bool,
     /// Whether the device said of the last write that it would take long.
@@ -256,6 +259,9 @@ impl Turn<'_> {
         // Bits come eight to a byte.
         let step = if matches!(table, Table::Coil | Table::Discrete) { 8 } else { 1 };
         let shape = Shape::of(&request_to_read(table, address, count));
+        // Many devices refuse a read that splits a value of two registers.
+        let wider = count + 2 * step;
+        self.closing_marker = (table, address, wider);
         while let Medium::Serial { .. } = self.line.link {
             self.check_doubt()?;
             let spoke_last = self.line.last_heard.get() == Some(self.seat.unit.id);
@@ -263,14 +269,13 @@ impl Turn<'_> {
             self.is_unproven |= next == Next::Unproven;
             let asked_for = match next {
                 Next::Reading | Next::Unproven => break,
-                // Many devices refuse a read that splits a value of two registers.
-                Next::Wider => count + 2 * step,
+                Next::Wider => wider,
                 Next::Marker if count > step => count - step,
                 Next::Marker => count + step,
                 Next::Trial => count,
             };
             let answer = if_given(self.ask(table, address, asked_for).await)?;
-            self.with_answers(|it| it.note_read(next));
+            self.with_answers(|it| it.note_read(next, answer.is_none()));
             if let Some(words) = answer.filter(|_| next == Next::Wider) {
                 self.check_doubt()?;
                 return Ok(words[..count.into()].to_vec());
@@ -279,12 +284,23 @@ impl Turn<'_> {
         self.check_doubt()?;
         let answer = self.ask(table, address, count).await;
         self.check_doubt()?;
+        if answer.as_ref().is_err_and(|error| !is_unanswered(error)) {
+            self.with_answers(|it| it.note_refused_reading());
+        }
         answer.with_context(|| format!("cannot read address {address}"))
     }
 
     /// If a repeat of an older answer was taken for a later one, every answer since was one behind, and the last is still to come.
     pub async fn prove(&mut self) -> Result<()> {
-        if std::mem::take(&mut self.is_unproven) {
+        if !std::mem::take(&mut self.is_unproven) {
+            return Ok(());
+        }
+        if self.with_answers(|it| it.begin_proof(self.closing_marker.1)) {
+            let (table, address, count) = self.closing_marker;
+            let answer = if_given(self.ask(table, address, count).await)?;
+            self.with_answers(|it| it.note_read(Next::Wider, answer.is_none()));
+            self.check_doubt()?;
+        } else {
             let connection = self.connection.take().ok_or(LOST)?;
             let is_silent = connection.stays_silent(self.with_answers(|it| it.overdue_after())).await;
             ensure!(is_silent, NoAnswer::Other("one question got two answers"));

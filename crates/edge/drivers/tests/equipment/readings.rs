@@ -70,9 +70,11 @@ fn a_repeated_answer_misleads_no_meter_that_ignores_reads_of_other_lengths() {
 
 #[test]
 fn a_repeated_answer_misleads_no_meter_that_refuses_reads_of_other_lengths() {
-    let device = Device::over_rtu();
-    device.state().broken.extend([VOLTS + 1, POWER + 1]);
-    assert_readings_are_right(&misled_by_a_repeated_answer(&device, 10));
+    for refused in [&[VOLTS + 1, POWER + 1, LIMIT + 1, CLOSE + 1][..], &[VOLTS + 1, POWER + 1, CLOSE]] {
+        let device = Device::over_rtu();
+        device.state().broken.extend(refused);
+        assert_readings_are_right(&misled_by_a_repeated_answer(&device, 10));
+    }
 }
 
 #[test]
@@ -85,6 +87,17 @@ fn reads_that_are_alike_cost_no_further_request() {
     let asked = device.state().asked.len();
     assert!(asked <= gateway.count("a") + 3, "{asked} requests");
     assert_readings_are_right(&gateway);
+}
+
+#[test]
+fn a_meter_that_refuses_wider_reads_costs_one_more_request_in_each_poll() {
+    let device = Device::over_rtu();
+    device.state().broken.extend([VOLTS + 1, POWER + 1, LIMIT + 1, CLOSE + 1]);
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+    gateway.await_more("a", 2 * 20);
+    // A poll has four reads, and gives two samples.
+    let asked = device.state().asked.len();
+    assert!(asked <= 5 * (gateway.count("a") / 2 + 2), "{asked} requests");
 }
 
 #[test]
