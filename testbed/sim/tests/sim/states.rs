@@ -208,11 +208,19 @@ fn a_command_is_not_given_again_when_it_returns_before_its_ramp_has_ended() {
 }
 
 #[test]
+fn a_command_is_not_given_again_when_a_deploy_widens_a_ramp_that_is_on_its_way_back() {
+    let rules = "limit(I, 0) if inverter(I, B), bus(B, F, _), bus(Other, F, _), ramp(Other, S), S > 6.";
+    let stage = with_a_long_ramp(rules, &[9.0]);
+    let text = stage.0.program.text.replace("0..1000", "0..2000");
+    assert_eq!(commands(&stage.deploy(13.0, ProgramText { name: "wider.rules".into(), text }).play(), "f1i0"), 1);
+}
+
+#[test]
 fn a_ramp_that_an_output_cannot_depend_on_swallows_none_of_its_commands() {
     let rules = "
         rate ramp(B, 1) if voltage(B, V), V <= 1.2.
         longest(F, max S) if ramp(B, S), bus(B, F, _).
-        limit(\"f1i1\", 1) if longest(\"f1\", S), S > 2.
+        limit(\"f1i1\", 1) if longest(\"f1\", S), S > 2, peak(\"f1\", _).
         limit(\"f1i0\", 0) if hot(\"f1i0\").
     ";
     let mut stage = with_a_long_ramp(rules, &[]);
@@ -453,13 +461,13 @@ fn a_timer_that_has_ended_is_not_true_again_after_a_dip_that_its_gateway_has_yet
 
 #[test]
 fn a_command_is_not_given_again_when_only_a_timers_past_lacks_an_optional_reading() {
-    // Its gateway restarts too quickly to be given up, and has no sample at first.
+    // Its gateway restarts too quickly to be given up, and is not heard until it has a sample.
     let rules = "was(I) if hot(I) for 2 s. limit(I, 0) if was(I).";
     for tenths in 0..4 {
         let at = 5.0 + 0.1 * f64::from(tenths);
         let mut stage = crate::field::with_fault(holding("optional", rules, 12.0), at, KILL, 0.05);
-        mute(&mut stage, "f1b5", at, 0.3);
-        assert_eq!(commands(&stage.play(), "f1i0"), 1);
+        mute(&mut stage, "f1b5", at, 0.2);
+        assert_eq!(commands(&cut_off_f1b5(stage, at, 0.45).play(), "f1i0"), 1);
     }
 }
 
