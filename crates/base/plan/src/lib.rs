@@ -23,7 +23,7 @@ pub use circuit::*;
 pub use command::{Command, OutputKind, StateColumn, StateKind, StateSpec};
 pub use formula::Formula;
 pub use frame::{Band, Interval, Rows};
-pub use memory::{Memory, Unread};
+pub use memory::{Memory, Unread, deflate};
 pub use names::{Contact, DeviceName, NodeId, PlanName, Revision, SiteId};
 pub use packing::FEWEST_PACKED;
 pub use part::{DEEPEST, Input, Lane, Leaf, Neighbour, Output, Part};

@@ -64,6 +64,11 @@ impl Memory {
     }
 }
 
+/// At the fastest level, for [`Memory::inflate`].
+pub fn deflate(bytes: &[u8]) -> Vec<u8> {
+    miniz_oxide::deflate::compress_to_vec(bytes, 1)
+}
+
 /// Bytes that come to an end when the spare memory is down to `floor`.
 struct Watched<'de> {
     bytes: Slice<'de>,

@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use jiff::civil::Date;
@@ -33,7 +33,7 @@ const UPKEEP_EVERY: u64 = 10;
 /// By gateway, the boot and number of the last period that is stored.
 pub type Cursors = BTreeMap<String, [u32; 2]>;
 /// By the start of the minute that they belong to.
-pub type Fetched = BTreeMap<Time, Vec<Collected>>;
+type Fetched = BTreeMap<Time, Vec<Collected>>;
 
 /// By gateway, how many questions in a row have brought no page, since it was last seen to be silent.
 #[derive(Default)]
@@ -62,6 +62,7 @@ pub fn run(shared: &Shared) {
     unfolded.extend(shared.store.dates().unwrap_or_default().into_iter().rev().take(2));
     let (mut enrolled, mut owes_upkeep) = (None, false);
     for round in 0.. {
+        let began_ms = now_ms();
         let mut outcome = collect(shared, &mut cursors, &mut unfolded, &mut enrolled);
         // This comes even after a failure, since it may be what frees the disk.
         if round % UPKEEP_EVERY == 0 || owes_upkeep {
@@ -71,7 +72,9 @@ pub fn run(shared: &Shared) {
         }
         let error = outcome.err().map(|error| format!("{error:#}"));
         error.iter().for_each(|error| tracing::warn!("cannot record history: {error}"));
-        let next = Duration::from_millis((period_ms - (now_ms() - SETTLING_MS).rem_euclid(period_ms)) as u64);
+        // A period that has ended during this round is fetched at once.
+        let due_ms = began_ms + period_ms - (began_ms - SETTLING_MS).rem_euclid(period_ms);
+        let next = Duration::from_millis((due_ms - now_ms()).clamp(0, period_ms) as u64);
         let rest = if error.is_some() { next.min(RETRY) } else { next };
         lock(&shared.seen).collection_error = error;
         if !shared.rest(rest) {
@@ -101,24 +104,28 @@ fn collect(
         lock(&shared.seen).uncollected.note(query, &periods);
         Ok(periods)
     };
-    let fetched = fetch(&newest, cursors, (began_ms, options.period_s), ask, |time| shared.rest(time))?;
-    for (time, collected) in fetched {
+    let from = cursors.clone();
+    let keep = |time: Time, collected| {
         let in_force = deployments.at(time.0 + i64::from(options.period_s) * 1_000);
         save(store, time, collected, (&newest, in_force.as_deref()), cursors)?;
         unfolded.insert(store.date_of(time)?);
-    }
+        Ok(())
+    };
+    fetch(&newest, &from, (began_ms, options.period_s), ask, |time| shared.rest(time), keep)?;
     store.remember(CURSORS, cursors)
 }
 
 /// Asks again, after a rest, for as long as any gateway has more. Only periods that were over by `began_ms` are taken,
-/// so that each minute comes from all the gateways at once and can be explained.
+/// so that each minute comes from all the gateways at once and can be explained. Each is given to `keep` as soon as they
+/// are all past it, so that a long backlog is not lost with the next failure.
 pub fn fetch(
     deployed: &Deployed,
     cursors: &Cursors,
     (began_ms, period_s): (i64, u16),
     ask: impl Fn(&PeriodsQuery) -> Result<Periods>,
     rest: impl Fn(Duration) -> bool,
-) -> Result<Fetched> {
+    mut keep: impl FnMut(Time, Vec<Collected>) -> Result<()>,
+) -> Result<()> {
     let (period_ms, mut fetched) = (i64::from(period_s) * 1_000, Fetched::new());
     let cursor = |name: &String| (name.clone(), cursors.get(name).copied().unwrap_or_default());
     let mut wanted: Vec<_> = deployed.gateways.iter().map(|(name, _)| cursor(name)).collect();
@@ -126,7 +133,7 @@ pub fn fetch(
     wanted.extend(former.keys().map(cursor));
     // A page has at least one period, so a gateway that still has more after this is lying.
     for _ in 0..PERIODS_KEPT {
-        let mut rest_ms = 0;
+        let (asked, mut rest_ms, mut whole_before) = (Instant::now(), 0, Time(i64::MAX));
         for some in std::mem::take(&mut wanted).chunks(GATEWAYS_IN_A_QUESTION) {
             let (after, former) = (some.iter().cloned().collect(), former.clone());
             let answer = ask(&PeriodsQuery { unix_ms: now_ms(), period_s, after, former })?;
@@ -140,7 +147,8 @@ pub fn fetch(
                 for bytes in periods {
                     let Some(period) = Period::decode(&bytes) else { continue };
                     let (time, is_aligned) = place(&page, &period, period_ms);
-                    last = Some(period.number).filter(|_| time.0 > 0 && time.0 <= began_ms - period_ms);
+                    last = Some((period.number, Time(time.0.saturating_add(is_aligned.into()))))
+                        .filter(|_| time.0 > 0 && time.0 <= began_ms - period_ms);
                     if last.is_some() {
                         let it = Collected {
                             gateway: name.clone(),
@@ -152,14 +160,18 @@ pub fn fetch(
                         fetched.entry(time).or_default().push(it);
                     }
                 }
-                wanted.extend(last.filter(|_| page.has_more).map(|number| (gateway, [page.boot, number])));
+                if let Some((number, is_past)) = last.filter(|_| page.has_more) {
+                    wanted.push((gateway, [page.boot, number]));
+                    whole_before = whole_before.min(is_past);
+                }
             }
         }
-        if wanted.is_empty() || !rest(Duration::from_millis(rest_ms.into())) {
+        fetched.extract_if(..whole_before, |_, _| true).try_for_each(|(time, collected)| keep(time, collected))?;
+        if wanted.is_empty() || !rest(Duration::from_millis(rest_ms.into()).saturating_sub(asked.elapsed())) {
             break;
         }
     }
-    Ok(fetched)
+    fetched.into_iter().try_for_each(|(time, collected)| keep(time, collected))
 }
 
 /// The minute that most of a period is in, and whether it ended when that minute did. One from before the gateway was

@@ -13,8 +13,10 @@ pub fn as_a_gateway(name: &'static str, program: Program, grid: &Grid) -> impl F
     move |bytes| {
         let ask = |_: &_| Ok(Periods { pages: [(name.to_owned(), hex::encode(bytes))].into(), ..Periods::default() });
         let now = (1_800_000_000_000, 60);
-        for (time, pages) in fetch(&deployed, &Cursors::new(), now, ask, |_| false).expect("asking does not fail") {
+        let keep = |time, pages| {
             minute::rows(time, &[pages], (&deployed, Some(&deployed)), &Default::default(), Default::default());
-        }
+            Ok(())
+        };
+        fetch(&deployed, &Cursors::new(), now, ask, |_| false, keep).expect("asking does not fail");
     }
 }

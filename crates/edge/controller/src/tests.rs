@@ -628,3 +628,29 @@ fn a_holder_hands_over_thousands_of_kept_states() {
     assert_eq!(victim.controller.counters().malformed, 0, "the holder's word is dropped");
     assert!(victim.actions.iter().any(|action| matches!(action, Action::PermitRequests { .. })));
 }
+
+#[test]
+fn a_long_page_goes_deflated_and_one_that_inflates_to_far_too_much_is_not_decoded() {
+    use poletop_protocol::history::{Pace, Page};
+
+    for (bytes, malformed) in [(5_000, 0), (500_000, 1)] {
+        let mut victim = Victim::new(false, 0);
+        let (gateway, me) = (victim.gateway(), victim.controller.out.me);
+        let place = victim.meet(gateway);
+        let content = Question::History(Pace { unix_ms: 0, period_s: 60 }, vec![(gateway, Default::default())]);
+        victim.controller.inquire(victim.now, me, vec![Letter { controller: me, id: 1, content }]);
+        victim.wait(Duration::from_millis(10));
+        let query = std::iter::from_fn(|| victim.peers[place].1.poll_event()).find_map(|event| match event {
+            Event::Message(_, Message::Question(bytes)) => postcard::from_bytes::<Query>(&bytes).ok(),
+            _ => None,
+        });
+        let report = Report::of_the_past(Page { periods: vec![vec![7; bytes]], ..Page::default() });
+        let reply = encode(&(query.unwrap().number, report));
+        assert!(reply.len() < bytes / 10);
+        victim.say(gateway, Message::Reply(reply));
+        (0..10).for_each(|_| victim.wait(Duration::from_millis(5)));
+        let is_passed_on = |it: &Action| matches!(it, Action::Inspected { replies, .. } if !replies.is_empty());
+        assert_eq!(victim.actions.iter().any(is_passed_on), malformed == 0);
+        assert_eq!(victim.controller.counters().malformed, malformed);
+    }
+}

@@ -66,7 +66,7 @@ impl Gateway {
                 Some((pace, after)) => {
                     self.history.follow(self.out.now, pace);
                     let outputs = self.devices.outputs.ports().iter().map(|it| (it.device.clone(), it.name.clone()));
-                    Report { history: Some(self.history.page(after, outputs.collect())), ..Report::default() }
+                    Report::of_the_past(self.history.page(after, outputs.collect()))
                 }
                 None => self.report(query.wants_answers),
             };

@@ -5,12 +5,13 @@ use std::time::Duration;
 
 use poletop_number::Number;
 pub use poletop_plan::write::Source;
-use poletop_plan::{Command, NodeId, Revision};
+use poletop_plan::{Command, Memory, NodeId, Revision, deflate};
 use serde::{Deserialize, Serialize};
 
 use crate::Remote;
 use crate::history::{Cursor, Pace, Page};
 use crate::leaf::Values;
+use crate::link::MAX_DATAGRAM;
 
 /// What a poor link has left for replies, beside the frames. After a reply of several datagrams, a gateway hears no
 /// question until it would have been sent at this rate.
@@ -42,6 +43,27 @@ pub struct Report {
     pub outputs: Vec<OutputReports>,
     /// Only in answer to [`Query::history`].
     pub history: Option<Page>,
+    /// In place of `history` on the way to the host, if that is long: the page, deflated. Half of it is the same few names.
+    pub packed_history: Vec<u8>,
+}
+
+impl Report {
+    pub fn of_the_past(page: Page) -> Report {
+        let plain = crate::message::encode(&page);
+        match plain.len() > MAX_DATAGRAM {
+            true => Report { packed_history: deflate(&plain), ..Report::default() },
+            false => Report { history: Some(page), ..Report::default() },
+        }
+    }
+
+    /// With any page in `history`. `None` if that is damaged, or inflates to more than `longest` gives.
+    pub fn unpacked(mut self, memory: Memory, longest: impl FnOnce() -> usize) -> Option<Report> {
+        let packed = std::mem::take(&mut self.packed_history);
+        if !packed.is_empty() {
+            self.history = Some(postcard::from_bytes(&memory.inflate(&packed, longest()).ok()?).ok()?);
+        }
+        Some(self)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -241,7 +241,7 @@ fn a_gateway_that_has_lost_all_its_work_is_fetched_for_as_long_as_it_may_have_mi
             was_asked.set(query.after.contains_key("bus/f1b1") && query.former.contains_key("bus/f1b1"));
             Ok(Periods { pages: BTreeMap::new(), ..Periods::default() })
         };
-        fetch(&after_a_restart, &Cursors::new(), (now, 60), ask, |_| true).unwrap();
+        fetch(&after_a_restart, &Cursors::new(), (now, 60), ask, |_| true, |_, _| Ok(())).unwrap();
         was_asked.get()
     };
     assert_eq!([NOON + 60 * MINUTE, NOON + 120 * MINUTE].map(is_asked), [true, false]);

@@ -17,6 +17,7 @@ use gathering::{Gathering, Gatherings};
 pub use messages::*;
 use poletop_plan::{NodeId, PlanName};
 use poletop_protocol::message::encode;
+use poletop_protocol::report::Report;
 
 use crate::{Action, Controller, Instant, Remote};
 
@@ -180,18 +181,20 @@ impl Controller {
         if let Ok((number, report)) = postcard::take_from_bytes(bytes)
             && self.inquiries.gatherings.awaits(gateway, number)
         {
-            match self.may_report(gateway, report.len()).then(|| postcard::from_bytes(report).ok()).flatten() {
+            let fits = report.len() <= REPORT_BYTES || report.len() <= self.longest_report(gateway);
+            let report = fits.then(|| postcard::from_bytes::<Report>(report).ok()).flatten();
+            match report.and_then(|report| report.unpacked(self.out.memory, || self.longest_report(gateway))) {
                 Some(report) => self.inquiries.gatherings.hear(self.out.now, (gateway, number), &report, bytes.len()),
                 None => self.out.counters.malformed += 1,
             }
         }
     }
 
-    /// Whether the gateway has the devices to explain a report of this length. Decoded, one can be forty times as large.
-    fn may_report(&self, gateway: NodeId, bytes: usize) -> bool {
+    /// In bytes, as far as the gateway has the devices to explain it. Decoded, one can be forty times as large.
+    fn longest_report(&self, gateway: NodeId) -> usize {
         let leaves = self.slices.values().flat_map(|slice| &slice.parts).flat_map(|part| &part.gateways);
         let ports = leaves.filter(|it| NodeId::of(&it.name) == gateway).map(|it| it.inputs.len() + it.outputs.len());
-        bytes <= REPORT_BYTES || bytes <= REPORT_BYTES + REPORT_BYTES_PER_PORT * ports.sum::<usize>()
+        REPORT_BYTES + REPORT_BYTES_PER_PORT * ports.sum::<usize>()
     }
 
     pub(crate) fn advance_inquiries(&mut self) {
