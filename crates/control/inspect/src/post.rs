@@ -9,6 +9,7 @@ use poletop_controller::inspect::{Errand, Letter, Question, Reply};
 use poletop_plan::NodeId;
 
 use crate::lock;
+use crate::survey::full_patience;
 use crate::world::World;
 
 /// Two round trips on mesh radio.
@@ -103,7 +104,7 @@ impl Post {
 
     /// Returns when each has replied or is overdue.
     pub fn ask_all(&self, world: &World, questions: impl IntoIterator<Item = (NodeId, Question)>) -> Vec<Arc<Inquiry>> {
-        let all: Vec<_> = questions.into_iter().map(|(to, question)| self.ask(to, question, PATIENCE)).collect();
+        let all: Vec<_> = questions.into_iter().map(|(to, it)| self.ask(to, it, full_patience(world, to))).collect();
         self.wait(world, || !all.iter().any(|inquiry| inquiry.is_awaited()));
         all
     }

@@ -46,7 +46,7 @@ impl Surveys {
 }
 
 /// A large gateway rests after each reply, and the historian's question may come before a viewer's, or the reverse.
-fn full_patience(world: &World, controller: NodeId) -> Duration {
+pub fn full_patience(world: &World, controller: NodeId) -> Duration {
     if world.hosts_of_the_large.contains(&controller) { PATIENCE + LONGEST_REST } else { PATIENCE }
 }
 

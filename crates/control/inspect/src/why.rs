@@ -77,12 +77,18 @@ impl Inspector {
             picture.report(site, gateway.id).map(|told| (told.through, Question::Gateways(vec![gateway.id])));
         let asked = self.post.ask_all(world, question);
         let report = asked.first().and_then(|inquiry| inquiry.report(gateway.id)).map(|told| told.report);
+        let surveyed = picture.report(site, gateway.id).map(|told| told.report);
         let account = |reason| Account { holder: holder.clone(), ..subject.account(report, reason) };
         let untraced = |why: &str| account(Reason::Untraced { why: why.to_owned() });
 
         let Some(reported) = report.map(|report| output.reported(report)) else {
             return match picture.is_heard(site) {
                 _ if picture.is_silent(site, gateway.id) => account(Reason::GatewaySilent),
+                // The survey has just had its word for what is in force, though not for why.
+                true if surveyed.is_some() => {
+                    let why = "its gateway did not answer in time".to_owned();
+                    Account { holder: holder.clone(), ..subject.account(surveyed, Reason::Untraced { why }) }
+                }
                 true => untraced("its gateway has stopped answering, or its host has yet to learn of it"),
                 false => account(Reason::Unreachable { hosts: world.names(&world.sites[site].label.hosts) }),
             };

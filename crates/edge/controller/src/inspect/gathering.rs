@@ -163,6 +163,10 @@ impl Gatherings {
     /// The gathering that has waited longest has the turn. One about the present shares it with all others that are.
     /// A question that is not answered counts as a try for every one, so a silent gateway is not waited for twice.
     fn ask_unless_busy(&mut self, gateway: NodeId, out: &mut Outside) {
+        // Another question would only put a second reply in its way, and use up a try.
+        if out.links.is_receiving_a_reply(gateway) {
+            return self.all.iter_mut().for_each(|gathering| gathering.put_off(gateway, out.now + REPEAT, false));
+        }
         let has_tries = |it: &&Gathering| it.awaited.get(&gateway).is_some_and(|&(_, tries)| tries < TRIES);
         let rest = self.resting.get(&gateway).copied();
         let oldest = self.all.iter().filter(has_tries).find(|it| it.history.is_some() || rest.is_none());

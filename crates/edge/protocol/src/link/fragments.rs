@@ -4,7 +4,9 @@
 //! *window* at a time. So only what was lost is sent again, and no faster than it arrives. Nothing is acknowledged: a
 //! message of a few pieces, none of them lost, draws no reply.
 //!
-//! A note or a report is *urgent*. All its pieces go at once, and it is soon given up, since a newer one will have replaced it.
+//! A note is *urgent*. All its pieces go at once, and it is soon given up, since a newer one will have replaced it.
+//! A gateway's reply begins in the same way, so that it takes one round trip on a good link. But a narrow link drops the
+//! end of that burst every time, so what a reply lacks is asked for a window at a time, as with any other message.
 
 use std::time::Duration;
 
@@ -13,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::clock::PeerClock;
 use crate::Instant;
 use crate::budget::Budget;
+use crate::message::{Message, encode};
 use crate::timing::{LEASE, TICK};
 
 /// Leaves room in a datagram for its stamp and the fragment's own header.
@@ -38,9 +41,18 @@ const LIFE: Duration = Duration::from_secs(5);
 /// For this long after a piece was asked for, sending the message again adds nothing. And for this long after the message
 /// is whole, a piece of it is taken for a second copy.
 const UNDER_WAY: Duration = Duration::from_millis(500);
+/// The pieces of a reply come this far apart on a link of 64 kbit/s, whatever its round trip.
+const PIECES_APART: Duration = Duration::from_millis(150);
+/// A reply of which nothing has come for this long is not worth waiting for.
+const REPLY_STALLED: Duration = Duration::from_millis(600);
 
 const _: () = assert!(poletop_plan::Assignment::LONGEST < LONGEST_MESSAGE / 2, "revocations need room beside it");
 const _: () = assert!(poletop_plan::Rows::MOST_BYTES < LONGEST_MESSAGE / 2, "bands need room beside them");
+
+/// Of a whole message, or of its first piece.
+fn is_a_reply(bytes: &[u8]) -> bool {
+    bytes.first() == encode(&Message::Reply(Vec::new())).first()
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Fragment {
@@ -98,9 +110,14 @@ impl Outgoing {
             false => (LIFE, count.min(FIRST_WINDOW)),
         };
         let (urgent_since, pieces_left) = (is_urgent.then_some(now), count * MOST_COPIES);
-        let kept = Kept { id, bytes, urgent_since, asked_for, repeats, pieces_left, expires: now + life };
+        let mut kept = Kept { id, bytes, urgent_since, asked_for, repeats, pieces_left, expires: now + life };
         let indexes = (0..first).map(|turn| ((turn + repeats) % first) as u16);
         let pieces = indexes.filter_map(|index| kept.piece(is_urgent.then_some(Duration::ZERO), index)).collect();
+        if is_urgent && is_a_reply(&kept.bytes) {
+            // A host asks one question at a time, and old replies must not crowd the notes out.
+            self.messages.retain(|earlier| !is_a_reply(&earlier.bytes));
+            (kept.urgent_since, kept.expires) = (None, now + LIFE);
+        }
         make_room(&mut self.messages, count, |kept| (kept.expires, kept.bytes.len().div_ceil(PIECE)));
         self.messages.push(kept);
         pieces
@@ -165,6 +182,8 @@ struct Partial {
     pieces: Vec<Option<Vec<u8>>>,
     lacking: usize,
     is_urgent: bool,
+    /// It is known to be, once its first piece has come.
+    is_a_reply: bool,
     window: Window,
     heard: Instant,
     /// Since then.
@@ -196,6 +215,10 @@ impl Incoming {
         // The sender's clock may run a little slow.
         partial.made = partial.made.min(sent - Duration::from_micros(u64::from(urgent_for_ms.unwrap_or(0)) * 1_001));
         (partial.heard, partial.asks, partial.is_second_copy) = (now, 0, is_second_copy);
+        if index == 0 && partial.is_urgent && is_a_reply(&bytes) {
+            (partial.is_urgent, partial.is_a_reply) = (false, true);
+            partial.window.size = partial.window.size.min(FIRST_WINDOW);
+        }
         if partial.pieces[index].replace(bytes).is_none() {
             partial.lacking -= 1;
             partial.window.awaited -= usize::from(index < partial.window.end);
@@ -215,6 +238,7 @@ impl Incoming {
             pieces: vec![None; count],
             lacking: count,
             is_urgent,
+            is_a_reply: false,
             window: Window { size, opened: now, end: size, awaited: size },
             heard: now,
             asks: 0,
@@ -226,6 +250,10 @@ impl Incoming {
     /// When something must next be asked for. `timeout` is how long a reply may take.
     pub fn next_ask(&self, timeout: Duration) -> Instant {
         self.partial.iter().map(|partial| partial.next_ask(timeout)).min().unwrap_or(Instant::NEVER)
+    }
+
+    pub fn has_a_reply_under_way(&self, now: Instant) -> bool {
+        self.partial.iter().any(|it| it.is_a_reply && !it.is_second_copy && now - it.heard < REPLY_STALLED)
     }
 
     /// Those that are due.
@@ -251,6 +279,7 @@ impl Partial {
         } else if self.window.awaited == 0 {
             self.heard
         } else {
+            let timeout = if self.is_a_reply { timeout.max(PIECES_APART) } else { timeout };
             self.heard.max(self.window.opened) + timeout * u32::from(self.asks.max(1))
         }
     }

@@ -335,6 +335,24 @@ fn a_long_report_takes_no_more_round_trips_than_a_short_one() {
 }
 
 #[test]
+fn a_long_report_gets_through_a_narrow_link_that_drops_the_end_of_every_burst() {
+    let ((mut a, mut b), mut queue) = (connected(), std::collections::VecDeque::new());
+    a.send(B, Message::Reply(long_message(20 * PIECE)));
+    // A piece takes 75 ms at 128 kbit/s, and the queue holds half a second.
+    let arrives = (0..40).any(|_| {
+        queue.extend(datagrams(&mut a));
+        queue.truncate(7);
+        pass(Duration::from_millis(75), [&mut a, &mut b]);
+        deliver(&mut b, &queue.pop_front());
+        deliver(&mut a, &datagrams(&mut b));
+        let has_arrived = matches!(b.poll_event(), Some(Event::Message(_, Message::Reply(_))));
+        assert!(has_arrived || b.is_receiving_a_reply(A), "its host would ask again, or give it up");
+        has_arrived
+    });
+    assert!(arrives && !b.is_receiving_a_reply(A));
+}
+
+#[test]
 fn a_message_that_is_too_long_is_counted() {
     let (mut a, _) = connected();
     say(&mut a, vec![0; LONGEST_MESSAGE]);

@@ -31,6 +31,12 @@ impl Links {
         self.transfers.next_ask
     }
 
+    /// Whether the pieces of a long reply from this gateway are still coming.
+    pub fn is_receiving_a_reply(&self, from: NodeId) -> bool {
+        let connection = self.peers.get(&from).and_then(|peer| peer.connection.as_deref());
+        connection.is_some_and(|it| it.incoming.has_a_reply_under_way(self.now))
+    }
+
     pub(super) fn send_in_pieces(&mut self, to: NodeId, bytes: Vec<u8>, is_urgent: bool, twice: bool) {
         if bytes.len() > LONGEST_MESSAGE {
             return self.counters.oversized += 1;
