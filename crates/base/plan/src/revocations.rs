@@ -59,10 +59,16 @@ impl RevokedDigest {
 
 impl Revision {
     const GENERATION: u64 = 1_000_000_000;
+    const LEAP: u64 = 1_000_000;
 
     /// How many revocations a node must know of before it accepts this revision.
     pub fn generation(self) -> u64 {
         self.0 / Revision::GENERATION
+    }
+
+    /// After a loss, revisions go on from the next million. This is the one before that.
+    pub fn last_before_a_leap(self) -> Revision {
+        Revision((self.0 / Revision::LEAP + 1).saturating_mul(Revision::LEAP) - 1)
     }
 
     /// The revision at which the keepers save their `generation`th revocation.

@@ -31,8 +31,6 @@ use crate::text::shortened;
 const REFUSALS_KEPT: usize = 256;
 /// Of the reason for a refusal, as it is kept for retries. The first answer has all of it.
 const REASON_BYTES: usize = 4 << 10;
-/// After a loss, revisions go on from the next multiple of this. Some controller may have seen more than we know.
-const LEAP: u64 = 1_000_000;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ledger {
@@ -277,10 +275,14 @@ impl Ledger {
         let previous = self.revision.0;
         let kept = self.kept();
         self.loss = Some(Loss { kept, seen });
-        self.revision = Revision((seen.0 / LEAP + 1).saturating_mul(LEAP));
+        // Some controller may have seen more than we know.
+        self.revision = Revision(seen.last_before_a_leap().0 + 1);
         // With no lineage, every slice of the next plan is newer than any that is out there.
         Arc::make_mut(&mut self.content).lineage = Arc::default();
-        let what = format!("LOST: the revisions after {kept}, up to {seen} or more");
+        let what = match seen == seen.last_before_a_leap() {
+            true => format!("LOST: some revisions, whose numbers may have been used again. The log ends at {kept}"),
+            false => format!("LOST: the revisions after {kept}, up to {seen} or more"),
+        };
         self.record(Record { previous, ..Record::by_keepers(self.revision, unix_s, what) });
     }
 
@@ -344,13 +346,18 @@ impl Step {
 
 impl std::fmt::Display for Loss {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        // That is how a controller tells its keeper of a slice whose revision has been used again.
+        let seen = match self.seen == self.seen.last_before_a_leap() {
+            true => "a slice that is not from it".to_owned(),
+            false => format!("revision {}", self.seen),
+        };
         write!(
             f,
             "SAVED CHANGES HAVE BEEN LOST: more than one keeper lost its disk. Their log ends at revision {}, and \
-             controllers have seen revision {}. The controllers go on as they are. Check `poletop facts` and `poletop \
+             controllers have seen {seen}. The controllers go on as they are. Check `poletop facts` and `poletop \
              history`, and revoke again any operator whom `poletop status` no longer lists as revoked. The next \
              `poletop deploy` or `poletop rollback` puts what the keepers have in force",
-            self.kept, self.seen
+            self.kept
         )
     }
 }

@@ -4,6 +4,7 @@
 //! sealed and only ever replaced by newer ones, so it is safe to take one from anybody, in any order.
 
 mod awaited;
+mod forks;
 mod sources;
 #[cfg(test)]
 pub mod tests;
@@ -12,6 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use awaited::Awaited;
+use forks::Forks;
 use poletop_plan::{Label, NodeId, Revision, Revocations, SealedSlice, SiteId, Slice};
 use poletop_protocol::edge::Post;
 use poletop_protocol::message::{Message, Offer, SliceTalk, encode};
@@ -49,6 +51,7 @@ pub struct Stock {
     sought: BTreeSet<(NodeId, u64)>,
     pub sources: Sources,
     awaited: Awaited,
+    forks: Forks,
     /// What was said of each slice that was lately sent, to whom, and until when it is not sent again.
     granted: BTreeMap<(NodeId, (SiteId, Revision)), (Offer, Instant)>,
     offers: BTreeMap<NodeId, Vec<Offer>>,
@@ -80,9 +83,9 @@ fn version(slice: &SealedSlice) -> (SiteId, Revision) {
     (slice.label.site, slice.label.revision)
 }
 
-/// Of slices in the order of their sites.
+/// Of slices in the order of their sites. It tells two plans apart even if they have one revision.
 fn digest<'a>(slices: impl Iterator<Item = &'a SealedSlice>) -> [u8; 4] {
-    let versions: Vec<_> = slices.map(version).collect();
+    let versions: Vec<_> = slices.map(|slice| (version(slice), slice.assignments)).collect();
     *blake3::hash(&encode(&versions)).as_bytes().first_chunk().expect("a hash has 32 bytes")
 }
 
@@ -99,6 +102,7 @@ impl Stock {
             sought: BTreeSet::new(),
             sources,
             awaited: Awaited::default(),
+            forks: Forks::default(),
             granted: BTreeMap::new(),
             offers: BTreeMap::new(),
             outbox: BTreeMap::new(),
@@ -166,6 +170,7 @@ impl Stock {
             }
             self.published.insert(label.site, slice);
         }
+        self.look_for_forks_here();
         self.published_to(out.me).cloned().collect()
     }
 
@@ -219,6 +224,9 @@ impl Stock {
         if !ours.is_empty() && digest(ours.values().copied()) != theirs {
             let newer = ours.values().map(|slice| offer(slice, false)).collect();
             out.tell(from, SliceTalk::Stocked { is_empty: false, newer });
+            self.look_for_a_fork_at(from, theirs, newest, out);
+        } else {
+            self.forks.forget(from);
         }
     }
 

@@ -298,3 +298,28 @@ fn a_slice_that_is_asked_for_as_proof_is_sent_but_not_offered() {
         assert_eq!(board.step_sends("keeper", &talk), is_expected);
     }
 }
+
+#[test]
+fn a_keepers_board_finds_a_slice_of_another_history_whose_revision_has_been_used_again() {
+    let site = id("pole").home_site();
+    let of_plan = |revision, plan| SealedSlice { assignments: [plan; 32], ..sealed("keeper", revision, &[]) };
+    let elsewhere = Label { site: id("other").home_site(), revision: Revision(5), hosts: vec![], depots: vec![] };
+    // The keepers' slice of the pole is of revision 3, and their plan of revision 5.
+    for (theirs, is_a_fork) in
+        [(of_plan(3, 0), false), (of_plan(2, 1), false), (of_plan(3, 1), true), (of_plan(4, 1), true)]
+    {
+        let mut board = Board::start("keeper", Vec::new());
+        let plan = vec![of_plan(3, 0), SealedSlice { label: elsewhere.clone(), ..of_plan(5, 0) }];
+        board.controller.publish(board.now, plan, true);
+        let poll =
+            SliceTalk::HaveStill { digest: super::digest([&theirs].into_iter()), newest: super::version(&theirs) };
+        let is_asked = (0..100).any(|step| {
+            if step % 20 == 0 {
+                board.hear("pole", &poll);
+            }
+            board.step_sends("pole", &SliceTalk::Want(vec![site]))
+        });
+        board.receive(theirs);
+        assert_eq!((is_asked, board.controller.highest_revision_seen() > Revision(5)), (is_a_fork, is_a_fork));
+    }
+}
