@@ -112,6 +112,8 @@ pub struct Keeper {
 #[derive(Default)]
 struct Peer {
     report: Option<(Instant, Report)>,
+    /// The last answer to an ask of its that came directly, and to one that was relayed, and when each was given.
+    answered: [Option<(Instant, standing::Answered)>; 2],
     /// As whom it last took part in Raft, and when.
     speaks_as: Option<Incarnation>,
     active_at: Option<Instant>,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use poletop_plan::{Contact, NodeId};
 
 use crate::Keeper;
-use crate::ledger::{Seat, Tip};
+use crate::ledger::{Incarnation, Seat, Tip};
 use crate::seating::Outside;
 use crate::wire::{Body, Question, Report, Standing};
 
@@ -15,6 +15,14 @@ const ASK_EVERY: Duration = Duration::from_millis(500);
 const STUCK_AFTER: Duration = Duration::from_secs(20);
 /// A keeper that has not been heard for this long is taken to be away.
 pub const SILENCE: Duration = Duration::from_secs(2);
+
+/// All that could make an answer to an ask worth giving again at once.
+#[derive(PartialEq)]
+pub struct Answered {
+    /// Who asked, and in which round.
+    to: (Incarnation, u64),
+    with: (Incarnation, Standing, Tip, u64),
+}
 
 impl Keeper {
     /// All who may be keepers, for all that this one knows.
@@ -151,7 +159,18 @@ impl Keeper {
         if let Some(outside) = self.outside.as_mut().filter(|_| is_needed) {
             outside.needed_at = Some(self.now);
         }
-        self.report_to(from, Some(question));
+        // The transport keeps asks while a keeper is down. Answering each of them would fill a pole's link, just when
+        // that may have the only copy of some slices to send.
+        let (own, peer) = (self.report(from), self.peers.entry(from).or_default());
+        let answered = Answered {
+            to: (report.incarnation, question.round),
+            with: (own.incarnation, own.standing, own.tip, own.promised),
+        };
+        let last = &mut peer.answered[usize::from(peer.was_relayed)];
+        if last.as_ref().is_none_or(|(at, last)| *last != answered || self.now - *at >= ASK_EVERY / 2) {
+            *last = Some((self.now, answered));
+            self.report_to(from, Some(question));
+        }
     }
 
     pub(crate) fn receive_report(&mut self, from: NodeId, question: Option<Question>, report: Report) {

@@ -78,6 +78,19 @@ fn an_idle_cluster_sends_only_heartbeats_and_keeps_its_leader_on_harsh_links() {
     assert!(cluster.role(5) == Some(Role::Dormant) && cluster.boards[5].disk.is_empty());
 }
 
+/// Two of five can found nothing, so one goes on asking the other, whose transport keeps it all.
+#[test]
+fn asks_that_have_waited_for_a_keeper_get_one_answer() {
+    let mut cluster = Cluster::running(5, STANDARD, 1);
+    cluster.crash(0..5);
+    cluster.start(0..2);
+    cluster.boards[0].paused_until = cluster.now + seconds(30);
+    cluster.run_for(seconds(30) - Duration::from_millis(1));
+    let before = cluster.messages;
+    cluster.run_for(Duration::from_millis(10));
+    assert!((1..40).contains(&(cluster.messages - before)), "{} messages, after 60 asks", cluster.messages - before);
+}
+
 #[test]
 fn an_entry_of_a_few_packets_is_not_sent_again_at_each_heartbeat() {
     let mut cluster = Cluster::of(3);
