@@ -26,6 +26,12 @@ Now a gateway too says that it lacks a plan. Its host marks the answers if the g
 A gateway that cannot fetch it, because its bus has moved to another area, sets `has_a_straggler` in its frames of the old plan, and no output then moves to a plan that covers fewer gateways.
 And when an old plan's lease ends early in a rollout, an output now fails safe rather than take a new value that lacks more optional readings.
 
+**What that broke.** A tester found that a gateway which a deploy had removed, and which then heard of a later revision, was a straggler for good. If the deploy also added a gateway that was dead, the scope never left its old plan.
+A gateway now straggles only until the keepers have dismissed it or named its new hosts: `a_gateway_straggles_only_until_the_keepers_have_dismissed_it_or_named_its_hosts`.
+
+**A wait that was too long.** A tester found that a plan waited 30 s if the gateways of the site that had lacked it were dead, since none joined when it came. Frames now count apart the gateways that are behind unheard sites, and only those keep a plan waiting.
+The test is `a_plan_is_taken_up_as_soon_as_the_site_that_is_behind_has_it_though_its_gateways_are_dead`.
+
 **Restarts.** A node that restarted had only its newest plan. Now controllers and gateways keep on disk each old plan that is still in use 2 s after the next has come, up to four. Keeping just the one before would not do, since in a burst of saves the whole plan may be several back.
 
 **Open.** The scope still fails safe until a keeper is back if no plan is left that all its living nodes have.
@@ -35,7 +41,7 @@ And when an old plan's lease ends early in a rollout, an output now fails safe r
 - A gateway, or every living host of a site, has lost its disk or restarted within 3 s of the new plan. Neighbours could pass old plans on, which has not been tried.
 - A gateway has restarted whose states or timers the old plan reads. It takes no command from that plan, so a timer would stand at zero, and that would be a wrong answer.
 
-**Cost.** A frame has two more bytes, there are three more messages, and the protocol's number is raised. A saved change waits, in a whole scope, for the last living site
+**Cost.** A frame has three more bytes, there are three more messages, and the protocol's number is raised. A saved change waits, in a whole scope, for the last living site
 of that scope; `status` shows that site as `OVERDUE`. A stolen pole or gateway can use that to keep its scopes on an old plan until it is revoked. If the old plan fails meanwhile, outputs
 fail safe, even those that half of the new plan could have served. A site keeps parts of at most four old slices beyond 30 s. A handover that takes over 2 s costs each node two more writes to its disk, and a gateway's file has a new form.
 [gateway.md](../../docs/gateway.md#changing-plans) has the limits.

@@ -556,6 +556,7 @@ fn the_frame_of_a_revoked_child_or_parent_is_dropped_at_once() {
             unread: Default::default(),
             is_half_delivered: false,
             has_a_straggler: false,
+            unreached: 0,
             is_frail: false,
             silence: Default::default(),
             partial: Default::default(),

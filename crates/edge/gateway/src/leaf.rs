@@ -65,7 +65,7 @@ pub struct Leaf {
     doubted: Option<Instant>,
     /// When its answer last said that some living site or gateway lacks the plan.
     half_delivered: Instant,
-    /// The fewest gateways that any such answer has lacked.
+    /// The fewest gateways that have been behind unheard sites in any such answer.
     undelivered: u32,
     /// The revision of the last assignment that had it, which says what its states are.
     as_of: Revision,
@@ -245,10 +245,10 @@ impl Leaf {
 
         self.fewest_missing = self.fewest_missing.min((frame.missing, out.now));
         if frame.is_half_delivered {
-            (self.half_delivered, self.undelivered) = (out.now, self.undelivered.min(frame.missing));
+            (self.half_delivered, self.undelivered) = (out.now, self.undelivered.min(frame.unreached));
         }
-        // A site that is cut off can no longer say that it lacks the plan. Only gateways that join show that it has come.
-        let may_be_undelivered = out.now - self.half_delivered < UNHEARD && frame.missing >= self.undelivered.max(1);
+        // A site that is cut off can no longer say that it lacks the plan. Only its being heard shows that the plan has come.
+        let may_be_undelivered = out.now - self.half_delivered < UNHEARD && frame.unreached >= self.undelivered.max(1);
         let delivered = self.started.max(self.half_delivered);
         let rollout_ends = (self.fewest_missing.1.max(delivered) + NEXT_JOINER)
             .clamp(self.started + ROLLOUT, delivered + LONGEST_ROLLOUT);
@@ -416,6 +416,7 @@ impl Leaf {
             oldest,
             younger_ms: SmallVec::new(),
             missing: 0,
+            unreached: 0,
             unread,
             is_half_delivered: false,
             has_a_straggler: out.is_straggling,

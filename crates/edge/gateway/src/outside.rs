@@ -18,7 +18,8 @@ pub struct Outside {
     pub wake: Instant,
     /// When the clock was last found to have lost time. An answer with a reading from before then may be of any age.
     pub lost_time_before: Instant,
-    /// Whether a controller has spoken of a newer assignment than the gateway has.
+    /// Whether a controller has spoken of a newer assignment than the gateway has, and the keepers have yet to say where
+    /// that is, or that there is none.
     pub is_straggling: bool,
     pub links: Links,
     pub disk: Disk,

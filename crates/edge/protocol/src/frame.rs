@@ -24,7 +24,9 @@ pub struct Frame {
     pub younger_ms: SmallVec<[Option<u16>; 4]>,
     /// How many gateways it should cover and does not.
     pub missing: u32,
-    /// Some of those are missing because a site or a gateway that is alive does not have this plan, and may be running another.
+    /// How many of those are behind sites that are not heard. The rest are silent themselves.
+    pub unreached: u32,
+    /// Some are missing because a site or a gateway that is alive does not have this plan, and may be running another.
     pub is_half_delivered: bool,
     /// Some gateway that it covers has heard of a newer assignment, and has yet to get it. So a newer plan may lack that one.
     pub has_a_straggler: bool,

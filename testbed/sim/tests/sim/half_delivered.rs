@@ -5,12 +5,12 @@ use std::ops::Range;
 
 use poletop_language::Grid;
 use poletop_record::Source;
-use poletop_scenario::{Disk, Fault, ProgramText, Request, Who, cells};
+use poletop_scenario::{Disk, Fault, Happening, PlantEvent, ProgramText, Request, Who, cells};
 
 use crate::areas::{grid, suite};
 use crate::field::with_fault;
 use crate::outcome::Outcome;
-use crate::stage::{CUT, KILL, Stage, named, second_probe};
+use crate::stage::{CUT, KILL, Stage, named, second_probe, seconds};
 
 /// The site's two poles miss what is saved at second 2, and are back in touch with their neighbours at 2.4.
 fn missed_by(site: &str, stage: Stage) -> Stage {
@@ -200,6 +200,18 @@ fn a_gateway_that_has_yet_to_find_its_hosts_in_another_area_does_not_count_as_de
     let outcome = with_fault(stage, 2.0, CUT, 0.7).fault(2.7, KILL, Who::Keepers, 12.0).play();
     assert_eq!(values_at(&outcome, 14.0), [BUSES_OF_F1].into());
     assert_eq!(counts_in(&outcome, 0.0..24.0), [BUSES_OF_F1].into());
+}
+
+/// No gateway joins the plan when the site gets it, since all of that site's are dead.
+#[test]
+fn a_plan_is_taken_up_as_soon_as_the_site_that_is_behind_has_it_though_its_gateways_are_dead() {
+    let mut stage = missed_by("p3", counting_village(16.0).deploy(2.0, counting(1_000)));
+    let buses = cells(&stage.0.grid, "bus", ["id", "controller"]).into_iter().filter(|[_, site]| *site == "p3");
+    let (buses, controllers) = (buses.map(|[id, _]| id.to_owned()).collect(), Vec::new());
+    let death = PlantEvent::Field { buses, controllers, fault: KILL, lasting: Some(seconds(15.0)) };
+    stage.0.add(seconds(0.0), Happening::Plant(death));
+    let switched = first_switch(&stage.fault(2.4, KILL, Who::Keepers, 3.0).play());
+    assert!((5.4..10.4).contains(&switched), "{switched}");
 }
 
 /// Each old plan is whole and has all of its slices replaced, so only the new one can tell that an area is behind.

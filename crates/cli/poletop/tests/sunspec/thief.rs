@@ -96,6 +96,7 @@ impl Lies {
             unread: Default::default(),
             is_half_delivered: false,
             has_a_straggler: false,
+            unreached: 0,
             is_frail: false,
             silence: Default::default(),
             partial: Default::default(),

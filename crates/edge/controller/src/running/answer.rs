@@ -36,6 +36,7 @@ struct Basis {
     parent: Option<Remote>,
     oldest: Instant,
     missing: u32,
+    unreached: u32,
     is_half_delivered: bool,
     has_a_straggler: bool,
     unread: Unread,
@@ -136,6 +137,7 @@ impl Running {
             Some(Heard { frame, .. }) => (frame.oldest, frame.missing, frame.news),
             None => (out.now, if self.parent.is_some() { Frame::ORPHANED } else { 0 }, 0),
         };
+        let mut unreached = parent.map_or(missing, |parent| parent.frame.unreached);
         let lacks_plan = || self.parent.as_ref().is_some_and(|edge| edge.lacks_plan(out.now));
         let mut is_half_delivered = parent.map_or_else(lacks_plan, |parent| parent.frame.is_half_delivered);
         let mut has_a_straggler = parent.is_some_and(|parent| parent.frame.has_a_straggler);
@@ -148,6 +150,7 @@ impl Running {
             let own = &views[usize::from(self.part.depth)];
             (missing, news) = (missing.saturating_add(own.missing), news.wrapping_add(own.news));
             (oldest, is_frail, silence) = (oldest.min(own.oldest), is_frail || own.is_frail, silence.max(own.silence));
+            unreached = unreached.saturating_add(own.unreached);
             is_half_delivered |= own.is_half_delivered;
             has_a_straggler |= own.has_a_straggler;
         }
@@ -165,6 +168,7 @@ impl Running {
             parent: parent.map(Heard::remote),
             oldest,
             missing,
+            unreached,
             is_half_delivered,
             has_a_straggler,
             unread,
@@ -189,8 +193,19 @@ impl Running {
             stirs.resize(lane, Stir::default());
             stirs.push(chosen.frame.stirs.get(lane).copied().unwrap_or_default());
         }
-        let Basis { id, oldest, missing, is_half_delivered, has_a_straggler, is_frail, silence, news, route, .. } =
-            *basis;
+        let Basis {
+            id,
+            oldest,
+            missing,
+            unreached,
+            is_half_delivered,
+            has_a_straggler,
+            is_frail,
+            silence,
+            news,
+            route,
+            ..
+        } = *basis;
         let timing_ms = Frame::timing(self.patience(out).0);
         let younger_ms = self.younger_ms(place, basis).unwrap_or_default();
         if !younger_ms.is_empty() {
@@ -205,6 +220,7 @@ impl Running {
             oldest,
             younger_ms,
             missing,
+            unreached,
             is_half_delivered,
             has_a_straggler,
             unread: basis.unread.clone(),

@@ -51,6 +51,7 @@ impl Running {
             oldest: view.oldest,
             younger_ms: SmallVec::new(),
             missing: view.missing,
+            unreached: view.unreached,
             is_half_delivered: view.is_half_delivered,
             has_a_straggler: view.has_a_straggler,
             unread,

@@ -23,6 +23,7 @@ pub struct View {
     pub oldest: Instant,
     /// How many gateways they do not cover.
     pub missing: u32,
+    pub unreached: u32,
     pub is_half_delivered: bool,
     pub has_a_straggler: bool,
     pub unread: Unread,
@@ -43,12 +44,14 @@ impl View {
     pub fn new(frames: Vec<Option<Heard>>, part: &Part, below: &[Below], out: &Outside) -> View {
         let unread = find_unread(&frames, part, below);
         let cuts = line_up_lanes(&frames, part, out.now);
-        let (missing, is_half_delivered, has_a_straggler, is_frail, silence, news, depth) = Default::default();
+        let (missing, unreached, is_half_delivered, has_a_straggler, is_frail, silence, news, depth) =
+            Default::default();
         let route = out.links.boot() as u16;
         let mut view = View {
             frames: Vec::new(),
             oldest: out.now,
             missing,
+            unreached,
             is_half_delivered,
             has_a_straggler,
             unread,
@@ -62,6 +65,7 @@ impl View {
         for (place, (heard, below)) in frames.iter().zip(below).enumerate() {
             let Some(Heard { frame, host, .. }) = heard else {
                 view.missing += below.gateways;
+                view.unreached += if place < part.children.len() { below.gateways } else { 0 };
                 view.route = view.route.wrapping_mul(3).wrapping_add(route | 1);
                 view.is_half_delivered |= below.edge.lacks_plan(out.now);
                 view.is_frail |= below.edge.is_lagging(out.now);
@@ -70,6 +74,7 @@ impl View {
             };
             view.oldest = view.oldest.min(frame.oldest);
             view.missing += frame.missing.min(below.gateways);
+            view.unreached += frame.unreached.min(below.gateways);
             view.is_half_delivered |= frame.is_half_delivered && place < part.children.len();
             view.has_a_straggler |= frame.has_a_straggler;
             view.is_frail |= frame.is_frail;

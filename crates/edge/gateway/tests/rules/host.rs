@@ -126,6 +126,9 @@ pub struct Keepers {
     /// Of the gateway's slice.
     pub revision: u64,
     pub terms: Terms,
+    /// What permits say of its slice.
+    pub is_assigned: bool,
+    pub hosts: Vec<Contact>,
     pub states: Vec<(u64, SavedState)>,
     pub commands: Vec<SentCommand>,
     /// The last request that reached them.
@@ -138,6 +141,8 @@ impl Keepers {
         let terms = Terms { devices: vec![device()], ..Terms::default() };
         Keepers {
             has_leader: true,
+            is_assigned: true,
+            hosts: Vec::new(),
             permits_left: u32::MAX,
             leader: "keeper",
             index: 0,
@@ -166,8 +171,8 @@ impl Keepers {
             number,
             revision,
             terms,
-            is_assigned: true,
-            hosts: Vec::new(),
+            is_assigned: self.is_assigned,
+            hosts: self.hosts.clone(),
             states: self.states.clone(),
             commands: self.commands.clone(),
         };

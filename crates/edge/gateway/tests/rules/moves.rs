@@ -3,10 +3,11 @@
 use poletop_gateway::Source::{Lapse, Rule};
 use poletop_number::Number;
 use poletop_plan::permit::{SavedState, Terms, number_at};
-use poletop_plan::{Command, OutputKind, StateColumn, StateKind, StateSpec};
-use poletop_protocol::message::Message;
+use poletop_plan::{Command, OutputKind, Revision, StateColumn, StateKind, StateSpec};
+use poletop_protocol::edge::Post;
+use poletop_protocol::message::{Flags, Message, Note};
 
-use crate::host::{GATEWAY, Plan, device, id, input, leased, output};
+use crate::host::{GATEWAY, Plan, contact, device, id, input, leased, output};
 use crate::leases::limited;
 use crate::restarts::control;
 use crate::rig::{Answer, Rig, START, ms, set};
@@ -293,5 +294,27 @@ fn a_running_gateway_writes_nothing_unnumbered_to_a_device_whose_permit_is_newer
         assert_eq!(rig.written(), []);
         rig.deploy(Plan::new(3, [leased("limit", 1.5)]));
         control(&mut rig);
+    }
+}
+
+/// Its old site goes on calling it, and speaks of revisions that it will never be given.
+#[test]
+fn a_gateway_straggles_only_until_the_keepers_have_dismissed_it_or_named_its_hosts() {
+    let is_straggling = |rig: &mut Rig, revision| {
+        rig.say(0, Message::Reminder(Revision(revision)));
+        for _ in 0..2 {
+            rig.wait(ms(500));
+            let (last, number) = (rig.hosts[0].note.clone().unwrap(), rig.hosts[0].links.next_number());
+            rig.say(0, Message::Note(Note { flags: Flags::ASK | Flags::WANT, number, echo: 0, frame: None, ..last }));
+        }
+        rig.hosts[0].readings.as_ref().unwrap().has_a_straggler
+    };
+    for is_assigned in [false, true] {
+        let mut rig = limited();
+        assert!(is_straggling(&mut rig, 2));
+        (rig.keepers.is_assigned, rig.keepers.hosts) =
+            (is_assigned, Vec::from_iter(is_assigned.then(|| contact("far"))));
+        take_the_device(&mut rig);
+        assert!(!is_straggling(&mut rig, 3), "{is_assigned}");
     }
 }

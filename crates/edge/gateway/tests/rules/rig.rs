@@ -279,6 +279,7 @@ impl Rig {
             route: host as u16,
             is_half_delivered,
             has_a_straggler: false,
+            unreached: missing,
             timing_ms: 1_700,
             stirs,
             answers,

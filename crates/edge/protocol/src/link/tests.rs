@@ -371,6 +371,7 @@ fn note(words: impl IntoIterator<Item = i64>) -> Message {
         unread: Default::default(),
         is_half_delivered: false,
         has_a_straggler: false,
+        unreached: 0,
         is_frail: false,
         silence: Default::default(),
         partial: Default::default(),

@@ -37,6 +37,7 @@ fn frame(id: u64, oldest: Instant, news: u32, missing: u32) -> Frame {
         unread: Default::default(),
         is_half_delivered: false,
         has_a_straggler: false,
+        unreached: 0,
         is_frail: false,
         silence: Default::default(),
         partial: Default::default(),
