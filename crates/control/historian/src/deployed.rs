@@ -198,7 +198,9 @@ impl Deployments {
         let records = client.history(Some(RECORDS_READ))?.records;
         let all = client.deploys()?;
         let deploys: Vec<_> = all.deploys.iter().map(|it| it.revision).filter(|&it| it <= model.revision).collect();
-        let grids: Vec<_> = all.new_grids.iter().map(|&revision| date(revision, &records)).collect();
+        let oldest = deploys.first().filter(|&&revision| revision > 1);
+        let oldest = oldest.map(|&revision| NewGrid { may_follow_others: true, ..date(revision, &records) });
+        let grids = Vec::from_iter(oldest.into_iter().chain(all.new_grids.iter().map(|&it| date(it, &records))));
         let deployed = Arc::new(deployed.following(store, &deploys, Time(now)).after(store, &grids, Time(now)));
         begin_term(&mut terms, deployed.clone(), &records, now);
         Ok(deployed)
@@ -251,7 +253,12 @@ fn date(revision: u64, records: &[Record]) -> NewGrid {
     let time = |record: &Record, more_ms| Time((record.unix_s as i64).saturating_mul(1_000).saturating_add(more_ms));
     let next = records.iter().filter(|record| record.revision >= revision).min_by_key(|record| record.revision);
     let own = next.filter(|record| record.revision == revision);
-    NewGrid { revision, not_before: own.map(|it| time(it, 0)), not_after: next.map(|it| time(it, 1_000)) }
+    NewGrid {
+        revision,
+        not_before: own.map(|it| time(it, 0)),
+        not_after: next.map(|it| time(it, 1_000)),
+        may_follow_others: false,
+    }
 }
 
 fn sheet(table: &Table) -> Result<(String, Arc<Sheet>)> {

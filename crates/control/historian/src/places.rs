@@ -29,6 +29,8 @@ pub struct NewGrid {
     pub revision: u64,
     pub not_before: Option<Time>,
     pub not_after: Option<Time>,
+    /// It is the oldest deploy that the keepers have kept, and stands for any number of changes up to it.
+    pub may_follow_others: bool,
 }
 
 /// The recent changes, oldest first.
@@ -77,8 +79,10 @@ impl Changes {
         let is_possible = |time: &Time| (seen..=now).contains(time);
         let by = unseen.last().and_then(|grid| grid.not_after).filter(is_possible).unwrap_or(now);
         if !before.is_empty() {
-            let after = unseen.first().and_then(|grid| grid.not_before).filter(is_possible).unwrap_or(seen);
-            changes.0.push(Change { after, by, were: differences(&before, places), has_gap: unseen.len() > 1 });
+            let first = unseen.first().filter(|grid| !grid.may_follow_others);
+            let after = first.and_then(|grid| grid.not_before).filter(is_possible).unwrap_or(seen);
+            let has_gap = unseen.len() > usize::from(first.is_some());
+            changes.0.push(Change { after, by, were: differences(&before, places), has_gap });
         } else if !unseen.is_empty() {
             changes.0.push(Change { after: Time(0), by, were: Places::new(), has_gap: true });
         }

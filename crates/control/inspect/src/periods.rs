@@ -1,7 +1,7 @@
 //! Fetches the gateways' summaries of past minutes for the historian. The keeper passes them on unopened.
 
 use std::collections::BTreeMap;
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Duration, SystemTime};
 
 use poletop_controller::inspect::Question;
 use poletop_keeper::Snapshot;
@@ -14,12 +14,12 @@ use crate::api::{Periods, PeriodsQuery};
 use crate::survey::POLE_BYTES_PER_S;
 use crate::{Error, Inspector};
 
-/// A question may wait this long at the keeper, which then knows the time better than the question does.
-const LONGEST_WAIT_MS: i64 = 10_000;
+/// A question may wait this long at the keeper. If it seems to have waited longer, the calendar has been set.
+const LONGEST_WAIT: Duration = Duration::from_secs(10);
 
 impl Inspector {
     /// Each gateway is asked through its site's first host, and if that brings nothing, through all the others.
-    pub fn periods(&self, snapshot: &Snapshot, query: &PeriodsQuery) -> Result<Periods, Error> {
+    pub fn periods(&self, snapshot: &Snapshot, query: &PeriodsQuery, arrived: SystemTime) -> Result<Periods, Error> {
         let world = self.world(snapshot)?;
         let (mut wanted, mut periods) =
             (FxHashMap::default(), Periods { revision: world.revision.0, ..Periods::default() });
@@ -34,7 +34,7 @@ impl Inspector {
                 periods.assignments.insert(gateway.name.to_string(), site.label.revision.0);
             }
         }
-        let (began, unix_ms) = (std::time::Instant::now(), time_now(query.unix_ms));
+        let (began, unix_ms) = (std::time::Instant::now(), time_now(query.unix_ms, arrived, SystemTime::now()));
         for ranks in [0..1, 1..usize::MAX] {
             let mut by_host: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
             for (&gateway, (_, hosts, after)) in &wanted {
@@ -68,7 +68,20 @@ impl Inspector {
 }
 
 /// A board's calendar may be far out, so it is believed only about how long the question has waited.
-fn time_now(asked_ms: i64) -> i64 {
-    let own = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_millis() as i64;
-    if (0..LONGEST_WAIT_MS).contains(&own.saturating_sub(asked_ms)) { own } else { asked_ms }
+fn time_now(asked_ms: i64, arrived: SystemTime, now: SystemTime) -> i64 {
+    let waited = now.duration_since(arrived).ok().filter(|waited| *waited < LONGEST_WAIT).unwrap_or_default();
+    asked_ms.saturating_add(waited.as_millis() as i64)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_gateways_are_told_the_callers_time_whatever_the_keepers_calendar_says() {
+        let at = |ms| SystemTime::UNIX_EPOCH + Duration::from_millis(ms);
+        let told = |arrived, now| time_now(100_000, at(arrived), at(now));
+        assert_eq!([told(108_000, 108_300), told(5_000, 5_300)], [100_300; 2]);
+        assert_eq!([told(100_000, 900_000), told(100_000, 50_000)], [100_000; 2], "it was set meanwhile");
+    }
 }

@@ -273,6 +273,7 @@ fn a_period_from_a_build_that_gave_no_revision_is_read() {
 #[test]
 fn a_minute_that_is_fetched_late_has_the_rating_and_the_feeder_of_its_own_time() {
     // In the deploys at these seconds after noon, f1i0 goes from 6 kW on f1 to 10 kW on f2. The minute ends at 60.
+    // The keepers keep three grid models, so if there are three deploys there may have been more before them.
     let recorded = |was_running: bool, seconds: &[Option<i64>]| {
         let (folder, mut grid) = (TempDir::new().unwrap(), village_grid());
         let store = store(&folder);
@@ -283,7 +284,12 @@ fn a_minute_that_is_fetched_late_has_the_rating_and_the_feeder_of_its_own_time()
         grid.sheets.insert("inverter".to_owned(), Arc::new(Sheet::from_records("i.csv".to_owned(), rows).unwrap()));
         let grids = Vec::from_iter(seconds.iter().zip(2..).map(|(second, revision)| {
             let time = second.map(|second| Time(NOON + second * 1_000));
-            NewGrid { revision, not_before: time, not_after: time }
+            NewGrid {
+                revision,
+                not_before: time,
+                not_after: time,
+                may_follow_others: revision == 2 && seconds.len() == 3,
+            }
         }));
         let start = || {
             let mut newest = deployed(PROGRAM, &grid);
@@ -299,9 +305,13 @@ fn a_minute_that_is_fetched_late_has_the_rating_and_the_feeder_of_its_own_time()
     let [old, new] = [(6.0, "f1"), (10.0, "f2")].map(|(kw, feeder)| (Some(kw), Some(feeder.to_owned())));
     assert_eq!([recorded(true, &[Some(90)]), recorded(true, &[Some(90), Some(99)])], [old.clone(), old]);
     assert_eq!([recorded(true, &[Some(30)]), recorded(false, &[Some(30)])], [new.clone(), new]);
-    for (was_running, seconds) in
-        [(true, &[None][..]), (true, &[Some(900)]), (true, &[Some(30), Some(90)]), (false, &[Some(90)])]
-    {
+    for (was_running, seconds) in [
+        (true, &[None][..]),
+        (true, &[Some(90), Some(95), Some(99)]),
+        (true, &[Some(900)]),
+        (true, &[Some(30), Some(90)]),
+        (false, &[Some(90)]),
+    ] {
         assert_eq!(recorded(was_running, seconds), (None, None), "{seconds:?}");
     }
 }

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PeriodsQuery {
-    /// The caller's clock. The keeper's own is used as far as it agrees.
+    /// The caller's clock. The keeper adds the time for which the question waits.
     pub unix_ms: i64,
     /// How long the gateways are to make their periods from now on.
     pub period_s: u16,

@@ -103,18 +103,27 @@ impl Client {
     }
 
     pub fn periods(&self, query: &PeriodsQuery) -> Result<Periods, Error> {
-        let body = serde_json::to_vec(query).expect("a query always encodes").into();
-        self.look(&Call::new(hyper::Method::POST, "/v1/periods", body))
+        let began = Instant::now();
+        // It tells the time, and finding a keeper that answers can take seconds.
+        self.look_afresh(|| {
+            let query = PeriodsQuery { unix_ms: query.unix_ms + began.elapsed().as_millis() as i64, ..query.clone() };
+            let body = serde_json::to_vec(&query).expect("a query always encodes").into();
+            Call::new(hyper::Method::POST, "/v1/periods", body)
+        })
     }
 
     fn look<T: DeserializeOwned>(&self, call: &Call) -> Result<T, Error> {
+        self.look_afresh(|| call.clone())
+    }
+
+    fn look_afresh<T: DeserializeOwned>(&self, call: impl Fn() -> Call) -> Result<T, Error> {
         block_on(async {
             let deadline = self.give_up_at();
             let mut error = Error { reason: "no keeper was asked".to_owned(), in_doubt: false };
             while Instant::now() < deadline {
                 let Some(place) = self.find_any_keeper(deadline, &mut error).await else { continue };
                 let keeper = &self.profile.keepers[place];
-                match call.clone().make(keeper, &self.profile.credentials, deadline - Instant::now()).await {
+                match call().make(keeper, &self.profile.credentials, deadline - Instant::now()).await {
                     Ok((code, body)) if code.is_server_error() => error.note_answer(code, &body),
                     Ok((_, body)) if self.moves_on(place, &body, deadline).await => continue,
                     Ok((code, body)) => {

@@ -156,7 +156,7 @@ async fn preview(State(api): State<Api>, changer: Changer, body: Body) -> Looked
 ))]
 async fn periods(State(api): State<Api>, changer: Changer, body: Body) -> Looked {
     let (query, _share) = api.parse(&changer, body, body::PERIODS).await?;
-    look(api, Question::Periods(query)).await
+    look(api, Question::Periods(query, std::time::SystemTime::now())).await
 }
 
 async fn look(api: Api, question: Question) -> Looked {

@@ -1,5 +1,7 @@
 //! The operators' questions that need a compile or a run of the reference, and how a compiler process answers each.
 
+use std::time::SystemTime;
+
 use poletop_inspect::api::{Draft, PeriodsQuery};
 use poletop_inspect::{Error, Inspector};
 use poletop_keeper::Snapshot;
@@ -34,7 +36,8 @@ pub enum Question {
     Check(Draft),
     /// Of a change, in JSON, since the pipe's own format cannot carry one.
     Preview(String),
-    Periods(PeriodsQuery),
+    /// With when it arrived, by this board's calendar.
+    Periods(PeriodsQuery, SystemTime),
 }
 
 impl Question {
@@ -51,7 +54,7 @@ impl Question {
             Question::Why { device } => encode(inspector.why(now, device), |_| WHY_MS),
             Question::Sites => encode(inspector.sites(now), |sites| sites.refresh_ms),
             Question::Shadow { most } => encode(inspector.shadow(now, *most), |it| it.freshness.refresh_ms),
-            Question::Periods(query) => encode(inspector.periods(now, query), |_| 0),
+            Question::Periods(query, arrived) => encode(inspector.periods(now, query, *arrived), |_| 0),
             Question::Check(draft) => encode(Ok(poletop_inspect::check(now, draft)), |_| 0),
             Question::Preview(change) => {
                 let change = serde_json::from_str(change).map_err(|error| Error::Refused(error.to_string()));
