@@ -69,14 +69,20 @@ A tester found two more ways. If a gateway restarted too quickly to be given up,
 on an answer with any new name is afresh: `a_command_is_not_given_again_when_only_a_timers_past_lacks_an_optional_reading`. And a `kept` ramp came back from the disk without its last minute, and in no doubt. It is now afresh for that minute,
 or until it rests: `a_command_is_not_given_again_when_a_kept_ramp_goes_back_to_its_last_saved_row`.
 
-**Limits.** When in doubt, two commands are taken for one. That is so if the rules withdraw a command just as an unrelated optional reading goes, and give it again just as that
-returns. It is so too if they withdraw it and give it again while its own timer is counting afresh, or just after a fault while a ramp that it could depend on has yet to rest.
+**Open.** When in doubt, two commands are taken for one. That is so if the rules withdraw a command just as an unrelated optional reading goes, and give it again just as that
+returns. It is so too if they withdraw it and give it again while its own timer is counting afresh, or just after a fault while a ramp that it could depend on has yet to rest. For a `kept` ramp whose gateway has crashed, that lasts a minute.
+A tester showed it with a meter of running hours. To tell the two cases apart, one would have to run the rules on the row that the state would have had, and the fault has destroyed just that. So one of promises 1 and 4 must give, and a second actuation is the worse.
+`known_issue_a_command_that_ends_while_its_ramp_is_in_doubt_is_given_anew` is expected to fail.
+
 A command ends if the rules go on giving it at first, and withdraw it only later, because a state has counted how long the fault has lasted. That is the program's own decision.
 
 **Restarts and moves.** After its own gateway restarted, or it moved, a device that cannot be read back was sent the command once more. A record on the gateway's disk alone would not do. Take a disk that says
 "closed", and rules that say "close". If the disk is from before an "open", the switch would stay open for good. So the record has a second home. The driver says when such a command goes out, and what became of it.
 The gateway saves that (`gateway/src/sent.rs`), and tells the keepers in a signed request for a permit. Every permit has what they know, and the newer record counts. A holder tells them before its device is freed.
 A command that the driver never sent is not recorded, and so is still sent after a restart.
+
+At first the driver was not told of a recalled command at all, so a tester's replacement switch never got it. The driver is now given it, with a digest of the address and register that it went to, and keeps it back only from that same write-only place. After a move it is kept back from any
+write-only output, since another gateway may know the same switch by another address. The test is `a_command_from_an_earlier_start_goes_only_to_equipment_that_has_not_had_it`.
 
 That changes the protocol, the gateway's file and the keepers' log. Older files are still read, but an older build cannot read the new ones. Each change to such a command costs a write or two to the gateway's disk, and two entries in the
 keepers' log, at most once a second for each gateway. Devices that are read back, and clients of the socket, cost nothing. Revoking a gateway makes the keepers forget what it said, so its devices are then sent their commands again.

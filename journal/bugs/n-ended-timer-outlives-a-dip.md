@@ -9,6 +9,10 @@
 **Fix.** The compiler lists each such test in its circuit. Whichever part finds one true looks at the atom's past, which it has already. If that shows a dip less than the timer's time ago, all that could depend on the test is *premature*,
 and frames say so. A gateway takes a premature command only if it equals the last. Making the test false was turned down, since the setpoint would then not be the reference's on its cut.
 
-**Cost.** Slices and frames change, and each frame has a byte more. While a test is true its atom's past is computed twice. If the timer's gateway stays deaf, an output that is held back in this way has its fail-safe for a second or so.
+At first the part and the gateway did not agree on what a dip is, as a tester found. A missing reading reset the timer but made nothing premature. And a dip that only a new plan found in the past reset nothing, but held outputs up until they lapsed.
+Frames now say until when the ended timers behind them have been told of every dip, and the part goes by the gateway's own rule: any break in the atom since then.
 
-**Test.** `a_timer_that_has_ended_is_not_true_again_after_a_dip_that_its_gateway_has_yet_to_hear_of`.
+**Cost.** Slices and frames change, and each frame has two bytes more. While a test is true its atom's past is computed twice. If the timer's gateway stays deaf, an output that is held back in this way has its fail-safe for a second or so.
+
+**Test.** `a_timer_that_has_ended_is_not_true_again_after_a_dip_that_its_gateway_has_yet_to_hear_of`, `a_timer_that_has_ended_is_not_true_again_just_after_a_required_reading_was_missing` and
+`a_dip_that_only_a_new_plan_finds_in_the_past_and_that_resets_no_timer_holds_up_no_output`.

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use poletop_number::Number;
 use serde::{Deserialize, Serialize};
 
+use crate::write::Sending;
 use crate::{Assignment, Contact, DeviceName, NodeId, Revision, Signatures, Slice};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,8 +42,8 @@ pub struct SentCommand {
     pub output: Arc<str>,
     /// Rises with each change to the rest, through any restart or move, as a version does.
     pub stamp: u64,
-    /// Its value, and whether the device has acknowledged it. `None` once it has ended, or if the device did not take it.
-    pub in_force: Option<(Number, bool)>,
+    /// Its value, and what became of it at which gateway. `None` once it has ended, or if the device did not take it.
+    pub in_force: Option<(Number, Sending, NodeId)>,
 }
 
 /// A gateway's word of what it has sent.

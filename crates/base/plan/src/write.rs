@@ -36,10 +36,20 @@ pub struct Hold<Time> {
     /// The device may have had this command already, as from the gateway's last start. If it shows the value, it is
     /// not to be actuated again.
     pub may_be_in_force: bool,
+    /// What became of it then, if it went to equipment that cannot be read back. It is not sent there again.
+    pub earlier: Option<Sending>,
+}
+
+/// A command's way to an output that cannot be read back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sending {
+    pub delivery: Delivery,
+    /// A digest of the address and register that it went to. `None` if another gateway sent it, whose addresses may differ.
+    pub place: Option<u64>,
 }
 
 /// What a driver knows of a command to a `hold` output that cannot be read back.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Delivery {
     /// It is on its way, or has gone unanswered.
     Unknown,
@@ -72,7 +82,11 @@ impl<Time: Copy + Ord> Write<Time> {
     pub fn map_expiry<Other>(self, change: impl Fn(Time) -> Other) -> Write<Other> {
         let Write { device, output, value, source, revision, version, host, lease, hold } = self;
         let lease = lease.map(|Lease { failsafe, expires }| Lease { failsafe, expires: change(expires) });
-        let hold = hold.map(|it| Hold { asked_until: change(it.asked_until), may_be_in_force: it.may_be_in_force });
+        let hold = hold.map(|Hold { asked_until, may_be_in_force, earlier }| Hold {
+            asked_until: change(asked_until),
+            may_be_in_force,
+            earlier,
+        });
         Write { device, output, value, source, revision, version, host, lease, hold }
     }
 

@@ -562,6 +562,7 @@ fn the_frame_of_a_revoked_child_or_parent_is_dropped_at_once() {
             partial: Default::default(),
             ramping: Default::default(),
             premature: Default::default(),
+            watched: None,
             news: 0,
             route: 0,
             timing_ms: 0,

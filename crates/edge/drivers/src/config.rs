@@ -129,6 +129,13 @@ impl Unit {
         has_its_outputs && self.is_at_the_address_of(other)
     }
 
+    /// A digest of where writes to that output go. It is saved, so it must not change from one build to the next.
+    pub fn place_of(&self, output: &str) -> u64 {
+        let register = if let Kind::Map(map) = &self.kind { map.register_of(output) } else { None };
+        let (is_coil, address) = register.unwrap_or_default();
+        poletop_plan::NodeId::of(&format!("{} {} {is_coil} {address}", self.link, self.id)).0
+    }
+
     fn fits_beside(&self, other: &Unit) -> Result<()> {
         ensure!(self.device != other.device, "the device is listed twice");
         if let (Medium::Serial { path, .. }, Medium::Serial { path: other_path, .. }) = (&self.link, &other.link) {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use poletop_number::Number;
-use poletop_plan::write::Delivery;
+use poletop_plan::write::Sending;
 use poletop_plan::{DeviceName, write};
 use rustix::time::{ClockId, clock_gettime};
 use smallvec::SmallVec;
@@ -28,7 +28,7 @@ pub enum Event {
     /// Sent when the status of an output that has been written changes.
     Status { device: DeviceName, output: Arc<str>, status: Status },
     /// Sent for a command to a `hold` output that cannot be read back: just before it goes, and when more is known.
-    Delivery { device: DeviceName, output: Arc<str>, version: u64, delivery: Delivery },
+    Delivery { device: DeviceName, output: Arc<str>, version: u64, sending: Sending },
     /// The answer to [`Drivers::let_go`](crate::Drivers::let_go).
     LetGo(DeviceName),
 }

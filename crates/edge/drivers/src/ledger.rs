@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use poletop_plan::DeviceName;
-use poletop_plan::write::Delivery;
+use poletop_plan::write::{Delivery, Sending};
 use tokio::sync::mpsc::{Sender, UnboundedSender};
 
 use crate::interface::OutputName;
@@ -35,7 +35,7 @@ struct Entry {
     /// If it is a command that the device may have carried out without saying so: until when it must not be sent again.
     in_doubt: Option<Duration>,
     /// What the gateway has been told of it, if it is a command that cannot be read back.
-    delivery: Option<Delivery>,
+    sending: Option<Sending>,
     /// Once it has arrived, the output is written no more.
     is_last: bool,
     /// An unnumbered fail-safe is not kept in force. It is sent only if the device shows no setpoint at all, which no other
@@ -70,12 +70,12 @@ impl Ledger {
         outputs.insert(
             name,
             Entry {
+                sending: write.hold.and_then(|hold| hold.earlier),
                 write,
                 status,
                 arrived: None,
                 failures: 0,
                 in_doubt: None,
-                delivery: None,
                 is_last: false,
                 is_resting: false,
             },
@@ -184,19 +184,28 @@ impl Ledger {
     }
 
     /// Tells the gateway, if that is news of the newest write.
-    pub fn note_delivery(&self, name: &OutputName, version: u64, delivery: Delivery) {
+    pub fn note_delivery(&self, name: &OutputName, version: u64, sending: Sending) {
         self.update(name, |entry| {
-            let is_news = ![Some(delivery), Some(Delivery::Acknowledged)].contains(&entry.delivery);
-            if is_news && entry.write.version == version {
-                entry.delivery = Some(delivery);
+            let known = [sending, Sending { delivery: Delivery::Acknowledged, ..sending }];
+            if entry.sending.is_none_or(|it| !known.contains(&it)) && entry.write.version == version {
+                entry.sending = Some(sending);
                 let (device, output) = name.clone();
-                self.report(Event::Delivery { device, output, version, delivery });
+                self.report(Event::Delivery { device, output, version, sending });
             }
         });
     }
 
     pub fn delivery(&self, name: &OutputName) -> Option<Delivery> {
-        self.outputs.borrow().get(name)?.delivery
+        Some(self.outputs.borrow().get(name)?.sending?.delivery)
+    }
+
+    /// The output is now at this place. A command that went to another has yet to be sent.
+    pub fn note_place(&self, name: &OutputName, place: impl Fn() -> u64) {
+        self.update(name, |entry| {
+            if entry.sending.take_if(|it| it.place.is_some_and(|old| old != place())).is_some() {
+                (entry.arrived, entry.in_doubt, entry.failures) = (None, None, 0);
+            }
+        });
     }
 
     pub fn in_doubt(&self, name: &OutputName) -> Option<Duration> {

@@ -12,7 +12,7 @@
 //!     match event {
 //!         Event::Samples(samples) => println!("{samples:?}"),
 //!         Event::Status { device, output, status } => println!("{device} {output}: {status}"),
-//!         Event::Delivery { device, output, delivery, .. } => println!("{device} {output}: {delivery:?}"),
+//!         Event::Delivery { device, output, sending, .. } => println!("{device} {output}: {sending:?}"),
 //!         Event::LetGo(device) => println!("{device} is written no more"),
 //!     }
 //! }

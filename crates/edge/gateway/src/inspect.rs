@@ -26,9 +26,8 @@ pub struct Inspection {
 
 impl Inspection {
     /// Why the driver cannot write this output, if it cannot.
-    pub fn failure<'a>(&'a self, port: &'a Port) -> Option<&'a String> {
-        let told = || self.failures.get(&(port.device.clone(), port.name.clone()));
-        (!self.failures.is_empty()).then(told).flatten().or(port.doubt.as_ref())
+    pub fn failure(&self, port: &Port) -> Option<&String> {
+        if self.failures.is_empty() { None } else { self.failures.get(&(port.device.clone(), port.name.clone())) }
     }
 }
 

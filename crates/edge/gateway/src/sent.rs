@@ -7,25 +7,32 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use poletop_number::Number;
-use poletop_plan::DeviceName;
 use poletop_plan::permit::{Permit, SentCommand, SentCommands};
-use poletop_plan::write::Delivery;
+use poletop_plan::write::Sending;
+use poletop_plan::{DeviceName, NodeId};
 
 use crate::outputs::VERSIONS_IN_A_PERMIT;
 use crate::outside::Outside;
-use crate::{Gateway, Instant, Saved};
+use crate::{Gateway, Instant};
 
 /// The least time from a permit to the next word, which bounds what commands can cost the keepers' log.
 const WORD_GAP: Duration = Duration::from_secs(1);
 
-/// The value that the output was last sent, unless that command has ended, and whether the device acknowledged it.
-pub fn recall(device: &DeviceName, output: &str, saved: &Saved) -> Option<(Number, bool)> {
-    saved.commands.iter().find(|it| it.is_to(device, output))?.in_force
+fn in_force(device: &DeviceName, output: &str, out: &Outside) -> Option<(Number, Sending, NodeId)> {
+    out.disk.saved().commands.iter().find(|it| it.is_to(device, output))?.in_force
+}
+
+/// The value that the output was last sent, unless that command has ended.
+pub fn recall(device: &DeviceName, output: &str, out: &Outside) -> Option<(Number, Sending)> {
+    let (value, sending, gateway) = in_force(device, output, out)?;
+    Some((value, Sending { place: sending.place.filter(|_| gateway == NodeId::of(&out.name)), ..sending }))
 }
 
 /// Takes the place of what [`recall`] gives.
-pub fn note(device: &DeviceName, output: &Arc<str>, in_force: Option<(Number, bool)>, out: &mut Outside) {
-    if recall(device, output, out.disk.saved()) != in_force {
+pub fn note(device: &DeviceName, output: &Arc<str>, sent: Option<(Number, Sending)>, out: &mut Outside) {
+    let before = in_force(device, output, out);
+    let in_force = sent.map(|(value, sending)| (value, sending, NodeId::of(&out.name)));
+    if before != in_force {
         out.disk.change(|saved| {
             let last = saved.commands.extract_if(.., |it| it.is_to(device, output)).next().map_or(0, |it| it.stamp);
             let stamp = last.max(saved.number * VERSIONS_IN_A_PERMIT).saturating_add(1);
@@ -71,8 +78,8 @@ impl Witness {
 impl Gateway {
     /// What has become of the write with this version, to a `hold` output that cannot be read back. It may be called after
     /// [`Gateway::stop`] too.
-    pub fn handle_delivery(&mut self, device: &DeviceName, output: &str, version: u64, delivery: Delivery) {
-        self.devices.outputs.note_delivery(device, output, version, delivery, &mut self.out);
+    pub fn handle_delivery(&mut self, device: &DeviceName, output: &str, version: u64, sending: Sending) {
+        self.devices.outputs.note_delivery(device, output, version, sending, &mut self.out);
         self.out.save_if_due();
     }
 }

@@ -6,7 +6,7 @@ use poletop_plan::Rows;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::past::Past;
+use crate::past::{Past, Since};
 use crate::timing::Patience;
 use crate::{Instant, Places, Unread};
 
@@ -43,6 +43,8 @@ pub struct Frame {
     pub ramping: Places,
     /// Its fields, or a gateway's outputs, that could depend on a timer which shows its end though its atom has dipped since.
     pub premature: Places,
+    /// If any timers behind it show their end: each has been told of every dip until this.
+    pub watched: Option<Since>,
     /// The sum of the gateways' counts of news. Of two hosts' frames, the one with more has seen more.
     pub news: u32,
     /// A digest of which start of which host computed each part behind it, and whom each had given up. It changes with a
@@ -72,6 +74,10 @@ impl Frame {
     /// No reading that the command to this output could depend on was taken before this.
     pub fn oldest_behind(&self, output: usize) -> Instant {
         self.oldest + Duration::from_millis(self.younger_ms.get(output).copied().flatten().unwrap_or(0).into())
+    }
+
+    pub fn watched_until(&self) -> Option<Instant> {
+        self.watched.map(|since| since.time(self.oldest))
     }
 
     /// Whether the command to this output could depend on no readings but those of the gateway that it is for.

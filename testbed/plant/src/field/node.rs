@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use poletop_gateway::{Action, Calendar, Gateway, Instant, Saved, SensorId, Trace};
 use poletop_language::Number;
-use poletop_plan::write::Delivery;
+use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{DeviceName, NodeId, Output, Revision};
 use poletop_record::{PlantRecord, Time, Traces};
 use poletop_scenario::{Disk, Scenario};
@@ -250,7 +250,12 @@ impl FieldGateway {
     /// As a driver does for a command to a device that cannot be read back. Gives a time to be woken.
     pub fn acknowledge(&mut self, now: Time, write: &poletop_gateway::Write) -> Option<Time> {
         let process = self.running().filter(|_| write.hold.is_some())?;
-        process.gateway.handle_delivery(&write.device, &write.output, write.version, Delivery::Acknowledged);
+        process.gateway.handle_delivery(
+            &write.device,
+            &write.output,
+            write.version,
+            Sending { delivery: Delivery::Acknowledged, place: None },
+        );
         self.wake_by(now, now)
     }
 

@@ -460,6 +460,48 @@ fn a_timer_that_has_ended_is_not_true_again_after_a_dip_that_its_gateway_has_yet
 }
 
 #[test]
+fn a_timer_that_has_ended_is_not_true_again_just_after_a_required_reading_was_missing() {
+    let mut stage = timing(ATOMS[1], 13.0);
+    swell(&mut stage, 1.0, 30.0);
+    mute(&mut stage, "f1b5", 6.0, 1.8);
+    let cuts = cuts(&stage.play(), "f1i0");
+    assert!(matches!(cuts[..], [_, again] if (10.6..11.8).contains(&again)), "{cuts:?}");
+}
+
+#[test]
+fn a_dip_that_only_a_new_plan_finds_in_the_past_and_that_resets_no_timer_holds_up_no_output() {
+    let rules = "
+        over(I) if inverter(I, B), bus(B, F, _), peak(F, V), V > 0.5.
+        limit(I, 5) if inverter(I, _).
+        limit(I, 2 * V) if over(I) for 4 s, inverter(I, B), voltage(B, V).
+    ";
+    let mut stage = village(rules, 14.0);
+    let (buses, period) = (vec!["f1b5".into()], seconds(1.7));
+    let swell = PlantEvent::Oscillate { buses, centre_pu: 1.3, amplitude_pu: 0.08, period, lasting: None };
+    stage.0.add(seconds(7.0), Happening::Plant(swell));
+    let text = stage.0.program.text.replace("V > 0.5", "V > 1.2");
+    let outcome = stage.deploy(8.5, ProgramText { name: "higher.rules".into(), text }).play();
+    let writes = outcome.writes("limit", "f1i1").filter(|it| outcome.seconds(it.at) > 7.0);
+    let times = Vec::from_iter(writes.map(|it| outcome.seconds(it.at)));
+    assert!(times.windows(2).all(|it| it[1] - it[0] < 1.6), "{times:?}");
+}
+
+/// Nothing can say what row the ramp would have had. See the journal.
+#[test]
+#[should_panic(expected = "two commands were taken for one")]
+fn known_issue_a_command_that_ends_while_its_ramp_is_in_doubt_is_given_anew() {
+    let rules = "
+        rate ramp(B, 1) if voltage(B, V), V <= 1.2.
+        limit(I, 0) if hot(I), ramp(\"f1b5\", S), S < 900.
+    ";
+    let mut stage = with_a_long_ramp(rules, &[]);
+    stage.0.events.clear();
+    [(1.0, 6.0), (14.0, 30.0)].into_iter().for_each(|(at, lasting)| swell(&mut stage, at, lasting));
+    let outcome = crate::field::with_fault(stage, 6.0, KILL, 2.0).play();
+    assert!(commands(&outcome, "f1i0") == 2, "two commands were taken for one");
+}
+
+#[test]
 fn a_command_is_not_given_again_when_only_a_timers_past_lacks_an_optional_reading() {
     // Its gateway restarts too quickly to be given up, and is not heard until it has a sample.
     let rules = "was(I) if hot(I) for 2 s. limit(I, 0) if was(I).";

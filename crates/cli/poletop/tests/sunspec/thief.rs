@@ -102,6 +102,7 @@ impl Lies {
             partial: Default::default(),
             ramping: Default::default(),
             premature: Default::default(),
+            watched: None,
             news: u32::MAX,
             route: 0,
             timing_ms: 1_600,

@@ -3,6 +3,7 @@
 use poletop_keeper::{Change, Role};
 use poletop_language::Number;
 use poletop_plan::permit::{ForGateways, LetGo, Permit, PermitRequest, SavedState, Search, SentCommand, SentCommands};
+use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{DeviceName, NodeId, Revision};
 
 use crate::bench::{Cluster, NAMES, seconds};
@@ -245,7 +246,7 @@ fn what_a_device_was_sent_is_taken_from_its_writer_alone_and_goes_with_it() {
         device: state("f1i1").device,
         output: "close".into(),
         stamp,
-        in_force: Some((Number::ONE, true)),
+        in_force: Some((Number::ONE, Sending { delivery: Delivery::Acknowledged, place: None }, NodeId::of(OLD))),
     };
     let word = |signer: &str, stamp| Some(SentCommands { commands: vec![command(stamp)], signature: signer.into() });
     let (mut cluster, _) = moved();

@@ -7,13 +7,13 @@ use std::sync::Arc;
 
 use poletop_plan::Lane;
 use poletop_protocol::edge::{Heard, Post};
-use poletop_protocol::past::Past;
+use poletop_protocol::past::{Past, Since};
 use poletop_protocol::timing::LEASE;
 use poletop_protocol::{Frame, Instant, Remote, Silence, Stir, Trace, Unread};
 use smallvec::{SmallVec, smallvec};
 
 use super::Running;
-use super::replay::Replay;
+use super::replay::{Replay, watched_until};
 use super::view::View;
 use crate::outside::Outside;
 
@@ -40,6 +40,7 @@ struct Basis {
     is_half_delivered: bool,
     has_a_straggler: bool,
     unread: Unread,
+    watched: Option<Instant>,
     is_frail: bool,
     silence: Silence,
     news: u32,
@@ -164,6 +165,7 @@ impl Running {
         let pasts = self.circuit.replay.as_mut().map(replay).unwrap_or_default();
         Basis {
             id,
+            watched: watched_until(&views, parent.map(|it| &*it.frame)),
             views,
             parent: parent.map(Heard::remote),
             oldest,
@@ -227,6 +229,7 @@ impl Running {
             is_frail,
             silence,
             partial: self.partial.1.of_answer(&self.part, place),
+            watched: basis.watched.map(|until| Since::new(until, oldest)),
             premature: self.premature.1.of_answer(&self.part, place),
             ramping: self.ramping.1.of_answer(&self.part, place),
             news,

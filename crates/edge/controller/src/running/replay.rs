@@ -8,7 +8,7 @@ use std::sync::Arc;
 use poletop_engine::{Evaluator, timed_part};
 use poletop_plan::{CellId, Child, Command, Field, Lane, Leaf, Memory, Part, Rows, TimerTest};
 use poletop_protocol::past::{Cut, Moment, Moments, Past, Picks, Since, Spell, line_up};
-use poletop_protocol::timing::TICK;
+use poletop_protocol::timing::{DATING_ERROR, TICK};
 use poletop_protocol::{Frame, Instant};
 use smallvec::SmallVec;
 
@@ -38,6 +38,11 @@ fn timed_lanes(fields: &[Field]) -> u32 {
 /// How many lanes there are up to the last of these.
 fn count(lanes: u32) -> usize {
     (u32::BITS - lanes.leading_zeros()) as usize
+}
+
+/// The earliest [`Frame::watched`] behind an answer.
+pub fn watched_until(views: &[Arc<View>], parent: Option<&Frame>) -> Option<Instant> {
+    views.iter().filter_map(|view| view.watched_until()).chain(parent.and_then(Frame::watched_until)).min()
 }
 
 impl Replay {
@@ -113,7 +118,7 @@ impl Replay {
         to_children.chain(part.gateways.iter().map(to_gateway)).collect()
     }
 
-    /// The step of each of these tests whose atom was seen to be false less than its time ago.
+    /// The step of each of these tests whose timer will start again, by the rule of its gateway, once that hears of the atom's past.
     pub fn refute(
         &mut self,
         mut tests: Vec<TimerTest>,
@@ -122,17 +127,18 @@ impl Replay {
         now: Instant,
     ) -> Vec<CellId> {
         let (mut refuted, mut held_since) = (Vec::new(), now);
+        let watched = watched_until(views, parent).unwrap_or(Instant::NEVER);
         for then in self.moments(views, parent, now) {
             // Lining up can date a dip a little late.
             tests.retain(|test| ((now - held_since + TICK / 2).as_micros() as i64) < test.end);
-            if tests.is_empty() {
+            if tests.is_empty() || held_since + DATING_ERROR <= watched {
                 break;
             }
             self.load_moment(views, &then);
             tests.retain(|test| {
-                let atom = self.evaluator.cell(test.atom);
-                refuted.extend((atom.count == 0 && !atom.marked).then_some(test.step));
-                atom.count > 0
+                let holds = self.evaluator.cell(test.atom).count > 0;
+                refuted.extend((!holds).then_some(test.step));
+                holds
             });
             held_since = then.since;
         }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use poletop_protocol::edge::{Heard, Post, Urgency};
+use poletop_protocol::past::Since;
 use poletop_protocol::timing::LEASE;
 use poletop_protocol::{Frame, Stir, Trace};
 use smallvec::{SmallVec, smallvec};
@@ -60,6 +61,7 @@ impl Running {
             partial: self.partial.0.of_fields(&self.part.circuit.to_parent),
             ramping: self.ramping.0.of_fields(&self.part.circuit.to_parent),
             premature: self.premature.0.of_fields(&self.part.circuit.to_parent),
+            watched: view.watched_until().map(|until| Since::new(until, view.oldest)),
             news: view.news,
             route: view.route,
             timing_ms: Frame::timing(view.depth),

@@ -92,6 +92,11 @@ impl View {
         self.cuts.get(lane).map_or(&[], Vec::as_slice)
     }
 
+    /// The earliest [`Frame::watched`] of its frames.
+    pub fn watched_until(&self) -> Option<Instant> {
+        self.frames.iter().flatten().filter_map(|heard| heard.frame.watched_until()).min()
+    }
+
     /// Names each of its frames, for a trace.
     pub fn remotes(&self) -> Vec<Remote> {
         self.frames.iter().flatten().map(Heard::remote).collect()

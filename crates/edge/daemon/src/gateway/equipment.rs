@@ -71,8 +71,8 @@ impl Equipment {
                         }
                     }
                 }
-                Event::Delivery { device, output, version, delivery } => {
-                    gateway.handle_delivery(&device, &output, version, delivery);
+                Event::Delivery { device, output, version, sending } => {
+                    gateway.handle_delivery(&device, &output, version, sending);
                 }
                 Event::LetGo(device) => {
                     self.failing.retain(|(failing, _)| *failing != device);

@@ -62,6 +62,11 @@ impl RegisterMap {
         other.output.iter().all(has) && self.word_order == other.word_order
     }
 
+    /// Whether that output is a coil, and its address.
+    pub fn register_of(&self, output: &str) -> Option<(bool, u16)> {
+        self.output.get(output).map(|point| (point.table != Table::Holding, point.address))
+    }
+
     /// The requests of one poll, as table, address and count. Only neighbours are joined, since many devices refuse a
     /// read that spans a gap. No point is split, since its halves could then come from different measurements.
     fn reads(&self) -> Vec<(Table, u16, u16)> {

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
-use poletop_plan::write::Delivery;
+use poletop_plan::write::{Delivery, Sending};
 use tokio_modbus::ExceptionCode;
 
 use super::output::{Output, PATIENCE, lapse_of};
@@ -64,8 +64,13 @@ impl Writer {
         for name in names {
             let Some(mut write) = self.wanted(equipment, &name) else { continue };
             let is_blind = write.hold.is_some() && !equipment.reads_back(&name.1);
-            // It may have gone under an earlier entry of the configuration, which was ended before it could note more.
-            match ledger.delivery(&name).filter(|_| is_blind) {
+            let place = is_blind.then(|| self.seat.unit.place_of(&name.1));
+            let tell =
+                |version, delivery| is_blind.then(|| ledger.note_delivery(&name, version, Sending { delivery, place }));
+            // It may have gone in an earlier start, or under an earlier entry of the configuration.
+            let earlier = ledger.delivery(&name).filter(|_| is_blind);
+            earlier.and_then(|delivery| tell(write.version, delivery));
+            match earlier {
                 Some(Delivery::Acknowledged) => {
                     self.note_arrival(&name, &write);
                     continue;
@@ -85,11 +90,10 @@ impl Writer {
             }
             let value = write.value_at(now());
             turn.is_firm = write.hold.is_some();
-            let tell = |delivery| is_blind.then(|| ledger.note_delivery(&name, write.version, delivery));
-            tell(Delivery::Unknown);
+            tell(write.version, Delivery::Unknown);
             let outcome = equipment.write(turn, &write).await;
             turn.is_firm = false;
-            tell(delivery(&outcome));
+            tell(write.version, delivery(&outcome));
             if matches!(outcome, Ok(false)) {
                 self.output(&name).note_arrival();
                 self.note_arrival(&name, &write);
@@ -122,6 +126,9 @@ impl Writer {
     }
 
     fn wanted(&mut self, equipment: &impl Equipment, name: &OutputName) -> Option<Write> {
+        if !self.seat.is_leaving.get() {
+            self.seat.ledger.note_place(name, || self.seat.unit.place_of(&name.1));
+        }
         if self.seat.ledger.is_resting(name) || self.seat.ledger.in_doubt(name).is_some_and(|until| now() < until) {
             return None;
         }

@@ -226,3 +226,29 @@ fn a_command_waits_behind_a_forwarder_whose_device_is_off() {
     gateway.await_status("a pulse", "written");
     assert_eq!(device.written(PULSE), [1]);
 }
+
+#[test]
+fn a_command_from_an_earlier_start_goes_only_to_equipment_that_has_not_had_it() {
+    let [first, second, third] = [(); 3].map(|()| Device::over_tcp());
+    let start = |device: &Device, output: &str, earlier| {
+        let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+        let mut write = command("a", output, 1.0, LONG, true);
+        write.hold.iter_mut().for_each(|hold| hold.earlier = earlier);
+        gateway.drivers.write(write);
+        assert!(gateway.drivers.flush(LONG));
+        gateway.await_more("a", 4);
+        gateway
+    };
+    let sent = start(&first, "pulse", None).last_sending;
+    // Another gateway's addresses say nothing, so its word is taken.
+    let moved = sent.map(|it| poletop_plan::write::Sending { place: None, ..it });
+    assert_eq!(start(&first, "pulse", moved).last_sending, sent);
+    let mut gateway = start(&first, "pulse", sent);
+    assert_eq!(first.written(PULSE), [1]);
+
+    gateway.reconfigure(&second.mapped("a", "timeout_ms = 600000"));
+    second.await_value(PULSE, 1);
+    start(&third, "pulse", sent);
+    start(&third, "close", moved);
+    assert_eq!([third.written(PULSE), third.written(CLOSE)], [[1]; 2]);
+}

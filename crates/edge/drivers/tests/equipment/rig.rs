@@ -50,7 +50,7 @@ pub fn lapse(id: &str) -> Write {
 
 /// A command to an output that is declared `hold`, which the rules give for so long.
 pub fn command(id: &str, output: &str, value: f64, asked_for: Duration, may_be_in_force: bool) -> Write {
-    let hold = Some(Hold { asked_until: now() + asked_for, may_be_in_force });
+    let hold = Some(Hold { asked_until: now() + asked_for, may_be_in_force, earlier: None });
     Write { lease: None, hold, ..rule(id, output, value, LONG) }
 }
 
@@ -67,6 +67,7 @@ pub struct Gateway {
     pub drivers: Drivers,
     pub samples: Vec<Sample>,
     statuses: BTreeMap<String, Status>,
+    pub last_sending: Option<poletop_plan::write::Sending>,
     pub deliveries: Vec<String>,
     pub let_go: Vec<DeviceName>,
 }
@@ -74,7 +75,14 @@ pub struct Gateway {
 impl Gateway {
     pub fn start(config: &str) -> Gateway {
         let drivers = Drivers::start(&toml::from_str(config).unwrap(), Path::new(CRATE), || ()).unwrap();
-        Gateway { drivers, samples: Vec::new(), statuses: BTreeMap::new(), let_go: Vec::new(), deliveries: Vec::new() }
+        Gateway {
+            drivers,
+            samples: Vec::new(),
+            statuses: BTreeMap::new(),
+            let_go: Vec::new(),
+            deliveries: Vec::new(),
+            last_sending: None,
+        }
     }
 
     pub fn reconfigure(&mut self, config: &str) {
@@ -85,7 +93,10 @@ impl Gateway {
         while let Some(event) = self.drivers.poll_event() {
             match event {
                 Event::Samples(samples) => self.samples.extend(samples),
-                Event::Delivery { output, delivery, .. } => self.deliveries.push(format!("{output} {delivery:?}")),
+                Event::Delivery { output, sending, .. } => {
+                    self.deliveries.push(format!("{output} {:?}", sending.delivery));
+                    self.last_sending = Some(sending);
+                }
                 Event::LetGo(device) => self.let_go.push(device),
                 Event::Status { device, output, status } => {
                     self.statuses.insert(format!("{} {output}", device.id), status);

@@ -241,6 +241,16 @@ fn a_restart_swallows_no_command_that_the_device_has_not_had() {
 }
 
 #[test]
+fn a_driver_that_now_has_other_equipment_is_given_the_command_from_before_a_restart() {
+    let mut rig = asked_blindly(Delivery::Acknowledged, true);
+    let disk = rig.disk.clone();
+    restart(&mut rig, disk);
+    rig.delivery = None;
+    answer(&mut rig, [set(3.0)]);
+    assert_eq!((rig.written(), may_be_in_force(&rig)), (vec![(3.0, Rule)], true));
+}
+
+#[test]
 fn a_command_from_before_a_restart_can_end_and_be_given_anew() {
     let mut rig = asked_blindly(Delivery::Acknowledged, true);
     let disk = rig.disk.clone();
@@ -279,7 +289,7 @@ fn a_holder_says_what_it_has_sent_as_it_lets_go() {
     rig.wait(LEASE);
     let request = rig.keepers.request.as_ref().unwrap();
     assert!(request.let_go.is_some());
-    assert_eq!(rig.keepers.commands[0].in_force.map(|(value, _)| value.to_f64()), Some(3.0));
+    assert_eq!(rig.keepers.commands[0].in_force.map(|(value, ..)| value.to_f64()), Some(3.0));
 }
 
 /// Nothing that is left has heard of the command. See the journal.

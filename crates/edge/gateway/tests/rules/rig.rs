@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use poletop_gateway::{Action, Config, Gateway, Instant, Saved, Source, Write};
 use poletop_number::Number;
-use poletop_plan::write::Delivery;
+use poletop_plan::write::{Delivery, Sending};
 use poletop_plan::{Command, PlanName};
 use poletop_protocol::edge::Post;
 use poletop_protocol::leaf::encode_commands;
@@ -212,7 +212,15 @@ impl Rig {
                     assert!(is_in_order && write.revision >= last.revision, "{write:?} came after {last:?}");
                 }
                 if let Some(delivery) = self.delivery.filter(|_| write.hold.is_some()) {
-                    self.gateway.handle_delivery(&write.device, &write.output, write.version, delivery);
+                    self.gateway.handle_delivery(
+                        &write.device,
+                        &write.output,
+                        write.version,
+                        Sending { delivery, place: Some(0) },
+                    );
+                    if write.hold.is_some_and(|hold| hold.earlier.is_some()) {
+                        return;
+                    }
                 }
                 self.writes.push((self.now, write));
                 (self.is_driven, self.if_vacant) = (true, None);
@@ -275,6 +283,7 @@ impl Rig {
             partial,
             ramping: Default::default(),
             premature: Default::default(),
+            watched: None,
             news,
             route: host as u16,
             is_half_delivered,

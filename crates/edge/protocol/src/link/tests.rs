@@ -377,6 +377,7 @@ fn note(words: impl IntoIterator<Item = i64>) -> Message {
         partial: Default::default(),
         ramping: Default::default(),
         premature: Default::default(),
+        watched: None,
         news: 0,
         route: 0,
         timing_ms: 0,

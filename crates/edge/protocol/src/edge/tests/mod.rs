@@ -43,6 +43,7 @@ fn frame(id: u64, oldest: Instant, news: u32, missing: u32) -> Frame {
         partial: Default::default(),
         ramping: Default::default(),
         premature: Default::default(),
+        watched: None,
         news,
         route: 0,
         timing_ms: 0,
