@@ -39,6 +39,10 @@ fn describe(picture: &Picture, index: SiteIndex, due: Revision) -> Site {
         Some((revision, gateway)) if revision < site.label.revision => {
             Some(format!("its host has the slice, but the gateway {gateway} has not taken its assignment"))
         }
+        // Its hosts may only be cut off from the keepers, and go on with an older slice.
+        _ if site.has_work && site.label.hosts.iter().all(|&host| picture.surveys_by(host).is_none()) => {
+            Some("none of its hosts answers".to_owned())
+        }
         _ => why_overdue(picture, &site.label, at_host),
     };
     let state = match &holder {

@@ -58,7 +58,7 @@ fn failsafes(sites: &[Site]) -> String {
     }
 }
 
-/// One sentence for each reason why live sites still lack a saved revision.
+/// One sentence for each reason why sites still lack a saved revision, or may.
 pub fn overdue(answer: &api::Sites) -> Vec<String> {
     let mut by_reason: BTreeMap<&str, Vec<&Site>> = BTreeMap::new();
     for site in &answer.sites {
@@ -67,7 +67,8 @@ pub fn overdue(answer: &api::Sites) -> Vec<String> {
     let sentence = |(reason, sites): (&str, Vec<&Site>)| {
         let revision = sites.iter().map(|site| site.latest_revision).max().unwrap_or_default();
         let names: Vec<String> = sites.iter().map(|site| site.name.clone()).collect();
-        format!("after ten seconds, revision {revision} is not in force at {}: {reason}", some_of(&names))
+        let is_not = if sites.iter().all(|it| it.state == SiteState::Unreachable) { "may not be" } else { "is not" };
+        format!("after ten seconds, revision {revision} {is_not} in force at {}: {reason}", some_of(&names))
     };
     by_reason.into_iter().map(sentence).collect()
 }

@@ -52,7 +52,7 @@ pub struct Site {
     /// Of those, the ones that no gateway speaks for. What is really in force there is not known.
     #[serde(default)]
     pub presumed: usize,
-    /// If a host answers, and the site still lacks a slice that was saved ten seconds ago: why, as far as can be told.
+    /// If the site still lacks a slice that was saved ten seconds ago, or may since no host answers: why, as far as can be told.
     #[serde(default)]
     pub overdue: Option<String>,
 }

@@ -136,6 +136,7 @@ fn a_site_with_no_host_is_unreachable_and_others_say_that_they_miss_it() {
     village.cut_off(&village.site("p2", |_| true).hosts);
     let site = village.site("p2", |it| it.state == SiteState::Unreachable);
     assert_eq!((site.failsafes, site.presumed, site.missing_readings), (5, 5, 2));
+    assert!(site.overdue.is_some_and(|why| why.contains("none of its hosts answers")));
     let account = village.why("limit", "f1i11", |it| matches!(it.reason, Reason::Unreachable { .. }));
     assert_eq!(account.setpoint.map(|it| (it.value, it.source)), Some((1.0, Source::Presumed)));
     village.why("limit", "f1i75", |it| it.missing.iter().any(|it| it.site == "p2" && it.site_silent));
