@@ -11,4 +11,4 @@ a `delete` of the first row, with all its cells, took both.
 
 **Cost.** Such a delete reads the programs that are kept. One with a wrong value in a column that was once in the key is refused, where it used to be ignored.
 
-**Test.** `a_delete_of_a_waiting_row_takes_no_other_whatever_keys_the_fact_has_had`.
+**Test.** `a_delete_of_a_waiting_row_takes_no_other_whatever_keys_the_fact_has_had`. At first a text such as `007` was taken for a number, and hid the row with `7`: `a_delete_of_a_waiting_row_tells_texts_apart_that_look_like_one_number`.

@@ -1,6 +1,5 @@
 //! From what an operator asked for to an edit with nothing left to decide, or to a refusal that needs no compile.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -102,15 +101,15 @@ impl Judge<'_> {
     fn key_of_a_waiting_row(&self, earlier: &Fact, typed: &NamedRow) -> Result<NamedRow, Diagnostics> {
         let (content, name) = (self.content, &earlier.relation);
         let of_facts = content.facts.iter().filter(|it| it.relation == *name).flat_map(|it| it.key.keys().cloned());
-        let mut columns = BTreeSet::from_iter(of_facts);
+        // Each with the cell that was typed for it, spelt as the last program to have it in its key would.
+        let mut key =
+            NamedRow::from_iter(of_facts.filter_map(|it| Some((it.clone(), spelt(None, &it, typed.get(&it)?)))));
         for deploy in &content.deploys {
             let Ok(program) = poletop_language::check(&deploy.program.name, &deploy.program.text) else { continue };
             let declared = declared_facts(&program).filter(|fact| fact.name == *name);
-            columns.extend(declared.flat_map(|fact| &fact.columns[..fact.key_len]).map(|it| it.name.clone()));
+            key.extend(declared.flat_map(|fact| key_of(fact, typed)));
         }
-        let cells = typed.iter().filter(|(column, _)| columns.contains(*column));
-        let cells = cells.map(|(column, text)| (column.clone(), spelt(None, column, text)));
-        let key: NamedRow = cells.chain(earlier.key.clone()).collect();
+        key.extend(earlier.key.clone());
         let is_covered = |fact: &Arc<Fact>| fact.relation == *name && fact.has_one_of(&[&key].into());
         if key != earlier.key && !content.facts.iter().any(is_covered) {
             let help = "`poletop facts` lists the rows that wait for a program to declare it";

@@ -169,3 +169,19 @@ fn a_delete_of_a_waiting_row_takes_no_other_whatever_keys_the_fact_has_had() {
     cluster.save(Change::rollback(None));
     assert_eq!(in_force(&mut cluster), ["cap feeder=f1 kw=2", "cap feeder=f2 kw=2"]);
 }
+
+#[test]
+fn a_delete_of_a_waiting_row_tells_texts_apart_that_look_like_one_number() {
+    let tagged = |columns: &str| {
+        let text = format!("{} fact note({columns}) at feeder.", text(1).text);
+        Change::deploy(Some(ProgramText { name: "note.rules".to_owned(), text }), None)
+    };
+    let mut cluster = running(1);
+    cluster.save(tagged("feeder; tag: text"));
+    cluster.save(put("note feeder=f1 tag=007"));
+    cluster.save(tagged("feeder, tag: text"));
+    cluster.save(put("note feeder=f1 tag=7"));
+    cluster.save(program(1));
+    cluster.save(delete("note feeder=f1 tag=007"));
+    assert_eq!(in_force(&mut cluster), ["note feeder=f1 tag=7"]);
+}
