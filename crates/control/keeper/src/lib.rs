@@ -86,6 +86,8 @@ pub struct Keeper {
     desk: Desk,
     parcels: Parcels,
     memory: Memory,
+    /// Which leader was last told how much of that is spare, when, and what it was told.
+    told_spare: Option<(NodeId, Instant, usize)>,
     inbox: VecDeque<(NodeId, Vec<u8>)>,
     actions: VecDeque<Action>,
     peers: BTreeMap<NodeId, Peer>,
@@ -132,6 +134,8 @@ struct Peer {
     was_relayed: bool,
     /// When it last had no memory for what this leader sent it.
     lacked_room_at: Option<Instant>,
+    /// The memory that it last said it has to spare.
+    spare: Option<usize>,
 }
 
 impl Keeper {
@@ -157,6 +161,7 @@ impl Keeper {
             desk: Desk::new(config.seal, config.signer),
             parcels: Parcels::default(),
             memory: Memory::UNLIMITED,
+            told_spare: None,
             inbox: VecDeque::new(),
             actions: VecDeque::new(),
             peers: BTreeMap::new(),
@@ -245,6 +250,7 @@ impl Keeper {
         self.desk.forget_old_requests(self.now);
         self.tick_raft();
         self.tick_parcels();
+        self.tick_room();
         self.tick_disk();
         if !self.disk.is_busy() {
             self.tick_asking();
@@ -277,6 +283,7 @@ impl Keeper {
                     Ok(None) | Err(Unread::Damaged) => {}
                 }
             }
+            Body::Spare(bytes) => self.peers.entry(from).or_default().spare = Some(bytes),
             Body::NoRoom => self.hear_no_room(from),
         }
         self.send_pieces();

@@ -1,20 +1,29 @@
 //! What the keepers do about a change that they have no memory for.
 //!
 //! An entry that too few followers can take is never committed, and all later changes would wait behind it. So a leader
-//! refuses what it could not take itself. The followers may have less memory than it has. If so they say so, and if they
-//! are so many that nothing can be saved, the leader gives up its place. They then go on without that entry.
+//! refuses what it could not take itself, or what too few followers have said that they have room for. If they are wrong,
+//! they say so, and if they are so many that nothing can be saved, the leader gives up its place.
+//! They then go on without that entry.
 
 use std::time::Duration;
 
-use poletop_plan::NodeId;
+use poletop_language::NamedRow;
+use poletop_plan::{Contact, NodeId};
 use serde::Serialize;
 
 use crate::Keeper;
-use crate::ledger::Edit;
+use crate::ledger::{Content, Edit};
 use crate::wire::Body;
 
 /// A follower has this many copies of an entry or a snapshot at once, as it inflates, checks and writes it.
 const COPIES: usize = 4;
+/// It decodes a snapshot in no more than half of what is spare. The third copy is a margin for these estimates.
+const DECODED_COPIES: usize = 3;
+/// What a row, or its key, takes in memory however short it is, and what each cell adds.
+const MAP_BYTES: usize = 600;
+const CELL_BYTES: usize = 64;
+const PLENTY_BYTES: usize = 2 << 30;
+const TELL_EVERY: Duration = Duration::from_secs(1);
 /// A keeper with no room for this much could do nothing at all.
 const SMALL_BYTES: usize = 64 << 10;
 /// Long enough for a large entry to be sent to each follower over a slow link.
@@ -24,28 +33,63 @@ fn size(value: &impl Serialize) -> usize {
     postcard::experimental::serialized_size(value).expect("a ledger and its edits always encode")
 }
 
+/// What the facts take in memory beyond their encoding. That is forty times as much for a short row.
+fn overhead(content: &Content) -> usize {
+    let of_cells = |cells: &NamedRow| MAP_BYTES + CELL_BYTES * cells.len();
+    content.facts.iter().flat_map(|fact| fact.row.iter().chain([&fact.key])).map(of_cells).sum()
+}
+
 impl Keeper {
-    /// Why a keeper with this one's memory could not be sent the edit, or could not be sent all that it leads to once it had
-    /// lost its disk. An edit that may be what an emergency calls for is never too large.
+    /// Why too few keepers could be sent the edit, or could be sent all that it leads to after a restart. An edit that may be
+    /// what an emergency calls for is never too large, unless it adds a row.
     pub(crate) fn lack_of_room_for(&self, edit: &Edit) -> Option<String> {
-        if edit.is_rollback() || !(edit.is_deploy() || matches!(edit, Edit::Shadow(_) | Edit::Facts(_))) {
+        let is_one_put = matches!(edit, Edit::Fact(fact) if fact.row.is_some());
+        if edit.is_rollback() || !(is_one_put || edit.is_deploy() || matches!(edit, Edit::Shadow(_) | Edit::Facts(_))) {
             return None;
         }
-        let (spare, ahead) = (self.memory.spare(), self.ahead());
+        let ((spare, keeper), ahead) = (self.spare_at_a_majority(), self.ahead());
         let mut content = (*ahead.content).clone();
         content.edit(edit.clone(), ahead.next_revision());
+        let adds_rows = content.facts.len() > ahead.content.facts.len();
+        if is_one_put && !adds_rows {
+            return None;
+        }
         let (entry, before, after) = (size(edit), size(&ahead.content), size(&content));
-        // With an empty disk it would not hold what this one does.
-        let of_a_snapshot = if after > before + SMALL_BYTES { COPIES * after - before } else { 0 };
+        // With an empty disk it would not hold what it does now. With its own, it decodes the snapshot beside that.
+        let grows = adds_rows || after > before + SMALL_BYTES;
+        let of_a_snapshot =
+            if grows { (COPIES * after).saturating_sub(before) + DECODED_COPIES * overhead(&content) } else { 0 };
         let needs = of_a_snapshot.max(if entry > SMALL_BYTES { COPIES * entry } else { 0 });
+        // Any other change must leave some room for single rows.
+        let needs = if is_one_put { needs } else { needs + needs / 4 };
         (needs > spare).then(|| {
             let [needs, spare] = [needs, spare].map(|bytes| bytes as f64 / 1e6);
             format!(
-                "error: the keepers have no memory for this change: each would need {needs:.1} MB more, and {} has \
-                 {spare:.1} MB to spare\nhelp: raise `memory_mb` in each keeper's node.toml, or give their boards more\n",
-                self.name
+                "error: the keepers have no memory for this change: each would need {needs:.1} MB more, and {keeper} has \
+                 {spare:.1} MB to spare\nhelp: raise `memory_mb` in each keeper's node.toml, or give their boards more\n"
             )
         })
+    }
+
+    /// What this leader has to spare, or less if a majority of the keepers that answer it have not. With who has that little.
+    fn spare_at_a_majority(&self) -> (usize, &str) {
+        let (own, voters) = ((self.memory.spare(), &*self.name), &self.ledger().seats.voters);
+        let others = voters.iter().map(|seat| &seat.keeper).filter(|it| it.id() != self.me && self.is_active(it.id()));
+        let said = |keeper: NodeId| self.peers.get(&keeper).and_then(|peer| peer.spare).unwrap_or(usize::MAX);
+        let mut all = Vec::from_iter(others.map(|it| (said(it.id()), &*it.name)).chain([own]));
+        all.sort_by_key(|&(spare, _)| std::cmp::Reverse(spare));
+        all.get(voters.len() / 2).map_or(own, |&least| own.min(least))
+    }
+
+    /// A follower tells its leader how much it has to spare, unless that is plenty.
+    pub(crate) fn tick_room(&mut self) {
+        let Some(leader) = self.leader().map(Contact::id).filter(|&leader| leader != self.me) else { return };
+        let (spare, told) = (self.memory.spare(), self.told_spare);
+        let is_due = told.is_none_or(|(to, at, _)| to != leader || self.now - at >= TELL_EVERY);
+        if is_due && told.map_or(spare, |(.., before)| spare.min(before)) < PLENTY_BYTES {
+            self.told_spare = Some((leader, self.now, spare));
+            self.send(leader, Body::Spare(spare));
+        }
     }
 
     pub(crate) fn lack_room(&mut self, leader: NodeId) {
@@ -60,7 +104,9 @@ impl Keeper {
         let (raft, last) = (&self.raft.raft, self.raft.raft.raft_log.last_index());
         let can_follow = |keeper: NodeId, holder: u64| {
             let lacked_room = self.peers.get(&keeper).is_some_and(|it| self.is_within(it.lacked_room_at, REMEMBERED));
-            !lacked_room || raft.prs().get(holder).is_some_and(|it| it.matched == last)
+            let has_it = raft.prs().get(holder).is_some_and(|it| it.matched == last);
+            // One that has restarted gets its seat only by a later entry.
+            has_it || keeper == self.me || !lacked_room && self.is_active(keeper)
         };
         if !self.ledger().seats.can_elect(|seat| can_follow(seat.keeper.id(), seat.holder.0)) {
             self.peers.values_mut().for_each(|peer| peer.lacked_room_at = None);

@@ -91,7 +91,8 @@ impl Keeper {
 
     /// The job has accepted the first few of the batch, or refused the very first.
     pub(super) fn finish_judging(&mut self, mut batch: Vec<Asked>, result: Result<Product, String>) {
-        let result = result.and_then(|product| match product.edits.iter().find_map(|it| self.lack_of_room_for(it)) {
+        // Only the first can be refused. Any others are single rows, which the margin allows for.
+        let result = result.and_then(|product| match product.edits.first().and_then(|it| self.lack_of_room_for(it)) {
             Some(reason) => Err(reason),
             None => Ok(product),
         });

@@ -62,6 +62,8 @@ pub enum Body {
     },
     /// To a leader: its author had no memory for an entry or a snapshot.
     NoRoom,
+    /// To a leader: the bytes of memory that its author has to spare.
+    Spare(usize),
 }
 
 /// Comes back with the answer.

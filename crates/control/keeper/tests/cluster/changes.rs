@@ -535,3 +535,34 @@ fn a_keeper_that_alone_has_no_memory_for_a_change_is_named_by_the_leader() {
     assert!(status.role == poletop_keeper::Role::Leader && status.alarms.concat().contains(&named), "{status:?}");
     assert_eq!(cluster.alarms.len(), 2, "{:?}", cluster.alarms);
 }
+
+#[test]
+fn no_more_facts_are_saved_than_a_keeper_that_restarts_has_memory_for() {
+    let mut cluster = Cluster::of(3);
+    cluster.save(deploy("notes.rules", &format!("{CURTAIL} fact note(id: number; n: number) everywhere.")));
+    too_large_for(&mut cluster, 0..3);
+    // Its rows take 15 kB in the log, and over half a megabyte in memory.
+    let text = format!("id,n\n{}", String::from_iter((0..500).map(|id| format!("{id},1\n"))));
+    let file = Change::PutFile { relation: "note".into(), name: "all.csv".into(), text, for_s: None };
+    cluster.assert_refuses(file, "the keepers have no memory for this change");
+    let is_saved =
+        |id: &u32| matches!(cluster.try_change(put(&format!("note id={id} n=1"))), Some(Answer::Saved { .. }));
+    let saved = (0..500).take_while(is_saved).count();
+    assert!((100..300).contains(&saved), "{saved}");
+    cluster.save(put("note id=0 n=2"));
+    cluster.save(delete("note id=0"));
+}
+
+#[test]
+fn a_change_that_too_few_of_the_living_keepers_have_memory_for_is_never_logged() {
+    for keepers in [3, 5] {
+        let mut cluster = Cluster::of(keepers);
+        let leader = cluster.settle(keepers);
+        let followers = Vec::from_iter((0..keepers).filter(|&at| at != leader));
+        let change = too_large_for(&mut cluster, followers[..2].iter().copied());
+        cluster.crash(followers.last().copied());
+        cluster.run_for(seconds(10));
+        cluster.assert_refuses(change, "the keepers have no memory for this change");
+        assert_eq!((cluster.save(put("exempt inverter=f1i0")), cluster.alarms.len()), (2, 0));
+    }
+}
