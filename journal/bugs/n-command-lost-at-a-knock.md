@@ -11,6 +11,8 @@ asking, and noted that one's arrival against the newer. And it took the end of a
 **Fix.** The command is read again after the question, and an arrival counts only for its own version. A hang-up counts only on a connection that was opened for the question,
 and only if another, on which nothing is asked, stays open for longer. A forwarder whose device is off hangs up on both.
 
+Another tester found that a switch which refuses the question and then hangs up got no command at all. So after a refusal the command goes on a new connection: `a_command_reaches_a_device_that_hangs_up_after_refusing_a_read`.
+
 **Cost.** A device that hangs up on reads is asked twice, and gets each command some 200 ms later.
 
 **Test.** `a_command_that_is_replaced_while_its_device_is_asked_for_is_not_sent`, `a_connection_that_has_ended_is_no_sign_that_a_device_is_there` and `a_command_waits_behind_a_forwarder_whose_device_is_off`. The tester's cases now pass.

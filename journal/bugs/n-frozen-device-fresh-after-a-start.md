@@ -8,6 +8,8 @@
 
 **Fix.** It does not. A steady device is believed only after a change that the driver has seen.
 
+Another tester found the same after an outage of the link, in which the registers had moved once. So `steady_ms` counts from the poll before a change: `a_change_that_may_have_come_early_in_an_outage_is_not_fresh_after_it`.
+
 **Cost.** After a start, such a device has no readings until its registers move, which may take as long as its `steady_ms`. One whose registers never move is never read.
 
 **Test.** `a_steady_device_is_believed_for_a_while_after_a_change_and_not_before_one`. The tester's case now passes.

@@ -10,7 +10,7 @@ pub struct Freshness {
     /// For this long after a change, the device is trusted to answer with new measurements.
     steady: Duration,
     last_poll: Option<(Duration, Vec<u16>)>,
-    /// When the registers were last seen to change, or else were first read.
+    /// The earliest that the registers can last have changed, or else when they were first read.
     changed: Duration,
     has_changed: bool,
 }
@@ -25,8 +25,8 @@ impl Freshness {
         let is_same = self.last_poll.as_ref().is_some_and(|(_, last)| *last == registers);
         let last_asked = self.last_poll.replace((asked, registers)).map(|(last_asked, _)| last_asked);
         if !is_same {
-            // What the first poll finds may have stood still for any time.
-            (self.changed, self.has_changed) = (asked, last_asked.is_some());
+            // The change may have come just after the last poll. What the first poll finds may have stood still for any time.
+            (self.changed, self.has_changed) = (last_asked.unwrap_or(asked), last_asked.is_some());
         }
         if self.has_changed && self.unchanged_for(asked) < self.steady {
             Some(asked)
@@ -58,7 +58,14 @@ mod tests {
 
     #[test]
     fn a_steady_device_is_believed_for_a_while_after_a_change_and_not_before_one() {
-        assert_eq!(dates(2, [7, 7, 7, 7, 9, 9]), [None, None, None, None, Some(4), Some(5)]);
-        assert_eq!(dates(2, [6, 7, 7, 7, 7, 9]), [None, Some(1), Some(2), None, None, Some(5)]);
+        assert_eq!(dates(2, [7, 7, 7, 7, 9, 9]), [None, None, None, None, Some(4), None]);
+        assert_eq!(dates(3, [6, 7, 7, 7, 7, 9]), [None, Some(1), Some(2), None, None, Some(5)]);
+    }
+
+    #[test]
+    fn a_change_that_may_have_come_early_in_an_outage_is_not_fresh_after_it() {
+        let (mut freshness, second) = (Freshness::new(Duration::from_secs(5)), Duration::from_secs);
+        let dates = [(0, 1), (1, 2), (16, 3), (17, 3)].map(|(at, register)| freshness.date(second(at), vec![register]));
+        assert_eq!(dates, [None, Some(second(1)), Some(second(1)), None]);
     }
 }

@@ -247,6 +247,12 @@ impl Turn<'_> {
         Ok(())
     }
 
+    /// For a request that can be sent only once.
+    pub async fn connect_surely(&mut self) -> Result<()> {
+        self.connection.take_if(|connection| connection.may_be_ending);
+        self.connect().await
+    }
+
     /// A bit is given as a word that is 0 or 1.
     pub async fn read(&mut self, table: Table, address: u16, count: u16) -> Result<Vec<u16>> {
         let words = self.read_unproven(table, address, count).await?;
@@ -401,6 +407,7 @@ impl Turn<'_> {
             // RTU frames are told apart by a silence of 3.5 characters, and of at least 1.75 ms.
             sleep(link.time_for(4).max(Duration::from_millis(2))).await;
         }
+        connection.may_be_ending = answer.is_err() && matches!(link, Medium::Tcp(_));
         self.connection = Some(connection);
         match answer {
             Err(ExceptionCode::GatewayPathUnavailable) => bail!(NoAnswer::NoPath),

@@ -30,6 +30,8 @@ pub struct Connection {
     pub context: Context,
     /// A second handle on a serial port, to hear what nobody asked for.
     port: Option<SerialPort>,
+    /// Some devices hang up after they have refused a request.
+    pub may_be_ending: bool,
 }
 
 impl Connection {
@@ -48,7 +50,7 @@ impl Medium {
                 stream.set_nodelay(true)?;
                 // Otherwise the kernel would go on trying to deliver a write long after it was given up.
                 socket2::SockRef::from(&stream).set_linger(Some(Duration::ZERO))?;
-                Ok(Connection { context: tcp::attach(stream), port: None })
+                Ok(Connection { context: tcp::attach(stream), port: None, may_be_ending: false })
             }
             Medium::Serial { path, baud, parity, stop_bits } => {
                 let port = SerialPort::open(path, |mut settings: Settings| {
@@ -66,7 +68,7 @@ impl Medium {
                 })?;
                 // What is waiting there answers questions that were given up.
                 port.discard_buffers()?;
-                Ok(Connection { port: Some(port.try_clone()?), context: rtu::attach(port) })
+                Ok(Connection { port: Some(port.try_clone()?), context: rtu::attach(port), may_be_ending: false })
             }
         }
     }

@@ -81,9 +81,12 @@ impl Writer {
                 }
                 Some(Delivery::Failed) | None => {}
             }
-            if is_blind && !turn.has_answered_within(LATELY) {
-                let outcome = equipment.knock(turn, &name.1).await;
-                self.note_outcome(name.clone(), outcome)?;
+            if is_blind {
+                if !turn.has_answered_within(LATELY) {
+                    let outcome = equipment.knock(turn, &name.1).await;
+                    self.note_outcome(name.clone(), outcome)?;
+                }
+                turn.connect_surely().await?;
                 // That took time, in which the command may have ended or been replaced.
                 let Some(newest) = self.wanted(equipment, &name) else { continue };
                 write = newest;

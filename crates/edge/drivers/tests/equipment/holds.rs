@@ -252,3 +252,14 @@ fn a_command_from_an_earlier_start_goes_only_to_equipment_that_has_not_had_it() 
     start(&third, "close", moved);
     assert_eq!([third.written(PULSE), third.written(CLOSE)], [[1]; 2]);
 }
+
+#[test]
+fn a_command_reaches_a_device_that_hangs_up_after_refusing_a_read() {
+    let device = Device::over_tcp();
+    device.map_only_the_pulse();
+    device.state().broken.insert(PULSE);
+    device.state().hangs_up_after_refusing = true;
+    let gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+    gateway.drivers.write(command("a", "pulse", 1.0, LONG, false));
+    device.await_value(PULSE, 1);
+}

@@ -60,6 +60,7 @@ pub struct State {
     /// So many of the next requests are answered by hanging up, over TCP.
     pub hang_ups: u32,
     pub hangs_up_on_reads: bool,
+    pub hangs_up_after_refusing: bool,
     /// So many connections are closed as soon as they are accepted, as by a forwarder whose device is off.
     pub dead_ends: u32,
     /// Over TCP, no answer leaves while this is set.
@@ -234,6 +235,9 @@ fn serve_tcp(mut stream: TcpStream, shared: &Mutex<State>) -> io::Result<()> {
         let Some(answer) = answer else { continue };
         header[5] = answer.len() as u8;
         stream.write_all(&[&header, &answer[..]].concat())?;
+        if answer[1] >= 0x80 && shared.lock().unwrap().hangs_up_after_refusing {
+            return Ok(());
+        }
     }
 }
 
