@@ -15,3 +15,7 @@ Only a device that has no output left waits for a permit.
 if it has no command at hand when its silence ends. It cannot tell that from a start where the write is due, as in [E10](e10-restart-with-no-host.md).
 
 **Test.** `an_output_that_lost_its_lease_while_the_gateway_was_down_gets_its_failsafe_with_no_answer_and_no_leader`, and the two after it.
+
+**With commands that are remembered.** A tester found that such a fail-safe did not end the `hold` command on record for a device that cannot be read back. The gateway then took the command to be in force, and never sent it again.
+Now every fail-safe with no version ends the record. If there is no permit yet, that outranks whatever the keepers have, even through another restart. And a command that is found to be in force settles the debt.
+The tests are `a_command_that_a_starts_failsafe_has_overwritten_is_given_again` and the one after it.

@@ -17,6 +17,8 @@ use crate::{Gateway, Instant};
 
 /// The least time from a permit to the next word, which bounds what commands can cost the keepers' log.
 const WORD_GAP: Duration = Duration::from_secs(1);
+/// The stamp of a record that was made with no permit. It is newer than any that the keepers have, and the next permit dates it.
+const UNDATED: u64 = u64::MAX;
 
 fn in_force(device: &DeviceName, output: &str, out: &Outside) -> Option<(Number, Sending, NodeId)> {
     out.disk.saved().commands.iter().find(|it| it.is_to(device, output))?.in_force
@@ -41,6 +43,17 @@ pub fn note(device: &DeviceName, output: &Arc<str>, sent: Option<(Number, Sendin
     }
 }
 
+/// The output has been written a fail-safe with no version. That ends any command, even one that only the keepers know of.
+pub fn overwrite(device: &DeviceName, output: &Arc<str>, out: &mut Outside) {
+    if out.has_a_permit {
+        return note(device, output, None, out);
+    }
+    let ended = SentCommand { device: device.clone(), output: output.clone(), stamp: UNDATED, in_force: None };
+    if ended.is_news_to(&out.disk.saved().commands) {
+        out.disk.change(|saved| ended.merge_into(&mut saved.commands));
+    }
+}
+
 /// What the keepers have been told, and are being told.
 #[derive(Clone, Debug, Default)]
 pub struct Witness {
@@ -55,6 +68,13 @@ impl Witness {
     pub fn follow(&mut self, Permit { terms, commands, .. }: &Permit, out: &mut Outside) {
         let mut merged = out.disk.saved().commands.clone();
         merged.retain(|it| terms.devices.contains(&it.device) || terms.held.contains(&it.device));
+        merged.retain_mut(|own| {
+            if own.stamp == UNDATED {
+                let Some(theirs) = commands.iter().find(|it| it.is_to(&own.device, &own.output)) else { return false };
+                own.stamp = theirs.stamp.saturating_add(theirs.in_force.is_some().into());
+            }
+            true
+        });
         commands.iter().for_each(|command| command.clone().merge_into(&mut merged));
         out.disk.change(|saved| saved.commands = merged);
         (self.known, self.word) = (Some((commands.clone(), out.now)), None);

@@ -10,7 +10,7 @@ use poletop_scenario::{Disk, Fault, Happening, PlantEvent, ProgramText, Request,
 use crate::areas::{grid, suite};
 use crate::field::with_fault;
 use crate::outcome::Outcome;
-use crate::stage::{CUT, KILL, Stage, named, second_probe, seconds};
+use crate::stage::{CUT, KILL, SILENCE, Stage, named, second_probe, seconds};
 
 /// The site's two poles miss what is saved at second 2, and are back in touch with their neighbours at 2.4.
 fn missed_by(site: &str, stage: Stage) -> Stage {
@@ -161,6 +161,15 @@ fn known_issue_control_goes_on_when_poles_that_were_down_at_the_save_return_with
     let poles = named(&stage.hosts("p3")[..2]);
     let outcome = stage.fault(1.0, KILL, poles, 12.0).fault(8.0, KILL, Who::Keepers, 14.0).play();
     assert!(!values_at(&outcome, 21.0).contains(&-1), "it is in fail-safe");
+}
+
+/// A host drops an old plan that nobody has wanted for 10 s, and cannot tell that it is only cut off from those who do.
+#[test]
+#[should_panic(expected = "it is in fail-safe")]
+fn known_issue_control_returns_after_a_long_loss_of_every_link_with_a_revision_half_delivered() {
+    let stage = missed_by("p3", counting_village(32.0).deploy(2.0, counting(1_000)));
+    let outcome = stage.fault(2.4, KILL, Who::Keepers, 29.0).fault(8.0, SILENCE, Who::All, 16.0).play();
+    assert!(!values_at(&outcome, 30.0).contains(&-1), "it is in fail-safe");
 }
 
 /// Each count that an inverter of f1 was given in this time.

@@ -1,7 +1,7 @@
 //! An output that is declared `hold` is written once for each command.
 
 use poletop_gateway::Saved;
-use poletop_gateway::Source::Rule;
+use poletop_gateway::Source::{Lapse, Rule};
 use poletop_plan::permit::Terms;
 use poletop_plan::write::Delivery;
 use poletop_plan::{Command, OutputKind};
@@ -238,6 +238,48 @@ fn a_restart_swallows_no_command_that_the_device_has_not_had() {
         answer(&mut rig, [set(3.0)]);
         assert_eq!(rig.written(), [(3.0, Rule)]);
     }
+}
+
+/// The output was leased, and then declared `hold` and sent 3. With the disk from when it was leased.
+fn asked_blindly_after_a_lease() -> (Rig, Saved) {
+    let mut rig = Rig::new(Plan::new(1, [leased("tap", 0.0)]));
+    let old_disk = rig.disk.clone();
+    rig.deploy(with_tap(2));
+    rig.delivery = Some(Delivery::Acknowledged);
+    answer(&mut rig, [set(3.0)]);
+    rig.wait(LEASE * 2);
+    assert_eq!(rig.written().last(), Some(&(3.0, Rule)));
+    (rig, old_disk)
+}
+
+#[test]
+fn a_command_that_a_starts_failsafe_has_overwritten_is_given_again() {
+    for (is_reached, restarts_again) in [(true, false), (false, false), (true, true), (false, true)] {
+        let (mut rig, old_disk) = asked_blindly_after_a_lease();
+        rig.reach_only(if is_reached { &[0] } else { &[] });
+        rig.restart(old_disk);
+        rig.wait(START + LEASE);
+        assert_eq!(rig.written(), [(0.0, Lapse)]);
+        if restarts_again {
+            rig.restart(rig.disk.clone());
+        }
+        rig.reach_only(&[0]);
+        rig.wait(START);
+        answer(&mut rig, [set(3.0)]);
+        assert_eq!(rig.written().last(), Some(&(3.0, Rule)), "{is_reached}, {restarts_again}");
+    }
+}
+
+#[test]
+fn a_command_that_is_found_to_be_in_force_settles_the_failsafe_that_an_old_disk_owes() {
+    let (mut rig, old_disk) = asked_blindly_after_a_lease();
+    rig.restart(old_disk);
+    rig.wait(ms(1_000));
+    answer(&mut rig, [Command::Failsafe]);
+    rig.wait(START);
+    rig.restart(rig.disk.clone());
+    rig.wait(START * 2);
+    assert_eq!(rig.written(), []);
 }
 
 #[test]
