@@ -12,7 +12,7 @@ use poletop_plan::{NodeId, Part, Revision, SealedSlice, SiteId, Slice};
 use poletop_protocol::edge::Post;
 use poletop_protocol::link::{Expected, Sender};
 use poletop_protocol::message::{Channel, Flags, Message, Note};
-use poletop_protocol::timing::{AWAKE, HANDOVER, READING_LIFE};
+use poletop_protocol::timing::{AWAKE, HANDOVER, READING_LIFE, RETRY};
 use rustc_hash::FxHashMap;
 
 use crate::outside::Outside;
@@ -29,6 +29,11 @@ const MOST_LONG_OVERLAPS: usize = 4;
 const ROUNDS_PER_WORD: u64 = 2;
 const WORD_LIFE: Duration = Duration::from_secs(4);
 
+/// A harsh link has no room for the usual repeats of more gateways than this.
+const CROWD: usize = 12;
+/// How long a crowded controller whose link has filled leaves a standby's work to later hosts.
+const RESPITE: Duration = Duration::from_secs(10);
+
 /// A part is known by the channel to its parent.
 #[derive(Default)]
 pub struct Parts {
@@ -39,6 +44,10 @@ pub struct Parts {
     awake: BTreeMap<Channel, (Instant, Box<Running>)>,
     /// Who has been told, in this round of chores, that there is no part for a channel. Once is enough.
     told: BTreeSet<(NodeId, Channel)>,
+    /// Whether the sites that are awake have more than a [`CROWD`] of gateways. `None` if they must be counted again.
+    is_crowded: Option<bool>,
+    /// When its link was last found to be full.
+    filled: Option<Instant>,
     /// The old slices that the disk has been given.
     stored: Vec<(SiteId, Revision)>,
 }
@@ -58,11 +67,19 @@ struct Slot {
     dismissed: Vec<Instant>,
     /// The last frame that each of its gateways has sent while it slept, by the gateway's place below it.
     briefs: BTreeMap<usize, (Sender, Note)>,
+    /// The last neighbour that it did not wake for, and when. See [`Parts::has_room_for`].
+    lone_caller: Option<(NodeId, Instant)>,
 }
 
 impl Slot {
     fn is_older_than(&self, age: Duration, now: Instant) -> bool {
         self.superseded.is_some_and(|since| now - since > age)
+    }
+
+    /// Whether it is a standby's work with gateways, which a later host could do.
+    fn may_be_shed(&self, me: NodeId) -> bool {
+        let hosts = &self.slice.label.hosts;
+        !self.part.gateways.is_empty() && hosts.first() != Some(&me) && hosts.last() != Some(&me)
     }
 
     fn keep_brief(&mut self, port: Port, sender: Sender, note: Note) {
@@ -124,9 +141,20 @@ impl Parts {
             let key = Channel { plan: part.plan, child: part.position };
             self.below.extend(channels_below(part).zip(0..).map(|(channel, place)| (channel, (key, place))));
             let part = self.slots.get(&key).map_or(part, |slot| &slot.part).clone();
-            let (in_use, (superseded, is_lasting, dismissed, briefs)) = (Instant::LONG_AGO, Default::default());
+            let (in_use, (superseded, is_lasting, dismissed, briefs, lone_caller)) =
+                (Instant::LONG_AGO, Default::default());
             let (slice_of_slot, sealed) = (slice.clone(), sealed.clone());
-            let slot = Slot { part, slice: slice_of_slot, sealed, superseded, in_use, is_lasting, dismissed, briefs };
+            let slot = Slot {
+                part,
+                slice: slice_of_slot,
+                sealed,
+                superseded,
+                in_use,
+                is_lasting,
+                dismissed,
+                briefs,
+                lone_caller,
+            };
             self.slots.insert(key, slot);
             if let Some((due, running)) = self.awake.get_mut(&key) {
                 running.follow_hosts(slice);
@@ -213,6 +241,7 @@ impl Parts {
         };
         for (key, slot) in self.slots.extract_if(.., is_over).collect::<Vec<_>>() {
             self.awake.remove(&key);
+            self.is_crowded = None;
             channels_below(&slot.part).for_each(|channel| _ = self.below.remove(&channel));
         }
     }
@@ -270,9 +299,10 @@ impl Parts {
     /// Wakes a part for a neighbour that has the right to call it. An overloaded board does not take on a standby's
     /// work, or one failure could start a storm that never ends.
     fn wake(&mut self, key: Channel, port: Port, caller: Sender, out: &mut Outside) {
+        let has_room = self.has_room_for(key, caller.id, out);
         let slot @ Slot { part, slice, dismissed, .. } = &self.slots[&key];
         let is_first_host = slice.label.hosts.first() == Some(&out.me);
-        let is_turned_away = slot.turns_away(port, out.now);
+        let is_turned_away = !has_room || slot.turns_away(port, out.now);
         if !port.hosts(part, slice).contains(&caller.id) {
             out.counters.forged += 1;
         } else if !is_turned_away
@@ -295,6 +325,7 @@ impl Parts {
                 }
             }
             self.awake.insert(key, (out.now, running));
+            self.is_crowded = None;
         }
     }
 
@@ -315,10 +346,62 @@ impl Parts {
         }
     }
 
+    /// Whether the parts that are awake have more than a [`CROWD`] of gateways, with any of this one.
+    fn has_a_crowd(&self, with: Option<&Channel>) -> bool {
+        let mut gateways = BTreeSet::new();
+        let mut all = self.awake.keys().chain(with).flat_map(|key| &self.slots[key].part.gateways);
+        all.any(|gateway| gateways.insert(&gateway.name) && gateways.len() > CROWD)
+    }
+
+    fn has_own_gateways(&self, me: NodeId) -> bool {
+        let is_own = |slot: &Slot| !slot.part.gateways.is_empty() && slot.slice.label.hosts.first() == Some(&me);
+        self.awake.keys().any(|key| is_own(&self.slots[key]))
+    }
+
+    /// On a lossy link one of a site's many gateways is often out of touch by chance. If that brought them all to a standby
+    /// with gateways of its own, those would suffer, and wake the next. So it waits for a second caller, which a real
+    /// failure soon brings. A lone one goes on to a later host.
+    fn has_room_for(&mut self, key: Channel, caller: NodeId, out: &Outside) -> bool {
+        if !self.slots[&key].may_be_shed(out.me) {
+            return true;
+        }
+        if self.filled.is_some_and(|filled| out.now - filled < RESPITE) {
+            return false;
+        }
+        if !out.links.is_lossy() || !self.has_own_gateways(out.me) || !self.has_a_crowd(Some(&key)) {
+            return true;
+        }
+        let before = self.slots.get_mut(&key).and_then(|slot| slot.lone_caller.replace((caller, out.now)));
+        before.is_some_and(|(other, at)| other != caller && out.now - at < RETRY)
+    }
+
+    /// Two crowded poles that stand by for each other would keep both their links full. So one whose link has filled stops
+    /// computing other sites, and their gateways go on to a later host.
+    fn shed_standbys_work(&mut self, out: &mut Outside) {
+        let me = out.me;
+        self.filled = Some(out.now);
+        for (_, (_, mut running)) in self.awake.extract_if(.., |key, _| self.slots[key].may_be_shed(me)) {
+            running.close(out);
+            self.is_crowded = None;
+        }
+    }
+
     pub fn advance(&mut self, out: &mut Outside) {
+        let is_full = self.is_crowded == Some(true) && out.links.is_strained() && out.links.is_lossy();
+        if is_full && self.has_own_gateways(out.me) {
+            self.shed_standbys_work(out);
+        }
+        if self.is_crowded.is_none() {
+            let is_crowded = self.has_a_crowd(None);
+            self.awake.values_mut().for_each(|(_, running)| running.set_crowded(is_crowded));
+            self.is_crowded = Some(is_crowded);
+        }
         self.awake.retain(|_, (due, running)| {
             if *due <= out.now {
-                let Some(next) = running.advance(out) else { return false };
+                let Some(next) = running.advance(out) else {
+                    self.is_crowded = None;
+                    return false;
+                };
                 *due = next;
             }
             out.wake_by(*due);

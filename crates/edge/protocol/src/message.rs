@@ -114,6 +114,10 @@ bitflags::bitflags! {
         const STRAINED = 16;
         /// The sender has few neighbours below it, so its link has room for more packets to and from each.
         const ROOMY = 32;
+        /// The sender serves so many gateways that a narrow link has room for little more than a packet a tick from each.
+        const CROWDED = 64;
+        /// The sender is one of those, and is never calm. It asks with each sample, so it need not be asked, or told between.
+        const POLLING = 128;
     }
 }
 

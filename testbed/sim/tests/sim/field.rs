@@ -139,7 +139,8 @@ fn misses(mut stage: Stage, links: Conditions, draws: u64) -> impl Iterator<Item
 #[test]
 #[should_panic(expected = "(failsafe) until")]
 fn known_issue_t03_only_a_long_burst_of_loss_ends_a_lease_on_harsh_links() {
-    assert_eq!(misses_on_harsh_links(Stage::village("probe", 60.0)).find(|it| it.contains("(failsafe) until")), None);
+    let mut misses = misses(Stage::village("probe", 60.0), Conditions::HARSH, 120);
+    assert_eq!(misses.find(|it| it.contains("(failsafe) until")), None);
 }
 
 /// The program can do without some readings, and each inverter's limit depends on all of them.

@@ -111,15 +111,30 @@ fn a_feeder_of_small_poles_hardly_ever_ends_a_lease_on_harsh_links() {
     }
 }
 
-/// Their standbys are poles too, and so one full link fills the next.
+/// Their standbys are poles too, and so one full link could fill the next. That took over 8,000 packets a second.
+#[test]
+fn poles_with_many_gateways_do_not_keep_their_harsh_links_full() {
+    for seed in 1..=2 {
+        let mut stage = lakeshore(20.0, seed);
+        stage.0.device_links = Conditions::HARSH;
+        let report = Report::new(&simulate(&stage), Default::default(), Default::default());
+        let late = &report.controller.packets_by_second[8..];
+        let rate = late.iter().map(|&packets| packets as f64).sum::<f64>() / late.len() as f64;
+        assert!(rate < 5_500.0, "draw {seed}: {rate} packets a second");
+    }
+}
+
+/// The start fills their links for some seconds, and afterwards there is little room for repeats.
 #[test]
 #[should_panic(expected = "inverter-seconds")]
 fn known_issue_poles_with_many_gateways_on_harsh_links_keep_their_leases() {
-    let mut stage = lakeshore(20.0, 1);
-    stage.0.device_links = Conditions::HARSH;
-    let inverters = poletop_scenario::cells(&stage.0.grid, "inverter", ["id"]).len() as f64;
-    let failsafe_s = simulate(&stage).plant.totals.failsafe_inverter_s;
-    assert!(failsafe_s < RUNS_OF_LOSS * inverters * 20.0, "{failsafe_s} inverter-seconds");
+    for seed in 1..=12 {
+        let mut stage = lakeshore(20.0, seed);
+        stage.0.device_links = Conditions::HARSH;
+        let inverters = poletop_scenario::cells(&stage.0.grid, "inverter", ["id"]).len() as f64;
+        let failsafe_s = simulate(&stage).plant.totals.failsafe_inverter_s;
+        assert!(failsafe_s < RUNS_OF_LOSS * inverters * 20.0, "draw {seed}: {failsafe_s} inverter-seconds");
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use poletop_engine::is_unread;
 use poletop_plan::{NodeId, Part, Rows};
-use poletop_protocol::edge::Heard;
+use poletop_protocol::edge::{Heard, Post};
 use poletop_protocol::past::{Cut, line_up};
 use poletop_protocol::timing::{FRESHER, LONG_WAY};
 use poletop_protocol::{Absence, Frame, Instant, Remote, Silence, Unread};

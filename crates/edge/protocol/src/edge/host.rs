@@ -31,14 +31,20 @@ pub struct Host {
     /// Our frame for it. An answer is to that host's own choice, so each host of a child may have a different one.
     pub ours: Option<Arc<Frame>>,
     pub frame_sent: Carried,
+    /// The `oldest` of the freshest frame that it has been sent.
+    pub freshest_sent: Instant,
+    /// When it was last sent a note.
+    pub told: Instant,
     pub bands_sent: Carried,
     pub heavy: Pace,
     /// It is waiting for a frame of ours whose readings were all taken after this.
     pub awaits: Instant,
     /// How many of its asks are waiting for a reply.
     pub asks: u8,
-    /// These three are as its last note said.
+    /// These five are as its last note said.
     pub is_roomy: bool,
+    pub is_crowded: bool,
+    pub is_polling: bool,
     pub is_strained: bool,
     pub wants: bool,
     /// Whether it is slow, and another host is quick. It then counts as silent, however surely it replies.
@@ -68,11 +74,15 @@ impl Host {
             allowed,
             ours,
             frame_sent,
+            freshest_sent: Instant::LONG_AGO,
+            told: Instant::LONG_AGO,
             bands_sent,
             heavy: Pace { ready_at: Instant::LONG_AGO, is_owed: false },
             awaits: Instant::LONG_AGO,
             asks,
             is_roomy: false,
+            is_crowded: false,
+            is_polling: false,
             is_strained: false,
             wants: false,
             is_passed_over: false,

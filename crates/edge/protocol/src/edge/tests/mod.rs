@@ -1,6 +1,7 @@
 //! The rules of one edge, against four stub hosts. Times are asserted through the named constants, since those are tuned.
 
 mod believing;
+mod harsh;
 mod hedging;
 mod model;
 
@@ -60,6 +61,7 @@ struct Sent {
     rank: usize,
     note: Note,
     twice: bool,
+    copies: u8,
 }
 
 struct Outbox {
@@ -68,6 +70,8 @@ struct Outbox {
     is_strained: bool,
     queueing: Duration,
     speeds: [Speed; HOSTS],
+    timeout: Duration,
+    is_lossy: bool,
     numbered: u64,
     sent: Vec<Sent>,
 }
@@ -95,7 +99,11 @@ impl Post for Outbox {
     }
 
     fn timeout(&self, _: NodeId) -> Duration {
-        TIMEOUT
+        self.timeout
+    }
+
+    fn is_lossy(&self) -> bool {
+        self.is_lossy
     }
 
     fn speed(&self, host: NodeId) -> Speed {
@@ -104,8 +112,8 @@ impl Post for Outbox {
 
     fn measure(&mut self, _: NodeId) {}
 
-    fn post(&mut self, to: NodeId, note: Note, twice: bool) {
-        self.sent.push(Sent { at: self.now, rank: to.0 as usize, note, twice });
+    fn post(&mut self, to: NodeId, note: Note, copies: u8) {
+        self.sent.push(Sent { at: self.now, rank: to.0 as usize, note, twice: copies > 1, copies });
     }
 }
 
@@ -133,6 +141,8 @@ impl Rig {
             is_strained: false,
             queueing: Duration::ZERO,
             speeds: [Speed::Unknown; HOSTS],
+            timeout: TIMEOUT,
+            is_lossy: false,
             numbered: 0,
             sent: Vec::new(),
         };
