@@ -22,12 +22,14 @@ And a partial command was taken while readings were seen to move, since promise 
 
 Each frame now also says what its sites know of those that they have given up: that one has been heard in the last 4 s, that none has but the part has only just woken, or that all have been
 called for 4 s in vain. The doubt lasts until the last of these. A neighbour that is heard, with frames too old to use, makes a scope frail on any links.
+The first form of this had no end. A tester showed that one congested modem then kept its whole scope in fail-safe, so a neighbour that has given nothing fresh for 10 s now counts as silent.
+The same tester showed that a restarting gateway's first notes, which have no frame, counted as late.
 A command that is doubted leaves the last one in force until its lease ends.
 
 Marking the missing readings as if they were required would have been simpler. But one unlucky gateway would then send a whole grid to its fail-safe under a cap that does not bind.
 
 **Cost.** Where there was a wrong value there is a fail-safe, so a still `backstop` on two harsh hops has about three times as much of that. On such links a gateway that really dies
-costs up to 3 s of fail-safe to the setpoints that could depend on it, and would change. One that is heard but always late costs them that for as long as it lasts.
+costs up to 3 s of fail-safe to the setpoints that could depend on it, and would change. One that is heard but always late costs them that for 10 s.
 A large scope on harsh links often lacks some gateway, and is now in fail-safe then even while readings move. Standard links pay nothing. A frame has three more bytes, and the protocol's number is raised.
 
 On links that have shown no loss or length, a gateway that falls silent is still done without at once, since nothing else is likely to have happened to it.

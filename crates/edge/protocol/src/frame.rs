@@ -117,7 +117,8 @@ fn long_ago() -> Instant {
 /// What is known of a gateway that has been given up, or of a site that stands for some.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Silence {
-    /// It has been called for [longer than loss can explain](crate::timing::LONG_SILENCE), and has said nothing.
+    /// It has been called for [longer than loss can explain](crate::timing::LONG_SILENCE), and has said nothing, or
+    /// [for longer still](crate::timing::LONG_LATENESS) nothing fresh.
     #[default]
     Long,
     /// It has said nothing, but the part that calls it has only lately woken.

@@ -163,7 +163,7 @@ fn no_value_is_computed_without_a_living_gateway_on_quick_links_that_lose_runs_o
 
 /// Its frames are too old when they come, so it is given up for as long as that lasts.
 #[test]
-fn no_value_is_computed_without_a_gateway_that_is_heard_but_late() {
+fn a_gateway_that_is_heard_but_late_is_done_without_only_after_ten_seconds() {
     for links in [Conditions::STANDARD, Conditions::HARSH] {
         let late = Fault::Links(ConditionsChange { delay_ms: Some(1_700.0), ..Default::default() });
         let mut stage = with_fault(backstop(24.0), 6.0, late, 20.0);
@@ -173,8 +173,16 @@ fn no_value_is_computed_without_a_gateway_that_is_heard_but_late() {
         // On standard links it is taken for dead until the first late frame comes.
         let writes = &outcome.record.plant.writes["limit"]["f1i9"];
         let late = &writes[writes.partition_point(|it| outcome.seconds(it.at) <= 12.0) - 1..];
-        assert!(late.iter().all(|it| it.source != Source::Rule), "{late:?}");
+        assert!(late.iter().all(|it| it.source != Source::Rule || outcome.seconds(it.at) > 15.0), "{late:?}");
+        assert!(late[late.len() - 1].source == Source::Rule, "{late:?}");
     }
+}
+
+#[test]
+fn a_gateway_that_dies_again_and_again_costs_the_others_no_failsafe_on_standard_links() {
+    let stage = (0..5).fold(backstop(24.0), |stage, turn| with_fault(stage, 2.0 + 4.0 * f64::from(turn), KILL, 3.0));
+    let outcome = crate::outcome::Outcome::with_nothing_to_converge(&stage.0, Default::default());
+    assert_eq!(outcome.writes("limit", "f1i9").find(|it| it.source != Source::Rule), None);
 }
 
 #[test]
