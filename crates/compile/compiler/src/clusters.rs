@@ -11,12 +11,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use poletop_plan::Derivation;
 
+use crate::ground::Ground;
 use crate::scope::Scope;
 use crate::site_list::{Site, SiteList};
 use crate::tree::branch_capacity;
 
 /// How many readings, setpoints and view rows live at each site.
 pub type Weights = BTreeMap<Site, usize>;
+
+/// Even a pole's link has room for this many children.
+const SMALL: usize = 16;
 
 #[derive(Default)]
 pub struct Clusters {
@@ -27,8 +31,11 @@ pub struct Clusters {
 }
 
 impl Clusters {
-    pub fn find(scope: &Scope, site_list: &SiteList, fan_in: usize) -> Clusters {
+    pub fn find(scope: &Scope, ground: &Ground, site_list: &SiteList, fan_in: usize) -> Clusters {
         if scope.sites.len() <= fan_in && site_list.common_area(scope.sites.keys().copied()).is_some() {
+            return Clusters::default();
+        }
+        if scope.sites.len() <= fan_in.min(SMALL) && !has_an_areas_own_setpoint(scope, ground, site_list) {
             return Clusters::default();
         }
         let most_sites = fan_in.max(branch_capacity(scope.sites.len(), fan_in).min(scope.sites.len() / 2));
@@ -72,6 +79,21 @@ impl Clusters {
     pub fn of(&self, cell: usize) -> Option<u32> {
         self.of_cell.get(cell).copied().flatten()
     }
+}
+
+/// Whether any setpoint rests on several sites, all of one area. Only such a one gains from a branch, which serves it while
+/// the area is cut off. The others pay for the branch with two more hops, which on harsh links is most of what a lease can spare.
+fn has_an_areas_own_setpoint(scope: &Scope, ground: &Ground, site_list: &SiteList) -> bool {
+    let mut rests_on = vec![BTreeSet::new(); scope.cells.len()];
+    scope.components().into_iter().any(|cells| {
+        let derivations = &scope.derivations.items[scope.derivations.span(cells.clone())];
+        let reads = derivations.iter().flat_map(Derivation::reads).flat_map(|read| &rests_on[read as usize]);
+        let own = &scope.cells[cells.clone()];
+        let sites: BTreeSet<Site> = reads.copied().chain(own.iter().filter_map(|cell| cell.home)).collect();
+        let is_an_areas = sites.len() > 1 && site_list.common_area(sites.iter().copied()).is_some();
+        rests_on[cells].fill(sites);
+        is_an_areas && own.iter().any(|cell| ground.relation(cell.id).kind.is_output())
+    })
 }
 
 /// Disjoint sets of cells, each with its sites, which are in one area.

@@ -43,7 +43,7 @@ pub fn scopes(ground: &mut Ground, model: &Model, site_list: &SiteList, fan_in: 
     let mut scopes: Vec<Scope> = packed.into_par_iter().map(scope).collect();
     scopes.par_iter_mut().for_each(|scope| {
         scope.rank_texts(ground);
-        scope.clusters = Clusters::find(scope, site_list, fan_in);
+        scope.clusters = Clusters::find(scope, ground, site_list, fan_in);
     });
     scopes
 }

@@ -84,3 +84,26 @@ fn a_root_that_one_cell_could_overload_has_fewer_children_and_no_more_levels() {
     };
     assert!(2 * width(suite("vpp")) <= width(example("backstop")));
 }
+
+/// Two areas, each with a feeder over three poles.
+#[test]
+fn a_small_scope_has_branches_only_if_some_setpoint_could_outlive_the_loss_of_its_hub() {
+    let rules = "table feeder(id; controller) at controller.
+        table bus(id; feeder, controller) at controller.
+        table inverter(id; bus) at bus.
+        input voltage(bus; pu: number) at bus.
+        output limit(inverter; kw: number) at inverter.
+        failsafe limit(I, 0) if inverter(I, _).
+        peak(F, max V) if voltage(B, V), bus(B, F, _).
+        worst(max V) if peak(_, V).
+        limit(I, V + W) if peak(F, V), worst(W), bus(B, F, _), inverter(I, B).";
+    let own = "output trim(inverter; kw: number) at inverter.
+        failsafe trim(I, 0) if inverter(I, _).
+        trim(I, V) if peak(F, V), bus(B, F, _), inverter(I, B).";
+    let depth = |text: &str| {
+        let program = poletop_language::check("small.rules", text).unwrap();
+        let plan = plan(&program, &poletop_lakeshore::chains(2, "ab", 3, 1));
+        nodes(&plan).iter().map(|(_, part)| part.depth).max()
+    };
+    assert_eq!([depth(rules), depth(&[rules, own].concat())], [Some(1), Some(2)]);
+}
