@@ -30,8 +30,9 @@ Sending gateways no second copies while a queue is seen failed: it doubled the f
 
 **Test.** `a_link_that_has_been_filled_empties_again`, `a_strained_node_asks_no_standby_while_late_replies_are_still_coming`,
 `a_gateway_that_is_behind_wants_only_the_newest_plan_and_the_one_that_its_lease_rests_on`, `late_replies_from_gateways_stretch_timeouts…` and `a_slow_plant_reads_its_gateways_in_turn…`.
-On the full link, traffic came back to 1.3 times that with no cap. Later fixes raised that to 1.85, over 30 draws, against the test's limit of 2. It was not measured again after
-the last of them was narrowed, and most of the rise is not explained. After the deploys the plant is 2 s behind at worst, and has caught up within 5 s. That cost 5,189
+On the full link, traffic came back to 1.3 times that with no cap. Later fixes raised that to 1.85, over 30 draws, against the test's limit of 2. A log of every note showed why. Since [C14](c14-harsh-links-to-gateways.md) a gateway
+repeats an ask four times in a timeout, and a pole's replies to 27 gateways queue for longer than that. So each renewal took three asks and three replies. A gateway of a crowded pole now repeats a quiet ask only
+once a tick (`a_gateway_of_a_crowded_site_does_not_repeat_a_quiet_ask_within_a_tick`), and traffic is 1.35 times that with no cap, over six draws. After the deploys the plant is 2 s behind at worst, and has caught up within 5 s. That cost 5,189
 inverter-seconds in fail-safe, where it had cost 85,760 (one run each, on a busy machine).
 
 **Since.** On the full link about one draw in a hundred still had a moment's fail-safe. A gateway of a strained pole had time for only two asks in a lease, so two lost packets ended it.

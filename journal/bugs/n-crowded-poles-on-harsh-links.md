@@ -8,12 +8,22 @@ Inverters were in fail-safe for about a fifth of the time, and for half of it wi
 **Cause.** On a harsh link a gateway is never calm, and draws about eight answers a second. A pole's 256 kbit/s carries some 250. Once replies are late its gateways
 wake its standbys, which are poles with gateways of their own. Four poles were seen to send 240 to 330 packets a second, with round trips of 800 ms, for the whole run.
 
-**Open.** `known_issue_poles_with_many_gateways_on_harsh_links_keep_their_leases` shows it. These were tried, on two runs each, and none did better than to halve it:
+Logs of every packet showed three more things. Brisk edges to seven or eight gateways filled a link by themselves. One gateway's run of lost packets woke a standby, which called all 27.
+And a host that had been passed over was still sent everything, so its link never emptied.
 
-- Gateways repeated their asks only once a tick, and poles did not ask gateways that were sending anyway.
-- A strained pole only replied, and sent nothing of its own. That was worse.
-- A strained edge's pace followed the queue alone, and a host counted as slow only from 500 ms.
+**Fix.** A controller that serves over twelve gateways says that it is *crowded*. On slow links its gateways then *poll*: each sample asks, the reply is all that comes down, and either end insists only when
+that stops. A host that a standby has relieved is polled less often. Only six gateways make a brisk site. On lossy links a pole with gateways of its own wakes as a crowded standby only for a second caller,
+and if it is then strained it sheds that work for 10 s. The gateways go on to a later host, which is usually a substation controller.
 
-What is left to try is that a pole whose link is full refuses a standby's work, and that the planner counts a harsh link's repeats and standby work when it chooses hosts.
+These had been tried before, and none did better than to halve it: fewer repeats alone; a strained pole that only replied; and a pace that followed the queue.
+Having small poles' gateways poll as well gave them more fail-safe.
 
-**Cost.** None so far, since it has no fix.
+**Cost.** On slow links a move that is not news waits up to 300 ms for a crowded site's next reply. A lone gateway that cannot reach its first host may need the third. Two flags of a note are used.
+
+**Result.** With harsh links to gateways, the grid sends 3,700 packets a second where it sent 8,800. From 6 s after the start it is in fail-safe for 0.2% to 0.4% of the time (two sets, of three and four draws).
+Both hops harsh was not measured again.
+
+**Test.** `poles_with_many_gateways_do_not_keep_their_harsh_links_full`, and `a_gateway_that_polls_gets_one_packet_for_each_ask`.
+
+**Open.** A cold start still fills the links for some seconds, since every edge is loud and no node yet knows that its link is lossy. After that, five packets a second leave little to spare.
+`known_issue_poles_with_many_gateways_on_harsh_links_keep_their_leases` shows it. What is left to try is smaller packets, a start that is spread out, and a planner that gives a crowded pole a substation controller as its first standby.
