@@ -6,8 +6,8 @@
 
 **Cause.** A very short lease was refused only after another had lapsed, and not as an output's first. A young session can date readings far too early.
 
-**Fix.** It is refused whenever a leased output has no lease in force.
+**Fix.** It is refused as the first too.
 
 **Cost.** The first write may wait for the next answer.
 
-**Test.** `a_device_does_not_leave_its_failsafe_for_a_lease_that_is_all_but_over`.
+**Test.** `a_gateway_does_not_begin_with_a_lease_that_is_all_but_over`.

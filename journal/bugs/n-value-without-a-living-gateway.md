@@ -32,9 +32,10 @@ Marking the missing readings as if they were required would have been simpler. B
 costs up to 3 s of fail-safe to the setpoints that could depend on it, and would change. One that is heard but always late costs them that for 10 s.
 A large scope on harsh links often lacks some gateway, and is now in fail-safe then even while readings move. Standard links pay nothing. A frame has three more bytes, and the protocol's number is raised.
 
-On links that have shown no loss or length, a gateway that falls silent is still done without at once, since nothing else is likely to have happened to it.
-
 No time can be long enough for certain, since a dead gateway must be done without in the end. In 3 s more a gateway sends each of its hosts a dozen packets or more.
 A node learns that quick links are lossy from its first three runs of loss, which takes some seconds after it starts.
 
 **Test.** `no_value_is_computed_without_a_living_gateway_on_harsh_links` and the three after it, and `gateway/tests/rules/doubts.rs`.
+
+**Open.** On links that have shown no loss or length, a gateway that falls silent is done without at once. If its link has only become slow, a value lacks it until that lease ends
+(`known_issue_no_value_lacks_a_gateway_whose_good_link_suddenly_becomes_slow`). Nothing tells the two apart until a late frame comes. The only cure is to doubt on all links, and then every death of a gateway would cost a fail-safe, which `optional` is there to avoid.

@@ -161,21 +161,36 @@ fn no_value_is_computed_without_a_living_gateway_on_quick_links_that_lose_runs_o
     assert_eq!(misses(backstop(60.0), links, 6).find(|it| it.contains("(rule) until")), None);
 }
 
-/// Its frames are too old when they come, so it is given up for as long as that lasts.
+/// From 6 s on one gateway's frames are too old when they come. This gives when, after that, another's inverter was
+/// given a value that lacked it.
+fn values_without_a_late_gateway(links: Conditions) -> Vec<f64> {
+    let late = Fault::Links(ConditionsChange { delay_ms: Some(1_700.0), ..Default::default() });
+    let mut stage = with_fault(backstop(24.0), 6.0, late, 20.0);
+    stage.0.device_links = links;
+    stage.0.add(seconds(0.0), Happening::Plant(PlantEvent::Freeze { lasting: None }));
+    let outcome = crate::outcome::Outcome::with_nothing_to_converge(&stage.0, Default::default());
+    let writes = &outcome.record.plant.writes["limit"]["f1i9"];
+    let computed = || writes.iter().filter(|it| it.source == Source::Rule);
+    let whole = computed().rfind(|it| outcome.seconds(it.at) < 6.0).unwrap().value;
+    computed().filter(|it| it.value != whole).map(|it| outcome.seconds(it.at)).filter(|&at| at >= 6.0).collect()
+}
+
 #[test]
 fn a_gateway_that_is_heard_but_late_is_done_without_only_after_ten_seconds() {
-    for links in [Conditions::STANDARD, Conditions::HARSH] {
-        let late = Fault::Links(ConditionsChange { delay_ms: Some(1_700.0), ..Default::default() });
-        let mut stage = with_fault(backstop(24.0), 6.0, late, 20.0);
-        stage.0.device_links = links;
-        stage.0.add(seconds(0.0), Happening::Plant(PlantEvent::Freeze { lasting: None }));
-        let outcome = crate::outcome::Outcome::with_nothing_to_converge(&stage.0, Default::default());
-        // On standard links it is taken for dead until the first late frame comes.
-        let writes = &outcome.record.plant.writes["limit"]["f1i9"];
-        let late = &writes[writes.partition_point(|it| outcome.seconds(it.at) <= 12.0) - 1..];
-        assert!(late.iter().all(|it| it.source != Source::Rule || outcome.seconds(it.at) > 15.0), "{late:?}");
-        assert!(late[late.len() - 1].source == Source::Rule, "{late:?}");
-    }
+    let harsh = values_without_a_late_gateway(Conditions::HARSH);
+    assert!(harsh.first().is_some_and(|&at| at > 15.0), "{harsh:?}");
+    // The first of these is the known issue below. The next shows that it was withdrawn.
+    let standard = values_without_a_late_gateway(Conditions::STANDARD);
+    assert!(matches!(standard[..], [first, .., last] if first < 8.0 && last > 15.0), "{standard:?}");
+    assert!(!standard.iter().any(|at| (8.0..15.0).contains(at)), "{standard:?}");
+}
+
+/// Until its first late frame comes, nothing tells it from a gateway that has died.
+#[test]
+#[should_panic(expected = "lacked a living gateway")]
+fn known_issue_no_value_lacks_a_gateway_whose_good_link_suddenly_becomes_slow() {
+    let times = values_without_a_late_gateway(Conditions::STANDARD);
+    assert!(times.iter().all(|&at| at > 15.0), "values lacked a living gateway at {times:?}");
 }
 
 #[test]

@@ -126,9 +126,11 @@ fn a_living_gateway_is_not_mistaken_for_a_dead_one_that_has_returned() {
 }
 
 #[test]
-fn a_device_does_not_leave_its_failsafe_for_a_lease_that_is_all_but_over() {
+fn a_gateway_does_not_begin_with_a_lease_that_is_all_but_over() {
     let mut rig = limited();
-    rig.answer(0, Answer { age: LEASE - ms(20), ..[set(9.0)].into() });
+    rig.restart(rig.disk.clone());
+    rig.wait(ms(1_950));
+    rig.answer(0, Answer { age: LEASE - ms(100), ..[set(9.0)].into() });
     rig.wait(TICK);
     assert!(!rig.written().contains(&(9.0, Rule)));
 }
