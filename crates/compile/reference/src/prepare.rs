@@ -34,13 +34,17 @@ impl<'p> Reference<'p> {
     }
 
     /// For looking at a program that is in force, whatever its size. A relation with a rule that pairs too many rows is
-    /// [left out](Reference::left_out), and so is each that could depend on it.
-    pub fn prepare_what_fits(program: &'p Program, model: &'p Model) -> Result<Self, Diagnostics> {
-        let mut left_out = LeftOut::new();
+    /// [left out](Reference::left_out), and so is each that could depend on it. It takes seconds to find such a rule, so
+    /// those that are `known` to be too large are not tried.
+    pub fn prepare_what_fits(program: &'p Program, model: &'p Model, known: &[RuleId]) -> Result<Self, Diagnostics> {
+        let (mut left_out, mut known) = (LeftOut::new(), known.iter().copied());
         loop {
-            let outgrown = match Reference::without(program, model, left_out.clone()) {
-                Ok(reference) => return Ok(reference),
-                Err(Refusal { diagnostic, outgrown }) => outgrown.ok_or(diagnostic)?,
+            let outgrown = match known.next() {
+                Some(rule) => rule,
+                None => match Reference::without(program, model, left_out.clone()) {
+                    Ok(reference) => return Ok(reference),
+                    Err(Refusal { diagnostic, outgrown }) => outgrown.ok_or(diagnostic)?,
+                },
             };
             let mut reached = vec![program.rules[outgrown].head];
             while let Some(relation) = reached.pop() {

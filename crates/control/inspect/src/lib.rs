@@ -8,6 +8,7 @@ pub mod api;
 mod cut;
 mod doubts;
 mod drafts;
+mod outgrown;
 mod periods;
 mod post;
 mod preview;

@@ -9,9 +9,9 @@ use poletop_plan::{Contact, Input, Label, NodeId, OutputKind, Part, PlanName, Re
 use poletop_reference::Reference;
 use rustc_hash::{FxHashMap, FxHashSet};
 
-use crate::Error;
 use crate::api::{Setpoint, Source};
 use crate::scope::{Position, Scope};
+use crate::{Error, outgrown};
 
 /// The readings that the control room watches, whatever the program in force reads.
 const USUAL_INPUTS: &str = "table bus(id; controller) at controller.
@@ -134,7 +134,7 @@ impl Prepared {
             let id = |device: &Arc<str>| NodeId::of(&names.name(&program.relations[table].name, device));
             ids.entry(table).or_insert_with(|| model.devices(&program, relation).map(id).collect());
         }
-        Prepared::try_new((program, model, ids), |(program, model, _)| Reference::prepare_what_fits(program, model))
+        Prepared::try_new((program, model, ids), |(program, model, _)| outgrown::prepare(program, model))
     }
 
     pub fn program(&self) -> &Program {

@@ -1,0 +1,77 @@
+//! Remembers which rules are too large for the reference, from one revision to the next.
+//!
+//! It takes many seconds to find that out. Were that done for each revision, a steady stream of unrelated facts would leave
+//! no time for any look at the grid.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::hash::{DefaultHasher, Hash, Hasher};
+use std::sync::Mutex;
+
+use poletop_language::{Diagnostics, Model, Program, RuleId};
+use poletop_reference::Reference;
+
+use crate::lock;
+
+const REMEMBERED: usize = 32;
+
+/// Each with the fingerprint under which it was too large, newest first.
+static OUTGROWN: Mutex<VecDeque<(RuleId, u64)>> = Mutex::new(VecDeque::new());
+
+/// As much of the program as fits.
+pub fn prepare<'p>(program: &'p Program, model: &'p Model) -> Result<Reference<'p>, Diagnostics> {
+    let known = known(program, model);
+    let reference = Reference::prepare_what_fits(program, model, &known)?;
+    let found: BTreeSet<RuleId> = (0..program.relations.len()).filter_map(|id| reference.left_out(id)).collect();
+    for rule in found.into_iter().filter(|rule| !known.contains(rule)) {
+        let (fingerprint, mut all) = (fingerprint(program, model, rule), lock(&OUTGROWN));
+        all.truncate(REMEMBERED - 1);
+        all.push_front((rule, fingerprint));
+    }
+    Ok(reference)
+}
+
+fn known(program: &Program, model: &Model) -> Vec<RuleId> {
+    let all = lock(&OUTGROWN).clone().into_iter();
+    let holds = |&(rule, then): &(RuleId, u64)| rule < program.rules.len() && fingerprint(program, model, rule) == then;
+    all.filter(holds).map(|(rule, _)| rule).collect()
+}
+
+/// Of the program, and of the rows of each table and fact that the rule's head could depend on.
+fn fingerprint(program: &Program, model: &Model, rule: RuleId) -> u64 {
+    let (mut behind, mut reached) = (BTreeSet::new(), vec![program.rules[rule].head]);
+    while let Some(relation) = reached.pop() {
+        if behind.insert(relation) {
+            let rules = program.rules.iter().filter(|rule| rule.head == relation);
+            reached.extend(rules.flat_map(|rule| rule.reads()).map(|atom| atom.relation));
+            reached.extend(program.relations[relation].device_table());
+        }
+    }
+    let mut hasher = DefaultHasher::new();
+    program.source.text.hash(&mut hasher);
+    behind.into_iter().for_each(|relation| model.rows[relation].hash(&mut hasher));
+    hasher.finish()
+}
+
+#[cfg(test)]
+mod tests {
+    use poletop_language::{Grid, check};
+
+    use super::*;
+
+    #[test]
+    fn a_rule_that_was_too_large_is_tried_again_only_when_what_it_reads_has_changed() {
+        let text = "fact queued(n: number) everywhere. fact cap(n: number) everywhere.
+            rank(P, count) if queued(P), queued(Q), Q <= P.";
+        let program = check("rank.rules", text).unwrap();
+        let model = |queued: usize, caps: usize| {
+            let rows = |count| format!("n\n{}", String::from_iter((0..count).map(|n| format!("{n}\n"))));
+            let files = [("controller", "id\nc\n".to_owned()), ("queued", rows(queued)), ("cap", rows(caps))];
+            Model::bind(&program, &Grid::parse(files.map(|(name, text)| (name.to_owned(), text))).unwrap()).unwrap()
+        };
+        let rank = program.relation_named("rank").unwrap();
+        assert_eq!(prepare(&program, &model(11_000, 1)).unwrap().left_out(rank), Some(0));
+        assert_eq!(known(&program, &model(11_000, 2)), [0]);
+        assert_eq!(prepare(&program, &model(11_000, 2)).unwrap().left_out(rank), Some(0));
+        assert_eq!(prepare(&program, &model(10, 2)).unwrap().left_out(rank), None);
+    }
+}
