@@ -20,3 +20,7 @@ so a gateway that loses its disk as well can still repeat versions. Both are bey
 assignments to their gateways. No part restarts.
 
 **Test.** `keepers_that_are_all_restored_notice_the_loss_of_a_change_that_alters_no_part`. The keepers' bench used to suppose that controllers see the revision of every plan. They now see only those on its slices.
+
+**Since.** A tester restored the keepers while the poles were off, and revoked another operator under the lost revision. Both changes had the same witnesses, so [no fork](n-restored-keepers-reuse-a-revision.md) showed.
+The witnesses of a revocation are now drawn by the operator's name (`the_revocations_of_two_operators_have_different_slices`). With five sites two changes still draw the same three one time in ten, and with a hundred hardly ever.
+To rule that out, each slice would have to bear a hash of the change, which was not tried.

@@ -48,7 +48,7 @@ fn name(hash_of_parts: u64, options: &Options) -> (PlanName, Revision) {
     (PlanName(hash(&(hash_of_parts, revision))), revision)
 }
 
-fn hash(content: &impl Serialize) -> u64 {
+pub fn hash(content: &impl Serialize) -> u64 {
     let bytes = postcard::to_stdvec(content).expect("plans always encode");
     u64::from_le_bytes(*blake3::hash(&bytes).as_bytes().first_chunk().expect("a hash has 32 bytes"))
 }

@@ -214,7 +214,8 @@ impl Job {
                     blindness =
                         format!("warning: nobody can look at what rests on this rule until it is mended:\n{errors}");
                 }
-                let witnessed = if edits.is_empty() { None } else { plan.with_witnesses(&options) };
+                let lot = if let [Edit::RevokeOperator(operator)] = edits { Some(operator.as_str()) } else { None };
+                let witnessed = if edits.is_empty() { None } else { plan.with_witnesses(&options, lot) };
                 let (slices, lineage) = witnessed.as_ref().map_or((&plan.slices, &plan.lineage), |it| (&it.0, &it.1));
                 product.lineage = LineageChange::between(&content.lineage, lineage);
                 let sealed = self.seal_all(slices, &content);

@@ -323,3 +323,14 @@ fn an_operator_is_revoked_though_the_keepers_have_no_plan() {
     assert_eq!(cluster.save(Change::RevokeOperator { operator: "bob".into() }), 2);
     assert!(cluster.run_until(seconds(40), |cluster| cluster.boards[..3].iter().all(|it| it.published == Revision(2))));
 }
+
+/// Restored keepers may save the one under the revision of the other, and only the slices can then tell them so.
+#[test]
+fn the_revocations_of_two_operators_have_different_slices() {
+    let slices = |operator: &str| {
+        let mut cluster = Cluster::of(3);
+        let revision = Revision(cluster.save(Change::RevokeOperator { operator: operator.into() }));
+        Vec::from_iter(cluster.plans[&revision].iter().map(|slice| slice.label.revision))
+    };
+    assert_ne!(slices("ann"), slices("bob"));
+}
