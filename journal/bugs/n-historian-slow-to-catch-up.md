@@ -14,3 +14,6 @@ A page that is longer than a datagram goes to the host deflated, and the gateway
 **Cost.** A gateway deflates such a page, with about 300 kB of memory for that moment. The form of a report has changed. The bytes a second for each pole and each gateway are the same.
 
 **Test.** `a_backlog_is_stored_as_it_comes_and_is_not_lost_when_the_keepers_go` and `a_long_page_goes_deflated_and_one_that_inflates_to_far_too_much_is_not_decoded`. The test that showed it is unchanged.
+
+**Open.** A large gateway's pages still take turns with its viewers' questions, so that neither stops the other (`known_issue_a_large_gateways_backlog_of_history_is_not_slowed_by_those_who_watch`).
+With periods of a minute that still fetches an hour in a few minutes.

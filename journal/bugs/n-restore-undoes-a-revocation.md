@@ -12,9 +12,10 @@ Promises 3 and 4 assume that one keeper's disk at most is old, but the loss shou
 three areas is given that revision, and is otherwise the same (`witnesses.rs` in the compiler). That covers the revocation of an operator, a `release`, a fact that
 changes nothing, and a deploy that changes only a comment. Restored keepers then report the loss, take no fact, and say that operators must be revoked again.
 
-The revocation itself does not come back from the slices. A controller cannot tell a revoked administrator's signature from another's, so such a one could then shut all the others out.
+**Open.** The revocation itself does not come back from the slices. A controller cannot tell a revoked administrator's signature from another's, so such a one could then shut all the others out.
 A revoked administrator can therefore still deploy after a restore, until revoked again, but the history and the alarms show the loss. Permits are numbered by the keepers' log,
 so a gateway that loses its disk as well can still repeat versions. Both are beyond promises 3 and 4, and the second is silent if nothing at all was saved after the backup.
+`known_issue_a_revoked_administrator_stays_revoked_though_every_keeper_is_restored` and `known_issue_numbers_rise_though_every_keeper_is_restored_from_a_backup` show them. Left to try: a leap in the permits' numbers after a loss.
 
 **Cost.** The revocation of an operator and a `release` now wait for a compile, as a fact does, unless the leader has no plan. A change that alters nothing sends out three slices, and new
 assignments to their gateways. No part restarts.

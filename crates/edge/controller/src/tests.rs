@@ -393,9 +393,9 @@ fn a_report_that_is_far_too_long_for_its_gateway_is_not_decoded() {
     }
 }
 
-/// Whether each reply of a gateway that is watched without pause was a page of its past. One with a backlog replies in
-/// one datagram. The other is a large one: after each reply it hears no question until it has rested.
-fn replies_while_watched(has_a_backlog: bool) -> Vec<bool> {
+/// Whether each reply of a gateway that is watched without pause was a page of its past. A small one replies in
+/// one datagram. After each reply a large one hears no question until it has rested.
+fn replies_while_watched(has_a_backlog: bool, is_large: bool) -> Vec<bool> {
     use poletop_protocol::history::{Pace, Page};
     use poletop_protocol::report::LONGEST_REST;
 
@@ -416,14 +416,14 @@ fn replies_while_watched(has_a_backlog: bool) -> Vec<bool> {
             let Event::Message(_, Message::Question(bytes)) = event else { continue };
             let query: Query = postcard::from_bytes(&bytes).unwrap();
             if victim.now >= rested {
-                let (rest, size) = if has_a_backlog { (Duration::ZERO, 450) } else { (LONGEST_REST, 4_000) };
+                let (rest, size) = if is_large { (LONGEST_REST, 4_000) } else { (Duration::ZERO, 450) };
                 rested = victim.now + rest;
                 replies.push(query.history.is_some());
                 wants_more = has_a_backlog && query.history.is_some();
                 let outputs = vec![OutputReports { name: "".into(), devices: Vec::new() }; size];
                 let report = Report { outputs, history: query.history.map(|_| Page::default()), ..Report::default() };
                 victim.say(gateway, Message::Reply(encode(&(query.number, report))));
-                if !wants_more {
+                if is_large || !wants_more {
                     ask(&mut victim, Question::Survey);
                 }
             }
@@ -434,16 +434,67 @@ fn replies_while_watched(has_a_backlog: bool) -> Vec<bool> {
 
 #[test]
 fn a_gateway_that_is_watched_without_pause_is_asked_for_its_past_too() {
-    let replies = replies_while_watched(false);
+    let replies = replies_while_watched(false, true);
     assert!(replies[..3].contains(&true) && replies.iter().filter(|&&it| !it).count() >= 4, "{replies:?}");
 }
 
 #[test]
 fn a_backlog_of_history_is_not_slowed_by_those_who_watch_and_does_not_stop_them() {
-    let replies = replies_while_watched(true);
+    let replies = replies_while_watched(true, false);
     let pages = replies.iter().filter(|&&it| it).count();
     // A rest after each reply would leave time for about 35 in all.
     assert!(pages > 100 && (20..=40).contains(&(replies.len() - pages)), "{pages} pages in {} replies", replies.len());
+}
+
+#[test]
+#[should_panic(expected = "each page waited for a look")]
+fn known_issue_a_large_gateways_backlog_of_history_is_not_slowed_by_those_who_watch() {
+    let replies = replies_while_watched(true, true);
+    assert!(replies.iter().filter(|&&it| it).count() >= 2, "the backlog was not fetched: {replies:?}");
+    assert!(replies.windows(2).any(|pair| pair == [true, true]), "each page waited for a look: {replies:?}");
+}
+
+/// Whether a report of 60 kB is passed on, if its pieces come so far apart.
+fn is_a_long_report_heard(apart: Duration) -> bool {
+    let mut victim = Victim::new(false, 0);
+    let (gateway, me) = (victim.gateway(), victim.controller.out.me);
+    let place = victim.meet(gateway);
+    victim.controller.inquire(victim.now, me, vec![Letter { controller: me, id: 1, content: Question::Survey }]);
+    victim.wait(Duration::from_millis(10));
+    let links = &mut victim.peers[place].1;
+    let query = std::iter::from_fn(|| links.poll_event()).find_map(|event| match event {
+        Event::Message(_, Message::Question(bytes)) => postcard::from_bytes::<Query>(&bytes).ok(),
+        _ => None,
+    });
+    let outputs = vec![OutputReports { name: "".into(), devices: Vec::new() }; 30_000];
+    links.send(me, Message::Reply(encode(&(query.unwrap().number, Report { outputs, ..Report::default() }))));
+    links.flush();
+    let (mut replies, pieces) = (Vec::new(), Vec::from_iter(std::iter::from_fn(|| links.poll_datagram())));
+    for step in 0..pieces.len() + 10 {
+        victim.now = victim.now + apart;
+        pieces.get(step).iter().for_each(|it| victim.controller.handle_datagram(victim.now, address(place), &it.bytes));
+        victim.controller.advance(victim.now);
+        while let Some(action) = victim.controller.poll_action() {
+            if let Action::Inspected { replies: more, .. } = action {
+                replies.extend(more);
+            }
+        }
+    }
+    let Some(crate::inspect::Reply::Surveyed(survey)) = crate::inspect::Reply::unpack(&replies[0].content) else {
+        panic!("it is no survey")
+    };
+    survey.reports[&gateway].is_some()
+}
+
+#[test]
+fn a_gateway_is_not_given_up_while_its_report_is_coming() {
+    assert!(is_a_long_report_heard(Duration::from_millis(40)));
+}
+
+#[test]
+#[should_panic(expected = "it was given up")]
+fn known_issue_a_report_that_takes_many_seconds_on_its_link_is_heard() {
+    assert!(is_a_long_report_heard(Duration::from_millis(150)), "it was given up");
 }
 
 #[test]

@@ -266,3 +266,16 @@ fn what_a_device_was_sent_is_taken_from_its_writer_alone_and_goes_with_it() {
     cluster.save(Change::Revoke { controller: OLD.into() });
     assert_eq!(cluster.permit(NEW).commands, []);
 }
+
+#[test]
+#[should_panic(expected = "its versions would fall")]
+fn known_issue_numbers_rise_though_every_keeper_is_restored_from_a_backup() {
+    let mut cluster = Cluster::of(3);
+    let backup: Vec<_> = cluster.boards.iter().map(|board| board.disk.clone()).collect();
+    let before = (0..20).map(|_| cluster.permit(OLD).number).max().unwrap();
+    cluster.crash(0..3);
+    cluster.boards.iter_mut().zip(backup).for_each(|(board, disk)| board.disk = disk);
+    cluster.start(0..3);
+    cluster.settle(3);
+    assert!(cluster.permit(OLD).number > before, "if the gateway has lost its disk too, its versions would fall");
+}

@@ -334,3 +334,19 @@ fn the_revocations_of_two_operators_have_different_slices() {
     };
     assert_ne!(slices("ann"), slices("bob"));
 }
+
+#[test]
+#[should_panic(expected = "the revoked administrator has deployed")]
+fn known_issue_a_revoked_administrator_stays_revoked_though_every_keeper_is_restored() {
+    let mut cluster = Cluster::of(3);
+    let backup: Vec<_> = cluster.boards.iter().map(|board| board.disk.clone()).collect();
+    cluster.save(Change::RevokeOperator { operator: "bob".into() });
+    cluster.crash(0..3);
+    cluster.boards.iter_mut().zip(backup).for_each(|(board, disk)| board.disk = disk);
+    cluster.start(0..3);
+    cluster.assert_refuses(put(LOW), "HAVE BEEN LOST");
+    let leader = cluster.with_role(Role::Leader)[0];
+    let ticket = cluster.send_as("bob", leader, deploy("curtail.rules", CURTAIL));
+    cluster.run_for(seconds(5));
+    assert!(!matches!(cluster.answers[&ticket], Answer::Saved { .. }), "the revoked administrator has deployed");
+}
