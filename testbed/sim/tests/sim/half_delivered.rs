@@ -115,13 +115,14 @@ fn counting_village(length: f64) -> Stage {
     Stage::on(Stage::village("probe", 0.0).0.grid, counting(0), length)
 }
 
+fn value_at(outcome: &Outcome, inverter: &str, time: f64) -> i64 {
+    let writes = &outcome.record.plant.writes["edition"][inverter];
+    writes.iter().rfind(|write| outcome.seconds(write.at) < time).unwrap().value.to_f64() as i64
+}
+
 /// What each inverter of f1 has at this time.
 fn values_at(outcome: &Outcome, time: f64) -> BTreeSet<i64> {
-    let value = |inverter| {
-        let writes = &outcome.record.plant.writes["edition"][inverter];
-        writes.iter().rfind(|write| outcome.seconds(write.at) < time).unwrap().value.to_f64() as i64
-    };
-    outcome.inverters("feeder", "f1").into_iter().map(value).collect()
+    outcome.inverters("feeder", "f1").into_iter().map(|inverter| value_at(outcome, inverter, time)).collect()
 }
 
 /// The deploy also adds an inverter, which has no older plan to stay on.
@@ -197,8 +198,11 @@ fn a_gateway_that_restarts_with_a_revision_half_delivered_is_counted_or_fails_it
     for (disk, expected) in [(Disk::Keep, BUSES_OF_F1), (Disk::Empty, -1)] {
         let stage = missed_by("p3", counting_village(20.0).deploy(2.0, counting(1_000)));
         let outcome = with_fault(stage.fault(2.4, KILL, Who::Keepers, 16.0), 8.0, Fault::Kill { disk }, 3.0).play();
-        let values = BTreeSet::from_iter(values_at(&outcome, 16.0).into_iter().chain([-1]));
-        assert_eq!(values, [-1, expected].into(), "{disk:?}");
+        let own = outcome.inverters("id", "f1b5");
+        for inverter in outcome.inverters("feeder", "f1") {
+            let expected = if own.contains(&inverter) { -1 } else { expected };
+            assert_eq!(value_at(&outcome, inverter, 16.0), expected, "{inverter}, {disk:?}");
+        }
     }
 }
 
