@@ -16,5 +16,14 @@ In the cold start, most messages are check-ins: each waiting gateway asks four o
 
 **Open.** The cold start still misses promise 1 while the core stays busy, though no controller dies. The simulator shows it with 0.003 of a core for each board:
 `known_issue_c17_a_cold_start_on_boards_with_no_time_to_spare_takes_under_ten_seconds` is expected to fail. With 0.02 the start takes 2 s, with 0.01 it takes 4.5 s and with 0.005 it takes 9 s.
-Until the first save, nearly all that a substation does is to answer check-ins, so its keeper's packets wait behind them. Nothing more has been tried.
-What is left to try is that a waiting gateway asks one controller at a time, and that check-ins which get no answer back off on links that are not slow.
+Until the first save, nearly all that a substation does is to answer check-ins, so its keeper's packets wait behind them.
+
+Four rules for a gateway that has no assignment were tried together, and brought twelve simulated starts from 17 to 20 s or more down to between 7.6 and 10.0 s:
+
+- It asks a depot that has no slice at all only each 2.5 s. That takes a new flag in receipts.
+- So it does a controller that has missed three check-ins, if that is running and on a quick link, or if any controller has no slice. Both rules must end as soon as anyone speaks of an assignment, or they hold up ordinary starts.
+- It asks depots that are strained in turn, one each 2.5 s.
+- If any controller is strained when its first assignment comes, it waits 2 s longer for the first host before it calls standbys.
+
+They were not kept. They move the timing of every simulation, and in `a_crash_loop` a correction then took 1.04 s. They would also leave the slowest starts at 10 s or more, since the handshakes alone take each substation 2 s.
+Leaving out the search before the first save made it worse, since the search brings the permit together with the assignment. Calling the depots only after the pole had answered, and sending the keepers fewer batches, did not help.

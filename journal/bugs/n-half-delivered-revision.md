@@ -28,6 +28,8 @@ And when an old plan's lease ends early in a rollout, an output now fails safe r
 
 **What that broke.** A tester found that a gateway which a deploy had removed, and which then heard of a later revision, was a straggler for good. If the deploy also added a gateway that was dead, the scope never left its old plan.
 A gateway now straggles only until the keepers have dismissed it or named its new hosts: `a_gateway_straggles_only_until_the_keepers_have_dismissed_it_or_named_its_hosts`.
+The tester then did the same with a gateway that heard nothing, and with one that heard receipts but nothing longer. So it straggles only while it gets receipts, and none says that its assignment is there to be fetched, or that the keepers have answered:
+`a_gateway_whose_own_link_keeps_an_assignment_or_a_permit_from_it_is_no_straggler`. A receipt has one more flag.
 
 **A wait that was too long.** A tester found that a plan waited 30 s if the gateways of the site that had lacked it were dead, since none joined when it came. Frames now count apart the gateways that are behind unheard sites, and only those keep a plan waiting.
 The test is `a_plan_is_taken_up_as_soon_as_the_site_that_is_behind_has_it_though_its_gateways_are_dead`.

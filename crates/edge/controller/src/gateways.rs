@@ -93,7 +93,15 @@ impl Gateways {
         }
     }
 
-    pub fn hear_check_in(&mut self, gateway: NodeId, check_in: &CheckIn, stock: &Stock, out: &mut Outside) {
+    /// `is_answered` is for the receipt.
+    pub fn hear_check_in(
+        &mut self,
+        gateway: NodeId,
+        check_in: &CheckIn,
+        is_answered: bool,
+        stock: &Stock,
+        out: &mut Outside,
+    ) {
         let has_asked_before = self.reported.insert(gateway, check_in.revision) == Some(check_in.revision);
         let current =
             stock.kept().filter(|sealed| sealed.gateways.contains(&gateway)).max_by_key(|it| it.label.revision);
@@ -113,7 +121,7 @@ impl Gateways {
         };
         let revision = current.map_or_else(elsewhere, |sealed| sealed.label.revision);
         let (is_depot, is_strained) = (stock.sources.is_depot(), out.links.is_strained());
-        let receipt = Receipt { revision, is_assigned: current.is_some(), is_depot, is_strained };
+        let receipt = Receipt { revision, is_assigned: current.is_some(), is_depot, is_answered, is_strained };
         out.links.send(gateway, Message::Receipt(receipt));
     }
 

@@ -170,6 +170,8 @@ pub struct Receipt {
     pub is_assigned: bool,
     /// Whether the controller is a depot, or in an area that has none. It then passes every request on to the keepers.
     pub is_depot: bool,
+    /// Whether it has already passed on the keepers' answer to the search in this check-in. That is longer, and may be lost.
+    pub is_answered: bool,
     /// As [`Flags::STRAINED`]. The gateway then asks it seldom.
     pub is_strained: bool,
 }

@@ -157,6 +157,7 @@ fn false_news_a_time_in_the_future_and_a_false_receipt_lock_nothing() {
     assert!(rig.log().last("i2").at < gone + 2.0);
 
     let receipt = Message::Receipt(Receipt {
+        is_answered: false,
         revision: Revision(u64::MAX),
         is_assigned: true,
         is_depot: true,

@@ -139,6 +139,7 @@ fn a_gateway_cannot_speak_as_a_controller_nor_a_controller_as_a_gateway() {
         lacks_a_depot: false,
     }));
     pole.send(Message::Receipt(Receipt {
+        is_answered: false,
         revision: Revision(9),
         is_assigned: true,
         is_depot: true,

@@ -67,6 +67,7 @@ fn a_claim_that_there_is_a_newer_slice_stops_nothing() {
         rig.say(
             1,
             Message::Receipt(Receipt {
+                is_answered: false,
                 revision: Revision(claim << 40),
                 is_assigned: true,
                 is_depot: true,

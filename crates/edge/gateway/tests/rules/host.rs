@@ -197,6 +197,8 @@ pub struct Host {
     pub wanted: Vec<PlanName>,
     pub check_ins: u32,
     pub is_strained: bool,
+    /// All that it answers a check-in with, if that is not to be as a controller would.
+    pub only_receipt: Option<Option<Receipt>>,
     /// How many of its questions have been answered.
     pub replies: usize,
 }
@@ -217,6 +219,7 @@ impl Host {
             wanted: Vec::new(),
             check_ins: 0,
             is_strained: false,
+            only_receipt: None,
             replies: 0,
         }
     }
@@ -226,6 +229,10 @@ impl Host {
             match event {
                 Event::Message(_, Message::CheckIn(check_in)) => {
                     self.check_ins += 1;
+                    if let Some(receipt) = self.only_receipt {
+                        receipt.into_iter().for_each(|it| self.links.send(id(GATEWAY), Message::Receipt(it)));
+                        continue;
+                    }
                     let revision = Revision(self.plan.revision);
                     if revision > check_in.revision {
                         self.links.send(id(GATEWAY), self.plan.message());
@@ -234,8 +241,13 @@ impl Host {
                     if let Some(sealed) = check_in.request.and_then(|request| keepers.answer(request)) {
                         self.links.send(id(GATEWAY), Message::Permits(sealed));
                     }
-                    let receipt =
-                        Receipt { revision, is_assigned: true, is_depot: true, is_strained: self.is_strained };
+                    let receipt = Receipt {
+                        revision,
+                        is_assigned: true,
+                        is_depot: true,
+                        is_answered: false,
+                        is_strained: self.is_strained,
+                    };
                     self.links.send(id(GATEWAY), Message::Receipt(receipt));
                 }
                 Event::Message(_, Message::Reply(_)) => self.replies += 1,

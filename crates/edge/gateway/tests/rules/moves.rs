@@ -5,7 +5,7 @@ use poletop_number::Number;
 use poletop_plan::permit::{SavedState, Terms, number_at};
 use poletop_plan::{Command, OutputKind, Revision, StateColumn, StateKind, StateSpec};
 use poletop_protocol::edge::Post;
-use poletop_protocol::message::{Flags, Message, Note};
+use poletop_protocol::message::{Flags, Message, Note, Receipt};
 
 use crate::host::{GATEWAY, Plan, contact, device, id, input, leased, output};
 use crate::leases::limited;
@@ -297,18 +297,39 @@ fn a_running_gateway_writes_nothing_unnumbered_to_a_device_whose_permit_is_newer
     }
 }
 
-/// Its old site goes on calling it, and speaks of revisions that it will never be given.
+/// Its old site speaks of a revision that it will never be given, and goes on calling it.
+fn is_straggling(rig: &mut Rig, revision: u64) -> bool {
+    rig.say(0, Message::Reminder(Revision(revision)));
+    for _ in 0..2 {
+        rig.wait(ms(500));
+        let (last, number) = (rig.hosts[0].note.clone().unwrap(), rig.hosts[0].links.next_number());
+        rig.say(0, Message::Note(Note { flags: Flags::ASK | Flags::WANT, number, echo: 0, frame: None, ..last }));
+    }
+    rig.hosts[0].readings.as_ref().unwrap().has_a_straggler
+}
+
+/// It gets no receipt at all, or gets receipts and nothing longer.
+#[test]
+fn a_gateway_whose_own_link_keeps_an_assignment_or_a_permit_from_it_is_no_straggler() {
+    let receipt =
+        Receipt { revision: Revision(2), is_assigned: false, is_depot: true, is_answered: false, is_strained: false };
+    let cases = [
+        (Some(receipt), true),
+        (None, false),
+        (Some(Receipt { is_assigned: true, ..receipt }), false),
+        (Some(Receipt { is_answered: true, ..receipt }), false),
+    ];
+    for (receipt, expected) in cases {
+        let mut rig = limited();
+        rig.hosts.iter_mut().for_each(|host| host.only_receipt = Some(receipt));
+        is_straggling(&mut rig, 2);
+        rig.wait(ms(3_000));
+        assert_eq!(is_straggling(&mut rig, 2), expected, "{receipt:?}");
+    }
+}
+
 #[test]
 fn a_gateway_straggles_only_until_the_keepers_have_dismissed_it_or_named_its_hosts() {
-    let is_straggling = |rig: &mut Rig, revision| {
-        rig.say(0, Message::Reminder(Revision(revision)));
-        for _ in 0..2 {
-            rig.wait(ms(500));
-            let (last, number) = (rig.hosts[0].note.clone().unwrap(), rig.hosts[0].links.next_number());
-            rig.say(0, Message::Note(Note { flags: Flags::ASK | Flags::WANT, number, echo: 0, frame: None, ..last }));
-        }
-        rig.hosts[0].readings.as_ref().unwrap().has_a_straggler
-    };
     for is_assigned in [false, true] {
         let mut rig = limited();
         assert!(is_straggling(&mut rig, 2));
