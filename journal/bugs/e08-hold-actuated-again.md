@@ -85,11 +85,15 @@ At first the driver was not told of a recalled command at all, so a tester's rep
 write-only output, since another gateway may know the same switch by another address. The test is `a_command_from_an_earlier_start_goes_only_to_equipment_that_has_not_had_it`.
 
 That changes the protocol, the gateway's file and the keepers' log. Older files are still read, but an older build cannot read the new ones. Each change to such a command costs a write or two to the gateway's disk, and two entries in the
-keepers' log, at most once a second for each gateway. Devices that are read back, and clients of the socket, cost nothing. Revoking a gateway makes the keepers forget what it said, so its devices are then sent their commands again.
+keepers' log, at most once a second for each gateway. Devices that are read back, and clients of the socket, cost nothing. Revoking a gateway makes the keepers forget what it said, since it may have been a thief, so its devices are then sent their commands again. A gateway that has gained a device says the command anew, so revoking the old one does no harm then.
 The tests are `a_gateway_that_restarts_does_not_give_a_command_again_to_a_device_that_cannot_be_read` and the four after it in the gateway, `what_a_device_was_sent_is_taken_from_its_writer_alone_and_goes_with_it` in the keeper, and in the simulator
-`a_restart_repeats_no_command_to_a_device_that_cannot_be_read` and the two after it.
+`a_restart_repeats_no_command_to_a_device_that_cannot_be_read` and the two after it. On real processes it is `a_gateway_that_is_restarted_does_not_send_a_command_again`.
 
 **Open.** A record can still be lost: if the gateway crashes in the milliseconds between sending a command and syncing it, or if its disk is lost or full and the keepers have not yet heard, which takes about a second if they have a leader.
 The command is then sent again, or the one before it is taken to be in force. No fix is possible. A device that cannot be read back does not say whether it got a request, and no record can be made in the same instant as the request.
 Recording first would only turn each such repeat into a command that is never sent, and would stop all commands while a disk is full or the keepers are away.
 `known_issue_a_command_that_neither_the_disk_nor_the_keepers_have_is_not_given_again` is expected to fail.
+
+**Open.** A command that ends and begins again while its gateway is down or cut off is taken for one, as a tester showed. Before commands were saved, a restart sent it, but only because it sent every command again. The gateway hears just what it would
+if the command had gone on. A host could tell it only if hosts remembered, and they do not, which is what makes a failover safe. Nor would that be enough, since the outage may be of the hosts, or of the readings, and then nobody ran the rules.
+`known_issue_a_command_that_ends_and_begins_again_while_its_gateway_is_away_is_given_anew` is expected to fail.

@@ -318,6 +318,24 @@ fn an_old_or_empty_disk_repeats_no_command_to_a_device_that_cannot_be_read() {
     }
 }
 
+/// Its gateway hears the same as if the command had gone on. See the journal.
+#[test]
+#[should_panic(expected = "two commands were taken for one")]
+fn known_issue_a_command_that_ends_and_begins_again_while_its_gateway_is_away_is_given_anew() {
+    let mut stage = holding("optional", "limit(I, 0) if hot(I).", 16.0);
+    stage.0.events.clear();
+    stage.0.devices.read_back = false;
+    let (buses, period) = (|| vec!["f1b9".to_owned()], seconds(1.0));
+    for (at, lasting) in [(1.0, 5.0), (9.0, 30.0)] {
+        let lasting = Some(seconds(lasting));
+        let swell = PlantEvent::Oscillate { buses: buses(), centre_pu: 1.3, amplitude_pu: 0.0, period, lasting };
+        stage.0.add(seconds(at), Happening::Plant(swell));
+    }
+    let outcome = cut_off_f1b5(stage, 4.0, 7.0).play();
+    assert_eq!(cuts(&outcome, "f1i0").len(), 2);
+    assert!(cuts(&outcome, "f1i1").len() == 2, "two commands were taken for one");
+}
+
 #[test]
 fn a_move_repeats_no_command_to_a_device_that_cannot_be_read() {
     for at in [1.6, 4.0] {

@@ -2,6 +2,7 @@
 //!
 //! Everything is judged from the devices' registers, but for versions, which no register holds.
 
+mod commands;
 mod curtail;
 mod failover;
 mod feeder;
