@@ -22,9 +22,19 @@ falls on restarts and on new hosts. Each session remembers up to six more readin
 **Test.** `all_that_a_node_held_looks_older_by_the_time_that_its_clock_has_lost`, `nothing_can_be_dated_for_a_peer_that_was_met_since`,
 `controllers_whose_clocks_have_stood_still_serve_nothing_stale`, `a_controller_whose_clock_has_stood_still_serves_nothing_stale_to_a_new_peer`, and the gateway's `rules/clocks.rs`.
 
+**Shorter pauses.** The search still broke promise 2, by 1 to 81 ms, in the seeds 21000063, 21000991 and 21001329. Each shrank to one pause of 165 to 237 ms, with harsh links between controllers and
+instant ones to gateways. A loss of less than a round trip contradicts nothing. So the peer went on dating its datagrams too late, for a minute or more, until the allowance for drift had used the loss up.
+
+The node does see the peer's clock leap ahead. It cannot tell that from a link that has become quicker, but it need not: it takes the leap off the date of each datagram from that peer, up to a round trip.
+Each stamp already says how far the node's last datagram lagged behind the peer's idea of its clock. After a real loss every datagram lags by as much, so a smaller lag, a second after the leap, clears it.
+A rise in what is known of a peer's clock is also added to the frames that are sent to it from a quarter of a round trip, where it was half, since the quickest trip can be far below the mean.
+
+A margin on every lease would have covered this too, but it would be the delay of each hop, which on harsh links is most of what a lease has to spare. The cost of this fix is that datagrams look
+up to a round trip older for a second or two after a link has become quicker, or after a handshake that was held up. No format changed. The tests are `a_clock_that_loses_less_than_a_round_trip_makes_nothing_look_younger`
+and `a_clock_that_stands_still_for_about_a_round_trip_of_a_long_link_stretches_no_lease`.
+
 **Open.** Two cases have no fix, since all that the node can see is the same as in a run with no pause. A gateway that hears no host after its pause lets its leases run on, for 2 s at most:
 `known_issue_a_gateway_whose_clock_has_stood_still_and_that_hears_no_host_ends_its_leases`. The equipment's own timer has ended them meanwhile, but the driver puts the value back.
-And a loss of less than a round trip looks like a link that has become quicker, so it can make a reading look up to that much younger, until the allowance for drift has used it up:
-`known_issue_a_clock_that_loses_less_than_a_round_trip_makes_nothing_look_younger`. The same goes for a longer loss, if a datagram is held up for as long, and no later one of its sender overtakes it.
-So the search still finds breaches of promise 2 where clocks stand still: on `e620563`, by 1 to 81 ms, in the seeds 21000063, 21000991 and 21001329. Earlier code gave up to 2 s, in 21000982 and 21001157,
-which pass now, though perhaps only because timing has moved. Those three were taken for this cause by their size, and were not traced.
+And a datagram that is held up for as long as the clock stood still shows no leap, if no later one of its sender overtakes it:
+`known_issue_a_datagram_that_is_held_up_for_as_long_as_a_clock_stood_still_looks_no_younger`. No margin can cover that, since the pause may be of any length. Another peer may have shown the loss by then,
+but believing it would let one stolen key spoil every frame that a controller hears.

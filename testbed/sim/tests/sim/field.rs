@@ -122,6 +122,16 @@ fn a_clock_that_stands_still_for_less_than_a_lease_stretches_none() {
     }
 }
 
+/// The links to gateways take no time, so they add nothing to an age that could make up for what was lost.
+#[test]
+fn a_clock_that_stands_still_for_about_a_round_trip_of_a_long_link_stretches_no_lease() {
+    for (seed, pole) in (1..=40).zip(["p4", "s1a", "p9", "p11", "p3"].into_iter().cycle()) {
+        let mut stage = Stage::village("probe", 9.0).with_perfect_device_links();
+        (stage.0.seed, stage.0.links, stage.0.clocks_stop_in_pauses) = (seed, Conditions::HARSH, true);
+        assert_nothing_is_stale(stage.fault(2.0, Fault::Pause, named(&[pole]), 0.1 + 0.03 * (seed % 8) as f64));
+    }
+}
+
 /// The words of each miss of promise 1, in some still minutes with no fault and harsh links on both hops.
 fn misses_on_harsh_links(stage: Stage) -> impl Iterator<Item = String> {
     misses(stage, Conditions::HARSH, 40)
