@@ -14,11 +14,22 @@ its next standby sends it each frame while it sleeps. The standby keeps the last
 
 Over ten draws of 20 s, with 225 ms each way, the death of a pole cost 15 to 16 inverter-seconds each before, 0.5 to 1.7 with the first change, and 0.03 or less with both.
 
-**Cost.** A gateway whose quickest round trip is over 267 ms sends up to five more packets a second. A queue on such a link is seen later. A link that becomes
-longer for good counts as full for about ten seconds if its round trips are steady, and for some minutes if they are not. When the pole dies just before a renewal, one gateway in a few draws can still lapse for about a tenth of a second.
+**Cost.** A gateway whose quickest round trip is over 267 ms sends up to five more packets a second. A queue on such a link is seen later.
 
 **Test.** `a_dead_pole_costs_no_failsafe_where_links_to_gateways_are_long`, and `failover_soon_works_again_when_links_to_gateways_become_long`, which a tester's second find called for.
 
-**Open.** The outside check still finds fail-safes when a pole dies soon after the links have become long (178 cases of 4,068), three totals that lacked readings, and timers up to 1.5 s late.
-`known_issue_a_pole_that_dies_behind_long_lossy_links_ends_no_lease` shows the fail-safes, on links that were long from the start. The totals have no test. What is left to try is to learn a long link sooner,
-and to treat a scope as frail from the first late round trip.
+**Soon after the change.** The outside check still found fail-safes when a pole died 8 s after the links had become long (178 cases of 4,068), three totals that lacked readings, and timers up to 1.5 s late.
+In simulation a death 2 to 8 s after the change cost a fail-safe in every draw of twenty. There were three causes.
+
+- The nodes took the link for full, and so were strained, for over ten seconds: twelve steady round trips, and then a slow rise. Now four that stay within a quarter of each other for a second
+  are the link's own. A gateway also briefs its standby if its first host is far, since it seldom measures the way to the standby.
+- The parent called a dead pole only when its frame was due for renewal, half a second after the last. Gateways so far away need that time. A parent now asks a child whose gateways are 400 ms away as soon as it has missed a tick.
+  With links that were long from the start, that took the draws with a fail-safe from 12 in 60 to none.
+- The totals were short because [a command that lacked a gateway was taken while readings moved](n-value-without-a-living-gateway.md).
+
+The cost is that a queue which stays level for a second is taken for a long link until it changes, or passes 800 ms. A parent may ask such a child up to four times a second more.
+The tests are `failover_works_five_seconds_after_links_to_gateways_have_become_long` and `a_pole_that_dies_behind_long_lossy_links_ends_no_lease`.
+
+**Open.** For about three seconds after the change the nodes are still strained, and a pole that dies then costs a few tenths of a second in fail-safe:
+`known_issue_failover_works_two_seconds_after_links_to_gateways_have_become_long`. A link whose round trips are not level counts as full for some minutes. Briefing the standby while strained only halved the loss, and would add half
+again to a link that is really full. Until round trips have been seen to stay level nothing tells the two apart, and a storm is the worse mistake.

@@ -242,10 +242,34 @@ fn failover_soon_works_again_when_links_to_gateways_become_long() {
     }
 }
 
+/// Links to gateways become long at second 1, and a pole dies this much later, at every phase of a renewal.
+fn no_lease_ends_when_a_pole_dies_after_links_have_become_long(after: f64) {
+    let change = ConditionsChange { delay_ms: Some(225.0), ..Default::default() };
+    for (step, pole) in (0..12).zip(["p1x1", "p1x2", "p1x3"].into_iter().cycle()) {
+        let stage = still(chains(1, "abc", 4, 2), rules(BY_FEEDER), after + 6.0, step);
+        let (stage, at) = (with_links_to_gateways(stage, 1.0, change, &[], 30.0), 1.0 + after + 0.05 * step as f64);
+        let record = simulate(&stage.fault(at, KILL, named(&[pole]), 3.0));
+        let mut writes = record.plant.writes["limit"].values().flatten();
+        let failsafe = writes.find(|it| it.source != Source::Rule && it.at > record.run.zero + seconds(at));
+        assert!(failsafe.is_none(), "draw {step} cost a fail-safe: {failsafe:?}");
+    }
+}
+
+#[test]
+fn failover_works_five_seconds_after_links_to_gateways_have_become_long() {
+    no_lease_ends_when_a_pole_dies_after_links_have_become_long(5.0);
+}
+
+/// The nodes still take the delay for a queue, and so send as little as they can.
+#[test]
+#[should_panic(expected = "cost a fail-safe")]
+fn known_issue_failover_works_two_seconds_after_links_to_gateways_have_become_long() {
+    no_lease_ends_when_a_pole_dies_after_links_have_become_long(2.0);
+}
+
 /// As `a_dead_pole_costs_no_failsafe_where_links_to_gateways_are_long`, with loss, and at every phase of a renewal.
 #[test]
-#[should_panic(expected = "inverter-seconds")]
-fn known_issue_a_pole_that_dies_behind_long_lossy_links_ends_no_lease() {
+fn a_pole_that_dies_behind_long_lossy_links_ends_no_lease() {
     for step in 0..20 {
         let mut stage = still(chains(1, "abc", 4, 2), rules(BY_FEEDER), 16.0, step);
         stage.0.device_links = Conditions { delay_ms: 225.0, ..Conditions::STANDARD };
