@@ -9,11 +9,15 @@ the pole, and then 126 again. A cut was so undone for up to 0.4 s. Loss of 3% di
 
 **Fix.** Each frame has a digest of the hosts that computed it, its *route*. A gateway remembers the values that each leased output has left in the last 2 s.
 An answer by another route than gave the present value may bring one of those back only if all its readings were taken after that value was left.
-Until then the present value stays. Two things override that: an answer that covers more gateways, and the end of the lease.
+Until then the present value stays, and the gateway asks its scope for such readings. Only a value that was replaced for want of a gateway's readings is not remembered.
+
+At first any answer that covered more gateways overrode that, and so did the end of the lease. The outside check found writes that went back by both ways, in three schedules of six.
+In a scope that spans the grid, a gateway that rejoined anywhere turned the rule off for every output.
 
 Holding back every change from a new route would slow each failover by a trip round the tree. Holding back every return, by any route, would delay a cut that is needed again by over a second.
 
-**Cost.** A frame has up to three more bytes. A value that truly returns within 2 s, just as hosts change, waits for the next renewal.
+**Cost.** A frame has up to three more bytes. A value that truly returns within 2 s, just as hosts change, waits for a trip round the tree, and if the lease ends meanwhile the device has its fail-safe.
 Another host can still give a value from older readings that the device has never had. That is a right answer, and no repeat.
 
 **Test.** `no_change_of_hosts_takes_a_device_back_to_its_last_setpoint`, and `another_host_takes_an_output_back_to_its_last_value_only_on_readings_from_after_the_change`.
+The two holes have `a_gateway_that_returns_brings_a_value_back_only_if_that_was_replaced_for_want_of_it` and `a_value_that_was_replaced_does_not_come_back_as_the_lease_ends`.

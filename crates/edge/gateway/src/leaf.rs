@@ -287,8 +287,6 @@ impl Leaf {
                 continue;
             }
             let (value, last_moment) = (leased_value(output, &command), basis.expires - REPEAT);
-            let goes_back =
-                basis.missing <= frame.missing && value.is_some_and(|it| self.trails[place].goes_back(it, frame));
             let is_for_want_of_a_gateway = basis.missing < frame.missing || whole.is_none();
             // The gateways that it lacks are not all dead if one is still looking for its assignment.
             let rollout_ends = rollout_ends.max(straggler_until);
@@ -298,9 +296,8 @@ impl Leaf {
             if floor < grant.revision && basis.missing < frame.missing && out.now < wait_until {
                 self.served = None;
                 out.wake_by(wait_until);
-            } else if goes_back && out.now < last_moment {
-                self.served = None;
-                out.wake_by(last_moment);
+            } else if let Some(replaced) = value.and_then(|it| self.trails[place].goes_back(it, frame)) {
+                self.awaits_all = self.awaits_all.into_iter().chain([replaced]).min();
             } else if command == Command::Failsafe && is_for_want_of_a_gateway && out.now < basis.expires - BLINK {
                 // The missing gateway may yet be heard before the lease ends.
                 self.served = None;
@@ -309,7 +306,7 @@ impl Leaf {
                 if frame.has_a_straggler {
                     devices.outputs.note_straggler(port, out.now + NEXT_JOINER);
                 }
-                value.into_iter().for_each(|value| self.trails[place].follow(value, frame, out.now));
+                value.into_iter().for_each(|value| self.trails[place].follow(value, frame, place, out.now));
                 let version = match output.kind {
                     OutputKind::State(_) => devices.states.obey(output, &command, evidence, out).then_some(0),
                     _ => devices.outputs.obey(port, &output.kind, &command, &grant, out),

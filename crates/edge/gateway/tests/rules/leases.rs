@@ -88,6 +88,31 @@ fn another_host_takes_an_output_back_to_its_last_value_only_on_readings_from_aft
     }
 }
 
+/// The answers lack one gateway, then as given, and then none.
+#[test]
+fn a_gateway_that_returns_brings_a_value_back_only_if_that_was_replaced_for_want_of_it() {
+    for (missing, is_partial, goes_back) in [(1, false, false), (2, false, false), (1, true, false), (2, true, true)] {
+        let mut rig = limited();
+        rig.answer(0, Answer { missing: 1, is_partial, age: ms(1_700), ..[set(9.0)].into() });
+        rig.wait(ms(260));
+        rig.answer(1, Answer { missing, is_partial, ..[set(8.0)].into() });
+        rig.wait(TICK);
+        rig.answer(0, Answer { age: ms(300), ..[set(9.0)].into() });
+        assert_eq!(rig.written().len(), 2 + usize::from(goes_back), "{missing} missing, {is_partial}");
+    }
+}
+
+#[test]
+fn a_value_that_was_replaced_does_not_come_back_as_the_lease_ends() {
+    let mut rig = limited();
+    rig.answer(0, Answer { age: ms(600), ..[set(9.0)].into() });
+    rig.answer(1, Answer { age: ms(200), ..[set(8.0)].into() });
+    rig.wait(TICK);
+    rig.answer(0, Answer { age: ms(300), ..[set(9.0)].into() });
+    rig.wait(ms(2_000));
+    assert_eq!(rig.written(), [(9.0, Rule), (8.0, Rule), (1.5, Lapse)]);
+}
+
 #[test]
 fn a_host_that_is_cut_off_from_the_tree_does_not_fight_its_standby() {
     let mut rig = limited();
