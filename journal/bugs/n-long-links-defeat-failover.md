@@ -28,7 +28,7 @@ In simulation a death 2 to 8 s after the change cost a fail-safe in every draw o
 - The totals were short because [a command that lacked a gateway was taken while readings moved](n-value-without-a-living-gateway.md).
 
 The cost is that a queue which stays level for a second is taken for a long link until it changes, or passes 800 ms. A parent may ask such a child up to four times a second more.
-The tests are `failover_works_five_seconds_after_links_to_gateways_have_become_long` and `a_pole_that_dies_behind_long_lossy_links_ends_no_lease`.
+The tests are `failover_works_five_seconds_after_links_to_gateways_have_become_long`, `a_pole_that_dies_behind_long_lossy_links_ends_no_lease` and `no_total_is_short_when_a_pole_dies_as_links_to_gateways_become_long`.
 
 **Open.** For about three seconds after the change the nodes are still strained, and a pole that dies then costs a few tenths of a second in fail-safe:
 `known_issue_failover_works_two_seconds_after_links_to_gateways_have_become_long`. A link whose round trips are not level counts as full for some minutes. Briefing the standby while strained only halved the loss, and would add half

@@ -267,6 +267,30 @@ fn known_issue_failover_works_two_seconds_after_links_to_gateways_have_become_lo
     no_lease_ends_when_a_pole_dies_after_links_have_become_long(2.0);
 }
 
+/// Each inverter is told how many were heard, in thousands, and the time, so that the value keeps moving.
+#[test]
+fn no_total_is_short_when_a_pole_dies_as_links_to_gateways_become_long() {
+    let program = "table bus(id; controller) at controller.
+        table inverter(id; bus) at bus.
+        input stamp(inverter; at_s: number) at inverter optional.
+        output tally(inverter; n: number) at inverter.
+        failsafe tally(I, -1) if inverter(I, _).
+        heard(count, max T) if stamp(_, T).
+        tally(I, N * 1000 + T) if heard(N, T), inverter(I, _).";
+    let change = ConditionsChange { delay_ms: Some(225.0), ..Default::default() };
+    let afters = [-0.3, -0.15, 0.0, 0.15, 0.3, 0.6, 1.0, 2.0, 8.0].into_iter();
+    for (seed, (after, pole)) in afters.flat_map(|it| [(it, "p1x1"), (it, "p1x2"), (it, "p1x3")]).enumerate() {
+        let mut stage = Stage::on(chains(1, "abc", 4, 2), rules(program), after + 6.0);
+        (stage.0.seed, stage.0.trace) = (seed as u64, false);
+        let stage = with_links_to_gateways(stage, 1.0, change, &[], 30.0);
+        let record = simulate(&stage.fault(1.0 + after, KILL, named(&[pole]), 3.0));
+        let tallies = &record.plant.writes["tally"];
+        for write in tallies.values().flatten().filter(|it| it.source == Source::Rule && it.at > record.run.zero) {
+            assert!(write.value.to_f64() >= 1000.0 * tallies.len() as f64, "{pole} after {after} s: {write:?}");
+        }
+    }
+}
+
 /// As `a_dead_pole_costs_no_failsafe_where_links_to_gateways_are_long`, with loss, and at every phase of a renewal.
 #[test]
 fn a_pole_that_dies_behind_long_lossy_links_ends_no_lease() {
