@@ -26,8 +26,10 @@ In simulation a death 2 to 8 s after the change cost a fail-safe in every draw o
 - The parent called a dead pole only when its frame was due for renewal, half a second after the last. Gateways so far away need that time. A parent now asks a child whose gateways are 400 ms away as soon as it has missed a tick.
   With links that were long from the start, that took the draws with a fail-safe from 12 in 60 to none.
 - The totals were short because [a command that lacked a gateway was taken while readings moved](n-value-without-a-living-gateway.md).
+  And if the links grew just as the pole died, nobody knew that the scope was frail, and the standby gave its gateways up in a quarter of a second. Now, on any links, a gateway
+  that a part has been calling for under a second since it woke is in doubt, and a command that lacks it can only confirm the last whole one.
 
-The cost is that a queue which stays level for a second is taken for a long link until it changes, or passes 800 ms. A parent may ask such a child up to four times a second more.
+The cost is that a queue which stays level for a second is taken for a long link until it changes, or passes 800 ms. If a gateway dies together with its pole, what could depend on it may fail safe for up to a second. A parent may ask such a child up to four times a second more.
 The tests are `failover_works_five_seconds_after_links_to_gateways_have_become_long`, `a_pole_that_dies_behind_long_lossy_links_ends_no_lease` and `no_total_is_short_when_a_pole_dies_as_links_to_gateways_become_long`.
 
 **Open.** For about three seconds after the change the nodes are still strained, and a pole that dies then costs a few tenths of a second in fail-safe:

@@ -46,11 +46,11 @@ impl Whole {
         let may_be_alive = match answer.silence {
             Silence::Broken => missing > 0,
             // A part that has just woken knows less than this output, which may have done without as many for long.
-            Silence::Short => lacks_more,
+            Silence::Short | Silence::Early => lacks_more,
             // The output may have heard it by way of another host.
             Silence::Long => lacks_more && now - whole_cover.oldest < LEASE + DOUBT,
         };
-        let may_be_unlucky = may_be_alive && now - self.frail < LEASE + DOUBT;
+        let may_be_unlucky = may_be_alive && (answer.silence == Silence::Early || now - self.frail < LEASE + DOUBT);
         let is_undelivered = missing > 0 && answer.is_half_delivered;
         if may_be_unlucky || is_undelivered {
             let is_harmless = command == *whole && lacks_more;

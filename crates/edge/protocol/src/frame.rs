@@ -123,6 +123,8 @@ pub enum Silence {
     Long,
     /// It has said nothing, but the part that calls it has only lately woken.
     Short,
+    /// The same, and so lately that a gateway on a long link could not yet have replied. That is no death on any links.
+    Early,
     /// It has been heard lately.
     Broken,
 }
