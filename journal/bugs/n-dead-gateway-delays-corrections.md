@@ -6,8 +6,9 @@
 
 **Cause.** By reading: the pole gives the gateway up when its frame is 1.6 s old. The other gateways then keep the last whole answer until it is 1.95 s old, and take no new command meanwhile.
 
-**Open.** No fix has been tried. That wait is the fix for [C14](c14-harsh-links-to-gateways.md): without it a few lost packets give a fail-safe, or a value that lacks a living gateway, which are worse than
-a late one. It could be shortened where the links are known to be good.
+**Open.** That wait is the fix for [C14](c14-harsh-links-to-gateways.md): without it a few lost packets give a fail-safe, or a value that lacks a living gateway, which are worse than
+a late one. It was tried 120 ms shorter where links are not frail. That took the late draws from 14 in 40 to one, and so was no cure. It was not kept, since the same wait lets a slow failover, or a gateway
+that stalls for half a second, finish before a total that lacks living gateways is taken.
 
 **Test.** `known_issue_a_dead_gateway_delays_no_correction_beyond_a_second` is expected to fail.
 

@@ -13,8 +13,11 @@ to a strained host from one that is not, or to return to a standby within a seco
 
 **Cost.** If a host fails again within a second of its return, a move that is no news can wait 200 ms longer. A strained host gets its gateways back later.
 
-**Open.** That cost can take a correction past its target of 1 s. With a pole that kept falling silent, the slowest was 1.01 to 1.03 s in three draws of eight, and under 0.96 s in all eight without the rule:
-`known_issue_a_pole_that_falls_silent_again_just_after_its_return_delays_no_reading_by_a_second`. Waiting before failing back instead cured it, but still flapped. What is left to try is to return to the
-standby at once if the first host has not been heard for 250 ms. That passed the tests of flapping, but has not been through the others.
+**Since.** That cost took a correction past its target of 1 s, in three draws of eight with a pole that kept falling silent. Waiting before failing back instead cured it, but still flapped.
+Returning to the standby once the first host had been unheard for 250 ms flapped too, in one draw of twenty. So in that second a busy gateway asks a first host that misses a tick, and returns to the standby as usual
+if that brings no reply. It costs a packet each way. The test is `a_gateway_that_has_just_failed_back_returns_to_the_standby_if_the_first_host_misses_a_tick_and_a_call`.
+
+**Open.** Some draws, of twelve failovers each, still have a reading that waits a little over 1 s: `known_issue_a_pole_that_falls_silent_again_just_after_its_return_delays_no_reading_by_a_second`.
+Two in 24 do so with the whole rule taken out, so it is no longer the only cause. A failover of a root takes a reading up to 0.85 s, and one lost packet then adds a tick. Sending the first answer by a new route twice did not help.
 
 **Test.** `a_pole_that_wakes_from_a_pause_takes_its_site_back_once` and `a_pole_that_is_reached_again_takes_its_site_back_once`.

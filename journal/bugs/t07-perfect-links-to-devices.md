@@ -22,5 +22,5 @@ over half of the draws, and the site could go back to its standby. One pause in 
 
 **Open.** When a site's first three hosts are cut off from its reserve, or a pole is cut off while packets are held back, a reading can wait up to 1.13 s to be
 in the setpoints: `known_issue_t07_the_slowest_failovers_take_under_a_second`. Two tests keep their perfect links for that. Two failovers come one after the other: the part that is cut off tries
-three hosts of its parent, and the one that wakes then tries those of each child. Asking a silent child after 320 ms, and not 500, changed nothing. What is left to try is that a standby which
-is woken by a loud call asks two hosts of each child at once, which would wake more standbys in every failover.
+three hosts of its parent, and the one that wakes then tries those of each child. Asking a silent child after 320 ms, and not 500, changed nothing. A third or fourth host that asked all the hosts of each child
+at once, on waking, took the late draws from half to one in forty. But in a grid that was split in many parts it woke standbys more often than `hosts_that_can_do_no_better_do_not_take_turns` allows, so it was not kept.

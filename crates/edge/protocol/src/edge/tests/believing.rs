@@ -157,3 +157,14 @@ fn a_gateway_keeps_the_whole_answer_of_a_standby_that_it_never_asked_just_as_lon
     assert_eq!(rig.say(0, Some((NEW, 0, 1))), 1);
     rig.run_until(ms(2), |rig| rig.believed() == 0);
 }
+
+#[test]
+fn a_gateway_that_has_just_failed_back_returns_to_the_standby_if_the_first_host_misses_a_tick_and_a_call() {
+    for is_silent in [false, true] {
+        let mut rig = Rig::settled();
+        (rig.edge.facing, rig.edge.failed_back, rig.edge.moved) = (Facing::Site, rig.out.now, rig.out.now);
+        rig.alive[0] = !is_silent;
+        rig.run(FRESHER + ms(20));
+        assert_eq!(rig.say(1, Some((NEW, 0, 0))), usize::from(is_silent));
+    }
+}
