@@ -26,10 +26,12 @@ The stricter judge also found [values that lacked a living gateway](n-value-with
 Logs of every packet then gave the relapses three causes.
 
 - **Six hops.** A hop makes a reading look 255 ms older, so six leave under 300 ms of a lease. Seed 22000283 and four of the six others that were looked at had such a tree over a dozen controllers or fewer.
-  A scope of up to 16 sites now has a branch for an area only if some setpoint rests on several of that area's sites and on nothing else. Six such seeds failed in 29 draws of 36 before, and in 4 of 24 after.
+  A scope of up to 16 sites now has a branch for an area only if some setpoint rests on several of that area's sites and on nothing else. Six such seeds failed in 29 draws of 36 before, and in 9 after.
   The test is `a_small_scope_has_branches_only_if…`. The cost is that the hub has more children, and that those scopes are planned again at an upgrade.
 - **A moment's queue.** Four round trips of over 400 ms made a host slow, and one lucky one made its standby quick. All then changed hosts, and stopped being brisk. A standby must now be twice as quick (`a_host_is_not_passed_over_for_one…`).
-- **A stall, and then a little loss.** The frame that ends a stall now goes up to three times (`the_frame_that_ends_a_stall…`), for a tenth more packets on harsh links. Six copies queued, and were worse than one. The gain is within the noise of the draws that were made.
+- **A stall, and then a little loss.** The frame that ends a stall now goes up to three times (`the_frame_that_ends_a_stall…`), for a tenth more packets on harsh links. Six copies queued, and were worse than one.
+  Three at first did harm too, since each copy of an ask drew a reply and filled the poles' links. A brisk gateway now leaves its reply to its next note (`a_brisk_gateway_that_has_just_asked…`).
+  With both, a still feeder on two harsh hops is in fail-safe for about 0.03% of the time (48 draws), where it was 0.09%.
 
 **Open.** The stricter judge shows that promise 1 is still missed on harsh links, mostly when both hops are harsh. A device that has converged fails safe for
 a moment after less loss than the excuse asks for (`known_issue_t03_only_a_long_burst_of_loss_ends_a_lease_on_harsh_links`). A program of several

@@ -77,3 +77,16 @@ fn a_gateway_that_polls_gets_one_packet_for_each_ask() {
     }
     assert_eq!(rig.out.sent.iter().map(|sent| sent.copies).sum::<u8>(), 10);
 }
+
+#[test]
+fn a_brisk_gateway_that_has_just_asked_leaves_its_reply_to_its_next_note() {
+    let mut rig = behind_a_harsh_link(Facing::Site, Flags::ROOMY);
+    rig.edge.set_ages(rig.out.now, ms(0), MOST_PATIENCE);
+    rig.run_until(LEASE, |rig| !rig.out.sent.is_empty());
+    let mut ask = rig.note(0, None);
+    ask.flags = Flags::ROOMY | Flags::ASK;
+    let number = ask.number;
+    rig.deliver(0, 1, ask);
+    assert_eq!(rig.out.sent.len(), 1);
+    assert_eq!(rig.run(TICK)[0].note.echo, number);
+}
