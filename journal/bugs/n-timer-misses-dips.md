@@ -52,5 +52,9 @@ The tests are `a_timer_sees_every_sample_of_a_fast_sensor`, `a_lone_dip_or_peak_
 for a feeder of 800. And no design could be exact. A link's delay is known only as a round trip, so two runs in which two gateways' readings change in opposite orders can give the same messages, and a timer that is right in one is wrong in the other.
 `known_issue_a_timer_sees_a_short_dip_between_two_noisy_readings` is expected to fail.
 
+**Open.** A gateway that has been given up is silent in all of an answer's past, though the language has its optional readings missing only from then. Say that the atom is "any voltage is high", a second voltage rises, and the first one's gateway dies half a second
+later. The answer shows a dip before the rise, and an ended timer starts again. A tester found it. Having the timer ignore a dip in such an answer was turned down, since it would then miss real ones and end early. What is left to try is for the host to keep replaying
+the last frame of a gateway or child that it has given up. That would not help after a failover. `known_issue_a_timer_runs_on_when_a_gateway_dies_just_after_another_reading_has_taken_over` is expected to fail.
+
 **Test.** In the simulator, `a_timer_sees_a_lone_dip_that_its_links_lose`, `a_timer_counts_from_a_dip_that_any_fault_has_hidden`,
 `a_timer_does_not_end_while_the_end_of_its_spell_is_on_its_way` and `a_timer_that_has_ended_starts_again_after_a_dip_that_its_links_lose`.

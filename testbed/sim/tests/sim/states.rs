@@ -560,6 +560,24 @@ fn a_timer_counts_the_silence_of_a_gateway_only_from_when_it_fell_silent() {
 }
 
 #[test]
+#[should_panic(expected = "the timer started again")]
+fn known_issue_a_timer_runs_on_when_a_gateway_dies_just_after_another_reading_has_taken_over() {
+    for tenths in 0..8 {
+        let (mut stage, at) = (timing(ATOMS[1], 18.0), 6.0 + 0.15 * f64::from(tenths));
+        stage.0.program.text = stage.0.program.text.replace("number) at bus.", "number) at bus optional.");
+        swell(&mut stage, 1.0, 30.0);
+        let (buses, period) = (vec!["f1b9".into()], seconds(1.0));
+        let second = PlantEvent::Oscillate { buses, centre_pu: 1.3, amplitude_pu: 0.0, period, lasting: None };
+        stage.0.add(seconds(at), Happening::Plant(second));
+        let outcome = cut_off_f1b5(stage, at + 0.3, 4.0).play();
+        let is_lifted = outcome
+            .writes("limit", "f1i0")
+            .any(|it| (at..at + 4.0).contains(&outcome.seconds(it.at)) && it.value.to_f64() == 5.0);
+        assert!(!is_lifted, "the timer started again");
+    }
+}
+
+#[test]
 fn a_timer_counts_from_a_dip_that_an_optional_reading_tells_of_late() {
     let mut stage = timing_an_absence(14.0);
     [(0.0, 3.0), (4.2, 0.6)].into_iter().for_each(|(at, lasting)| swell(&mut stage, at, lasting));
