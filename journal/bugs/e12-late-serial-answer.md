@@ -33,3 +33,6 @@ one at the end of each poll instead, which an answer too many would not fit. One
 The tests are `an_answer_that_is_repeated_on_a_serial_line_is_never_taken_for_another_reading`, the two named `a_repeated_answer_misleads_no_meter_that_...`, and `reads_that_are_alike_cost_no_further_request`.
 
 The first form of this fix put a read between every two, which was too slow for the example's meter, and asked for coils for ever. A tester found both: `coils_are_read_on_a_serial_line`.
+
+**Open.** A review showed that listening is not sure: `known_issue_a_repeated_answer_and_then_a_slow_one_mislead_no_meter_that_ignores_wider_reads`. Such a unit answers no question that could be told from its
+readings, so only time can show that no answer is left, and no time is sure to be enough. Listening for the whole timeout after each poll would make every such unit's readings too old, and would still miss a later answer.

@@ -36,12 +36,17 @@ fn an_answer_on_a_serial_line_to_the_gateways_last_start_is_not_taken_for_a_read
     assert_readings_are_right(&gateway);
 }
 
-/// Repeats answers until one is taken for another reading.
-fn misled_by_a_repeated_answer(device: &Device, repeats: usize) -> Gateway {
+/// If the repeated answer is this late, the driver listens for long enough whatever the machine's load.
+const SLOWLY: Option<(u16, Duration)> = Some((VOLTS, Duration::from_millis(500)));
+
+/// Repeats answers until one is taken for another reading. Each time, the answer for one address may be `late`.
+fn misled_by_a_repeated_answer(device: &Device, repeats: usize, late: Option<(u16, Duration)>) -> Gateway {
     let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 5000"));
     for _ in 0..repeats {
         gateway.await_more("a", 2);
-        device.state().repeats_next = true;
+        let mut state = device.state();
+        (state.repeats_next, state.late) = (true, late);
+        drop(state);
         gateway.await_more("a", 4);
         if !gateway.samples.iter().all(is_right) {
             break;
@@ -56,7 +61,7 @@ fn is_right(sample: &poletop_drivers::Sample) -> bool {
 
 #[test]
 fn an_answer_that_is_repeated_on_a_serial_line_is_never_taken_for_another_reading() {
-    assert_readings_are_right(&misled_by_a_repeated_answer(&Device::over_rtu(), 30));
+    assert_readings_are_right(&misled_by_a_repeated_answer(&Device::over_rtu(), 30, None));
 }
 
 #[test]
@@ -64,17 +69,27 @@ fn a_repeated_answer_misleads_no_meter_that_ignores_reads_of_other_lengths() {
     for ignored in [&[VOLTS + 1, POWER + 1][..], &[POWER + 1]] {
         let device = Device::over_rtu();
         device.state().silent.extend(ignored);
-        assert_readings_are_right(&misled_by_a_repeated_answer(&device, 3));
+        assert_readings_are_right(&misled_by_a_repeated_answer(&device, 3, SLOWLY));
     }
 }
 
 #[test]
 fn a_repeated_answer_misleads_no_meter_that_refuses_reads_of_other_lengths() {
-    for refused in [&[VOLTS + 1, POWER + 1, LIMIT + 1, CLOSE + 1][..], &[VOLTS + 1, POWER + 1, CLOSE]] {
+    let only_wider_reads = &[VOLTS + 1, POWER + 1, LIMIT + 1, CLOSE + 1][..];
+    for (refused, late) in [(only_wider_reads, None), (&[VOLTS + 1, POWER, LIMIT + 1, CLOSE + 1], SLOWLY)] {
         let device = Device::over_rtu();
         device.state().broken.extend(refused);
-        assert_readings_are_right(&misled_by_a_repeated_answer(&device, 10));
+        assert_readings_are_right(&misled_by_a_repeated_answer(&device, if late.is_some() { 3 } else { 10 }, late));
     }
+}
+
+#[test]
+#[should_panic(expected = "it is taken for another reading")]
+fn known_issue_a_repeated_answer_and_then_a_slow_one_mislead_no_meter_that_ignores_wider_reads() {
+    let device = Device::over_rtu();
+    device.state().silent.extend([VOLTS + 1, POWER + 1]);
+    let gateway = misled_by_a_repeated_answer(&device, 10, Some((POWER, Duration::from_secs(3))));
+    assert!(gateway.samples.iter().all(is_right), "it is taken for another reading");
 }
 
 #[test]

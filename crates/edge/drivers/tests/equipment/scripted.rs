@@ -246,7 +246,9 @@ fn serve_rtu(mut port: File, state: &Mutex<State>) -> io::Result<()> {
     loop {
         let mut request = [0; 8];
         port.read_exact(&mut request)?;
-        let late = state.lock().unwrap().late.take_if(|(at, _)| request[2..4] == at.to_be_bytes());
+        // If an answer is to be repeated, nothing before it is late.
+        let is_early = state.lock().unwrap().repeats_next && request[2..4] != VOLTS.to_be_bytes();
+        let late = state.lock().unwrap().late.take_if(|(at, _)| !is_early && request[2..4] == at.to_be_bytes());
         std::thread::sleep(late.map_or(Duration::ZERO, |(_, by)| by));
         let Some(answer) = state.lock().unwrap().answer(&request[..6]) else { continue };
         let shift = |crc: u16, _| crc >> 1 ^ (0xa001 * (crc & 1));
