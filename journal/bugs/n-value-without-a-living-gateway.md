@@ -24,6 +24,7 @@ Each frame now also says what its sites know of those that they have given up: t
 called for 4 s in vain. The doubt lasts until the last of these. A neighbour that is heard, with frames too old to use, makes a scope frail on any links.
 The first form of this had no end. A tester showed that one congested modem then kept its whole scope in fail-safe, so a neighbour that has given nothing fresh for 10 s now counts as silent.
 The same tester showed that a restarting gateway's first notes, which have no frame, counted as late.
+And each new plan doubted such a gateway afresh, so that a fact took over 10 s. A part that has had nothing fresh from it now says only that it has just woken.
 A command that is doubted leaves the last one in force until its lease ends.
 
 Marking the missing readings as if they were required would have been simpler. But one unlucky gateway would then send a whole grid to its fail-safe under a cap that does not bind.

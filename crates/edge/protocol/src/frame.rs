@@ -121,7 +121,7 @@ pub enum Silence {
     /// [for longer still](crate::timing::LONG_LATENESS) nothing fresh.
     #[default]
     Long,
-    /// It has said nothing, but the part that calls it has only lately woken.
+    /// It has said nothing of use, but the part that calls it has only lately woken.
     Short,
     /// The same, and so lately that a gateway on a long link could not yet have replied. That is no death on any links.
     Early,

@@ -1,7 +1,7 @@
 //! Faults of gateways and of their links. The fault search found the first three.
 
 use poletop_record::Source;
-use poletop_scenario::{Conditions, ConditionsChange, Disk, Fault, Happening, PlantEvent, Who, WrongBands};
+use poletop_scenario::{Conditions, ConditionsChange, Disk, Fault, Happening, PlantEvent, Request, Who, WrongBands};
 
 use crate::stage::{CUT, KILL, Stage, named, second_probe, seconds};
 
@@ -201,6 +201,21 @@ fn a_gateway_that_is_heard_but_late_is_done_without_only_after_ten_seconds() {
 fn known_issue_no_value_lacks_a_gateway_whose_good_link_suddenly_becomes_slow() {
     let times = values_without_a_late_gateway(Conditions::STANDARD);
     assert!(times.iter().all(|&at| at > 15.0), "values lacked a living gateway at {times:?}");
+}
+
+/// Each new plan's part has yet to hear it, but the outputs have long done without it.
+#[test]
+fn a_gateway_that_has_long_been_late_is_not_doubted_afresh_after_a_change() {
+    let late = Fault::Links(ConditionsChange { delay_ms: Some(1_700.0), ..Default::default() });
+    let put = |kw: &str| Request::Put { relation: "cap".into(), row: [("kw".into(), kw.into())].into() };
+    let mut stage = with_fault(backstop(48.0), 2.0, late, 50.0).ask(18.0, put("500")).ask(34.0, put("400"));
+    stage.0.add(seconds(0.0), Happening::Plant(PlantEvent::Freeze { lasting: None }));
+    let outcome = crate::outcome::Outcome::with_nothing_to_converge(&stage.0, Default::default());
+    let writes = outcome.writes("limit", "f1i9").map(|it| (it.revision.0, it.source, outcome.seconds(it.at)));
+    let writes = Vec::from_iter(writes.filter(|&(.., at)| at > 18.0));
+    let is_right =
+        matches!(writes[..], [(2, Source::Rule, first), (3, Source::Rule, second)] if first < 23.0 && second < 39.0);
+    assert!(is_right, "{writes:?}");
 }
 
 #[test]
