@@ -4,9 +4,10 @@ use std::collections::BTreeSet;
 
 use poletop_lakeshore::{Size, generate};
 use poletop_language::Grid;
-use poletop_scenario::{ProgramText, cells};
+use poletop_plan::NodeId;
+use poletop_scenario::{ProgramText, Who, cells};
 
-use crate::stage::{CUT, Stage, named, program_at, repository};
+use crate::stage::{CUT, KILL, Stage, named, program_at, repository};
 
 /// Four areas, with a cap that never binds.
 pub fn grid() -> Grid {
@@ -47,4 +48,25 @@ fn whichever_area_is_cut_off_no_inverter_of_another_fails_safe() {
         let harmed: Vec<_> = outcome.failsafes().into_iter().filter(|(device, _)| !is_inside(device)).collect();
         assert!(harmed.is_empty(), "with {area} cut off, {} fail-safes, such as {:?}", harmed.len(), harmed[0]);
     }
+}
+
+/// Three areas have five substation controllers, so each of those is a keeper, and so is each host of the hub.
+#[test]
+#[should_panic(expected = "fail-safes, such as")]
+fn known_issue_a_scope_that_spans_areas_goes_on_when_every_keeper_dies() {
+    let text = "table bus(id; controller) at controller.
+        table inverter(id; bus) at bus.
+        input voltage(bus; pu: number) at bus.
+        output edition(inverter; n: number) at inverter.
+        failsafe edition(I, -1) if inverter(I, _).
+        heard(count) if voltage(_, _).
+        edition(I, N) if heard(N), inverter(I, _).";
+    let mut grid = Stage::village("probe", 0.0).0.grid;
+    let controllers = grid.sheets["controller"].text().replace("s3b,s3,substation", "s3b,s3,pole");
+    grid.sheets.extend(Grid::parse([("controller".to_owned(), controllers)]).unwrap().sheets);
+    let stage = Stage::on(grid, ProgramText { name: "heard.rules".into(), text: text.into() }, 8.0);
+    let hubs = stage.slices().into_iter().filter(|slice| slice.label.site != slice.label.hosts[0].home_site());
+    let (hosts, keepers) = (Vec::from_iter(hubs.flat_map(|slice| slice.label.hosts)), stage.keepers());
+    assert!(!hosts.is_empty() && hosts.iter().all(|&host| keepers.iter().any(|it| NodeId::of(it) == host)));
+    stage.fault(2.0, KILL, Who::Keepers, 5.0).play().assert_no_failsafe();
 }

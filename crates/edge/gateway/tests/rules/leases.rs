@@ -300,3 +300,20 @@ fn the_failsafe_of_an_output_that_is_dropped_or_declared_hold_is_not_kept_in_for
         assert_eq!((rig.written()[0], rig.is_driven), ((1.5, Failsafe), true));
     }
 }
+
+/// Those gateways may only be on another plan, and word of that may have been lost.
+#[test]
+fn an_output_whose_old_plan_fails_early_in_a_rollout_takes_no_value_that_lacks_more_optional_readings() {
+    let mut rig = limited();
+    rig.answer(0, [set(4.0)]);
+    rig.deploy(Plan::new(2, [leased("limit", 1.5)]));
+    let answer_for = |rig: &mut Rig, ticks| {
+        for _ in 0..ticks {
+            rig.answer(0, Answer { is_partial: true, ..under(2, 5.0, 3) });
+            rig.wait(ms(200));
+        }
+        rig.written()
+    };
+    assert_eq!(answer_for(&mut rig, 18), [(4.0, Rule), (1.5, Lapse)]);
+    assert_eq!(answer_for(&mut rig, 5), [(5.0, Rule)]);
+}
