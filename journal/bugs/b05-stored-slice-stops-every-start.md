@@ -39,6 +39,7 @@ dropped by the next leader, who refuses it if it is repeated. With only two keep
 
 A tester broke that in two ways. A row that has been put takes forty times its encoded size in memory, so facts were accepted that no restarted keeper could be sent. Rows are now counted as they are held, and single puts that add one are
 checked too. And with one keeper down, the smaller ones were too few to go on without the entry. So each follower with under 2 GB to spare tells the leader how much it has, once a second, and the leader goes by the majority of those that answer.
+It believes that for 5 s, or followers that had been given plenty would count as small for good (`followers_that_restart_with_plenty_of_memory_no_longer_count_as_small`).
 Keepers of 64 MB then take about 9,000 rows. The tests are `no_more_facts_are_saved_than_a_keeper_that_restarts_has_memory_for` and `a_change_that_too_few_of_the_living_keepers_have_memory_for_is_never_logged`.
 
 Against a thief, the tests are `no_slice_is_opened_that_a_board_has_no_memory_for`, `a_slice_that_inflates_or_decodes_to_too_much_is_not_taken`, `slices_that_each_fit_are_not_taken_without_end`,

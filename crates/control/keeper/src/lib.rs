@@ -134,8 +134,8 @@ struct Peer {
     was_relayed: bool,
     /// When it last had no memory for what this leader sent it.
     lacked_room_at: Option<Instant>,
-    /// The memory that it last said it has to spare.
-    spare: Option<usize>,
+    /// When it last said how much memory it has to spare, and how much that was.
+    spare: Option<(Instant, usize)>,
 }
 
 impl Keeper {
@@ -283,7 +283,7 @@ impl Keeper {
                     Ok(None) | Err(Unread::Damaged) => {}
                 }
             }
-            Body::Spare(bytes) => self.peers.entry(from).or_default().spare = Some(bytes),
+            Body::Spare(bytes) => self.peers.entry(from).or_default().spare = Some((self.now, bytes)),
             Body::NoRoom => self.hear_no_room(from),
         }
         self.send_pieces();

@@ -24,6 +24,7 @@ const MAP_BYTES: usize = 600;
 const CELL_BYTES: usize = 64;
 const PLENTY_BYTES: usize = 2 << 30;
 const TELL_EVERY: Duration = Duration::from_secs(1);
+const BELIEVED_FOR: Duration = Duration::from_secs(5);
 /// A keeper with no room for this much could do nothing at all.
 const SMALL_BYTES: usize = 64 << 10;
 /// Long enough for a large entry to be sent to each follower over a slow link.
@@ -75,7 +76,9 @@ impl Keeper {
     fn spare_at_a_majority(&self) -> (usize, &str) {
         let (own, voters) = ((self.memory.spare(), &*self.name), &self.ledger().seats.voters);
         let others = voters.iter().map(|seat| &seat.keeper).filter(|it| it.id() != self.me && self.is_active(it.id()));
-        let said = |keeper: NodeId| self.peers.get(&keeper).and_then(|peer| peer.spare).unwrap_or(usize::MAX);
+        let said = |keeper: NodeId| self.peers.get(&keeper).and_then(|peer| peer.spare);
+        // One that has restarted with plenty says no more.
+        let said = |keeper| said(keeper).filter(|&(at, _)| self.now - at < BELIEVED_FOR).map_or(usize::MAX, |it| it.1);
         let mut all = Vec::from_iter(others.map(|it| (said(it.id()), &*it.name)).chain([own]));
         all.sort_by_key(|&(spare, _)| std::cmp::Reverse(spare));
         all.get(voters.len() / 2).map_or(own, |&least| own.min(least))

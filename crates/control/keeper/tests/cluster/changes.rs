@@ -554,6 +554,23 @@ fn no_more_facts_are_saved_than_a_keeper_that_restarts_has_memory_for() {
 }
 
 #[test]
+fn followers_that_restart_with_plenty_of_memory_no_longer_count_as_small() {
+    let mut cluster = Cluster::of(3);
+    let leader = cluster.settle(3);
+    let followers = [1, 2].map(|step| (leader + step) % 3);
+    let change = too_large_for(&mut cluster, followers.into_iter());
+    cluster.run_for(seconds(2));
+    cluster.assert_refuses(change.clone(), "the keepers have no memory for this change");
+    for at in followers {
+        cluster.crash([at]);
+        cluster.start([at]);
+        assert_eq!(cluster.settle(3), leader);
+    }
+    cluster.run_for(seconds(5));
+    cluster.save(change);
+}
+
+#[test]
 fn a_change_that_too_few_of_the_living_keepers_have_memory_for_is_never_logged() {
     for keepers in [3, 5] {
         let mut cluster = Cluster::of(keepers);
