@@ -58,20 +58,39 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn a_rule_that_was_too_large_is_tried_again_only_when_what_it_reads_has_changed() {
+    fn rank() -> Program {
         let text = "fact queued(n: number) everywhere. fact cap(n: number) everywhere.
             rank(P, count) if queued(P), queued(Q), Q <= P.";
-        let program = check("rank.rules", text).unwrap();
-        let model = |queued: usize, caps: usize| {
-            let rows = |count| format!("n\n{}", String::from_iter((0..count).map(|n| format!("{n}\n"))));
-            let files = [("controller", "id\nc\n".to_owned()), ("queued", rows(queued)), ("cap", rows(caps))];
-            Model::bind(&program, &Grid::parse(files.map(|(name, text)| (name.to_owned(), text))).unwrap()).unwrap()
-        };
-        let rank = program.relation_named("rank").unwrap();
+        check("rank.rules", text).unwrap()
+    }
+
+    /// With so many rows of each fact.
+    fn model(program: &Program, queued: usize, caps: usize) -> Model {
+        let rows = |count| format!("n\n{}", String::from_iter((0..count).map(|n| format!("{n}\n"))));
+        let files = [("controller", "id\nc\n".to_owned()), ("queued", rows(queued)), ("cap", rows(caps))];
+        Model::bind(program, &Grid::parse(files.map(|(name, text)| (name.to_owned(), text))).unwrap()).unwrap()
+    }
+
+    #[test]
+    fn a_rule_that_was_too_large_is_tried_again_only_when_what_it_reads_has_changed() {
+        let program = rank();
+        let (model, rank) = (|queued, caps| model(&program, queued, caps), program.relation_named("rank").unwrap());
         assert_eq!(prepare(&program, &model(11_000, 1)).unwrap().left_out(rank), Some(0));
         assert_eq!(known(&program, &model(11_000, 2)), [0]);
         assert_eq!(prepare(&program, &model(11_000, 2)).unwrap().left_out(rank), Some(0));
         assert_eq!(prepare(&program, &model(10, 2)).unwrap().left_out(rank), None);
+    }
+
+    /// The work is measured by this thread's own CPU time, which a busy machine hardly changes.
+    #[test]
+    #[should_panic(expected = "the rank was run again")]
+    fn known_issue_b14_an_unrelated_put_does_not_run_a_large_rank_again() {
+        let (program, cpu) = (rank(), || rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime));
+        let [first, second] = [1, 2].map(|caps| {
+            let (model, began) = (model(&program, 2_000, caps), cpu());
+            prepare(&program, &model).unwrap();
+            std::time::Duration::try_from(cpu() - began).unwrap()
+        });
+        assert!(second * 20 < first, "the rank was run again: {second:?} after {first:?}");
     }
 }
