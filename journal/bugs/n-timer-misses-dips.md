@@ -56,5 +56,9 @@ for a feeder of 800. And no design could be exact. A link's delay is known only 
 later. The answer shows a dip before the rise, and an ended timer starts again. A tester found it. Having the timer ignore a dip in such an answer was turned down, since it would then miss real ones and end early. What is left to try is for the host to keep replaying
 the last frame of a gateway or child that it has given up. That would not help after a failover. `known_issue_a_timer_runs_on_when_a_gateway_dies_just_after_another_reading_has_taken_over` is expected to fail.
 
+**Open.** A tester raised a threshold from 100 to 115 a second after the voltage had gone from 110 to 120. The timer stayed at its end, so a trip came a second into a spell over 115. The atom had held throughout, under the facts of each moment, but not under the new ones.
+Starting a timer again at every change was tried before, and was itself reported as a bug, since an unrelated fact then lifts a cut. Starting it again at a dip in the new plan's past would reach back only 3.3 s. What is left to try is for the compiler to say which atoms a
+revision has changed, and to restart just those, though adding a meter to an atom must not. `known_issue_a_timer_counts_only_time_over_a_threshold_that_a_deploy_has_raised` is expected to fail.
+
 **Test.** In the simulator, `a_timer_sees_a_lone_dip_that_its_links_lose`, `a_timer_counts_from_a_dip_that_any_fault_has_hidden`,
 `a_timer_does_not_end_while_the_end_of_its_spell_is_on_its_way` and `a_timer_that_has_ended_starts_again_after_a_dip_that_its_links_lose`.

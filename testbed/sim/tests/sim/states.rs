@@ -578,6 +578,21 @@ fn known_issue_a_timer_runs_on_when_a_gateway_dies_just_after_another_reading_ha
 }
 
 #[test]
+#[should_panic(expected = "it counted time under the old threshold")]
+fn known_issue_a_timer_counts_only_time_over_a_threshold_that_a_deploy_has_raised() {
+    let rules = "
+        over(I) if inverter(I, B), bus(B, F, _), peak(F, V), V > 0.5.
+        limit(I, 5) if inverter(I, _).
+        limit(I, 3) if over(I) for 6 s.
+    ";
+    let mut stage = village(rules, 18.0);
+    swell(&mut stage, 8.0, 30.0);
+    let text = stage.0.program.text.replace("V > 0.5", "V > 1.2").replace("limit(I, 3)", "limit(I, 0)");
+    let cuts = cuts(&stage.deploy(10.5, ProgramText { name: "higher.rules".into(), text }).play(), "f1i0");
+    assert!(cuts[0] >= 14.0, "it counted time under the old threshold");
+}
+
+#[test]
 fn a_timer_counts_from_a_dip_that_an_optional_reading_tells_of_late() {
     let mut stage = timing_an_absence(14.0);
     [(0.0, 3.0), (4.2, 0.6)].into_iter().for_each(|(at, lasting)| swell(&mut stage, at, lasting));
