@@ -5,6 +5,7 @@
 //! down, if the new plan has reached only some of a scope's sites.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -33,6 +34,8 @@ const WORD_LIFE: Duration = Duration::from_secs(4);
 const CROWD: usize = 12;
 /// How long a crowded controller whose link has filled leaves a standby's work to later hosts.
 const RESPITE: Duration = Duration::from_secs(10);
+/// A neighbour that calls a standby for this long has really lost its first host.
+const PERSISTENT: Duration = Duration::from_secs(1);
 
 /// A part is known by the channel to its parent.
 #[derive(Default)]
@@ -67,8 +70,8 @@ struct Slot {
     dismissed: Vec<Instant>,
     /// The last frame that each of its gateways has sent while it slept, by the gateway's place below it.
     briefs: BTreeMap<usize, (Sender, Note)>,
-    /// The last neighbour that it did not wake for, and when. See [`Parts::has_room_for`].
-    lone_caller: Option<(NodeId, Instant)>,
+    /// The last neighbour that it did not wake for, from its first call to its last. See [`Parts::has_room_for`].
+    lone_caller: Option<(NodeId, Range<Instant>)>,
 }
 
 impl Slot {
@@ -360,7 +363,8 @@ impl Parts {
 
     /// On a lossy link one of a site's many gateways is often out of touch by chance. If that brought them all to a standby
     /// with gateways of its own, those would suffer, and wake the next. So it waits for a second caller, which a real
-    /// failure soon brings. A lone one goes on to a later host.
+    /// failure soon brings. A lone one is served once it has called for longer than chance explains, since it
+    /// may have no other host.
     fn has_room_for(&mut self, key: Channel, caller: NodeId, out: &Outside) -> bool {
         if !self.slots[&key].may_be_shed(out.me) {
             return true;
@@ -371,8 +375,14 @@ impl Parts {
         if !out.links.is_lossy() || !self.has_own_gateways(out.me) || !self.has_a_crowd(Some(&key)) {
             return true;
         }
-        let before = self.slots.get_mut(&key).and_then(|slot| slot.lone_caller.replace((caller, out.now)));
-        before.is_some_and(|(other, at)| other != caller && out.now - at < RETRY)
+        let Some(Slot { lone_caller, .. }) = self.slots.get_mut(&key) else { return false };
+        let (since, is_second) = match lone_caller.take() {
+            Some((other, calls)) if other != caller => (out.now, out.now - calls.end < RETRY),
+            Some((_, calls)) if out.now - calls.end < AWAKE => (calls.start, false),
+            _ => (out.now, false),
+        };
+        *lone_caller = Some((caller, since..out.now));
+        is_second || out.now - since >= PERSISTENT
     }
 
     /// Two crowded poles that stand by for each other would keep both their links full. So one whose link has filled stops

@@ -124,6 +124,21 @@ fn poles_with_many_gateways_do_not_keep_their_harsh_links_full() {
     }
 }
 
+/// One of a pole's gateways is left, and of its hosts only the other pole, which has thirteen of its own.
+#[test]
+fn a_crowded_standby_serves_a_lone_gateway_that_has_no_other_host() {
+    let local = BY_FEEDER.split("peak(F, max").next().unwrap().to_owned()
+        + "limit(I, Rated * V) if inverter(I, B, Rated), voltage(B, V).";
+    let mut stage = still(chains(1, "abc", 2, 13), rules(&local), 24.0, 1);
+    stage.0.device_links = Conditions { loss: 0.1, burst: 3.0, ..Conditions::STANDARD };
+    let (buses, controllers) = ((2..=13).map(|bus| format!("f1b{bus}")).collect(), Vec::new());
+    let deaths = PlantEvent::Field { buses, controllers, fault: KILL, lasting: Some(seconds(30.0)) };
+    stage.0.add(seconds(1.0), Happening::Plant(deaths));
+    let record = simulate(&stage.fault(15.0, KILL, named(&["p1x1", "s1a", "s1b", "s1c"]), 15.0));
+    let served = record.plant.writes["limit"]["f1i1"].iter().filter(|it| it.source == Source::Rule);
+    assert!(served.map(|it| it.expires).max() > Some(record.run.zero + seconds(22.0)));
+}
+
 /// The start fills their links for some seconds, and afterwards there is little room for repeats.
 #[test]
 #[should_panic(expected = "inverter-seconds")]
