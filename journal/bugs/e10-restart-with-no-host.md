@@ -25,6 +25,10 @@ promise 4 forbids it in the second. Only equipment that remembers revisions can 
 So a gateway chooses by which run is likelier. If its disk names the device it writes, and if not it does not, since a new gateway also has an empty disk while its device is held.
 `known_issue_e10_a_start_with_a_disk_from_before_a_move_and_no_leader_writes_nothing` and `known_issue_e10_a_start_with_an_empty_disk_and_no_leader_writes_the_failsafe` are expected to fail.
 
+The second can be narrowed, since what a gateway can read can be added to. Once it has a permit it could give its hosts a digest of its plans' revisions and its devices, and a start with an empty disk could take
+that for its disk. Only a gateway whose hosts had all restarted too would then be left. That was written, and the second test passed with it. It is not in yet: its extra check-ins moved the timing of every
+simulation, and two tests of failover then took over their 1 s.
+
 **Test.** `a_start_with_no_permit_writes_the_failsafe_once_with_no_version` in the gateway, and two tests of `an_unnumbered_failsafe` in the drivers.
 The first case now passes. The later fix has `with_no_permit_an_inverter_gets_its_failsafe_whenever…` in the drivers, and
 `a_start_with_an_empty_disk_and_no_leader_has_a_vacant_device…` in the gateway.

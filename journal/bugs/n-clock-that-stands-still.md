@@ -31,7 +31,7 @@ A rise in what is known of a peer's clock is also added to the frames that are s
 
 A margin on every lease would have covered this too, but it would be the delay of each hop, which on harsh links is most of what a lease has to spare. The cost of this fix is that datagrams look
 up to a round trip older for a second or two after a link has become quicker, or after a handshake that was held up. No format changed. The tests are `a_clock_that_loses_less_than_a_round_trip_makes_nothing_look_younger`
-and `a_clock_that_stands_still_for_about_a_round_trip_of_a_long_link_stretches_no_lease`.
+and `a_clock_that_stands_still_for_about_a_round_trip_of_a_long_link_stretches_no_lease`. The three seeds pass, and so do their shrunken forms.
 
 **Open.** Two cases have no fix, since all that the node can see is the same as in a run with no pause. A gateway that hears no host after its pause lets its leases run on, for 2 s at most:
 `known_issue_a_gateway_whose_clock_has_stood_still_and_that_hears_no_host_ends_its_leases`. The equipment's own timer has ended them meanwhile, but the driver puts the value back.

@@ -29,9 +29,14 @@ In simulation a death 2 to 8 s after the change cost a fail-safe in every draw o
   And if the links grew just as the pole died, nobody knew that the scope was frail, and the standby gave its gateways up in a quarter of a second. Now, on any links, a gateway
   that a part has been calling for under a second since it woke is in doubt, and a command that lacks it can only confirm the last whole one.
 
-The cost is that a queue which stays level for a second is taken for a long link until it changes, or passes 800 ms. If a gateway dies together with its pole, what could depend on it may fail safe for up to a second. A parent may ask such a child up to four times a second more.
+The cost is that a queue which stays level for a second is taken for a long link until it changes, or passes 800 ms. If a gateway dies together with its pole, what could depend on it fails safe for 0.5 to 0.8 s, even on good links. A tester found that in six rounds of six. Trusting a sibling's quick reply would let a short total through where only one link has grown. A parent may ask such a child up to four times a second more.
 The tests are `failover_works_five_seconds_after_links_to_gateways_have_become_long`, `a_pole_that_dies_behind_long_lossy_links_ends_no_lease` and `no_total_is_short_when_a_pole_dies_as_links_to_gateways_become_long`.
+
+The outside check's episode was played again, on real processes, with no fail-safe and no short total.
 
 **Open.** For about three seconds after the change the nodes are still strained, and a pole that dies then costs a few tenths of a second in fail-safe:
 `known_issue_failover_works_two_seconds_after_links_to_gateways_have_become_long`. A link whose round trips are not level counts as full for some minutes. Briefing the standby while strained only halved the loss, and would add half
 again to a link that is really full. Until round trips have been seen to stay level nothing tells the two apart, and a storm is the worse mistake.
+
+Timers are still late there, by up to 1.4 s in that run, and need no fault to be so: `known_issue_a_timer_behind_long_links_is_at_most_a_second_late`. By reading, a timer is kept at the gateway, so its atom and then its end
+each go round the tree, and two such round trips and a sample are over a second. No fix has been tried. What is left is to compute at the gateway what rests on its own readings alone.

@@ -20,4 +20,4 @@ Holding back every change from a new route would slow each failover by a trip ro
 Another host can still give a value from older readings that the device has never had. That is a right answer, and no repeat.
 
 **Test.** `no_change_of_hosts_takes_a_device_back_to_its_last_setpoint`, and `another_host_takes_an_output_back_to_its_last_value_only_on_readings_from_after_the_change`.
-The two holes have `a_gateway_that_returns_brings_a_value_back_only_if_that_was_replaced_for_want_of_it` and `a_value_that_was_replaced_does_not_come_back_as_the_lease_ends`.
+The two holes have `a_gateway_that_returns_brings_a_value_back_only_if_that_was_replaced_for_want_of_it` and `a_value_that_was_replaced_does_not_come_back_as_the_lease_ends`. The check's shortest schedule, which had 174 such writes, then had none.

@@ -20,6 +20,9 @@ No device failed safe in 240 draws. The tests are `a_reserve_serves_a_site_alone
 **After a pause.** The datagrams that had waited for a paused pole looked like a queue, so it was strained for a second just as it took its site back. A reading then waited up to 1.2 s, in
 over half of the draws, and the site could go back to its standby. One pause in ten seconds now makes nothing late, and strains the node for only 100 ms. That left one such wait in 60 draws. The test is `what_has_waited_out_a_pause_strains_a_node_only_for_a_moment…`.
 
+**A strained standby.** A pole that could hear but not be heard stopped saying that it was stuck when a standby of its parent said that it was strained, and its gateways waited 1.39 s.
+Once every host has been tried in vain, only its own strain or the first host's now excuses the silence. The test is `a_pole_that_is_cut_off_while_packets_are_held_back`.
+
 **Open.** When a site's first three hosts are cut off from its reserve, or a pole is cut off while packets are held back, a reading can wait up to 1.13 s to be
 in the setpoints: `known_issue_t07_the_slowest_failovers_take_under_a_second`. Two tests keep their perfect links for that. Two failovers come one after the other: the part that is cut off tries
 three hosts of its parent, and the one that wakes then tries those of each child. Asking a silent child after 320 ms, and not 500, changed nothing. A third or fourth host that asked all the hosts of each child

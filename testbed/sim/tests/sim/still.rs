@@ -317,3 +317,21 @@ fn a_pole_that_dies_behind_long_lossy_links_ends_no_lease() {
         assert!(failsafe_s == 0.0, "draw {step} cost {failsafe_s} inverter-seconds");
     }
 }
+
+/// The atom holds from the first stamp of 10 or more. Nothing fails.
+#[test]
+#[should_panic(expected = " s late")]
+fn known_issue_a_timer_behind_long_links_is_at_most_a_second_late() {
+    let program = "table bus(id; controller) at controller.
+        table inverter(id; bus) at bus.
+        input stamp(inverter; at_s: number) at inverter.
+        output relay(inverter; on: number) at inverter hold.
+        due(I) if stamp(I, T), T >= 10.
+        relay(I, 1) if due(I) for 2 s.";
+    let mut stage = Stage::on(chains(1, "abc", 4, 2), rules(program), 16.0);
+    stage.0.device_links = Conditions { delay_ms: 250.0, ..Conditions::STANDARD };
+    for writes in simulate(&stage).plant.writes["relay"].values() {
+        let late = writes[0].at.seconds() - 12.0;
+        assert!(late <= 1.0, "a timer ended {late:.2} s late");
+    }
+}
