@@ -16,11 +16,12 @@ that stops. A host that a standby has relieved is polled less often. Only six ga
 and if it is then strained it sheds that work for 10 s. The gateways go on to a later host, which is usually a substation controller.
 
 A tester showed that a lone gateway with no other living host was then never served. The standby now wakes for one that has called for a second (`a_crowded_standby_serves_a_lone_gateway…`).
+The same tester showed that the only living host shed a site for all 10 s. A gateway now says when no host answers it, and is then served once the strain is over (`a_crowded_standby_soon_takes_back…`).
 
 These had been tried before, and none did better than to halve it: fewer repeats alone; a strained pole that only replied; and a pace that followed the queue.
 Having small poles' gateways poll as well gave them more fail-safe.
 
-**Cost.** On slow links a move that is not news waits up to 300 ms for a crowded site's next reply. A lone gateway that cannot reach its first host may need the third, or wait a second. If every later host is dead, a standby whose link keeps filling serves only between its respites. Two flags of a note are used.
+**Cost.** On slow links a move that is not news waits up to 300 ms for a crowded site's next reply. A lone gateway that cannot reach its first host may need the third, or wait a second. If every later host is dead, a standby whose link keeps filling serves only while it is not strained. Two flags of a note are used.
 
 **Result.** With harsh links to gateways, the grid sends 3,700 packets a second where it sent 8,800. From 6 s after the start it is in fail-safe for 0.2% to 0.4% of the time (two sets, of three and four draws).
 Both hops harsh was not measured again.

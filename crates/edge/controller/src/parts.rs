@@ -289,7 +289,11 @@ impl Parts {
             return out.behind |= note.flags.contains(Flags::WANT);
         };
         if !self.awake.contains_key(&key) && note.flags.contains(Flags::WANT) {
-            self.wake(key, port, sender, out);
+            let is_unserved = sender.is_gateway && note.flags.contains(Flags::STUCK);
+            // A link that has been full must be risked again if no other host has taken the work.
+            if is_unserved && !out.links.is_strained() || self.has_room_for(key, sender.id, out) {
+                self.wake(key, port, sender, out);
+            }
         }
         if let Some((due, running)) = self.awake.get_mut(&key) {
             running.hear(port, sender, note, out);
@@ -302,10 +306,9 @@ impl Parts {
     /// Wakes a part for a neighbour that has the right to call it. An overloaded board does not take on a standby's
     /// work, or one failure could start a storm that never ends.
     fn wake(&mut self, key: Channel, port: Port, caller: Sender, out: &mut Outside) {
-        let has_room = self.has_room_for(key, caller.id, out);
         let slot @ Slot { part, slice, dismissed, .. } = &self.slots[&key];
         let is_first_host = slice.label.hosts.first() == Some(&out.me);
-        let is_turned_away = !has_room || slot.turns_away(port, out.now);
+        let is_turned_away = slot.turns_away(port, out.now);
         if !port.hosts(part, slice).contains(&caller.id) {
             out.counters.forged += 1;
         } else if !is_turned_away

@@ -109,6 +109,7 @@ bitflags::bitflags! {
         /// Wake this part, and keep it awake.
         const WANT = 4;
         /// The sender cannot hear another of its neighbours, and the fault may be its own. So ask its standby as well.
+        /// From a gateway it means that none of its hosts replies.
         const STUCK = 8;
         /// The sender has been overloaded lately, so its silence is slowness, and repeats would only add to that.
         const STRAINED = 16;

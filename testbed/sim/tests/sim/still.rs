@@ -124,12 +124,16 @@ fn poles_with_many_gateways_do_not_keep_their_harsh_links_full() {
     }
 }
 
+/// Each inverter follows its own bus.
+fn each_by_itself() -> String {
+    BY_FEEDER.split("peak(F, max").next().unwrap().to_owned()
+        + "limit(I, Rated * V) if inverter(I, B, Rated), voltage(B, V)."
+}
+
 /// One of a pole's gateways is left, and of its hosts only the other pole, which has thirteen of its own.
 #[test]
 fn a_crowded_standby_serves_a_lone_gateway_that_has_no_other_host() {
-    let local = BY_FEEDER.split("peak(F, max").next().unwrap().to_owned()
-        + "limit(I, Rated * V) if inverter(I, B, Rated), voltage(B, V).";
-    let mut stage = still(chains(1, "abc", 2, 13), rules(&local), 24.0, 1);
+    let mut stage = still(chains(1, "abc", 2, 13), rules(&each_by_itself()), 24.0, 1);
     stage.0.device_links = Conditions { loss: 0.1, burst: 3.0, ..Conditions::STANDARD };
     let (buses, controllers) = ((2..=13).map(|bus| format!("f1b{bus}")).collect(), Vec::new());
     let deaths = PlantEvent::Field { buses, controllers, fault: KILL, lasting: Some(seconds(30.0)) };
@@ -137,6 +141,18 @@ fn a_crowded_standby_serves_a_lone_gateway_that_has_no_other_host() {
     let record = simulate(&stage.fault(15.0, KILL, named(&["p1x1", "s1a", "s1b", "s1c"]), 15.0));
     let served = record.plant.writes["limit"]["f1i1"].iter().filter(|it| it.source == Source::Rule);
     assert!(served.map(|it| it.expires).max() > Some(record.run.zero + seconds(22.0)));
+}
+
+/// A spell of slow links strains it, so that it sheds the other pole's site.
+#[test]
+fn a_crowded_standby_soon_takes_back_the_work_that_no_other_host_does() {
+    let mut stage = still(chains(1, "abc", 2, 13), rules(&each_by_itself()), 26.0, 1);
+    stage.0.device_links = Conditions { loss: 0.1, burst: 3.0, ..Conditions::STANDARD };
+    let slow = ConditionsChange { delay_ms: Some(700.0), ..Default::default() };
+    let stage = with_links_to_gateways(stage, 16.0, slow, &[], 2.0);
+    let record = simulate(&stage.fault(10.0, KILL, named(&["p1x1", "s1a", "s1b", "s1c"]), 20.0));
+    let served = record.plant.writes["limit"]["f1i1"].iter().filter(|it| it.source == Source::Rule);
+    assert!(served.map(|it| it.expires).max() > Some(record.run.zero + seconds(25.0)));
 }
 
 /// The start fills their links for some seconds, and afterwards there is little room for repeats.
