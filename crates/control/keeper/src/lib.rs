@@ -291,7 +291,9 @@ impl Keeper {
 
     /// The transport shuts a name out only once the slices say so, and none go out during a loss.
     fn is_revoked(&self, node: NodeId) -> bool {
-        self.ledger().content.revoked_names().any(|name| NodeId::of(name) == node)
+        // Its disk may end in a revocation that was never saved. Each that was has begun a generation.
+        let saved = if self.is_committed() { usize::MAX } else { self.ledger().confirmed.generation() as usize };
+        self.ledger().content.revoked_names().take(saved).any(|name| NodeId::of(name) == node)
     }
 
     fn send_pieces(&mut self) {

@@ -135,9 +135,11 @@ impl Keeper {
         }
     }
 
-    /// A controller that has just been made a keeper, or has lost its disk since, does not know to ask.
+    /// A controller that has just been made a keeper, or has lost its disk since, does not know to ask. Nor may one that is
+    /// leaving, and it may have the only archive.
     fn call_the_silent(&mut self) {
-        for keeper in self.ledger().content.keepers.iter().map(Contact::id).collect::<Vec<_>>() {
+        let mut called = BTreeSet::new();
+        for keeper in self.ledger().everyone().map(Contact::id).filter(|&it| called.insert(it)).collect::<Vec<_>>() {
             if keeper != self.me && !self.is_active(keeper) {
                 self.report_to(keeper, None);
             }
