@@ -656,6 +656,22 @@ fn all_that_a_node_held_looks_older_by_the_time_that_its_clock_has_lost() {
 }
 
 #[test]
+fn an_idle_peer_is_put_right_as_soon_as_another_shows_that_our_clock_has_lost_time() {
+    let (mut a, mut b) = connected();
+    let mut witness = node(NodeId(77), 7);
+    witness.introduce(B);
+    witness.send(B, Message::Ping);
+    exchange(&mut witness, &mut b);
+    pass(TICK, [&mut a, &mut b]);
+    a.set_time(a.now + TICK * 2, Instant::NEVER);
+    witness.set_time(a.now, Instant::NEVER);
+    witness.send(B, Message::Ping);
+    deliver(&mut b, &datagrams(&mut witness));
+    exchange(&mut b, &mut a);
+    assert!(apparent_age(&mut a, &mut b, TICK * 3).is_some_and(|age| age >= TICK * 3));
+}
+
+#[test]
 fn nothing_can_be_dated_for_a_peer_that_was_met_since() {
     let (mut a, mut b) = connected();
     pass(TICK, [&mut a, &mut b]);
