@@ -32,6 +32,9 @@ In simulation a death 2 to 8 s after the change cost a fail-safe in every draw o
 The cost is that a queue which stays level for a second is taken for a long link until it changes, or passes 800 ms. If a gateway dies together with its pole, what could depend on it fails safe for 0.5 to 0.8 s, even on good links. A tester found that in six rounds of six. Trusting a sibling's quick reply would let a short total through where only one link has grown. A parent may ask such a child up to four times a second more.
 The tests are `failover_works_five_seconds_after_links_to_gateways_have_become_long`, `a_pole_that_dies_behind_long_lossy_links_ends_no_lease` and `no_total_is_short_when_a_pole_dies_as_links_to_gateways_become_long`.
 
+At first no round trip of 800 ms or more counted as a link's own. A tester showed that one gateway so far away then stayed strained for good, and made its scope fail safe every few seconds.
+The test is `a_link_is_taken_for_long_once_its_round_trips_are_level_however_long_they_are`.
+
 The outside check's episode was played again, on real processes, with no fail-safe and no short total.
 
 **Open.** For about three seconds after the change the nodes are still strained, and a pole that dies then costs a few tenths of a second in fail-safe:

@@ -21,3 +21,7 @@ Another host can still give a value from older readings that the device has neve
 
 **Test.** `no_change_of_hosts_takes_a_device_back_to_its_last_setpoint`, and `another_host_takes_an_output_back_to_its_last_value_only_on_readings_from_after_the_change`.
 The two holes have `a_gateway_that_returns_brings_a_value_back_only_if_that_was_replaced_for_want_of_it` and `a_value_that_was_replaced_does_not_come_back_as_the_lease_ends`. The check's shortest schedule, which had 174 such writes, then had none.
+
+**Open.** The outside check has since seen one value come back, for 1 ms, while three hosts served a site whose gateway had just restarted. It was not traced. By reading, a value is forgotten whenever the answer that
+replaces it lacks more gateways, even if that is not why they differ: `known_issue_a_value_does_not_come_back_after_one_from_an_answer_that_lacked_a_gateway`. What is left to try is to forget none, at the cost that a total
+which was short stays for one more trip round the tree.

@@ -102,6 +102,19 @@ fn a_gateway_that_returns_brings_a_value_back_only_if_that_was_replaced_for_want
     }
 }
 
+/// The second answer lacks a gateway, though that is not why its value differs. The third is older than the second.
+#[test]
+#[should_panic(expected = "it came back")]
+fn known_issue_a_value_does_not_come_back_after_one_from_an_answer_that_lacked_a_gateway() {
+    let mut rig = limited();
+    rig.answer(0, Answer { age: ms(1_700), ..[set(9.0)].into() });
+    rig.wait(ms(260));
+    rig.answer(1, Answer { missing: 1, is_partial: true, ..[set(8.0)].into() });
+    rig.wait(TICK);
+    rig.answer(0, Answer { age: ms(300), ..[set(9.0)].into() });
+    assert_eq!(rig.written().len(), 2, "it came back");
+}
+
 #[test]
 fn a_value_that_was_replaced_does_not_come_back_as_the_lease_ends() {
     let mut rig = limited();
