@@ -33,9 +33,9 @@ A margin on every lease would have covered this too, but it would be the delay o
 up to a round trip older for a second or two after a link has become quicker, or after a handshake that was held up. No format changed. The tests are `a_clock_that_loses_less_than_a_round_trip_makes_nothing_look_younger`
 and `a_clock_that_stands_still_for_about_a_round_trip_of_a_long_link_stretches_no_lease`. The three seeds pass, and so do their shrunken forms.
 
-**Idle peers.** Seed 20000002 then broke promise 2 by 255 ms. A standby's clock stood still for 392 ms, and nearly three seconds later its links held packets up for 900 ms. A peer that had been idle
-meanwhile was still wrong about that clock. So a node that is sent a datagram from its future now pings all its peers, three times at once and then once in 10 s at most. That costs a few packets for each, and takes nobody's word.
-The tests are that seed, and `an_idle_peer_is_put_right_as_soon_as_another_shows_that_our_clock_has_lost_time`.
+**Idle peers.** A peer that has been idle since a pause is still wrong about the clock that stood still. If its next datagram is held up for as long, however much later, nothing shows that.
+So a node that is sent a datagram from its future now pings all its peers, three times at once and then once in 10 s at most. That costs a few packets for each, and takes nobody's word.
+The test is `an_idle_peer_is_put_right_as_soon_as_another_shows_that_our_clock_has_lost_time`.
 
 **Open.** Two cases have no fix, since all that the node can see is the same as in a run with no pause. A gateway that hears no host after its pause lets its leases run on, for 2 s at most:
 `known_issue_a_gateway_whose_clock_has_stood_still_and_that_hears_no_host_ends_its_leases`. The equipment's own timer has ended them meanwhile, but the driver puts the value back.
