@@ -37,8 +37,11 @@ and `a_clock_that_stands_still_for_about_a_round_trip_of_a_long_link_stretches_n
 So a node that is sent a datagram from its future now pings all its peers, three times at once and then once in 10 s at most. That costs a few packets for each, and takes nobody's word.
 The test is `an_idle_peer_is_put_right_as_soon_as_another_shows_that_our_clock_has_lost_time`.
 
+**Two clocks.** Seed 20000002 then broke promise 2 by 255 ms. A substation's clock had lost 0.39 s, and a pole that had not heard it since lost 1.1 s. So the pole saw it gain only 0.7 s, and added only that to what it held.
+A node now adds the most that any two of its peers have gained, since one alone may be a thief: `time_that_two_peers_show_to_be_lost_counts_for_every_host_and_what_one_shows_does_not`. Two stolen keys can thus make a controller's frames look old.
+
 **Open.** Two cases have no fix, since all that the node can see is the same as in a run with no pause. A gateway that hears no host after its pause lets its leases run on, for 2 s at most:
 `known_issue_a_gateway_whose_clock_has_stood_still_and_that_hears_no_host_ends_its_leases`. The equipment's own timer has ended them meanwhile, but the driver puts the value back.
 And a datagram that is sent before those pings are answered, and is held up for as long as the clock stood still, shows no leap, if no later one of its sender overtakes it:
-`known_issue_a_datagram_that_is_held_up_for_as_long_as_a_clock_stood_still_looks_no_younger`. No margin can cover that, since the pause may be of any length. Another peer may have shown the loss by then,
-but believing it would let one stolen key spoil every frame that a controller hears.
+`known_issue_a_datagram_that_is_held_up_for_as_long_as_a_clock_stood_still_looks_no_younger`. No margin can cover that, since the pause may be of any length. Other peers may have shown the loss by then,
+but only frames from before they did are aged for it.

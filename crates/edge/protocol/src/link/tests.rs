@@ -754,3 +754,22 @@ fn a_flood_of_forged_answers_costs_a_bounded_amount_and_holds_up_no_other_call()
     exchange(&mut a, &mut other);
     assert_eq!(a.session_count(), 1);
 }
+
+/// The host's clock has stood still too, so by that alone ours has lost only 600 ms of its second.
+#[test]
+fn time_that_two_peers_show_to_be_lost_counts_for_every_host_and_what_one_shows_does_not() {
+    let second = |millis: i64| Instant(millis * 1_000);
+    for (gains, expected) in [([600, 1_000, 1_000], 1_000), ([0, 0, 1_000], 0)] {
+        let (mut us, mut peers) = (node(A, 1), [2, 3, 4].map(|id| node(NodeId(id), id)));
+        for (ours, gains) in [(0, [0; 3]), (5_000, gains)] {
+            us.set_time(second(ours), Instant::NEVER);
+            for (peer, gain) in peers.iter_mut().zip(gains) {
+                peer.set_time(second(ours + gain), Instant::NEVER);
+                peer.send(A, Message::Ping);
+                exchange(peer, &mut us);
+            }
+        }
+        let added = us.age_for(B, second(4_900)).unwrap().as_millis() - 100;
+        assert!((expected..expected + 20).contains(&added), "{added} ms");
+    }
+}

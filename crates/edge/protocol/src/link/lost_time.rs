@@ -1,0 +1,39 @@
+//! Time that our own clock has lost, going by all the peers together.
+//!
+//! One peer's clock shows too little of it if that has stood still too, and was not heard in between. But one peer may be a
+//! thief, who could make everything look old. So it takes two.
+
+use std::time::Duration;
+
+use poletop_plan::NodeId;
+
+use super::Links;
+use crate::Instant;
+use crate::timing::{LEASE, TICK};
+
+const MOST_LEAPERS: usize = 8;
+
+impl Links {
+    /// Notes whether a peer that has just been heard has lately leapt ahead.
+    pub(super) fn note_leap(&mut self, peer: NodeId) {
+        let has_leapt = |links: &Links, peer| links.rise_of(peer, links.now - LEASE) >= TICK;
+        if has_leapt(self, peer) && !self.leapers.contains(&peer) {
+            self.leapers = self.leapers.iter().copied().filter(|&it| has_leapt(self, it)).collect();
+            if self.leapers.len() < MOST_LEAPERS {
+                self.leapers.push(peer);
+            }
+        } else if !has_leapt(self, peer) {
+            self.leapers.retain(|it| *it != peer);
+        }
+    }
+
+    /// The most that two peers have each gained on our clock.
+    pub(super) fn lost_since(&self, then: Instant) -> Duration {
+        let rises = self.leapers.iter().map(|&peer| self.rise_of(peer, then));
+        rises.fold([Duration::ZERO; 2], |[most, next], rise| [most.max(rise), next.max(most.min(rise))])[1]
+    }
+
+    fn rise_of(&self, peer: NodeId, since: Instant) -> Duration {
+        self.connection(peer).and_then(|connection| connection.clock.rise_since(since, self.now)).unwrap_or_default()
+    }
+}
