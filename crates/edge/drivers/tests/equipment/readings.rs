@@ -76,7 +76,10 @@ fn a_repeated_answer_misleads_no_meter_that_ignores_reads_of_other_lengths() {
 #[test]
 fn a_repeated_answer_misleads_no_meter_that_refuses_reads_of_other_lengths() {
     let only_wider_reads = &[VOLTS + 1, POWER + 1, LIMIT + 1, CLOSE + 1][..];
-    for (refused, late) in [(only_wider_reads, None), (&[VOLTS + 1, POWER, LIMIT + 1, CLOSE + 1], SLOWLY)] {
+    let one_of_its_own = &[VOLTS + 1, POWER + 1, CLOSE][..];
+    for (refused, late) in
+        [(only_wider_reads, None), (one_of_its_own, SLOWLY), (&[VOLTS + 1, POWER, LIMIT + 1, CLOSE + 1], SLOWLY)]
+    {
         let device = Device::over_rtu();
         device.state().broken.extend(refused);
         assert_readings_are_right(&misled_by_a_repeated_answer(&device, if late.is_some() { 3 } else { 10 }, late));
