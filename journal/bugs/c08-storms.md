@@ -40,3 +40,6 @@ It now asks once more when its answer is 1.75 s old, which is at most one more p
 
 **At full size.** On commit d55af29, with 1,000 controllers on real processes, `benches/run quarter-core` recovered by itself: 3 s after a failure healed it sent 0.93 times its usual packets.
 It had 2.04 inverter-seconds in fail-safe, in an area whose poles were nearly all down or cut off. `benches/run deploy` caused no fail-safe. Neither was void, or broke a promise. Each is one run, with seed 562764.
+
+On d39087b, with seed 327624 and 20 s each, `deploy` and `field-faults` had no fail-safe and broke no promise. In the second, the reactions that a fault hit took 482 ms at p99, against a target of 400. **`quarter-core` was void:** the plant ran 85 ms late at p99, on a machine
+that was not idle. It recovered, to 0.76 times its usual packets, but had 661 inverter-seconds in fail-safe.

@@ -25,5 +25,5 @@ Four rules for a gateway that has no assignment were tried together, and brought
 - It asks depots that are strained in turn, one each 2.5 s.
 - If any controller is strained when its first assignment comes, it waits 2 s longer for the first host before it calls standbys.
 
-They were not kept. They move the timing of every simulation, and in `a_crash_loop` a correction then took 1.04 s. They would also leave the slowest starts at 10 s or more, since the handshakes alone take each substation 2 s.
+They are not in, and [their patch](../unlanded/c17-cold-start.patch) needs bringing up to date. They move the timing of every simulation, and in `a_crash_loop` a correction then took 1.04 s. They would also leave the slowest starts at 10 s or more, since the handshakes alone take each substation 2 s.
 Leaving out the search before the first save made it worse, since the search brings the permit together with the assignment. Calling the depots only after the pole had answered, and sending the keepers fewer batches, did not help.

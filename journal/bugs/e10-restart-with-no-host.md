@@ -27,7 +27,7 @@ So a gateway chooses by which run is likelier. If its disk names the device it w
 
 The second can be narrowed, since what a gateway can read can be added to. Once it has a permit it could give its hosts a digest of its plans' revisions and its devices, and a start with an empty disk could take
 that for its disk. Only a gateway whose hosts had all restarted too would then be left. That was written, and the second test passed with it. It is not in yet: its extra check-ins moved the timing of every
-simulation, and two tests of failover then took over their 1 s.
+simulation, and four tests of failover then failed. Leaving the first digest to the next routine check-in passed those four, but not that test. [The patch](../unlanded/e10-hosts-remember-devices.patch) is kept.
 
 **Test.** `a_start_with_no_permit_writes_the_failsafe_once_with_no_version` in the gateway, and two tests of `an_unnumbered_failsafe` in the drivers.
 The first case now passes. The later fix has `with_no_permit_an_inverter_gets_its_failsafe_whenever…` in the drivers, and
