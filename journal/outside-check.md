@@ -61,3 +61,12 @@ P10 in `shapes` is new. A gateway was down during a deploy, came back with a sou
 On `d39087b` a tester who had written none of the code played all 18 schedules once, on the seeds 901 to 918: 15.1 million writes, and no void run. Only `known` broke anything: P1, P10 and P15 by E10, and P19 and P45 by long links.
 The tester then added six rows to the judge, and four schedules. One new row, that a replaced setpoint does not come back (P4), broke in `amnesia`, `chaos`, `mixed`, `overload`, `shapes` and `timers`, from 4 to 182 times each.
 `control-room` found nothing false in 3,960 values. Fourteen power cuts that lost unsynced data lost none of 1,948 saves. By other means P20, P21, P47, P48 and P68 held, and P35 and P42 broke. P54 and P63 were not tested.
+
+After the fixes another tester played 20 schedules once, with the stricter judge, on the seeds 1001 to 1020 and with at most 30 controllers. The code was f9073722, 587b12ef or 1ec1cbc0. None was void. `tour`, `mixed` and `overload` were not played.
+
+| schedule | broken |
+| --- | --- |
+| known | P1 (8), P10 (61) and P15 (22), by [E10](bugs/e10-restart-with-no-host.md); P45 (18), by [long links](bugs/n-long-links-defeat-failover.md) |
+| chaos | P4: [a setpoint came back](bugs/n-setpoint-goes-back-after-failover.md), once, at five outputs. Two more runs did not show it. |
+| slow | P45 (2): timers were late behind one slow pole, as they were on `d39087b` |
+| amnesia, basic, crashes, dips, grid, harsh, keepers, network, outages, power, queues, returns, seats, shapes, three, timers, wild | none |

@@ -43,3 +43,5 @@ again to a link that is really full. Until round trips have been seen to stay le
 
 Timers are still late there, by up to 1.4 s in that run, and need no fault to be so: `known_issue_a_timer_behind_long_links_is_at_most_a_second_late`. By reading, a timer is kept at the gateway, so its atom and then its end
 each go round the tree, and two such round trips and a sample are over a second. No fix has been tried. What is left is to compute at the gateway what rests on its own readings alone.
+
+The outside check found the same behind one pole whose own link is 150 ms slower, where timers were up to 2 s late: `known_issue_a_timer_behind_one_slow_pole_is_at_most_a_second_late`. No fix has been tried.

@@ -351,3 +351,23 @@ fn known_issue_a_timer_behind_long_links_is_at_most_a_second_late() {
         assert!(late <= 1.0, "a timer ended {late:.2} s late");
     }
 }
+
+/// The same for a whole feeder's atom, where only one pole's link is long.
+#[test]
+#[should_panic(expected = " s late")]
+fn known_issue_a_timer_behind_one_slow_pole_is_at_most_a_second_late() {
+    let program = "table feeder(id; controller) at controller.
+        table bus(id; feeder, controller) at controller.
+        table inverter(id; bus) at bus.
+        input stamp(inverter; at_s: number) at inverter.
+        output relay(inverter; on: number) at inverter hold.
+        oldest(F, min T) if stamp(I, T), inverter(I, B), bus(B, F, _).
+        due(I) if inverter(I, B), bus(B, F, _), oldest(F, T), T >= 10.
+        relay(I, 1) if due(I) for 2 s.";
+    let slow = Fault::Links(ConditionsChange { delay_ms: Some(170.0), ..ConditionsChange::default() });
+    let stage = Stage::on(chains(1, "abc", 4, 2), rules(program), 18.0);
+    for writes in simulate(&stage.fault(1.0, slow, named(&["p1x2"]), 17.0)).plant.writes["relay"].values() {
+        let late = writes[0].at.seconds() - 12.0;
+        assert!(late <= 1.0, "a timer ended {late:.2} s late");
+    }
+}
