@@ -87,7 +87,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [B2: one request of 32 MiB ended each keeper's controller](b02-one-request-kills-a-controller.md)
 - [B3: one gateway's key could use up its area's controllers](b03-one-key-uses-up-a-controller.md)
 - [B4: a thief's assignment or slice outlived its revocation](b04-thiefs-work-outlives-its-revocation.md)
-- [B5: a thief's slice could stop a controller at every start](b05-stored-slice-stops-every-start.md) **Partly open.**
+- [B5: a thief's slice could stop a controller at every start](b05-stored-slice-stops-every-start.md)
 - [B6: a revoked administrator, with a pole's key, could cut a gateway off for good](b06-revoked-administrator-cuts-a-gateway-off.md)
 - [B7: an operator held off their own revocation](b07-operator-holds-off-own-revocation.md)
 - [B8: the historian forgot who was revoked when it restarted](b08-historian-forgets-who-is-revoked.md)
@@ -96,7 +96,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [B11: forged answers to a call took a whole core](b11-forged-replies.md)
 - [B12: a viewer who asked `why` caused fail-safes](b12-asking-why-causes-failsafes.md)
 - [B13: a recursion with values was said to fit, and swamped its board](b13-recursion-with-values.md)
-- [B14: a grid-wide rank deployed, and then nothing answered `sites`, `watch` or `why`](b14-rank-blinds-every-view.md)
+- [B14: a grid-wide rank deployed, and then nothing answered `sites`, `watch` or `why`](b14-rank-blinds-every-view.md) **Partly open.**
 - [B15: many input names aborted a gateway](b15-many-input-names.md)
 - [B16: `eval` took all memory, and `check` overflowed its stack](b16-eval-and-check-without-limits.md)
 - [B16: `sim` spun for ever on a time with seven decimal places](b16-sim-hangs-on-seven-places.md)
@@ -126,55 +126,76 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [`poletop-edge node --check` passed a file that it could not run](n-check-passes-a-keepers-file.md)
 - [A clean stop lost up to a minute of a `kept` state's rate](n-clean-stop-loses-a-kept-total.md)
 - [A controller whose clock stood still in a pause served stale setpoints](n-clock-that-stands-still.md) **Partly open.**
-- [The console does not mark a feeder whose inverter's power is missing](n-console-misses-a-missing-power.md) **Open.**
-- [Poles with dozens of gateways fill their harsh links](n-crowded-poles-on-harsh-links.md) **Open.**
+- [A command to a write-only switch was lost, in two ways, while the driver asked whether the switch was there](n-command-lost-at-a-knock.md)
+- [The console did not mark a feeder whose inverter's power was missing](n-console-misses-a-missing-power.md)
+- [Poles with dozens of gateways fill their harsh links](n-crowded-poles-on-harsh-links.md) **Partly open.**
+- [A site that was cut off from the keepers was never overdue](n-cut-off-site-is-not-overdue.md)
 - [A damaged file of the history stopped reports, or falsified them](n-damaged-history-files.md)
 - [A dead gateway delays its feeder's corrections](n-dead-gateway-delays-corrections.md) **Open.**
 - [One dead gateway held a deploy up for 10 s](n-dead-gateway-holds-up-a-deploy.md)
 - [One dead link denied an area its permits](n-dead-link-denies-permits.md)
+- [Deleting one waiting row deleted others](n-delete-of-a-waiting-row-takes-others.md)
 - [A deploy that moved a state's range sent its scope to fail-safe for a moment](n-deploy-clamps-a-state.md)
+- [Editing a device's entry just after a command sent a write-only switch that command again](n-edit-repeats-a-command.md)
+- [A timer that had ended came true again just after a dip](n-ended-timer-outlives-a-dip.md)
 - [Fail-safes that were left out at a stop or a removal, and one that was out of order at a move](n-failsafes-at-a-stop-or-a-move.md)
 - [A voltage beyond the program's declared range raised no alarm](n-far-out-voltage-raises-no-alarm.md)
 - [The SCADA tests failed now and then on a busy machine](n-flaky-iec-104-master.md)
 - [Three more faults that the fixes of R2, B9 and R9 brought](n-followers-and-unseen-moves.md)
+- [With `steady_ms`, a device that had long been frozen gave fresh readings at each start of its gateway](n-frozen-device-fresh-after-a-start.md)
 - [A register map dated a frozen value as fresh](n-frozen-value-dated-as-fresh.md)
 - [A gateway went back and forth between a host that had returned and its standby](n-gateway-flaps-between-hosts.md) **Partly open.**
 - [A gateway that a deploy left with no duty was never told](n-gateway-left-with-no-duty.md)
 - [A revision that is half delivered when every keeper dies sent part of a feeder to fail-safe](n-half-delivered-revision.md) **Partly open.**
 - [On harsh links a few lost packets ended a lease](n-harsh-links-end-leases-early.md)
+- [The historian was slow to catch up, and stored nothing until it had](n-historian-slow-to-catch-up.md) **Partly open.**
 - [A change of gateway while the historian was down lost energy, or counted it twice](n-history-across-a-change-of-gateway.md)
+- [A scope that spans areas fails safe when every keeper's board is down](n-hub-hosts-are-all-keepers.md) **Open.**
 - [An idle gateway that is given a bus of another area waited up to 15 s for its hosts](n-idle-gateway-waits-for-its-hosts.md)
 - [`init` seemed to take a role away](n-init-seems-to-demote.md)
 - [`init`, run again on a grid with no addresses, pointed everything at loopback](n-init-without-addresses.md)
 - [An input of the equipment hid a state of the same name](n-input-hides-a-state.md)
+- [A keeper that restarted while seats were changing hands never rejoined](n-keeper-never-rejoins.md)
+- [A keeper whose calendar was up to 10 s ahead shifted all of the history by as much](n-keepers-calendar-shifts-the-history.md)
 - [A `kept` state started afresh when its device moved](n-kept-state-of-a-moved-device.md)
 - [A large assignment came too late over a poor link](n-large-assignment-comes-late.md)
+- [A large gateway on a narrow link was never recorded, and was reported dead](n-large-gateway-on-a-narrow-link.md) **Partly open.**
 - [A large gateway on a slow link was shown as silent](n-large-gateway-shown-in-failsafe.md)
 - [A device's last fail-safe was given up within a second](n-last-failsafe-given-up-too-soon.md)
+- [A device left its fail-safe for 15 ms](n-lease-that-is-all-but-over.md)
 - [With gateways over 400 ms there and back, a dead pole caused fail-safes](n-long-links-defeat-failover.md) **Partly open.**
 - [After a restore, the backup's facts were shown as in force](n-lost-facts-shown-as-in-force.md)
 - [The Modbus driver sent a `hold` command twice after a lost answer, and for ever after "acknowledge"](n-modbus-command-sent-again.md)
 - [Model 704: a refused reversion point blocked the fail-safe, and `VarSet` had no bound](n-model-704-refusals.md)
 - [A new area was never served once the first keepers had been replaced](n-new-area-after-the-first-keepers.md)
+- [Every new plan told the socket's clients that each unchanged setpoint was new](n-new-revision-counts-as-an-actuation.md)
+- [A keeper that returned filled its link with answers to old asks, and its slices could not get out](n-old-asks-fill-a-keepers-link.md)
 - [One bad folder stopped every gateway of a process](n-one-bad-gateway-folder.md)
 - [One slow controller sent its whole scope to fail-safe](n-one-slow-controller.md)
 - [A reading that was out of its range was shown as sound](n-out-of-range-reading-shown-as-sound.md)
 - [An output that a deploy declared `hold` got its old fail-safe](n-output-made-hold.md)
 - [An output that moved to another table needed no `--leave`](n-output-on-another-table.md)
+- [Minutes that were fetched late were recorded with a later grid model](n-past-is-recorded-with-a-later-grid.md)
+- [`why --at` blamed a rule of a program that had not reached the device](n-past-why-names-a-program-that-never-arrived.md)
 - [`why --at` blamed a curtailment on the rule that had lifted it](n-past-why-names-the-wrong-rule.md)
+- [A test failed when a pole served its site in the very microsecond in which it woke](n-pause-test-refused-an-instant-return.md)
 - [An outstation that had been paused saved a command long after its master gave up](n-paused-outstation.md)
 - [`status` and `sites` stated a fail-safe that they only presumed](n-presumed-counted-as-failsafe.md)
-- [A deploy that shut a whole feeder asked nothing, if that feeder was not heard](n-preview-of-an-unheard-site.md) **Partly open.**
+- [A deploy that shut a whole feeder asked nothing, if that feeder was not heard](n-preview-of-an-unheard-site.md)
 - [A preview missed an effect that came through a state](n-preview-through-a-state.md)
 - [A controller could ask for one slice for ever](n-proof-is-asked-for-for-ever.md)
 - [Two builds that could not understand each other had the same protocol number](n-protocol-not-raised.md)
+- [A deploy that changed a state's declaration froze it while the old plan served](n-redeclared-state-freezes.md)
 - [Three faults that the fixes of R2, R3 and R6 brought](n-regressions-in-the-control-room.md)
 - [A promotion that was in force was called refused when it was repeated](n-repeated-promotion-is-refused.md)
 - [Replacing every keeper lost the older history, and an old id was applied again](n-replace-loses-the-archive.md)
 - [Reports lost energy and fail-safe time, and counted meters as customers](n-report-of-meters-and-columns.md)
+- [`report` counted an unknown loss as none](n-report-takes-an-unknown-loss-for-none.md)
+- [A restart left a computed value in force at an output that a deploy had declared `hold`](n-restart-leaves-a-lease-on-a-hold-output.md)
 - [A gateway that was down during a deploy never wrote the fail-safe to what that took from it](n-restarted-holder-writes-no-failsafe.md)
-- [Restoring every keeper can silently undo an operator's revocation](n-restore-undoes-a-revocation.md) **Open.**
+- [Restoring every keeper can silently undo an operator's revocation](n-restore-undoes-a-revocation.md) **Partly open.**
 - [Restored keepers used a lost revision again, and missed the loss](n-restored-keepers-miss-the-loss.md)
+- [Restored keepers used a revision again, and never noticed](n-restored-keepers-reuse-a-revision.md)
 - [A site seemed lost for a moment when its controller came back](n-returning-host-seems-lost.md)
 - [Revoking a name that no gateway has passed in silence](n-revoking-a-row-behind-another-gateway.md)
 - [Revoking an area's last controller passed in silence](n-revoking-the-last-host.md)
@@ -183,11 +204,14 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [An inverter that rounds its limit flapped to its fail-safe for ever](n-rounding-inverter-flaps.md)
 - [`watch` took an inverter's reading for that of a bus with the same id](n-same-id-in-two-tables.md)
 - [A saved change exited as refused](n-saved-exits-as-refused.md)
-- [After a failover a device got its last setpoint again](n-setpoint-goes-back-after-failover.md)
+- [After a failover a device got its last setpoint again](n-setpoint-goes-back-after-failover.md) **Partly open.**
 - [A waiting row with a number in its key could not be deleted](n-shelved-row-cannot-be-deleted.md)
+- [When a cut area came back, a total lacked a gateway that was never out of touch](n-short-total-after-a-heal.md) **Open.**
 - [One silent inverter behind a bridge sent its healthy neighbour to fail-safe every 3 s](n-silent-unit-starves-its-neighbours.md) **Partly open.**
 - [A slow inverter with two moving outputs was never switched on](n-slow-inverter-never-switched-on.md)
+- [Links that were too slow for any lease carried three times their usual packets](n-slow-links-triple-traffic.md)
 - [A Modbus master that scanned less than once a minute got only invalid values](n-slow-modbus-master.md)
+- [On links that are too slow, a standby stayed awake for good](n-standby-kept-awake-on-slow-links.md)
 - [A state that has just jumped waits for calm neighbours](n-state-waits-for-calm-neighbours.md)
 - [A slice did not get through a full link for four seconds](n-tail-of-a-slice-is-dropped.md)
 - [A timer missed short dips, and counted time that nobody had seen](n-timer-misses-dips.md) **Partly open.**
