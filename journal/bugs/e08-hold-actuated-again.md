@@ -93,6 +93,8 @@ The tests are `a_gateway_that_restarts_does_not_give_a_command_again_to_a_device
 The command is then sent again, or the one before it is taken to be in force. No fix is possible. A device that cannot be read back does not say whether it got a request, and no record can be made in the same instant as the request.
 Recording first would only turn each such repeat into a command that is never sent, and would stop all commands while a disk is full or the keepers are away.
 `known_issue_a_command_that_neither_the_disk_nor_the_keepers_have_is_not_given_again` is expected to fail.
+The record is lost too if the gateway is revoked and replaced, since the keepers forget what a possible thief has said.
+`known_issue_a_command_is_not_given_again_when_its_gateway_is_revoked_and_replaced` shows that the new gateway is not told of the command, and is expected to fail.
 
 **Open.** A command that ends and begins again while its gateway is down or cut off is taken for one, as a tester showed. Before commands were saved, a restart sent it, but only because it sent every command again. The gateway hears just what it would
 if the command had gone on. A host could tell it only if hosts remembered, and they do not, which is what makes a failover safe. Nor would that be enough, since the outage may be of the hosts, or of the readings, and then nobody ran the rules.

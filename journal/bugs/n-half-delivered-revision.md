@@ -41,6 +41,8 @@ The test is `a_plan_is_taken_up_as_soon_as_the_site_that_is_behind_has_it_though
 - The lagging site was down or cut off for so long that the others moved, or its only host with the plan was a keeper. There is no cure, since an output's revision never falls, and the slice is on dead boards.
   `known_issue_control_goes_on_when_poles_that_were_down_at_the_save_return_with_no_keeper` shows it.
 - A gateway, or every living host of a site, has lost its disk or restarted within 3 s of the new plan. Neighbours could pass old plans on, which has not been tried.
+  `known_issue_a_half_delivered_revision_stops_no_control_when_a_gateway_loses_its_disk`, `known_issue_a_half_delivered_revision_stops_no_control_when_a_gateway_restarts_at_once`,
+  `known_issue_a_half_delivered_revision_stops_no_control_when_a_sites_hosts_lose_their_disks` and `known_issue_a_half_delivered_revision_stops_no_control_when_a_sites_hosts_restart_at_once` show it.
 - The poles have run for over 10 s with no gateway in reach, and so have dropped the old plan, as a tester found. `known_issue_control_returns_after_a_long_loss_of_every_link_with_a_revision_half_delivered` shows it.
   Keeping it longer would take the memory that a board needs for the next deploy. Left to try is to keep only the sealed slice, and to open it again when a gateway calls for it.
 - A gateway has restarted whose states or timers the old plan reads. It takes no command from that plan, so a timer would stand at zero, and that would be a wrong answer.

@@ -173,6 +173,55 @@ fn known_issue_control_returns_after_a_long_loss_of_every_link_with_a_revision_h
     assert!(!values_at(&outcome, 30.0).contains(&-1), "it is in fail-safe");
 }
 
+/// Whether an inverter of f1 that is not behind f1b5 is in fail-safe, well after this restart and with no keeper back.
+fn fails_safe_after(restart: impl Fn(Stage, f64, Fault) -> Stage, at: f64, disk: Disk) -> bool {
+    let stage = missed_by("p3", counting_village(20.0).deploy(2.0, counting(1_000)));
+    let outcome = restart(stage.fault(2.4, KILL, Who::Keepers, 16.0), at, Fault::Kill { disk }).play();
+    let own = outcome.inverters("id", "f1b5");
+    let mut others = outcome.inverters("feeder", "f1").into_iter().filter(|it| !own.contains(it));
+    others.any(|inverter| value_at(&outcome, inverter, 17.0) == -1)
+}
+
+/// A restart at second 8 with the disk kept finds the old plan there, and does no harm.
+fn assert_control_outlasts(restart: fn(Stage, f64, Fault) -> Stage, at: f64, disk: Disk) {
+    assert!(!fails_safe_after(restart, 8.0, Disk::Keep), "even a late restart with its disk stops control");
+    assert!(!fails_safe_after(restart, at, disk), "it is in fail-safe");
+}
+
+fn restart_a_gateway(stage: Stage, at: f64, kill: Fault) -> Stage {
+    with_fault(stage, at, kill, 1.0)
+}
+
+/// The third host is a keeper, and is dead.
+fn restart_a_sites_poles(stage: Stage, at: f64, kill: Fault) -> Stage {
+    let poles = named(&stage.hosts("p1")[..2]);
+    stage.fault(at, kill, poles, 1.0)
+}
+
+#[test]
+#[should_panic(expected = "it is in fail-safe")]
+fn known_issue_a_half_delivered_revision_stops_no_control_when_a_gateway_loses_its_disk() {
+    assert_control_outlasts(restart_a_gateway, 8.0, Disk::Empty);
+}
+
+#[test]
+#[should_panic(expected = "it is in fail-safe")]
+fn known_issue_a_half_delivered_revision_stops_no_control_when_a_gateway_restarts_at_once() {
+    assert_control_outlasts(restart_a_gateway, 3.0, Disk::Keep);
+}
+
+#[test]
+#[should_panic(expected = "it is in fail-safe")]
+fn known_issue_a_half_delivered_revision_stops_no_control_when_a_sites_hosts_lose_their_disks() {
+    assert_control_outlasts(restart_a_sites_poles, 8.0, Disk::Empty);
+}
+
+#[test]
+#[should_panic(expected = "it is in fail-safe")]
+fn known_issue_a_half_delivered_revision_stops_no_control_when_a_sites_hosts_restart_at_once() {
+    assert_control_outlasts(restart_a_sites_poles, 3.0, Disk::Keep);
+}
+
 /// Each count that an inverter of f1 was given in this time.
 fn counts_in(outcome: &Outcome, span: Range<f64>) -> BTreeSet<i64> {
     let writes = outcome.inverters("feeder", "f1").into_iter().flat_map(|it| outcome.writes("edition", it));

@@ -267,6 +267,33 @@ fn what_a_device_was_sent_is_taken_from_its_writer_alone_and_goes_with_it() {
     assert_eq!(cluster.permit(NEW).commands, []);
 }
 
+/// The old gateway tells the keepers what f1i1 was sent and is lost. Whether the one that replaces it is told.
+fn replacement_knows_the_command(is_revoked: bool) -> bool {
+    let in_force = Some((Number::ONE, Sending { delivery: Delivery::Acknowledged, place: None }, NodeId::of(OLD)));
+    let commands = vec![SentCommand { device: state("f1i1").device, output: "close".into(), stamp: 1, in_force }];
+    let sent = Some(SentCommands { commands: commands.clone(), signature: OLD.into() });
+    let mut cluster = Cluster::of(5);
+    cluster.permit(OLD);
+    assert_eq!(cluster.ask(OLD, PermitRequest { sent, ..at_a_start() }).unwrap().commands, commands);
+    if is_revoked {
+        cluster.save(Change::Revoke { controller: OLD.into() });
+    }
+    cluster.save(move_to(NEW));
+    if !cluster.holders().is_empty() {
+        cluster.save(Change::Release { devices: vec![state("f1i1").device.to_string()] });
+    }
+    assert!(cluster.may_write(NEW));
+    cluster.permit(NEW).commands == commands
+}
+
+/// A revoked gateway may have been a thief, so the keepers forget what it said. A new gateway has no other record.
+#[test]
+#[should_panic(expected = "it would send the command again")]
+fn known_issue_a_command_is_not_given_again_when_its_gateway_is_revoked_and_replaced() {
+    assert!(replacement_knows_the_command(false), "the command is lost even with no revocation");
+    assert!(replacement_knows_the_command(true), "the new gateway is not told, so it would send the command again");
+}
+
 #[test]
 #[should_panic(expected = "its versions would fall")]
 fn known_issue_numbers_rise_though_every_keeper_is_restored_from_a_backup() {
