@@ -1,5 +1,20 @@
 # The last searches
 
+## In the last round
+
+**The search is not clean,** and no run of 100,000 seeds has been made since it was widened.
+
+| seeds | code | relapses on harsh links | [late on harsh links](bugs/c16-seeds-that-converge-late.md) | promise 2 |
+| --- | --- | --- | --- | --- |
+| 600 from 23,000,000 | `587b12ef` | 1 | 2 | 1 |
+| 1,000 from 9,000,000 | `8a4775ea` | 0 | 1 | 0 |
+| 1,000 from 24,000,000 | `8a4775ea` | 5 | 2 | 1 |
+
+Seed 24000529 breaks promise 2 by 30 ms. It shrinks to a clock that stands still for 0.34 s while datagrams are held up for as long, which is [a known issue](bugs/n-clock-that-stands-still.md).
+Seed 23000244 broke it by 1 s. It passes on `8a4775ea`, but came and went with the timing before that, and was not traced.
+
+## Before it
+
 **The search is not clean.** The aim is no broken promise in 100,000 new seeds. The last three runs of that size broke promise 1 in 1, 6 and 3 seeds, and no other promise.
 Each row has seeds that had never been tried, and came after repairs for the row before. [cheap-hedging.md](cheap-hedging.md) and [boot-records.md](boot-records.md) have those.
 

@@ -18,3 +18,6 @@ had instead, for under 0.3 s, a computed value that was not the reference's. Mos
 reach a gateway, so two lost packets are enough. The planner refuses such a scope. Passing smaller gains on, and more tries to gateways, cut the fail-safe of a still feeder on two harsh hops tenfold.
 Those counts are from before [brisk edges](n-harsh-links-end-leases-early.md), and before [wrong values](n-value-without-a-living-gateway.md) became fail-safes. [T3](t03-harsh-links-were-let-off.md) says what is left to try.
 `known_issue_c16_with_harsh_links_only_a_long_run_of_loss_ends_a_lease` shows it.
+
+Five other seeds converge late in the first place, by 0.3 to 15 s of fail-safe: 9000679, 23000027, 23000304, 24000721 and 24000959. Each has 85 to 204 controllers on harsh links, and each failed on d39087b too.
+None has been traced: `known_issue_c16_a_large_grid_on_harsh_links_converges_in_time`.
