@@ -8,6 +8,7 @@ that day, and [docs/](../docs) says what is true now.
 - [Each bug: how it showed, its cause, its fix and what that cost](bugs/README.md)
 - [The promises, as an outsider listed them](promises-listed.md), and [their check before and after the fixes](outside-check.md)
 - [Changes to tests, reviewed](test-changes-last-round.md), [the later ones](test-changes-last-round-2.md), and [the last](test-changes-last-round-3.md)
+- [What the fixes cost](costs-of-the-last-round.md)
 
 # The second round
 

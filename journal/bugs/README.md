@@ -185,6 +185,7 @@ of those that are open. Where a first case is named as a script, it is the finde
 - [A preview missed an effect that came through a state](n-preview-through-a-state.md)
 - [A controller could ask for one slice for ever](n-proof-is-asked-for-for-ever.md)
 - [Two builds that could not understand each other had the same protocol number](n-protocol-not-raised.md)
+- [With 1,000 controllers on one machine, `quarter-core` has many fail-safes again](n-quarter-core-fails-safe-again.md) **Open.**
 - [A deploy that changed a state's declaration froze it while the old plan served](n-redeclared-state-freezes.md)
 - [Three faults that the fixes of R2, R3 and R6 brought](n-regressions-in-the-control-room.md)
 - [A promotion that was in force was called refused when it was repeated](n-repeated-promotion-is-refused.md)
