@@ -14,9 +14,9 @@ fn poletop(folder: &Path, args: &str) -> Command {
 /// Starts a grid's one controller, stops it in the given way, and expects a clean exit.
 fn stops_cleanly(stop: impl FnOnce(&mut Child)) {
     let folder = tempfile::tempdir().unwrap();
-    std::fs::write(folder.path().join("controller.csv"), "id,substation,kind\ns,a,substation\n").unwrap();
-    let port = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port();
-    assert!(poletop(folder.path(), &format!("init . --first-port {port}")).output().unwrap().status.success());
+    let controllers = format!("id,substation,kind,address\ns,a,substation,{}\n", poletop_ports::unused());
+    std::fs::write(folder.path().join("controller.csv"), controllers).unwrap();
+    assert!(poletop(folder.path(), "init .").output().unwrap().status.success());
 
     let mut command = poletop(folder.path(), "node cluster/controllers/s/node.toml --exit-with-parent --log-json");
     let mut node = command.stdin(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();

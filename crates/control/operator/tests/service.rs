@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::net::{SocketAddr, TcpStream};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::mpsc::{self, Sender};
@@ -42,8 +42,7 @@ struct Cluster {
 
 impl Cluster {
     fn running() -> Cluster {
-        let listeners = NAMES.map(|_| TcpListener::bind("127.0.0.1:0").unwrap());
-        let addresses = listeners.map(|listener| listener.local_addr().unwrap());
+        let addresses = NAMES.map(|_| poletop_ports::unused());
         let (outputs, heard) = mpsc::channel();
         let (authority, folder) = (Authority::generate().unwrap(), tempfile::tempdir().unwrap());
         let cluster = Cluster {
@@ -102,6 +101,8 @@ impl Cluster {
 
     fn stop(&self, at: usize) {
         self.services.lock().unwrap().remove(&NodeId::of(NAMES[at]));
+        // A compiler that any keeper is starting has a copy of the socket for a moment.
+        eventually(|| TcpStream::connect(self.addresses[at]).is_err());
     }
 
     fn leader(&self) -> usize {

@@ -55,6 +55,13 @@ impl CheckedFile {
     }
 }
 
+impl Drop for CheckedFile {
+    /// Closing it is not enough: a compiler that is being started has a copy, which would keep the lock for a moment.
+    fn drop(&mut self) {
+        self.file.unlock().ok();
+    }
+}
+
 impl StorageBackend for CheckedFile {
     fn len(&self) -> Result<u64, BackendError> {
         Ok(self.file.metadata()?.len())
@@ -92,4 +99,20 @@ impl StorageBackend for CheckedFile {
 /// A disk that cannot read a file has damaged it. The same error from a write or a sync says nothing of what it holds.
 fn as_damage(error: io::Error) -> io::Error {
     if Errno::from_io_error(&error) == Some(Errno::IO) { io::Error::new(ErrorKind::InvalidData, error) } else { error }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_that_a_child_holds_does_not_keep_the_lock() {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("file");
+        let first = CheckedFile::open(&path).unwrap();
+        let _copy = first.file.try_clone().unwrap();
+        assert_eq!(CheckedFile::open(&path).unwrap_err().kind(), ErrorKind::ResourceBusy);
+        drop(first);
+        CheckedFile::open(&path).unwrap();
+    }
 }

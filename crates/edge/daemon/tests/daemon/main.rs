@@ -1,4 +1,6 @@
 //! A whole node, attacked and restarted through real sockets.
+//!
+//! No test here starts a process: for a moment it would hold the sockets and locks of every other test's nodes.
 
 mod gateway;
 mod hostile;
@@ -12,7 +14,7 @@ use poletop_plan::Contact;
 use poletop_protocol::Message;
 use poletop_trust::{Access, Authority, Identity, Role};
 use quinn_proto::ConnectionError;
-use rig::{Caller, Rig, eventually, free_tcp_port, metrics, node_id};
+use rig::{Caller, Rig, eventually, metrics, node_id};
 use rustls::client::ResolvesClientCert;
 
 fn connected(rig: &Rig, name: &str, role: Role) -> Caller {
@@ -175,7 +177,7 @@ fn two_nodes_cannot_share_a_data_folder() {
 #[test]
 fn the_metrics_pages_have_all_that_the_example_alerts_use() {
     let mut rig = Rig::new();
-    rig.config.metrics = Some(free_tcp_port());
+    rig.config.metrics = Some(poletop_ports::unused());
     rig.start();
     let gateway = rig.start_gateway();
     let pages = || [rig.config.metrics, gateway.config.metrics].map(metrics);
@@ -185,17 +187,4 @@ fn the_metrics_pages_have_all_that_the_example_alerts_use() {
     let used =
         alerts.split(|c: char| !c.is_ascii_alphanumeric() && c != '_').filter(|word| word.starts_with("poletop_"));
     assert!(used.inspect(|name| assert!(page.contains(&format!("\n{name} ")), "no {name} in {page}")).count() > 5);
-}
-
-#[test]
-fn the_check_refuses_a_keepers_file_as_a_start_would() {
-    let mut rig = Rig::new();
-    let file = rig.folder.path().join("node.toml");
-    for (role, api) in [(Role::Pole, None), (Role::Substation, Some(rig.config.listen))] {
-        rig.issue("node", role).save(&rig.config.credentials).unwrap();
-        rig.config.api = api;
-        rig.config.save(&file).unwrap();
-        let mut check = std::process::Command::new(env!("CARGO_BIN_EXE_poletop-edge"));
-        assert_eq!(check.args(["node", "--check"]).arg(&file).output().unwrap().status.success(), api.is_none());
-    }
 }

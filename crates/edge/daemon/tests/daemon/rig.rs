@@ -1,7 +1,7 @@
 //! A real node on loopback, and callers for it on sockets of their own.
 
 use std::io::{Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream, UdpSocket};
+use std::net::{SocketAddr, TcpStream, UdpSocket};
 use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::time::{Duration, Instant};
@@ -56,7 +56,7 @@ impl Rig {
         let config = Config {
             credentials: folder.path().join("credentials.pem"),
             data: folder.path().join("data"),
-            listen: socket().local_addr().unwrap(),
+            listen: poletop_ports::unused(),
             api: None,
             memory_mb: None,
             compile_deadline_s: None,
@@ -112,8 +112,8 @@ impl Rig {
         let config = gateway::Config {
             credentials: self.folder.path().join("gateway.pem"),
             data: "gateway-data".into(),
-            listen: Some(socket().local_addr().unwrap()),
-            metrics: Some(free_tcp_port()),
+            listen: Some(poletop_ports::unused()),
+            metrics: Some(poletop_ports::unused()),
             counters: Some(self.folder.path().join("gateway-counters.json")),
             contacts: vec![Peer { name: NAME.into(), address: self.config.listen.into() }],
             ..gateway::Config::default()
@@ -163,10 +163,6 @@ impl Drop for Rig {
     fn drop(&mut self) {
         self.stop();
     }
-}
-
-pub fn free_tcp_port() -> SocketAddr {
-    TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap()
 }
 
 pub fn metrics(address: Option<SocketAddr>) -> String {

@@ -10,7 +10,7 @@ use poletop_plan::Revision;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::rig::{CRATE, Gateway, LONG, Process, command, name, rule, unnumbered};
+use crate::rig::{CRATE, Gateway, LONG, Process, command, name, rule, unnumbered, until};
 
 fn start() -> (TempDir, Gateway) {
     let folder = tempfile::tempdir().unwrap();
@@ -132,6 +132,8 @@ fn the_python_example_obeys_and_finds_a_restarted_gateway() {
     gateway.drivers.write(rule("a", "charge", -2.5, LONG));
     gateway.await_sample("a storage kw=-2.5 kwh=");
     drop(gateway);
+    // A process that another test is starting has a copy of the socket for a moment.
+    until(|| UnixStream::connect(&path).is_err());
     let mut gateway = Gateway::start(&format!("socket = '{}'", path.display()));
     gateway.drivers.write(Write { source: Source::Lapse, ..rule("a", "charge", 1.5, LONG) });
     gateway.await_sample("a storage kw=1.5 kwh=");
@@ -139,7 +141,7 @@ fn the_python_example_obeys_and_finds_a_restarted_gateway() {
 
 #[test]
 fn it_listens_on_loopback_too() {
-    let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+    let address = poletop_ports::unused();
     let mut gateway = Gateway::start(&format!("socket = '{address}'"));
     let mut stream = std::net::TcpStream::connect(address).unwrap();
     writeln!(stream, "{}\n{}", json!({"type": "offer", "devices": ["d/a"]}), readings("d/a", 1.0, 2.0)).unwrap();
