@@ -7,7 +7,7 @@ use poletop_trust::{Authority, Identity, Role};
 const FILE: &str = "credentials = 'credentials.pem'
 data = 'data'
 listen = '127.0.0.1:7400'
-keepers = [{ name = 'absent', address = '127.0.0.1:7402' }]
+keeper = [{ name = 'absent', address = '127.0.0.1:7402' }]
 ";
 
 #[test]
