@@ -406,7 +406,8 @@ impl Leaf {
         }
         let absence = |input: &Input| input.is_held.then(|| devices.states.absence(input, self.as_of)).flatten();
         let unread = self.duty.inputs.iter().filter_map(|input| Some((input.lane, absence(input)?))).collect();
-        let watched = self.duty.inputs.iter().filter_map(|input| devices.states.ended_as_of(input, self.as_of)).min();
+        let ended = |input| devices.states.ended_as_of(input, self.as_of, self.started);
+        let watched = self.duty.inputs.iter().filter_map(ended).min();
         let ramping = self.duty.inputs.iter().map(|input| matches!(absence(input), Some(Absence::Ramp(_)))).collect();
         let (id, answers) = (out.links.next_number(), SmallVec::new());
         let frame = Arc::new(Frame {

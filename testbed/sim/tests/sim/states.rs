@@ -486,22 +486,38 @@ fn a_timer_that_has_ended_is_not_true_again_just_after_a_required_reading_was_mi
     assert!(matches!(cuts[..], [_, again] if (10.6..11.8).contains(&again)), "{cuts:?}");
 }
 
-#[test]
-fn a_dip_that_only_a_new_plan_finds_in_the_past_and_that_resets_no_timer_holds_up_no_output() {
-    let rules = "
-        over(I) if inverter(I, B), bus(B, F, _), peak(F, V), V > 0.5.
-        limit(I, 5) if inverter(I, _).
-        limit(I, 2 * V) if over(I) for 4 s, inverter(I, B), voltage(B, V).
-    ";
-    let mut stage = village(rules, 14.0);
+/// When f1i1 is written after second 7, and what. Its voltage rises then, and 1.5 s later a deploy raises the timer's threshold.
+fn writes_around_a_raised_threshold(timer_s: u32) -> Vec<(f64, f64)> {
+    let rules = format!(
+        "over(I) if inverter(I, B), bus(B, F, _), peak(F, V), V > 0.5.
+         limit(I, 5) if inverter(I, _).
+         limit(I, 2 * V) if over(I) for {timer_s} s, inverter(I, B), voltage(B, V)."
+    );
+    let mut stage = village(&rules, 14.0);
     let (buses, period) = (vec!["f1b5".into()], seconds(1.7));
     let swell = PlantEvent::Oscillate { buses, centre_pu: 1.3, amplitude_pu: 0.08, period, lasting: None };
     stage.0.add(seconds(7.0), Happening::Plant(swell));
     let text = stage.0.program.text.replace("V > 0.5", "V > 1.2");
     let outcome = stage.deploy(8.5, ProgramText { name: "higher.rules".into(), text }).play();
-    let writes = outcome.writes("limit", "f1i1").filter(|it| outcome.seconds(it.at) > 7.0);
-    let times = Vec::from_iter(writes.map(|it| outcome.seconds(it.at)));
-    assert!(times.windows(2).all(|it| it[1] - it[0] < 1.6), "{times:?}");
+    let writes = outcome.writes("limit", "f1i1").map(|it| (outcome.seconds(it.at), it.value.to_f64()));
+    writes.filter(|&(at, _)| at > 7.0).collect()
+}
+
+#[test]
+fn a_dip_that_only_a_new_plan_finds_in_the_past_and_that_resets_no_timer_holds_up_no_output() {
+    let writes = writes_around_a_raised_threshold(1);
+    assert!(writes.windows(2).all(|it| it[1].0 - it[0].0 < 1.6), "{writes:?}");
+    assert!(writes.iter().all(|&(_, value)| (2.0..3.0).contains(&value)), "{writes:?}");
+}
+
+#[test]
+fn a_dip_that_only_a_new_plan_finds_in_the_past_resets_a_timer_and_holds_up_no_output() {
+    let writes = writes_around_a_raised_threshold(4);
+    let lifted = writes.iter().position(|&(_, value)| value == 5.0).expect("the timer starts again");
+    let (before, after) = (&writes[..=lifted], &writes[lifted + 1..]);
+    assert!((11.0..12.0).contains(&after[0].0), "{writes:?}");
+    assert!([before, after].iter().flat_map(|it| it.windows(2)).all(|it| it[1].0 - it[0].0 < 1.6), "{writes:?}");
+    assert!(before[..lifted].iter().chain(after).all(|&(_, value)| (2.0..3.0).contains(&value)), "{writes:?}");
 }
 
 /// Nothing can say what row the ramp would have had. See the journal.
@@ -577,9 +593,8 @@ fn known_issue_a_timer_runs_on_when_a_gateway_dies_just_after_another_reading_ha
     }
 }
 
-#[test]
-#[should_panic(expected = "it counted time under the old threshold")]
-fn known_issue_a_timer_counts_only_time_over_a_threshold_that_a_deploy_has_raised() {
+/// The voltage rises at second 8. Then a deploy raises the threshold, which it had always been over. When the new rule first cuts.
+fn first_cut_after_raising_the_threshold(at: f64) -> f64 {
     let rules = "
         over(I) if inverter(I, B), bus(B, F, _), peak(F, V), V > 0.5.
         limit(I, 5) if inverter(I, _).
@@ -588,8 +603,32 @@ fn known_issue_a_timer_counts_only_time_over_a_threshold_that_a_deploy_has_raise
     let mut stage = village(rules, 18.0);
     swell(&mut stage, 8.0, 30.0);
     let text = stage.0.program.text.replace("V > 0.5", "V > 1.2").replace("limit(I, 3)", "limit(I, 0)");
-    let cuts = cuts(&stage.deploy(10.5, ProgramText { name: "higher.rules".into(), text }).play(), "f1i0");
-    assert!(cuts[0] >= 14.0, "it counted time under the old threshold");
+    cuts(&stage.deploy(at, ProgramText { name: "higher.rules".into(), text }).play(), "f1i0")[0]
+}
+
+#[test]
+fn a_timer_counts_only_time_over_a_threshold_that_a_deploy_has_raised() {
+    for at in [7.5, 8.1, 9.0, 10.5] {
+        let cut = first_cut_after_raising_the_threshold(at);
+        assert!(cut >= 14.0, "it counted time under the old threshold");
+        assert!(cut < 15.0, "it was cut at {cut} after a deploy at {at}");
+    }
+}
+
+/// Frames are the same as if the voltage had been over the new threshold all along. See the journal.
+#[test]
+#[should_panic(expected = "it counted time under the old threshold")]
+fn known_issue_a_timer_counts_only_time_over_a_threshold_that_is_raised_long_after_it_was_crossed() {
+    assert!(first_cut_after_raising_the_threshold(12.0) >= 14.0, "it counted time under the old threshold");
+}
+
+#[test]
+fn a_command_is_not_given_again_when_a_raised_threshold_starts_its_timer_again() {
+    let mut stage = holding("", &TIMED_AT_F1B5.replace("V > 1.2", "V > 0.5"), 16.0);
+    stage.0.events.clear();
+    swell(&mut stage, 7.0, 30.0);
+    let text = stage.0.program.text.replace("V > 0.5", "V > 1.2");
+    assert_eq!(commands(&stage.deploy(8.5, ProgramText { name: "higher.rules".into(), text }).play(), "f1i0"), 1);
 }
 
 #[test]
