@@ -576,8 +576,7 @@ fn a_timer_counts_the_silence_of_a_gateway_only_from_when_it_fell_silent() {
 }
 
 #[test]
-#[should_panic(expected = "the timer started again")]
-fn known_issue_a_timer_runs_on_when_a_gateway_dies_just_after_another_reading_has_taken_over() {
+fn a_timer_runs_on_when_a_gateway_dies_just_after_another_reading_has_taken_over() {
     for tenths in 0..8 {
         let (mut stage, at) = (timing(ATOMS[1], 18.0), 6.0 + 0.15 * f64::from(tenths));
         stage.0.program.text = stage.0.program.text.replace("number) at bus.", "number) at bus optional.");

@@ -113,7 +113,7 @@ impl Running {
         let own = &mut views[usize::from(self.part.depth)];
         let mut frames = own.frames.clone();
         frames[place] = Some(rival.clone());
-        *own = Arc::new(View::new(frames, &self.part, &self.below, out));
+        *own = Arc::new(View::new(frames, Some(own), &self.part, &self.below, out));
         let basis = self.load(views, out);
         if let Some(frame) = self.frame_for(place, Some(rival), &basis, out) {
             self.below[place].edge.offer_to_rival(rival.rank, frame);

@@ -13,7 +13,7 @@ use poletop_protocol::{Frame, Instant};
 use smallvec::SmallVec;
 
 use super::circuit::set_readings;
-use super::view::View;
+use super::view::{Said, View};
 
 pub struct Replay {
     part: Arc<Part>,
@@ -180,14 +180,17 @@ impl Replay {
         }
     }
 
-    /// Gives the evaluator one lane as it was in this cut. A child or gateway with no frame is silent throughout. One that
-    /// has a frame is marked where its past does not reach, or is malformed, so that nothing is concluded of that time.
+    /// Gives the evaluator one lane as it was in this cut. A child or gateway is marked where its past does not reach, or
+    /// is malformed, so that nothing is concluded of that time.
     fn load(&mut self, lane: usize, view: &View, cut: Option<&Cut>) {
         let (part, evaluator, silence) = (&self.part, &mut self.evaluator, Rows::default());
-        for (place, heard) in view.frames.iter().enumerate().filter(|&(place, _)| self.lanes[place] >> lane & 1 == 1) {
-            let moment = || heard.as_ref()?.frame.past.of_lane(lane).get(usize::from(cut?.picks[place]));
-            let (rows, lane) = (moment().map(|moment| &moment.rows), lane as Lane);
-            let is_known = rows.is_some() || heard.is_none();
+        for place in (0..view.frames.len()).filter(|&place| self.lanes[place] >> lane & 1 == 1) {
+            let (rows, is_known) = match view.said(place, lane, cut) {
+                Said::Rows(rows) => (Some(rows), true),
+                Said::Nothing => (None, true),
+                Said::Unknown => (None, false),
+            };
+            let lane = lane as Lane;
             match place.checked_sub(part.children.len()).map(|gateway| &part.gateways[gateway]) {
                 Some(gateway) if is_known => set_readings(evaluator, part, gateway, lane, rows.unwrap_or(&silence)),
                 Some(gateway) => {

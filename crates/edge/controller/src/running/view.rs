@@ -1,7 +1,6 @@
 //! One frame, or none, from each child and gateway of a part.
 
 use std::collections::BTreeSet;
-use std::convert::identity;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +8,7 @@ use poletop_engine::is_unread;
 use poletop_plan::{NodeId, Part, Rows};
 use poletop_protocol::edge::{Heard, Post};
 use poletop_protocol::past::{Cut, line_up};
-use poletop_protocol::timing::{FRESHER, LONG_WAY};
+use poletop_protocol::timing::{FRESHER, LONG_WAY, REMEMBERED};
 use poletop_protocol::{Absence, Frame, Instant, Remote, Silence, Unread};
 
 use super::circuit::readings;
@@ -36,14 +35,37 @@ pub struct View {
     pub route: u16,
     /// The sum of the round trips from here to the farthest gateway.
     pub depth: Duration,
+    /// For each of them that was given up within the time that pasts cover. It is empty if no timer depends on them.
+    departed: Vec<Option<Departed>>,
     /// By lane, the moments of their pasts, lined up.
     cuts: Vec<Vec<Cut>>,
 }
 
+/// A child or gateway that has been given up was not silent before then. Until then its last frame stood.
+#[derive(Clone)]
+struct Departed {
+    last: Heard,
+    at: Instant,
+}
+
+/// What a child or gateway said in one moment.
+pub enum Said<'a> {
+    Rows(&'a Rows),
+    Nothing,
+    /// Its past does not reach that far.
+    Unknown,
+}
+
 impl View {
-    pub fn new(frames: Vec<Option<Heard>>, part: &Part, below: &[Below], out: &Outside) -> View {
+    /// It takes the place of `last`.
+    pub fn new(frames: Vec<Option<Heard>>, last: Option<&View>, part: &Part, below: &[Below], out: &Outside) -> View {
         let unread = find_unread(&frames, part, below);
-        let cuts = line_up_lanes(&frames, part, out.now);
+        let (mut departed, mut cuts) = Default::default();
+        if is_timed(part) {
+            let departure = |place: usize| last.filter(|_| frames[place].is_none())?.departure(place, out.now);
+            departed = Vec::from_iter((0..frames.len()).map(departure));
+            cuts = line_up_lanes(&frames, &departed, part, out.now);
+        }
         let (missing, unreached, is_half_delivered, has_a_straggler, is_frail, silence, news, depth) =
             Default::default();
         let route = out.links.boot() as u16;
@@ -60,6 +82,7 @@ impl View {
             news,
             route,
             depth,
+            departed,
             cuts,
         };
         for (place, (heard, below)) in frames.iter().zip(below).enumerate() {
@@ -92,6 +115,24 @@ impl View {
         self.cuts.get(lane).map_or(&[], Vec::as_slice)
     }
 
+    /// What the child or gateway at this place said of a lane in that cut.
+    pub fn said(&self, place: usize, lane: usize, cut: Option<&Cut>) -> Said<'_> {
+        let pick = cut.map(|cut| usize::from(cut.picks[place]));
+        let (heard, pick) = match (&self.frames[place], &self.departed[place], pick) {
+            (Some(heard), _, Some(pick)) => (heard, pick),
+            (None, Some(departed), Some(pick @ 1..)) => (&departed.last, pick - 1),
+            (Some(_), _, None) => return Said::Unknown,
+            (None, ..) => return Said::Nothing,
+        };
+        heard.frame.past.of_lane(lane).get(pick).map_or(Said::Unknown, |moment| Said::Rows(&moment.rows))
+    }
+
+    /// For a later view, which has no frame at this place.
+    fn departure(&self, place: usize, now: Instant) -> Option<Departed> {
+        let just_now = self.frames[place].clone().map(|last| Departed { last, at: now });
+        just_now.or_else(|| self.departed[place].clone()).filter(|it| now - it.at < REMEMBERED)
+    }
+
     /// The earliest [`Frame::watched`] of its frames.
     pub fn watched_until(&self) -> Option<Instant> {
         self.frames.iter().flatten().filter_map(|heard| heard.frame.watched_until()).min()
@@ -103,20 +144,23 @@ impl View {
     }
 }
 
-fn line_up_lanes(frames: &[Option<Heard>], part: &Part, now: Instant) -> Vec<Vec<Cut>> {
-    let from_children = part.circuit.children.iter().flat_map(|child| &child.up);
-    if !from_children.map(|field| field.is_timed).chain(part.inputs.iter().map(|it| it.is_timed)).any(identity) {
-        return Vec::new();
-    }
+/// Whether a timer could depend on what any child or gateway sends.
+fn is_timed(part: &Part) -> bool {
+    let mut from_children = part.circuit.children.iter().flat_map(|child| &child.up);
+    from_children.any(|field| field.is_timed) || part.inputs.iter().any(|input| input.is_timed)
+}
+
+fn line_up_lanes(frames: &[Option<Heard>], departed: &[Option<Departed>], part: &Part, now: Instant) -> Vec<Vec<Cut>> {
     let of_lane = |lane: usize| {
-        // After each frame's last moment comes all the time of which it says nothing.
-        let times = |heard: &Option<Heard>| {
+        // A departure is the newest moment. After each frame's last comes all the time of which it says nothing.
+        let times = |(heard, departed): (&Option<Heard>, &Option<Departed>)| {
             let of_frame = |frame: &Frame| {
                 Vec::from_iter(frame.past.of_lane(lane).iter().map(|moment| moment.since.time(frame.oldest)))
             };
-            heard.iter().flat_map(|heard| of_frame(&heard.frame)).chain([Instant::LONG_AGO]).collect()
+            let last = heard.iter().chain(departed.iter().map(|it| &it.last)).flat_map(|it| of_frame(&it.frame));
+            departed.iter().map(|it| it.at).chain(last).chain([Instant::LONG_AGO]).collect()
         };
-        line_up(&Vec::from_iter(frames.iter().map(times)), now)
+        line_up(&Vec::from_iter(frames.iter().zip(departed).map(times)), now)
     };
     (0..=usize::from(part.depth)).map(of_lane).collect()
 }
@@ -166,7 +210,10 @@ impl Running {
     /// Computes nothing more from a revoked node's frames. If it was a child's host, the part waits for a standby as it
     /// does on waking. Giving the child up at once would send the rest of the scope to its fail-safe.
     pub fn forget(&mut self, revoked: NodeId) {
-        let is_tainted = |view: &Arc<View>| view.frames.iter().flatten().any(|heard| heard.host == revoked);
+        let is_tainted = |view: &Arc<View>| {
+            let departed = view.departed.iter().flatten().map(|it| &it.last);
+            view.frames.iter().flatten().chain(departed).any(|heard| heard.host == revoked)
+        };
         self.view.take_if(|view| is_tainted(view));
         self.choices.retain(|choice| !is_tainted(&choice.view));
         self.edges().for_each(|edge| edge.forget(revoked));
@@ -185,8 +232,8 @@ impl Running {
                 && (now - view.oldest < FRESHER || view.frames.iter().any(Option::is_some))
         };
         if !self.view.as_ref().is_some_and(is_current) {
-            let view =
-                Arc::new(View::new(frames().map(|heard| heard.cloned()).collect(), &self.part, &self.below, out));
+            let frames = frames().map(|heard| heard.cloned()).collect();
+            let view = Arc::new(View::new(frames, self.view.as_deref(), &self.part, &self.below, out));
             self.stale.is_news |=
                 self.view.as_ref().is_none_or(|old| (old.news, old.missing) != (view.news, view.missing));
             self.stale.report = self.parent.is_some();
