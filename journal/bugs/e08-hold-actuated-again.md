@@ -69,10 +69,14 @@ A tester found two more ways. If a gateway restarted too quickly to be given up,
 on an answer with any new name is afresh: `a_command_is_not_given_again_when_only_a_timers_past_lacks_an_optional_reading`. And a `kept` ramp came back from the disk without its last minute, and in no doubt. It is now afresh for that minute,
 or until it rests: `a_command_is_not_given_again_when_a_kept_ramp_goes_back_to_its_last_saved_row`.
 
+**A ramp that could not be the reason.** A tester's meter of running hours swallowed a command after a restart, though the rules had withdrawn it because the voltage was normal. Any ramp in doubt that the output could depend on explained a gap. Now a rule that needs a row of an empty cell, which
+no such ramp could fill, depends on no ramp (`engine/src/dependents.rs`). An answer with no value ends the command if it lacks only ramps, and would have had none whatever their rows. The cost is one more walk of the circuit in each pass, while a ramp is in doubt.
+The test is `a_command_that_ends_while_its_ramp_is_in_doubt_is_given_anew`.
+
 **Open.** When in doubt, two commands are taken for one. That is so if the rules withdraw a command just as an unrelated optional reading goes, and give it again just as that
-returns. It is so too if they withdraw it and give it again while its own timer is counting afresh, or just after a fault while a ramp that it could depend on has yet to rest. For a `kept` ramp whose gateway has crashed, that lasts a minute.
-A tester showed it with a meter of running hours. To tell the two cases apart, one would have to run the rules on the row that the state would have had, and the fault has destroyed just that. So one of promises 1 and 4 must give, and a second actuation is the worse.
-`known_issue_a_command_that_ends_while_its_ramp_is_in_doubt_is_given_anew` is expected to fail.
+returns. It is so too if they withdraw it and give it again while its own timer is counting afresh, or by a comparison with a ramp that has yet to rest after a fault. For a `kept` ramp whose gateway has crashed, that lasts a minute.
+To tell the two cases apart, one would have to run the rules on the row that the state would have had, and the fault has destroyed just that. So one of promises 1 and 4 must give, and a second actuation is the worse.
+`known_issue_a_command_that_ends_by_a_comparison_with_a_ramp_in_doubt_is_given_anew` is expected to fail.
 
 A command ends if the rules go on giving it at first, and withdraw it only later, because a state has counted how long the fault has lasted. That is the program's own decision.
 
@@ -94,7 +98,9 @@ The command is then sent again, or the one before it is taken to be in force. No
 Recording first would only turn each such repeat into a command that is never sent, and would stop all commands while a disk is full or the keepers are away.
 `known_issue_a_command_that_neither_the_disk_nor_the_keepers_have_is_not_given_again` is expected to fail.
 The record is lost too if the gateway is revoked and replaced, since the keepers forget what a possible thief has said.
-`known_issue_a_command_is_not_given_again_when_its_gateway_is_revoked_and_replaced` shows that the new gateway is not told of the command, and is expected to fail.
+`known_issue_a_command_is_not_given_again_when_its_gateway_is_revoked_and_replaced` shows that the new gateway is not told of the command, and is expected to fail. No fix is possible.
+In one run an honest gateway closes a switch, says so, and is revoked. In another a thief with its key says the same, and leaves the switch open or opens it afterwards. The keepers' logs are equal, and the switch cannot be asked. The new gateway must send nothing in the first run, and
+must send the command in the second, or the thief's work would outlast the revocation for as long as the rules ask for that value. Only the administrator knows which it was, and can already act on it: a gateway that is merely broken is replaced by a deploy and `poletop release`, which keep the record, as the first half of that test shows.
 
 **Open.** A command that ends and begins again while its gateway is down or cut off is taken for one, as a tester showed. Before commands were saved, a restart sent it, but only because it sent every command again. The gateway hears just what it would
 if the command had gone on. A host could tell it only if hosts remembered, and they do not, which is what makes a failover safe. Nor would that be enough, since the outage may be of the hosts, or of the readings, and then nobody ran the rules.

@@ -10,7 +10,7 @@
 and frames say so. A gateway takes a premature command only if it equals the last. Making the test false was turned down, since the setpoint would then not be the reference's on its cut.
 
 At first the part and the gateway did not agree on what a dip is, as a tester found. A missing reading reset the timer but made nothing premature. And a dip that only a new plan found in the past reset nothing, but held outputs up until they lapsed.
-Frames now say until when the ended timers behind them have been told of every dip, and the part goes by the gateway's own rule: any break in the atom since then.
+Frames now say until when the ended timers behind them have been told of every dip, and the part goes by the gateway's own rule: any break in the atom since then. Since then, a dip that only a new plan finds [does reset the timer](n-timer-misses-dips.md).
 
 **Cost.** Slices and frames change, and each frame has two bytes more. While a test is true its atom's past is computed twice. If the timer's gateway stays deaf, an output that is held back in this way has its fail-safe for a second or so. It can have that for a moment too if the answer comes just as its lease ends, as when a dead gateway is given up.
 

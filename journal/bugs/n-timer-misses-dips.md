@@ -52,13 +52,20 @@ The tests are `a_timer_sees_every_sample_of_a_fast_sensor`, `a_lone_dip_or_peak_
 for a feeder of 800. And no design could be exact. A link's delay is known only as a round trip, so two runs in which two gateways' readings change in opposite orders can give the same messages, and a timer that is right in one is wrong in the other.
 `known_issue_a_timer_sees_a_short_dip_between_two_noisy_readings` is expected to fail.
 
-**Open.** A gateway that has been given up is silent in all of an answer's past, though the language has its optional readings missing only from then. Say that the atom is "any voltage is high", a second voltage rises, and the first one's gateway dies half a second
-later. The answer shows a dip before the rise, and an ended timer starts again. A tester found it. Having the timer ignore a dip in such an answer was turned down, since it would then miss real ones and end early. What is left to try is for the host to keep replaying
-the last frame of a gateway or child that it has given up. That would not help after a failover. `known_issue_a_timer_runs_on_when_a_gateway_dies_just_after_another_reading_has_taken_over` is expected to fail.
+**A gateway that dies just after another reading has taken over.** A gateway that had been given up was silent in all of an answer's past, though the language has its optional readings missing only from then. Say that the atom is "any voltage is high", a second voltage rises, and the first one's gateway dies half a second
+later. The answer showed a dip before the rise, and an ended timer started again. A tester found it. Having the timer ignore a dip in such an answer was turned down, since it would then miss real ones and end early. A part now keeps the last frame of a gateway or child for 3.3 s after
+giving it up (`controller/src/running/view.rs`). In the past that frame stands until then, just as it did in the answers of the time. If the gateway returns and tells of a dip, that still counts. A host that never had the frame, after a failover or under a new plan in those seconds, has seen nothing
+of that reading, and the timer counts from what it has seen. The cost is the memory of that frame. The test is `a_timer_runs_on_when_a_gateway_dies_just_after_another_reading_has_taken_over`.
 
-**Open.** A tester raised a threshold from 100 to 115 a second after the voltage had gone from 110 to 120. The timer stayed at its end, so a trip came a second into a spell over 115. The atom had held throughout, under the facts of each moment, but not under the new ones.
-Starting a timer again at every change was tried before, and was itself reported as a bug, since an unrelated fact then lifts a cut. Starting it again at a dip in the new plan's past would reach back only 3.3 s. What is left to try is for the compiler to say which atoms a
-revision has changed, and to restart just those, though adding a meter to an atom must not. `known_issue_a_timer_counts_only_time_over_a_threshold_that_a_deploy_has_raised` is expected to fail.
+**A raised threshold.** A tester raised a threshold from 100 to 115 a second after the voltage had gone from 110 to 120. The timer stayed at its end, so a trip came a second into a spell over 115. The new plan did find the dip in the past, but the gateway took that time to be covered by earlier answers.
+Now no answer covers any time for a later plan. The timer counts from a dip that the first answer of a new plan shows, and until that answer its frames say that it has been told of no dip, so that nothing changes on its word meanwhile. A timer that is set back in this way is afresh, so it repeats no `hold` command.
+The cost is that an output which rests on such a timer can wait one more round after a deploy. The tests are `a_timer_counts_only_time_over_a_threshold_that_a_deploy_has_raised`, `a_dip_that_only_a_new_plan_finds_in_the_past_resets_a_timer_and_holds_up_no_output` and
+`a_command_is_not_given_again_when_a_raised_threshold_starts_its_timer_again`.
+
+**Open.** That reaches back 3.3 s. Take `for 1 h`, and a threshold that is raised from 100 to 115. In one run the voltage has been 120 all day. In another it was 110 until a minute ago. Both have given the same answers, and have the same past in their frames, but the test should stay true in the first and
+be false in the second. So no rule at the change can be right in both. Running on is right in both by the rules that were in force at each moment. Starting again, even if only where the compiler finds that the atom has changed, is wrong in the first by either set of rules: it lifts a cut for an hour
+while the voltage is over both thresholds, and a threshold that is adjusted every few minutes would keep the timer from ever ending. That was reported as a bug when every change did it. Only the readings of the timer's whole time could tell the runs apart, since an atom may test a sum over many gateways.
+For that hour on a feeder of 800 they are 14 million, which would have to be sent and computed within the 5 s of a deploy. `known_issue_a_timer_counts_only_time_over_a_threshold_that_is_raised_long_after_it_was_crossed` is expected to fail.
 
 **Test.** In the simulator, `a_timer_sees_a_lone_dip_that_its_links_lose`, `a_timer_counts_from_a_dip_that_any_fault_has_hidden`,
 `a_timer_does_not_end_while_the_end_of_its_spell_is_on_its_way` and `a_timer_that_has_ended_starts_again_after_a_dip_that_its_links_lose`.

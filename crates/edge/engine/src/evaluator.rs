@@ -142,6 +142,12 @@ impl Evaluator {
         &self.cells
     }
 
+    /// Those of the pass up, which come first.
+    pub fn cells_up(&mut self) -> &[Cell] {
+        self.run_steps(self.part.circuit.up.len());
+        &self.cells[..self.up_cells]
+    }
+
     /// Whether that cell belongs to the pass up.
     pub fn is_up(&self, cell: CellId) -> bool {
         (cell as usize) < self.up_cells

@@ -6,13 +6,14 @@
 //! The rules may ask for nothing only because an optional reading is missing, or because a state has started afresh. So an
 //! answer with no value ends nothing if it lacks anything that the last one with a value did not. If the value then returns
 //! though nothing that was lacking has, it is a new command, unless it could depend on a ramp that is still on its way.
+//! A ramp explains nothing if the rules would have given no value whatever its row.
 //!
 //! Where a fault may still be why a command ended, the same value is next given as one that may be in force, and the device decides.
 
 use poletop_number::Number;
 use poletop_plan::Command;
-use poletop_protocol::Unread;
 use poletop_protocol::timing::LEASE;
+use poletop_protocol::{Absence, Unread};
 
 use crate::Instant;
 use crate::outputs::Grant;
@@ -114,7 +115,10 @@ impl Asking {
         let (oldest, lack) = (grant.expires - LEASE, Lack::of(grant));
         let is_young = oldest > self.changed;
         let is_partial = reads_optional && lack.has_more_readings_missing_than(&self.lacked)
-            || lack.has_more_states_unsure_than(&self.lacked);
+            || lack.unread.beyond(&self.lacked.unread).any(|absence| match absence {
+                Absence::Ramp(_) => grant.rests_on_a_ramp,
+                _ => absence.is_state(),
+            });
         self.is_waiting = !is_young
             && match *command {
                 Command::Set(value) => self.asked != Some(value),

@@ -520,19 +520,26 @@ fn a_dip_that_only_a_new_plan_finds_in_the_past_resets_a_timer_and_holds_up_no_o
     assert!(before[..lifted].iter().chain(after).all(|&(_, value)| (2.0..3.0).contains(&value)), "{writes:?}");
 }
 
+/// f1b5 is high but for seconds 7 to 14, and its ramp starts afresh as that begins.
+fn commands_while_a_ramp_is_in_doubt(rule: &str) -> usize {
+    let mut stage = with_a_long_ramp(&format!("rate ramp(B, 1) if voltage(B, V), V <= 1.2. {rule}"), &[]);
+    stage.0.events.clear();
+    [(1.0, 6.0), (14.0, 30.0)].into_iter().for_each(|(at, lasting)| swell(&mut stage, at, lasting));
+    commands(&crate::field::with_fault(stage, 6.0, KILL, 2.0).play(), "f1i0")
+}
+
+#[test]
+fn a_command_that_ends_while_its_ramp_is_in_doubt_is_given_anew() {
+    let rule = "limit(I, 0) if hot(I), ramp(\"f1b5\", S), S < 900.";
+    assert!(commands_while_a_ramp_is_in_doubt(rule) == 2, "two commands were taken for one");
+}
+
 /// Nothing can say what row the ramp would have had. See the journal.
 #[test]
 #[should_panic(expected = "two commands were taken for one")]
-fn known_issue_a_command_that_ends_while_its_ramp_is_in_doubt_is_given_anew() {
-    let rules = "
-        rate ramp(B, 1) if voltage(B, V), V <= 1.2.
-        limit(I, 0) if hot(I), ramp(\"f1b5\", S), S < 900.
-    ";
-    let mut stage = with_a_long_ramp(rules, &[]);
-    stage.0.events.clear();
-    [(1.0, 6.0), (14.0, 30.0)].into_iter().for_each(|(at, lasting)| swell(&mut stage, at, lasting));
-    let outcome = crate::field::with_fault(stage, 6.0, KILL, 2.0).play();
-    assert!(commands(&outcome, "f1i0") == 2, "two commands were taken for one");
+fn known_issue_a_command_that_ends_by_a_comparison_with_a_ramp_in_doubt_is_given_anew() {
+    let rule = "limit(I, 0) if inverter(I, B), bus(B, F, _), peak(F, V), ramp(\"f1b5\", S), V > 1.2 + S / 1000.";
+    assert!(commands_while_a_ramp_is_in_doubt(rule) == 2, "two commands were taken for one");
 }
 
 #[test]

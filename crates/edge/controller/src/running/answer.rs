@@ -128,12 +128,17 @@ impl Running {
         self.partial.1.follow_answer(&self.part, |lane| &views[usize::from(lane)], parent);
         self.ramping.1.follow_places(
             (|it| &it.ramping, Vec::new()),
-            &self.part,
+            (&self.part, self.circuit.evaluator.cells()),
             |lane| &views[usize::from(lane)],
             parent,
         );
         let own = self.circuit.premature_steps(&views, parent.map(|it| &*it.frame), false, out.now);
-        self.premature.1.follow_places((|it| &it.premature, own), &self.part, |lane| &views[usize::from(lane)], parent);
+        self.premature.1.follow_places(
+            (|it| &it.premature, own),
+            (&self.part, &[]),
+            |lane| &views[usize::from(lane)],
+            parent,
+        );
         let (mut oldest, mut missing, mut news) = match parent {
             Some(Heard { frame, .. }) => (frame.oldest, frame.missing, frame.news),
             None => (out.now, if self.parent.is_some() { Frame::ORPHANED } else { 0 }, 0),

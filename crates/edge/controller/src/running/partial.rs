@@ -2,7 +2,7 @@
 //! which could depend on a ramp that has started afresh, or on a timer that has yet to hear of a dip.
 
 use poletop_engine::dependents;
-use poletop_plan::{CellId, Field, Lane, Part};
+use poletop_plan::{Cell, CellId, Field, Lane, Part};
 use poletop_protocol::edge::Heard;
 use poletop_protocol::{Frame, Places};
 
@@ -19,21 +19,22 @@ pub struct Partial {
 impl Partial {
     /// For a pass up.
     pub fn follow_view(&mut self, part: &Part, view: &View) {
-        self.follow(part, below(part, |_| view));
+        self.follow(part, below(part, |_| view), &[]);
     }
 
     /// For a pass down, with a view for each lane.
     pub fn follow_answer<'a>(&mut self, part: &Part, view_of: impl Fn(Lane) -> &'a View, parent: Option<&Heard>) {
         let mut sources = below(part, view_of);
         add_fields(&part.circuit.from_parent, |_| parent, &mut sources);
-        self.follow(part, sources);
+        self.follow(part, sources, &[]);
     }
 
-    /// For either pass: these cells of the part's own, and those that its neighbours' frames list in `places`.
+    /// For either pass: these cells of the part's own, and those that its neighbours' frames list in `places`. A rule that the
+    /// `known` cells keep from giving any row depends on nothing.
     pub fn follow_places<'a>(
         &mut self,
         (places, mut sources): (fn(&Frame) -> &Places, Vec<CellId>),
-        part: &Part,
+        (part, known): (&Part, &[Cell]),
         view_of: impl Fn(Lane) -> &'a View,
         parent: Option<&Heard>,
     ) {
@@ -50,12 +51,12 @@ impl Partial {
         }
         let from_parent = part.circuit.from_parent.iter().enumerate();
         sources.extend(from_parent.filter(|&(at, _)| has(parent, at)).map(|(_, field)| field.cell));
-        self.follow(part, sources);
+        self.follow(part, sources, known);
     }
 
-    fn follow(&mut self, part: &Part, sources: Vec<CellId>) {
-        if sources != self.sources {
-            self.cells = if sources.is_empty() { Vec::new() } else { dependents(&part.circuit, &sources) };
+    fn follow(&mut self, part: &Part, sources: Vec<CellId>, known: &[Cell]) {
+        if sources != self.sources || !known.is_empty() {
+            self.cells = if sources.is_empty() { Vec::new() } else { dependents(&part.circuit, &sources, known) };
             self.sources = sources;
         }
     }

@@ -41,10 +41,11 @@ impl Running {
             stirs.iter_mut().zip(&heard.frame.stirs).for_each(|(sum, stir)| *sum = sum.plus(*stir));
         }
         self.partial.0.follow_view(&self.part, view);
-        self.ramping.0.follow_places((|it| &it.ramping, Vec::new()), &self.part, |_| view, None);
+        let known = self.circuit.evaluator.cells_up();
+        self.ramping.0.follow_places((|it| &it.ramping, Vec::new()), (&self.part, known), |_| view, None);
         let own =
             self.circuit.premature_steps(&vec![view.clone(); usize::from(self.part.depth) + 1], None, true, out.now);
-        self.premature.0.follow_places((|it| &it.premature, own), &self.part, |_| view, None);
+        self.premature.0.follow_places((|it| &it.premature, own), (&self.part, &[]), |_| view, None);
         let unread = view.unread.within(|lane| lane < self.part.depth).collect();
         let id = out.links.next_number();
         let frame = Frame {
