@@ -1,15 +1,15 @@
-# A slow inverter with two moving outputs was never switched on
+# Some inverters stayed at full power, with no limit and no fail-safe
 
-**How it showed.** With `write_gap_ms = 1000`, and controls that are written point by point, it was sent values for ever and
-hardly ever their `Ena` points.
+**How it showed.** An inverter that is written point by point, with a `write_gap_ms`, was never switched on if it rounded its value, or if its timer read back as the time left or as a minimum of its own.
+Without the gap, one that rounded was written ten times a second. And a model 704 without `WMaxLimPctEnaRvrt` was never given its reversion value, so it went to full power when its gateway died.
 
 **Found by** a tester.
 
-**Cause.** A switch may be written only within its value's lease. The outputs took turns by the request, so that lease had always
-ended.
+**Cause.** Each step waited for the earlier ones to read back exactly. The reversion value and its switch were taken as one, though each is optional.
 
-**Fix.** A control that has been sent a value keeps its turn for the switch.
+**Fix.** A point that has acknowledged a number is taken to have it for as long as it reads as it first did afterwards. It is sent the number once more, and then only now and then.
+A timer that counts down is running. The reversion value is written wherever there is one.
 
-**Cost.** None. With a gap longer than a lease, a value that keeps moving still cannot be switched on.
+**Cost.** A device that drops a write twice running is not sent it again for 2 s or more.
 
-**Test.** `a_slow_inverter_with_two_outputs_that_keep_moving_is_switched_on`. The first case now passes.
+**Test.** Those of `crates/edge/drivers/src/sunspec/control/tests.rs`.

@@ -15,7 +15,7 @@ use serde::Deserialize;
 
 use crate::ledger::Ledger;
 use crate::modbus::{
-    Equipment, Poll, ROUNDING, Table, Turn, as_one_number, has_hung_up, if_given, is_unanswered, may_have_acted,
+    Equipment, Poll, ROUNDING, Signs, Table, Turn, as_one_number, has_hung_up, if_given, is_unanswered, may_have_acted,
 };
 use crate::{Sample, Write, now};
 
@@ -83,15 +83,27 @@ impl RegisterMap {
             }
         }
         // A value that was read before the signs of life may be from before a frozen device came back.
-        let covers = |&(table, start, count): &(Table, u16, u16), point: &Point| {
-            point.table == table && point.address.checked_sub(start).is_some_and(|offset| offset < count)
-        };
-        reads.sort_by_key(|read| {
-            let has_input = self.input.values().flat_map(BTreeMap::values).any(|point| covers(read, point));
-            (!self.signs_of_life.iter().any(|point| covers(read, point)), has_input)
-        });
+        reads.sort_by_key(|read| (!self.signs_of_life.iter().any(|point| covers(read, point)), self.has_input(read)));
         reads
     }
+
+    fn has_input(&self, read: &(Table, u16, u16)) -> bool {
+        self.input.values().flat_map(BTreeMap::values).any(|point| covers(read, point))
+    }
+
+    /// `None` if one of them could not be read.
+    fn signs(&self, reads: &[(Table, u16, u16)], registers: &Registers) -> Option<Signs> {
+        let early = &reads[..reads.iter().position(|read| self.has_input(read)).map_or(reads.len(), |first| first + 1)];
+        let is_early = |point: &&Point| early.iter().any(|read| covers(read, point));
+        let words = |points: Vec<&Point>| points.iter().map(|point| point.words(registers)).collect::<Option<Vec<_>>>();
+        let (leading, late) = self.signs_of_life.iter().partition(is_early);
+        let (leading, late) = (words(leading)?.concat(), words(late)?.concat());
+        Some(Signs { leading: leading.len(), words: [leading, late].concat() })
+    }
+}
+
+fn covers(&(table, start, count): &(Table, u16, u16), point: &Point) -> bool {
+    point.table == table && point.address.checked_sub(start).is_some_and(|offset| offset < count)
 }
 
 pub struct MappedDevice {
@@ -172,8 +184,8 @@ impl Equipment for MappedDevice {
         self.registers.clear();
         let fault = self.read(turn, &self.reads.clone()).await?;
         self.refusing_since = fault.as_ref().map(|_| refusing_since.unwrap_or(asked));
-        let (registers, order, signs) = (&self.registers, self.map.word_order, &self.map.signs_of_life);
-        let Some(words) = signs.iter().map(|point| point.words(registers)).collect::<Option<Vec<_>>>() else {
+        let (registers, order) = (&self.registers, self.map.word_order);
+        let Some(signs) = self.map.signs(&self.reads, registers) else {
             return Ok(Poll { fault, ..Poll::default() });
         };
         let samples = self.map.input.iter().filter_map(|(input, columns)| {
@@ -181,7 +193,7 @@ impl Equipment for MappedDevice {
             let columns = columns.keys().cloned().collect();
             Some(Sample { device: self.device.clone(), input: input.clone(), columns, values, taken: asked })
         });
-        Ok(Poll { samples: samples.collect(), signs_of_life: (!signs.is_empty()).then(|| words.concat()), fault })
+        Ok(Poll { samples: samples.collect(), signs_of_life: (!signs.words.is_empty()).then_some(signs), fault })
     }
 
     fn lacks(&self, output: &str) -> Option<String> {

@@ -6,6 +6,19 @@
 
 use std::time::Duration;
 
+/// Registers that keep changing while a device is measuring.
+pub struct Signs {
+    pub words: Vec<u16>,
+    /// So many of the first were read before any value, or with the first.
+    pub leading: usize,
+}
+
+impl Signs {
+    pub fn leading(words: Vec<u16>) -> Signs {
+        Signs { leading: words.len(), words }
+    }
+}
+
 pub struct Freshness {
     /// For this long after a change, the device is trusted to answer with new measurements.
     steady: Duration,
@@ -13,26 +26,40 @@ pub struct Freshness {
     /// The earliest that the registers can last have changed, or else when they were first read.
     changed: Duration,
     has_changed: bool,
+    /// The date of a change that was seen too late in the last poll to vouch for all of that.
+    owed: Option<Duration>,
 }
 
 impl Freshness {
     pub fn new(steady: Duration) -> Freshness {
-        Freshness { steady, last_poll: None, changed: Duration::ZERO, has_changed: false }
+        Freshness { steady, last_poll: None, changed: Duration::ZERO, has_changed: false, owed: None }
     }
 
     /// The time that the samples of a poll begun at `asked` may claim, or `None` if they must be dropped.
-    pub fn date(&mut self, asked: Duration, registers: Vec<u16>) -> Option<Duration> {
+    /// A change vouches only for what is read after it, which may be the next poll.
+    pub fn date_poll(&mut self, asked: Duration, Signs { words, leading }: Signs) -> Option<Duration> {
+        let is_late = |(_, last): &(_, Vec<u16>)| *last != words && last.get(..leading) == words.get(..leading);
+        let is_late = self.last_poll.as_ref().is_some_and(is_late) && !self.is_trusted(asked);
+        let (date, owed) = (self.date(asked, words), self.owed.take());
+        if is_late {
+            self.owed = Some(self.changed);
+            return owed;
+        }
+        date.or(owed)
+    }
+
+    fn is_trusted(&self, now: Duration) -> bool {
+        self.has_changed && self.unchanged_for(now) < self.steady
+    }
+
+    fn date(&mut self, asked: Duration, registers: Vec<u16>) -> Option<Duration> {
         let is_same = self.last_poll.as_ref().is_some_and(|(_, last)| *last == registers);
         let last_asked = self.last_poll.replace((asked, registers)).map(|(last_asked, _)| last_asked);
         if !is_same {
             // The change may have come just after the last poll. What the first poll finds may have stood still for any time.
             (self.changed, self.has_changed) = (last_asked.unwrap_or(asked), last_asked.is_some());
         }
-        if self.has_changed && self.unchanged_for(asked) < self.steady {
-            Some(asked)
-        } else {
-            last_asked.filter(|_| !is_same)
-        }
+        if self.is_trusted(asked) { Some(asked) } else { last_asked.filter(|_| !is_same) }
     }
 
     pub fn unchanged_for(&self, now: Duration) -> Duration {
@@ -54,6 +81,19 @@ mod tests {
     #[test]
     fn a_change_is_dated_by_the_poll_before_it_and_a_repeat_is_dropped() {
         assert_eq!(dates(0, [7, 8, 8, 8, 9, 7]), [None, Some(0), None, None, Some(3), Some(4)]);
+    }
+
+    #[test]
+    fn a_change_that_is_seen_after_some_values_were_read_dates_only_the_next_poll() {
+        let mut freshness = Freshness::new(Duration::ZERO);
+        let polls = [[1, 1], [1, 1], [1, 2], [1, 2], [1, 2], [1, 3], [1, 4], [2, 5]];
+        let date = |(at, words): (u64, [u16; 2])| {
+            freshness
+                .date_poll(Duration::from_secs(at), Signs { words: words.into(), leading: 1 })
+                .map(|at| at.as_secs())
+        };
+        let dates: Vec<_> = (0..).zip(polls).map(date).collect();
+        assert_eq!(dates, [None, None, None, Some(1), None, None, Some(4), Some(6)]);
     }
 
     #[test]

@@ -15,6 +15,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::Result;
+pub use freshness::Signs;
 pub use line::{Line, Table, Turn, doubted_until, has_hung_up, if_given, is_unanswered, may_have_acted, refusal};
 pub use medium::Medium;
 use poletop_number::Number;
@@ -84,7 +85,7 @@ pub trait Equipment {
 pub struct Poll {
     pub samples: Vec<Sample>,
     /// Registers that keep changing while the device is measuring, if it has any.
-    pub signs_of_life: Option<Vec<u16>>,
+    pub signs_of_life: Option<Signs>,
     /// Why some readings are missing, though the device answers.
     pub fault: Option<anyhow::Error>,
 }

@@ -156,8 +156,8 @@ impl<E: Equipment> Session<E> {
 
     fn report(&mut self, Poll { mut samples, signs_of_life, .. }: Poll, asked: Duration) {
         let device = &self.seat.unit.device;
-        if let Some(registers) = signs_of_life {
-            let Some(taken) = self.freshness.date(asked, registers) else {
+        if let Some(signs) = signs_of_life {
+            let Some(taken) = self.freshness.date_poll(asked, signs) else {
                 if self.freshness.unchanged_for(asked) > FROZEN && !std::mem::replace(&mut self.is_frozen, true) {
                     tracing::warn!(%device, "a device's registers are frozen, so it has no readings");
                 }

@@ -62,8 +62,8 @@ pub struct Layout {
     /// The point that says what the value is a share of, and what it must hold.
     pub mode: Option<(Field, i64)>,
     pub timer: Option<Field>,
-    /// The value that the device goes to when the timer ends, and whether it stays switched on.
-    pub reversion: Option<(Field, Field)>,
+    /// The value that the device goes to when the timer ends, and the point that says whether it stays switched on.
+    pub reversion: Option<(Field, Option<Field>)>,
     /// Many devices with model 123 act on nothing until the switch is written again.
     pub needs_commit: bool,
 }
@@ -103,7 +103,7 @@ fn limit_704(block: &Block, max_kw: Option<Number>) -> Option<Layout> {
         scale: Scale::percent_of(max_kw, block.optional(Model704::W_MAX_LIM_PCT_SF), false)?,
         mode: None,
         timer: field(block, Model704::W_MAX_LIM_PCT_RVRT_TMS),
-        reversion: field(block, Model704::W_MAX_LIM_PCT_RVRT).zip(field(block, Model704::W_MAX_LIM_PCT_ENA_RVRT)),
+        reversion: field(block, Model704::W_MAX_LIM_PCT_RVRT).zip(Some(field(block, Model704::W_MAX_LIM_PCT_ENA_RVRT))),
         needs_commit: false,
     })
 }
@@ -138,7 +138,7 @@ fn reactive_704(block: &Block, max_kw: Option<Number>) -> Option<Layout> {
         scale,
         mode: Some((field(block, Model704::VAR_SET_MOD)?, mode)),
         timer: field(block, Model704::VAR_SET_RVRT_TMS),
-        reversion: then.zip(field(block, Model704::VAR_SET_ENA_RVRT)),
+        reversion: then.zip(Some(field(block, Model704::VAR_SET_ENA_RVRT))),
         needs_commit: false,
     })
 }

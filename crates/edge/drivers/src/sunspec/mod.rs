@@ -15,7 +15,7 @@ use poletop_plan::DeviceName;
 pub use timer::Timer;
 
 use crate::ledger::Ledger;
-use crate::modbus::{Equipment, Poll, ROUNDING, Turn, if_given};
+use crate::modbus::{Equipment, Poll, ROUNDING, Signs, Turn, if_given};
 use crate::{Sample, Write, now};
 
 const LIMIT: &str = "limit";
@@ -24,8 +24,10 @@ const REACTIVE: &str = "reactive";
 const HIGHEST_PU: f64 = 1.5;
 /// How often the maximum power is read while it is known. It is a setting, which may be changed on the spot.
 const RATINGS_PERIOD: Duration = Duration::from_secs(10);
-/// For this long after the limit has first been refused, the last `power` stands. One without `limit_kw` would replace it.
+/// For this long after one of its columns has first been refused, the last `power` stands. One without it would replace it.
 const STUMBLE: Duration = Duration::from_millis(300);
+/// If the measurements change after standing still for this long, the controls that were read before them are read again.
+const THAW: Duration = Duration::from_millis(1_500);
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Options {
@@ -39,6 +41,9 @@ pub struct Inverter {
     options: Options,
     models: Models,
     ratings_due: Duration,
+    available_refused_since: Option<Duration>,
+    /// The last measurements, and since when it has given them.
+    standing: (Vec<u16>, Duration),
     /// Each control, or why the device has none.
     limit: Result<Control, &'static str>,
     reactive: Result<Control, &'static str>,
@@ -49,8 +54,18 @@ pub struct Inverter {
 impl Inverter {
     pub fn new(device: DeviceName, options: Options) -> Inverter {
         let [limit, reactive] = ["it has not been read yet"; 2].map(Err);
-        let (models, ratings_due, has_doubted_voltage) = Default::default();
-        Inverter { device, options, models, ratings_due, limit, reactive, has_doubted_voltage }
+        let (models, ratings_due, available_refused_since, standing, has_doubted_voltage) = Default::default();
+        Inverter {
+            device,
+            options,
+            models,
+            ratings_due,
+            available_refused_since,
+            standing,
+            limit,
+            reactive,
+            has_doubted_voltage,
+        }
     }
 
     fn control(&self, output: &str) -> Option<&Control> {
@@ -87,6 +102,12 @@ impl Inverter {
 
     async fn measure(&mut self, turn: &mut Turn<'_>, ledger: &Ledger, asked: Duration) -> Result<Poll> {
         let measured = self.models.measure(turn).await?;
+        if measured.registers != self.standing.0 {
+            let (last, since) = std::mem::replace(&mut self.standing, (measured.registers.clone(), asked));
+            if !last.is_empty() && asked >= since + THAW {
+                self.read_controls(turn).await?;
+            }
+        }
         if let Some((kw, max_kw)) = measured.kw.zip(self.models.max_kw) {
             ensure!(kw.abs().to_f64() <= 2.0 * max_kw.to_f64(), "it claims over twice its maximum of {max_kw} kW");
         }
@@ -97,11 +118,14 @@ impl Inverter {
         };
 
         let mut samples = Vec::new();
-        let unread_since = self.control(LIMIT).and_then(Control::unread_since);
-        if measured.kw.is_some() && unread_since.is_none_or(|since| asked >= since + STUMBLE) {
+        self.available_refused_since =
+            self.available_refused_since.or(Some(asked)).filter(|_| measured.available_kw.is_none());
+        let refused_since = [self.control(LIMIT).and_then(Control::unread_since), self.available_refused_since];
+        if measured.kw.is_some() && refused_since.into_iter().flatten().all(|since| asked >= since + STUMBLE) {
             let write = ledger.newest(&(self.device.clone(), LIMIT.into()));
             let limit_kw = self.read_back(LIMIT).and_then(|limit| limit.in_force(write).or(self.models.max_kw));
-            let columns = [("kw", measured.kw), ("limit_kw", limit_kw), ("available_kw", measured.available_kw)];
+            let columns =
+                [("kw", measured.kw), ("limit_kw", limit_kw), ("available_kw", measured.available_kw.flatten())];
             samples.push(sample(&self.device, "power", &columns));
         }
         let pu = measured.volts.zip(self.options.nominal_v).map(|(volts, nominal)| volts.to_f64() / nominal);
@@ -113,7 +137,7 @@ impl Inverter {
         {
             tracing::warn!(device = %self.device, "a voltage of {pu:.2} pu is not believed: is `nominal_v` right?");
         }
-        Ok(Poll { samples, signs_of_life: Some(measured.registers), fault: None })
+        Ok(Poll { samples, signs_of_life: Some(Signs::leading(measured.registers)), fault: None })
     }
 }
 

@@ -15,6 +15,7 @@ use sunspec::models::model701::Model701;
 use sunspec::models::model702::Model702;
 use sunspec::models::model704::Model704;
 use sunspec::{FixedSize, Model, Point, SUNS_IDENTIFIER, Value};
+use tokio_modbus::ExceptionCode;
 
 use crate::modbus::{Table, Turn, if_given, refusal};
 
@@ -50,7 +51,8 @@ impl Block {
 
 pub struct Measured {
     pub kw: Option<Number>,
-    pub available_kw: Option<Number>,
+    /// `None` if the read was refused.
+    pub available_kw: Option<Option<Number>>,
     /// Line to neutral.
     pub volts: Option<Number>,
     /// All that was read with them, including currents and frequency.
@@ -61,6 +63,8 @@ pub struct Measured {
 pub struct Models {
     /// The address and length of each model's body.
     places: BTreeMap<u16, (u16, u16)>,
+    /// What each model of ratings and settings last gave.
+    ratings: BTreeMap<u16, Block>,
     pub max_kw: Option<Number>,
     pub max_kvar: Option<Number>,
 }
@@ -111,19 +115,37 @@ impl Models {
         Ok(Some(Block { model, address, words: [vec![0; start.into()], words].concat() }))
     }
 
+    /// A model that is refused is taken to have what it last gave. Returns false if it has given nothing, and is only busy.
+    async fn read_rating<M: Model, A: Value, B: Value>(
+        &mut self,
+        turn: &mut Turn<'_>,
+        model: u16,
+        points: (Point<M, A>, Point<M, B>),
+    ) -> Result<bool> {
+        let outcome = self.read(turn, model, points).await;
+        let is_busy = outcome.as_ref().err().and_then(refusal) == Some(ExceptionCode::ServerDeviceBusy);
+        self.ratings.extend(if_given(outcome)?.flatten().map(|block| (model, block)));
+        Ok(!is_busy || self.ratings.contains_key(&model))
+    }
+
     /// Takes the setting if there is one, and otherwise the rating. A device that gives neither just now, as while it
     /// starts, is taken to have what it last gave.
     pub async fn read_ratings(&mut self, turn: &mut Turn<'_>) -> Result<()> {
-        let (mut kw, mut kvar) = (Vec::new(), Vec::new());
-        if let Some(block) = if_given(self.read(turn, 702, (Model702::W_MAX_RTG, Model702::W_SF)).await)?.flatten() {
-            let watts = block.optional(Model702::W_MAX).or(block.optional(Model702::W_MAX_RTG));
-            kw.push(kilo(watts, block.optional(Model702::W_SF)));
+        let are_settings_known = self.read_rating(turn, 702, (Model702::W_MAX_RTG, Model702::W_SF)).await?
+            && self.read_rating(turn, 121, (Model121::W_MAX, Model121::V_AR_MAX_SF)).await?;
+        if are_settings_known {
+            self.read_rating(turn, 120, (Model120::W_RTG, Model120::V_AR_RTG_SF)).await?;
         }
-        if let Some(block) = if_given(self.read(turn, 121, (Model121::W_MAX, Model121::V_AR_MAX_SF)).await)?.flatten() {
+        let (mut kw, mut kvar) = (Vec::new(), Vec::new());
+        if let Some(block) = self.ratings.get(&702) {
+            let watts = [Model702::W_MAX, Model702::W_MAX_RTG].map(|point| block.optional(point));
+            kw.extend(watts.map(|watts| kilo(watts, block.optional(Model702::W_SF))));
+        }
+        if let Some(block) = self.ratings.get(&121) {
             kw.push(kilo(block.required(Model121::W_MAX), block.required(Model121::W_MAX_SF)));
             kvar.push(kilo(block.optional(Model121::V_AR_MAX_Q1), block.optional(Model121::V_AR_MAX_SF)));
         }
-        if let Some(block) = if_given(self.read(turn, 120, (Model120::W_RTG, Model120::V_AR_RTG_SF)).await)?.flatten() {
+        if let Some(block) = self.ratings.get(&120) {
             kw.push(kilo(block.required(Model120::W_RTG), block.required(Model120::W_RTG_SF)));
             kvar.push(kilo(block.required(Model120::V_AR_RTG_Q1), block.required(Model120::V_AR_RTG_SF)));
         }
@@ -138,21 +160,26 @@ impl Models {
         kilo(block.optional(Model122::W_AVAL), block.optional(Model122::W_AVAL_SF))
     }
 
+    /// What is read before the signs of life may be from before a frozen device came back, so they come first.
     pub async fn measure(&self, turn: &mut Turn<'_>) -> Result<Measured> {
+        let measured = self.read_signs_of_life(turn).await?;
         // Some devices have it only by day.
-        let available_kw = if_given(self.read_available_kw(turn).await)?.flatten();
+        Ok(Measured { available_kw: if_given(self.read_available_kw(turn).await)?, ..measured })
+    }
+
+    async fn read_signs_of_life(&self, turn: &mut Turn<'_>) -> Result<Measured> {
         if let Some(block) = self.read(turn, 701, (Model701::W, Model701::W_SF)).await? {
             let kw = kilo(block.optional(Model701::W), block.optional(Model701::W_SF))?;
             let volts = block.optional(Model701::LNV).or(block.optional(Model701::VL1));
             let volts = scaled(volts, block.optional(Model701::V_SF), 0)?;
-            return Ok(Measured { kw, available_kw, volts, registers: block.words });
+            return Ok(Measured { kw, available_kw: None, volts, registers: block.words });
         }
         // These three are laid out alike.
         for model in [101, 102, 103] {
             if let Some(block) = self.read(turn, model, (Model101::A, Model101::WH)).await? {
                 let kw = kilo(block.required(Model101::W), block.required(Model101::W_SF))?;
                 let volts = scaled(block.required(Model101::PH_VPH_A), block.required(Model101::V_SF), 0)?;
-                return Ok(Measured { kw, available_kw, volts, registers: block.words });
+                return Ok(Measured { kw, available_kw: None, volts, registers: block.words });
             }
         }
         bail!("it has none of the models 701, 101, 102 and 103")
@@ -167,7 +194,7 @@ impl Models {
 }
 
 fn is_unmapped(error: &anyhow::Error) -> bool {
-    refusal(error) == Some(tokio_modbus::ExceptionCode::IllegalDataAddress)
+    refusal(error) == Some(ExceptionCode::IllegalDataAddress)
 }
 
 fn kilo(value: Option<impl Into<i128>>, scale: Option<i16>) -> Result<Option<Number>> {

@@ -197,3 +197,70 @@ fn known_issue_a_bridge_that_waits_long_for_a_silent_unit_leaves_its_neighbour_f
     let longest = gateway.samples.windows(2).map(|pair| pair[1].taken - pair[0].taken).max().unwrap();
     assert!(longest < Duration::from_millis(850), "{longest:?} between two readings");
 }
+
+fn column(gateway: &mut Gateway, name: &str) -> Vec<Option<f64>> {
+    let value = |sample: &poletop_drivers::Sample| {
+        sample.columns.iter().position(|column| &**column == name).map(|at| sample.values[at].to_f64())
+    };
+    let mut values: Vec<_> = gateway.drain().samples.iter().map(value).collect();
+    values.dedup();
+    values
+}
+
+#[test]
+fn a_setting_that_is_refused_once_is_not_replaced_by_the_rating() {
+    let device = Device::over_tcp();
+    device.set(device.add_model(120, 26) + 1, 8_000);
+    device.state().busy_once.insert(MOST_WATTS);
+    let mut gateway = Gateway::start(&device.sunspec("a", "timeout_ms = 600000"));
+    gateway.await_more("a", 2);
+    device.state().busy_once.insert(MOST_WATTS);
+    until(|| device.state().busy_once.is_empty());
+    gateway.await_more("a", 3);
+    assert_eq!(column(&mut gateway, "limit_kw"), [Some(5.0)]);
+}
+
+#[test]
+fn a_setting_of_zero_in_model_702_gives_way_to_its_rating() {
+    let device = Device::over_tcp();
+    device.set(device.add_model(702, 50), 7_000);
+    let mut gateway = Gateway::start(&device.sunspec("a", "timeout_ms = 600000"));
+    gateway.await_more("a", 1);
+    assert_eq!(column(&mut gateway, "limit_kw"), [Some(7.0)]);
+}
+
+#[test]
+fn one_busy_answer_does_not_take_the_available_power_away() {
+    let device = Device::over_tcp();
+    device.set(AVAILABLE_WATTS, 4_000);
+    let mut gateway = Gateway::start(&device.sunspec("a", "timeout_ms = 600000"));
+    gateway.await_more("a", 1);
+    device.state().busy_once.insert(AVAILABLE_WATTS);
+    until(|| device.state().busy_once.is_empty());
+    gateway.await_more("a", 3);
+    assert_eq!(column(&mut gateway, "available_kw"), [Some(4.0)]);
+}
+
+#[test]
+fn nothing_that_a_frozen_inverter_gave_passes_for_fresh_when_it_comes_back_in_the_middle_of_a_poll() {
+    let device = Device::over_tcp();
+    device.state().is_frozen = true;
+    device.set(AVAILABLE_WATTS, 4_000);
+    let mut gateway = Gateway::start(&device.sunspec("a", "timeout_ms = 600000"));
+    until(|| device.state().asked.len() > 50);
+    device.state().changes_before = Some((MEASUREMENTS, vec![(AVAILABLE_WATTS, 1_000), (PERCENT, 20), (SWITCH, 1)]));
+    gateway.await_more("a", 2);
+    assert_eq!(["available_kw", "limit_kw"].map(|name| column(&mut gateway, name)), [[Some(1.0)]; 2]);
+}
+
+#[test]
+fn nothing_that_a_frozen_meter_gave_passes_for_fresh_when_it_comes_back_in_the_middle_of_a_poll() {
+    let device = Device::over_tcp();
+    device
+        .set_map("signs_of_life = [{ address = 0 }, { address = 2 }]\ninput.flow = { v.address = 0, kw.address = 2 }");
+    let mut gateway = Gateway::start(&device.mapped("a", "timeout_ms = 600000"));
+    until(|| device.state().asked.len() > 4);
+    device.state().changes_before = Some((POWER, vec![(VOLTS, 255), (POWER, 4)]));
+    gateway.await_more("a", 1);
+    assert_eq!(column(&mut gateway, "v"), [Some(255.0)]);
+}

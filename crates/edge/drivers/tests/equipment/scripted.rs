@@ -28,6 +28,7 @@ pub const PULSE: u16 = 14;
 
 /// It is also a 5 kW inverter with the models 101, 121, 122 and 123: the number and length of each.
 const MODELS: [(u16, u16); 5] = [(101, 50), (121, 30), (122, 44), (123, 24), (0xffff, 0)];
+pub const MEASUREMENTS: u16 = 40_004;
 pub const WATTS: u16 = 40_004 + 12;
 const HERTZ: u16 = 40_004 + 14;
 pub const MOST_WATTS: u16 = 40_056;
@@ -69,6 +70,12 @@ pub struct State {
     pub pathless_writes: u32,
     /// So many of the next reads of the limit are answered "busy".
     pub busy_reads: u32,
+    /// The next read that begins at each of these is answered "busy".
+    pub busy_once: BTreeSet<u16>,
+    /// Just before the next read that begins at this register, these are set.
+    pub changes_before: Option<(u16, Vec<(u16, u16)>)>,
+    /// Its frequency no longer flickers.
+    pub is_frozen: bool,
     /// Over TCP: how long the answers to a read and to a write take, and how many connections are open.
     pub read_time: Duration,
     /// Over TCP: how long a request that gets no answer keeps it from taking another, as a bridge's bus does.
@@ -103,7 +110,16 @@ impl State {
                 self.busy_reads -= 1;
                 return exception(6);
             }
-            self.registers.insert(HERTZ, self.asked.len() as u16);
+            if self.busy_once.remove(&first) {
+                return exception(6);
+            }
+            if let Some((_, changes)) = self.changes_before.take_if(|(at, _)| *at == first) {
+                self.registers.extend(changes);
+                self.is_frozen = false;
+            }
+            if !self.is_frozen {
+                self.registers.insert(HERTZ, self.asked.len() as u16);
+            }
             let bytes = (first..first + count).flat_map(|at| self.registers.get(&at).unwrap_or(&0).to_be_bytes());
             return Some([unit, 3, 2 * count as u8].into_iter().chain(bytes).collect());
         }
@@ -190,6 +206,13 @@ impl Device {
     /// The same, as an inverter.
     pub fn sunspec(&self, id: &str, more: &str) -> String {
         format!("[[sunspec]]\ndevice = 'd/{id}'\n{}\n{more}\n", self.place)
+    }
+
+    /// Adds a model after the inverter's last, and gives the address of its body.
+    pub fn add_model(&self, model: u16, length: u16) -> u16 {
+        let end = MODELS.iter().map(|(_, length)| 2 + length).sum::<u16>() + 40_000;
+        self.state().registers.extend([(end, model), (end + 1, length), (end + 2 + length, 0xffff)]);
+        end + 2
     }
 
     pub fn state(&self) -> MutexGuard<'_, State> {

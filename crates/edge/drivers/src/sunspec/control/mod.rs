@@ -4,6 +4,7 @@
 //! several, and the link may be lost, or the write replaced, after any of them. So each [`Step`] has a condition that
 //! keeps one invariant: **a computed value is never in the device without a running timer.**
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use poletop_number::Number;
@@ -19,7 +20,7 @@ use crate::modbus::refusal;
 const ON: i64 = 1;
 /// For how long a device that has answered "busy" is expected to do so again.
 const BUSY_MEMORY: Duration = Duration::from_secs(60);
-/// A control that cannot be read is sent its value this often, in case it has lost it.
+/// A control that cannot be read, or reads back otherwise, is sent its value this often, in case it has lost it.
 const RESEND: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -85,12 +86,28 @@ struct Memory {
     last_written: Option<Target>,
     /// The device has refused a request that sets everything, so it is sent one point at a time.
     wants_single_points: bool,
+    /// By the offset of their point.
+    taken: BTreeMap<usize, Taken>,
+}
+
+/// The last number that a point acknowledged. A device may round it, or bring it within limits of its own.
+struct Taken {
+    field: Field,
+    value: i64,
+    at: Duration,
+    /// Whether the write before it was the same.
+    is_repeat: bool,
+    /// What the point held when it was next read.
+    read_as: Option<i64>,
 }
 
 impl Control {
     /// `last` is the same control at the previous poll.
     pub fn new(layout: Layout, block: Block, timer: Timer, last: Option<Control>) -> Control {
-        let memory = last.filter(|last| last.layout == layout).map(|last| last.memory).unwrap_or_default();
+        let mut memory = last.filter(|last| last.layout == layout).map(|last| last.memory).unwrap_or_default();
+        for taken in memory.taken.values_mut() {
+            taken.read_as.get_or_insert(read(&block, taken.field));
+        }
         Control { layout, block, is_unsure: false, unread: None, timer, memory }
     }
 
@@ -131,8 +148,7 @@ impl Control {
 
     /// The registers of its value, as one number.
     pub fn shown(&self) -> i64 {
-        let Field { offset, length, .. } = self.layout.value;
-        as_one_number(&self.block.words[offset..offset + length])
+        read(&self.block, self.layout.value)
     }
 
     pub fn last_sent(&self) -> Option<Number> {
@@ -154,13 +170,13 @@ impl Control {
     /// Whether the register has the computed value that was last written, and that is still in its lease.
     fn has_leased_value(&self, now: Duration) -> bool {
         let is_leased =
-            |last: Target| self.holds(self.layout.value, last.value) && last.lease.is_some_and(|end| now < end);
+            |last: Target| self.has_taken(self.layout.value, last.value) && last.lease.is_some_and(|end| now < end);
         self.memory.last_written.is_some_and(is_leased)
     }
 
     pub fn next_request(&mut self, write: &Write, slowest_answer: Duration, now: Duration) -> Option<Request> {
         let target = self.target(write, Pace { slowest_answer, is_busy: now < self.memory.busy_until }, now);
-        let request = self.whole(target).or_else(|| self.single_point(target, now));
+        let request = self.whole(target, now).or_else(|| self.single_point(target, now));
         if request.is_none() {
             self.memory.next_step = 0;
         }
@@ -172,6 +188,12 @@ impl Control {
         let start = usize::from(request.address - self.block.address);
         self.block.words[start..start + request.words.len()].copy_from_slice(&request.words);
         let includes = |step| request.step.is_none_or(|at| STEPS[at] == step);
+        for step in [Step::ReversionValue, Step::StartTimer, Step::Value, Step::StopTimer] {
+            if let Some((field, value)) = self.setting(step, request.target).filter(|_| includes(step)) {
+                let is_repeat = self.memory.taken.get(&field.offset).is_some_and(|last| last.value == value);
+                self.memory.taken.insert(field.offset, Taken { field, value, at: sent, is_repeat, read_as: None });
+            }
+        }
         let memory = &mut self.memory;
         if includes(Step::StartTimer) || includes(Step::StopTimer) {
             memory.timer_started = request.target.lease.map(|_| (sent, request.target.timer_s));
@@ -192,7 +214,10 @@ impl Control {
                 return true;
             }
             Some(_) => {}
-            None => (self.is_unsure, self.memory.is_committed, self.memory.timer_started) = (true, false, None),
+            None => {
+                (self.is_unsure, self.memory.is_committed, self.memory.timer_started) = (true, false, None);
+                self.memory.taken.clear();
+            }
         }
         false
     }
@@ -205,7 +230,8 @@ impl Control {
         let left = lease.unwrap_or_default().saturating_sub(now);
         // A control that is switched off gives no vars, or full power. That may be the fail-safe too.
         let when_off = if *scale.range.start() < 0 { 0 } else { *scale.range.end() };
-        let timer_s = self.timer.seconds(left, self.layout.reversion.is_some() || failsafe == when_off, pace);
+        let stays_on = self.layout.reversion.is_some_and(|(_, switch)| switch.is_some());
+        let timer_s = self.timer.seconds(left, stays_on || failsafe == when_off, pace);
         Target { asked, value, failsafe, lease, timer_s }
     }
 
@@ -213,10 +239,26 @@ impl Control {
         self.block.words[field.offset..field.offset + field.length] == encode(field, value)
     }
 
+    /// Whether the point holds the value, or still holds what it made of it.
+    fn has_taken(&self, field: Field, value: i64) -> bool {
+        let stands = |taken: &Taken| taken.value == value && taken.read_as == Some(read(&self.block, field));
+        self.holds(field, value) || self.memory.taken.get(&field.offset).is_some_and(stands)
+    }
+
+    /// A point that has made something else of a value is sent it once more, and after that only now and then.
+    fn needs(&self, field: Field, value: i64, target: Target, now: Duration) -> bool {
+        let rest = RESEND.max(Duration::from_secs(target.timer_s.into()));
+        let is_resting = self.memory.taken.get(&field.offset).is_some_and(|it| it.is_repeat && now < it.at + rest);
+        !(self.holds(field, value) || is_resting && self.has_taken(field, value))
+    }
+
+    fn is_surely_on(&self) -> bool {
+        let Layout { switch, mode, .. } = self.layout;
+        self.holds(switch, ON) && mode.is_none_or(|(at, mode)| self.holds(at, mode)) && !self.is_unsure
+    }
+
     fn shows(&self, steps: i64) -> bool {
-        let Layout { value, switch, mode, .. } = self.layout;
-        let is_on = self.holds(switch, ON) && mode.is_none_or(|(at, mode)| self.holds(at, mode));
-        is_on && self.holds(value, steps) && !self.is_unsure
+        self.is_surely_on() && self.holds(self.layout.value, steps)
     }
 
     /// The point that a step writes and what it writes there, if the device and the target call for that step.
@@ -224,7 +266,7 @@ impl Control {
         let layout = &self.layout;
         match step {
             Step::ReversionValue => layout.reversion.map(|(value, _)| (value, target.failsafe)),
-            Step::ReversionSwitch => layout.reversion.map(|(_, switch)| (switch, ON)),
+            Step::ReversionSwitch => layout.reversion.and_then(|(_, switch)| switch).zip(Some(ON)),
             Step::StartTimer => layout.timer.filter(|_| target.lease.is_some()).zip(Some(target.timer_s.into())),
             Step::Mode => layout.mode,
             Step::Value => Some((layout.value, target.value)),
@@ -234,8 +276,10 @@ impl Control {
     }
 
     /// One request for the whole control, which gives the registers between its points what they already hold.
-    fn whole(&self, target: Target) -> Option<Request> {
-        if self.shows(target.value) || self.memory.wants_single_points {
+    fn whole(&self, target: Target, now: Duration) -> Option<Request> {
+        if self.is_surely_on() && !self.needs(self.layout.value, target.value, target, now)
+            || self.memory.wants_single_points
+        {
             return None;
         }
         let settings: Vec<_> = STEPS.into_iter().filter_map(|step| self.setting(step, target)).collect();
@@ -262,24 +306,29 @@ impl Control {
     }
 
     fn is_due(&self, step: Step, target: Target, now: Duration) -> bool {
-        let is_set = |step| self.setting(step, target).is_none_or(|(field, value)| self.holds(field, value));
+        let is_set = |step| self.setting(step, target).is_none_or(|(field, value)| self.has_taken(field, value));
+        let needs =
+            |step| self.setting(step, target).is_some_and(|(field, value)| self.needs(field, value, target, now));
         // Whether the timer is running, and has used less than one part in so many of its time.
         let is_timer_within = |parts: u32| {
             self.layout.timer.zip(self.memory.timer_started).is_some_and(|(field, (started, seconds))| {
-                self.holds(field, seconds.into()) && now < started + Duration::from_secs(seconds.into()) / parts
+                // Some read back as the time that is left.
+                let is_counting = (1..=seconds.into()).contains(&read(&self.block, field));
+                let is_kept = self.has_taken(field, seconds.into());
+                (is_counting || is_kept) && now < started + Duration::from_secs(seconds.into()) / parts
             })
         };
         let is_guarded = self.setting(Step::StartTimer, target).is_none() || is_timer_within(1);
         let is_uncommitted = self.layout.needs_commit && !self.memory.is_committed;
         match step {
             // A value that may stay needs neither, so a device that refuses them still gets its fail-safe.
-            Step::ReversionValue | Step::ReversionSwitch => !is_set(step) && target.lease.is_some(),
+            Step::ReversionValue | Step::ReversionSwitch => needs(step) && target.lease.is_some(),
             // The device must know where to revert to before its timer can end.
             Step::StartTimer => is_set(Step::ReversionValue) && is_set(Step::ReversionSwitch) && !is_timer_within(3),
             Step::Mode => !is_set(step) && is_guarded,
-            Step::Value => (!is_set(step) || self.is_unsure) && is_guarded && is_set(Step::Mode),
+            Step::Value => (needs(step) || self.is_unsure) && is_guarded && is_set(Step::Mode),
             // The timer stops last, once the value that may stay is in force.
-            Step::StopTimer => !is_set(step) && self.shows(target.value) && !is_uncommitted,
+            Step::StopTimer => needs(step) && self.is_surely_on() && is_set(Step::Value) && !is_uncommitted,
             Step::SwitchOn => {
                 // The value in the register may have been replaced since it was written, but must still be in its lease.
                 let is_sound = is_set(Step::Value) || self.has_leased_value(now) && target.lease.is_some();
@@ -290,7 +339,14 @@ impl Control {
     }
 }
 
+fn read(block: &Block, field: Field) -> i64 {
+    as_one_number(&block.words[field.offset..field.offset + field.length])
+}
+
 /// In two's complement, with the high word first.
 fn encode(field: Field, value: i64) -> Vec<u16> {
     (0..field.length).rev().map(|word| (value >> (16 * word)) as u16).collect()
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,117 @@
+//! Devices that take one point at a time, and are read between any two writes.
+
+use poletop_plan::{DeviceName, Revision};
+use sunspec::models::model704::Model704;
+
+use super::super::layout;
+use super::*;
+use crate::{Lease, Source};
+
+const GAP: Duration = Duration::from_millis(500);
+const SWITCH: usize = Model704::W_MAX_LIM_PCT_ENA.offset as usize;
+const VALUE: usize = Model704::W_MAX_LIM_PCT.offset as usize;
+const REVERSION: usize = Model704::W_MAX_LIM_PCT_RVRT.offset as usize;
+const REVERSION_SWITCH: usize = Model704::W_MAX_LIM_PCT_ENA_RVRT.offset as usize;
+/// Its low word.
+const TIMER: usize = Model704::W_MAX_LIM_PCT_RVRT_TMS.offset as usize + 1;
+
+/// An inverter of 10 kW, whose limit is in whole percents.
+struct Device {
+    block: Block,
+    control: Option<Control>,
+    now: Duration,
+    /// What it does to its registers between a write and a read.
+    quirk: fn(&mut [u16]),
+    writes: usize,
+}
+
+impl Device {
+    fn with(quirk: fn(&mut [u16])) -> Device {
+        let mut block = Block { model: 704, address: 0, words: vec![0; 65] };
+        (block.words[VALUE], block.words[REVERSION]) = (100, 100);
+        quirk(&mut block.words);
+        Device { block, control: None, now: Duration::ZERO, quirk, writes: 0 }
+    }
+
+    /// Its fail-safe is 1.3 kW.
+    fn bring_to(&mut self, kw: f64, rounds: usize) {
+        for _ in 0..rounds {
+            let (layout, _) = layout::limit(Some(&self.block), Some(Number::from_f64(10.0))).unwrap();
+            let timer = Timer::FollowsLease { write_gap: GAP };
+            let mut control = Control::new(layout, self.block.clone(), timer, self.control.take());
+            control.memory.wants_single_points = true;
+            if let Some(request) = control.next_request(&self.write(kw), Duration::ZERO, self.now) {
+                let start = usize::from(request.address);
+                self.block.words[start..start + request.words.len()].copy_from_slice(&request.words);
+                control.acknowledged(request, self.now);
+                self.writes += 1;
+            }
+            (self.quirk)(&mut self.block.words);
+            (self.control, self.now) = (Some(control), self.now + GAP);
+        }
+    }
+
+    fn write(&self, kw: f64) -> Write {
+        Write {
+            device: DeviceName { table: "d".into(), id: "a".into() },
+            output: "limit".into(),
+            value: Number::from_f64(kw),
+            source: Source::Rule,
+            revision: Revision(1),
+            version: 1,
+            host: "p1".into(),
+            lease: Some(Lease { failsafe: Number::from_f64(1.3), expires: self.now + Duration::from_secs(2) }),
+            hold: None,
+        }
+    }
+
+    /// Whether it is switched on, its value, and whether its timer runs.
+    fn state(&self) -> (bool, u16, bool) {
+        (self.block.words[SWITCH] == 1, self.block.words[VALUE], self.block.words[TIMER] > 0)
+    }
+}
+
+#[test]
+fn a_device_that_rounds_is_switched_on_and_is_not_written_without_end() {
+    let mut device = Device::with(|words| [VALUE, REVERSION].into_iter().for_each(|at| words[at] -= words[at] % 2));
+    device.bring_to(4.1, 8);
+    assert_eq!(device.state(), (true, 40, true));
+    device.bring_to(1.3, 6);
+    assert_eq!(device.state(), (true, 12, false));
+    device.writes = 0;
+    device.bring_to(1.3, 40);
+    assert!(device.writes <= 4, "{} writes", device.writes);
+}
+
+#[test]
+fn a_device_whose_timer_reads_back_otherwise_is_switched_on() {
+    let counts_down: fn(&mut [u16]) = |words| words[TIMER] = words[TIMER].saturating_sub(1);
+    for quirk in [counts_down, |words| words[TIMER] = if words[TIMER] > 0 { 10 } else { 0 }] {
+        let mut device = Device::with(quirk);
+        device.bring_to(4.1, 8);
+        assert_eq!(device.state(), (true, 41, true));
+    }
+}
+
+#[test]
+fn a_device_whose_timer_cannot_be_read_back_is_not_left_at_full_power() {
+    let mut device = Device::with(|words| words[TIMER] = 0);
+    device.bring_to(4.1, 8);
+    assert_eq!(device.state(), (true, 41, false));
+}
+
+#[test]
+fn a_device_that_has_restarted_is_given_its_reversion_value_again() {
+    let mut device = Device::with(|words| words[REVERSION] -= words[REVERSION] % 2);
+    device.bring_to(4.1, 12);
+    device.block = Device::with(|_| ()).block;
+    device.bring_to(4.1, 6);
+    assert_eq!((device.state(), device.block.words[REVERSION]), ((true, 41, true), 12));
+}
+
+#[test]
+fn the_reversion_value_is_written_though_its_switch_is_not_implemented() {
+    let mut device = Device::with(|words| words[REVERSION_SWITCH] = 0xffff);
+    device.bring_to(4.1, 6);
+    assert_eq!((device.state(), device.block.words[REVERSION]), ((true, 41, true), 13));
+}

@@ -1,0 +1,15 @@
+# A frozen device's old value passed for fresh if it came back in the middle of a poll
+
+**How it showed.** A logger was frozen for 4 s, and came back between two reads of one poll. A setpoint was then computed from the value of 4 s before, for 0.2 s.
+It showed with SunSpec's `available_kw`, and with a register map whose signs of life are inputs in two reads.
+
+**Found by** a tester.
+
+**Cause.** A change in a later read dated the values of earlier ones.
+
+**Fix.** A change vouches only for what is read with it or after it. SunSpec's measurements are read before model 122, and its controls are read again if the measurements had stood still for 1.5 s.
+If a map's change is seen only in a read that came after some of its values, it dates the next poll.
+
+**Cost.** Readings of such a map can be one poll older.
+
+**Test.** `nothing_that_a_frozen_inverter_gave_passes_for_fresh_when_it_comes_back_in_the_middle_of_a_poll`, and the same for a meter.
