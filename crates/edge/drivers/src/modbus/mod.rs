@@ -43,6 +43,11 @@ pub trait Equipment {
     /// Whether the output has this value, as last read back. `None` if that is not known.
     fn shows(&self, output: &str, value: Number) -> Option<bool>;
 
+    /// Whether it was read back holding what the last request wrote, where a value takes several.
+    fn shows_last_step(&self, _output: &str) -> bool {
+        false
+    }
+
     /// Whether it was read back so near to this value that it may only have rounded it.
     fn is_near(&self, output: &str, value: Number) -> bool;
 

@@ -194,7 +194,8 @@ impl Writer {
         for name in ledger.outputs_of(&self.seat.unit.device) {
             let has_long_been_vacant = self.output(&name).note_vacancy(equipment.is_vacant(&name.1), now());
             let shows = |write: Write| {
-                equipment.lacks(&name.1).is_none() && equipment.shows(&name.1, write.value) == Some(true)
+                equipment.lacks(&name.1).is_none()
+                    && (equipment.shows(&name.1, write.value) == Some(true) || equipment.shows_last_step(&name.1))
             };
             if ledger.in_doubt(&name).is_some() && ledger.newest(&name).is_some_and(shows) {
                 ledger.end_doubt(&name);

@@ -174,6 +174,10 @@ impl Equipment for Inverter {
         Some(self.read_back(output)?.shows_value(value))
     }
 
+    fn shows_last_step(&self, output: &str) -> bool {
+        self.read_back(output).is_some_and(Control::shows_last_step)
+    }
+
     fn is_near(&self, output: &str, value: Number) -> bool {
         let is_near = |(control, max_kw): (&Control, Number)| {
             (control.value().to_f64() - value.to_f64()).abs() < ROUNDING * max_kw.to_f64()

@@ -263,3 +263,14 @@ fn a_command_reaches_a_device_that_hangs_up_after_refusing_a_read() {
     gateway.drivers.write(command("a", "pulse", 1.0, LONG, false));
     device.await_value(PULSE, 1);
 }
+
+#[test]
+fn a_command_of_several_steps_goes_on_once_an_acknowledged_step_shows() {
+    let device = Device::over_tcp();
+    device.set(PERCENT + 1, NOT_IMPLEMENTED);
+    device.state().after_write = Some(Some(5));
+    let gateway = Gateway::start(&device.sunspec("a", "timeout_ms = 600000"));
+    gateway.drivers.write(command("a", "limit", 2.0, Duration::from_secs(25), false));
+    device.await_value(SWITCH, 1);
+    assert_eq!(device.written(PERCENT), [40]);
+}

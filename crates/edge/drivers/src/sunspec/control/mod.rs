@@ -86,6 +86,8 @@ struct Memory {
     last_written: Option<Target>,
     /// The device has refused a request that sets everything, so it is sent one point at a time.
     wants_single_points: bool,
+    /// The point of the last request and what it was sent, if that was a single step.
+    last_step: Option<(Field, i64)>,
     /// By the offset of their point.
     taken: BTreeMap<usize, Taken>,
 }
@@ -146,6 +148,10 @@ impl Control {
         self.shows(self.layout.scale.to_steps(value))
     }
 
+    pub fn shows_last_step(&self) -> bool {
+        self.memory.last_step.is_some_and(|(field, value)| self.holds(field, value))
+    }
+
     /// The registers of its value, as one number.
     pub fn shown(&self) -> i64 {
         read(&self.block, self.layout.value)
@@ -177,8 +183,9 @@ impl Control {
     pub fn next_request(&mut self, write: &Write, slowest_answer: Duration, now: Duration) -> Option<Request> {
         let target = self.target(write, Pace { slowest_answer, is_busy: now < self.memory.busy_until }, now);
         let request = self.whole(target, now).or_else(|| self.single_point(target, now));
-        if request.is_none() {
-            self.memory.next_step = 0;
+        match &request {
+            Some(request) => self.memory.last_step = request.step.and_then(|at| self.setting(STEPS[at], target)),
+            None => self.memory.next_step = 0,
         }
         request
     }
