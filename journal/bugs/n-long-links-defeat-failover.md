@@ -41,7 +41,15 @@ The outside check's episode was played again, on real processes, with no fail-sa
 `known_issue_failover_works_two_seconds_after_links_to_gateways_have_become_long`. A link whose round trips are not level counts as full for some minutes. Briefing the standby while strained only halved the loss, and would add half
 again to a link that is really full. Until round trips have been seen to stay level nothing tells the two apart, and a storm is the worse mistake.
 
-Timers are still late there, by up to 1.4 s in that run, and need no fault to be so: `known_issue_a_timer_behind_long_links_is_at_most_a_second_late`. By reading, a timer is kept at the gateway, so its atom and then its end
-each go round the tree, and two such round trips and a sample are over a second. No fix has been tried. What is left is to compute at the gateway what rests on its own readings alone.
+**Timers behind one slow pole.** The outside check found timers up to 2 s late behind one pole whose own link was 150 ms slower. A timer waits out the most that the route can have dated its spell too early, and that estimate counts a slow link several times over: 1.15 s where the news
+had taken 0.54 s by its own dates. But a spell has surely begun by the time that its news arrives, so the timer now allows no more than that. In simulation those timers went from 1.27 s late to 0.70 s. It costs nothing. The test is `a_timer_behind_one_slow_pole_is_at_most_a_second_late`.
 
-The outside check found the same behind one pole whose own link is 150 ms slower, where timers were up to 2 s late: `known_issue_a_timer_behind_one_slow_pole_is_at_most_a_second_late`. No fix has been tried.
+**Open.** Where gateways are themselves far, timers are still late, by up to 1.4 s in the outside check's run, and need no fault to be so: `known_issue_a_timer_behind_long_links_is_at_most_a_second_late`. A timer is kept at the gateway, so its last reading and then its end
+each go to the host and back. With 250 ms each way that is a second, and the wait for a sample comes on top. Three fixes were tried on that test, where the eight timers were 1.14 to 1.30 s late.
+
+- A timer that reads only its own gateway allowed only for that gateway's round trip in dating its spell. They were 1.14 to 1.27 s late, since that wait passes while the last reading is on its way.
+- Rounding often makes a timer wait for one sample more, so it was given 5 ms of grace. Half of them gained a tick, and the rest were still up to 1.28 s late.
+- Such a timer showed its end by the gateway's own clock, and left the host to find any dip in its last round trip. They were 0.64 to 0.85 s late. But the row then claims time that nobody has seen. Only the present pass holds back what rests on such a row, so `watch`, an alarm and the past of
+  another timer would believe it, and so would a host that joins it with an older reading from another lane. That trades lateness for wrong answers, so it was not kept.
+
+What is left is to run the rules at the gateway, where they rest on its own readings alone. Gateways have no engine and are sent no rules.

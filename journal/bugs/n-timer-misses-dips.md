@@ -50,6 +50,8 @@ The tests are `a_timer_sees_every_sample_of_a_fast_sensor`, `a_lone_dip_or_peak_
 
 **Open.** Noisy readings are still lined up only to within a tick at each level of the tree, so a dip that short between one falling and another rising may go unseen. Putting them all in order would take a moment for each sample of each sensor, which is 13,000 in each frame
 for a feeder of 800. And no design could be exact. A link's delay is known only as a round trip, so two runs in which two gateways' readings change in opposite orders can give the same messages, and a timer that is right in one is wrong in the other.
+Putting noisy readings in order to within 60 ms, as quiet ones are, was tried. It takes up to 55 moments and not 17, and passes the test. But a village with a timer on noisy voltages then sent 1.6 times the bytes on standard links, and up to twice on harsh ones. There 40 s of a timer on the peak cost 409 inverter-seconds
+in fail-safe and not 19, and of one on a sum 548 and not 179. It was not kept, since that is worse than missing a dip which is shorter than the time between samples.
 `known_issue_a_timer_sees_a_short_dip_between_two_noisy_readings` is expected to fail.
 
 **A gateway that dies just after another reading has taken over.** A gateway that had been given up was silent in all of an answer's past, though the language has its optional readings missing only from then. Say that the atom is "any voltage is high", a second voltage rises, and the first one's gateway dies half a second

@@ -354,8 +354,7 @@ fn known_issue_a_timer_behind_long_links_is_at_most_a_second_late() {
 
 /// The same for a whole feeder's atom, where only one pole's link is long.
 #[test]
-#[should_panic(expected = " s late")]
-fn known_issue_a_timer_behind_one_slow_pole_is_at_most_a_second_late() {
+fn a_timer_behind_one_slow_pole_is_at_most_a_second_late() {
     let program = "table feeder(id; controller) at controller.
         table bus(id; feeder, controller) at controller.
         table inverter(id; bus) at bus.
