@@ -59,6 +59,11 @@ later. The answer showed a dip before the rise, and an ended timer started again
 giving it up (`controller/src/running/view.rs`). In the past that frame stands until then, just as it did in the answers of the time. If the gateway returns and tells of a dip, that still counts. A host that never had the frame, after a failover or under a new plan in those seconds, has seen nothing
 of that reading, and the timer counts from what it has seen. The cost is the memory of that frame. The test is `a_timer_runs_on_when_a_gateway_dies_just_after_another_reading_has_taken_over`.
 
+**A dip that never was.** A review found that an ended timer on a feeder's peak started again when one noisy voltage fell 0.4 s *after* another had risen, in 10 draws of 16. The rise had not moved the peak, so its calm gateway had yet to send it. The fall was news, and was joined
+with the old reading. That is a fair cut, and a setpoint is put right a moment later, but a timer lost its whole time. A timer now remembers the spell that a dip has broken, and asks for readings that are all younger than the dip. If their past shows that the atom held throughout, with no gateway
+lacking and under the same plan, the spell goes on. No draw then started again. One cost is a busy round after each dip. The other is that a dip between two noisy readings which the past cannot resolve is now forgiven even if the present showed it: 6 of 16 that lasted 0.1 s, 1 of 16 that lasted 0.2 s, and none of 48 longer ones,
+where all had been seen. Those are no longer than the time between samples, and lifting a cut for a timer's whole time is the worse mistake. The tests are `a_timer_goes_on_after_a_dip_that_came_only_of_a_calm_gateways_old_reading` and `a_timer_counts_from_a_dip_of_two_ticks_between_two_noisy_readings`.
+
 **A raised threshold.** A tester raised a threshold from 100 to 115 a second after the voltage had gone from 110 to 120. The timer stayed at its end, so a trip came a second into a spell over 115. The new plan did find the dip in the past, but the gateway took that time to be covered by earlier answers.
 Now no answer covers any time for a later plan. The timer counts from a dip that the first answer of a new plan shows, and until that answer its frames say that it has been told of no dip, so that nothing changes on its word meanwhile. A timer that is set back in this way is afresh, so it repeats no `hold` command.
 The cost is that an output which rests on such a timer can wait one more round after a deploy. The tests are `a_timer_counts_only_time_over_a_threshold_that_a_deploy_has_raised`, `a_dip_that_only_a_new_plan_finds_in_the_past_resets_a_timer_and_holds_up_no_output` and

@@ -599,6 +599,36 @@ fn a_timer_runs_on_when_a_gateway_dies_just_after_another_reading_has_taken_over
     }
 }
 
+/// A timer of 3 s has ended on f1b5. That falls at about second 5, and f1b9 rises `gap` later. When f1i0 is next written, and what.
+fn writes_as_one_reading_takes_over(gap: f64, draw: u32) -> Vec<(f64, f64)> {
+    let (mut stage, at) = (timing(ATOMS[1], 10.0), 5.0 + 0.0125 * f64::from(draw));
+    (stage.0.seed, stage.0.devices.noise_pu) = (draw.into(), 0.002);
+    for (bus, from, lasting) in [("f1b5", 0.5, at - 0.5), ("f1b9", at + gap, 30.0)] {
+        let (buses, period, lasting) = (vec![bus.into()], seconds(1.7), Some(seconds(lasting)));
+        let swell = PlantEvent::Oscillate { buses, centre_pu: 1.3, amplitude_pu: 0.02, period, lasting };
+        stage.0.add(seconds(from), Happening::Plant(swell));
+    }
+    let outcome = stage.play();
+    let writes = outcome.writes("limit", "f1i0").map(|it| (outcome.seconds(it.at) - at, it.value.to_f64()));
+    writes.filter(|&(after, _)| (0.0..4.5).contains(&after)).collect()
+}
+
+#[test]
+fn a_timer_goes_on_after_a_dip_that_came_only_of_a_calm_gateways_old_reading() {
+    for draw in 0..6 {
+        let writes = writes_as_one_reading_takes_over(-0.4, draw);
+        assert!(writes.last().is_none_or(|&(after, value)| after < 1.0 && value == 0.0), "{writes:?}");
+    }
+}
+
+#[test]
+fn a_timer_counts_from_a_dip_of_two_ticks_between_two_noisy_readings() {
+    for draw in 0..6 {
+        let writes = writes_as_one_reading_takes_over(0.4, draw);
+        assert!(matches!(writes[..], [(_, 5.0), (after, 0.0)] if after >= 3.4), "{writes:?}");
+    }
+}
+
 /// The voltage rises at second 8. Then a deploy raises the threshold, which it had always been over. When the new rule first cuts.
 fn first_cut_after_raising_the_threshold(at: f64) -> f64 {
     let rules = "
