@@ -42,7 +42,11 @@ The outside check's episode was played again, on real processes, with no fail-sa
 again to a link that is really full. Until round trips have been seen to stay level nothing tells the two apart, and a storm is the worse mistake.
 
 **Timers behind one slow pole.** The outside check found timers up to 2 s late behind one pole whose own link was 150 ms slower. A timer waits out the most that the route can have dated its spell too early, and that estimate counts a slow link several times over: 1.15 s where the news
-had taken 0.54 s by its own dates. But a spell has surely begun by the time that its news arrives, so the timer now allows no more than that. In simulation those timers went from 1.27 s late to 0.70 s. It costs nothing. The test is `a_timer_behind_one_slow_pole_is_at_most_a_second_late`.
+had taken 0.54 s by its own dates. But a spell has surely begun by the time that its news arrives, so the timer now allows no more than that. In 24 simulated draws the last timer had always been 1.27 to 1.52 s late. It is now 0.70 to 1.37 s late. That costs nothing. The test is
+`a_timer_behind_one_slow_pole_allows_for_no_more_delay_than_its_news_had`.
+
+**Open.** In 12 of those draws it is still over a second: `known_issue_a_timer_behind_one_slow_pole_is_at_most_a_second_late`. Later answers often date the spell a little later, and the timer then counts from their arrival. It cannot tell that from a real dip in a reading
+that comes by a slower route, so keeping the first allowance could end it early.
 
 **Open.** Where gateways are themselves far, timers are still late, by up to 1.4 s in the outside check's run, and need no fault to be so: `known_issue_a_timer_behind_long_links_is_at_most_a_second_late`. A timer is kept at the gateway, so its last reading and then its end
 each go to the host and back. With 250 ms each way that is a second, and the wait for a sample comes on top. Three fixes were tried on that test, where the eight timers were 1.14 to 1.30 s late.
