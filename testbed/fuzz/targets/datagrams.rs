@@ -16,6 +16,7 @@ use poletop_gateway::{Gateway, Saved, Source};
 use poletop_language::Number;
 use poletop_plan::permit::{ForGateways, SealedPermits, grant_as_planned};
 use poletop_plan::{Contact, NodeId, DeviceName};
+use poletop_protocol::history::Pace;
 use poletop_protocol::link::{Datagram, Route, TAG_BYTES, Unsecured};
 
 const CONTROLLERS: usize = 5;
@@ -146,14 +147,18 @@ impl World<'_> {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     Reply::unpack(input);
+    Reply::unpack(&poletop_plan::deflate(input));
     let (controllers, gateways) = ([0, 1, 2, 3, 4].map(controller), [5, 6, 7, 8, 9].map(gateway));
     let mut world = World { controllers, gateways, versions: [0; 5], input, tick: 0, sent: 0 };
     world.controllers[0].publish(Instant(0), SLICES.clone(), true);
     for tick in 0..200 {
         world.tick = tick;
         if tick == 175 {
-            let (now, survey) = (world.now(), Letter { controller: IDS[2], id: 1, content: Question::Survey });
-            world.controllers[0].inquire(now, IDS[1], vec![survey]);
+            let (now, pace) = (world.now(), Pace { unix_ms: 0, period_s: 1 });
+            let (past, answers) = (vec![(IDS[8], Default::default())], vec![IDS[6]]);
+            let questions = [(2, Question::Survey), (3, Question::History(pace, past)), (1, Question::Gateways(answers))];
+            let letters = questions.map(|(to, content)| Letter { controller: IDS[to], id: to as u64, content });
+            world.controllers[0].inquire(now, IDS[1], letters.into());
             world.controllers[1].handle_bulk(now, IDS[0], input);
             world.controllers[1].handle_inspection(now, IDS[0], input);
             [1, CONTROLLERS].into_iter().for_each(|to| world.deliver(0, to, input));

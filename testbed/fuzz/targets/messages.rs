@@ -1,5 +1,5 @@
 //! No series of messages from a peer with a key makes a node's links panic, or ask to be woken in the past. Nor do any
-//! bytes upset the decoders of what those messages carry, or of a gateway's disk.
+//! bytes upset the decoders of what those messages carry.
 //!
 //! The input is one event after another: a wait in milliseconds, the length of a message that the node sends, and the
 //! peer's message, which may be any piece of a long one or an ask for any pieces.
@@ -9,8 +9,7 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::time::Duration;
 
-use poletop_gateway::{Saved, SavedBeforePermits};
-use poletop_plan::NodeId;
+use poletop_plan::{Memory, NodeId, deflate};
 use poletop_protocol::history::{Page, Period};
 use poletop_protocol::link::{Links, MAX_DATAGRAM, Unsecured};
 use poletop_protocol::report::{Query, Report};
@@ -59,6 +58,8 @@ fn play(mut bytes: &[u8]) {
 libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     play(bytes);
     _ = (postcard::from_bytes::<Query>(bytes), postcard::from_bytes::<Report>(bytes));
-    _ = (postcard::from_bytes::<Page>(bytes), postcard::from_bytes::<Period>(bytes));
-    _ = (postcard::from_bytes::<Saved>(bytes), postcard::from_bytes::<SavedBeforePermits>(bytes));
+    _ = (postcard::from_bytes::<Page>(bytes), Period::decode(bytes));
+    for packed_history in [bytes.to_vec(), deflate(bytes)] {
+        Report { packed_history, ..Report::default() }.unpacked(Memory::UNLIMITED, || 100_000);
+    }
 });

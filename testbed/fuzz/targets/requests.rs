@@ -1,7 +1,8 @@
 //! Nothing that an operator or a gateway asks of the keepers makes one panic.
 //!
 //! Three keepers start from disks on which a device has just been moved. The input is given to them as a change in the API's
-//! JSON, as requests for permits, and as damage to a holder's word that it has let go. Every signature is taken to be true.
+//! JSON, as requests for permits, and as damage to a holder's word of what it has sent and let go of. Every signature is taken to
+//! be true. It may also be damage to those disks, behind their checksums, which is what a stolen leader could send as its log.
 
 #![no_main]
 
@@ -14,7 +15,7 @@ use poletop_inspect::api::{Draft, PeriodsQuery};
 use poletop_keeper::{Action, Answer, Change, Config, Keeper, ProgramText, Request, Role, Ticket};
 use poletop_language::{Grid, Number};
 use poletop_operator::api::SignedChange;
-use poletop_plan::permit::{LetGo, PermitRequest, PermitRequests, SavedState};
+use poletop_plan::permit::{LetGo, PermitRequest, PermitRequests, SavedState, SentCommand, SentCommands};
 use poletop_plan::{Contact, DeviceName, NodeId};
 use poletop_protocol::message::encode;
 
@@ -95,8 +96,29 @@ impl Cluster {
     }
 }
 
-fn request(gateway: &str, let_go: Option<LetGo>) -> PermitRequests {
-    vec![(NodeId::of(gateway), PermitRequest { nonce: 1, terms: None, let_go, sent: None, search: None })]
+/// It says that the inverter was sent a command with this stamp.
+fn request(gateway: &str, let_go: Option<LetGo>, stamp: u64) -> PermitRequests {
+    let commands = vec![SentCommand { device: inverter(), output: "close".into(), stamp, in_force: None }];
+    let sent = Some(SentCommands { commands, signature: Vec::new() });
+    vec![(NodeId::of(gateway), PermitRequest { nonce: stamp, terms: None, let_go, sent, search: None })]
+}
+
+fn inverter() -> DeviceName {
+    DeviceName { table: "inverter".into(), id: "i1".into() }
+}
+
+/// One keeper's disk is damaged, and it is given the only log, so that it leads with it.
+fn start_from_damaged_disks(blows: &[u8]) {
+    let bodies = DISKS[0].iter().map(|record| &record[..record.len() - 32]);
+    let disk = bodies.zip(0..).map(|(body, nth)| {
+        let blows = Vec::from_iter(blows.chunks(6).filter(|blow| blow[0] % 32 == nth).flat_map(|blow| &blow[1..]).copied());
+        let body = damaged(body, &blows);
+        [&body[..], &blake3::derive_key("poletop keeper disk 3", &body)].concat()
+    });
+    let mut cluster = Cluster::boot([disk.collect(), Vec::new(), Vec::new()]);
+    cluster.keepers.iter().for_each(|keeper| drop((keeper.status(), keeper.snapshot().facts())));
+    // Otherwise the target would no longer reach the code that it is for.
+    assert!(!blows.is_empty() || cluster.leader().status().held.len() == 1);
 }
 
 static DISKS: LazyLock<Disks> = LazyLock::new(|| {
@@ -108,7 +130,7 @@ static DISKS: LazyLock<Disks> = LazyLock::new(|| {
     };
     let mut cluster = Cluster::boot(Disks::default());
     cluster.ask_for("first", deploy("b1"));
-    cluster.pass_on(request(HOLDER, None));
+    (1..3).for_each(|stamp| cluster.pass_on(request(HOLDER, None, stamp)));
     cluster.ask_for("move", deploy("b2"));
     assert_eq!(cluster.leader().status().held.len(), 1, "{:?}", cluster.answers);
     cluster.disks
@@ -121,18 +143,18 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         cluster.ask_for(&id, change);
         cluster.keepers.iter().for_each(|keeper| drop((keeper.status(), keeper.snapshot().facts())));
     }
-    let device = DeviceName { table: "inverter".into(), id: "i1".into() };
-    let states = vec![SavedState { device, name: "wear".into(), columns: vec![("x".into(), Number::ONE)] }];
-    let word = encode(&request(HOLDER, Some(LetGo { number: 1_000_000, states, signature: Vec::new() })));
+    let states = vec![SavedState { device: inverter(), name: "wear".into(), columns: vec![("x".into(), Number::ONE)] }];
+    let word = encode(&request(HOLDER, Some(LetGo { number: 1_000_000, states, signature: Vec::new() }), 3));
     let requests = match input {
         [b'd', blows @ ..] => postcard::from_bytes(&damaged(&word, blows)),
         [b'r', bytes @ ..] => postcard::from_bytes(bytes),
+        [b'k', blows @ ..] => return start_from_damaged_disks(blows),
         _ => return,
     };
     if let Ok(requests) = requests {
         let mut cluster = Cluster::boot(DISKS.clone());
         cluster.pass_on(requests);
-        cluster.pass_on(request("bus/b2", None));
+        cluster.pass_on(request("bus/b2", None, 4));
         // Otherwise the target would no longer reach the code that it is for.
         assert!(input != b"d" || cluster.leader().status().held.is_empty());
     }
