@@ -59,7 +59,7 @@ libfuzzer_sys::fuzz_target!(|bytes: &[u8]| {
     play(bytes);
     _ = (postcard::from_bytes::<Query>(bytes), postcard::from_bytes::<Report>(bytes));
     _ = (postcard::from_bytes::<Page>(bytes), Period::decode(bytes));
-    for packed_history in [bytes.to_vec(), deflate(bytes)] {
-        Report { packed_history, ..Report::default() }.unpacked(Memory::UNLIMITED, || 100_000);
+    for packed in [bytes.to_vec(), deflate(bytes)] {
+        Report { packed, ..Report::default() }.unpacked(Memory::UNLIMITED, || 100_000);
     }
 });

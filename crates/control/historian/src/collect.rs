@@ -10,6 +10,7 @@ use anyhow::Result;
 use jiff::civil::Date;
 use poletop_inspect::api::{Periods, PeriodsQuery};
 use poletop_protocol::history::{PERIODS_KEPT, Page, Period, USUAL_PERIOD};
+use poletop_protocol::message::encode;
 use rustc_hash::FxHashSet;
 
 use crate::deployed::Deployed;
@@ -41,9 +42,10 @@ pub struct Uncollected(BTreeMap<String, u32>);
 
 impl Uncollected {
     pub fn note(&mut self, query: &PeriodsQuery, answer: &Periods) {
+        let under_way = hex::encode(encode(&Page::under_way()));
         for gateway in query.after.keys() {
             let missed = self.0.entry(gateway.clone()).or_default();
-            *missed = if answer.pages.contains_key(gateway) { 0 } else { *missed + 1 };
+            *missed = if answer.pages.get(gateway).is_some_and(|page| *page != under_way) { 0 } else { *missed + 1 };
         }
     }
 
@@ -131,7 +133,7 @@ pub fn fetch(
     let mut wanted: Vec<_> = deployed.gateways.iter().map(|(name, _)| cursor(name)).collect();
     let former = deployed.moves.former_gateways(Time(began_ms));
     wanted.extend(former.keys().map(cursor));
-    // A page has at least one period, so a gateway that still has more after this is lying.
+    // A gateway that still has more after this is lying or very slow, and must not hold up the others' next minutes.
     for _ in 0..PERIODS_KEPT {
         let (asked, mut rest_ms, mut whole_before) = (Instant::now(), 0, Time(i64::MAX));
         for some in std::mem::take(&mut wanted).chunks(GATEWAYS_IN_A_QUESTION) {
@@ -142,6 +144,10 @@ pub fn fetch(
             for (gateway, text) in answer.pages {
                 let page = hex::decode(text).ok().and_then(|bytes| postcard::from_bytes::<Page>(&bytes).ok());
                 let Some(mut page) = page else { continue };
+                if page.is_under_way() {
+                    wanted.extend(some.iter().find(|(name, _)| *name == gateway).cloned());
+                    continue;
+                }
                 let periods = std::mem::take(&mut page.periods);
                 let (page, name, mut last) = (Arc::new(page), Arc::<str>::from(gateway.as_str()), None);
                 for bytes in periods {

@@ -707,3 +707,47 @@ fn a_long_page_goes_deflated_and_one_that_inflates_to_far_too_much_is_not_decode
         assert_eq!(victim.controller.counters().malformed, malformed);
     }
 }
+
+/// The gateway's link takes a piece every 150 ms, and its page needs 8 s. The historian asks again after each reply.
+#[test]
+fn a_page_that_takes_many_seconds_on_its_link_is_fetched_and_each_reply_is_in_time() {
+    use poletop_protocol::history::{Pace, Page};
+
+    let mut victim = Victim::new(false, 0);
+    let (gateway, me) = (victim.gateway(), victim.controller.out.me);
+    let (place, mut link) = (victim.meet(gateway), std::collections::VecDeque::new());
+    let (mut asked, mut questions) = (None, 0);
+    let page = (0..80).find_map(|id| {
+        if asked.is_none() {
+            let content = Question::History(Pace { unix_ms: 0, period_s: 60 }, vec![(gateway, Default::default())]);
+            victim.controller.inquire(victim.now, me, vec![Letter { controller: me, id, content }]);
+            victim.wait(Duration::from_millis(10));
+            asked = Some(victim.now);
+        }
+        let links = &mut victim.peers[place].1;
+        while let Some(event) = links.poll_event() {
+            let Event::Message(_, Message::Question(bytes)) = event else { continue };
+            let history = Some(Page { periods: vec![vec![7; 60_000]], ..Page::default() });
+            let number = postcard::from_bytes::<Query>(&bytes).unwrap().number;
+            links.send(me, Message::Reply(encode(&(number, Report { history, ..Report::default() }))));
+            links.flush();
+            link.extend(std::iter::from_fn(|| links.poll_datagram()));
+            questions += 1;
+        }
+        victim.now = victim.now + Duration::from_millis(150);
+        link.pop_front().iter().for_each(|it| victim.controller.handle_datagram(victim.now, address(place), &it.bytes));
+        victim.controller.advance(victim.now);
+        assert!(victim.now - asked? < Duration::from_secs(4), "the keeper has given up on the host");
+        let mut actions = std::mem::take(&mut victim.actions);
+        actions.extend(std::iter::from_fn(|| victim.controller.poll_action()));
+        let reply = actions.into_iter().find_map(|action| match action {
+            Action::Inspected { replies, .. } => crate::inspect::Reply::unpack(&replies.first()?.content),
+            _ => None,
+        });
+        let crate::inspect::Reply::Surveyed(mut survey) = reply? else { panic!("it is no survey") };
+        asked = None;
+        let page = survey.reports.remove(&gateway).flatten().expect("it was given up").history;
+        page.filter(|page| !page.is_under_way())
+    });
+    assert_eq!((page.expect("it never came").periods[0].len(), questions), (60_000, 1));
+}

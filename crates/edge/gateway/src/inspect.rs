@@ -67,7 +67,7 @@ impl Gateway {
                     let outputs = self.devices.outputs.ports().iter().map(|it| (it.device.clone(), it.name.clone()));
                     Report::of_the_past(self.history.page(after, outputs.collect()))
                 }
-                None => self.report(query.wants_answers),
+                None => self.report(query.wants_answers).packed(),
             };
             let reply = encode(&(query.number, report));
             let on_the_link = Duration::from_secs_f64(reply.len() as f64 / REPLY_BYTES_PER_S).min(LONGEST_REST);

@@ -46,6 +46,17 @@ pub struct Page {
     pub has_more: bool,
 }
 
+impl Page {
+    /// What a host gives for a page that is still on its way from the gateway. The same question is to be asked again.
+    pub fn under_way() -> Page {
+        Page { has_more: true, ..Page::default() }
+    }
+
+    pub fn is_under_way(&self) -> bool {
+        self.has_more && self.periods.is_empty()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct InputName {
     pub device: DeviceName,

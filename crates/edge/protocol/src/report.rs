@@ -43,26 +43,32 @@ pub struct Report {
     pub outputs: Vec<OutputReports>,
     /// Only in answer to [`Query::history`].
     pub history: Option<Page>,
-    /// In place of `history` on the way to the host, if that is long: the page, deflated. Half of it is the same few names.
-    pub packed_history: Vec<u8>,
+    /// In place of all the rest on the way to the host, if that is long: the report, deflated. It says much the same of each device.
+    pub packed: Vec<u8>,
 }
 
 impl Report {
     pub fn of_the_past(page: Page) -> Report {
-        let plain = crate::message::encode(&page);
-        match plain.len() > MAX_DATAGRAM {
-            true => Report { packed_history: deflate(&plain), ..Report::default() },
-            false => Report { history: Some(page), ..Report::default() },
-        }
+        Report { history: Some(page), ..Report::default() }.packed_if_over(MAX_DATAGRAM)
     }
 
-    /// With any page in `history`. `None` if that is damaged, or inflates to more than `longest` gives.
-    pub fn unpacked(mut self, memory: Memory, longest: impl FnOnce() -> usize) -> Option<Report> {
-        let packed = std::mem::take(&mut self.packed_history);
-        if !packed.is_empty() {
-            self.history = Some(postcard::from_bytes(&memory.inflate(&packed, longest()).ok()?).ok()?);
+    /// One of the present is asked for often, so it is deflated only if it could outlast the gateway's rest on a poor link.
+    pub fn packed(self) -> Report {
+        self.packed_if_over((REPLY_BYTES_PER_S * LONGEST_REST.as_secs_f64()) as usize)
+    }
+
+    fn packed_if_over(self, bytes: usize) -> Report {
+        let plain = crate::message::encode(&self);
+        if plain.len() > bytes { Report { packed: deflate(&plain), ..Report::default() } } else { self }
+    }
+
+    /// `None` if it is damaged, or inflates to more than `longest` gives.
+    pub fn unpacked(self, memory: Memory, longest: impl FnOnce() -> usize) -> Option<Report> {
+        if self.packed.is_empty() {
+            return Some(self);
         }
-        Some(self)
+        let report = postcard::from_bytes(&memory.inflate(&self.packed, longest()).ok()?).ok()?;
+        Some(Report { packed: Vec::new(), ..report })
     }
 }
 

@@ -3,13 +3,16 @@
 //! Reports share a gateway's link with its leases. So however many are looking, a gateway has one question at a time, whose
 //! reply serves all who were waiting when it was sent, and after each report the gateway has a rest from them.
 //! The historian paces itself, so a page of the past need not wait for that rest to end.
+//!
+//! On a narrow link a page may take longer than a keeper waits. The keeper is then told that it is under way, and its
+//! gathering *lingers*, with nobody to reply to. The page is kept for when the historian asks for it again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use poletop_plan::NodeId;
 use poletop_protocol::edge::Post;
-use poletop_protocol::history::{Cursor, Pace};
+use poletop_protocol::history::{Cursor, Pace, Page};
 use poletop_protocol::link::MAX_DATAGRAM;
 use poletop_protocol::message::{Message, encode};
 use poletop_protocol::report::{LONGEST_REST, Query, REPLY_BYTES_PER_S, Report};
@@ -28,8 +31,10 @@ const GAP: Duration = Duration::from_millis(2);
 const LONGEST_SPREAD: Duration = Duration::from_millis(500);
 /// A quarter of a poor link. A gateway with 40 inverters is asked about once a second.
 const GATEWAY_BYTES_PER_S: f64 = 4_000.0;
-/// No keeper waits longer, so a gateway that answers only others cannot keep a gathering for ever.
-const LONGEST_LIFE: Duration = Duration::from_secs(5);
+/// A keeper waits 4 s for the host of a large gateway. A later reply would leave the host's other gateways unheard too.
+const LONGEST_LIFE: Duration = Duration::from_millis(3_500);
+/// Of a gathering that lingers, and of a slow page. The historian asks again within a minute.
+const LINGER: Duration = Duration::from_secs(90);
 /// Any further question for gateways is ignored.
 const MOST_GATHERINGS: usize = 64;
 
@@ -40,6 +45,8 @@ pub struct Gatherings {
     busy: BTreeMap<NodeId, Instant>,
     /// Until when each is asked nothing about the present.
     resting: BTreeMap<NodeId, Instant>,
+    /// The last page of each gateway, if it was slow to come: what it follows, and until when it is kept.
+    slow_pages: BTreeMap<NodeId, (Cursor, Instant, Page)>,
     /// When there is next anything to do. `None` if that must be worked out.
     due: Option<Instant>,
 }
@@ -56,6 +63,7 @@ pub struct Gathering {
     /// Set if it is the past that is wanted.
     history: Option<(Pace, BTreeMap<NodeId, Cursor>)>,
     began: Instant,
+    is_lingering: bool,
     /// For each gateway that has yet to report: when to ask it next, and how often it has been asked.
     awaited: BTreeMap<NodeId, (Instant, u32)>,
 }
@@ -74,7 +82,20 @@ impl Gathering {
         let reports = gateways.iter().map(|&gateway| (gateway, None)).collect();
         let awaited = gateways.into_iter().zip(0..).map(|(gateway, place)| (gateway, (out.now + gap * place, 0)));
         let survey = Survey { sites: sites.unwrap_or_default(), reports, living: Vec::new() };
-        Gathering { asker, id, survey, number, wants_answers, history, began: out.now, awaited: awaited.collect() }
+        let (began, awaited) = (out.now, awaited.collect());
+        Gathering { asker, id, survey, number, wants_answers, history, began, is_lingering: false, awaited }
+    }
+
+    fn ends(&self) -> Instant {
+        self.began + if self.is_lingering { LINGER } else { LONGEST_LIFE }
+    }
+
+    fn cursor_of(&self, gateway: NodeId) -> Option<Cursor> {
+        self.history.as_ref()?.1.get(&gateway).copied()
+    }
+
+    fn give_page(&mut self, gateway: NodeId, page: Page) {
+        self.survey.reports.insert(gateway, Some(Report { history: Some(page), ..Report::default() }));
     }
 
     /// The past is asked for from a cursor, so that question is never shared.
@@ -84,8 +105,14 @@ impl Gathering {
     }
 
     /// Those that are due to be asked. Those that have had their last chance are given up.
-    fn due(&mut self, now: Instant) -> Vec<NodeId> {
-        self.awaited.retain(|_, (due, tries)| (*tries < TRIES || now < *due) && now - self.began < LONGEST_LIFE);
+    fn due(&mut self, out: &Outside) -> Vec<NodeId> {
+        let now = out.now;
+        self.awaited.retain(|&gateway, (due, tries)| {
+            if *tries == TRIES && *due <= now && out.links.is_receiving_a_reply(gateway) {
+                *due = now + REPEAT;
+            }
+            *tries < TRIES || now < *due
+        });
         self.awaited.iter().filter(|(_, (due, _))| *due <= now).map(|(&gateway, _)| gateway).collect()
     }
 
@@ -111,7 +138,7 @@ fn ask(gateway: NodeId, query: Query, tries: u32, out: &mut Outside) -> Instant 
 
 impl Gatherings {
     pub fn is_full(&self) -> bool {
-        self.all.len() >= MOST_GATHERINGS
+        self.all.iter().filter(|it| !it.is_lingering).count() >= MOST_GATHERINGS
     }
 
     pub fn add(&mut self, gathering: Gathering) {
@@ -134,6 +161,13 @@ impl Gatherings {
             if gathering.history.is_some() == report.history.is_some() && gathering.is_served_by(gateway, number) {
                 gathering.awaited.remove(&gateway);
                 gathering.survey.reports.insert(gateway, Some(report.clone()));
+                let page = report.history.as_ref().filter(|page| !page.periods.is_empty());
+                if let Some((after, page)) = gathering.cursor_of(gateway).zip(page)
+                    && now - gathering.began > LONGEST_REST
+                {
+                    // By the time that it is asked for again, there may be more.
+                    self.slow_pages.insert(gateway, (after, now + LINGER, Page { has_more: true, ..page.clone() }));
+                }
             }
             gathering.awaited.entry(gateway).and_modify(|waiting| *waiting = (hears, 0));
         }
@@ -143,14 +177,24 @@ impl Gatherings {
 
     /// Asks whoever is due, and gives the gatherings whose gateways have each reported or been given up.
     pub fn advance(&mut self, out: &mut Outside) -> Vec<Gathering> {
+        self.slow_pages.retain(|_, (_, until, _)| *until > out.now);
+        for (&gateway, (after, _, page)) in &self.slow_pages {
+            for gathering in self.all.iter_mut().filter(|it| it.cursor_of(gateway) == Some(*after)) {
+                if gathering.awaited.remove(&gateway).is_some() {
+                    gathering.give_page(gateway, page.clone());
+                }
+            }
+        }
         if self.due.is_none_or(|due| due <= out.now) {
+            self.end_the_overdue(out.now);
             self.busy.retain(|_, until| *until > out.now);
             self.resting.retain(|_, until| *until > out.now);
-            let due: BTreeSet<_> = self.all.iter_mut().flat_map(|it| it.due(out.now)).collect();
+            let due: BTreeSet<_> = self.all.iter_mut().flat_map(|it| it.due(out)).collect();
             due.into_iter().for_each(|gateway| self.ask_unless_busy(gateway, out));
             let times = self.all.iter().flat_map(|it| it.awaited.values()).map(|&(due, _)| due);
-            self.due = Some(times.min().unwrap_or(Instant::NEVER));
+            self.due = Some(times.chain(self.all.iter().map(Gathering::ends)).min().unwrap_or(Instant::NEVER));
         }
+        self.all.retain(|it| !it.is_lingering || !it.awaited.is_empty());
         let mut done: Vec<_> = self.all.extract_if(.., |it| it.awaited.is_empty()).collect();
         for Gathering { survey, .. } in &mut done {
             let silent = survey.reports.iter().filter(|(_, report)| report.is_none()).map(|(&gateway, _)| gateway);
@@ -158,6 +202,25 @@ impl Gatherings {
         }
         self.due.into_iter().filter(|_| !self.all.is_empty()).for_each(|due| out.wake_by(due));
         done
+    }
+
+    /// One that lingers takes the place of the one that has ended, and so keeps its turn. A gateway is in one at most.
+    fn end_the_overdue(&mut self, now: Instant) {
+        for at in (0..self.all.len()).rev() {
+            if now < self.all[at].ends() {
+                continue;
+            }
+            let mut awaited = std::mem::take(&mut self.all[at].awaited);
+            let ended = &mut self.all[at];
+            if ended.history.is_none() || ended.is_lingering {
+                continue;
+            }
+            awaited.keys().for_each(|&gateway| ended.give_page(gateway, Page::under_way()));
+            awaited.retain(|gateway, _| !self.all.iter().any(|it| it.is_lingering && it.awaited.contains_key(gateway)));
+            let survey = Survey { sites: Vec::new(), reports: BTreeMap::new(), living: Vec::new() };
+            let history = self.all[at].history.clone();
+            self.all.insert(at, Gathering { survey, history, is_lingering: true, awaited, ..self.all[at] });
+        }
     }
 
     /// The gathering that has waited longest has the turn. One about the present shares it with all others that are.
